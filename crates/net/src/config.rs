@@ -1,0 +1,50 @@
+//! Who we are, and who everyone else is.
+
+use std::{io, net::SocketAddr};
+
+use curve25519_dalek::MontgomeryPoint;
+
+/// The most validators that one network may have.
+pub const MAX_PEERS: usize = 2048;
+
+/// The X25519 public key that goes into genesis for this secret.
+pub fn link_public_key(secret: &[u8; 32]) -> [u8; 32] {
+    MontgomeryPoint::mul_base_clamped(*secret).to_bytes()
+}
+
+/// A validator, as genesis describes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Peer {
+    /// Its X25519 link key.
+    pub key: [u8; 32],
+    /// Where everything for it is sent, wherever its own datagrams come from.
+    pub address: SocketAddr,
+}
+
+/// What one validator needs to reach the others. Not `Debug`, so that the secret stays out of logs.
+#[derive(Clone)]
+pub struct Config {
+    /// Our index in `peers`.
+    pub me: u16,
+    /// Our X25519 secret.
+    pub secret: [u8; 32],
+    /// The chain's id. Validators that disagree on it never link.
+    pub prologue: [u8; 32],
+    /// Every validator, ourselves included.
+    pub peers: Vec<Peer>,
+}
+
+impl Config {
+    pub(crate) fn check(&self) -> io::Result<()> {
+        let (me, count) = (self.me, self.peers.len());
+        let problem = match self.peers.get(usize::from(me)) {
+            _ if count > MAX_PEERS => format!("genesis lists {count} validators; the limit is {MAX_PEERS}"),
+            None => format!("there is no validator {me}: genesis lists only {count}"),
+            Some(peer) if peer.key != link_public_key(&self.secret) => {
+                format!("this link secret is not validator {me}'s: check the key file against genesis")
+            }
+            Some(_) => return Ok(()),
+        };
+        Err(io::Error::new(io::ErrorKind::InvalidInput, problem))
+    }
+}

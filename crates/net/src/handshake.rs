@@ -1,0 +1,120 @@
+//! Noise KK, behind a stamp that is cheap to check.
+//!
+//! A handshake costs a third of a millisecond of curve arithmetic. So each handshake datagram ends in a
+//! stamp: a keyed hash that only the two validators can make. A stranger costs us one short hash.
+
+use curve25519_dalek::MontgomeryPoint;
+use snow::{Builder, HandshakeState};
+
+use crate::{
+    Config, DropReason,
+    packet::{Kind, PREFIX_BYTES},
+    session::Session,
+};
+
+const PATTERN: &str = "Noise_KK_25519_AESGCM_SHA256";
+const STAMP_CONTEXT: &str = "Tidewater link stamp, version 1";
+const STAMP_BYTES: usize = 16;
+
+/// Either Noise message: an ephemeral key, and the tag of an empty payload.
+pub(crate) type NoiseMessage = [u8; 48];
+/// What a responder asks to have echoed, as proof that a hello is new.
+pub(crate) type Nonce = [u8; 16];
+
+/// Ourselves and one peer.
+pub(crate) struct Pair {
+    me: u16,
+    peer: u16,
+    /// Derived at first use, so that starting does not wait for a multiplication per peer.
+    stamp_key: Option<[u8; 32]>,
+}
+
+/// A hello that awaits its welcome. It is sent again unchanged, so a retry costs no curve arithmetic.
+pub(crate) struct Initiation {
+    state: HandshakeState,
+    pub(crate) hello: NoiseMessage,
+    /// The last challenge; zero until there is one.
+    pub(crate) nonce: Nonce,
+}
+
+impl Pair {
+    pub(crate) fn new(me: u16, peer: u16) -> Self {
+        Self { me, peer, stamp_key: None }
+    }
+
+    /// Whether our choice stands when the two ends send on different sessions.
+    pub(crate) fn we_lead(&self) -> bool {
+        self.me < self.peer
+    }
+
+    pub(crate) fn initiate(&self, config: &Config) -> Option<Box<Initiation>> {
+        let mut state = self.noise(config).ok()?.build_initiator().ok()?;
+        let hello = write(&mut state)?;
+        Some(Box::new(Initiation { state, hello, nonce: Nonce::default() }))
+    }
+
+    pub(crate) fn respond(
+        &self,
+        config: &Config,
+        hello: &NoiseMessage,
+    ) -> Option<(Box<Session>, NoiseMessage)> {
+        let mut state = self.noise(config).ok()?.build_responder().ok()?;
+        state.read_message(hello, &mut []).ok()?;
+        let welcome = write(&mut state)?;
+        Some((Session::new(self.me, state)?, welcome))
+    }
+
+    pub(crate) fn finish(
+        &self,
+        mut initiation: Box<Initiation>,
+        welcome: &NoiseMessage,
+    ) -> Option<Box<Session>> {
+        initiation.state.read_message(welcome, &mut []).ok()?;
+        Session::new(self.me, initiation.state)
+    }
+
+    /// A whole handshake datagram. `answers` is the hello that it answers, if any: stamped, but not sent.
+    pub(crate) fn stamp(&mut self, config: &Config, kind: Kind, body: &[u8], answers: &[u8]) -> Vec<u8> {
+        let mut datagram = [&kind.prefix(self.me), body].concat();
+        let stamp = self.hash(config, self.peer, &datagram, answers);
+        datagram.extend_from_slice(&stamp);
+        datagram
+    }
+
+    /// The body of a handshake datagram, if the peer stamped it for us.
+    pub(crate) fn unstamp<const BODY_BYTES: usize>(
+        &mut self,
+        config: &Config,
+        datagram: &[u8],
+        answers: &[u8],
+    ) -> Result<[u8; BODY_BYTES], DropReason> {
+        let (stamped, stamp) = datagram.split_last_chunk::<STAMP_BYTES>().ok_or(DropReason::Malformed)?;
+        let body = stamped.get(PREFIX_BYTES..).and_then(|body| body.try_into().ok());
+        let body = body.ok_or(DropReason::Malformed)?;
+        let expected = self.hash(config, self.me, stamped, answers);
+        constant_time_eq::constant_time_eq_16(stamp, &expected).then_some(body).ok_or(DropReason::Forged)
+    }
+
+    fn hash(&mut self, config: &Config, to: u16, stamped: &[u8], answers: &[u8]) -> [u8; STAMP_BYTES] {
+        let key = self.stamp_key.get_or_insert_with(|| {
+            let shared = MontgomeryPoint(config.peers[usize::from(self.peer)].key).mul_clamped(config.secret);
+            blake3::derive_key(STAMP_CONTEXT, &[shared.to_bytes(), config.prologue].concat())
+        });
+        let mut stamp = [0; STAMP_BYTES];
+        let mut hasher = blake3::Hasher::new_keyed(key);
+        hasher.update(&to.to_le_bytes()).update(stamped).update(answers).finalize_xof().fill(&mut stamp);
+        stamp
+    }
+
+    fn noise<'a>(&self, config: &'a Config) -> Result<Builder<'a>, snow::Error> {
+        Builder::new(PATTERN.parse()?)
+            .local_private_key(&config.secret)?
+            .remote_public_key(&config.peers[usize::from(self.peer)].key)?
+            .prologue(&config.prologue)
+    }
+}
+
+fn write(state: &mut HandshakeState) -> Option<NoiseMessage> {
+    let mut message = [0; size_of::<NoiseMessage>()];
+    state.write_message(&[], &mut message).ok().map(|_| message)
+}

@@ -1,0 +1,29 @@
+//! Authenticated, replay-refusing datagrams between validators.
+//!
+//! Every validator's link key and address are known from genesis, and a validator is named by its index.
+//! A message is delivered at most once, unchanged, with its true sender. It may be lost or reordered:
+//! the protocol above retries. `docs/links.md` has the byte format and the guarantees.
+//!
+//! [`Network`] is what a validator uses: two threads around a [`Wire`]. All the cryptography and every
+//! decision is in [`Endpoint`], which touches no socket and no clock.
+
+mod config;
+mod endpoint;
+mod handshake;
+mod link;
+mod network;
+mod packet;
+mod queue;
+mod replay;
+mod session;
+mod stats;
+mod timers;
+mod wire;
+
+pub use config::{Config, MAX_PEERS, Peer, link_public_key};
+pub use endpoint::{Endpoint, Outbox};
+pub use network::Network;
+pub use packet::{MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES};
+pub use queue::{Priority, Recipients};
+pub use stats::{DropReason, Stats, Traffic};
+pub use wire::{UdpWire, Wire};

@@ -1,0 +1,232 @@
+//! The two threads that join an [`Endpoint`] to a [`Wire`].
+
+use std::{
+    io, mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+
+use crate::{
+    Config, DropReason, Endpoint, MAX_MESSAGE_BYTES, Outbox, Priority, Recipients, Stats, Traffic, Wire,
+    packet::OVERHEAD_BYTES,
+    queue::{Run, SendQueue},
+};
+
+/// How soon the links are polled after a handshake step. Many steps share one poll.
+const POLL_AFTER_HANDSHAKE: Duration = Duration::from_millis(25);
+/// Keeps a socket that fails every time from spinning a core.
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(1);
+
+/// A validator's links to all the others. Dropping it stops its threads, and discards what is queued.
+pub struct Network {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+struct Shared {
+    endpoint: Endpoint,
+    wire: Arc<dyn Wire>,
+    started: Instant,
+    agenda: Mutex<Agenda>,
+    agenda_changed: Condvar,
+    stopping: AtomicBool,
+    stats: Mutex<Stats>,
+}
+
+/// What the sending thread has to do.
+struct Agenda {
+    queue: SendQueue,
+    poll_at: Option<Duration>,
+}
+
+enum Task {
+    Send(Run),
+    Poll,
+}
+
+impl Network {
+    /// Starts linking to every peer. `deliver` gets each batch of messages, with their senders' indexes.
+    /// It runs on the receiving thread, so it should only hand them on.
+    pub fn start(
+        config: Config,
+        wire: Arc<dyn Wire>,
+        deliver: impl FnMut(Vec<(u16, Bytes)>) + Send + 'static,
+    ) -> io::Result<Self> {
+        let shared = Arc::new(Shared {
+            endpoint: Endpoint::new(config)?,
+            wire,
+            started: Instant::now(),
+            agenda: Mutex::new(Agenda { queue: SendQueue::default(), poll_at: Some(Duration::ZERO) }),
+            agenda_changed: Condvar::new(),
+            stopping: AtomicBool::new(false),
+            stats: Mutex::default(),
+        });
+        let mut network = Self { shared, threads: Vec::new() };
+        network.spawn("net-receive", move |shared| shared.receive_until_stopped(deliver))?;
+        network.spawn("net-send", Shared::send_until_stopped)?;
+        Ok(network)
+    }
+
+    /// Queues every message for every recipient, and never blocks. What cannot be sent is dropped and
+    /// counted. Consecutive messages of one length leave in a single system call, so keep them together.
+    pub fn send(&self, to: Recipients, priority: Priority, mut messages: Vec<Bytes>) {
+        let (recipients, offered) = (to.as_slice().len(), messages.len());
+        messages.retain(|message| message.len() <= MAX_MESSAGE_BYTES);
+        let kept = messages.len();
+        if kept < offered {
+            self.shared.count_drops(DropReason::TooLong, (offered - kept) * recipients);
+        }
+        let messages = messages.into();
+        if self.shared.agenda.lock().queue.try_push(to, priority, messages) {
+            self.shared.agenda_changed.notify_one();
+        } else {
+            self.shared.count_drops(DropReason::QueueFull, kept * recipients);
+        }
+    }
+
+    /// The counters as they stand. This visits every link: call it to report, not for each message.
+    pub fn stats(&self) -> Stats {
+        let mut stats = self.shared.stats.lock().clone();
+        stats.handshakes = self.shared.endpoint.handshakes();
+        stats.peers_linked = self.shared.endpoint.peers_linked();
+        stats
+    }
+
+    fn spawn(&mut self, name: &str, work: impl FnOnce(&Shared) + Send + 'static) -> io::Result<()> {
+        let shared = self.shared.clone();
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || work(&shared))?);
+        Ok(())
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+        // Passing through the lock ensures that the sender is asleep, or has yet to look at the flag.
+        drop(self.shared.agenda.lock());
+        self.shared.agenda_changed.notify_one();
+        self.shared.wire.close();
+        // `deliver` may have held the last reference, and a thread cannot join itself.
+        for handle in self.threads.drain(..).filter(|handle| handle.thread().id() != thread::current().id()) {
+            let _ = handle.join();
+        }
+    }
+}
+
+impl Shared {
+    fn receive_until_stopped(&self, mut deliver: impl FnMut(Vec<(u16, Bytes)>)) {
+        let (mut batch, mut outbox) = (Vec::new(), Outbox::new());
+        while !self.stopping.load(Ordering::Relaxed) {
+            let (mut now, mut datagrams, mut bytes) = (None, 0, 0);
+            let outcome = self.wire.receive(&mut |datagram| {
+                (datagrams, bytes) = (datagrams + 1, bytes + datagram.len());
+                let now = *now.get_or_insert_with(|| self.started.elapsed());
+                match self.endpoint.receive(now, datagram, &mut outbox) {
+                    Ok(message) => batch.extend(message),
+                    Err(reason) => self.count_drops(reason, 1),
+                }
+            });
+            self.stats.lock().received.add(datagrams, bytes);
+            if !batch.is_empty() {
+                deliver(mem::take(&mut batch));
+            }
+            if !outbox.is_empty() {
+                self.send_handshakes(&mut outbox);
+                self.poll_within(POLL_AFTER_HANDSHAKE);
+            }
+            if outcome.is_err() {
+                self.count_drops(DropReason::SocketError, 1);
+                thread::sleep(PAUSE_AFTER_ERROR);
+            }
+        }
+    }
+
+    fn send_until_stopped(&self) {
+        let (mut buffer, mut outbox) = (Vec::new(), Outbox::new());
+        while let Some(task) = self.next_task() {
+            match task {
+                Task::Send(run) if run.to == self.endpoint.config().me => {}
+                Task::Send(run) => self.send_run(&run, &mut buffer),
+                Task::Poll => {
+                    let wait = self.endpoint.poll(self.started.elapsed(), &mut outbox);
+                    self.send_handshakes(&mut outbox);
+                    if let Some(wait) = wait {
+                        self.poll_within(wait);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Sleeps until there is something to do; `None` means stop.
+    fn next_task(&self) -> Option<Task> {
+        let mut agenda = self.agenda.lock();
+        while !self.stopping.load(Ordering::Relaxed) {
+            let now = self.started.elapsed();
+            if agenda.poll_at.take_if(|due| *due <= now).is_some() {
+                return Some(Task::Poll);
+            }
+            if let Some(run) = agenda.queue.pop(now) {
+                return Some(Task::Send(run));
+            }
+            match agenda.poll_at.into_iter().chain(agenda.queue.bulk_due()).min() {
+                Some(due) => _ = self.agenda_changed.wait_until(&mut agenda, self.started + due),
+                None => self.agenda_changed.wait(&mut agenda),
+            }
+        }
+        None
+    }
+
+    fn poll_within(&self, wait: Duration) {
+        let due = self.started.elapsed() + wait;
+        let mut agenda = self.agenda.lock();
+        if agenda.poll_at.is_none_or(|planned| due < planned) {
+            agenda.poll_at = Some(due);
+            self.agenda_changed.notify_one();
+        }
+    }
+
+    fn send_run(&self, run: &Run, buffer: &mut Vec<u8>) {
+        let messages = run.messages();
+        buffer.clear();
+        if let Err(reason) =
+            messages.iter().try_for_each(|message| self.endpoint.seal(run.to, message, buffer))
+        {
+            return self.count_drops(reason, messages.len());
+        }
+        let segment_bytes = messages[0].len() + OVERHEAD_BYTES;
+        self.transmit(run.to, buffer, segment_bytes, |stats| &mut stats.sent[run.priority as usize]);
+    }
+
+    fn send_handshakes(&self, outbox: &mut Outbox) {
+        for (peer, datagram) in outbox.drain(..) {
+            self.transmit(peer, &datagram, datagram.len(), |stats| &mut stats.sent_handshake);
+        }
+    }
+
+    fn transmit(
+        &self,
+        to: u16,
+        run: &[u8],
+        segment_bytes: usize,
+        tally: impl Fn(&mut Stats) -> &mut Traffic,
+    ) {
+        let address = self.endpoint.config().peers[usize::from(to)].address;
+        let datagrams = run.len().div_ceil(segment_bytes);
+        match self.wire.send(to, address, run, segment_bytes) {
+            Ok(()) => tally(&mut self.stats.lock()).add(datagrams, run.len()),
+            Err(_) => self.count_drops(DropReason::SocketError, datagrams),
+        }
+    }
+
+    fn count_drops(&self, reason: DropReason, datagrams: usize) {
+        self.stats.lock().count_drops(reason, datagrams);
+    }
+}

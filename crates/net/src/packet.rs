@@ -1,0 +1,44 @@
+//! What all datagrams share: a kind, then the index of the validator that claims to have sent it.
+
+/// The longest message. With it, a datagram still fits an MTU of 1,500 over IPv6.
+pub const MAX_MESSAGE_BYTES: usize = 1420;
+/// The longest UDP payload.
+pub const MAX_DATAGRAM_BYTES: usize = MAX_MESSAGE_BYTES + OVERHEAD_BYTES;
+
+pub(crate) const PREFIX_BYTES: usize = 3;
+/// The prefix, a session id and a counter.
+pub(crate) const HEADER_BYTES: usize = PREFIX_BYTES + 4 + 8;
+pub(crate) const TAG_BYTES: usize = 16;
+pub(crate) const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// The first Noise message.
+    Hello = 1,
+    /// The second Noise message.
+    Welcome = 2,
+    /// "That hello may be a replay: say it again with this nonce."
+    Challenge = 3,
+    /// "I send on this session: do you hold it?"
+    Probe = 4,
+    /// The answer to a probe.
+    Ack = 5,
+    /// A message.
+    Data = 6,
+}
+
+impl Kind {
+    pub(crate) fn prefix(self, from: u16) -> [u8; PREFIX_BYTES] {
+        let [low, high] = from.to_le_bytes();
+        [self as u8, low, high]
+    }
+}
+
+/// The kind and the claimed sender. Nothing is authenticated yet.
+pub(crate) fn parse_prefix(datagram: &[u8]) -> Option<(Kind, u16)> {
+    use Kind::*;
+    let &[kind, low, high] = datagram.first_chunk()?;
+    let kind =
+        [Hello, Welcome, Challenge, Probe, Ack, Data].into_iter().find(|known| *known as u8 == kind)?;
+    (datagram.len() <= MAX_DATAGRAM_BYTES).then_some((kind, u16::from_le_bytes([low, high])))
+}

@@ -1,0 +1,155 @@
+//! What waits to be sent, and what goes next.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+
+use crate::packet::OVERHEAD_BYTES;
+
+/// The longest run: within the kernel's 64 KiB for one send, and short enough not to hold up a vote.
+const MAX_RUN: usize = 32;
+/// Bulk sends about this much at once, and 370 Mbit/s on average.
+const BULK_BURST: Duration = Duration::from_millis(1);
+const BULK_NANOS_PER_BYTE: u64 = 22;
+/// Roughly what a queued message costs beyond its bytes, so that tiny ones cannot exhaust memory.
+const BOOKKEEPING_BYTES: usize = 128;
+
+/// Who a message is for. Our own index is passed over.
+#[derive(Clone, Debug)]
+pub enum Recipients {
+    /// One validator.
+    One(u16),
+    /// Several, served in the order given.
+    Many(Arc<[u16]>),
+}
+
+impl Recipients {
+    pub(crate) fn as_slice(&self) -> &[u16] {
+        match self {
+            Self::One(peer) => std::slice::from_ref(peer),
+            Self::Many(peers) => peers,
+        }
+    }
+}
+
+/// Nothing is sent while something of a higher priority waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Votes and certificates.
+    Urgent,
+    /// Pieces of the live block, and forwarded transfers.
+    Live,
+    /// Repair. It is paced.
+    Bulk,
+}
+
+impl Priority {
+    /// From the highest to the lowest.
+    pub const ALL: [Self; 3] = [Self::Urgent, Self::Live, Self::Bulk];
+
+    /// Its name as a metric's label.
+    pub fn label(self) -> &'static str {
+        ["urgent", "live", "bulk"][self as usize]
+    }
+
+    /// Counts every recipient's copy, so it bounds the wait as well as the memory.
+    fn limit_bytes(self) -> usize {
+        [32 << 20, 128 << 20, 32 << 20][self as usize]
+    }
+}
+
+/// Messages for one peer that can leave in one send: all of one length, but for a shorter last one.
+pub(crate) struct Run {
+    pub(crate) to: u16,
+    pub(crate) priority: Priority,
+    all: Arc<[Bytes]>,
+    range: Range<usize>,
+}
+
+impl Run {
+    pub(crate) fn messages(&self) -> &[Bytes] {
+        &self.all[self.range.clone()]
+    }
+}
+
+struct Job {
+    to: Recipients,
+    messages: Arc<[Bytes]>,
+    next_recipient: usize,
+    next_message: usize,
+}
+
+#[derive(Default)]
+struct Lane {
+    jobs: VecDeque<Job>,
+    cost_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct SendQueue {
+    lanes: [Lane; Priority::ALL.len()],
+    /// When the bulk traffic sent so far would have left, at its average rate.
+    bulk_drained_at: Duration,
+}
+
+impl SendQueue {
+    /// Takes all of the messages, or none if they do not fit.
+    pub(crate) fn try_push(&mut self, to: Recipients, priority: Priority, messages: Arc<[Bytes]>) -> bool {
+        let lane = &mut self.lanes[priority as usize];
+        let cost = cost_bytes(&messages).saturating_mul(to.as_slice().len());
+        let fits = cost <= priority.limit_bytes() - lane.cost_bytes;
+        if fits && cost > 0 {
+            lane.cost_bytes += cost;
+            lane.jobs.push_back(Job { to, messages, next_recipient: 0, next_message: 0 });
+        }
+        fits
+    }
+
+    pub(crate) fn pop(&mut self, now: Duration) -> Option<Run> {
+        self.pop_from(Priority::Urgent)
+            .or_else(|| self.pop_from(Priority::Live))
+            .or_else(|| self.pop_bulk(now))
+    }
+
+    /// When bulk traffic that [`Self::pop`] held back is worth waking for.
+    pub(crate) fn bulk_due(&self) -> Option<Duration> {
+        (!self.lanes[Priority::Bulk as usize].jobs.is_empty()).then_some(self.bulk_drained_at)
+    }
+
+    fn pop_bulk(&mut self, now: Duration) -> Option<Run> {
+        if self.bulk_drained_at >= now + BULK_BURST {
+            return None;
+        }
+        let run = self.pop_from(Priority::Bulk)?;
+        let bytes: usize = run.messages().iter().map(|message| message.len() + OVERHEAD_BYTES).sum();
+        self.bulk_drained_at =
+            self.bulk_drained_at.max(now) + Duration::from_nanos(bytes as u64 * BULK_NANOS_PER_BYTE);
+        Some(run)
+    }
+
+    fn pop_from(&mut self, priority: Priority) -> Option<Run> {
+        let lane = &mut self.lanes[priority as usize];
+        let job = lane.jobs.front_mut()?;
+        let range = job.next_message..job.next_message + run_length(&job.messages[job.next_message..]);
+        job.next_message = range.end % job.messages.len();
+        let run =
+            Run { to: job.to.as_slice()[job.next_recipient], priority, all: job.messages.clone(), range };
+        job.next_recipient += usize::from(job.next_message == 0);
+        if job.next_recipient == job.to.as_slice().len() {
+            lane.jobs.pop_front();
+        }
+        lane.cost_bytes -= cost_bytes(run.messages());
+        Some(run)
+    }
+}
+
+fn cost_bytes(messages: &[Bytes]) -> usize {
+    messages.iter().map(|message| message.len() + BOOKKEEPING_BYTES).sum()
+}
+
+fn run_length(messages: &[Bytes]) -> usize {
+    let messages = &messages[..messages.len().min(MAX_RUN)];
+    let length = messages[0].len();
+    let equal = messages.iter().take_while(|message| message.len() == length).count();
+    equal + usize::from(messages.get(equal).is_some_and(|last| last.len() < length))
+}

@@ -1,0 +1,99 @@
+//! What was sent, received and dropped.
+
+use crate::Priority;
+
+/// Why a datagram or a message went no further.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DropReason {
+    /// Received: no datagram of ours has that shape.
+    Malformed,
+    /// Received from, or meant for, an index that is no peer's.
+    UnknownPeer,
+    /// Received on a session that we do not hold, as just after we restart.
+    UnknownSession,
+    /// Received, and failed authentication.
+    Forged,
+    /// Received before, or too far behind to tell.
+    Replayed,
+    /// Received an answer while no hello of ours was waiting.
+    Unsolicited,
+    /// Received from a peer that shakes hands too often.
+    HandshakeLimit,
+    /// Not sent: longer than [`crate::MAX_MESSAGE_BYTES`].
+    TooLong,
+    /// Not sent: its priority's queue was full.
+    QueueFull,
+    /// Not sent: the link is not up.
+    NoSession,
+    /// The operating system refused a send or a receive.
+    SocketError,
+}
+
+impl DropReason {
+    /// Every reason, with its name as a metric's label.
+    const LABELS: [(Self, &'static str); 11] = [
+        (Self::Malformed, "malformed"),
+        (Self::UnknownPeer, "unknown_peer"),
+        (Self::UnknownSession, "unknown_session"),
+        (Self::Forged, "forged"),
+        (Self::Replayed, "replayed"),
+        (Self::Unsolicited, "unsolicited"),
+        (Self::HandshakeLimit, "handshake_limit"),
+        (Self::TooLong, "too_long"),
+        (Self::QueueFull, "queue_full"),
+        (Self::NoSession, "no_session"),
+        (Self::SocketError, "socket_error"),
+    ];
+}
+
+/// An amount of traffic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// UDP datagrams.
+    pub datagrams: u64,
+    /// Their UDP payloads: our header and tag are counted, the IP and UDP headers are not.
+    pub bytes: u64,
+}
+
+impl Traffic {
+    pub(crate) fn add(&mut self, datagrams: usize, bytes: usize) {
+        self.datagrams += datagrams as u64;
+        self.bytes += bytes as u64;
+    }
+}
+
+/// Counts since the network started.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Everything that arrived, valid or not.
+    pub received: Traffic,
+    /// What was sent to open and confirm links.
+    pub sent_handshake: Traffic,
+    /// Handshakes completed, in either role.
+    pub handshakes: u64,
+    /// Peers that we hold a session with now. It does not say that they are alive.
+    pub peers_linked: usize,
+    pub(crate) sent: [Traffic; Priority::ALL.len()],
+    dropped: [u64; DropReason::LABELS.len()],
+}
+
+impl Stats {
+    /// The messages sent at one priority.
+    pub fn sent(&self, priority: Priority) -> Traffic {
+        self.sent[priority as usize]
+    }
+
+    /// How many datagrams were dropped for one reason.
+    pub fn dropped(&self, reason: DropReason) -> u64 {
+        self.dropped[reason as usize]
+    }
+
+    /// Every reason's label and count.
+    pub fn drops(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        DropReason::LABELS.into_iter().map(|(reason, label)| (label, self.dropped(reason)))
+    }
+
+    pub(crate) fn count_drops(&mut self, reason: DropReason, datagrams: usize) {
+        self.dropped[reason as usize] += datagrams as u64;
+    }
+}

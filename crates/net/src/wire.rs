@@ -1,0 +1,140 @@
+//! The raw datagram socket.
+
+use std::{
+    io::{self, IoSliceMut, PipeReader, PipeWriter},
+    net::{SocketAddr, UdpSocket},
+    os::fd::AsFd,
+};
+
+use nix::{
+    errno::Errno,
+    poll::{PollFd, PollFlags, PollTimeout, poll},
+    sys::socket::{setsockopt, sockopt},
+};
+use parking_lot::Mutex;
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+
+/// Holds a whole block's pieces, should the receiving thread be kept off its core for a slot.
+const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
+/// Smaller, because a vote cannot overtake what the kernel already holds.
+const SEND_BUFFER_BYTES: usize = 2 << 20;
+const SEND_PATIENCE_MS: u8 = 10;
+/// How many runs one system call may return, and the longest that the kernel makes a run.
+const BATCH: usize = 16;
+const MAX_RUN_BYTES: usize = 64 << 10;
+
+/// Carries datagrams, promising nothing. Wrap one to delay, lose or cut off traffic.
+pub trait Wire: Send + Sync {
+    /// Sends validator `peer`, who is at `address`, the datagrams `run.chunks(segment_bytes)`.
+    /// Both of the network's threads call this, so it must not block for long.
+    fn send(&self, peer: u16, address: SocketAddr, run: &[u8], segment_bytes: usize) -> io::Result<()>;
+
+    /// Waits for datagrams, and hands a bounded batch of them to `each`, one by one. It may hand over none.
+    fn receive(&self, each: &mut dyn FnMut(&[u8])) -> io::Result<()>;
+
+    /// Makes `receive` stop waiting, now and from now on.
+    fn close(&self);
+}
+
+/// A UDP socket, with segmentation offload and batched receives where the kernel has them.
+pub struct UdpWire {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    buffers: Mutex<Vec<u8>>,
+    /// Becomes readable when `open` is dropped.
+    closed: PipeReader,
+    open: Mutex<Option<PipeWriter>>,
+}
+
+impl UdpWire {
+    /// Binds the socket, and makes its buffers as large as we need or are allowed.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address)
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot bind UDP {address}: {error}")))?;
+        enlarge_buffers(&socket);
+        let state = UdpSocketState::new((&socket).into())?;
+        let (closed, open) = io::pipe()?;
+        let buffers = Mutex::new(vec![0; BATCH * MAX_RUN_BYTES]);
+        Ok(Self { socket, state, buffers, closed, open: Mutex::new(Some(open)) })
+    }
+
+    /// The address that was bound, with the port filled in.
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// The receive buffer that the kernel granted. Raise `net.core.rmem_max` if it is under 16 MiB.
+    pub fn receive_buffer_bytes(&self) -> io::Result<usize> {
+        self.state.recv_buffer_size((&self.socket).into())
+    }
+
+    fn transmit(
+        &self,
+        destination: SocketAddr,
+        contents: &[u8],
+        segment_size: Option<usize>,
+    ) -> io::Result<()> {
+        let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+        let attempt = || self.state.try_send((&self.socket).into(), &transmit);
+        match attempt() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.wait(PollFlags::POLLOUT, SEND_PATIENCE_MS.into())?;
+                attempt()
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn wait(&self, until: PollFlags, timeout: PollTimeout) -> io::Result<()> {
+        let socket = PollFd::new(self.socket.as_fd(), until);
+        match poll(&mut [socket, PollFd::new(self.closed.as_fd(), PollFlags::POLLIN)], timeout) {
+            Ok(_) | Err(Errno::EINTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+impl Wire for UdpWire {
+    fn send(&self, _peer: u16, address: SocketAddr, run: &[u8], segment_bytes: usize) -> io::Result<()> {
+        let offloadable = || (2..=self.state.max_gso_segments()).contains(&run.len().div_ceil(segment_bytes));
+        if offloadable() {
+            let outcome = self.transmit(address, run, Some(segment_bytes));
+            // A driver that cannot segment says so only now, and the offload is then off for good.
+            if outcome.is_ok() || offloadable() {
+                return outcome;
+            }
+        }
+        run.chunks(segment_bytes).try_for_each(|datagram| self.transmit(address, datagram, None))
+    }
+
+    fn receive(&self, each: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        self.wait(PollFlags::POLLIN, PollTimeout::NONE)?;
+        let mut buffers = self.buffers.lock();
+        let mut slices: Vec<_> = buffers.chunks_mut(MAX_RUN_BYTES).map(IoSliceMut::new).collect();
+        let mut metas = [RecvMeta::default(); BATCH];
+        let count = match self.state.recv((&self.socket).into(), &mut slices, &mut metas) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            outcome => outcome?,
+        };
+        for (run, meta) in slices.iter().zip(&metas).take(count) {
+            run[..meta.len].chunks(meta.stride.max(1)).for_each(&mut *each);
+        }
+        Ok(())
+    }
+
+    fn close(&self) {
+        self.open.lock().take();
+    }
+}
+
+/// Best effort: small buffers cost loss in bursts, never a wrong answer.
+fn enlarge_buffers(socket: &UdpSocket) {
+    let _ = setsockopt(socket, sockopt::RcvBuf, &RECEIVE_BUFFER_BYTES);
+    let _ = setsockopt(socket, sockopt::SndBuf, &SEND_BUFFER_BYTES);
+    // A privileged process is not held to the system's default ceiling.
+    #[cfg(target_os = "linux")]
+    {
+        let _ = setsockopt(socket, sockopt::RcvBufForce, &RECEIVE_BUFFER_BYTES);
+        let _ = setsockopt(socket, sockopt::SndBufForce, &SEND_BUFFER_BYTES);
+    }
+}
