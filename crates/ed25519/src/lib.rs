@@ -1,34 +1,44 @@
 //! Ed25519 signing, and verification by the rules of [ZIP-215](https://zips.z.cash/zip-0215).
+//!
+//! Validators must agree on every signature, whatever their processors and however they batch. ZIP-215
+//! makes that possible: `S` must be reduced, a point may have any encoding that decodes, and the equation
+//! is multiplied by the cofactor. Every function here accepts exactly those signatures.
+//!
+//! That includes signatures under keys of small order, which anyone can make. No seed gives such a key.
+//!
+//! ```
+//! use tidewater_ed25519::{Signed, SigningKey, verify_each};
+//!
+//! let secret = SigningKey::from_seed(&[7; 32]);
+//! let honest = Signed { key: &secret.public_key(), message: b"pay 5", signature: &secret.sign(b"pay 5") };
+//! let forged = Signed { message: b"pay 500", ..honest };
+//! assert_eq!(verify_each(&[honest, forged]), [true, false]);
+//! ```
 
+#[cfg(all(target_arch = "x86_64", tidewater_avx512))]
+mod avx512;
+mod portable;
+mod signed;
 mod signing;
 
-use ed25519_zebra::{Signature, VerificationKey};
+pub use portable::verify_each as verify_each_portable;
+pub use signed::{Signed, verify};
 pub use signing::SigningKey;
 
-/// A claim that the owner of `key` signed `message`.
-#[derive(Clone, Copy, Debug)]
-pub struct Signed<'a> {
-    /// The signer's public key.
-    pub key: &'a [u8; 32],
-    /// The bytes that were signed.
-    pub message: &'a [u8],
-    /// The point `R`, then the scalar `S`.
-    pub signature: &'a [u8; 64],
-}
-
-/// Whether the signature is valid.
-pub fn verify(signed: &Signed) -> bool {
-    VerificationKey::try_from(*signed.key)
-        .and_then(|key| key.verify(&Signature::from_bytes(signed.signature), signed.message))
-        .is_ok()
-}
-
-/// What [`verify`] says of each signature, in order.
+/// What [`verify`] says of each signature, in order, by the fastest code that this processor can run.
 pub fn verify_each(batch: &[Signed]) -> Vec<bool> {
-    batch.iter().map(verify).collect()
+    #[cfg(all(target_arch = "x86_64", tidewater_avx512))]
+    if let Some(processor) = avx512::Processor::detect() {
+        return processor.verify_each(batch);
+    }
+    portable::verify_each(batch)
 }
 
-/// The name of the code that [`verify_each`] runs on this processor, for logs and reports.
+/// The code that [`verify_each`] runs here, for logs and reports: `avx512-ifma` or `portable`.
 pub fn backend() -> &'static str {
+    #[cfg(all(target_arch = "x86_64", tidewater_avx512))]
+    if avx512::Processor::detect().is_some() {
+        return "avx512-ifma";
+    }
     "portable"
 }
