@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# Checks that one build uses AVX-512 where it exists, and runs on x86-64 processors without it.
+# Run it after changing the compiler, .cargo/rustc-wrapper or ed25519-simd. Needs binutils and qemu-user.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+fail() {
+    echo "error: $1" >&2
+    exit 1
+}
+
+for profile in dev release; do
+    libraries=$(cargo build -p tidewater-ed25519 --profile "$profile" --message-format json |
+        grep -oE '[^"]*/lib(ed25519_simd|tidewater_ed25519_avx512)-[0-9a-f]+\.rlib') ||
+        fail "the AVX-512 verifier was left out: unset RUSTC_WRAPPER"
+
+    # Any function but the entry point that is not hidden may be reused by other crates.
+    shared=$(xargs -d '\n' readelf --syms --wide --demangle <<<"$libraries" |
+        awk '$4 == "FUNC" && $5 != "LOCAL" && $6 != "HIDDEN" && $7 != "UND" && $8 !~ /^tidewater_ed25519_avx512::/')
+    [ -z "$shared" ] || fail "other crates can reuse these AVX-512 functions: $shared"
+
+    # The first has nothing past SSE3; the second has AVX2.
+    for processor in qemu64 max,-avx512f; do
+        CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_RUNNER="qemu-x86_64 -cpu $processor" \
+            cargo test --quiet -p tidewater-ed25519 --profile "$profile" --tests
+    done
+done
