@@ -11,7 +11,7 @@ use tidewater_ed25519::{Signed, SigningKey, backend, verify, verify_each, verify
 
 const MESSAGE_BYTES: usize = 144;
 const STREAM_LEN: usize = 1800;
-const BATCH_LENS: [usize; 4] = [1, 8, 64, 900];
+const BATCH_LENS: [usize; 4] = [2, 8, 64, 900];
 const FORGED_PERCENTS: [usize; 3] = [0, 5, 100];
 
 fn main() {

@@ -27,6 +27,10 @@ pub use signing::SigningKey;
 
 /// What [`verify`] says of each signature, in order, by the fastest code that this processor can run.
 pub fn verify_each(batch: &[Signed]) -> Vec<bool> {
+    // Either kind of batch has a fixed cost that one signature does not repay.
+    if let [only] = batch {
+        return vec![verify(only)];
+    }
     #[cfg(all(target_arch = "x86_64", tidewater_avx512))]
     if let Some(processor) = avx512::Processor::detect() {
         return processor.verify_each(batch);

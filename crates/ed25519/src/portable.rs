@@ -1,17 +1,85 @@
-//! Batch verification for any processor: the library's batch, then one at a time if that fails.
+//! Batch verification for any processor.
+//!
+//! A signature is valid when `[8](R + [k]A - [S]B)` is the identity. Weighting these terms with secret
+//! random numbers and adding them up checks a whole group for about half the price. A sum that is not the
+//! identity only says that the group holds a forgery, so groups shrink as forgeries turn up.
 
-use ed25519_zebra::{Signature, batch};
+use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::traits::VartimeMultiscalarMul;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use sha2::{Digest, Sha512};
 
-use crate::signed::{Signed, verify};
+use crate::signed::Signed;
+
+const FIRST_GROUP_LEN: usize = 8;
+/// Larger groups save little, and a forgery in one costs more to find.
+const MAX_GROUP_LEN: usize = 256;
 
 /// [`verify_each`](crate::verify_each) as a processor without AVX-512 runs it, for tests and benchmarks.
 pub fn verify_each(batch: &[Signed]) -> Vec<bool> {
-    let mut verifier = batch::Verifier::new();
-    for signed in batch {
-        verifier.queue(((*signed.key).into(), Signature::from_bytes(signed.signature), signed.message));
+    let mut verdicts = vec![false; batch.len()];
+    let mut terms = batch.iter().enumerate().filter_map(|(index, signed)| Term::decode(index, signed));
+    let (mut checked, mut forged) = (0, 0);
+    loop {
+        let group: Vec<_> = terms.by_ref().take(group_len(checked, forged)).collect();
+        if group.is_empty() {
+            return verdicts;
+        }
+        accept_valid(&group, weighted_sum(&group), &mut verdicts);
+        checked += group.len();
+        forged += group.iter().filter(|term| !verdicts[term.index]).count();
     }
-    match verifier.verify(rand::rng()) {
-        Ok(()) => vec![true; batch.len()],
-        Err(_) => batch.iter().map(verify).collect(),
+}
+
+/// Doubles while all is well; otherwise about half the distance between the forgeries seen so far.
+fn group_len(checked: usize, forged: usize) -> usize {
+    ((FIRST_GROUP_LEN + checked) / (1 + 2 * forged)).clamp(1, MAX_GROUP_LEN)
+}
+
+/// Finds the valid signatures of a group by halving it. One half's sum gives the other's by subtraction.
+fn accept_valid(group: &[Term], sum: EdwardsPoint, verdicts: &mut [bool]) {
+    if sum.is_small_order() {
+        group.iter().for_each(|term| verdicts[term.index] = true);
+    } else if group.len() > 1 {
+        let (left, right) = group.split_at(group.len() / 2);
+        let left_sum = weighted_sum(left);
+        accept_valid(left, left_sum, verdicts);
+        accept_valid(right, sum - left_sum, verdicts);
+    }
+}
+
+fn weighted_sum(group: &[Term]) -> EdwardsPoint {
+    let base_factor: Scalar = group.iter().map(|term| term.weighted_s).sum();
+    let factors = group.iter().map(|term| term.weight).chain(group.iter().map(|term| term.weighted_k));
+    let points = group.iter().map(|term| term.r).chain(group.iter().map(|term| term.key));
+    EdwardsPoint::vartime_multiscalar_mul(
+        factors.chain([-base_factor]),
+        points.chain([ED25519_BASEPOINT_POINT]),
+    )
+}
+
+/// One signature's part of the sum, decoded once however often its group is halved.
+struct Term {
+    index: usize,
+    r: EdwardsPoint,
+    key: EdwardsPoint,
+    /// 128 random bits: the chance that forgeries cancel in a sum is 2⁻¹²⁸.
+    weight: Scalar,
+    weighted_k: Scalar,
+    weighted_s: Scalar,
+}
+
+impl Term {
+    /// `None` if the signature is malformed, and so invalid.
+    fn decode(index: usize, signed: &Signed) -> Option<Self> {
+        let (r_bytes, s_bytes) = (signed.signature.first_chunk()?, signed.signature.last_chunk()?);
+        let s = Scalar::from_canonical_bytes(*s_bytes).into_option()?;
+        let r = CompressedEdwardsY(*r_bytes).decompress()?;
+        let key = CompressedEdwardsY(*signed.key).decompress()?;
+        let hash = Sha512::new().chain_update(r_bytes).chain_update(signed.key).chain_update(signed.message);
+        let k = Scalar::from_hash(hash);
+        let weight = Scalar::from(rand::random::<u128>());
+        Some(Self { index, r, key, weight, weighted_k: weight * k, weighted_s: weight * s })
     }
 }

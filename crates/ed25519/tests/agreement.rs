@@ -1,0 +1,237 @@
+//! Every path gives the verdict that ZIP-215 requires, wherever a signature sits in a batch.
+
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use sha2::{Digest, Sha512};
+use tidewater_ed25519::{Signed, SigningKey, verify, verify_each, verify_each_portable};
+
+#[derive(Clone, Debug)]
+struct Case {
+    key: [u8; 32],
+    message: Vec<u8>,
+    signature: [u8; 64],
+    valid: bool,
+}
+
+impl Case {
+    fn honest(rng: &mut StdRng, message_len: usize) -> Self {
+        let secret = SigningKey::from_seed(&rng.random());
+        let message: Vec<u8> = (0..message_len).map(|_| rng.random()).collect();
+        Self { key: secret.public_key(), signature: secret.sign(&message), message, valid: true }
+    }
+
+    /// Signs with the given secrets, whatever `key` and `r` encode. Valid if they differ from the true
+    /// points by small order only.
+    fn crafted(key: [u8; 32], secret: Scalar, r: [u8; 32], nonce: Scalar) -> Self {
+        let message = b"crafted".to_vec();
+        let k = Scalar::from_hash(Sha512::new().chain_update(r).chain_update(key).chain_update(&message));
+        let signature = [r, (nonce + k * secret).to_bytes()].concat().try_into().unwrap();
+        Self { key, message, signature, valid: true }
+    }
+
+    /// Adds a little-endian number to `S`, without reducing the result.
+    fn spoil_s(mut self, addend: [u8; 32]) -> Self {
+        let mut carry = 0;
+        for (byte, add) in self.signature[32..].iter_mut().zip(addend) {
+            [*byte, carry] = (u16::from(*byte) + u16::from(add) + u16::from(carry)).to_le_bytes();
+        }
+        Self { valid: false, ..self }
+    }
+
+    fn signed(&self) -> Signed<'_> {
+        Signed { key: &self.key, message: &self.message, signature: &self.signature }
+    }
+}
+
+fn assert_verdicts(cases: &[Case]) {
+    let batch: Vec<_> = cases.iter().map(Case::signed).collect();
+    let paths = [
+        ("single", batch.iter().map(verify).collect()),
+        ("portable", verify_each_portable(&batch)),
+        ("fastest", verify_each(&batch)),
+    ];
+    for (path, verdicts) in paths {
+        assert_eq!(verdicts.len(), cases.len(), "{path}");
+        for (index, (case, verdict)) in cases.iter().zip(verdicts).enumerate() {
+            assert_eq!(verdict, case.valid, "{path}, at {index} of {}: {case:02x?}", cases.len());
+        }
+    }
+}
+
+/// Checks the cases together, two at a time, and shuffled among honest neighbours.
+fn assert_verdicts_anywhere(mut cases: Vec<Case>) {
+    assert_verdicts(&cases);
+    cases.chunks(2).for_each(assert_verdicts);
+    let rng = &mut StdRng::seed_from_u64(0);
+    cases.extend((0..cases.len()).map(|_| Case::honest(rng, 144)));
+    cases.shuffle(rng);
+    assert_verdicts(&cases);
+}
+
+fn random_scalar(rng: &mut StdRng) -> Scalar {
+    Scalar::from_bytes_mod_order(rng.random())
+}
+
+fn encode(multiple: Scalar, torsion: EdwardsPoint) -> [u8; 32] {
+    (EdwardsPoint::mul_base(&multiple) + torsion).compress().0
+}
+
+/// All 38 encodings whose `y` is not reduced: from 2²⁵⁵ - 19 up, with either sign.
+fn unreduced_encodings() -> impl Iterator<Item = [u8; 32]> {
+    (0xed..=0xff).flat_map(|low| {
+        [0x7f, 0xff].map(|high| {
+            let mut bytes = [0xff; 32];
+            (bytes[0], bytes[31]) = (low, high);
+            bytes
+        })
+    })
+}
+
+fn has_small_order(encoding: &[u8; 32]) -> bool {
+    CompressedEdwardsY(*encoding).decompress().is_some_and(|point| point.is_small_order())
+}
+
+/// The eight canonical and six other encodings of the points of small order.
+fn small_order_encodings() -> Vec<[u8; 32]> {
+    let canonical = EIGHT_TORSION.map(|point| point.compress().0);
+    let sign_flipped = canonical.map(|mut bytes| {
+        bytes[31] ^= 0x80;
+        bytes
+    });
+    let mut encodings: Vec<_> = canonical
+        .into_iter()
+        .chain(sign_flipped)
+        .chain(unreduced_encodings())
+        .filter(has_small_order)
+        .collect();
+    encodings.sort_unstable();
+    encodings.dedup();
+    assert_eq!(encodings.len(), 14);
+    encodings
+}
+
+#[test]
+fn signing_matches_rfc_8032() {
+    let seed = "4ccd089b28ff96da9db6c346ec114e0f5b8a319f35aba624da8cf6ed4fb8a6fb";
+    let key = "3d4017c3e843895a92b70aa74d1b7ebc9c982ccf2ec4968cc0cd55f12af4660c";
+    let signature = "92a009a9f0d4cab8720e820b5f642540a2b27b5416503f8fb3762223ebdb69da\
+                     085ac1e43e15996e458f3613d0f11d8c387b2eaeb4302aeeb00d291612bb0c00";
+    let secret = SigningKey::from_seed(&const_hex::decode_to_array(seed).unwrap());
+    assert_eq!(const_hex::encode(secret.public_key()), key);
+    assert_eq!(const_hex::encode(secret.sign(&[0x72])), signature);
+    assert!(!format!("{secret:?}").contains(seed));
+}
+
+#[test]
+fn the_196_small_order_pairs_are_valid_only_with_s_zero() {
+    let encodings = small_order_encodings();
+    let mut cases = Vec::new();
+    for (key, r) in encodings.iter().flat_map(|key| encodings.iter().map(move |r| (*key, *r))) {
+        let case = Case::crafted(key, Scalar::ZERO, r, Scalar::ZERO);
+        cases.extend([case.clone().spoil_s(Scalar::ONE.to_bytes()), case]);
+    }
+    assert_verdicts_anywhere(cases);
+}
+
+#[test]
+fn one_small_order_point_is_hashed_as_it_was_encoded() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let cases = small_order_encodings().into_iter().flat_map(|small| {
+        let secret = random_scalar(rng);
+        let point = encode(secret, EIGHT_TORSION[0]);
+        [Case::crafted(small, Scalar::ZERO, point, secret), Case::crafted(point, secret, small, Scalar::ZERO)]
+    });
+    assert_verdicts_anywhere(cases.collect());
+}
+
+#[test]
+fn points_of_mixed_order_are_valid() {
+    let rng = &mut StdRng::seed_from_u64(2);
+    let mut cases = Vec::new();
+    for key_torsion in EIGHT_TORSION {
+        for r_torsion in EIGHT_TORSION {
+            let (secret, nonce) = (random_scalar(rng), random_scalar(rng));
+            let case = Case::crafted(encode(secret, key_torsion), secret, encode(nonce, r_torsion), nonce);
+            cases.extend([case.clone().spoil_s(Scalar::ONE.to_bytes()), case]);
+        }
+    }
+    assert_verdicts_anywhere(cases);
+}
+
+#[test]
+fn bytes_that_are_no_point_are_not_taken_for_the_identity() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    let identity = EIGHT_TORSION[0].compress().0;
+    let others = unreduced_encodings().chain((0..32).map(|_| rng.random()));
+    let cases = others.filter(|bytes| !has_small_order(bytes)).flat_map(|bytes| {
+        [(bytes, identity), (identity, bytes)]
+            .map(|(key, r)| Case { valid: false, ..Case::crafted(key, Scalar::ZERO, r, Scalar::ZERO) })
+    });
+    assert_verdicts_anywhere(cases.collect());
+}
+
+#[test]
+fn s_must_be_reduced() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let mut order = (-Scalar::ONE).to_bytes();
+    order[0] += 1;
+    let identity = EIGHT_TORSION[0].compress().0;
+    let with_s = |s| Case::crafted(identity, Scalar::ZERO, encode(s, EIGHT_TORSION[0]), s);
+    let mut cases = vec![with_s(Scalar::ZERO), with_s(-Scalar::ONE), Case::honest(rng, 144)];
+    // Fourteen times the order can be added to any `S` before it outgrows its 32 bytes.
+    for index in 0..3 * 14 {
+        cases.push(cases[index].clone().spoil_s(order));
+    }
+    assert_verdicts_anywhere(cases);
+}
+
+#[test]
+fn forgeries_do_not_cancel() {
+    let rng = &mut StdRng::seed_from_u64(5);
+    let cases = [Scalar::ONE, -Scalar::ONE].map(|error| {
+        let (secret, nonce) = (random_scalar(rng), random_scalar(rng));
+        let [key, r] = [secret, nonce].map(|multiple| encode(multiple, EIGHT_TORSION[0]));
+        Case { valid: false, ..Case::crafted(key, secret, r, nonce + error) }
+    });
+    assert_verdicts(&cases);
+}
+
+#[test]
+fn every_flipped_bit_is_caught() {
+    let honest = Case::honest(&mut StdRng::seed_from_u64(6), 16);
+    let cases = (0..(32 + 64 + 16) * 8).map(|bit| {
+        let mut case = Case { valid: false, ..honest.clone() };
+        let mut bytes = case.key.iter_mut().chain(&mut case.signature).chain(&mut case.message);
+        *bytes.nth(bit / 8).unwrap() ^= 1 << (bit % 8);
+        case
+    });
+    assert_verdicts_anywhere(cases.collect());
+}
+
+#[test]
+fn messages_of_every_length_share_a_batch() {
+    let rng = &mut StdRng::seed_from_u64(7);
+    assert_verdicts_anywhere((0..330).chain([5000]).map(|len| Case::honest(rng, len)).collect());
+}
+
+#[test]
+fn batches_of_any_length_and_share_of_forgeries() {
+    let rng = &mut StdRng::seed_from_u64(8);
+    let honest: Vec<_> = (0..900).map(|_| Case::honest(rng, 144)).collect();
+    for len in (0..=33).chain([63, 64, 65, 257, 900]) {
+        for forged_share in [0.0, 0.005, 0.05, 0.5, 1.0] {
+            let mut cases = honest[..len].to_vec();
+            for case in &mut cases {
+                if rng.random_bool(forged_share) {
+                    case.message[rng.random_range(0..144)] ^= rng.random_range(1..=u8::MAX);
+                    case.valid = false;
+                }
+            }
+            assert_verdicts(&cases);
+        }
+    }
+}
