@@ -1,1 +1,38 @@
-//! What every part of Tidewater shares.
+//! What every part of Tidewater shares: transfers, blocks, votes, certificates, receipts and the committee.
+//!
+//! Bytes that are hashed, signed, sent or stored are [Borsh](https://borsh.io): fields in order, integers
+//! little-endian. What clients see is JSON, with bytes in hex. `docs/formats.md` spells out both.
+
+mod block;
+mod certificate;
+mod committee;
+mod crypto;
+mod evidence;
+mod genesis;
+mod hash;
+mod keys;
+pub mod merkle;
+mod receipt;
+mod record;
+mod slice;
+mod slot;
+pub mod testing;
+mod text;
+mod transfer;
+mod vote;
+
+pub use block::{Block, BlockId, Body, Header, MAX_BLOCK_TRANSFERS};
+pub use certificate::{Aggregate, Certificate, Claim, Finality, Signers};
+pub use committee::{Committee, MAX_VALIDATORS, Stake, ValidatorId};
+pub use crypto::{KeySigner, Signer, Verified, Verifier};
+pub use evidence::Evidence;
+pub use genesis::{Accounts, Allocation, Chain, Entry, Genesis, GenesisError, Member, Parameters};
+pub use hash::{Domain, Hash};
+pub use keys::{AccountKey, Address, LinkKey, Signature, ValidatorKeys, VoteKey, VoteSignature};
+pub use receipt::{FinalityProof, ProofError, Receipt, SlotOutcome};
+pub use record::{PartId, Record, Recovered};
+pub use slice::{SignedSlice, SliceHeader};
+pub use slot::{Height, SLOTS_PER_WINDOW, Slot, Window};
+pub use text::{ParseHexError, decimal};
+pub use transfer::{Batch, MAX_VALIDITY_BLOCKS, Payment, Reference, TRANSFER_BYTES, Transfer, TransferId};
+pub use vote::{SignedVote, Vote};

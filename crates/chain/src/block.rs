@@ -1,0 +1,153 @@
+//! Blocks: a header that votes are cast on, and the transfers under it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::merkle::Tree;
+use crate::{Batch, Domain, Hash, Height, Slot, Transfer, TransferId};
+
+/// The most transfers that a block may hold: 3.84 MB.
+pub const MAX_BLOCK_TRANSFERS: usize = 24_000;
+
+/// Names a block. Ids order by slot.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    std::hash::Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct BlockId {
+    /// The block's slot.
+    pub slot: Slot,
+    /// The hash of its header.
+    pub hash: Hash,
+}
+
+/// Everything that a block's hash binds.
+///
+/// The white paper hashes the slices' roots (Definition 4). We hash the transfers, so a block does not depend on
+/// how it was coded: a receipt needs one short path, and a stored block can be served without its pieces.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Header {
+    /// The block's slot.
+    pub slot: Slot,
+    /// One more than its parent's height.
+    pub height: Height,
+    /// The block that it builds on.
+    pub parent: BlockId,
+    /// How many slices carried it.
+    pub slices: u16,
+    /// How many transfers it holds.
+    pub transfers: u32,
+    /// The Merkle root of those transfers.
+    pub root: Hash,
+}
+
+impl Header {
+    /// The header at slot 0. Its hash differs between chains, as every hash binds the chain's id.
+    pub const GENESIS: Self = Self {
+        slot: 0,
+        height: 0,
+        parent: BlockId { slot: 0, hash: Hash::ZERO },
+        slices: 0,
+        transfers: 0,
+        root: Hash::ZERO,
+    };
+
+    /// The block's slot and hash on the chain `chain_id`.
+    pub fn id(&self, chain_id: &Hash) -> BlockId {
+        BlockId { slot: self.slot, hash: Domain::Block.hash(chain_id, self) }
+    }
+}
+
+/// A block's transfers, with their ids and their tree.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Body {
+    transfers: Vec<Transfer>,
+    ids: Vec<TransferId>,
+    tree: Tree,
+}
+
+impl Body {
+    /// Appends `batch`.
+    pub fn extend(&mut self, batch: &Batch) {
+        self.transfers.extend_from_slice(batch.transfers());
+        self.ids.extend_from_slice(batch.ids());
+        self.tree.extend(batch.leaves());
+    }
+
+    /// The transfers, in order.
+    pub fn transfers(&self) -> &[Transfer] {
+        &self.transfers
+    }
+
+    /// Their ids.
+    pub fn ids(&self) -> &[TransferId] {
+        &self.ids
+    }
+
+    /// Their tree.
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+}
+
+impl From<&Batch> for Body {
+    fn from(batch: &Batch) -> Self {
+        let mut body = Self::default();
+        body.extend(batch);
+        body
+    }
+}
+
+/// A header together with the transfers that it commits to.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Block {
+    id: BlockId,
+    header: Header,
+    body: Body,
+}
+
+impl Block {
+    /// Makes the header for `body`.
+    pub fn seal(chain_id: &Hash, slot: Slot, parent: &Header, slices: u16, body: Body) -> Self {
+        let header = Header {
+            slot,
+            height: parent.height + 1,
+            parent: parent.id(chain_id),
+            slices,
+            transfers: body.transfers.len() as u32,
+            root: body.tree.root(),
+        };
+        Self { id: header.id(chain_id), header, body }
+    }
+
+    /// Joins a header to a body, if it is that header's body.
+    pub fn join(chain_id: &Hash, header: Header, body: Body) -> Option<Self> {
+        let fits = header.transfers as usize == body.transfers.len() && header.root == body.tree.root();
+        fits.then(|| Self { id: header.id(chain_id), header, body })
+    }
+
+    /// The block's slot and hash.
+    pub fn id(&self) -> BlockId {
+        self.id
+    }
+
+    /// The header.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// The transfers.
+    pub fn body(&self) -> &Body {
+        &self.body
+    }
+}

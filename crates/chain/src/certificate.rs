@@ -1,0 +1,252 @@
+//! The five kinds of certificate (white paper Table 6), and the two ways they prove finality (Definition 14).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockId, MAX_VALIDATORS, ProofError, Slot, ValidatorId, Verified, Verifier, Vote, VoteSignature,
+};
+
+/// A set of validators: bit `k % 8` of byte `k / 8` stands for validator `k`.
+#[derive(
+    Clone,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Signers(#[serde(with = "const_hex::serde::no_prefix")] Vec<u8>);
+
+impl Signers {
+    /// Adds `validator`, and says whether it is new.
+    pub fn insert(&mut self, validator: ValidatorId) -> bool {
+        let new = !self.contains(validator);
+        let byte = usize::from(validator / 8);
+        self.0.resize(self.0.len().max(byte + 1), 0);
+        self.0[byte] |= 1 << (validator % 8);
+        new
+    }
+
+    /// Whether `validator` is in the set.
+    pub fn contains(&self, validator: ValidatorId) -> bool {
+        self.0.get(usize::from(validator / 8)).is_some_and(|byte| byte & (1 << (validator % 8)) != 0)
+    }
+
+    /// The members, in rising order.
+    pub fn iter(&self) -> impl Iterator<Item = ValidatorId> {
+        let bits = (self.0.len() * 8).min(MAX_VALIDATORS) as ValidatorId;
+        (0..bits).filter(|&validator| self.contains(validator))
+    }
+
+    /// Whether this is the one spelling (no zero byte at the end) of a set that is not empty and lies within a
+    /// committee of `size`.
+    pub fn fits(&self, size: usize) -> bool {
+        self.0
+            .last()
+            .is_some_and(|&last| last != 0 && self.0.len() * 8 - last.leading_zeros() as usize <= size)
+    }
+}
+
+impl Extend<ValidatorId> for Signers {
+    fn extend<I: IntoIterator<Item = ValidatorId>>(&mut self, validators: I) {
+        for validator in validators {
+            self.insert(validator);
+        }
+    }
+}
+
+impl FromIterator<ValidatorId> for Signers {
+    fn from_iter<I: IntoIterator<Item = ValidatorId>>(validators: I) -> Self {
+        let mut signers = Self::default();
+        signers.extend(validators);
+        signers
+    }
+}
+
+impl std::fmt::Debug for Signers {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_set().entries(self.iter()).finish()
+    }
+}
+
+/// Many validators' signatures over one vote, summed.
+#[derive(
+    Debug,
+    Clone,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Aggregate {
+    /// Who signed.
+    pub signers: Signers,
+    /// The sum of their signatures.
+    pub signature: VoteSignature,
+}
+
+/// What a certificate certifies.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Claim {
+    /// 80% cast notar votes: the block is final after one round.
+    FastFinal(BlockId),
+    /// 60% cast notar votes.
+    Notar(BlockId),
+    /// 60% cast notar or notar-fallback votes: the block may be built on.
+    NotarFallback(BlockId),
+    /// 60% cast skip or skip-fallback votes: the slot may be passed over. It is not yet skipped for good.
+    Skip(Slot),
+    /// 60% cast final votes: the slot's notarized block is final.
+    Final(Slot),
+}
+
+impl Claim {
+    /// The slot in question.
+    pub fn slot(&self) -> Slot {
+        self.vote().slot()
+    }
+
+    /// The share of the stake that must have voted.
+    pub fn threshold_percent(&self) -> u64 {
+        match self {
+            Self::FastFinal(_) => 80,
+            _ => 60,
+        }
+    }
+
+    /// The vote that supports this claim.
+    pub fn vote(&self) -> Vote {
+        match *self {
+            Self::FastFinal(block) | Self::Notar(block) | Self::NotarFallback(block) => Vote::Notar(block),
+            Self::Skip(slot) => Vote::Skip(slot),
+            Self::Final(slot) => Vote::Final(slot),
+        }
+    }
+
+    /// The fallback vote that supports it too, if there is one.
+    pub fn fallback_vote(&self) -> Option<Vote> {
+        match *self {
+            Self::NotarFallback(block) => Some(Vote::NotarFallback(block)),
+            Self::Skip(slot) => Some(Vote::SkipFallback(slot)),
+            _ => None,
+        }
+    }
+}
+
+/// A claim and the votes for it.
+#[derive(
+    Debug,
+    Clone,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Certificate {
+    /// What is certified.
+    pub claim: Claim,
+    /// Signatures over [`Claim::vote`].
+    pub votes: Option<Aggregate>,
+    /// Signatures over [`Claim::fallback_vote`].
+    pub fallback_votes: Option<Aggregate>,
+}
+
+impl Certificate {
+    /// Checks the stake and the signatures.
+    pub fn verify(self, verifier: &dyn Verifier) -> Result<Verified<Self>, ProofError> {
+        self.check(verifier).map(|()| Verified::assume(self))
+    }
+
+    fn check(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
+        let committee = verifier.chain().committee(self.claim.slot());
+        let mut parts = Vec::with_capacity(2);
+        parts.extend(self.votes.as_ref().map(|votes| (self.claim.vote(), votes)));
+        if let Some(votes) = &self.fallback_votes {
+            parts.push((self.claim.fallback_vote().ok_or(ProofError::WrongCertificate)?, votes));
+        }
+        if !parts.iter().all(|(_, votes)| votes.signers.fits(committee.size())) {
+            return Err(ProofError::UnknownSigner);
+        }
+        // A validator that cast both the vote and its fallback counts once.
+        let voters: Signers = parts.iter().flat_map(|(_, votes)| votes.signers.iter()).collect();
+        if !committee.reaches(committee.stake_of(&voters), self.claim.threshold_percent()) {
+            return Err(ProofError::TooLittleStake);
+        }
+        let signed = parts.iter().all(|(vote, votes)| verifier.check_votes(vote, votes));
+        signed.then_some(()).ok_or(ProofError::BadSignature)
+    }
+}
+
+/// The certificates that make a block final by themselves.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Finality {
+    /// A fast-finalization certificate.
+    OneRound(Certificate),
+    /// A finalization certificate names no block, so it comes with the slot's notarization.
+    TwoRounds {
+        /// Names the block.
+        notarization: Certificate,
+        /// Makes it final.
+        finalization: Certificate,
+    },
+}
+
+impl Finality {
+    /// The block claimed to be final, if the certificates are of the right kinds and agree.
+    pub fn block(&self) -> Option<BlockId> {
+        match self {
+            Self::OneRound(Certificate { claim: Claim::FastFinal(block), .. }) => Some(*block),
+            Self::TwoRounds {
+                notarization: Certificate { claim: Claim::Notar(block), .. },
+                finalization,
+            } => (finalization.claim == Claim::Final(block.slot)).then_some(*block),
+            _ => None,
+        }
+    }
+
+    /// The one or two certificates.
+    pub fn certificates(&self) -> Vec<&Certificate> {
+        match self {
+            Self::OneRound(certificate) => vec![certificate],
+            Self::TwoRounds { notarization, finalization } => vec![notarization, finalization],
+        }
+    }
+
+    /// Checks the certificates, and returns the block that they prove final.
+    pub fn verify(&self, verifier: &dyn Verifier) -> Result<BlockId, ProofError> {
+        let block = self.block().ok_or(ProofError::WrongCertificate)?;
+        self.certificates().into_iter().try_for_each(|certificate| certificate.check(verifier))?;
+        Ok(block)
+    }
+}

@@ -1,0 +1,139 @@
+//! Signing and checking, behind two traits so that a simulator can afford millions of slots.
+
+use blst::{BLST_ERROR, min_sig as bls};
+use tidewater_ed25519::Signed;
+
+use crate::keys::VOTE_SUITE;
+use crate::{
+    Aggregate, Chain, Domain, Hash, Signature, SignedSlice, SignedVote, SliceHeader, Transfer, ValidatorId,
+    ValidatorKeys, Vote, VoteSignature,
+};
+
+/// A value whose signatures have been checked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
+pub struct Verified<T>(T);
+
+impl<T> Verified<T> {
+    /// Vouches for `value`: it was just checked, was built from checked parts, or comes from our own log.
+    pub fn assume(value: T) -> Self {
+        Self(value)
+    }
+
+    /// Gives up the mark.
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> std::ops::Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// Checks signatures for one chain. [`Chain`] is the real thing.
+pub trait Verifier: Send + Sync {
+    /// The chain whose keys are used.
+    fn chain(&self) -> &Chain;
+
+    /// The sum of `signatures`, or `None` if there are none or one is malformed.
+    fn sum(&self, signatures: &[VoteSignature]) -> Option<VoteSignature>;
+
+    /// Whether `votes` is the sum of its signers' signatures over `vote`.
+    ///
+    /// A yes says nothing of any subset, for two bad signatures can cancel. A no blames nobody until it is said of
+    /// a single signer, for good keys can sum to the identity, which is refused.
+    fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool;
+
+    /// Whether the slot's leader signed `slice`.
+    fn check_slice(&self, slice: &SignedSlice) -> bool;
+
+    /// For each transfer, whether its sender signed it.
+    fn check_transfers(&self, transfers: &[Transfer]) -> Vec<bool>;
+
+    /// Whether `voter` signed `signed`.
+    fn check_vote(&self, voter: ValidatorId, signed: &SignedVote) -> bool {
+        let votes = Aggregate { signers: [voter].into_iter().collect(), signature: signed.signature };
+        self.check_votes(&signed.vote, &votes)
+    }
+}
+
+/// Signs as one validator of one chain. [`KeySigner`] is the real thing.
+pub trait Signer: Send + Sync {
+    /// Signs a vote.
+    fn sign_vote(&self, vote: Vote) -> SignedVote;
+
+    /// Signs a slice.
+    fn sign_slice(&self, header: SliceHeader) -> SignedSlice;
+}
+
+impl Verifier for Chain {
+    fn chain(&self) -> &Chain {
+        self
+    }
+
+    fn sum(&self, signatures: &[VoteSignature]) -> Option<VoteSignature> {
+        let points: Vec<_> = signatures.iter().map(parse_point).collect::<Option<_>>()?;
+        // The subgroup check is made once, on the sum, when it is verified.
+        let sum = bls::AggregateSignature::aggregate(&points.iter().collect::<Vec<_>>(), false).ok()?;
+        Some(VoteSignature(sum.to_signature().serialize()))
+    }
+
+    fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
+        let keys: Option<Vec<_>> = votes.signers.iter().map(|signer| self.vote_key(signer)).collect();
+        let (Some(keys), Some(signature)) = (keys, parse_point(&votes.signature)) else { return false };
+        let message = Domain::Vote.message(&self.id(), vote);
+        signature.fast_aggregate_verify(true, &message, VOTE_SUITE, &keys) == BLST_ERROR::BLST_SUCCESS
+    }
+
+    fn check_slice(&self, slice: &SignedSlice) -> bool {
+        let leader = self.leader(slice.header.slot);
+        tidewater_ed25519::verify(&Signed {
+            key: &self.genesis().validators[usize::from(leader)].entry.slice_key.0,
+            message: &Domain::Slice.message(&self.id(), &slice.header),
+            signature: &slice.signature.0,
+        })
+    }
+
+    fn check_transfers(&self, transfers: &[Transfer]) -> Vec<bool> {
+        let message = |transfer: &Transfer| Domain::Transfer.message(&self.id(), &transfer.payment);
+        let messages: Vec<_> = transfers.iter().map(message).collect();
+        let signed = transfers.iter().zip(&messages).map(|(transfer, message)| Signed {
+            key: &transfer.payment.sender.0,
+            message,
+            signature: &transfer.signature.0,
+        });
+        tidewater_ed25519::verify_each(&signed.collect::<Vec<_>>())
+    }
+}
+
+pub(crate) fn parse_point(signature: &VoteSignature) -> Option<bls::Signature> {
+    bls::Signature::deserialize(&signature.0).ok()
+}
+
+/// Signs with a validator's secret keys.
+pub struct KeySigner {
+    chain_id: Hash,
+    keys: ValidatorKeys,
+}
+
+impl KeySigner {
+    /// A signer whose signatures count only on the chain `chain_id`.
+    pub fn new(chain_id: Hash, keys: ValidatorKeys) -> Self {
+        Self { chain_id, keys }
+    }
+}
+
+impl Signer for KeySigner {
+    fn sign_vote(&self, vote: Vote) -> SignedVote {
+        let signature = self.keys.vote.sign(&Domain::Vote.message(&self.chain_id, &vote), VOTE_SUITE, &[]);
+        SignedVote { vote, signature: VoteSignature(signature.serialize()) }
+    }
+
+    fn sign_slice(&self, header: SliceHeader) -> SignedSlice {
+        let signature = self.keys.slice.sign(&Domain::Slice.message(&self.chain_id, &header));
+        SignedSlice { header, signature: Signature(signature) }
+    }
+}

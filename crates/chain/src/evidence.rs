@@ -1,0 +1,63 @@
+//! Proof that a validator said two things that no correct validator says.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Chain, ProofError, SignedSlice, SignedVote, Slot, ValidatorId, Verifier};
+
+/// Two conflicting signed messages.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Evidence {
+    /// Two votes for which [`crate::Vote::conflicts_with`] holds.
+    Votes {
+        /// Who signed both.
+        voter: ValidatorId,
+        /// The votes.
+        votes: [SignedVote; 2],
+    },
+    /// Two different slices in one place, or a slice beyond the one marked last.
+    Slices([SignedSlice; 2]),
+}
+
+impl Evidence {
+    /// The slot in which it happened.
+    pub fn slot(&self) -> Slot {
+        match self {
+            Self::Votes { votes, .. } => votes[0].vote.slot(),
+            Self::Slices(slices) => slices[0].header.slot,
+        }
+    }
+
+    /// Who is accused.
+    pub fn culprit(&self, chain: &Chain) -> ValidatorId {
+        match self {
+            Self::Votes { voter, .. } => *voter,
+            Self::Slices(_) => chain.leader(self.slot()),
+        }
+    }
+
+    /// Whether the two messages conflict, whoever signed them.
+    pub fn conflicts(&self) -> bool {
+        match self {
+            Self::Votes { votes: [a, b], .. } => a.vote.conflicts_with(&b.vote),
+            Self::Slices([a, b]) => {
+                let (a, b) = (a.header, b.header);
+                let beyond_last = (a.last && b.index > a.index) || (b.last && a.index > b.index);
+                a.slot == b.slot && a != b && (a.index == b.index || beyond_last)
+            }
+        }
+    }
+
+    /// Checks the conflict and both signatures, and returns the culprit.
+    pub fn verify(&self, verifier: &dyn Verifier) -> Result<ValidatorId, ProofError> {
+        if !self.conflicts() {
+            return Err(ProofError::NoConflict);
+        }
+        let signed = match self {
+            Self::Votes { voter, votes } => votes.iter().all(|vote| verifier.check_vote(*voter, vote)),
+            Self::Slices(slices) => slices.iter().all(|slice| verifier.check_slice(slice)),
+        };
+        signed.then(|| self.culprit(verifier.chain())).ok_or(ProofError::BadSignature)
+    }
+}

@@ -1,0 +1,271 @@
+//! The genesis file, and the [`Chain`] that a checked one defines.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use blst::{BLST_ERROR, min_sig as bls};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::crypto::parse_point;
+use crate::keys::POSSESSION_SUITE;
+use crate::{
+    Address, BlockId, Committee, Domain, Hash, Header, LinkKey, MAX_VALIDATORS, Slot, Stake, ValidatorId,
+    ValidatorKeys, VoteKey, VoteSignature,
+};
+
+/// All that a client needs to check a receipt. Its hash is the chain's id.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// A name for people.
+    pub name: String,
+    /// The settings that all validators must share.
+    pub parameters: Parameters,
+    /// The validators. A validator's id is its place in this list.
+    pub validators: Vec<Member>,
+    /// Commits to the opening balances, which are in a file of their own that only validators need.
+    pub accounts: Accounts,
+}
+
+/// The settings that all validators must share.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// The time from one block to the next.
+    pub slot_ms: u32,
+    /// No relay carries more than this percentage of an equal share of the pieces. `None` follows stake alone.
+    pub relay_cap_percent: Option<u32>,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self { slot_ms: 400, relay_cap_percent: None }
+    }
+}
+
+/// A validator and its stake.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// Its voting weight.
+    pub stake: Stake,
+    /// What it published.
+    pub entry: Entry,
+}
+
+/// What a validator publishes to join a launch.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Entry {
+    /// A name for people.
+    pub name: String,
+    /// Where other validators reach it over UDP, as `host:port`.
+    pub address: String,
+    /// Checks its votes.
+    pub vote_key: VoteKey,
+    /// Checks its slices.
+    pub slice_key: Address,
+    /// Authenticates its links.
+    pub link_key: LinkKey,
+    /// The vote key's signature over the fields above. It proves possession, without which one validator could
+    /// choose a key that cancels the others' and sign for them all.
+    pub proof: VoteSignature,
+}
+
+impl Entry {
+    /// Signs an entry for `keys`.
+    pub fn new(keys: &ValidatorKeys, name: String, address: String, link_key: LinkKey) -> Self {
+        let (vote_key, slice_key) = (keys.vote_key(), keys.slice_key());
+        let mut entry = Self { name, address, vote_key, slice_key, link_key, proof: VoteSignature([0; 96]) };
+        entry.proof = VoteSignature(keys.vote.sign(&entry.message(), POSSESSION_SUITE, &[]).serialize());
+        entry
+    }
+
+    /// Whether the holder of the vote key signed this entry.
+    pub fn is_signed(&self) -> bool {
+        let (Ok(key), Some(proof)) = (bls::PublicKey::uncompress(&self.vote_key.0), parse_point(&self.proof))
+        else {
+            return false;
+        };
+        proof.verify(true, &self.message(), POSSESSION_SUITE, &[], &key, true) == BLST_ERROR::BLST_SUCCESS
+    }
+
+    fn message(&self) -> Vec<u8> {
+        borsh::to_vec(&(&self.name, &self.address, self.vote_key, self.slice_key, self.link_key))
+            .expect("writing to memory cannot fail")
+    }
+}
+
+/// One opening balance. The accounts file is a run of these, 40 bytes each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Allocation {
+    /// The account.
+    pub address: Address,
+    /// What it holds at genesis.
+    pub balance: u64,
+}
+
+/// A commitment to the opening balances.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Accounts {
+    /// How many there are.
+    pub count: u64,
+    /// Their sum, which no transfer changes. As it fits a `u64`, no balance can overflow.
+    #[serde(with = "crate::decimal")]
+    pub supply: u64,
+    /// The SHA-256 of the accounts file.
+    pub hash: Hash,
+}
+
+impl Accounts {
+    /// Commits to `allocations`.
+    pub fn of(allocations: impl IntoIterator<Item = Allocation>) -> Result<Self, GenesisError> {
+        let (mut count, mut supply, mut hasher) = (0, 0u64, Sha256::new());
+        for Allocation { address, balance } in allocations {
+            count += 1;
+            supply = supply.checked_add(balance).ok_or(GenesisError::Supply)?;
+            hasher.update(address.0);
+            hasher.update(balance.to_le_bytes());
+        }
+        Ok(Self { count, supply, hash: Hash(hasher.finalize().into()) })
+    }
+}
+
+/// Why a genesis defines no chain.
+#[derive(Debug, thiserror::Error)]
+pub enum GenesisError {
+    /// Not the JSON of a genesis.
+    #[error("this is not a genesis file ({0}); get a fresh copy from whoever launched the chain")]
+    Syntax(#[from] serde_json::Error),
+    /// Too few or too many validators.
+    #[error("a genesis must list from 1 to {MAX_VALIDATORS} validators, and this one lists {0}")]
+    Size(usize),
+    /// A stake of zero, or too much in all.
+    #[error("every validator needs some stake, and the total must be below 2^53")]
+    Stake,
+    /// The balances overflow.
+    #[error("the opening balances must add up to less than 2^64")]
+    Supply,
+    /// A parameter is out of range.
+    #[error("slot_ms must be from 50 to 60000, and relay_cap_percent, if given, at least 100")]
+    Parameters,
+    /// Two validators share a key.
+    #[error("validator {0:?} shares a key with another; each must make its own keys")]
+    SharedKey(String),
+    /// A bad proof of possession.
+    #[error("the entry of validator {0:?} is not signed by its vote key; ask it for its entry again")]
+    Possession(String),
+}
+
+impl Genesis {
+    /// The chain's id, which every signature binds.
+    pub fn chain_id(&self) -> Hash {
+        Domain::Genesis.hash(&Hash::ZERO, self)
+    }
+
+    fn check_shape(&self) -> Result<(), GenesisError> {
+        if !(1..=MAX_VALIDATORS).contains(&self.validators.len()) {
+            return Err(GenesisError::Size(self.validators.len()));
+        }
+        let total: u128 = self.validators.iter().map(|member| u128::from(member.stake)).sum();
+        if total >= 1 << 53 || self.validators.iter().any(|member| member.stake == 0) {
+            return Err(GenesisError::Stake);
+        }
+        let Parameters { slot_ms, relay_cap_percent } = self.parameters;
+        if !(50..=60_000).contains(&slot_ms) || relay_cap_percent.is_some_and(|cap| cap < 100) {
+            return Err(GenesisError::Parameters);
+        }
+        let mut keys = HashSet::<&[u8]>::new();
+        for Member { entry, .. } in &self.validators {
+            if !(keys.insert(&entry.vote_key.0)
+                && keys.insert(&entry.slice_key.0)
+                && keys.insert(&entry.link_key.0))
+            {
+                return Err(GenesisError::SharedKey(entry.name.clone()));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A genesis that has been checked, ready to answer questions.
+#[derive(Debug)]
+pub struct Chain {
+    genesis: Genesis,
+    id: Hash,
+    committee: Committee,
+    vote_keys: Vec<bls::PublicKey>,
+}
+
+impl Chain {
+    /// Parses and checks a genesis file.
+    pub fn from_json(json: &[u8]) -> Result<Self, GenesisError> {
+        Self::new(serde_json::from_slice(json)?)
+    }
+
+    /// Checks `genesis`, with every proof of possession: about a millisecond a validator.
+    pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
+        genesis.check_shape()?;
+        match genesis.validators.iter().find(|member| !member.entry.is_signed()) {
+            Some(member) => Err(GenesisError::Possession(member.entry.name.clone())),
+            None => Self::reopen(genesis),
+        }
+    }
+
+    /// Like [`Self::new`] without the proofs of possession, for a genesis whose chain id is known to have passed.
+    pub fn reopen(genesis: Genesis) -> Result<Self, GenesisError> {
+        genesis.check_shape()?;
+        let parse = |Member { entry, .. }: &Member| {
+            bls::PublicKey::uncompress(&entry.vote_key.0)
+                .map_err(|_| GenesisError::Possession(entry.name.clone()))
+        };
+        let vote_keys = genesis.validators.iter().map(parse).collect::<Result<_, _>>()?;
+        let id = genesis.chain_id();
+        let committee = Committee::new(id, genesis.validators.iter().map(|member| member.stake));
+        Ok(Self { genesis, id, committee, vote_keys })
+    }
+
+    /// The chain's id.
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+
+    /// The genesis.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The block at slot 0.
+    pub fn genesis_block(&self) -> BlockId {
+        Header::GENESIS.id(&self.id)
+    }
+
+    /// The committee that decides a slot. There is one epoch so far, but callers name the slot so that more can
+    /// follow.
+    pub fn committee(&self, _slot: Slot) -> &Committee {
+        &self.committee
+    }
+
+    /// The leader of `slot`.
+    pub fn leader(&self, slot: Slot) -> ValidatorId {
+        self.committee(slot).leader(slot)
+    }
+
+    /// The time from one block to the next: Δ_block.
+    pub fn slot_time(&self) -> Duration {
+        Duration::from_millis(self.genesis.parameters.slot_ms.into())
+    }
+
+    /// The validator that votes with `key`.
+    pub fn validator_with(&self, key: &VoteKey) -> Option<ValidatorId> {
+        let place = self.genesis.validators.iter().position(|member| member.entry.vote_key == *key);
+        place.map(|place| place as ValidatorId)
+    }
+
+    pub(crate) fn vote_key(&self, validator: ValidatorId) -> Option<&bls::PublicKey> {
+        self.vote_keys.get(usize::from(validator))
+    }
+}

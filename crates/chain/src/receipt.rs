@@ -1,0 +1,115 @@
+//! Proofs that anyone can check offline against the genesis file.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockId, Finality, Hash, Header, Slot, Transfer, Verifier, merkle};
+
+/// Why a proof proves nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// The certificates are of the wrong kind, or about different slots.
+    #[error("the certificates are not of a kind that proves this")]
+    WrongCertificate,
+    /// The set of signers is empty, padded, or reaches beyond the committee.
+    #[error("the certificate's signers are not a set of this chain's validators")]
+    UnknownSigner,
+    /// The signers hold less stake than the certificate needs.
+    #[error("the certificate's signers hold too little stake")]
+    TooLittleStake,
+    /// A signature is wrong.
+    #[error("a signature is wrong: the proof is forged or damaged, or the genesis is another chain's")]
+    BadSignature,
+    /// The headers are not a chain that ends at the certified block.
+    #[error("the headers do not lead to the certified block: the proof is forged, or from another chain")]
+    BrokenChain,
+    /// The Merkle path does not lead to the header's root.
+    #[error("the transfer is not at that place in that block")]
+    NotIncluded,
+    /// The block neither fills nor passes over the slot.
+    #[error("the proof is about another slot")]
+    WrongSlot,
+    /// A correct validator could have signed both messages.
+    #[error("the two messages do not conflict")]
+    NoConflict,
+}
+
+/// Proves a block final.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinalityProof {
+    /// The block.
+    pub header: Header,
+    /// Where finality came through a descendant, the headers from the block's child up to that descendant.
+    pub descendants: Vec<Header>,
+    /// The certificates of the last descendant, or of the block if there is none.
+    pub finality: Finality,
+}
+
+impl FinalityProof {
+    /// Checks the proof, and returns the id of the block in `header`.
+    pub fn verify(&self, verifier: &dyn Verifier) -> Result<BlockId, ProofError> {
+        let chain_id = verifier.chain().id();
+        let block = self.header.id(&chain_id);
+        let certified = self
+            .descendants
+            .iter()
+            .try_fold(block, |parent, header| (header.parent == parent).then(|| header.id(&chain_id)));
+        if certified.is_none() || certified != self.finality.block() {
+            return Err(ProofError::BrokenChain);
+        }
+        self.finality.verify(verifier).map(|_| block)
+    }
+
+    /// Checks the proof, and returns what it says of `slot`.
+    ///
+    /// Only a final block's parent link skips a slot for good. A skip certificate does not: the slot may also hold
+    /// a notar-fallback certificate, and its block may yet become final as an ancestor.
+    pub fn verify_slot(&self, slot: Slot, verifier: &dyn Verifier) -> Result<SlotOutcome, ProofError> {
+        let block = self.verify(verifier)?;
+        if slot == block.slot {
+            Ok(SlotOutcome::Final(block))
+        } else if self.header.parent.slot < slot && slot < block.slot {
+            Ok(SlotOutcome::Skipped)
+        } else {
+            Err(ProofError::WrongSlot)
+        }
+    }
+}
+
+/// The irrevocable outcome of a slot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SlotOutcome {
+    /// This block is final.
+    Final(BlockId),
+    /// No block of the slot will ever be final.
+    Skipped,
+}
+
+/// Proves that a transfer has taken effect for good. Blocks hold only transfers that succeed, so to be included is
+/// to be paid.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The transfer.
+    pub transfer: Transfer,
+    /// Its place in the block.
+    pub index: u32,
+    /// The Merkle path from its leaf to the header's root.
+    pub path: Vec<Hash>,
+    /// The block, and why it is final.
+    pub block: FinalityProof,
+}
+
+impl Receipt {
+    /// Checks the whole receipt.
+    pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
+        self.block.header.check_inclusion(&self.transfer, self.index, &self.path)?;
+        self.block.verify(verifier).map(drop)
+    }
+}
+
+impl Header {
+    /// Checks that `path` proves `transfer` to be at `index` in this block.
+    pub fn check_inclusion(&self, transfer: &Transfer, index: u32, path: &[Hash]) -> Result<(), ProofError> {
+        let root = merkle::climb(transfer.leaf(), index as usize, self.transfers as usize, path);
+        (root == Some(self.root)).then_some(()).ok_or(ProofError::NotIncluded)
+    }
+}

@@ -1,0 +1,71 @@
+//! What a validator writes to its log, and what it gets back after a restart.
+
+use std::sync::Arc;
+
+use crate::{Batch, Block, Certificate, Evidence, Finality, Header, Height, SignedVote, Slot};
+
+/// Names a run of transfers until the validator stops.
+pub type PartId = u64;
+
+/// One entry of the log. Entries become durable in the order in which they were written.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Record {
+    /// Transfers of a block that is still arriving, written now so that the sync before the vote is small.
+    Part {
+        /// How the block's record will refer to them.
+        id: PartId,
+        /// The block's slot. Parts that no block has claimed are garbage once the slot is decided.
+        slot: Slot,
+        /// The transfers.
+        batch: Arc<Batch>,
+    },
+    /// A block. If it is already stored as final, this copy replaces a damaged one.
+    Block {
+        /// Its header.
+        header: Header,
+        /// The parts that make up its transfers, in order.
+        parts: Vec<PartId>,
+    },
+    /// The block after the last final one, which is already in the log, is final.
+    Final {
+        /// The block.
+        block: Arc<Block>,
+        /// Its certificates, or `None` if it is final through a descendant whose record follows later.
+        finality: Option<Finality>,
+    },
+    /// Better certificates for a block that is already final: one round for two, or any for none.
+    Upgrade {
+        /// The block's height.
+        height: Height,
+        /// The certificates.
+        finality: Finality,
+    },
+    /// One of our own votes.
+    Vote(SignedVote),
+    /// A certificate that we acted on.
+    Certificate(Certificate),
+    /// We are about to sign slices in the window that starts at this slot.
+    Leading(Slot),
+    /// The log holds all that we signed from this slot on. Below it, we may have signed what we no longer know.
+    Fence(Slot),
+    /// Another validator's proven misconduct.
+    Evidence(Evidence),
+}
+
+/// What a log held at start-up, besides the final chain.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Recovered {
+    /// The last [`Record::Fence`]. A log made by `init` begins with a fence at 0. `None` means that the log was
+    /// missing, or damaged after its last fence, and so cannot vouch for what we signed.
+    pub fence: Option<Slot>,
+    /// The certificates of the last final block, if it has its own.
+    pub finality: Option<Finality>,
+    /// Our votes in the last final block's slot and later.
+    pub votes: Vec<SignedVote>,
+    /// Certificates for the last final block's slot and later.
+    pub certificates: Vec<Certificate>,
+    /// The highest [`Record::Leading`], or 0.
+    pub led: Slot,
+    /// Whole blocks in slots after the last final block's, by slot.
+    pub blocks: Vec<Arc<Block>>,
+}
