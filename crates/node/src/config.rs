@@ -1,0 +1,142 @@
+//! The validator's config file.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+const DEFAULT_WORKERS: usize = 4;
+const MAX_WORKERS: usize = 256;
+
+/// How to run one validator. [`Config::render`] explains each setting.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The genesis file.
+    pub genesis: PathBuf,
+    /// The opening balances.
+    pub accounts: PathBuf,
+    /// The file that holds this validator's seed.
+    pub key: PathBuf,
+    /// The folder for the log and the final chain.
+    pub data_dir: PathBuf,
+    /// Where to listen for other validators. `None` is every interface, on the port that genesis gives.
+    pub listen: Option<SocketAddr>,
+    /// Where to serve HTTP.
+    pub api: SocketAddr,
+    /// How many threads check blocks. `None` is one a core, up to four.
+    pub workers: Option<usize>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            genesis: "genesis.json".into(),
+            accounts: "accounts.bin".into(),
+            key: "validator.key".into(),
+            data_dir: "data".into(),
+            listen: None,
+            api: (Ipv4Addr::LOCALHOST, 8700).into(),
+            workers: None,
+        }
+    }
+}
+
+impl Config {
+    /// Reads a config file. Relative paths in it are taken from the file's own folder.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref();
+        let text = fs::read_to_string(path)
+            .with_context(|| format!("cannot read the config file {}; check the path", path.display()))?;
+        let mut config = Self::parse(&text)
+            .with_context(|| format!("the config file {} has a mistake; correct it", path.display()))?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        for file in [&mut config.genesis, &mut config.accounts, &mut config.key, &mut config.data_dir] {
+            *file = folder.join(&*file);
+        }
+        Ok(config)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text)?;
+        ensure!(
+            (1..=MAX_WORKERS).contains(&config.worker_count()),
+            "workers must be from 1 to {MAX_WORKERS}"
+        );
+        Ok(config)
+    }
+
+    /// How many threads check blocks on this machine.
+    pub fn worker_count(&self) -> usize {
+        let cores = || thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        self.workers.unwrap_or_else(|| cores().min(DEFAULT_WORKERS))
+    }
+
+    /// This config as a file with comments.
+    pub fn render(&self) -> String {
+        let quote = |path: &Path| toml::Value::from(path.to_string_lossy().as_ref());
+        let [genesis, accounts, key, data_dir] =
+            [&self.genesis, &self.accounts, &self.key, &self.data_dir].map(|path| quote(path));
+        let listen =
+            self.listen.map_or("# listen = \"0.0.0.0:8600\"".into(), |at| format!("listen = \"{at}\""));
+        let workers = self.workers.map_or("# workers = 4".into(), |count| format!("workers = {count}"));
+        let api = self.api;
+        format!(
+            r#"# A Tidewater validator. Relative paths are taken from this file's folder.
+
+# The chain's genesis, and the opening balances that it commits to. All validators have the same two files.
+genesis = {genesis}
+accounts = {accounts}
+
+# This validator's secret. Only its owner may read the file. Never run two validators with one key.
+key = {key}
+
+# The log and the final chain. Every vote is synced here before it is sent, so use a fast local disk.
+data_dir = {data_dir}
+
+# Where other validators reach this one, over UDP. By default: every interface, on the port given in genesis.
+{listen}
+
+# Where clients reach it, over HTTP. To serve other machines, put a proxy with TLS in front or use "0.0.0.0:8700".
+api = "{api}"
+
+# Threads that decode blocks and check their signatures. By default: one a core, up to four.
+{workers}
+"#
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rendered_config_reads_back_the_same() {
+        let listen = Some("[::1]:9000".parse().unwrap());
+        let full = Config { key: "a \"b\"/c".into(), listen, workers: Some(3), ..Config::default() };
+        for config in [Config::default(), full] {
+            assert_eq!(format!("{:?}", Config::parse(&config.render()).unwrap()), format!("{config:?}"));
+        }
+    }
+
+    #[test]
+    fn paths_are_relative_to_the_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("validator.toml");
+        fs::write(&path, "key = \"/etc/key\"\ndata_dir = \"here\"").unwrap();
+        let config = Config::load(&path).unwrap();
+        assert_eq!((config.key, config.data_dir), ("/etc/key".into(), dir.path().join("here")));
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        for (text, named) in [("wrokers = 2", "wrokers"), ("workers = 0", "workers"), ("api = \"x\"", "api")]
+        {
+            assert!(Config::parse(text).unwrap_err().to_string().contains(named), "{text}");
+        }
+    }
+}
