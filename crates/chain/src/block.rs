@@ -24,6 +24,7 @@ pub const MAX_BLOCK_TRANSFERS: usize = 24_000;
     Serialize,
     Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct BlockId {
     /// The block's slot.
     pub slot: Slot,
@@ -36,6 +37,7 @@ pub struct BlockId {
 /// The white paper hashes the slices' roots (Definition 4). We hash the transfers, so a block does not depend on
 /// how it was coded: a receipt needs one short path, and a stored block can be served without its pieces.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Header {
     /// The block's slot.
     pub slot: Slot,

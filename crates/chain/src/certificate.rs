@@ -21,6 +21,8 @@ use crate::{
     Serialize,
     Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^([0-9a-f]{2})*$"))]
 pub struct Signers(#[serde(with = "const_hex::serde::no_prefix")] Vec<u8>);
 
 impl Signers {
@@ -89,6 +91,7 @@ impl std::fmt::Debug for Signers {
     Serialize,
     Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Aggregate {
     /// Who signed.
     pub signers: Signers,
@@ -112,6 +115,7 @@ pub struct Aggregate {
     Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub enum Claim {
     /// 80% cast notar votes: the block is final after one round.
     FastFinal(BlockId),
@@ -172,6 +176,7 @@ impl Claim {
     Serialize,
     Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Certificate {
     /// What is certified.
     pub claim: Claim,
@@ -210,6 +215,7 @@ impl Certificate {
 /// The certificates that make a block final by themselves.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub enum Finality {
     /// A fast-finalization certificate.
     OneRound(Certificate),

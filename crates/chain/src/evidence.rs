@@ -8,6 +8,7 @@ use crate::{Chain, ProofError, SignedSlice, SignedVote, Slot, ValidatorId, Verif
 /// Two conflicting signed messages.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub enum Evidence {
     /// Two votes for which [`crate::Vote::conflicts_with`] holds.
     Votes {

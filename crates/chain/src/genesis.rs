@@ -18,6 +18,7 @@ use crate::{
 /// All that a client needs to check a receipt. Its hash is the chain's id.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Genesis {
     /// A name for people.
     pub name: String,
@@ -32,6 +33,7 @@ pub struct Genesis {
 /// The settings that all validators must share.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Parameters {
     /// The time from one block to the next.
     pub slot_ms: u32,
@@ -48,6 +50,7 @@ impl Default for Parameters {
 /// A validator and its stake.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Member {
     /// Its voting weight.
     pub stake: Stake,
@@ -58,6 +61,7 @@ pub struct Member {
 /// What a validator publishes to join a launch.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Entry {
     /// A name for people.
     pub name: String,
@@ -110,11 +114,13 @@ pub struct Allocation {
 /// A commitment to the opening balances.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Accounts {
     /// How many there are.
     pub count: u64,
     /// Their sum, which no transfer changes. As it fits a `u64`, no balance can overflow.
     #[serde(with = "crate::decimal")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^[0-9]{1,20}$"))]
     pub supply: u64,
     /// The SHA-256 of the accounts file.
     pub hash: Hash,

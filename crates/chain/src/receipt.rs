@@ -1,5 +1,6 @@
 //! Proofs that anyone can check offline against the genesis file.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{BlockId, Finality, Hash, Header, Slot, Transfer, Verifier, merkle};
@@ -34,7 +35,8 @@ pub enum ProofError {
 }
 
 /// Proves a block final.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FinalityProof {
     /// The block.
     pub header: Header,
@@ -87,6 +89,7 @@ pub enum SlotOutcome {
 /// Proves that a transfer has taken effect for good. Blocks hold only transfers that succeed, so to be included is
 /// to be paid.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Receipt {
     /// The transfer.
     pub transfer: Transfer,

@@ -7,6 +7,7 @@ use crate::{Hash, Signature, Slot};
 
 /// Fixes a slice's place, the shape of its code, and every byte of its pieces.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct SliceHeader {
     /// The slot of the slice's block.
     pub slot: Slot,
@@ -24,6 +25,7 @@ pub struct SliceHeader {
 
 /// A slice header and its leader's signature.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct SignedSlice {
     /// What was signed.
     pub header: SliceHeader,

@@ -49,6 +49,20 @@ macro_rules! hex_bytes {
                 $crate::text::parse(deserializer)
             }
         }
+
+        #[cfg(feature = "openapi")]
+        impl utoipa::PartialSchema for $name {
+            fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+                utoipa::openapi::ObjectBuilder::new()
+                    .schema_type(utoipa::openapi::Type::String)
+                    .description(Some(concat!("The hex of ", $what, ".")))
+                    .pattern(Some(format!("^[0-9a-f]{{{}}}$", $bytes * 2)))
+                    .into()
+            }
+        }
+
+        #[cfg(feature = "openapi")]
+        impl utoipa::ToSchema for $name {}
     };
 }
 pub(crate) use hex_bytes;

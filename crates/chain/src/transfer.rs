@@ -23,6 +23,7 @@ hex_bytes!(
 
 /// What a sender signs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Payment {
     /// Who pays.
     pub sender: Address,
@@ -30,6 +31,7 @@ pub struct Payment {
     pub receiver: Address,
     /// How much, in the smallest unit.
     #[serde(with = "crate::decimal")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^[0-9]{1,20}$"))]
     pub amount: u64,
     /// The sender's own label.
     pub reference: Reference,
@@ -39,6 +41,7 @@ pub struct Payment {
 
 /// A payment and its sender's signature.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Transfer {
     /// What was signed.
     pub payment: Payment,

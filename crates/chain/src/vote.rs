@@ -21,6 +21,7 @@ use crate::{BlockId, Slot, VoteSignature};
     Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub enum Vote {
     /// First round: this block is valid, and I hold it.
     Notar(BlockId),
@@ -70,6 +71,7 @@ impl Vote {
     Serialize,
     Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct SignedVote {
     /// What was signed.
     pub vote: Vote,

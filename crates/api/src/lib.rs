@@ -1,0 +1,33 @@
+//! What the HTTP API sends and takes, shared by the node and the client. `docs/api.md` describes the routes.
+//!
+//! Nothing here has been checked. `tidewater-client` checks it against the genesis.
+
+mod block;
+mod problem;
+mod query;
+mod status;
+mod stream;
+mod transfer;
+
+pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES};
+pub use problem::{Code, Problem};
+pub use query::{Account, Event, EvidenceList, SlotStatus, ValidatorInfo, Validators};
+pub use status::{Health, Phase, Stall, Status, Tally};
+pub use stream::{HEARTBEAT_INTERVAL, Inclusion, Rejection, StreamEvent};
+pub use transfer::{DEFAULT_WAIT_MS, MAX_TRANSFER_JSON_BYTES, MAX_WAIT_MS, SubmitQuery, TransferStatus};
+
+/// The media type of a stream: one JSON value a line.
+pub const NDJSON: &str = "application/x-ndjson";
+
+/// The media type of blocks in their binary form.
+pub const BINARY: &str = "application/octet-stream";
+
+/// The media type of a [`Problem`].
+pub const PROBLEM_JSON: &str = "application/problem+json";
+
+/// Appends `value` to `out` as a line of an [`NDJSON`] stream.
+pub fn write_line(value: &impl serde::Serialize, out: &mut Vec<u8>) {
+    serde_json::to_writer(&mut *out, value)
+        .expect("the API's types are all JSON, and memory takes any write");
+    out.push(b'\n');
+}

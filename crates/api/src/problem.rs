@@ -1,0 +1,138 @@
+//! The one shape of every error (RFC 9457).
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// What went wrong. These names never change, so programs may act on them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The body, the path or the query cannot be read.
+    Malformed,
+    /// The body or the line is too long.
+    TooLarge,
+    /// The sender did not sign this payment for this chain.
+    BadSignature,
+    /// The chain has passed the transfer's last height without it.
+    Expired,
+    /// The transfer's last height is too far ahead.
+    TooEarly,
+    /// The amount is zero.
+    ZeroAmount,
+    /// The sender cannot pay, as far as this validator has seen.
+    InsufficientFunds,
+    /// The validator has too much to do.
+    Busy,
+    /// The validator has not yet caught up with the chain.
+    CatchingUp,
+    /// There is no such route or block.
+    NotFound,
+    /// The route does not take this method.
+    MethodNotAllowed,
+    /// The validator cannot read this now, as when it is fetching a damaged block again.
+    Unavailable,
+    /// A code from a later version.
+    #[serde(other)]
+    Other,
+}
+
+impl Code {
+    /// The HTTP status that goes with it.
+    pub fn status(self) -> u16 {
+        self.facts().0
+    }
+
+    /// The code as JSON spells it.
+    pub fn name(self) -> &'static str {
+        self.facts().1
+    }
+
+    /// Whether the same request may well succeed a moment later, or at another validator.
+    pub fn is_transient(self) -> bool {
+        self.status() == 429 || self.status() >= 500
+    }
+
+    fn facts(self) -> (u16, &'static str, &'static str) {
+        match self {
+            Self::Malformed => (400, "malformed", "The request cannot be read"),
+            Self::TooLarge => (413, "too_large", "The request is too large"),
+            Self::BadSignature => (422, "bad_signature", "The signature is wrong"),
+            Self::Expired => (422, "expired", "The transfer has expired"),
+            Self::TooEarly => (422, "too_early", "The transfer expires too far ahead"),
+            Self::ZeroAmount => (422, "zero_amount", "The amount is zero"),
+            Self::InsufficientFunds => (422, "insufficient_funds", "The sender has too little money"),
+            Self::Busy => (429, "busy", "The validator is busy"),
+            Self::CatchingUp => (503, "catching_up", "The validator is catching up"),
+            Self::NotFound => (404, "not_found", "There is no such thing"),
+            Self::MethodNotAllowed => (405, "method_not_allowed", "The route does not take this method"),
+            Self::Unavailable => (503, "unavailable", "The validator cannot answer this now"),
+            Self::Other => (500, "other", "Something went wrong"),
+        }
+    }
+
+    /// What to do about it.
+    pub fn advice(self) -> &'static str {
+        match self {
+            Self::Malformed | Self::NotFound | Self::MethodNotAllowed => {
+                "compare the request with /openapi.json"
+            }
+            Self::TooLarge => "send one transfer a request, or one a line to /v1/transfers/stream",
+            Self::BadSignature => "sign the payment with the sender's key, for the chain id in /v1/status",
+            Self::Expired => "it will never take effect; sign a new transfer with a later `expires`",
+            Self::TooEarly => "set `expires` to at most 256 above the height in /v1/status",
+            Self::ZeroAmount => "send at least 1",
+            Self::InsufficientFunds => {
+                "fund the sender or send less; the transfer stays valid until it expires"
+            }
+            Self::Busy | Self::CatchingUp | Self::Unavailable | Self::Other => {
+                "send the same request again in a moment, or to another validator"
+            }
+        }
+    }
+}
+
+impl std::fmt::Display for Code {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+/// An error, as `application/problem+json`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{title} ({code}): {detail}")]
+pub struct Problem {
+    /// `urn:tidewater:problem:` and the code.
+    #[serde(rename = "type")]
+    pub kind: String,
+    /// The code in words.
+    pub title: String,
+    /// The HTTP status.
+    pub status: u16,
+    /// What is wrong and what to do, for people.
+    pub detail: String,
+    /// What is wrong, for programs.
+    pub code: Code,
+    /// How long to wait before trying again. `Retry-After` says the same in whole seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+impl Problem {
+    /// A problem whose `detail` says what is wrong and what to do.
+    pub fn new(code: Code, detail: impl Into<String>) -> Self {
+        let (status, name, title) = code.facts();
+        let kind = format!("urn:tidewater:problem:{name}");
+        Self { kind, title: title.to_owned(), status, detail: detail.into(), code, retry_after_ms: None }
+    }
+
+    /// Adds how long to wait.
+    pub fn retry_after(self, wait: std::time::Duration) -> Self {
+        Self { retry_after_ms: Some(wait.as_millis().try_into().unwrap_or(u64::MAX)), ..self }
+    }
+}
+
+impl From<Code> for Problem {
+    fn from(code: Code) -> Self {
+        Self::new(code, code.advice())
+    }
+}

@@ -1,0 +1,79 @@
+//! How a validator is doing, by its own account.
+
+use serde::{Deserialize, Serialize};
+use tidewater_chain::{Hash, Vote};
+use utoipa::ToSchema;
+
+/// What a validator goes through after every start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It is finding out how far the chain has come, or fetching it. It answers no question about the chain.
+    CatchingUp,
+    /// It has the chain and serves clients, but sits out the windows that its earlier self might have reached.
+    Observing,
+    /// It votes and leads.
+    Voting,
+}
+
+/// The answer of `GET /health` when all is well.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Health {
+    /// The validator's phase.
+    pub phase: Phase,
+    /// The height of its last final block.
+    pub height: u64,
+}
+
+/// The answer of `GET /v1/status`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The program's version.
+    pub version: String,
+    /// The chain's id.
+    pub chain_id: Hash,
+    /// The validator's place in the genesis.
+    pub validator: u16,
+    /// Its name there.
+    pub name: String,
+    /// Its phase.
+    pub phase: Phase,
+    /// Whether `/health` answers 200.
+    pub healthy: bool,
+    /// The height of its last final block.
+    pub height: u64,
+    /// The slot of that block.
+    pub slot: u64,
+    /// The highest slot that it knows to be final. It is ahead of `slot` while blocks are being fetched.
+    pub finalized_slot: u64,
+    /// The time since a block last became final here.
+    pub since_final_ms: u64,
+    /// The stake that it has lately heard from, its own included.
+    pub heard_stake: u64,
+    /// All the stake.
+    pub total_stake: u64,
+    /// The validators that it has not lately heard from.
+    pub silent: Vec<u16>,
+    /// How many submitted transfers it is still forwarding.
+    pub pending: u64,
+    /// Where the chain is stuck, if it is.
+    pub stall: Option<Stall>,
+}
+
+/// A slot that gets no certificate.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stall {
+    /// The slot.
+    pub slot: u64,
+    /// How its first-round votes have fallen.
+    pub first_round: Vec<Tally>,
+}
+
+/// The stake behind a vote.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Tally {
+    /// The vote.
+    pub vote: Vote,
+    /// The stake that cast it.
+    pub stake: u64,
+}

@@ -1,0 +1,121 @@
+//! The lines that `POST /v1/transfers/stream` answers with.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Deserializer, Serialize, de};
+use tidewater_chain::{FinalityProof, Hash, TransferId};
+use utoipa::ToSchema;
+
+use crate::Code;
+
+/// How often a submit stream carries a heartbeat.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A line of the answer to a stream of transfers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum StreamEvent {
+    /// A final block. It comes before the `final` lines that refer to its height.
+    Block {
+        /// The block's header, and why it is final.
+        #[schema(value_type = FinalityProof)]
+        proof: Arc<FinalityProof>,
+    },
+    /// A transfer is final. With the transfer and the block's proof, this is its receipt.
+    Final(Inclusion),
+    /// The chain has passed the transfer's last height without it.
+    Expired {
+        /// The transfer's id.
+        id: TransferId,
+    },
+    /// A line was not taken.
+    Rejected(Rejection),
+    /// The validator is alive. If the height stands still, it is cut off or the chain has stalled.
+    Heartbeat {
+        /// The height of its last final block.
+        height: u64,
+    },
+}
+
+/// Where a transfer is in a final block.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema)]
+pub struct Inclusion {
+    /// The transfer's id.
+    pub id: TransferId,
+    /// The block's height.
+    pub height: u64,
+    /// The transfer's place in the block.
+    pub index: u32,
+    /// The Merkle path from its leaf to the header's root.
+    pub path: Vec<Hash>,
+}
+
+/// Why a line was not taken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
+pub struct Rejection {
+    /// The line's number in the request, from 1.
+    pub line: u64,
+    /// The transfer's id, if the line could be read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<TransferId>,
+    /// The reason.
+    pub code: Code,
+    /// How long to wait before sending it again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Kind {
+    Block,
+    Final,
+    Expired,
+    Rejected,
+    Heartbeat,
+}
+
+/// Every field of every kind of line. Serde reads a tagged enum by first copying the line into a tree; this it
+/// reads in one pass.
+#[derive(Deserialize)]
+struct Fields {
+    #[serde(rename = "type")]
+    kind: Kind,
+    proof: Option<Arc<FinalityProof>>,
+    id: Option<TransferId>,
+    height: Option<u64>,
+    index: Option<u32>,
+    path: Option<Vec<Hash>>,
+    line: Option<u64>,
+    code: Option<Code>,
+    retry_after_ms: Option<u64>,
+}
+
+impl<'de> Deserialize<'de> for StreamEvent {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Fields { kind, proof, id, height, index, path, line, code, retry_after_ms } =
+            Fields::deserialize(deserializer)?;
+        Ok(match kind {
+            Kind::Block => Self::Block { proof: need(proof, "proof")? },
+            Kind::Final => Self::Final(Inclusion {
+                id: need(id, "id")?,
+                height: need(height, "height")?,
+                index: need(index, "index")?,
+                path: need(path, "path")?,
+            }),
+            Kind::Expired => Self::Expired { id: need(id, "id")? },
+            Kind::Rejected => Self::Rejected(Rejection {
+                line: need(line, "line")?,
+                id,
+                code: need(code, "code")?,
+                retry_after_ms,
+            }),
+            Kind::Heartbeat => Self::Heartbeat { height: need(height, "height")? },
+        })
+    }
+}
+
+fn need<T, E: de::Error>(field: Option<T>, name: &'static str) -> Result<T, E> {
+    field.ok_or_else(|| E::missing_field(name))
+}
