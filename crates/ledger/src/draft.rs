@@ -1,0 +1,100 @@
+//! What one block changes, before it is final.
+
+use std::sync::Arc;
+
+use tidewater_chain::{Address, BlockId, Height};
+
+use crate::accounts::Number;
+use crate::hashing::{Keys, Map, Set};
+use crate::replay::Fingerprint;
+
+/// Why a transfer cannot go into a block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    /// The block is above the transfer's last height.
+    #[error("the transfer has expired")]
+    Expired,
+    /// The transfer's last height is `MAX_VALIDITY_BLOCKS` or more above the block.
+    #[error("the transfer expires too far ahead")]
+    TooEarly,
+    /// The block or an ancestor already holds it.
+    #[error("the transfer has already taken effect")]
+    Replay,
+    /// The sender holds less than the amount.
+    #[error("the sender's balance is too low")]
+    InsufficientFunds,
+    /// It moves nothing.
+    #[error("the amount is zero")]
+    ZeroAmount,
+    /// No fault of the transfer: the block can no longer become final.
+    #[error("the block does not follow from the last final block")]
+    Stale,
+}
+
+/// An address, with its number if the final state has one.
+#[derive(Clone, Copy)]
+pub(crate) struct Account<'a> {
+    pub(crate) address: &'a Address,
+    pub(crate) number: Option<Number>,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Changes {
+    pub(crate) parent: BlockId,
+    pub(crate) height: Height,
+    pub(crate) spent: Set<Fingerprint>,
+    pub(crate) numbered: Map<Number, u64>,
+    /// Accounts that had no number when they were written. An ancestor that becomes final may give them one, so an
+    /// account can be in both maps, and then `numbered` is the newer.
+    pub(crate) unnumbered: Map<Address, u64>,
+}
+
+impl Changes {
+    pub(crate) fn new(parent: BlockId, height: Height, keys: &Keys) -> Self {
+        Self {
+            parent,
+            height,
+            spent: Set::with_hasher(keys.clone()),
+            numbered: Map::with_hasher(keys.clone()),
+            unnumbered: Map::with_hasher(keys.clone()),
+        }
+    }
+
+    pub(crate) fn balance(&self, account: Account) -> Option<u64> {
+        let numbered = account.number.and_then(|number| self.numbered.get(&number));
+        numbered.or_else(|| self.unnumbered.get(account.address)).copied()
+    }
+
+    pub(crate) fn set_balance(&mut self, account: Account, balance: u64) {
+        match account.number {
+            Some(number) => self.numbered.insert(number, balance),
+            None => self.unnumbered.insert(*account.address, balance),
+        };
+    }
+}
+
+/// A block in the middle of being executed.
+#[derive(Debug, Clone)]
+pub struct Draft {
+    pub(crate) changes: Changes,
+    /// The ancestors that were not final when the draft began and that hold transfers, parent first.
+    pub(crate) ancestors: Vec<Arc<Changes>>,
+}
+
+impl Draft {
+    /// The block that it builds on.
+    pub fn parent(&self) -> BlockId {
+        self.changes.parent
+    }
+
+    /// The height that its block will have.
+    pub fn height(&self) -> Height {
+        self.changes.height
+    }
+
+    /// Its own changes and then its ancestors', down to the final state.
+    pub(crate) fn layers(&self, final_height: Height) -> impl Iterator<Item = &Changes> {
+        let ancestors = self.ancestors.iter().map(Arc::as_ref);
+        std::iter::once(&self.changes).chain(ancestors.take_while(move |layer| layer.height > final_height))
+    }
+}

@@ -1,0 +1,25 @@
+//! Hash tables for keys that an attacker chooses, and that grow without a long pause.
+
+pub(crate) use ahash::RandomState as Keys;
+
+pub(crate) type Map<K, V> = hashbrown::HashMap<K, V, Keys>;
+pub(crate) type Set<K> = hashbrown::HashSet<K, Keys>;
+
+/// Spreads `seed` over all four keys. An attacker who knew any one of them could cancel it and force collisions.
+pub(crate) fn keys(seed: u64) -> Keys {
+    let key = |k: u64| Keys::with_seeds(1, 2, 3, 4).hash_one((seed, k));
+    Keys::with_seeds(key(0), key(1), key(2), key(3))
+}
+
+/// Which of `shards` tables (a power of two, at most 256) holds the key with this hash.
+///
+/// The shares are unequal on purpose: 1, 3, 5, ... parts. Equal shards would all fill up, and rehash, within the
+/// same few blocks. The bits used are ones that the tables themselves ignore.
+pub(crate) fn shard(hash: u64, shards: usize) -> usize {
+    usize::from((((hash >> 32) as usize % (shards * shards)) as u16).isqrt())
+}
+
+/// About how many of `keys` keys fall into one of `shards` shards.
+pub(crate) fn share(keys: usize, shard: usize, shards: usize) -> usize {
+    keys / shards * (2 * shard + 1) / shards
+}

@@ -1,0 +1,18 @@
+//! Balances, replay protection, and a leader's queue of transfers. No I/O, clocks or threads.
+//!
+//! The [`Ledger`] holds the final state, and above it a tree of states that are not yet final. A block is executed
+//! in a [`Draft`] while it streams in, kept with [`Ledger::insert`], and merged by [`Ledger::finalize`].
+
+mod accounts;
+mod balances;
+mod draft;
+mod hashing;
+mod ledger;
+mod queue;
+mod replay;
+mod snapshot;
+
+pub use draft::{Draft, Rejection};
+pub use ledger::{Ledger, OpeningError};
+pub use queue::Queue;
+pub use snapshot::Snapshot;

@@ -1,0 +1,63 @@
+//! The final transfers that have not yet expired, and so could be replayed.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hashbrown::HashTable;
+use tidewater_chain::{Height, MAX_BLOCK_TRANSFERS, TransferId};
+
+use crate::hashing::{Keys, shard};
+
+/// The first half of an id, which halves the window's memory.
+///
+/// Matching somebody else's takes about 2^128 hashes. Making two of one's own collide takes 2^64, and gains
+/// nothing: every validator alike refuses the second.
+pub(crate) type Fingerprint = u128;
+
+pub(crate) fn fingerprint(id: &TransferId) -> Fingerprint {
+    Fingerprint::from_le_bytes(*id.0.first_chunk().expect("an id has 32 bytes"))
+}
+
+/// Senders may all choose one expiry, which then holds millions of ids.
+const SHARDS: usize = 16;
+
+/// Room for this many ids is freed with each block: more than a block can take, and still quick.
+const FREED_PER_BLOCK: usize = 8 * MAX_BLOCK_TRANSFERS;
+
+pub(crate) struct ReplayWindow {
+    keys: Keys,
+    by_expiry: BTreeMap<Height, Box<[HashTable<Fingerprint>; SHARDS]>>,
+    expired: VecDeque<HashTable<Fingerprint>>,
+}
+
+impl ReplayWindow {
+    pub(crate) fn new(keys: Keys) -> Self {
+        Self { keys, by_expiry: BTreeMap::new(), expired: VecDeque::new() }
+    }
+
+    pub(crate) fn contains(&self, id: Fingerprint, expires: Height) -> bool {
+        self.by_expiry.get(&expires).is_some_and(|shards| {
+            let hash = self.keys.hash_one(id);
+            shards[shard(hash, SHARDS)].find(hash, |&held| held == id).is_some()
+        })
+    }
+
+    /// Adds an id that is not yet there.
+    pub(crate) fn insert(&mut self, id: Fingerprint, expires: Height) {
+        let hash = self.keys.hash_one(id);
+        let shards = self.by_expiry.entry(expires).or_default();
+        shards[shard(hash, SHARDS)].insert_unique(hash, id, |held| self.keys.hash_one(held));
+    }
+
+    /// Forgets the transfers that no block above `height` may hold.
+    pub(crate) fn expire(&mut self, height: Height) {
+        if let Some(shards) = self.by_expiry.remove(&height) {
+            self.expired.extend(shards.into_iter().filter(|shard| !shard.is_empty()));
+        }
+        let mut freed = 0;
+        while freed < FREED_PER_BLOCK
+            && let Some(shard) = self.expired.pop_front()
+        {
+            freed += shard.capacity();
+        }
+    }
+}
