@@ -1,0 +1,160 @@
+//! Questions about the chain, with checked answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_api::{Account, SlotStatus, Status, TransferStatus};
+use tidewater_chain::{
+    Address, Chain, Evidence, FinalityProof, Height, Receipt, Slot, SlotOutcome, TransferId, ValidatorId,
+    Verifier,
+};
+
+use crate::failover::{Roster, optional};
+use crate::{Blocks, CachingVerifier, Endpoint, Error, Fault, ProvenBlock};
+
+/// How long a client waits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Timing {
+    /// When a validator has been silent for this long, the next is asked too.
+    pub patience: Duration,
+    /// The most that one request may take.
+    pub request: Duration,
+    /// The most that [`Client::submit`] takes in all.
+    pub submit: Duration,
+}
+
+impl Timing {
+    /// Times that suit the slots of `chain`.
+    pub fn of(chain: &Chain) -> Self {
+        let patience = (chain.slot_time() * 3).max(Duration::from_secs(1));
+        Self { patience, request: patience * 8, submit: patience * 100 }
+    }
+}
+
+/// Talks to a chain through validators that it does not trust. One that is dead, slow or lying costs time; the
+/// client turns to the next. Clones share connections and the cache of checked signatures.
+#[derive(Debug, Clone)]
+pub struct Client {
+    pub(crate) verifier: Arc<CachingVerifier>,
+    pub(crate) roster: Arc<Roster>,
+    pub(crate) timing: Timing,
+}
+
+impl Client {
+    /// A client of `chain` that asks `validators`, the nearest first.
+    pub fn new(chain: Arc<Chain>, validators: Vec<Endpoint>) -> Self {
+        let timing = Timing::of(&chain);
+        Self {
+            verifier: Arc::new(CachingVerifier::new(chain)),
+            roster: Arc::new(Roster::new(validators)),
+            timing,
+        }
+    }
+
+    /// The same client with other waits.
+    pub fn with_timing(self, timing: Timing) -> Self {
+        Self { timing, ..self }
+    }
+
+    /// The chain.
+    pub fn chain(&self) -> &Chain {
+        self.verifier.chain()
+    }
+
+    /// A height that the chain is proven to have reached: the latest, if the validator is honest and up to date.
+    pub async fn height(&self) -> Result<Height, Error> {
+        let answer = self.roster.ask(&self.timing, |validator| async {
+            match self.serving(validator).await?.height {
+                0 => Ok(0),
+                height => Ok(self.proof_from(validator, height).await?.header.height),
+            }
+        });
+        answer.await.map_err(Error::Unanswered)
+    }
+
+    /// An account's balance, on one validator's word: headers commit to transfers, not to balances. To know that
+    /// you were paid, use a receipt or [`Self::blocks`].
+    pub async fn balance(&self, address: &Address) -> Result<Account, Error> {
+        let answer = self.roster.ask(&self.timing, |validator| async {
+            self.serving(validator).await?;
+            let account = validator.account(address).await?;
+            (account.address == *address).then_some(account).ok_or(Fault::Wrong("another account's balance"))
+        });
+        answer.await.map_err(Error::Unanswered)
+    }
+
+    /// The receipt of a transfer, however old. `None` if no validator has one, which proves nothing.
+    pub async fn receipt(&self, id: &TransferId) -> Result<Option<Receipt>, Error> {
+        let question =
+            |validator| async move { self.check_receipt(id, Endpoint::transfer(validator, id).await?) };
+        optional(self.roster.ask(&self.timing, question).await)
+    }
+
+    /// A slot's irrevocable outcome and its proof, or `None` while it is undecided.
+    pub async fn slot(&self, slot: Slot) -> Result<Option<(SlotOutcome, FinalityProof)>, Error> {
+        let answer = self.roster.ask(&self.timing, |validator| async {
+            match validator.slot(slot).await? {
+                // The proof says which it is. The label is only the validator's word.
+                SlotStatus::Final { proof, .. } | SlotStatus::Skipped { proof, .. } => {
+                    Ok((proof.verify_slot(slot, &*self.verifier)?, proof))
+                }
+                SlotStatus::Undecided { .. } => Err(Fault::Absent),
+            }
+        });
+        optional(answer.await)
+    }
+
+    /// The header and proof of the final block at `height`, or `None` if no validator has it yet.
+    pub async fn proof(&self, height: Height) -> Result<Option<FinalityProof>, Error> {
+        optional(self.roster.ask(&self.timing, |validator| self.proof_from(validator, height)).await)
+    }
+
+    /// The final block at `height` in full, or `None` if no validator has it yet.
+    pub async fn block(&self, height: Height) -> Result<Option<ProvenBlock>, Error> {
+        let answer = self.roster.ask(&self.timing, |validator| async {
+            ProvenBlock::check(validator.block(height, true).await?, height, &*self.verifier)
+        });
+        optional(answer.await)
+    }
+
+    /// Every final block from height `from` on, each once and in order. The first block has height 1.
+    pub fn blocks(&self, from: Height) -> Blocks {
+        Blocks::new(self.clone(), from)
+    }
+
+    /// The evidence that one validator has kept, each piece with the validator that it convicts.
+    pub async fn evidence(&self) -> Result<Vec<(ValidatorId, Evidence)>, Error> {
+        let check = |evidence: Evidence| Ok((evidence.verify(&*self.verifier)?, evidence));
+        let answer = self.roster.ask(&self.timing, |validator| async {
+            validator.evidence().await?.evidence.into_iter().map(check).collect()
+        });
+        answer.await.map_err(Error::Unanswered)
+    }
+
+    pub(crate) fn check_receipt(&self, id: &TransferId, answer: TransferStatus) -> Result<Receipt, Fault> {
+        let TransferStatus::Final { receipt, .. } = answer else { return Err(Fault::Absent) };
+        if receipt.transfer.id(&self.chain().id()) != *id {
+            return Err(Fault::Wrong("the receipt is for another transfer"));
+        }
+        receipt.verify(&*self.verifier)?;
+        Ok(*receipt)
+    }
+
+    /// The status of a validator that claims to be on this chain and to have caught up with it.
+    async fn serving(&self, validator: &Endpoint) -> Result<Status, Fault> {
+        let status = validator.status().await?;
+        if status.chain_id != self.chain().id() {
+            return Err(Fault::OtherChain(status.chain_id));
+        }
+        if status.phase == tidewater_api::Phase::CatchingUp {
+            return Err(Fault::Refused(tidewater_api::Code::CatchingUp.into()));
+        }
+        Ok(status)
+    }
+
+    async fn proof_from(&self, validator: &Endpoint, height: Height) -> Result<FinalityProof, Fault> {
+        let proof = validator.block(height, false).await?.proof;
+        crate::blocks::check_proof(&proof, height, &*self.verifier)?;
+        Ok(proof)
+    }
+}

@@ -1,0 +1,163 @@
+//! One validator's API, route by route.
+
+use std::convert::Infallible;
+use std::str::FromStr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::combinators::BoxBody;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::header::{ACCEPT, CONTENT_TYPE};
+use hyper::{Request, Uri};
+use hyper_util::client::legacy::{Client, connect::HttpConnector};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde::de::DeserializeOwned;
+use tidewater_api::{
+    Account, BINARY, Event, EvidenceList, FinalBlock, NDJSON, SlotStatus, Status, StreamEvent, TransferStatus,
+};
+use tidewater_chain::{Address, Height, Slot, Transfer, TransferId};
+
+use crate::{Fault, Frames, Lines, Submitter};
+
+const JSON: &str = "application/json";
+
+/// The longest answer that is not a stream: a full block as JSON, with room to spare.
+const MAX_ANSWER_BYTES: usize = 16 << 20;
+
+/// A connection is dropped when idle for this long, before the validator would close it under a request.
+const IDLE_CONNECTION: Duration = Duration::from_secs(4);
+
+pub(crate) type Outgoing = BoxBody<Bytes, Infallible>;
+
+/// Text that is not the address of an API.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0:?} is not a validator's address; write it as http://HOST:PORT or HOST:PORT")]
+pub struct BadUrl(String);
+
+/// One validator's API, parsed from `http://HOST:PORT` or `HOST:PORT`. Clones share connections.
+///
+/// It returns what the validator said, **unchecked**, and sets no deadlines. [`crate::Client`] does both.
+#[derive(Debug, Clone)]
+pub struct Endpoint {
+    url: String,
+    http: Client<HttpConnector, Outgoing>,
+}
+
+impl FromStr for Endpoint {
+    type Err = BadUrl;
+
+    fn from_str(text: &str) -> Result<Self, BadUrl> {
+        let scheme = if text.contains("://") { "" } else { "http://" };
+        let url = format!("{scheme}{}", text.trim_end_matches('/'));
+        if !url.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("http") && uri.query().is_none()) {
+            return Err(BadUrl(text.to_owned()));
+        }
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let http = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_CONNECTION)
+            .build(connector);
+        Ok(Self { url, http })
+    }
+}
+
+impl std::fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.url)
+    }
+}
+
+impl Endpoint {
+    /// The body of any route, such as `/metrics`.
+    pub async fn get_raw(&self, path: &str) -> Result<Bytes, Fault> {
+        collect(self.open(path, "*/*").await?).await
+    }
+
+    /// Any route that answers with JSON.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Fault> {
+        parse(self.open(path, JSON).await?).await
+    }
+
+    /// How the validator is doing.
+    pub async fn status(&self) -> Result<Status, Fault> {
+        self.get("/v1/status").await
+    }
+
+    /// An account's balance.
+    pub async fn account(&self, address: &Address) -> Result<Account, Fault> {
+        self.get(&format!("/v1/accounts/{address}")).await
+    }
+
+    /// What has become of a transfer.
+    pub async fn transfer(&self, id: &TransferId) -> Result<TransferStatus, Fault> {
+        self.get(&format!("/v1/transfers/{id}")).await
+    }
+
+    /// What has become of a slot.
+    pub async fn slot(&self, slot: Slot) -> Result<SlotStatus, Fault> {
+        self.get(&format!("/v1/slots/{slot}")).await
+    }
+
+    /// The evidence that the validator has kept.
+    pub async fn evidence(&self) -> Result<EvidenceList, Fault> {
+        self.get("/v1/evidence").await
+    }
+
+    /// A final block, with or without its transfers.
+    pub async fn block(&self, height: Height, transfers: bool) -> Result<FinalBlock, Fault> {
+        let body = self.open(&format!("/v1/blocks/{height}?transfers={transfers}"), BINARY).await?;
+        let frame = FinalBlock::read_frame(&collect(body).await?).map_err(Fault::malformed)?;
+        frame.map(|(block, _)| block).ok_or_else(|| Fault::malformed("the block was cut short"))
+    }
+
+    /// Every final block from height `from` on.
+    pub async fn blocks(&self, from: Height, transfers: bool) -> Result<Frames, Fault> {
+        self.open(&format!("/v1/blocks?from={from}&transfers={transfers}"), BINARY).await.map(Frames::new)
+    }
+
+    /// Certificates and final blocks as the validator sees them.
+    pub async fn events(&self) -> Result<Lines<Event>, Fault> {
+        self.open("/v1/events", NDJSON).await.map(Lines::new)
+    }
+
+    /// Submits one transfer, and lets the validator wait up to `wait` for its receipt.
+    pub async fn submit(&self, transfer: &Transfer, wait: Duration) -> Result<TransferStatus, Fault> {
+        let mut json = Vec::new();
+        tidewater_api::write_line(transfer, &mut json);
+        let request = Request::post(format!("{}/v1/transfers?wait_ms={}", self.url, wait.as_millis()));
+        parse(self.send(request.header(CONTENT_TYPE, JSON), Full::from(json).boxed()).await?).await
+    }
+
+    /// Opens a full-duplex stream: transfers go in, and their outcomes come out as they happen.
+    pub async fn submit_stream(&self) -> Result<(Submitter, Lines<StreamEvent>), Fault> {
+        let (submitter, body) = Submitter::new();
+        let request = Request::post(format!("{}/v1/transfers/stream", self.url));
+        Ok((submitter, Lines::new(self.send(request.header(CONTENT_TYPE, NDJSON), body).await?)))
+    }
+
+    async fn open(&self, path: &str, accept: &str) -> Result<Incoming, Fault> {
+        self.send(Request::get(format!("{}{path}", self.url)).header(ACCEPT, accept), Outgoing::default())
+            .await
+    }
+
+    async fn send(&self, request: hyper::http::request::Builder, body: Outgoing) -> Result<Incoming, Fault> {
+        let request = request.body(body).map_err(Fault::unreachable)?;
+        let (head, body) = self.http.request(request).await.map_err(Fault::unreachable)?.into_parts();
+        if head.status.is_success() {
+            return Ok(body);
+        }
+        let problem = serde_json::from_slice(&collect(body).await?);
+        Err(problem.map_or_else(|_| Fault::malformed(format_args!("HTTP {}", head.status)), Fault::Refused))
+    }
+}
+
+async fn collect(body: Incoming) -> Result<Bytes, Fault> {
+    let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await;
+    Ok(body.map_err(|error| Fault::unreachable(&*error))?.to_bytes())
+}
+
+async fn parse<T: DeserializeOwned>(body: Incoming) -> Result<T, Fault> {
+    serde_json::from_slice(&collect(body).await?).map_err(Fault::malformed)
+}

@@ -1,0 +1,48 @@
+//! A client that believes the genesis file and nothing else.
+//!
+//! ```no_run
+//! # use std::sync::Arc;
+//! # use tidewater_chain::{AccountKey, Address, Chain, Reference};
+//! # use tidewater_client::Client;
+//! # async fn pay(key: AccountKey, shop: Address, invoice: Reference) -> anyhow::Result<()> {
+//! let chain = Arc::new(Chain::from_json(&std::fs::read("genesis.json")?)?);
+//! let client = Client::new(chain, vec!["127.0.0.1:8700".parse()?, "127.0.0.1:8701".parse()?]);
+//! let transfer = client.sign(&key, shop, 250, invoice).await?;
+//! // Save `transfer` here: to send it again is always safe, and to sign a second one is not.
+//! let receipt = client.submit(&transfer).await?;
+//! println!("final at height {}", receipt.block.header.height);
+//! # Ok(()) }
+//! ```
+//!
+//! # What is proven, and what is trusted
+//!
+//! | answer of [`Client`] | rests on |
+//! |---|---|
+//! | a receipt, a block, a slot's outcome, evidence | signatures, checked here |
+//! | [`Error::Expired`] | every block that could have held the transfer, fetched and checked here |
+//! | a height | a proof that the chain has come at least that far |
+//! | a balance, `None`, [`Error::Refused`] | the word of the validators asked |
+//!
+//! [`Endpoint`] is the layer below: one validator, and no checks. It also opens the full-duplex stream for
+//! submitting in bulk, whose answers [`Receipts`] checks.
+
+mod blocks;
+mod client;
+mod endpoint;
+mod error;
+mod failover;
+mod reader;
+mod receipts;
+mod stream;
+mod submit;
+mod verifier;
+
+pub use blocks::{Blocks, ProvenBlock};
+pub use client::{Client, Timing};
+pub use endpoint::{BadUrl, Endpoint};
+pub use error::{Error, Fault};
+pub use reader::{Frames, Lines};
+pub use receipts::Receipts;
+pub use stream::{StreamClosed, Submitter};
+pub use submit::VALIDITY_BLOCKS;
+pub use verifier::CachingVerifier;

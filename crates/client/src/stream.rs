@@ -1,0 +1,59 @@
+//! The sending half of a submit stream.
+
+use std::convert::Infallible;
+use std::task::ready;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use tidewater_chain::Transfer;
+use tokio::sync::mpsc;
+
+use crate::endpoint::Outgoing;
+
+/// How many writes may wait for the socket.
+const QUEUED_WRITES: usize = 4096;
+
+/// The connection is gone. Whatever has no answer yet should be sent again, to any validator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the stream to the validator is closed; send the unanswered transfers again")]
+pub struct StreamClosed;
+
+/// Writes to a submit stream. Dropping every clone ends the input; the answers keep coming.
+///
+/// Read the answers at the same time, from another task: a validator stops reading from a client that does not.
+#[derive(Debug, Clone)]
+pub struct Submitter(mpsc::Sender<Bytes>);
+
+impl Submitter {
+    /// A submitter, and the request body that it feeds.
+    pub(crate) fn new() -> (Self, Outgoing) {
+        let (sender, mut receiver) = mpsc::channel(QUEUED_WRITES);
+        let frames = futures_util::stream::poll_fn(move |context| {
+            ready!(receiver.poll_recv(context)).map(|lines| Ok::<_, Infallible>(Frame::data(lines))).into()
+        });
+        (Self(sender), StreamBody::new(frames).boxed())
+    }
+
+    /// Sends `transfers`, one a line. It waits while the connection is backed up.
+    pub async fn send(&self, transfers: &[Transfer]) -> Result<(), StreamClosed> {
+        let mut lines = Vec::with_capacity(transfers.len() * 420);
+        transfers.iter().for_each(|transfer| tidewater_api::write_line(transfer, &mut lines));
+        self.send_raw(lines.into()).await
+    }
+
+    /// Sends bytes as they are: lines that were encoded beforehand, each with its newline.
+    pub async fn send_raw(&self, lines: Bytes) -> Result<(), StreamClosed> {
+        self.0.send(lines).await.map_err(|_| StreamClosed)
+    }
+
+    /// Like [`Self::send_raw`], but never waits, and needs no runtime. `false` means that the connection is backed
+    /// up and nothing was sent.
+    pub fn try_send_raw(&self, lines: Bytes) -> Result<bool, StreamClosed> {
+        match self.0.try_send(lines) {
+            Ok(()) => Ok(true),
+            Err(mpsc::error::TrySendError::Full(_)) => Ok(false),
+            Err(mpsc::error::TrySendError::Closed(_)) => Err(StreamClosed),
+        }
+    }
+}
