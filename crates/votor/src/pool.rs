@@ -1,0 +1,112 @@
+//! The pool (white paper 2.5): the votes and certificates of the slots that still matter.
+
+use std::collections::BTreeMap;
+
+use tidewater_chain::{BlockId, Certificate, Claim, Slot, Window};
+
+use crate::SKIP_AHEAD_WINDOWS;
+use crate::certificates::SlotCertificates;
+use crate::parent_ready::ParentReady;
+use crate::votes::SlotVotes;
+
+/// How far below the highest final slot we go on counting, so that late votes can still make a one-round
+/// certificate.
+const SLOTS_KEPT_BELOW_FINAL: u64 = 16;
+
+/// How far below the ready window votes are kept while nothing finalizes. The certificates that got us past those
+/// slots get every other validator past them too.
+const SLOTS_KEPT_BELOW_READY: u64 = 64;
+
+/// How far beyond the highest certified slot votes are taken: as far as a correct validator votes, and as far
+/// again for one that is ahead of us.
+const HORIZON_WINDOWS: u64 = 2 * (SKIP_AHEAD_WINDOWS + 1);
+
+#[derive(Debug, Clone, Hash)]
+pub(crate) struct Pool {
+    pub(crate) votes: BTreeMap<Slot, SlotVotes>,
+    certificates: BTreeMap<Slot, SlotCertificates>,
+    parent_ready: ParentReady,
+    finalized: BlockId,
+}
+
+impl Pool {
+    pub(crate) fn new(tip: BlockId) -> Self {
+        Self {
+            votes: BTreeMap::new(),
+            certificates: BTreeMap::new(),
+            parent_ready: ParentReady::new(tip),
+            finalized: tip,
+        }
+    }
+
+    pub(crate) fn finalized(&self) -> BlockId {
+        self.finalized
+    }
+
+    pub(crate) fn parent_ready(&self) -> &ParentReady {
+        &self.parent_ready
+    }
+
+    pub(crate) fn certificates(&self, slot: Slot) -> Option<&SlotCertificates> {
+        self.certificates.get(&slot)
+    }
+
+    pub(crate) fn proves(&self, claim: Claim) -> bool {
+        self.certificates(claim.slot()).is_some_and(|held| held.proves(claim))
+    }
+
+    pub(crate) fn highest_certified(&self) -> Slot {
+        self.certificates.keys().next_back().map_or(0, |&slot| slot).max(self.finalized.slot)
+    }
+
+    /// The lowest slot whose votes are kept. It never falls.
+    pub(crate) fn vote_floor(&self) -> Slot {
+        let behind_ready = self.parent_ready.highest().first().saturating_sub(SLOTS_KEPT_BELOW_READY);
+        self.certificate_floor().max(behind_ready).max(1)
+    }
+
+    fn certificate_floor(&self) -> Slot {
+        self.finalized.slot.saturating_sub(SLOTS_KEPT_BELOW_FINAL)
+    }
+
+    /// Whether votes and blocks of `slot` are taken.
+    pub(crate) fn is_open(&self, slot: Slot) -> bool {
+        let horizon = Window::of(self.highest_certified()).plus(HORIZON_WINDOWS).last();
+        (self.vote_floor()..=horizon).contains(&slot)
+    }
+
+    /// Whether a certificate for `claim` would add anything.
+    pub(crate) fn wants(&self, claim: Claim) -> bool {
+        let slot = claim.slot();
+        let matters = match claim {
+            // These only let the chain move on, and it has.
+            Claim::Skip(_) | Claim::NotarFallback(_) => slot > self.finalized.slot,
+            Claim::FastFinal(block) | Claim::Notar(block) if slot == self.finalized.slot => {
+                slot > 0 && block == self.finalized
+            }
+            _ => slot > 0 && slot >= self.certificate_floor(),
+        };
+        matters && self.certificates(slot).is_none_or(|held| held.wants(claim))
+    }
+
+    /// Adds a verified certificate that the pool [wants](Self::wants).
+    pub(crate) fn insert(&mut self, certificate: Certificate) {
+        let claim = certificate.claim;
+        let held = self.certificates.entry(claim.slot()).or_default();
+        held.insert(certificate);
+        match claim {
+            Claim::FastFinal(block) | Claim::Notar(block) | Claim::NotarFallback(block) => {
+                self.parent_ready.add_block(block);
+            }
+            Claim::Skip(slot) => self.parent_ready.add_skip(slot),
+            Claim::Final(_) => {}
+        }
+        if let Some(block) = held.final_block().filter(|block| block.slot > self.finalized.slot) {
+            self.finalized = block;
+            self.parent_ready.add_final(block);
+            self.parent_ready.forget_below(self.certificate_floor());
+            self.certificates = self.certificates.split_off(&self.certificate_floor());
+        }
+        self.votes = self.votes.split_off(&self.vote_floor());
+    }
+}

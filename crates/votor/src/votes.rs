@@ -1,0 +1,194 @@
+//! One slot's votes (Definition 12), and the stake conditions for falling back (Definition 16).
+//!
+//! A vote counts as soon as it arrives: the link proves who sent it, and a voter that sends a bad signature could
+//! as well have sent a good one. Signatures matter only to certificates, and wait here until one is within reach.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_chain::{
+    Aggregate, BlockId, Certificate, Claim, Committee, SignedVote, Signers, Slot, Stake, ValidatorId, Vote,
+};
+
+use crate::check::Check;
+
+/// Definition 12: the most notar-fallback votes kept of one voter.
+const MAX_NOTAR_FALLBACK_VOTES: usize = 3;
+
+/// Everyone who cast one particular vote.
+#[derive(Debug, Clone, Default, Hash)]
+struct Tally {
+    voters: Signers,
+    /// The stake of `voters`. It never falls.
+    claimed: Stake,
+    /// Voters whose signatures nobody has looked at.
+    unchecked: Vec<ValidatorId>,
+    unchecked_stake: Stake,
+    /// The stake of the signatures that are out being checked.
+    checking_stake: Option<Stake>,
+    /// The sum of all that verified. It is never taken apart.
+    verified: Option<Aggregate>,
+    verified_stake: Stake,
+}
+
+/// The votes of one slot.
+#[derive(Debug, Clone, Default, Hash)]
+pub(crate) struct SlotVotes {
+    /// Each validator's votes, by its id.
+    ballots: Vec<Vec<SignedVote>>,
+    tallies: BTreeMap<Vote, Tally>,
+    /// Blocks with 20% of stake behind them. Liars can name hundreds of blocks, but at most 20 get in here.
+    contenders: BTreeSet<BlockId>,
+    /// The sum of `notar(b)` over all blocks.
+    notar_sum: Stake,
+    /// The largest `notar(b)`.
+    notar_max: Stake,
+}
+
+impl SlotVotes {
+    /// Stores and counts `signed` if Definition 12 has room for it, and says whether it did.
+    pub(crate) fn insert(&mut self, committee: &Committee, voter: ValidatorId, signed: SignedVote) -> bool {
+        if !has_room(self.ballot(voter), signed.vote) {
+            return false;
+        }
+        self.ballots.resize_with(committee.size(), Vec::new);
+        let Some(ballot) = self.ballots.get_mut(usize::from(voter)) else { return false };
+        ballot.push(signed);
+
+        let stake = committee.stake(voter);
+        let tally = self.tallies.entry(signed.vote).or_default();
+        tally.voters.insert(voter);
+        tally.claimed += stake;
+        tally.unchecked.push(voter);
+        tally.unchecked_stake += stake;
+        if let Vote::Notar(_) = signed.vote {
+            self.notar_sum += stake;
+            self.notar_max = self.notar_max.max(tally.claimed);
+        }
+        if let Vote::Notar(block) | Vote::NotarFallback(block) = signed.vote {
+            let support = self.claimed(Vote::Notar(block)) + self.claimed(Vote::NotarFallback(block));
+            if committee.reaches(support, 20) {
+                self.contenders.insert(block);
+            }
+        }
+        true
+    }
+
+    pub(crate) fn ballot(&self, voter: ValidatorId) -> &[SignedVote] {
+        self.ballots.get(usize::from(voter)).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn voters(&self, vote: &Vote) -> Signers {
+        self.tallies.get(vote).map(|tally| tally.voters.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn contenders(&self) -> impl Iterator<Item = BlockId> {
+        self.contenders.iter().copied()
+    }
+
+    /// The stake behind each notar vote and behind the skip vote.
+    pub(crate) fn first_round(&self) -> impl Iterator<Item = (Vote, Stake)> {
+        let first_round = self.tallies.iter().filter(|(vote, _)| is_first_round(**vote));
+        first_round.map(|(vote, tally)| (*vote, tally.claimed))
+    }
+
+    /// Definition 16: the stake condition of `SafeToNotar`.
+    pub(crate) fn safe_to_notar(&self, committee: &Committee, block: BlockId) -> bool {
+        let (notar, skip) = (self.claimed(Vote::Notar(block)), self.claimed(Vote::Skip(block.slot)));
+        committee.reaches(notar, 40) || (committee.reaches(skip + notar, 60) && committee.reaches(notar, 20))
+    }
+
+    /// Definition 16: the stake condition of `SafeToSkip`.
+    pub(crate) fn safe_to_skip(&self, committee: &Committee, slot: Slot) -> bool {
+        committee.reaches(self.claimed(Vote::Skip(slot)) + self.notar_sum - self.notar_max, 40)
+    }
+
+    fn claimed(&self, vote: Vote) -> Stake {
+        self.tallies.get(&vote).map_or(0, |tally| tally.claimed)
+    }
+
+    /// The stake whose signatures over `vote` are good, or may yet turn out so.
+    pub(crate) fn usable(&self, vote: Vote) -> Stake {
+        let usable = |t: &Tally| t.verified_stake + t.checking_stake.unwrap_or(0) + t.unchecked_stake;
+        self.tallies.get(&vote).map_or(0, usable)
+    }
+
+    pub(crate) fn is_checking(&self, vote: Vote) -> bool {
+        self.tallies.get(&vote).is_some_and(|tally| tally.checking_stake.is_some())
+    }
+
+    /// Hands out the unchecked signatures over `vote`, unless there are none or others are still out.
+    pub(crate) fn begin_check(&mut self, vote: Vote) -> Option<Check> {
+        let tally = self.tallies.get_mut(&vote)?;
+        if tally.checking_stake.is_some() || tally.unchecked.is_empty() {
+            return None;
+        }
+        tally.checking_stake = Some(std::mem::take(&mut tally.unchecked_stake));
+        let signatures = tally.unchecked.drain(..).filter_map(|voter| {
+            let signed = self.ballots[usize::from(voter)].iter().find(|signed| signed.vote == vote)?;
+            Some((voter, signed.signature))
+        });
+        Some(Check::votes(vote, tally.verified.clone(), signatures.collect()))
+    }
+
+    /// Takes in the result of [`Self::begin_check`]: the sum of all good signatures so far.
+    pub(crate) fn end_check(&mut self, committee: &Committee, vote: Vote, verified: Option<Aggregate>) {
+        let Some(tally) = self.tallies.get_mut(&vote) else { return };
+        tally.checking_stake = None;
+        tally.verified_stake = verified.as_ref().map_or(0, |votes| committee.stake_of(&votes.signers));
+        tally.verified = verified;
+    }
+
+    /// Stops hoping for `culprit`'s unchecked signatures.
+    pub(crate) fn distrust(&mut self, committee: &Committee, culprit: ValidatorId) {
+        for signed in self.ballots.get(usize::from(culprit)).into_iter().flatten() {
+            if let Some(tally) = self.tallies.get_mut(&signed.vote)
+                && let Some(index) = tally.unchecked.iter().position(|&voter| voter == culprit)
+            {
+                tally.unchecked.swap_remove(index);
+                tally.unchecked_stake -= committee.stake(culprit);
+            }
+        }
+    }
+
+    /// Table 6: the certificate for `claim`, if the verified signatures are enough.
+    pub(crate) fn certificate(&self, committee: &Committee, claim: Claim) -> Option<Certificate> {
+        let enough = |stake| committee.reaches(stake, claim.threshold_percent());
+        let stake = |tally: Option<&Tally>| tally.map_or(0, |tally| tally.verified_stake);
+        let sum = |tally: Option<&Tally>| tally?.verified.clone();
+        let votes = self.tallies.get(&claim.vote());
+        // A certificate of one part is cheaper for everyone to check.
+        let fallback_vote = claim.fallback_vote().filter(|_| !enough(stake(votes)));
+        let fallback_votes = fallback_vote.and_then(|vote| self.tallies.get(&vote));
+        enough(stake(votes) + stake(fallback_votes)).then(|| Certificate {
+            claim,
+            votes: sum(votes),
+            fallback_votes: sum(fallback_votes),
+        })
+    }
+}
+
+pub(crate) fn is_first_round(vote: Vote) -> bool {
+    matches!(vote, Vote::Notar(_) | Vote::Skip(_))
+}
+
+/// Definition 12, with one addition. No correct validator casts both a vote and the same vote's fallback
+/// (Definition 16), so we keep only the first of the two, and no certificate can count a voter twice.
+fn has_room(ballot: &[SignedVote], vote: Vote) -> bool {
+    let held = || ballot.iter().map(|signed| signed.vote);
+    let full = match vote {
+        Vote::Notar(_) | Vote::Skip(_) => held().any(is_first_round),
+        Vote::NotarFallback(_) => {
+            held().filter(|held| matches!(held, Vote::NotarFallback(_))).count() >= MAX_NOTAR_FALLBACK_VOTES
+        }
+        Vote::SkipFallback(_) | Vote::Final(_) => false,
+    };
+    !full && held().all(|held| without_fallback(held) != without_fallback(vote))
+}
+
+fn without_fallback(vote: Vote) -> Vote {
+    match vote {
+        Vote::NotarFallback(block) => Vote::Notar(block),
+        Vote::SkipFallback(slot) => Vote::Skip(slot),
+        other => other,
+    }
+}

@@ -1,0 +1,346 @@
+//! The pool, the rules and the signature checks as one state machine.
+
+use std::collections::VecDeque;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use tidewater_chain::{
+    BlockId, Certificate, Chain, Claim, Finality, SignedVote, Signer, Signers, Slot, Stake, ValidatorId,
+    Verified, Vote, Window,
+};
+
+use crate::certifier::{self, Inbox};
+use crate::check::{Check, Checked, Finding};
+use crate::pool::Pool;
+use crate::rules::{Action, Rules};
+use crate::{Output, SKIP_AHEAD_WINDOWS};
+
+/// The most parents that [`Votor::ready_parents`] returns.
+const MAX_READY_PARENTS: usize = 16;
+
+/// One validator's voting. Feed it events, then [`poll`](Self::poll) until there is nothing more.
+#[derive(Clone)]
+pub struct Votor {
+    chain: Arc<Chain>,
+    me: ValidatorId,
+    signer: Arc<dyn Signer>,
+    pool: Pool,
+    rules: Rules,
+    inbox: Inbox,
+    /// Validators that sent a bad signature.
+    culprits: Signers,
+    /// Validators that have been caught, or are being checked, for conflicting votes.
+    accused: Signers,
+    outputs: VecDeque<Output>,
+}
+
+/// Events.
+impl Votor {
+    /// Starts after `tip`, the last final block on disk. It never votes in `tip`'s slot or before, and only observes
+    /// until [`Self::vote_from`].
+    pub fn new(chain: Arc<Chain>, me: ValidatorId, signer: Arc<dyn Signer>, tip: BlockId) -> Self {
+        Self {
+            chain,
+            me,
+            signer,
+            pool: Pool::new(tip),
+            rules: Rules::new(tip.slot),
+            inbox: Inbox::default(),
+            culprits: Signers::default(),
+            accused: Signers::default(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Takes back our own log, on trust. Its votes bind us and count in the pool. Nothing in it is `Cast` or
+    /// `Certified` again, but what it makes final is `Finalized`.
+    pub fn restore(&mut self, votes: &[SignedVote], certificates: &[Certificate]) {
+        for certificate in certificates {
+            if self.pool.wants(certificate.claim) {
+                self.store(certificate.clone());
+            }
+        }
+        let floor = self.pool.vote_floor();
+        let votes = || votes.iter().filter(|signed| signed.vote.slot() >= floor);
+        for signed in votes() {
+            self.rules.remember(signed.vote);
+        }
+        for &signed in votes() {
+            self.count(self.me, signed);
+        }
+        self.apply_rules_everywhere();
+    }
+
+    /// Votes in `slot` and later from now on, and casts what is already due there. A later call replaces this one.
+    pub fn vote_from(&mut self, slot: Slot) {
+        self.rules.vote_from(slot);
+        self.apply_rules_everywhere();
+    }
+
+    /// Algorithm 1's `Block`: `block` is valid, executed and written. A slot may have several, in any order.
+    pub fn on_block(&mut self, block: BlockId, parent: BlockId) {
+        if self.pool.is_open(block.slot) {
+            self.rules.on_block(&self.pool, block, parent);
+            self.apply_rules(Window::of(block.slot));
+        }
+    }
+
+    /// Only `block`'s parent link is known, which is enough for `SafeToNotar`.
+    pub fn on_header(&mut self, block: BlockId, parent: BlockId) {
+        if self.pool.is_open(block.slot) {
+            self.rules.on_header(&self.pool, block, parent);
+            self.apply_rules(Window::of(block.slot));
+        }
+    }
+
+    /// Algorithm 1's `Timeout`. Ignored beyond [`Self::ready_window`] (Definition 17).
+    pub fn on_timeout(&mut self, slot: Slot) {
+        if self.pool.is_open(slot) && Window::of(slot) <= self.ready_window() {
+            self.rules.on_timeout(slot);
+            self.apply_rules(Window::of(slot));
+        }
+    }
+
+    /// Our extension: `trySkipWindow` before the window comes up. Ignored more than [`SKIP_AHEAD_WINDOWS`] beyond
+    /// [`Self::ready_window`]. Unlike a timeout, it is not kept for a later [`Self::vote_from`].
+    pub fn skip_ahead(&mut self, window: Window) {
+        if window <= self.ready_window().plus(SKIP_AHEAD_WINDOWS) {
+            self.rules.try_skip_window(&self.pool, window);
+            self.apply_rules(window);
+        }
+    }
+
+    /// An unverified vote from the voter's own link, or our own vote once it is synced.
+    pub fn on_vote(&mut self, from: ValidatorId, vote: SignedVote) {
+        let slot = vote.vote.slot();
+        if self.listens_to(from, slot) && self.pool.is_open(slot) {
+            self.look_for_conflict(from, vote);
+            self.count(from, vote);
+        }
+    }
+
+    /// An unverified certificate for any slot. It costs nothing unless we [want](Self::wants) it. A peer that has
+    /// sent one that does not verify gets no more checked.
+    pub fn on_certificate(&mut self, from: ValidatorId, certificate: Certificate) {
+        if self.listens_to(from, certificate.claim.slot()) && self.pool.wants(certificate.claim) {
+            self.inbox.push(from, certificate);
+            self.check_inbox();
+        }
+    }
+
+    /// A certificate that was verified elsewhere.
+    pub fn on_verified(&mut self, certificate: Verified<Certificate>) {
+        if self.pool.wants(certificate.claim) {
+            // Before any vote that it allows: a restarted peer's fence relies on our log having them in this order.
+            self.outputs.push_back(Output::Certified(certificate.clone()));
+            self.store(certificate.into_inner());
+            self.apply_rules_everywhere();
+        }
+    }
+
+    /// The result of an [`Output::Check`].
+    pub fn on_checked(&mut self, checked: Checked) {
+        match checked.0 {
+            Finding::Votes { vote, verified, culprits } => {
+                if let Some(votes) = self.pool.votes.get_mut(&vote.slot()) {
+                    votes.end_check(self.chain.committee(vote.slot()), vote, verified);
+                }
+                self.blame(&culprits);
+                self.certify(vote.slot());
+            }
+            Finding::Certificate { from, verified } => {
+                self.inbox.end_check(from, verified.is_none());
+                if let Some(certificate) = verified {
+                    self.on_verified(certificate);
+                }
+            }
+            Finding::Conflict { evidence: Some(evidence), .. } => {
+                self.outputs.push_back(Output::Evidence(evidence))
+            }
+            Finding::Conflict { voter, evidence: None } => self.blame(&[voter]),
+        }
+        self.check_inbox();
+    }
+
+    /// The next thing to do or know.
+    pub fn poll(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+}
+
+/// Queries.
+impl Votor {
+    /// The highest block known to be final.
+    pub fn finalized(&self) -> BlockId {
+        self.pool.finalized()
+    }
+
+    /// The proof of [`Self::finalized`]. There is none for the tip that we started from, until it is supplied.
+    pub fn finality(&self) -> Option<Finality> {
+        self.pool.certificates(self.finalized().slot)?.finality()
+    }
+
+    /// The highest window that has a `ParentReady`, or holds the slot after [`Self::finalized`]. It never falls.
+    pub fn ready_window(&self) -> Window {
+        self.pool.parent_ready().highest()
+    }
+
+    /// The best few blocks for `window` to build on: notarized before fallback-only, then the higher slot.
+    pub fn ready_parents(&self, window: Window) -> Vec<BlockId> {
+        let mut parents: Vec<_> = self.pool.parent_ready().parents(window).collect();
+        parents.sort_by_key(|&block| block != self.finalized() && !self.pool.proves(Claim::Notar(block)));
+        parents.truncate(MAX_READY_PARENTS);
+        parents
+    }
+
+    /// Definition 15's `ParentReady`.
+    pub fn is_parent_ready(&self, window: Window, parent: BlockId) -> bool {
+        self.pool.parent_ready().is_ready(window, parent)
+    }
+
+    /// Whether `slot` has a skip certificate. A block of it may still become final, as an ancestor.
+    pub fn is_skip_certified(&self, slot: Slot) -> bool {
+        self.pool.proves(Claim::Skip(slot))
+    }
+
+    /// Whether the chain can move past `slot`.
+    pub fn is_certified(&self, slot: Slot) -> bool {
+        slot <= self.finalized().slot || self.certificates(slot).any(|held| held.claim != Claim::Final(slot))
+    }
+
+    /// The highest slot with any certificate, or else the tip's.
+    pub fn highest_certified(&self) -> Slot {
+        self.pool.highest_certified()
+    }
+
+    /// Our notar or skip vote in `slot`, synced or not.
+    pub fn first_vote(&self, slot: Slot) -> Option<Vote> {
+        self.rules.first_vote(slot)
+    }
+
+    /// The certificates of `slot`, without those that another implies.
+    pub fn certificates(&self, slot: Slot) -> impl Iterator<Item = &Certificate> {
+        self.pool.certificates(slot).into_iter().flat_map(|held| held.iter())
+    }
+
+    /// Whether a certificate for `claim` would add anything.
+    pub fn wants(&self, claim: &Claim) -> bool {
+        self.pool.wants(*claim)
+    }
+
+    /// The votes that `voter` has sent for `slot`. Their signatures may be unchecked.
+    pub fn votes_of(&self, voter: ValidatorId, slot: Slot) -> Vec<SignedVote> {
+        self.pool.votes.get(&slot).map_or_else(Vec::new, |votes| votes.ballot(voter).to_vec())
+    }
+
+    /// Who has cast `vote`, by their own word or a certificate's.
+    pub fn voters(&self, vote: &Vote) -> Signers {
+        let mut voters =
+            self.pool.votes.get(&vote.slot()).map(|votes| votes.voters(vote)).unwrap_or_default();
+        for Certificate { claim, votes, fallback_votes } in self.certificates(vote.slot()) {
+            for (signed, part) in [(Some(claim.vote()), votes), (claim.fallback_vote(), fallback_votes)] {
+                if let Some(part) = part.as_ref().filter(|_| signed == Some(*vote)) {
+                    voters.extend(part.signers.iter());
+                }
+            }
+        }
+        voters
+    }
+
+    /// The stake behind each first-round vote of `slot`, the largest first.
+    pub fn first_round(&self, slot: Slot) -> Vec<(Vote, Stake)> {
+        let mut tally: Vec<_> =
+            self.pool.votes.get(&slot).iter().flat_map(|votes| votes.first_round()).collect();
+        tally.sort_by_key(|&(_, stake)| std::cmp::Reverse(stake));
+        tally
+    }
+}
+
+impl Votor {
+    fn listens_to(&self, peer: ValidatorId, slot: Slot) -> bool {
+        self.chain.committee(slot).ids().contains(&peer) && !self.culprits.contains(peer)
+    }
+
+    fn count(&mut self, voter: ValidatorId, signed: SignedVote) {
+        let slot = signed.vote.slot();
+        if slot >= self.pool.vote_floor()
+            && self.pool.votes.entry(slot).or_default().insert(self.chain.committee(slot), voter, signed)
+        {
+            self.certify(slot);
+            self.apply_rules(Window::of(slot));
+        }
+    }
+
+    fn look_for_conflict(&mut self, voter: ValidatorId, signed: SignedVote) {
+        let Some(votes) = self.pool.votes.get(&signed.vote.slot()) else { return };
+        if let Some(&earlier) = votes.ballot(voter).iter().find(|held| held.vote.conflicts_with(&signed.vote))
+            && self.accused.insert(voter)
+        {
+            self.outputs.push_back(Output::Check(Check::conflict(voter, [earlier, signed])));
+        }
+    }
+
+    fn blame(&mut self, culprits: &[ValidatorId]) {
+        for &culprit in culprits {
+            if self.culprits.insert(culprit) {
+                for (&slot, votes) in &mut self.pool.votes {
+                    votes.distrust(self.chain.committee(slot), culprit);
+                }
+                self.outputs.push_back(Output::Culprit(culprit));
+            }
+        }
+        if !culprits.is_empty() {
+            // A weaker certificate may have been waiting for a stronger one that is now out of reach.
+            let slots: Vec<_> = self.pool.votes.keys().copied().collect();
+            slots.into_iter().for_each(|slot| self.certify(slot));
+        }
+    }
+
+    /// Makes the certificates that `slot`'s verified votes allow, and has votes checked that would allow more.
+    fn certify(&mut self, slot: Slot) {
+        while let Some(certificate) =
+            certifier::next_certificate(&self.pool, self.chain.committee(slot), slot)
+        {
+            self.on_verified(Verified::assume(certificate));
+        }
+        let checks = certifier::check_votes(&mut self.pool, self.chain.committee(slot), slot);
+        self.outputs.extend(checks.into_iter().map(Output::Check));
+    }
+
+    fn check_inbox(&mut self) {
+        self.outputs.extend(self.inbox.begin_checks(&self.pool).into_iter().map(Output::Check));
+    }
+
+    fn store(&mut self, certificate: Certificate) {
+        let claim = certificate.claim;
+        self.pool.insert(certificate);
+        self.rules.forget_below(self.pool.vote_floor());
+        // The pool wants nothing in a final slot but the one-round certificate, so any finality here is news.
+        let finality = self.pool.certificates(claim.slot()).and_then(|held| held.finality());
+        self.outputs.extend(finality.map(Output::Finalized));
+    }
+
+    fn apply_rules(&mut self, window: Window) {
+        self.rules.apply(&self.chain, &self.pool, window);
+        self.act();
+    }
+
+    fn apply_rules_everywhere(&mut self) {
+        self.rules.apply_everywhere(&self.chain, &self.pool);
+        self.act();
+    }
+
+    fn act(&mut self) {
+        self.outputs.extend(self.rules.take_actions().into_iter().map(|action| match action {
+            Action::Cast(vote) => Output::Cast(self.signer.sign_vote(vote)),
+            Action::Fetch(block) => Output::Fetch(block),
+        }));
+    }
+}
+
+/// Hashes what decides future behaviour, once all outputs are polled. A model check tells states apart by it.
+impl Hash for Votor {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.me, &self.pool, &self.rules, &self.inbox, &self.culprits, &self.accused).hash(state);
+    }
+}
