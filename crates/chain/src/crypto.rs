@@ -82,6 +82,9 @@ impl Verifier for Chain {
     }
 
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
+        if !votes.signers.fits(self.committee(vote.slot()).size()) {
+            return false;
+        }
         let keys: Option<Vec<_>> = votes.signers.iter().map(|signer| self.vote_key(signer)).collect();
         let (Some(keys), Some(signature)) = (keys, parse_point(&votes.signature)) else { return false };
         let message = Domain::Vote.message(&self.id(), vote);

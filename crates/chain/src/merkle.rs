@@ -72,6 +72,9 @@ impl Tree {
 
     /// The node `height` levels above the leaves that this tree would be, as the right edge of a larger tree.
     pub fn root_at(&self, height: usize) -> Hash {
+        if self.levels.is_empty() {
+            return Hash::ZERO;
+        }
         (self.levels.len()..=height).fold(self.root(), |hash, _| node(&hash, &Hash::ZERO))
     }
 
@@ -130,5 +133,6 @@ mod tests {
         let tree = Tree::new(&leaves);
         let edge = Tree::new(&leaves[16..]).root_at(3);
         assert_eq!(climb(edge, 2, 3, &tree.path(16)[3..]), Some(tree.root()));
+        assert_eq!(Tree::default().root_at(3), Hash::ZERO, "an absent node");
     }
 }

@@ -51,11 +51,12 @@ impl FinalityProof {
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<BlockId, ProofError> {
         let chain_id = verifier.chain().id();
         let block = self.header.id(&chain_id);
-        let certified = self
+        let certified = self.finality.block().ok_or(ProofError::WrongCertificate)?;
+        let reached = self
             .descendants
             .iter()
             .try_fold(block, |parent, header| (header.parent == parent).then(|| header.id(&chain_id)));
-        if certified.is_none() || certified != self.finality.block() {
+        if reached != Some(certified) {
             return Err(ProofError::BrokenChain);
         }
         self.finality.verify(verifier).map(|_| block)
@@ -102,7 +103,7 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// Checks the whole receipt.
+    /// Checks the whole receipt. It is for the caller to see that `transfer` is the payment that it awaits.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         self.block.header.check_inclusion(&self.transfer, self.index, &self.path)?;
         self.block.verify(verifier).map(drop)

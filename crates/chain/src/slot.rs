@@ -28,7 +28,7 @@ impl Window {
 
     /// The window's first slot.
     pub fn first(self) -> Slot {
-        self.last().saturating_sub(SLOTS_PER_WINDOW - 1)
+        self.0.checked_sub(1).map_or(0, |previous| Self(previous).last().saturating_add(1))
     }
 
     /// The window's last slot.

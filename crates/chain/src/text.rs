@@ -99,6 +99,19 @@ pub mod decimal {
 
     /// For `#[serde(with)]`.
     pub fn deserialize<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-        super::parse(deserializer)
+        super::parse(deserializer).map(|Digits(value)| value)
+    }
+
+    /// The one spelling of a number. `u64` alone would take "+7" and "007", which some parsers read otherwise.
+    struct Digits(u64);
+
+    impl std::str::FromStr for Digits {
+        type Err = &'static str;
+
+        fn from_str(text: &str) -> Result<Self, Self::Err> {
+            let plain = text == "0" || !text.starts_with(['+', '0']);
+            let value = text.parse().ok().filter(|_| plain);
+            value.map(Self).ok_or("expected a whole number below 2^64, with no sign and no leading zero")
+        }
     }
 }

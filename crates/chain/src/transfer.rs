@@ -21,8 +21,9 @@ hex_bytes!(
     Reference, 16, "a reference"
 );
 
-/// What a sender signs.
+/// What a sender signs. Its JSON may hold nothing else, lest a reader take an unsigned field for a signed one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Payment {
     /// Who pays.
