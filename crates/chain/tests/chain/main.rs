@@ -1,0 +1,12 @@
+//! What the chain's types must accept and refuse. The tables of cases also make up `docs/vectors.json`.
+
+mod arbitrary;
+mod attacks;
+mod certificates;
+mod encodings;
+mod evidence;
+mod fixture;
+mod genesis;
+mod receipts;
+mod schedule;
+mod vectors;

@@ -1,0 +1,133 @@
+//! Pins `docs/vectors.json` to the code. After a deliberate change of format, rewrite the file with
+//! `UPDATE_VECTORS=1 cargo test -p tidewater-chain vectors`, and change `docs/formats.md` to match.
+
+use borsh::BorshSerialize;
+use const_hex::encode as hex;
+use serde::Serialize;
+use serde_json::{Value, json};
+use tidewater_chain::*;
+
+use crate::fixture::*;
+use crate::{attacks, certificates, encodings, evidence, genesis, receipts};
+
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+
+fn bytes(value: &impl BorshSerialize) -> String {
+    hex(borsh::to_vec(value).unwrap())
+}
+
+fn message(domain: Domain, value: &impl BorshSerialize) -> String {
+    hex(domain.message(&chain().id(), value))
+}
+
+fn seed(purpose: &str) -> Hash {
+    Hash::of(&[purpose.as_bytes(), &0u64.to_le_bytes()])
+}
+
+fn list<T>(items: impl IntoIterator<Item = T>, row: impl Fn(T) -> Value) -> Value {
+    items.into_iter().map(row).collect()
+}
+
+fn table<T, V>(cases: Vec<Case<T, V>>, input: impl Fn(T) -> Value, result: impl Fn(V) -> Value) -> Value {
+    list(cases, |(name, value, verdict)| match verdict {
+        Ok(found) => json!({ "name": name, "valid": true, "input": input(value), "result": result(found) }),
+        Err(error) => {
+            json!({ "name": name, "valid": false, "input": input(value), "error": format!("{error:?}") })
+        }
+    })
+}
+
+fn plain(value: impl Serialize) -> Value {
+    json!(value)
+}
+
+fn keys() -> Value {
+    let (account, validator) = (seed("account"), seed("validator"));
+    let keys = ValidatorKeys::from_seed(&validator.0);
+    json!({
+        "account_seed": account, "address": AccountKey::from_seed(&account.0).address(),
+        "validator_seed": validator, "vote_key": keys.vote_key(), "slice_key": keys.slice_key(),
+        "link_secret": hex(keys.link_secret()),
+    })
+}
+
+fn transfers() -> Value {
+    list(encodings::signature_cases(), |(name, transfer, valid)| {
+        json!({
+            "name": name, "valid": valid, "transfer": transfer, "bytes": hex(transfer.to_bytes()),
+            "message": message(Domain::Transfer, &transfer.payment),
+            "id": transfer.id(&chain().id()), "leaf": transfer.leaf(),
+        })
+    })
+}
+
+fn blocks() -> Value {
+    list(BLOCKS.iter(), |block| {
+        let (header, body) = (block.header(), block.body());
+        let paths = list(0..body.ids().len(), |index| json!(body.tree().path(index)));
+        json!({
+            "header": header, "bytes": bytes(header), "id": block.id(),
+            "transfers": body.transfers(), "paths": paths,
+        })
+    })
+}
+
+fn vectors() -> Vec<(&'static str, Value)> {
+    let genesis = chain().genesis();
+    let capped = edited(genesis, |genesis| genesis.parameters.relay_cap_percent = Some(300));
+    let vote = |vote| json!({ "voter": 0, "signed": TEST.signer(0).sign_vote(vote), "message": message(Domain::Vote, &vote) });
+    let slice = evidence::slice(1, 3, true, 1);
+    let slots = (1..=64).step_by(4).chain([4, 1 << 40]);
+    let outcome = |outcome| json!(if outcome == SlotOutcome::Skipped { "skipped" } else { "final" });
+    let finality = |finality: Finality| json!({ "finality": finality, "bytes": bytes(&finality) });
+    let broken = |(name, genesis, _)| json!({ "name": name, "genesis": genesis });
+    vec![
+        ("keys", keys()),
+        ("genesis", json!(genesis)),
+        ("genesis_bytes", json!(bytes(genesis))),
+        ("chain_id", json!(chain().id())),
+        ("chain_id_with_relay_cap_300", json!(capped.chain_id())),
+        ("genesis_block", json!(chain().genesis_block())),
+        ("first_entry_message", json!(hex(attacks::entry_message(&genesis.validators[0].entry)))),
+        ("accounts_file", json!(TEST.allocations.iter().map(bytes).collect::<String>())),
+        ("invalid_genesis", list(genesis::broken(), broken)),
+        ("leaders", list(slots, |slot| json!({ "slot": slot, "leader": chain().leader(slot) }))),
+        ("transfers", transfers()),
+        ("blocks", blocks()),
+        ("votes", list(certificates::every_kind_of_vote(), vote)),
+        ("slice", json!({ "signed": slice, "message": message(Domain::Slice, &slice.header) })),
+        ("finality", list([one_round(BLOCKS[0].id()), two_rounds(BLOCKS[0].id())], finality)),
+        ("certificates", table(certificates::cases(), plain, plain)),
+        ("receipts", table(receipts::cases(), plain, plain)),
+        (
+            "slots",
+            table(receipts::slot_cases(), |(slot, proof)| json!({ "slot": slot, "proof": proof }), outcome),
+        ),
+        ("evidence", table(evidence::cases(), plain, plain)),
+    ]
+}
+
+/// One case to a line, so that a change shows as the cases that it touches.
+fn render(sections: &[(&str, Value)]) -> String {
+    let section = |(name, value): &(&str, Value)| match value.as_array() {
+        Some(rows) => {
+            let rows: Vec<_> = rows.iter().map(|row| format!("    {row}")).collect();
+            format!("  \"{name}\": [\n{}\n  ]", rows.join(",\n"))
+        }
+        None => format!("  \"{name}\": {value}"),
+    };
+    format!("{{\n{}\n}}\n", sections.iter().map(section).collect::<Vec<_>>().join(",\n"))
+}
+
+#[test]
+fn the_published_vectors_are_what_the_code_makes() {
+    let sections = vectors();
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(PATH, render(&sections)).unwrap();
+    }
+    let published: Value = serde_json::from_slice(&std::fs::read(PATH).unwrap()).unwrap();
+    assert_eq!(published.as_object().unwrap().len(), sections.len());
+    for (name, value) in sections {
+        assert!(published[name] == value, "the format of {name} has changed, which breaks every client");
+    }
+}
