@@ -144,6 +144,7 @@ impl Certificate {
 #[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[expect(clippy::large_enum_variant, reason = "there is one for each block, so a box would save nothing")]
 pub enum Finality {
     /// A fast-finalization certificate.
     OneRound(Certificate),
