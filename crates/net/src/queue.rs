@@ -153,3 +153,62 @@ fn run_length(messages: &[Bytes]) -> usize {
     let equal = messages.iter().take_while(|message| message.len() == length).count();
     equal + usize::from(messages.get(equal).is_some_and(|last| last.len() < length))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use super::*;
+
+    fn messages(lengths: &[usize]) -> Arc<[Bytes]> {
+        lengths.iter().map(|&length| vec![0; length].into()).collect()
+    }
+
+    fn drain(queue: &mut SendQueue, now: Duration) -> Vec<(u16, usize)> {
+        iter::from_fn(|| queue.pop(now)).map(|run| (run.to, run.messages().len())).collect()
+    }
+
+    #[test]
+    fn a_vote_overtakes_a_fan_out_between_recipients() {
+        let mut queue = SendQueue::default();
+        queue.try_push(Recipients::One(9), Priority::Bulk, messages(&[1400]));
+        queue.try_push(Recipients::Many([3, 1, 2].into()), Priority::Live, messages(&[1400; 4]));
+        assert_eq!(queue.pop(Duration::ZERO).unwrap().to, 3);
+        queue.try_push(Recipients::One(7), Priority::Urgent, messages(&[150]));
+        assert_eq!(drain(&mut queue, Duration::ZERO), [(7, 1), (1, 4), (2, 4), (9, 1)]);
+    }
+
+    #[test]
+    fn a_run_ends_at_a_shorter_message_or_before_a_longer_one() {
+        let mut queue = SendQueue::default();
+        queue.try_push(Recipients::One(1), Priority::Live, messages(&[]));
+        queue.try_push(Recipients::Many([].into()), Priority::Live, messages(&[5]));
+        queue.try_push(Recipients::One(1), Priority::Live, messages(&[9, 9, 5, 5, 9]));
+        queue.try_push(Recipients::One(2), Priority::Live, messages(&[9; MAX_RUN + 1]));
+        assert_eq!(drain(&mut queue, Duration::ZERO), [(1, 3), (1, 1), (1, 1), (2, MAX_RUN), (2, 1)]);
+    }
+
+    #[test]
+    fn a_full_lane_refuses_until_it_drains_and_spares_the_others() {
+        let mut queue = SendQueue::default();
+        let everyone = Recipients::Many((0..2048).collect());
+        let push =
+            |queue: &mut SendQueue, priority| queue.try_push(everyone.clone(), priority, messages(&[896; 4]));
+        let fill = |queue: &mut SendQueue| (0..100).filter(|_| push(queue, Priority::Live)).count();
+        assert_eq!(fill(&mut queue), 16);
+        assert!(push(&mut queue, Priority::Urgent));
+        drain(&mut queue, Duration::ZERO);
+        assert_eq!(fill(&mut queue), 16);
+    }
+
+    #[test]
+    fn bulk_leaves_a_burst_at_a_time_and_saves_no_credit() {
+        let mut queue = SendQueue::default();
+        queue.try_push(Recipients::One(1), Priority::Bulk, messages(&[1420; 3 * MAX_RUN]));
+        assert_eq!(drain(&mut queue, Duration::from_secs(1)), [(1, MAX_RUN)]);
+        let due = queue.bulk_due().unwrap();
+        assert_eq!(drain(&mut queue, due), [(1, MAX_RUN)]);
+        assert_eq!(drain(&mut queue, Duration::from_secs(9)), [(1, MAX_RUN)]);
+        assert_eq!(queue.bulk_due(), None);
+    }
+}
