@@ -6,6 +6,9 @@ use tidewater_chain::{Address, Transfer, TransferId};
 
 use crate::hashing::{Map, Set, keys};
 
+/// One sender's transfers, oldest first.
+type Lane = VecDeque<(TransferId, Transfer)>;
+
 /// A bounded queue in which senders take turns, and each sender's transfers keep their order.
 ///
 /// There are no fees, so this is all that stops one sender from crowding out the rest.
@@ -14,7 +17,7 @@ pub struct Queue {
     capacity: usize,
     ids: Set<TransferId>,
     /// No lane is empty.
-    lanes: Map<Address, VecDeque<(TransferId, Transfer)>>,
+    lanes: Map<Address, Lane>,
     /// Each sender that has a lane, once.
     turns: VecDeque<Address>,
     /// The senders that have more than one transfer waiting, by how many.
@@ -91,7 +94,7 @@ impl Queue {
     fn take(
         &mut self,
         sender: Address,
-        end: fn(&mut VecDeque<(TransferId, Transfer)>) -> Option<(TransferId, Transfer)>,
+        end: fn(&mut Lane) -> Option<(TransferId, Transfer)>,
     ) -> Option<(TransferId, Transfer)> {
         let lane = self.lanes.get_mut(&sender)?;
         let (id, transfer) = end(lane)?;

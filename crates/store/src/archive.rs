@@ -1,0 +1,142 @@
+//! The final chain, for any thread to read.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_chain::{Block, Body, Evidence, Finality, FinalityProof, Header, Height, Slot, TransferId};
+
+use crate::error::Result;
+use crate::ids::IdIndex;
+use crate::reader::Reader;
+
+/// A full block takes 6 MB with its ids and its tree.
+const CACHED_BLOCKS: usize = 8;
+
+/// Reads final blocks. Calls may wait for the disk. `None` means "not final here yet".
+#[derive(Clone)]
+pub struct Archive {
+    pub(crate) reader: Arc<Reader>,
+    pub(crate) ids: Arc<IdIndex>,
+    pub(crate) evidence: Arc<Mutex<Vec<Evidence>>>,
+    /// The most recently used first.
+    cache: Arc<Mutex<VecDeque<Arc<Block>>>>,
+}
+
+impl Archive {
+    pub(crate) fn new(reader: Arc<Reader>, ids: Arc<IdIndex>, evidence: Vec<Evidence>) -> Self {
+        Self { reader, ids, evidence: Arc::new(Mutex::new(evidence)), cache: Arc::default() }
+    }
+
+    /// The height of the last final block.
+    pub fn height(&self) -> Height {
+        self.reader.tip().height
+    }
+
+    /// A final block's header.
+    pub fn header(&self, height: Height) -> Result<Option<Header>> {
+        match height {
+            0 => Ok(Some(Header::GENESIS)),
+            _ if height > self.height() => Ok(None),
+            _ => Ok(Some(self.reader.row(height)?.header)),
+        }
+    }
+
+    /// A final block's own certificates, if it has any.
+    pub fn finality(&self, height: Height) -> Result<Option<Finality>> {
+        if !(1..=self.height()).contains(&height) {
+            return Ok(None);
+        }
+        self.reader.finality(&self.reader.row(height)?)
+    }
+
+    /// Proves a block final, by its own certificates or its nearest descendant's. Genesis has no proof.
+    pub fn proof(&self, height: Height) -> Result<Option<FinalityProof>> {
+        let mut headers = Vec::new();
+        for height in (height..=self.height()).take_while(|&height| height > 0) {
+            let row = self.reader.row(height)?;
+            headers.push(row.header);
+            if let Some(finality) = self.reader.finality(&row)? {
+                return Ok(Some(FinalityProof { header: headers.remove(0), descendants: headers, finality }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A final block in full.
+    pub fn block(&self, height: Height) -> Result<Option<Arc<Block>>> {
+        let block = match height {
+            0 => {
+                return Ok(Block::join(&self.reader.chain_id, Header::GENESIS, Body::default()).map(Arc::new));
+            }
+            _ if height > self.height() => return Ok(None),
+            _ => self.cached(height).map_or_else(|| self.reader.block(height).map(Arc::new), Ok)?,
+        };
+        self.keep(&block);
+        Ok(Some(block))
+    }
+
+    /// The first final block in `slot` or after it.
+    pub fn height_from_slot(&self, slot: Slot) -> Result<Option<Height>> {
+        let tip = self.reader.tip();
+        if slot == 0 || slot > tip.slot {
+            return Ok((slot == 0).then_some(0));
+        }
+        let (mut low, mut high) = (1, tip.height);
+        while low < high {
+            let middle = low.midpoint(high);
+            let found = match self.reader.heights.id(middle, &tip)? {
+                Some(block) => block.slot,
+                None => self.reader.row(middle)?.header.slot,
+            };
+            if found < slot { low = middle + 1 } else { high = middle }
+        }
+        Ok(Some(low))
+    }
+
+    /// A final transfer's height and place in its block. `None` is certain up to the height that [`Self::height`]
+    /// gave before the call.
+    pub fn locate(&self, id: &TransferId) -> Result<Option<(Height, u32)>> {
+        let tip = self.height();
+        self.ids.find(id, |height, index| Ok(height <= tip && self.holds(height, index, id)?))
+    }
+
+    fn holds(&self, height: Height, index: u32, id: &TransferId) -> Result<bool> {
+        if let Some(block) = self.cached(height) {
+            return Ok(block.body().ids().get(index as usize) == Some(id));
+        }
+        let is_it = |transfer: &tidewater_chain::Transfer| transfer.id(&self.reader.chain_id) == *id;
+        // A mismatch is another id with the same key, or damage. Only the checksums can tell which.
+        Ok(self.reader.peek(height, index)?.as_ref().is_some_and(is_it)
+            || self.reader.transfers(height)?.get(index as usize).is_some_and(is_it))
+    }
+
+    /// The misconduct on record, oldest first.
+    pub fn evidence(&self) -> Vec<Evidence> {
+        self.evidence.lock().clone()
+    }
+
+    /// Makes the next final block readable.
+    pub(crate) fn publish(&self, block: &Arc<Block>) {
+        self.ids.add(block);
+        self.keep(block);
+        *self.reader.tip.write() = *block.header();
+    }
+
+    fn cached(&self, height: Height) -> Option<Arc<Block>> {
+        self.cache.lock().iter().find(|block| block.header().height == height).cloned()
+    }
+
+    fn keep(&self, block: &Arc<Block>) {
+        let mut cache = self.cache.lock();
+        cache.retain(|held| held.id() != block.id());
+        cache.push_front(block.clone());
+        cache.truncate(CACHED_BLOCKS);
+    }
+}
+
+impl std::fmt::Debug for Archive {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Archive").field("height", &self.height()).finish_non_exhaustive()
+    }
+}

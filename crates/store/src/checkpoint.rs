@@ -1,0 +1,90 @@
+//! Checkpoints: the balances at one height, and all else that a restart needs from the log before it.
+
+use std::path::PathBuf;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_chain::{Address, Header, Height, MAX_VALIDITY_BLOCKS};
+use tidewater_ledger::Snapshot;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::error::{Context, Result};
+use crate::files::{PacedFile, list, remove};
+use crate::folder::{CHECKPOINTS, Folder};
+use crate::live::Live;
+use crate::seal::{encode, unseal};
+use crate::segments::Position;
+use crate::task::Closing;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Checkpoint {
+    pub(crate) tip: Header,
+    /// Where the log ended.
+    pub(crate) end: Position,
+    pub(crate) live: Live,
+    pub(crate) opened: Vec<Address>,
+    pub(crate) balances: Vec<u64>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Checkpoints {
+    dir: PathBuf,
+    salt: u64,
+}
+
+impl Checkpoints {
+    pub(crate) fn of(folder: &Folder) -> Self {
+        Self { dir: folder.dir.join(CHECKPOINTS), salt: folder.label.salt }
+    }
+
+    fn path(&self, height: Height) -> PathBuf {
+        self.dir.join(format!("{height:012}"))
+    }
+
+    pub(crate) fn newest_first(&self) -> Result<Vec<Height>> {
+        let heights = list(&self.dir, |name| name.parse().ok().filter(|_| name.len() == 12))?;
+        Ok(heights.into_iter().rev().collect())
+    }
+
+    /// The checkpoint, or `None` if it is damaged.
+    pub(crate) fn read(&self, height: Height) -> Result<Option<Checkpoint>> {
+        let path = self.path(height);
+        Ok(unseal(self.salt ^ height, &std::fs::read(&path).context("read", &path)?))
+    }
+
+    pub(crate) fn remove(&self, height: Height) -> Result<()> {
+        remove(&self.path(height))
+    }
+
+    /// Writes a [`Checkpoint`] piece by piece, so as never to hold it whole.
+    pub(crate) fn write(
+        &self,
+        snapshot: Snapshot,
+        end: Position,
+        live: &Live,
+        closing: Closing,
+    ) -> Result<()> {
+        let (tip, opened, balances) = (*snapshot.tip(), snapshot.opened(), snapshot.balances());
+        let mut file = PacedFile::create(&self.dir, "checkpoint", closing)?;
+        let mut hasher = Xxh3::with_seed(self.salt ^ tip.height);
+        let mut put = |bytes: &[u8]| {
+            hasher.update(bytes);
+            file.append(bytes)
+        };
+        put(&encode(&(tip, end, live, opened.len() as u32)))?;
+        opened.into_iter().try_for_each(|address| put(&address.0))?;
+        drop(snapshot);
+        put(&encode(&(balances.len() as u32)))?;
+        for chunk in balances.chunks(1 << 12) {
+            put(chunk.iter().map(|balance| balance.to_le_bytes()).collect::<Vec<_>>().as_flattened())?;
+        }
+        file.append(&hasher.digest().to_le_bytes())?;
+        file.finish(&self.path(tip.height))?;
+        self.prune(tip.height)
+    }
+
+    /// A checkpoint needs the blocks of its replay window, so one that needs none of the newest's is kept too.
+    fn prune(&self, newest: Height) -> Result<()> {
+        let old = self.newest_first()?.into_iter().filter(|height| height + MAX_VALIDITY_BLOCKS <= newest);
+        old.skip(1).try_for_each(|height| self.remove(height))
+    }
+}

@@ -1,0 +1,46 @@
+//! Records as they lie in the log, where positions stand in for transfers that were written before.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_chain::{
+    Certificate, Evidence, Finality, Header, Height, SignedVote, Slot, TRANSFER_BYTES, Transfer,
+};
+
+use crate::frame::Kind;
+use crate::segments::Position;
+
+/// A frame of transfers.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Part {
+    pub(crate) at: Position,
+    pub(crate) transfers: u32,
+}
+
+/// The body of every frame but a part.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Entry {
+    Block { header: Header, parts: Vec<Part> },
+    Final { header: Header, block_at: Position, finality: Option<Finality> },
+    Upgrade { height: Height, finality: Finality },
+    Vote(SignedVote),
+    Certificate(Certificate),
+    Leading(Slot),
+    Fence(Slot),
+    Evidence(Evidence),
+}
+
+impl Entry {
+    pub(crate) fn decode(body: &[u8]) -> Option<Self> {
+        borsh::from_slice(body).ok()
+    }
+
+    pub(crate) fn kind(&self) -> Kind {
+        match self {
+            Self::Vote(_) | Self::Leading(_) | Self::Fence(_) => Kind::Pledge,
+            _ => Kind::Fact,
+        }
+    }
+}
+
+pub(crate) fn decode_transfers(body: &[u8]) -> impl Iterator<Item = Transfer> {
+    body.as_chunks::<TRANSFER_BYTES>().0.iter().map(Transfer::from_bytes)
+}

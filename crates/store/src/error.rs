@@ -1,0 +1,103 @@
+//! What can go wrong, and what to do about it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidewater_chain::{BlockId, Hash};
+
+/// The result of every call that touches the disk.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Why the store could not do what was asked.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Error {
+    /// The operating system refused.
+    #[error("could not {action} {}: {cause}; {}", path.display(), advice(cause))]
+    Io {
+        /// What was tried.
+        action: &'static str,
+        /// On which file.
+        path: PathBuf,
+        /// What the operating system said.
+        cause: Arc<io::Error>,
+    },
+    /// Another process holds the folder's lock.
+    #[error("the data folder {} is in use by another process; stop it, or choose another folder", .0.display())]
+    InUse(PathBuf),
+    /// The folder belongs to another chain.
+    #[error(
+        "the data folder {} holds chain {found}, but the genesis is of chain {expected}; \
+         use that chain's genesis, or choose another folder",
+        dir.display()
+    )]
+    OtherChain {
+        /// The folder.
+        dir: PathBuf,
+        /// The chain that it holds.
+        found: Hash,
+        /// The chain that was asked for.
+        expected: Hash,
+    },
+    /// [`crate::init`] found a log.
+    #[error("the data folder {} already has a log, and needs no init; just run the validator", .0.display())]
+    Exists(PathBuf),
+    /// The folder has a log, but no label that says how to read it.
+    #[error(
+        "the label of the data folder {} is lost, or from another version; move the folder away and run the \
+         validator without init, and it will fetch the chain again",
+        .0.display()
+    )]
+    Unlabelled(PathBuf),
+    /// The accounts file is not the genesis's.
+    #[error(
+        "the accounts file {} does not fit the genesis: {reason}; get both from whoever launched the chain",
+        path.display()
+    )]
+    Accounts {
+        /// The file.
+        path: PathBuf,
+        /// How it differs.
+        reason: String,
+    },
+    /// A final block fails its checksums. Appending its parts and its record again mends it.
+    #[error("the stored block of slot {} is damaged and must be fetched again; try another validator", block.slot)]
+    Damaged {
+        /// The block to fetch.
+        block: BlockId,
+    },
+    /// Part of the id index is being made again, so a transfer that was not found may yet be final.
+    #[error("the index of transfers is being rebuilt; try again soon, or try another validator")]
+    Reindexing,
+    /// The caller broke the rules of [`tidewater_chain::Record`].
+    #[error("the log was given {0}; this is a bug, please report it")]
+    Misuse(&'static str),
+}
+
+fn advice(cause: &io::Error) -> &'static str {
+    use io::ErrorKind::*;
+    match cause.kind() {
+        StorageFull | QuotaExceeded | FileTooLarge => "make room on the disk, then start again",
+        NotFound | NotADirectory | PermissionDenied => "check the path and who may use it",
+        _ => "check the disk, then start again",
+    }
+}
+
+/// Says what was being done, and to which file.
+pub(crate) trait Context<T> {
+    fn context(self, action: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T> Context<T> for io::Result<T> {
+    fn context(self, action: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|cause| Error::Io { action, path: path.to_owned(), cause: Arc::new(cause) })
+    }
+}
+
+/// Turns damage into `None`, and leaves other errors as they are.
+pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Damaged { .. }) => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,122 @@
+//! Small helpers over the file system.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use crate::error::{Context, Result};
+use crate::task::Closing;
+
+/// Opens a file to read and write, making it if need be.
+pub(crate) fn open_or_create(path: &Path) -> Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).open(path).context("open", path)
+}
+
+/// Treats a missing file as an answer, not as an error.
+pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Fills `buffer` from `offset`. What lies beyond the end of the file reads as zeros, which no checksum accepts.
+pub(crate) fn read_padded(file: &File, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
+    while !buffer.is_empty() {
+        match file.read_at(buffer, offset) {
+            Ok(0) => break,
+            Ok(count) => (buffer, offset) = (&mut buffer[count..], offset + count as u64),
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    buffer.fill(0);
+    Ok(())
+}
+
+/// Makes a file, or a folder's list of names, durable.
+pub(crate) fn sync_path(path: &Path) -> Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).context("sync", path)
+}
+
+pub(crate) fn remove(path: &Path) -> Result<()> {
+    if_present(fs::remove_file(path)).map(drop).context("remove", path)
+}
+
+/// What `parse` makes of the names in `dir`, in rising order.
+pub(crate) fn list<T: Ord>(dir: &Path, parse: impl Fn(&str) -> Option<T>) -> Result<Vec<T>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(dir).context("list", dir)? {
+        found.extend(entry.context("list", dir)?.file_name().to_str().and_then(&parse));
+    }
+    found.sort();
+    Ok(found)
+}
+
+/// Asks the kernel to begin writing a file's dirty pages, so that a later sync finds little to do. It is only a
+/// hint: that sync reports any failure.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither the standard library nor rustix wraps this call")]
+pub(crate) fn start_writeback(file: &File) {
+    use std::os::fd::AsRawFd;
+    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn start_writeback(_: &File) {}
+
+const DRAFT_SUFFIX: &str = ".draft";
+
+/// Removes what [`PacedFile`]s left behind in a crash.
+pub(crate) fn remove_drafts(dir: &Path) -> Result<()> {
+    let drafts = list(dir, |name| name.ends_with(DRAFT_SUFFIX).then(|| dir.join(name)))?;
+    drafts.iter().try_for_each(|draft| remove(draft))
+}
+
+const STEP_BYTES: usize = 1 << 19;
+
+/// A step in this time is 32 MB/s.
+const STEP_TIME: Duration = Duration::from_millis(16);
+
+/// A file that appears whole or not at all, and reaches the disk in small steps so that the log's syncs never
+/// queue behind much of it.
+pub(crate) struct PacedFile {
+    file: File,
+    draft: PathBuf,
+    step: Vec<u8>,
+    step_began: Instant,
+    closing: Closing,
+}
+
+impl PacedFile {
+    /// Begins a file in `dir`. Files that are written at the same time need different `names`.
+    pub(crate) fn create(dir: &Path, name: &str, closing: Closing) -> Result<Self> {
+        let draft = dir.join(format!("{name}{DRAFT_SUFFIX}"));
+        let file = File::create(&draft).context("create", &draft)?;
+        Ok(Self { file, draft, step: Vec::new(), step_began: Instant::now(), closing })
+    }
+
+    pub(crate) fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.step.extend_from_slice(bytes);
+        if self.step.len() >= STEP_BYTES {
+            self.file.write_all(&self.step).context("write", &self.draft)?;
+            self.step.clear();
+            start_writeback(&self.file);
+            if !self.closing.has_begun() {
+                std::thread::sleep(STEP_TIME.saturating_sub(self.step_began.elapsed()));
+            }
+            self.step_began = Instant::now();
+        }
+        Ok(())
+    }
+
+    /// Makes the file durable as `path`, which is in the same folder.
+    pub(crate) fn finish(mut self, path: &Path) -> Result<()> {
+        self.file.write_all(&self.step).and_then(|()| self.file.sync_all()).context("write", &self.draft)?;
+        fs::rename(&self.draft, path).context("create", path)?;
+        path.parent().map_or(Ok(()), sync_path)
+    }
+}

@@ -1,0 +1,125 @@
+//! The height index: a row of 128 bytes for each final block.
+//!
+//! It is synced only for a checkpoint. Rows above the checkpoint are written again from the log at each start.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tidewater_chain::{BlockId, Header, Height};
+
+use crate::entry::Entry;
+use crate::error::{Context, Result};
+use crate::files::{open_or_create, read_padded};
+use crate::folder::Label;
+use crate::seal::{seal, unseal};
+use crate::segments::Position;
+
+const ROW_BYTES: usize = 128;
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Row {
+    pub(crate) header: Header,
+    /// Where its `Block` entry is.
+    pub(crate) block_at: Position,
+    /// Where the `Final` or `Upgrade` entry with its own certificates is.
+    pub(crate) finality_at: Option<Position>,
+}
+
+pub(crate) struct Heights {
+    file: File,
+    path: PathBuf,
+    label: Label,
+    writing: Mutex<()>,
+}
+
+impl Heights {
+    pub(crate) fn open(dir: &Path, label: Label) -> Result<Self> {
+        let path = dir.join("heights");
+        Ok(Self { file: open_or_create(&path)?, path, label, writing: Mutex::new(()) })
+    }
+
+    /// The row, or `None` if it is damaged.
+    pub(crate) fn row(&self, height: Height) -> Result<Option<Row>> {
+        let read = || {
+            let mut bytes = [0; ROW_BYTES];
+            read_padded(&self.file, &mut bytes, height * ROW_BYTES as u64).context("read", &self.path)?;
+            Ok(unseal(self.label.salt ^ height, &bytes))
+        };
+        // A read can meet a write half way. Only the second try locks, so slow readers do not hold up the log.
+        read()?.map_or_else(
+            || {
+                let _writing = self.writing.lock();
+                read()
+            },
+            |row| Ok(Some(row)),
+        )
+    }
+
+    /// The final block at `height`. If its row is damaged, its child still names it.
+    pub(crate) fn id(&self, height: Height, tip: &Header) -> Result<Option<BlockId>> {
+        Ok(match tip.height.checked_sub(height) {
+            None => None,
+            Some(0) => Some(tip.id(&self.label.chain_id)),
+            Some(1) => Some(tip.parent),
+            Some(_) => match self.row(height)? {
+                Some(row) => Some(row.header.id(&self.label.chain_id)),
+                None => self.row(height + 1)?.map(|child| child.header.parent),
+            },
+        })
+    }
+
+    pub(crate) fn is_child(&self, header: &Header, tip: &Header) -> bool {
+        header.height == tip.height + 1 && header.parent == tip.id(&self.label.chain_id)
+    }
+
+    /// Takes in the entry at `at`, which may extend the chain that ends at `tip` or amend a row of it.
+    pub(crate) fn note(&self, tip: &mut Header, at: Position, entry: &Entry) -> Result<()> {
+        match entry {
+            Entry::Final { header, block_at, finality } => {
+                let finality_at = finality.as_ref().map(|_| at);
+                if !self.is_child(header, tip) {
+                    // It became final a second time, after damage had shortened the chain.
+                    return self.amend(tip, header, *block_at, finality_at);
+                }
+                *tip = *header;
+                self.write(&Row { header: *header, block_at: *block_at, finality_at })
+            }
+            Entry::Block { header, .. } => self.amend(tip, header, at, None),
+            Entry::Upgrade { height, finality } if *height <= tip.height => match self.row(*height)? {
+                Some(row) if finality.block() == Some(row.header.id(&self.label.chain_id)) => {
+                    self.write(&Row { finality_at: Some(at), ..row })
+                }
+                _ => Ok(()),
+            },
+            _ => Ok(()),
+        }
+    }
+
+    fn amend(
+        &self,
+        tip: &Header,
+        header: &Header,
+        block_at: Position,
+        finality_at: Option<Position>,
+    ) -> Result<()> {
+        if self.id(header.height, tip)? != Some(header.id(&self.label.chain_id)) {
+            return Ok(());
+        }
+        let finality_at = finality_at.or(self.row(header.height)?.and_then(|row| row.finality_at));
+        self.write(&Row { header: *header, block_at, finality_at })
+    }
+
+    fn write(&self, row: &Row) -> Result<()> {
+        let height = row.header.height;
+        let bytes = seal(self.label.salt ^ height, row, ROW_BYTES);
+        let _writing = self.writing.lock();
+        self.file.write_all_at(&bytes, height * ROW_BYTES as u64).context("write", &self.path)
+    }
+
+    pub(crate) fn sync(&self) -> Result<()> {
+        self.file.sync_data().context("sync", &self.path)
+    }
+}

@@ -1,0 +1,238 @@
+//! The id index: from a transfer's id to its height and its place in the block.
+//!
+//! The newest blocks' keys are in memory, and the rest in sorted runs that are merged as they pile up. A key is only
+//! 48 bits of a salted hash, so every hit is checked against the log. The final chain never changes, so a run is
+//! never wrong, whatever a crash does to the log. Heights that nothing covers are indexed again from the log.
+
+mod run;
+mod upkeep;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tidewater_chain::{Block, BlockId, Height, TransferId};
+
+pub(crate) use self::run::{Name, Page};
+use self::run::{Run, Span};
+use crate::BLOCK_WEIGHT;
+use crate::error::{Error, Result, unless_damaged};
+use crate::files::{list, remove};
+use crate::reader::Reader;
+use crate::seal::checksum;
+use crate::task::{Closing, Task};
+
+/// If the disk falls behind by this many runs' worth of ids, the log waits for it.
+const MAX_BACKLOG_RUNS: u64 = 4;
+
+/// 48 bits of an id's hash, then the transfer's index in its block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Key(u64);
+
+impl Key {
+    const MAX_HASH: u64 = (1 << 48) - 1;
+
+    fn new(hash: u64, index: u16) -> Self {
+        Self(hash << 16 | u64::from(index))
+    }
+
+    fn hash(self) -> u64 {
+        self.0 >> 16
+    }
+
+    fn index(self) -> u32 {
+        u32::from(self.0 as u16)
+    }
+}
+
+/// One block's keys.
+struct BlockKeys {
+    height: Height,
+    weight: u64,
+    /// With whether they are sorted. That is left to the first search, to spare the log's thread.
+    keys: Mutex<(Vec<Key>, bool)>,
+}
+
+impl BlockKeys {
+    fn find(&self, hash: u64) -> Vec<(Height, u32)> {
+        let (keys, is_sorted) = &mut *self.keys.lock();
+        if !std::mem::replace(is_sorted, true) {
+            keys.sort_unstable();
+        }
+        let from = keys[keys.partition_point(|key| key.hash() < hash)..].iter();
+        from.take_while(|key| key.hash() == hash).map(|key| (self.height, key.index())).collect()
+    }
+}
+
+#[derive(Clone)]
+struct Tiers {
+    /// In order, without overlap, and all below `recent_from`.
+    runs: Vec<Arc<Run>>,
+    recent_from: Height,
+    /// Every block from `recent_from` up.
+    recent: Vec<Arc<BlockKeys>>,
+    /// A damaged block that keeps a gap from being filled.
+    stuck_on: Option<BlockId>,
+}
+
+impl Tiers {
+    fn gaps(&self) -> impl Iterator<Item = Span> {
+        let firsts = [1].into_iter().chain(self.runs.iter().map(|run| run.name.span.last + 1));
+        let ends = self.runs.iter().map(|run| run.name.span.first).chain([self.recent_from]);
+        firsts.zip(ends).filter(|(first, end)| first < end).map(|(first, end)| Span { first, last: end - 1 })
+    }
+}
+
+#[derive(Default)]
+struct Tasks {
+    spill: Task,
+    upkeep: Task,
+}
+
+pub(crate) struct IdIndex {
+    dir: PathBuf,
+    reader: Arc<Reader>,
+    /// The weight of the recent blocks that makes a run.
+    run_weight: u64,
+    /// Copied on write, so a search works on one consistent view and holds no lock.
+    tiers: Mutex<Arc<Tiers>>,
+    tasks: Mutex<Tasks>,
+    closing: Closing,
+}
+
+impl IdIndex {
+    pub(crate) fn open(dir: PathBuf, reader: Arc<Reader>, run_weight: u64) -> Result<Arc<Self>> {
+        let tip = reader.tip().height;
+        let mut names = list(&dir, Name::parse)?;
+        // A crash can leave a merged run beside its sources. The widest comes first and wins.
+        names.sort_by_key(|name| (name.span.first, std::cmp::Reverse(name.span.last)));
+        let (mut runs, mut covered) = (Vec::new(), 0);
+        for name in names {
+            if name.span.first > covered && name.span.last <= tip {
+                runs.push(Arc::new(Run::open(&dir, reader.frames.salt, name)?));
+                covered = name.span.last;
+            } else {
+                remove(&name.path(&dir))?;
+            }
+        }
+        let tiers = Tiers { runs, recent_from: tip + 1, recent: Vec::new(), stuck_on: None };
+        let tiers = Mutex::new(Arc::new(tiers));
+        let index =
+            Self { dir, reader, run_weight, tiers, tasks: Mutex::default(), closing: Closing::default() };
+        index.load_recent(covered + 1, tip)?;
+        Ok(Arc::new(index))
+    }
+
+    /// Reads as many of these blocks as belong in memory, from the top. Any others are left as a gap.
+    fn load_recent(&self, first: Height, last: Height) -> Result<()> {
+        let (mut recent, mut weight) = (Vec::new(), 0);
+        for height in (first..=last).rev() {
+            let Some(keys) = unless_damaged(self.read_keys(height))? else { break };
+            weight += keys.weight;
+            recent.push(keys);
+            if weight > MAX_BACKLOG_RUNS * self.run_weight {
+                break;
+            }
+        }
+        recent.reverse();
+        self.change(|tiers| (tiers.recent_from, tiers.recent) = (last + 1 - recent.len() as u64, recent));
+        Ok(())
+    }
+
+    fn hash(&self, id: &TransferId) -> u64 {
+        checksum(self.reader.frames.salt, &id.0) & Key::MAX_HASH
+    }
+
+    fn keys(&self, height: Height, ids: impl Iterator<Item = TransferId>) -> Arc<BlockKeys> {
+        let keys: Vec<_> =
+            (0..=u16::MAX).zip(ids).map(|(index, id)| Key::new(self.hash(&id), index)).collect();
+        let weight = BLOCK_WEIGHT.max(keys.len() as u64);
+        Arc::new(BlockKeys { height, weight, keys: Mutex::new((keys, false)) })
+    }
+
+    fn read_keys(&self, height: Height) -> Result<Arc<BlockKeys>> {
+        let transfers = self.reader.transfers(height)?;
+        Ok(self.keys(height, transfers.iter().map(|transfer| transfer.id(&self.reader.chain_id))))
+    }
+
+    fn view(&self) -> Arc<Tiers> {
+        self.tiers.lock().clone()
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Tiers)) {
+        change(Arc::make_mut(&mut self.tiers.lock()));
+    }
+
+    /// Adds the next final block.
+    pub(crate) fn add(&self, block: &Block) {
+        let keys = self.keys(block.header().height, block.body().ids().iter().copied());
+        self.change(|tiers| tiers.recent.push(keys));
+    }
+
+    /// The first place with this id's key that `confirm` accepts, newest first.
+    pub(crate) fn find(
+        &self,
+        id: &TransferId,
+        confirm: impl Fn(Height, u32) -> Result<bool>,
+    ) -> Result<Option<(Height, u32)>> {
+        let (tiers, hash) = (self.view(), self.hash(id));
+        let recent = tiers.recent.iter().rev().map(|block| Ok(block.find(hash)));
+        let older = tiers.runs.iter().rev().map(|run| self.watch(run, run.find(hash)));
+        for places in recent.chain(older) {
+            for (height, index) in places? {
+                if confirm(height, index)? {
+                    return Ok(Some((height, index)));
+                }
+            }
+        }
+        match tiers.gaps().next() {
+            Some(_) => Err(tiers.stuck_on.map_or(Error::Reindexing, |block| Error::Damaged { block })),
+            None => Ok(None),
+        }
+    }
+
+    /// Passes on what was read from `run`. If that shows damage, the run gives way to a gap.
+    fn watch<T>(&self, run: &Arc<Run>, read: Result<T>) -> Result<T> {
+        if matches!(read, Err(Error::Reindexing)) && !self.closing.has_begun() {
+            tracing::warn!(span = ?run.name.span, "a run of the id index is damaged; making it again");
+            let mut tiers = self.tiers.lock();
+            if let Some(place) = tiers.runs.iter().position(|held| Arc::ptr_eq(held, run)) {
+                Arc::make_mut(&mut tiers).runs.remove(place).remove()?;
+            }
+        }
+        read
+    }
+
+    /// A damaged block may have been mended.
+    pub(crate) fn retry(&self) {
+        self.change(|tiers| tiers.stuck_on = None);
+    }
+
+    /// Starts whatever background work is due, and reports any that failed.
+    pub(crate) fn tend(self: &Arc<Self>) -> Result<()> {
+        let tasks = &mut *self.tasks.lock();
+        let backlog = || self.view().recent.iter().map(|block| block.weight).sum::<u64>();
+        if backlog() > MAX_BACKLOG_RUNS * self.run_weight {
+            tasks.spill.wait()
+        } else {
+            tasks.spill.check()
+        }?;
+        if !tasks.spill.is_running() && backlog() >= self.run_weight {
+            let index = self.clone();
+            tasks.spill.start("id-spill", move || index.spill())?;
+        }
+        tasks.upkeep.check()?;
+        if !tasks.upkeep.is_running() && self.view().chore().is_some() {
+            let index = self.clone();
+            tasks.upkeep.start("id-upkeep", move || index.upkeep())?;
+        }
+        Ok(())
+    }
+
+    /// Ends the background work. Searches still work afterwards.
+    pub(crate) fn close(&self) {
+        self.closing.begin();
+        *self.tasks.lock() = Tasks::default();
+    }
+}

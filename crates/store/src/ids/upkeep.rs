@@ -1,0 +1,159 @@
+//! The id index's background work: writing runs, merging them, and filling gaps.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::sync::Arc;
+
+use super::run::{Item, Run, RunWriter, Span};
+use super::{BlockKeys, IdIndex, Tiers};
+use crate::error::{Error, Result};
+
+/// How many runs are merged at once.
+const FAN_IN: usize = 8;
+
+/// Beyond this many runs, even an uneven merge is worth its cost.
+const MAX_RUNS: usize = 48;
+
+pub(super) enum Chore {
+    Fill(Span),
+    Merge(Vec<Arc<Run>>),
+}
+
+impl Tiers {
+    pub(super) fn chore(&self) -> Option<Chore> {
+        match self.gaps().last() {
+            Some(gap) if self.stuck_on.is_none() => Some(Chore::Fill(gap)),
+            _ => self.cheapest_merge().map(|runs| Chore::Merge(runs.to_vec())),
+        }
+    }
+
+    /// A merge should leave each key in a run at least four times as large, or keys are written too often.
+    fn cheapest_merge(&self) -> Option<&[Arc<Run>]> {
+        let size = |run: &Arc<Run>| run.name.pages + 1;
+        let total = |runs: &&[Arc<Run>]| runs.iter().map(size).sum::<u64>();
+        let is_even = |runs: &&[Arc<Run>]| runs.iter().all(|run| 4 * size(run) <= total(runs));
+        let is_joinable = |runs: &&[Arc<Run>]| {
+            runs.is_sorted_by(|low, high| low.name.span.last + 1 == high.name.span.first)
+                && u32::try_from(runs[FAN_IN - 1].name.span.last - runs[0].name.span.first).is_ok()
+        };
+        let windows = self.runs.windows(FAN_IN).filter(is_joinable);
+        windows.filter(|runs| self.runs.len() > MAX_RUNS || is_even(runs)).min_by_key(total)
+    }
+
+    /// Adds `run` in place of any that it covers.
+    fn adopt(&mut self, run: Run) {
+        let Span { first, last } = run.name.span;
+        self.runs.retain(|held| !(first..=last).contains(&held.name.span.first));
+        let place = self.runs.partition_point(|held| held.name.span.first < first);
+        self.runs.insert(place, Arc::new(run));
+    }
+}
+
+impl IdIndex {
+    /// Moves the recent blocks into a run.
+    pub(super) fn spill(&self) -> Result<()> {
+        let blocks = self.view().recent.clone();
+        let Some(run) = self.write_run(&blocks)? else { return Ok(()) };
+        self.change(|tiers| {
+            tiers.recent.drain(..blocks.len());
+            tiers.recent_from = run.name.span.last + 1;
+            tiers.adopt(run);
+        });
+        Ok(())
+    }
+
+    fn write_run(&self, blocks: &[Arc<BlockKeys>]) -> Result<Option<Run>> {
+        let Some((first, last)) = blocks.first().zip(blocks.last()) else { return Ok(None) };
+        let mut items = Vec::new();
+        for (rise, block) in (0..).zip(blocks) {
+            items.extend(block.keys.lock().0.iter().map(|&key| Item { key, rise }));
+        }
+        items.sort_unstable_by_key(|item| item.key);
+        let mut writer = self.writer(Span { first: first.height, last: last.height })?;
+        items.into_iter().try_for_each(|item| writer.push(item))?;
+        writer.finish().map(Some)
+    }
+
+    fn writer(&self, span: Span) -> Result<RunWriter<'_>> {
+        RunWriter::create(&self.dir, self.reader.frames.salt, span, self.closing.clone())
+    }
+
+    pub(super) fn upkeep(&self) -> Result<()> {
+        while !self.closing.has_begun() {
+            let chore = self.view().chore();
+            match chore {
+                Some(Chore::Fill(gap)) => self.fill(gap)?,
+                // A source that is damaged has become a gap, which is the next chore.
+                Some(Chore::Merge(runs)) => match self.merge(&runs) {
+                    Err(Error::Reindexing) => {}
+                    other => other?,
+                },
+                None => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Indexes one run's worth from the top of `gap`, or as far as a damaged block.
+    fn fill(&self, gap: Span) -> Result<()> {
+        let (mut blocks, mut weight) = (Vec::new(), 0);
+        for height in (gap.first..=gap.last).rev() {
+            match self.read_keys(height) {
+                Ok(keys) => {
+                    weight += keys.weight;
+                    blocks.push(keys);
+                }
+                Err(Error::Damaged { block }) => {
+                    self.change(|tiers| tiers.stuck_on = Some(block));
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+            if weight >= self.run_weight {
+                break;
+            }
+        }
+        blocks.reverse();
+        if let Some(run) = self.write_run(&blocks)? {
+            self.change(|tiers| tiers.adopt(run));
+        }
+        Ok(())
+    }
+
+    fn merge(&self, runs: &[Arc<Run>]) -> Result<()> {
+        let span = Span { first: runs[0].name.span.first, last: runs[runs.len() - 1].name.span.last };
+        let mut sources: Vec<_> = runs.iter().map(|run| self.items(run, span)).collect();
+        let mut heads = BinaryHeap::new();
+        for (source, items) in sources.iter_mut().enumerate() {
+            heads.extend(items.next().transpose()?.map(|item| Reverse((item, source))));
+        }
+        let mut writer = self.writer(span)?;
+        while let Some(mut head) = heads.peek_mut() {
+            if self.closing.has_begun() {
+                return Ok(());
+            }
+            let Reverse((item, source)) = *head;
+            writer.push(item)?;
+            match sources[source].next().transpose()? {
+                Some(next) => *head = Reverse((next, source)),
+                None => drop(PeekMut::pop(head)),
+            }
+        }
+        let merged = writer.finish()?;
+        self.change(|tiers| tiers.adopt(merged));
+        runs.iter().try_for_each(|run| run.remove())
+    }
+
+    /// A run's items, as items of the wider `span`.
+    fn items<'a>(&'a self, run: &'a Arc<Run>, span: Span) -> impl Iterator<Item = Result<Item>> + 'a {
+        let lift = (run.name.span.first - span.first) as u32;
+        (0..run.name.pages).flat_map(move |page| {
+            let (items, error) = match self.watch(run, run.page(page)) {
+                Ok(items) => (items, None),
+                Err(error) => (Vec::new(), Some(Err(error))),
+            };
+            items.into_iter().map(move |item| Ok(Item { rise: item.rise + lift, ..item })).chain(error)
+        })
+    }
+}

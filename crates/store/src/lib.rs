@@ -1,0 +1,56 @@
+//! A validator's disk. `docs/storage.md` describes the files and what survives which fault.
+//!
+//! One append-only log holds everything, so that one sync covers a block and the vote for it. The height index,
+//! the id index and the checkpoints only save time: each can be made again from the log.
+
+mod archive;
+mod checkpoint;
+mod entry;
+mod error;
+mod files;
+mod folder;
+mod frame;
+pub mod fuzz;
+mod heights;
+mod ids;
+mod live;
+mod log;
+mod reader;
+mod recovery;
+mod scan;
+mod seal;
+mod segments;
+mod task;
+
+pub use archive::Archive;
+pub use error::{Error, Result};
+pub use folder::chain_id;
+pub use log::Log;
+pub use recovery::{Opened, init, open, open_with};
+
+/// How much may gather in the log and in memory before it is put in order. This is what a restart must redo.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Limits {
+    /// Final transfers between checkpoints. A ledger of more than four times as many accounts waits longer.
+    pub checkpoint_transfers: u64,
+    /// Ids held in memory before they are written as a sorted run.
+    pub recent_ids: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { checkpoint_transfers: 1 << 20, recent_ids: 1 << 20 }
+    }
+}
+
+/// Against the [`Limits`], a block counts as at least this many transfers, so that a quiet chain reaches them too.
+const BLOCK_WEIGHT: u64 = 256;
+
+fn weight(header: &tidewater_chain::Header) -> u64 {
+    BLOCK_WEIGHT.max(header.transfers.into())
+}
+
+/// From 3/4 of `limit` up to all of it, so that validators which share a disk do not all write at once.
+fn stagger(limit: u64, seed: u64) -> u64 {
+    limit - seal::checksum(seed, b"stagger") % (limit / 4 + 1)
+}

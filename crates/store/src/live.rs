@@ -1,0 +1,60 @@
+//! What the log holds, besides the final chain, that still matters. A checkpoint carries a copy, so that a restart
+//! need not read the log before it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_chain::{BlockId, Certificate, Chain, Evidence, SignedVote, Slot};
+
+use crate::entry::Entry;
+use crate::segments::Position;
+
+const MAX_EVIDENCE: usize = 2048;
+
+/// One proof convicts. The limit keeps one liar from using up the room for the others.
+const MAX_EVIDENCE_PER_CULPRIT: usize = 4;
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Live {
+    pub(crate) fence: Option<Slot>,
+    pub(crate) led: Slot,
+    pub(crate) votes: Vec<SignedVote>,
+    pub(crate) certificates: Vec<Certificate>,
+    /// Where the blocks are that may yet become final.
+    pub(crate) blocks: BTreeMap<BlockId, Position>,
+    pub(crate) evidence: Vec<Evidence>,
+}
+
+impl Live {
+    /// Takes in the entry at `at`, unless the final block in slot `tip` has made it obsolete.
+    pub(crate) fn note(&mut self, chain: &Chain, tip: Slot, at: Position, entry: Entry) {
+        match entry {
+            Entry::Block { header, .. } if header.slot > tip => {
+                self.blocks.insert(header.id(&chain.id()), at);
+            }
+            Entry::Vote(vote) if vote.vote.slot() >= tip => self.votes.push(vote),
+            Entry::Certificate(certificate) if certificate.claim.slot() >= tip => {
+                self.certificates.push(certificate);
+            }
+            Entry::Leading(slot) => self.led = self.led.max(slot),
+            Entry::Fence(slot) => self.fence = Some(slot),
+            Entry::Evidence(evidence) if self.has_room_for(chain, &evidence) => self.evidence.push(evidence),
+            _ => {}
+        }
+    }
+
+    /// Forgets what the final block in slot `tip` has made obsolete.
+    pub(crate) fn prune(&mut self, tip: Slot) {
+        self.votes.retain(|vote| vote.vote.slot() >= tip);
+        self.certificates.retain(|certificate| certificate.claim.slot() >= tip);
+        self.blocks.retain(|block, _| block.slot > tip);
+    }
+
+    pub(crate) fn has_room_for(&self, chain: &Chain, evidence: &Evidence) -> bool {
+        let culprit = evidence.culprit(chain);
+        self.evidence.len() < MAX_EVIDENCE
+            && !self.evidence.contains(evidence)
+            && self.evidence.iter().filter(|held| held.culprit(chain) == culprit).count()
+                < MAX_EVIDENCE_PER_CULPRIT
+    }
+}

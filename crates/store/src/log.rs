@@ -1,0 +1,242 @@
+//! The writing end of the store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewater_chain::{Block, Chain, Finality, Header, Height, PartId, Record, Slot, Transfer};
+use tidewater_ledger::Snapshot;
+
+use crate::checkpoint::Checkpoints;
+use crate::entry::{Entry, Part};
+use crate::error::{Error, Result};
+use crate::folder::Folder;
+use crate::frame::{FrameWriter, Kind, MAX_BODY_BYTES};
+use crate::live::Live;
+use crate::seal::encode;
+use crate::segments::Position;
+use crate::task::{Closing, Task};
+use crate::{Archive, weight};
+
+/// Parts of a decided slot are kept for at least this many more blocks: they may be mending a final one.
+const PART_GRACE_BLOCKS: Height = 64;
+
+/// Catching up casts no votes, so nothing else would sync, and the first vote would wait for all of it.
+const MAX_UNSYNCED_BYTES: u64 = 1 << 27;
+
+struct HeldPart {
+    part: Part,
+    slot: Slot,
+    tip_when_written: Height,
+}
+
+/// When the next checkpoint is due, in the units of [`weight`].
+pub(crate) struct Schedule {
+    pub(crate) interval: u64,
+    pub(crate) elapsed: u64,
+    /// The height of the last one begun.
+    pub(crate) last: Height,
+}
+
+/// Appends records. After any error it refuses all else: what a failed write or sync left on the disk is unknown,
+/// and only opening the store again finds out.
+pub struct Log {
+    chain: Arc<Chain>,
+    writer: FrameWriter,
+    archive: Archive,
+    tip: Header,
+    live: Live,
+    parts: BTreeMap<PartId, HeldPart>,
+    unpublished: Vec<Arc<Block>>,
+    schedule: Schedule,
+    checkpointing: Task,
+    closing: Closing,
+    failure: Option<Error>,
+    /// Last, so that the lock outlives the background work.
+    folder: Folder,
+}
+
+impl Log {
+    pub(crate) fn new(
+        folder: Folder,
+        chain: Arc<Chain>,
+        writer: FrameWriter,
+        archive: Archive,
+        live: Live,
+        schedule: Schedule,
+    ) -> Self {
+        Self {
+            tip: archive.reader.tip(),
+            parts: BTreeMap::new(),
+            unpublished: Vec::new(),
+            checkpointing: Task::default(),
+            closing: Closing::default(),
+            failure: None,
+            chain,
+            writer,
+            archive,
+            live,
+            schedule,
+            folder,
+        }
+    }
+
+    /// Writes `record`. It is durable after the next [`Self::sync`].
+    pub fn append(&mut self, record: &Record) -> Result<()> {
+        self.guard(|log| {
+            log.write_record(record)?;
+            if log.writer.end() - log.writer.synced() > MAX_UNSYNCED_BYTES {
+                log.writer.sync()
+            } else {
+                Ok(())
+            }
+        })
+    }
+
+    /// Makes everything appended so far durable.
+    pub fn sync(&mut self) -> Result<()> {
+        self.guard(|log| log.writer.sync())
+    }
+
+    /// Shows the final blocks appended so far in the [`Archive`], without a sync.
+    pub fn flush(&mut self) -> Result<()> {
+        self.guard(|log| {
+            log.unpublished.drain(..).for_each(|block| log.archive.publish(&block));
+            log.checkpointing.check()?;
+            log.archive.ids.tend()
+        })
+    }
+
+    /// Whether it is time to call [`Self::checkpoint`].
+    pub fn wants_checkpoint(&self) -> bool {
+        self.schedule.elapsed >= self.schedule.interval && !self.checkpointing.is_running()
+    }
+
+    /// Begins to write a checkpoint on another thread. A failure shows in a later call.
+    ///
+    /// Does nothing if one is being written, or if `snapshot` is not of the last final block appended.
+    pub fn checkpoint(&mut self, snapshot: Snapshot) {
+        if *snapshot.tip() != self.tip || self.checkpointing.is_running() {
+            return;
+        }
+        (self.schedule.elapsed, self.schedule.last) = (0, self.tip.height);
+        let (synced, end, live) = (self.writer.synced(), self.writer.end(), self.live.clone());
+        let (reader, closing) = (self.archive.reader.clone(), self.closing.clone());
+        let checkpoints = Checkpoints::of(&self.folder);
+        let _kept_for_later = self.guard(|log| {
+            log.checkpointing.start("checkpoint", move || {
+                reader.frames.segments.sync_from(synced)?;
+                reader.heights.sync()?;
+                checkpoints.write(snapshot, end, &live, closing)
+            })
+        });
+    }
+
+    fn guard(&mut self, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        if self.failure.is_none() {
+            self.failure = work(self).err();
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn write_record(&mut self, record: &Record) -> Result<()> {
+        let entry = match record {
+            Record::Part { id, slot, batch } => {
+                let part = self.write_part(batch.transfers())?;
+                self.parts.insert(*id, HeldPart { part, slot: *slot, tip_when_written: self.tip.height });
+                return Ok(());
+            }
+            Record::Block { header, parts } => match self.parts_of(header, parts) {
+                Some(parts) => Entry::Block { header: *header, parts },
+                None if header.slot <= self.tip.slot => return Ok(()),
+                None => return Err(Error::Misuse("a block without its parts")),
+            },
+            Record::Final { block, finality } => return self.write_final(block, finality.clone()),
+            Record::Upgrade { height, finality } => {
+                Entry::Upgrade { height: *height, finality: finality.clone() }
+            }
+            Record::Vote(vote) => Entry::Vote(*vote),
+            Record::Certificate(certificate) => Entry::Certificate(certificate.clone()),
+            Record::Leading(slot) => Entry::Leading(*slot),
+            Record::Fence(slot) => Entry::Fence(*slot),
+            Record::Evidence(evidence) if self.live.has_room_for(&self.chain, evidence) => {
+                self.archive.evidence.lock().push(evidence.clone());
+                Entry::Evidence(evidence.clone())
+            }
+            Record::Evidence(_) => return Ok(()),
+        };
+        self.write_entry(entry).map(drop)
+    }
+
+    fn parts_of(&self, header: &Header, ids: &[PartId]) -> Option<Vec<Part>> {
+        let parts: Vec<_> = ids.iter().map(|id| Some(self.parts.get(id)?.part)).collect::<Option<_>>()?;
+        let transfers: u64 = parts.iter().map(|part| u64::from(part.transfers)).sum();
+        (transfers == u64::from(header.transfers)).then_some(parts)
+    }
+
+    fn write_final(&mut self, block: &Arc<Block>, finality: Option<Finality>) -> Result<()> {
+        let header = *block.header();
+        if !self.archive.reader.heights.is_child(&header, &self.tip) {
+            return Err(Error::Misuse("a final block that does not follow the last one"));
+        }
+        let block_at = match self.live.blocks.get(&block.id()) {
+            Some(&at) => at,
+            None => {
+                let parts = vec![self.write_part(block.body().transfers())?];
+                self.write_entry(Entry::Block { header, parts })?
+            }
+        };
+        self.write_entry(Entry::Final { header, block_at, finality })?;
+        self.live.prune(header.slot);
+        if header.height.is_multiple_of(PART_GRACE_BLOCKS) {
+            let is_recent = |held: &HeldPart| held.tip_when_written + PART_GRACE_BLOCKS > header.height;
+            self.parts.retain(|_, held| held.slot > header.slot || is_recent(held));
+        }
+        self.schedule.elapsed += weight(&header);
+        self.unpublished.push(block.clone());
+        Ok(())
+    }
+
+    fn write_part(&mut self, transfers: &[Transfer]) -> Result<Part> {
+        let bytes: Vec<_> = transfers.iter().map(Transfer::to_bytes).collect();
+        Ok(Part {
+            at: self.write_frame(Kind::Part, bytes.as_flattened())?,
+            transfers: transfers.len() as u32,
+        })
+    }
+
+    fn write_entry(&mut self, entry: Entry) -> Result<Position> {
+        let at = self.write_frame(entry.kind(), &encode(&entry))?;
+        if let Entry::Block { header: Header { height, .. }, .. } | Entry::Upgrade { height, .. } = entry
+            && height <= self.schedule.last
+        {
+            // No restart writes this row again, so it must not come to point into a tail that a crash could cut.
+            self.writer.sync()?;
+        }
+        self.archive.reader.heights.note(&mut self.tip, at, &entry)?;
+        if matches!(entry, Entry::Block { header, .. } if header.height <= self.tip.height) {
+            self.archive.ids.retry();
+        }
+        self.live.note(&self.chain, self.tip.slot, at, entry);
+        Ok(at)
+    }
+
+    fn write_frame(&mut self, kind: Kind, body: &[u8]) -> Result<Position> {
+        if body.len() > MAX_BODY_BYTES {
+            return Err(Error::Misuse("a record larger than any block"));
+        }
+        self.writer.append(kind, body)
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.closing.begin();
+        self.archive.ids.close();
+    }
+}
+
+impl std::fmt::Debug for Log {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Log").field("dir", &self.folder.dir).field("tip", &self.tip).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,148 @@
+//! Reads final blocks out of the log, by way of the height index.
+
+use std::ops::RangeInclusive;
+
+use parking_lot::RwLock;
+use tidewater_chain::{
+    Batch, Block, Body, Finality, Hash, Header, Height, MAX_BLOCK_TRANSFERS, TRANSFER_BYTES, Transfer,
+};
+
+use crate::entry::{Entry, Part, decode_transfers};
+use crate::error::{Error, Result};
+use crate::folder::{Folder, LOG};
+use crate::frame::{Frames, HEAD_BYTES};
+use crate::heights::{Heights, Row};
+use crate::segments::{Position, SEGMENT_BYTES, Segments};
+
+/// Its methods take heights from 1 up to the tip's.
+pub(crate) struct Reader {
+    pub(crate) chain_id: Hash,
+    pub(crate) frames: Frames,
+    pub(crate) heights: Heights,
+    /// The last block that may be read.
+    pub(crate) tip: RwLock<Header>,
+}
+
+impl Reader {
+    pub(crate) fn open(folder: &Folder) -> Result<Self> {
+        let segments = Segments { dir: folder.dir.join(LOG), segment_bytes: SEGMENT_BYTES };
+        Ok(Self {
+            chain_id: folder.label.chain_id,
+            frames: Frames { segments, salt: folder.label.salt },
+            heights: Heights::open(&folder.dir, folder.label)?,
+            tip: RwLock::new(Header::GENESIS),
+        })
+    }
+
+    pub(crate) fn tip(&self) -> Header {
+        *self.tip.read()
+    }
+
+    pub(crate) fn row(&self, height: Height) -> Result<Row> {
+        if let Some(row) = self.heights.row(height)? {
+            return Ok(row);
+        }
+        // A run of damaged rows is mended from the top down, as each block names only its parent.
+        let tip = self.tip();
+        for height in height..tip.height {
+            if let Some(block) = self.heights.id(height, &tip)? {
+                return Err(Error::Damaged { block });
+            }
+        }
+        Err(self.damaged(&tip))
+    }
+
+    fn damaged(&self, header: &Header) -> Error {
+        Error::Damaged { block: header.id(&self.chain_id) }
+    }
+
+    fn entry(&self, at: Position) -> Result<Option<Entry>> {
+        Ok(self.frames.read(at)?.as_deref().and_then(Entry::decode))
+    }
+
+    /// The block's own certificates. Damaged ones count as none, for a descendant's will do as well.
+    pub(crate) fn finality(&self, row: &Row) -> Result<Option<Finality>> {
+        let finality = match row.finality_at.map_or(Ok(None), |at| self.entry(at))? {
+            Some(Entry::Final { finality, .. }) => finality,
+            Some(Entry::Upgrade { finality, .. }) => Some(finality),
+            _ => None,
+        };
+        Ok(finality.filter(|finality| finality.block() == Some(row.header.id(&self.chain_id))))
+    }
+
+    fn layout(&self, block_at: Position) -> Result<Option<(Header, Vec<Part>)>> {
+        Ok(match self.entry(block_at)? {
+            Some(Entry::Block { header, parts }) => Some((header, parts)),
+            _ => None,
+        })
+    }
+
+    fn contents(&self, block_at: Position) -> Result<Option<(Header, Vec<Transfer>)>> {
+        let Some((header, parts)) = self.layout(block_at)? else { return Ok(None) };
+        let mut transfers = Vec::with_capacity(MAX_BLOCK_TRANSFERS.min(header.transfers as usize));
+        for part in parts {
+            let Some(body) = self.frames.read(part.at)? else { return Ok(None) };
+            transfers.extend(decode_transfers(&body));
+        }
+        Ok((transfers.len() == header.transfers as usize).then_some((header, transfers)))
+    }
+
+    /// The block whose entry is at `block_at`, final or not, or `None` if it is damaged.
+    pub(crate) fn block_at(&self, block_at: Position) -> Result<Option<Block>> {
+        Ok(self.contents(block_at)?.and_then(|(header, transfers)| {
+            Block::join(&self.chain_id, header, Body::from(&Batch::new(&self.chain_id, transfers)))
+        }))
+    }
+
+    pub(crate) fn block(&self, height: Height) -> Result<Block> {
+        let Row { header, block_at, .. } = self.row(height)?;
+        self.block_at(block_at)?
+            .filter(|block| *block.header() == header)
+            .ok_or_else(|| self.damaged(&header))
+    }
+
+    /// Cheaper than [`Self::block`], as it trusts the checksums and builds no tree.
+    pub(crate) fn transfers(&self, height: Height) -> Result<Vec<Transfer>> {
+        let row = self.row(height)?;
+        let contents = self.contents(row.block_at)?.filter(|(header, _)| *header == row.header);
+        contents.map(|(_, transfers)| transfers).ok_or_else(|| self.damaged(&row.header))
+    }
+
+    /// One transfer, with no checksum: believe it only if it hashes to the id that was expected.
+    pub(crate) fn peek(&self, height: Height, mut index: u32) -> Result<Option<Transfer>> {
+        let row = self.row(height)?;
+        let layout = self.layout(row.block_at)?.filter(|(header, _)| *header == row.header);
+        for part in layout.into_iter().flat_map(|(_, parts)| parts) {
+            if index < part.transfers {
+                let at = part.at.saturating_add((HEAD_BYTES + index as usize * TRANSFER_BYTES) as u64);
+                return Ok(decode_transfers(&self.frames.segments.read(at, TRANSFER_BYTES)?).next());
+            }
+            index -= part.transfers;
+        }
+        Ok(None)
+    }
+}
+
+/// Gives `take` what `read` makes of each height, in order, until it returns false. A few threads read ahead.
+pub(crate) fn read_ahead<T: Send>(
+    heights: RangeInclusive<Height>,
+    read: impl Fn(Height) -> T + Sync,
+    mut take: impl FnMut(T) -> Result<bool>,
+) -> Result<bool> {
+    const THREADS: usize = 4;
+    std::thread::scope(|scope| {
+        let start = |first| {
+            let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+            let (heights, read) = ((first..=*heights.end()).step_by(THREADS), &read);
+            scope.spawn(move || heights.map(read).try_for_each(|item| sender.send(item)));
+            receiver
+        };
+        let lanes: Vec<_> = heights.clone().take(THREADS).map(start).collect();
+        for item in lanes.iter().cycle().map_while(|lane| lane.recv().ok()) {
+            if !take(item)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    })
+}

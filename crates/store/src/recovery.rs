@@ -1,0 +1,228 @@
+//! Opening a store: from the newest checkpoint that works, through the log after it, to a ledger.
+
+use std::fs::File;
+use std::io::{BufReader, Read};
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use tidewater_chain::{Allocation, Chain, Header, MAX_VALIDITY_BLOCKS, Recovered};
+use tidewater_ledger::Ledger;
+
+use crate::checkpoint::{Checkpoint, Checkpoints};
+use crate::entry::Entry;
+use crate::error::{Context, Error, Result, unless_damaged};
+use crate::folder::{Folder, IDS, has_log};
+use crate::frame::{FrameWriter, Watermark};
+use crate::ids::IdIndex;
+use crate::live::Live;
+use crate::log::Schedule;
+use crate::reader::{Reader, read_ahead};
+use crate::scan::{Found, scan, settle};
+use crate::seal::encode;
+use crate::segments::Position;
+use crate::{Archive, Limits, Log, stagger, weight};
+
+const ALLOCATION_BYTES: u64 = 40;
+
+/// A store, and the state that it held.
+#[derive(Debug)]
+pub struct Opened {
+    /// Writes. Dropping it releases the folder.
+    pub log: Log,
+    /// Reads.
+    pub archive: Archive,
+    /// The state after the last final block.
+    pub ledger: Ledger,
+    /// What we had signed and seen beyond it.
+    pub recovered: Recovered,
+}
+
+/// Makes a log that vouches that this validator has never signed anything on `chain`.
+pub fn init(dir: impl AsRef<Path>, chain: &Chain) -> Result<()> {
+    let folder = Folder::claim(dir.as_ref(), chain.id())?;
+    let watermark = Watermark::open(&folder.dir, folder.label.salt)?;
+    if has_log(&folder.dir)? || watermark.read()? > 0 {
+        return Err(Error::Exists(folder.dir.clone()));
+    }
+    let mut writer = FrameWriter::new(Reader::open(&folder)?.frames.segments, watermark, 0)?;
+    let fence = Entry::Fence(0);
+    writer.append(fence.kind(), &encode(&fence))?;
+    writer.sync()
+}
+
+/// Opens the store in `dir`, which may be empty or missing. `seed` should be secret, and new at each start.
+///
+/// Damage is not an error. It gives a shorter chain, or no fence.
+pub fn open(dir: impl AsRef<Path>, chain: Arc<Chain>, accounts_file: &Path, seed: u64) -> Result<Opened> {
+    open_with(dir, chain, accounts_file, seed, Limits::default())
+}
+
+/// Like [`open`], with other limits than the usual.
+pub fn open_with(
+    dir: impl AsRef<Path>,
+    chain: Arc<Chain>,
+    accounts_file: &Path,
+    seed: u64,
+    limits: Limits,
+) -> Result<Opened> {
+    let folder = Folder::claim(dir.as_ref(), chain.id())?;
+    let reader = Arc::new(Reader::open(&folder)?);
+    let watermark = Watermark::open(&folder.dir, folder.label.salt)?;
+    let genesis = || genesis_ledger(&chain, accounts_file, seed);
+    let Base { mut ledger, mut live, start, end } = find_base(&folder, &reader, watermark.read()?, genesis)?;
+
+    let interval = limits.checkpoint_transfers.max(chain.genesis().accounts.count / 4);
+    let mut schedule = Schedule { interval: stagger(interval, seed), elapsed: 0, last: ledger.tip().height };
+    schedule.elapsed = execute(&reader, &mut ledger)?;
+    let tip = *ledger.tip();
+    let logged = std::mem::replace(&mut *reader.tip.write(), tip);
+    if tip != logged {
+        tracing::warn!(
+            height = tip.height + 1,
+            "a final block is damaged; the chain is fetched again from there"
+        );
+    }
+
+    live.prune(tip.slot);
+    scan(&reader.frames, start, end, |found| {
+        match found {
+            Found::Entry(at, entry) => live.note(&chain, tip.slot, at, entry),
+            Found::Hole(position) => {
+                tracing::warn!(position, "the log is damaged, and cannot vouch for what was signed before");
+                live.fence = None;
+            }
+        }
+        Ok(())
+    })?;
+    let recovered = recover(&reader, &mut live)?;
+
+    let writer = FrameWriter::new(reader.frames.segments.clone(), watermark, end)?;
+    let ids = IdIndex::open(folder.dir.join(IDS), reader.clone(), stagger(limits.recent_ids, !seed))?;
+    let archive = Archive::new(reader, ids, live.evidence.clone());
+    let mut log = Log::new(folder, chain, writer, archive.clone(), live, schedule);
+    log.flush()?;
+    Ok(Opened { log, archive, ledger, recovered })
+}
+
+/// A checkpoint or genesis, and the stretch of the log after it.
+struct Base {
+    ledger: Ledger,
+    live: Live,
+    start: Position,
+    end: Position,
+}
+
+/// Also settles the log, and brings the height index and the reader's tip up to its end.
+fn find_base(
+    folder: &Folder,
+    reader: &Reader,
+    mut synced: Position,
+    genesis: impl Fn() -> Result<Ledger>,
+) -> Result<Base> {
+    let checkpoints = Checkpoints::of(folder);
+    for height in checkpoints.newest_first()? {
+        if let Some(Checkpoint { tip, end: start, live, opened, balances }) = checkpoints.read(height)? {
+            let end = index_log(reader, tip, start, synced)?;
+            if let Ok(mut ledger) = genesis()?.restore(tip, &opened, &balances)
+                && refill_replay_window(reader, &mut ledger)?
+            {
+                return Ok(Base { ledger, live, start, end });
+            }
+            synced = end;
+        }
+        tracing::warn!(
+            height,
+            "a checkpoint, or a block that it needs, is damaged; going back to an older one"
+        );
+        checkpoints.remove(height)?;
+    }
+    let ledger = genesis()?;
+    Ok(Base { ledger, live: Live::default(), start: 0, end: index_log(reader, Header::GENESIS, 0, synced)? })
+}
+
+fn index_log(reader: &Reader, mut tip: Header, start: Position, synced: Position) -> Result<Position> {
+    let end = settle(&reader.frames, start, synced)?;
+    scan(&reader.frames, start, end, |found| match found {
+        Found::Entry(at, entry) => reader.heights.note(&mut tip, at, &entry),
+        Found::Hole(_) => Ok(()),
+    })?;
+    *reader.tip.write() = tip;
+    Ok(end)
+}
+
+fn genesis_ledger(chain: &Chain, path: &Path, seed: u64) -> Result<Ledger> {
+    let unfit = |reason| Error::Accounts { path: path.to_owned(), reason };
+    let file = File::open(path).context("open the accounts file", path)?;
+    let (bytes, count) = (file.metadata().context("read", path)?.len(), chain.genesis().accounts.count);
+    if count.checked_mul(ALLOCATION_BYTES) != Some(bytes) {
+        return Err(unfit(format!(
+            "it has {bytes} bytes, not {ALLOCATION_BYTES} for each of {count} accounts"
+        )));
+    }
+    let (mut file, mut outcome) = (BufReader::with_capacity(1 << 16, file), Ok(()));
+    let allocations = (0..count).map_while(|_| {
+        let mut bytes = [0; ALLOCATION_BYTES as usize];
+        outcome = file.read_exact(&mut bytes);
+        outcome.as_ref().ok().and(Allocation::try_from_slice(&bytes).ok())
+    });
+    let ledger = Ledger::genesis(chain, allocations, seed);
+    outcome.context("read", path)?;
+    ledger.map_err(|error| unfit(error.to_string()))
+}
+
+/// Says whether all the blocks that it needs could be read.
+fn refill_replay_window(reader: &Reader, ledger: &mut Ledger) -> Result<bool> {
+    let tip = ledger.tip().height;
+    let unexpired = |height| -> Result<Vec<_>> {
+        let transfers =
+            reader.transfers(height)?.into_iter().filter(|transfer| transfer.payment.expires > tip);
+        Ok(transfers.map(|transfer| (transfer.id(&reader.chain_id), transfer.payment.expires)).collect())
+    };
+    read_ahead(tip.saturating_sub(MAX_VALIDITY_BLOCKS) + 1..=tip, unexpired, |spent| {
+        let spent = unless_damaged(spent)?;
+        spent.iter().flatten().for_each(|(id, expires)| ledger.remember(id, *expires));
+        Ok(spent.is_some())
+    })
+}
+
+/// Applies the final blocks above the ledger's tip, up to the first that is damaged. Returns their weight.
+fn execute(reader: &Reader, ledger: &mut Ledger) -> Result<u64> {
+    let (heights, mut executed) = (ledger.tip().height + 1..=reader.tip().height, 0);
+    read_ahead(
+        heights,
+        |height| reader.block(height),
+        |block| {
+            let block = unless_damaged(block)?.filter(|block| ledger.finalize(block).is_ok());
+            executed += block.as_ref().map_or(0, |block| weight(block.header()));
+            Ok(block.is_some())
+        },
+    )?;
+    Ok(executed)
+}
+
+/// After damage, the rest of a long chain may lie above the tip. Beyond this weight it is fetched again.
+const MAX_RECOVERED_WEIGHT: u64 = 1 << 22;
+
+/// Also drops from `live` the blocks that it does not return, so that no final block comes to rest on a damaged one.
+fn recover(reader: &Reader, live: &mut Live) -> Result<Recovered> {
+    let (mut blocks, mut total) = (Vec::new(), 0);
+    for (id, at) in std::mem::take(&mut live.blocks) {
+        if total < MAX_RECOVERED_WEIGHT
+            && let Some(block) = reader.block_at(at)?.filter(|block| block.id() == id)
+        {
+            total += weight(block.header());
+            live.blocks.insert(id, at);
+            blocks.push(Arc::new(block));
+        }
+    }
+    let row = reader.heights.row(reader.tip().height)?;
+    Ok(Recovered {
+        fence: live.fence,
+        finality: row.map_or(Ok(None), |row| reader.finality(&row))?,
+        votes: live.votes.clone(),
+        certificates: live.certificates.clone(),
+        led: live.led,
+        blocks,
+    })
+}

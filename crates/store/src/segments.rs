@@ -1,0 +1,153 @@
+//! The log's bytes: one long run, cut into files of equal size. Bytes that are missing read as zeros.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use crate::error::{Context, Result};
+use crate::files::{self, if_present, open_or_create, read_padded, sync_path};
+
+/// A count of bytes from the start of the log.
+pub(crate) type Position = u64;
+
+pub(crate) const SEGMENT_BYTES: u64 = 1 << 28;
+
+#[derive(Debug, Clone)]
+pub(crate) struct Segments {
+    pub(crate) dir: PathBuf,
+    pub(crate) segment_bytes: u64,
+}
+
+impl Segments {
+    fn path(&self, segment: u64) -> PathBuf {
+        self.dir.join(format!("{segment:08}"))
+    }
+
+    fn list(&self) -> Result<Vec<u64>> {
+        files::list(&self.dir, |name| name.parse::<u32>().ok().filter(|_| name.len() == 8).map(u64::from))
+    }
+
+    /// Splits `length` bytes from `start` on into a segment, an offset in it, and a range of those bytes.
+    fn pieces(
+        &self,
+        start: Position,
+        length: usize,
+    ) -> impl Iterator<Item = (u64, u64, Range<usize>)> + use<> {
+        let (size, mut done) = (self.segment_bytes, 0);
+        std::iter::from_fn(move || {
+            let at = start.checked_add(done as u64).filter(|_| done < length)?;
+            let range = done..length.min(done + (size - at % size) as usize);
+            done = range.end;
+            Some((at / size, at % size, range))
+        })
+    }
+
+    pub(crate) fn read(&self, start: Position, length: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        for (segment, offset, range) in self.pieces(start, length) {
+            let path = self.path(segment);
+            if let Some(file) = if_present(File::open(&path)).context("open", &path)? {
+                read_padded(&file, &mut bytes[range], offset).context("read", &path)?;
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// The stretches of the log that are on the disk, in order.
+    pub(crate) fn extents(&self) -> Result<Vec<Range<Position>>> {
+        let extent = |segment| {
+            let (path, start) = (self.path(segment), segment * self.segment_bytes);
+            Ok(start..start + path.metadata().context("read", &path)?.len().min(self.segment_bytes))
+        };
+        self.list()?.into_iter().map(extent).collect()
+    }
+
+    /// Makes everything from `start` on durable. Any thread may call this.
+    pub(crate) fn sync_from(&self, start: Position) -> Result<()> {
+        let mut segments = self.list()?.into_iter().filter(|&segment| segment >= start / self.segment_bytes);
+        segments.try_for_each(|segment| sync_path(&self.path(segment)))?;
+        sync_path(&self.dir)
+    }
+
+    /// Removes, for good, everything from `end` on.
+    pub(crate) fn cut(&self, end: Position) -> Result<()> {
+        for extent in self.extents()?.into_iter().filter(|extent| extent.end > end) {
+            let path = self.path(extent.start / self.segment_bytes);
+            open_or_create(&path)?.set_len(end.saturating_sub(extent.start)).context("shorten", &path)?;
+        }
+        self.sync_from(end)
+    }
+}
+
+/// Writes at the end of the log.
+pub(crate) struct Appender {
+    segments: Segments,
+    end: Position,
+    /// The segments written since the last sync, and always the last one written.
+    open: Vec<(u64, File)>,
+    /// Whether one of them may be new to the folder.
+    has_new_name: bool,
+}
+
+impl Appender {
+    pub(crate) fn new(segments: Segments, end: Position) -> Self {
+        Self { segments, end, open: Vec::new(), has_new_name: false }
+    }
+
+    pub(crate) fn end(&self) -> Position {
+        self.end
+    }
+
+    pub(crate) fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        for (segment, offset, range) in self.segments.pieces(self.end, bytes.len()) {
+            let path = self.segments.path(segment);
+            if self.open.last().is_none_or(|(last, _)| *last != segment) {
+                self.open.push((segment, open_or_create(&path)?));
+                self.has_new_name = true;
+            }
+            let (_, file) = &self.open[self.open.len() - 1];
+            file.write_all_at(&bytes[range], offset).context("write", &path)?;
+        }
+        self.end += bytes.len() as u64;
+        Ok(())
+    }
+
+    pub(crate) fn start_writeback(&self) {
+        self.open.iter().for_each(|(_, file)| files::start_writeback(file));
+    }
+
+    pub(crate) fn sync(&mut self) -> Result<()> {
+        for (segment, file) in &self.open {
+            file.sync_data().context("sync", &self.segments.path(*segment))?;
+        }
+        self.open.drain(..self.open.len().saturating_sub(1));
+        if std::mem::take(&mut self.has_new_name) {
+            sync_path(&self.segments.dir)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_span_segments_and_missing_ones_read_as_zeros() -> Result<()> {
+        let dir = tempfile::tempdir().unwrap();
+        let segments = Segments { dir: dir.path().to_owned(), segment_bytes: 10 };
+        let bytes: Vec<u8> = (1..=45).collect();
+        let mut appender = Appender::new(segments.clone(), 0);
+        bytes.chunks(23).try_for_each(|chunk| appender.append(chunk))?;
+        appender.sync()?;
+        assert_eq!(segments.read(7, 30)?, bytes[7..37]);
+
+        files::remove(&segments.path(1))?;
+        segments.cut(23)?;
+        assert_eq!(segments.read(8, 36)?, [&[9, 10][..], &[0; 10], &[21, 22, 23], &[0; 21]].concat());
+        Appender::new(segments.clone(), 23).append(&[7; 9])?;
+        assert_eq!(segments.extents()?, [0..10, 20..30, 30..32, 40..40]);
+        Ok(())
+    }
+}
