@@ -1,14 +1,12 @@
 //! What one validator's links cost at full load, over real sockets on loopback.
 //!
-//!     cargo run --release -p tidewater-net --example full_load [noise|quic]
+//!     cargo run --release -p tidewater-net --example full_load
 //!
-//! This process is the validator that is measured. A child process plays all of its peers.
+//! This process is the validator that is measured, the hub. A child process plays all of its peers.
 
 #[path = "../../tests/common/mod.rs"]
 mod common;
-mod delay;
-mod noise;
-mod quic;
+mod spokes;
 
 use std::{
     env,
@@ -16,7 +14,7 @@ use std::{
     net::SocketAddr,
     process::{Command, Stdio},
     sync::{
-        LazyLock,
+        Arc,
         atomic::{AtomicU64, Ordering},
     },
     thread,
@@ -29,8 +27,7 @@ use nix::sys::{
     time::TimeValLike,
 };
 use parking_lot::Mutex;
-use tidewater_net::{Priority, Recipients};
-use tokio::runtime::{Builder, Runtime};
+use tidewater_net::{Network, Priority, Recipients, UdpWire};
 
 const VALIDATORS: u16 = 1200;
 const LOAD_MS: u64 = 10_000;
@@ -42,64 +39,45 @@ const PIECES: usize = 1;
 /// A leader's pieces for one large relay.
 const BURST: usize = 2;
 
-/// The hub gets two threads, like `Network`. The peers get enough not to be the limit.
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let threads = if env::args().count() > 2 { 8 } else { 2 };
-    Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap()
-});
 static RECEIVED: AtomicU64 = AtomicU64::new(0);
 static LATENCIES_US: [Mutex<Vec<u64>>; 3] = [const { Mutex::new(Vec::new()) }; 3];
-
-/// The measured validator, number 0.
-trait Hub {
-    fn send(&self, to: Recipients, priority: Priority, messages: Vec<Bytes>);
-    fn peers_linked(&self) -> usize;
-    fn datagrams_sent(&self) -> u64;
-}
-
-/// One of the others.
-struct Spoke {
-    address: SocketAddr,
-    send: Box<dyn Fn(Vec<Bytes>)>,
-}
 
 fn main() -> io::Result<()> {
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
-    let transport = env::args().nth(1).unwrap_or("noise".into());
-    match env::args().nth(2) {
-        Some(hub) => play_peers(&transport, hub.parse().map_err(io::Error::other)?),
-        None => measure(&transport),
+    match env::args().nth(1) {
+        Some(hub) => play_peers(hub.parse().map_err(io::Error::other)?),
+        None => measure(),
     }
 }
 
-fn measure(transport: &str) -> io::Result<()> {
+fn measure() -> io::Result<()> {
     let reservation = std::net::UdpSocket::bind("127.0.0.1:0")?;
     let address = reservation.local_addr()?;
     let mut command = Command::new(env::current_exe()?);
-    command.args([transport, &address.to_string()]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    command.arg(address.to_string()).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut peers = command.spawn()?;
     let mut lines = BufReader::new(peers.stdout.take().expect("piped")).lines().map_while(Result::ok);
     let spokes = lines.by_ref().take(usize::from(VALIDATORS) - 1).filter_map(|line| line.parse().ok());
     let addresses: Vec<_> = [address].into_iter().chain(spokes).collect();
     drop(reservation);
 
-    let start_hub = if transport == "quic" { quic::hub } else { noise::hub };
     let (start, (cpu_before_us, rss_before_kib)) = (Instant::now(), usage()?);
-    let hub = start_hub(&addresses)?;
-    while hub.peers_linked() < addresses.len() - 1 {
+    let count = |batch: Vec<_>| _ = RECEIVED.fetch_add(batch.len() as u64, Ordering::Relaxed);
+    let hub = Network::start(common::config(0, &addresses), Arc::new(UdpWire::bind(address)?), count)?;
+    while hub.stats().peers_linked < addresses.len() - 1 {
         thread::sleep(Duration::from_millis(10));
     }
     let linked_in = start.elapsed();
     thread::sleep(Duration::from_secs(2));
-    let (cpu_linked_us, datagrams_linked) = (usage()?.0, hub.datagrams_sent());
+    let (cpu_linked_us, _) = usage()?;
     println!("linked in {linked_in:.0?} with {} ms of CPU", (cpu_linked_us - cpu_before_us) / 1000);
 
     writeln!(peers.stdin.as_ref().expect("piped"))?;
-    let sent = offer_load(&*hub);
+    let sent = offer_load(&hub);
     let ((cpu_us, rss_kib), received) = (usage()?, RECEIVED.load(Ordering::Relaxed));
-    let (cpu_us, datagrams) = ((cpu_us - cpu_linked_us) as f64, hub.datagrams_sent() - datagrams_linked);
-    println!("sent {sent} messages in {datagrams} datagrams, received {received}");
+    let cpu_us = (cpu_us - cpu_linked_us) as f64;
+    println!("sent {sent} messages, received {received}");
     println!(
         "{:.3} cores, {:.2} µs a message",
         cpu_us / 1e3 / LOAD_MS as f64,
@@ -112,7 +90,7 @@ fn measure(transport: &str) -> io::Result<()> {
 }
 
 /// 6,000 votes and 17,000 pieces a second, and a burst to a different peer each slot. Returns the count.
-fn offer_load(hub: &dyn Hub) -> u64 {
+fn offer_load(hub: &Network) -> u64 {
     let (everyone, mut sent) = (Recipients::Many((1..VALIDATORS).collect()), 0);
     each_millisecond(|ms| {
         let plan =
@@ -130,18 +108,19 @@ fn offer_load(hub: &dyn Hub) -> u64 {
     sent
 }
 
-fn play_peers(transport: &str, hub: SocketAddr) -> io::Result<()> {
-    let spokes = if transport == "quic" { quic::spokes(hub) } else { noise::spokes(hub) }?;
+fn play_peers(hub: SocketAddr) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(8).enable_io().build()?;
+    let spokes = runtime.block_on(spokes::start(hub))?;
     for spoke in &spokes {
-        println!("{}", delay::front(hub, spoke.address)?);
+        println!("{}", spoke.address()?);
     }
     if io::stdin().read_line(&mut String::new())? == 0 {
         return Ok(());
     }
     let (mut voters, mut relays) = (spokes.iter().cycle(), spokes.iter().rev().cycle());
     each_millisecond(|ms| {
-        voters.by_ref().take(6).for_each(|spoke| (spoke.send)(messages(VOTE)));
-        relays.by_ref().take(4 + usize::from(ms % 4 == 0)).for_each(|spoke| (spoke.send)(messages(PIECES)));
+        voters.by_ref().take(6).for_each(|spoke| spoke.send(&messages(VOTE)));
+        relays.by_ref().take(4 + usize::from(ms % 4 == 0)).for_each(|spoke| spoke.send(&messages(PIECES)));
     });
     io::stdin().read_line(&mut String::new())?;
     for ((name, ..), latencies) in KINDS.iter().zip(&LATENCIES_US) {
@@ -177,8 +156,14 @@ fn clock_us() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
-/// Processor time in microseconds, and peak memory in KiB.
+/// Processor time in microseconds, and resident memory in KiB. (`max_rss` would be our launcher's.)
 fn usage() -> io::Result<(i64, i64)> {
     let usage = getrusage(UsageWho::RUSAGE_SELF)?;
-    Ok(((usage.user_time() + usage.system_time()).num_microseconds(), usage.max_rss()))
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let rss_kib =
+        status.split_whitespace().skip_while(|word| *word != "VmRSS:").find_map(|word| word.parse().ok());
+    Ok((
+        (usage.user_time() + usage.system_time()).num_microseconds(),
+        rss_kib.ok_or(io::ErrorKind::NotFound)?,
+    ))
 }
