@@ -1,0 +1,219 @@
+//! Collects the pieces of live slices: the white paper's Blokstor (Definition 10).
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tidewater_chain::{Evidence, SignedSlice, Slot, Verifier};
+
+use crate::code::{Checked, Shape};
+use crate::{CodedSlice, Piece, PieceRequest, PieceSet, Rebuild, Time};
+
+/// The most slices in a slot, those before a switch of parent included.
+pub const MAX_SLICES: u8 = 192;
+
+/// The most that a leader can make us hold for a slot: a full block, abandoned and built again.
+const MAX_SLOT_BYTES: usize = 9 << 20;
+
+/// Sent beyond what is needed in a repair, so that one more loss does not cost another round trip.
+const SPARE_REPAIR_PIECES: usize = 2;
+
+/// What came of a genuine piece.
+#[derive(Debug, Default)]
+pub struct Accepted {
+    /// It was ours to relay, and should be forwarded to all.
+    pub forward: bool,
+    /// It was the last one needed.
+    pub rebuild: Option<Rebuild>,
+}
+
+/// Why a piece was not taken.
+#[derive(Debug)]
+pub enum Refusal {
+    /// Out of range, over a limit, or part of an equivocation that is already known.
+    Unwanted,
+    /// The signature or the path is wrong. Correct peers check before they send, so the sender is faulty.
+    Forged,
+    /// The leader has signed something that conflicts with it.
+    Equivocation(Box<Evidence>),
+}
+
+#[derive(Debug)]
+enum Stage {
+    Collecting(Vec<Checked>),
+    /// Being rebuilt, or found not to be a codeword.
+    Collected,
+    Rebuilt(CodedSlice),
+}
+
+#[derive(Debug)]
+struct Slice {
+    signed: SignedSlice,
+    held: PieceSet,
+    forwarded: PieceSet,
+    stage: Stage,
+    first_piece_at: Time,
+}
+
+#[derive(Debug, Default)]
+struct Assembly {
+    slices: BTreeMap<u8, Slice>,
+    bytes: usize,
+    forwarded: usize,
+    equivocated: bool,
+    latest_piece_at: Time,
+}
+
+/// The slices of the slots that are live.
+#[derive(Debug)]
+pub struct Assembler {
+    slots: BTreeMap<Slot, Assembly>,
+    live: RangeInclusive<Slot>,
+    relay_allowance: usize,
+}
+
+impl Assembler {
+    /// An assembler that forwards at most `relay_allowance` pieces a slot. No slot is live yet.
+    pub fn new(relay_allowance: usize) -> Self {
+        Self { slots: BTreeMap::new(), live: RangeInclusive::new(1, 0), relay_allowance }
+    }
+
+    /// Takes pieces of these slots only, and forgets earlier ones. The range must never move back, or a piece could
+    /// be relayed twice.
+    pub fn set_live(&mut self, live: RangeInclusive<Slot>) {
+        self.slots.retain(|slot, _| slot >= live.start());
+        self.live = live;
+    }
+
+    /// Checks and keeps a piece. `to_relay` says that the slot's leader itself asked us to forward it.
+    pub fn insert(
+        &mut self,
+        now: Time,
+        piece: &Piece,
+        to_relay: bool,
+        verifier: &dyn Verifier,
+    ) -> Result<Accepted, Refusal> {
+        let header = &piece.slice.header;
+        if !self.live.contains(&header.slot) {
+            return Err(Refusal::Unwanted);
+        }
+        let shape = Shape::of(header).filter(|_| header.index < MAX_SLICES).ok_or(Refusal::Forged)?;
+        let assembly = self.slots.entry(header.slot).or_default();
+        assembly.admit(now, &piece.slice, shape, verifier)?;
+        let slice = assembly.slices.get_mut(&header.index).expect("it was just admitted");
+
+        let forward = to_relay && !slice.forwarded.contains(piece.index) && assembly.forwarded < self.relay_allowance;
+        let needed = matches!(slice.stage, Stage::Collecting(_)) && !slice.held.contains(piece.index);
+        if !forward && !needed {
+            return Ok(Accepted::default());
+        }
+        let leaf = piece.checked_leaf(shape).ok_or(Refusal::Forged)?;
+        if forward {
+            slice.forwarded.insert(piece.index);
+            assembly.forwarded += 1;
+        }
+        let mut rebuild = None;
+        if needed {
+            assembly.latest_piece_at = now;
+            rebuild = slice.collect(Checked { index: piece.index, leaf, data: piece.data.clone() }, shape);
+        }
+        Ok(Accepted { forward, rebuild })
+    }
+
+    /// Keeps a slice that we rebuilt or made, to serve repairs from.
+    pub fn keep(&mut self, now: Time, coded: CodedSlice) {
+        let signed = *coded.slice();
+        if self.live.contains(&signed.header.slot) {
+            let slices = &mut self.slots.entry(signed.header.slot).or_default().slices;
+            let slice = slices.entry(signed.header.index).or_insert_with(|| Slice::new(now, signed));
+            slice.stage = Stage::Rebuilt(coded);
+        }
+    }
+
+    /// When the highest slice of `slot` so far was first heard of, and whether it is the last.
+    pub fn latest_slice(&self, slot: Slot) -> Option<(Time, bool)> {
+        let (_, slice) = self.slots.get(&slot)?.slices.last_key_value()?;
+        Some((slice.first_piece_at, slice.signed.header.last))
+    }
+
+    /// When a piece that we needed last came for `slot`.
+    pub fn latest_piece_at(&self, slot: Slot) -> Option<Time> {
+        self.slots.get(&slot).map(|assembly| assembly.latest_piece_at)
+    }
+
+    /// Requests for the slices of `slot`, from index `start` on, that have been known of for `patience` and still
+    /// lack pieces. A slice of which nothing came is known of from the next one that did.
+    pub fn overdue(&self, now: Time, slot: Slot, start: u8, patience: Duration) -> Vec<PieceRequest> {
+        let mut requests = Vec::new();
+        let mut unseen = start;
+        for (&index, slice) in self.slots.get(&slot).into_iter().flat_map(|assembly| assembly.slices.range(start..)) {
+            if now >= slice.first_piece_at + patience {
+                requests.extend((unseen..index).map(|slice| PieceRequest { slot, slice, held: PieceSet::default() }));
+                if matches!(slice.stage, Stage::Collecting(_)) {
+                    requests.push(PieceRequest { slot, slice: index, held: slice.held });
+                }
+            }
+            unseen = index + 1;
+        }
+        requests
+    }
+
+    /// The pieces that answer `request`, if we have rebuilt that slice.
+    pub fn answer(&self, request: &PieceRequest) -> Vec<Piece> {
+        let slice = self.slots.get(&request.slot).and_then(|assembly| assembly.slices.get(&request.slice));
+        let Some(Slice { stage: Stage::Rebuilt(coded), signed, .. }) = slice else { return Vec::new() };
+        let count = (usize::from(signed.header.needed) + SPARE_REPAIR_PIECES).saturating_sub(request.held.count());
+        let lacking = (0..coded.total()).filter(|&index| !request.held.contains(index as u8));
+        lacking.take(count).map(|index| coded.piece(index)).collect()
+    }
+}
+
+impl Assembly {
+    /// Makes sure that `signed` is the slice that we keep at its index.
+    fn admit(&mut self, now: Time, signed: &SignedSlice, shape: Shape, verifier: &dyn Verifier) -> Result<(), Refusal> {
+        let known = self.slices.get(&signed.header.index).map(|slice| &slice.signed);
+        if known == Some(signed) {
+            return Ok(());
+        }
+        // The highest slice is the only one that can be marked last, or lie beyond one that is.
+        let highest = self.slices.last_key_value().map(|(_, slice)| &slice.signed);
+        let conflict =
+            known.into_iter().chain(highest).map(|held| Evidence::Slices([*held, *signed])).find(Evidence::conflicts);
+        let acceptable = match conflict {
+            Some(_) => !self.equivocated,
+            None => known.is_none() && self.bytes + shape.payload_bytes() <= MAX_SLOT_BYTES,
+        };
+        if !acceptable {
+            return Err(Refusal::Unwanted);
+        }
+        if !verifier.check_slice(signed) {
+            return Err(Refusal::Forged);
+        }
+        if let Some(evidence) = conflict {
+            self.equivocated = true;
+            return Err(Refusal::Equivocation(Box::new(evidence)));
+        }
+        self.bytes += shape.payload_bytes();
+        self.slices.insert(signed.header.index, Slice::new(now, *signed));
+        Ok(())
+    }
+}
+
+impl Slice {
+    fn new(now: Time, signed: SignedSlice) -> Self {
+        let none = PieceSet::default();
+        Self { signed, held: none, forwarded: none, stage: Stage::Collecting(Vec::new()), first_piece_at: now }
+    }
+
+    fn collect(&mut self, piece: Checked, shape: Shape) -> Option<Rebuild> {
+        let Stage::Collecting(pieces) = &mut self.stage else { return None };
+        self.held.insert(piece.index);
+        pieces.push(piece);
+        if pieces.len() < shape.needed {
+            return None;
+        }
+        let pieces = std::mem::take(pieces);
+        self.stage = Stage::Collected;
+        Some(Rebuild { slice: self.signed, shape, pieces })
+    }
+}

@@ -1,0 +1,244 @@
+//! Fetches blocks that are known by their hash (white paper Algorithm 4).
+//!
+//! A fetch asks several peers for the header. Those that answer hold the block, and the nearest answer first. They
+//! become its sources, and each is kept busy with a few segments at a time, so fast sources end up doing most of the
+//! work. A source that stalls is dropped from the fetch, and one that lies is never asked again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tidewater_chain::{Batch, Block, BlockId, Body, Hash, Header, MAX_BLOCK_TRANSFERS, Signers, ValidatorId};
+
+use crate::segment::{self, Partial};
+use crate::{BlockReply, BlockRequest, Time};
+
+/// Segments of 41 KB under way, from one peer and from all. 50 MB/s across 200 ms takes 250.
+const MAX_SEGMENTS_PER_PEER: usize = 32;
+const MAX_SEGMENTS: usize = 384;
+
+/// How often a fetch that lacks sources asks further peers.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(150);
+
+/// What a source is given for a segment, beyond its round trip.
+const SEGMENT_SLACK: Duration = Duration::from_millis(200);
+
+/// The longest round trip that a source is credited with.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
+
+/// A block to fetch.
+#[derive(Debug, Clone)]
+pub struct Want {
+    /// Which.
+    pub block: BlockId,
+    /// Whether its transfers are wanted yet, or only its header.
+    pub body: bool,
+    /// How many sources to look for. Many are faster; few spare the peers that must read it from disk.
+    pub sources: usize,
+    /// Peers that are likely to hold it.
+    pub likely: Arc<[ValidatorId]>,
+}
+
+/// What a reply completed.
+#[derive(Debug)]
+pub enum Fetched {
+    /// The header of a block that has transfers still to come.
+    Header(Header),
+    /// A whole block, and its transfers in the runs that they came in. Only its hashes have been checked.
+    Block(Arc<Block>, Vec<Arc<Batch>>),
+    /// A segment that was false.
+    Lie,
+}
+
+#[derive(Debug)]
+enum Segment {
+    Unasked,
+    Asked(Asked),
+    Done(Arc<Batch>),
+}
+
+#[derive(Debug)]
+struct Asked {
+    source: ValidatorId,
+    partial: Partial,
+    due: Time,
+    /// How many chunks were asked for, at the last asking.
+    chunks: u32,
+}
+
+#[derive(Debug, Default)]
+struct Fetch {
+    header: Option<Header>,
+    segments: Vec<Segment>,
+    /// Peers asked for the header, and when.
+    asked: BTreeMap<ValidatorId, Time>,
+    /// Peers that answered, and how long they took.
+    sources: BTreeMap<ValidatorId, Duration>,
+    next_search: Time,
+    searches: usize,
+}
+
+/// All fetches under way.
+#[derive(Debug)]
+pub struct Fetcher {
+    chain_id: Hash,
+    fetches: BTreeMap<BlockId, Fetch>,
+    liars: Signers,
+}
+
+type Requests = Vec<(ValidatorId, BlockRequest)>;
+
+impl Fetcher {
+    /// A fetcher with nothing to do.
+    pub fn new(chain_id: Hash) -> Self {
+        Self { chain_id, fetches: BTreeMap::new(), liars: Signers::default() }
+    }
+
+    /// Drops the fetches that are not in `wants`, and returns what to ask now for those that are, the first first.
+    /// `peers` are asked as well as the likely ones, in case those have failed.
+    pub fn poll(&mut self, now: Time, wants: &[Want], peers: &[ValidatorId], rng: &mut impl Rng) -> Requests {
+        self.fetches.retain(|block, _| wants.iter().any(|want| want.block == *block));
+        let mut requests = Vec::new();
+        let mut load = BTreeMap::<ValidatorId, usize>::new();
+        for (&block, fetch) in &mut self.fetches {
+            fetch.chase(now, block, &mut requests);
+            fetch.under_way().for_each(|source| *load.entry(source).or_default() += 1);
+        }
+        for want in wants {
+            let fetch = self.fetches.entry(want.block).or_default();
+            fetch.sources.retain(|&source, _| !self.liars.contains(source));
+            fetch.search(now, want, peers, rng, &mut requests);
+            if want.body {
+                fetch.assign(now, want, &mut load, &mut requests);
+            }
+        }
+        requests.retain(|&(peer, _)| !self.liars.contains(peer));
+        requests
+    }
+
+    /// Takes a reply. Whatever was not asked of `from` is ignored.
+    pub fn on_reply(&mut self, now: Time, from: ValidatorId, reply: BlockReply) -> Option<Fetched> {
+        let (block, segment) = match reply {
+            BlockReply::Header(header) => return self.on_header(now, from, header),
+            BlockReply::Path { block, segment, .. } | BlockReply::Chunk { block, segment, .. } => (block, segment),
+        };
+        let fetch = self.fetches.get_mut(&block)?;
+        let place = fetch.segments.get_mut(usize::from(segment))?;
+        let Segment::Asked(asked) = place else { return None };
+        match reply {
+            BlockReply::Path { path, .. } if asked.source == from => asked.partial.set_path(path),
+            BlockReply::Chunk { chunk, transfers, .. } if asked.source == from => {
+                asked.partial.set_chunk(chunk, transfers);
+            }
+            _ => return None,
+        }
+        if !asked.partial.is_complete() {
+            return None;
+        }
+        let Segment::Asked(asked) = std::mem::replace(place, Segment::Unasked) else { return None };
+        let Some(batch) = asked.partial.verify(&self.chain_id, fetch.header.as_ref()?) else {
+            self.liars.insert(from);
+            return Some(Fetched::Lie);
+        };
+        *place = Segment::Done(Arc::new(batch));
+        self.finish(block)
+    }
+
+    fn on_header(&mut self, now: Time, from: ValidatorId, header: Header) -> Option<Fetched> {
+        let block = header.id(&self.chain_id);
+        let fetch = self.fetches.get_mut(&block).filter(|_| header.transfers as usize <= MAX_BLOCK_TRANSFERS)?;
+        let asked_at = fetch.asked.remove(&from)?;
+        fetch.sources.insert(from, (now - asked_at).min(MAX_ROUND_TRIP));
+        if fetch.header.replace(header).is_some() {
+            return None;
+        }
+        fetch.segments.resize_with(segment::count(&header), || Segment::Unasked);
+        self.finish(block).or(Some(Fetched::Header(header)))
+    }
+
+    fn finish(&mut self, block: BlockId) -> Option<Fetched> {
+        let fetch = self.fetches.get(&block)?;
+        let done = |segment: &Segment| if let Segment::Done(batch) = segment { Some(batch.clone()) } else { None };
+        let batches: Vec<_> = fetch.segments.iter().map(done).collect::<Option<_>>()?;
+        let header = self.fetches.remove(&block)?.header?;
+        let mut body = Body::default();
+        batches.iter().for_each(|batch| body.extend(batch));
+        Some(Fetched::Block(Arc::new(Block::join(&self.chain_id, header, body)?), batches))
+    }
+}
+
+impl Fetch {
+    fn under_way(&self) -> impl Iterator<Item = ValidatorId> {
+        self.segments.iter().filter_map(|segment| match segment {
+            Segment::Asked(asked) => Some(asked.source),
+            _ => None,
+        })
+    }
+
+    /// Asks further peers for the header, more of them each time that nobody has answered.
+    fn search(&mut self, now: Time, want: &Want, peers: &[ValidatorId], rng: &mut impl Rng, requests: &mut Requests) {
+        let enough = self.header.map_or(want.sources, |header| segment::count(&header).min(want.sources));
+        if now < self.next_search || self.sources.len() >= enough {
+            return;
+        }
+        self.next_search = now + SEARCH_INTERVAL + SEARCH_INTERVAL.mul_f32(rng.random());
+        let widen = if self.sources.is_empty() { self.searches.min(8) } else { 0 };
+        self.searches += 1;
+        let likely = want.likely.choose_multiple(rng, enough - self.sources.len() + widen);
+        let others = peers.choose_multiple(rng, if want.likely.is_empty() { enough + widen } else { widen });
+        for &peer in likely.chain(others) {
+            if !self.sources.contains_key(&peer) && self.asked.get(&peer) != Some(&now) {
+                self.asked.entry(peer).and_modify(|at| *at = now.min(*at + MAX_ROUND_TRIP)).or_insert(now);
+                requests.push((peer, BlockRequest::Header(want.block)));
+            }
+        }
+    }
+
+    /// Asks again for what a late segment lacks if most of it came, and otherwise gives up on its source. A liar
+    /// that drips can thus hold a segment for only a few round trips.
+    fn chase(&mut self, now: Time, block: BlockId, requests: &mut Requests) {
+        for (index, segment) in (0..).zip(&mut self.segments) {
+            let Segment::Asked(asked) = segment else { continue };
+            if now < asked.due {
+                continue;
+            }
+            let chunks = asked.partial.missing();
+            match self.sources.get(&asked.source) {
+                Some(&round_trip) if chunks.count_ones() * 2 < asked.chunks => {
+                    (asked.due, asked.chunks) = (now + round_trip + SEGMENT_SLACK, chunks.count_ones());
+                    requests.push((asked.source, BlockRequest::Segment { block, segment: index, chunks }));
+                }
+                _ => {
+                    self.sources.remove(&asked.source);
+                    *segment = Segment::Unasked;
+                }
+            }
+        }
+    }
+
+    /// Hands unasked segments to the sources that have room, the nearest first.
+    fn assign(&mut self, now: Time, want: &Want, load: &mut BTreeMap<ValidatorId, usize>, requests: &mut Requests) {
+        let Some(header) = self.header else { return };
+        let share = self.segments.len().div_ceil(want.sources);
+        let mut sources: Vec<_> = self.sources.iter().map(|(&source, &round_trip)| (round_trip, source)).collect();
+        sources.sort_unstable();
+        for (round_trip, source) in sources {
+            let room = MAX_SEGMENTS.saturating_sub(load.values().sum());
+            let busy = load.entry(source).or_default();
+            let room = room
+                .min(MAX_SEGMENTS_PER_PEER.saturating_sub(*busy))
+                .min(share.saturating_sub(self.under_way().filter(|&other| other == source).count()));
+            let unasked = (0..).zip(&mut self.segments).filter(|(_, segment)| matches!(segment, Segment::Unasked));
+            for (index, segment) in unasked.take(room) {
+                let partial = Partial::new(&header, usize::from(index));
+                let chunks = partial.missing();
+                let due = now + round_trip + SEGMENT_SLACK;
+                *segment = Segment::Asked(Asked { source, partial, due, chunks: chunks.count_ones() });
+                *busy += 1;
+                requests.push((source, BlockRequest::Segment { block: want.block, segment: index, chunks }));
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! How blocks travel (white paper 2.2, 2.3 and 2.8). No I/O: time is passed in and messages are returned.
+//!
+//! A leader streams its block as slices. Each is erasure-coded into pieces under a signed Merkle root
+//! ([`CodedSlice`]), and each piece goes once to a relay ([`Relays`]) that forwards it to all. The [`Assembler`]
+//! checks and collects pieces until a slice can be rebuilt.
+//!
+//! Repair comes in two kinds. The assembler asks for the missing *pieces* of a live slice, which the leader's
+//! signature vouches for. The [`Fetcher`] asks for the *transfers* of a block that votes have named, which the
+//! block's hash vouches for. Both are answered within a [`Budget`].
+
+mod assembly;
+mod budget;
+mod code;
+mod contents;
+mod fetch;
+mod relays;
+mod repair;
+mod segment;
+
+pub use assembly::{Accepted, Assembler, MAX_SLICES, Refusal};
+pub use budget::Budget;
+pub use code::{CodedSlice, MAX_NEEDED, Piece, Rebuild};
+pub use contents::Contents;
+pub use fetch::{Fetched, Fetcher, Want};
+pub use relays::{Relays, Seating};
+pub use repair::{BlockReply, BlockRequest, PieceRequest, PieceSet};
+
+/// Time since some fixed moment, on the validator's own clock.
+pub type Time = std::time::Duration;

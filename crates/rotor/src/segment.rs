@@ -1,0 +1,57 @@
+//! A segment: 256 transfers of a block, which come from one peer and are checked together.
+//!
+//! A path for each datagram would take a quarter of it. A path for each segment costs nothing, and as a segment has
+//! one source, a bad one still names its liar.
+
+use tidewater_chain::merkle::{self, Tree};
+use tidewater_chain::{Batch, Hash, Header, Transfer};
+
+pub(crate) const CHUNK_TRANSFERS: usize = 8;
+pub(crate) const SEGMENT_LEVELS: usize = 8;
+pub(crate) const SEGMENT_TRANSFERS: usize = 1 << SEGMENT_LEVELS;
+
+/// How many segments the block has.
+pub(crate) fn count(header: &Header) -> usize {
+    (header.transfers as usize).div_ceil(SEGMENT_TRANSFERS)
+}
+
+/// What has come of a segment so far.
+#[derive(Debug)]
+pub(crate) struct Partial {
+    index: usize,
+    path: Option<Vec<Hash>>,
+    chunks: Vec<Option<Vec<Transfer>>>,
+}
+
+impl Partial {
+    pub(crate) fn new(header: &Header, index: usize) -> Self {
+        let transfers = (header.transfers as usize - index * SEGMENT_TRANSFERS).min(SEGMENT_TRANSFERS);
+        Self { index, path: None, chunks: vec![None; transfers.div_ceil(CHUNK_TRANSFERS)] }
+    }
+
+    pub(crate) fn set_path(&mut self, path: Vec<Hash>) {
+        self.path = Some(path);
+    }
+
+    pub(crate) fn set_chunk(&mut self, chunk: u8, transfers: Vec<Transfer>) {
+        if let Some(place) = self.chunks.get_mut(usize::from(chunk)) {
+            *place = Some(transfers);
+        }
+    }
+
+    /// A bit for each chunk that has not come.
+    pub(crate) fn missing(&self) -> u32 {
+        (0..).zip(&self.chunks).filter(|(_, chunk)| chunk.is_none()).map(|(bit, _)| 1 << bit).sum()
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.path.is_some() && self.missing() == 0
+    }
+
+    /// The transfers, if they are what the header has at this place.
+    pub(crate) fn verify(self, chain_id: &Hash, header: &Header) -> Option<Batch> {
+        let batch = Batch::new(chain_id, self.chunks.into_iter().flatten().flatten().collect());
+        let top = Tree::new(batch.leaves()).root_at(merkle::depth(header.transfers as usize).min(SEGMENT_LEVELS));
+        (merkle::climb(top, self.index, count(header), &self.path?) == Some(header.root)).then_some(batch)
+    }
+}
