@@ -102,7 +102,8 @@ impl Assembler {
         assembly.admit(now, &piece.slice, shape, verifier)?;
         let slice = assembly.slices.get_mut(&header.index).expect("it was just admitted");
 
-        let forward = to_relay && !slice.forwarded.contains(piece.index) && assembly.forwarded < self.relay_allowance;
+        let forward =
+            to_relay && !slice.forwarded.contains(piece.index) && assembly.forwarded < self.relay_allowance;
         let needed = matches!(slice.stage, Stage::Collecting(_)) && !slice.held.contains(piece.index);
         if !forward && !needed {
             return Ok(Accepted::default());
@@ -146,9 +147,15 @@ impl Assembler {
     pub fn overdue(&self, now: Time, slot: Slot, start: u8, patience: Duration) -> Vec<PieceRequest> {
         let mut requests = Vec::new();
         let mut unseen = start;
-        for (&index, slice) in self.slots.get(&slot).into_iter().flat_map(|assembly| assembly.slices.range(start..)) {
+        for (&index, slice) in
+            self.slots.get(&slot).into_iter().flat_map(|assembly| assembly.slices.range(start..))
+        {
             if now >= slice.first_piece_at + patience {
-                requests.extend((unseen..index).map(|slice| PieceRequest { slot, slice, held: PieceSet::default() }));
+                requests.extend((unseen..index).map(|slice| PieceRequest {
+                    slot,
+                    slice,
+                    held: PieceSet::default(),
+                }));
                 if matches!(slice.stage, Stage::Collecting(_)) {
                     requests.push(PieceRequest { slot, slice: index, held: slice.held });
                 }
@@ -162,7 +169,8 @@ impl Assembler {
     pub fn answer(&self, request: &PieceRequest) -> Vec<Piece> {
         let slice = self.slots.get(&request.slot).and_then(|assembly| assembly.slices.get(&request.slice));
         let Some(Slice { stage: Stage::Rebuilt(coded), signed, .. }) = slice else { return Vec::new() };
-        let count = (usize::from(signed.header.needed) + SPARE_REPAIR_PIECES).saturating_sub(request.held.count());
+        let count =
+            (usize::from(signed.header.needed) + SPARE_REPAIR_PIECES).saturating_sub(request.held.count());
         let lacking = (0..coded.total()).filter(|&index| !request.held.contains(index as u8));
         lacking.take(count).map(|index| coded.piece(index)).collect()
     }
@@ -170,15 +178,24 @@ impl Assembler {
 
 impl Assembly {
     /// Makes sure that `signed` is the slice that we keep at its index.
-    fn admit(&mut self, now: Time, signed: &SignedSlice, shape: Shape, verifier: &dyn Verifier) -> Result<(), Refusal> {
+    fn admit(
+        &mut self,
+        now: Time,
+        signed: &SignedSlice,
+        shape: Shape,
+        verifier: &dyn Verifier,
+    ) -> Result<(), Refusal> {
         let known = self.slices.get(&signed.header.index).map(|slice| &slice.signed);
         if known == Some(signed) {
             return Ok(());
         }
         // The highest slice is the only one that can be marked last, or lie beyond one that is.
         let highest = self.slices.last_key_value().map(|(_, slice)| &slice.signed);
-        let conflict =
-            known.into_iter().chain(highest).map(|held| Evidence::Slices([*held, *signed])).find(Evidence::conflicts);
+        let conflict = known
+            .into_iter()
+            .chain(highest)
+            .map(|held| Evidence::Slices([*held, *signed]))
+            .find(Evidence::conflicts);
         let acceptable = match conflict {
             Some(_) => !self.equivocated,
             None => known.is_none() && self.bytes + shape.payload_bytes() <= MAX_SLOT_BYTES,
@@ -202,7 +219,13 @@ impl Assembly {
 impl Slice {
     fn new(now: Time, signed: SignedSlice) -> Self {
         let none = PieceSet::default();
-        Self { signed, held: none, forwarded: none, stage: Stage::Collecting(Vec::new()), first_piece_at: now }
+        Self {
+            signed,
+            held: none,
+            forwarded: none,
+            stage: Stage::Collecting(Vec::new()),
+            first_piece_at: now,
+        }
     }
 
     fn collect(&mut self, piece: Checked, shape: Shape) -> Option<Rebuild> {

@@ -32,7 +32,8 @@ impl Budget {
     /// Charges `peer` for `bytes`.
     pub fn charge(&mut self, now: Time, peer: ValidatorId, bytes: usize) {
         let draw = |full_at: &mut Time, bytes_per_s: u64| {
-            *full_at = now.max(*full_at) + Duration::from_nanos(bytes as u64 * 1_000_000_000 / bytes_per_s.max(1));
+            *full_at =
+                now.max(*full_at) + Duration::from_nanos(bytes as u64 * 1_000_000_000 / bytes_per_s.max(1));
         };
         draw(&mut self.peers[usize::from(peer)], self.peer_bytes_per_s);
         draw(&mut self.total, self.total_bytes_per_s);

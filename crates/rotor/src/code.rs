@@ -106,7 +106,8 @@ impl CodedSlice {
         let pieces = shape.extend(payload);
         let tree = Tree::new(&pieces.chunks(shape.piece_bytes).map(merkle::leaf).collect::<Vec<_>>());
         let (needed, piece_bytes) = (shape.needed as u8, shape.piece_bytes as u16);
-        let slice = signer.sign_slice(SliceHeader { slot, index, last, needed, piece_bytes, root: tree.root() });
+        let slice =
+            signer.sign_slice(SliceHeader { slot, index, last, needed, piece_bytes, root: tree.root() });
         Self { slice, shape, pieces, tree }
     }
 
@@ -167,7 +168,8 @@ impl Rebuild {
             Some(piece) if piece.data == data => piece.leaf,
             _ => merkle::leaf(data),
         };
-        let tree = Tree::new(&pieces.chunks(self.shape.piece_bytes).zip(received).map(leaf).collect::<Vec<_>>());
+        let tree =
+            Tree::new(&pieces.chunks(self.shape.piece_bytes).zip(received).map(leaf).collect::<Vec<_>>());
         let Self { slice, shape, .. } = *self;
         (tree.root() == slice.header.root).then_some(CodedSlice { slice, shape, pieces, tree })
     }
@@ -176,7 +178,8 @@ impl Rebuild {
         let Shape { needed, piece_bytes } = self.shape;
         let mut payload = Vec::with_capacity(self.shape.total() * piece_bytes);
         payload.resize(self.shape.payload_bytes(), 0);
-        let mut place = |index: usize, data: &[u8]| payload[index * piece_bytes..][..piece_bytes].copy_from_slice(data);
+        let mut place =
+            |index: usize, data: &[u8]| payload[index * piece_bytes..][..piece_bytes].copy_from_slice(data);
         let mut decoder = ReedSolomonDecoder::new(needed, self.shape.spare(), piece_bytes)?;
         for piece in &self.pieces {
             let index = usize::from(piece.index);

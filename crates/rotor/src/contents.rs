@@ -32,7 +32,8 @@ impl Contents {
 
     /// The bytes to be coded.
     pub fn to_payload(&self) -> Vec<u8> {
-        borsh::to_vec(&(self.parent, self.start, self.batch.transfers())).expect("writing to memory cannot fail")
+        borsh::to_vec(&(self.parent, self.start, self.batch.transfers()))
+            .expect("writing to memory cannot fail")
     }
 
     /// Parses a decoded payload, and hashes its transfers.

@@ -122,7 +122,9 @@ impl Fetcher {
     pub fn on_reply(&mut self, now: Time, from: ValidatorId, reply: BlockReply) -> Option<Fetched> {
         let (block, segment) = match reply {
             BlockReply::Header(header) => return self.on_header(now, from, header),
-            BlockReply::Path { block, segment, .. } | BlockReply::Chunk { block, segment, .. } => (block, segment),
+            BlockReply::Path { block, segment, .. } | BlockReply::Chunk { block, segment, .. } => {
+                (block, segment)
+            }
         };
         let fetch = self.fetches.get_mut(&block)?;
         let place = fetch.segments.get_mut(usize::from(segment))?;
@@ -148,7 +150,8 @@ impl Fetcher {
 
     fn on_header(&mut self, now: Time, from: ValidatorId, header: Header) -> Option<Fetched> {
         let block = header.id(&self.chain_id);
-        let fetch = self.fetches.get_mut(&block).filter(|_| header.transfers as usize <= MAX_BLOCK_TRANSFERS)?;
+        let fetch =
+            self.fetches.get_mut(&block).filter(|_| header.transfers as usize <= MAX_BLOCK_TRANSFERS)?;
         let asked_at = fetch.asked.remove(&from)?;
         fetch.sources.insert(from, (now - asked_at).min(MAX_ROUND_TRIP));
         if fetch.header.replace(header).is_some() {
@@ -160,7 +163,8 @@ impl Fetcher {
 
     fn finish(&mut self, block: BlockId) -> Option<Fetched> {
         let fetch = self.fetches.get(&block)?;
-        let done = |segment: &Segment| if let Segment::Done(batch) = segment { Some(batch.clone()) } else { None };
+        let done =
+            |segment: &Segment| if let Segment::Done(batch) = segment { Some(batch.clone()) } else { None };
         let batches: Vec<_> = fetch.segments.iter().map(done).collect::<Option<_>>()?;
         let header = self.fetches.remove(&block)?.header?;
         let mut body = Body::default();
@@ -178,7 +182,14 @@ impl Fetch {
     }
 
     /// Asks further peers for the header, more of them each time that nobody has answered.
-    fn search(&mut self, now: Time, want: &Want, peers: &[ValidatorId], rng: &mut impl Rng, requests: &mut Requests) {
+    fn search(
+        &mut self,
+        now: Time,
+        want: &Want,
+        peers: &[ValidatorId],
+        rng: &mut impl Rng,
+        requests: &mut Requests,
+    ) {
         let enough = self.header.map_or(want.sources, |header| segment::count(&header).min(want.sources));
         if now < self.next_search || self.sources.len() >= enough {
             return;
@@ -219,10 +230,17 @@ impl Fetch {
     }
 
     /// Hands unasked segments to the sources that have room, the nearest first.
-    fn assign(&mut self, now: Time, want: &Want, load: &mut BTreeMap<ValidatorId, usize>, requests: &mut Requests) {
+    fn assign(
+        &mut self,
+        now: Time,
+        want: &Want,
+        load: &mut BTreeMap<ValidatorId, usize>,
+        requests: &mut Requests,
+    ) {
         let Some(header) = self.header else { return };
         let share = self.segments.len().div_ceil(want.sources);
-        let mut sources: Vec<_> = self.sources.iter().map(|(&source, &round_trip)| (round_trip, source)).collect();
+        let mut sources: Vec<_> =
+            self.sources.iter().map(|(&source, &round_trip)| (round_trip, source)).collect();
         sources.sort_unstable();
         for (round_trip, source) in sources {
             let room = MAX_SEGMENTS.saturating_sub(load.values().sum());
@@ -230,7 +248,8 @@ impl Fetch {
             let room = room
                 .min(MAX_SEGMENTS_PER_PEER.saturating_sub(*busy))
                 .min(share.saturating_sub(self.under_way().filter(|&other| other == source).count()));
-            let unasked = (0..).zip(&mut self.segments).filter(|(_, segment)| matches!(segment, Segment::Unasked));
+            let unasked =
+                (0..).zip(&mut self.segments).filter(|(_, segment)| matches!(segment, Segment::Unasked));
             for (index, segment) in unasked.take(room) {
                 let partial = Partial::new(&header, usize::from(index));
                 let chunks = partial.missing();

@@ -31,8 +31,9 @@ impl Relays {
         while unfair - fair > 1 {
             let cap = fair.midpoint(unfair);
             let (top, total) = (capped(cap).max().unwrap_or(0), capped(cap).sum::<Stake>());
-            let within =
-                |percent| u128::from(top) * stakes.len() as u128 * 100 <= u128::from(total) * u128::from(percent);
+            let within = |percent| {
+                u128::from(top) * stakes.len() as u128 * 100 <= u128::from(total) * u128::from(percent)
+            };
             if cap_percent.is_none_or(within) { fair = cap } else { unfair = cap }
         }
         Self { weights: capped(fair).collect() }
@@ -42,12 +43,14 @@ impl Relays {
     /// absent relays and a switch of parent, and some more for the luck of the draw.
     pub fn allowance(&self, relay: ValidatorId) -> usize {
         let total: Stake = self.weights.iter().sum();
-        (3 * FULL_BLOCK_PIECES * u128::from(self.weights[usize::from(relay)]) / u128::from(total)) as usize + 64
+        (3 * FULL_BLOCK_PIECES * u128::from(self.weights[usize::from(relay)]) / u128::from(total)) as usize
+            + 64
     }
 
     /// Lines up the relays that are `present`, of which there must be one at least, in a random order.
     pub fn seat(&self, present: impl Fn(ValidatorId) -> bool, rng: &mut impl Rng) -> Seating {
-        let mut line: Vec<_> = (0..).zip(self.weights.iter().copied()).filter(|&(id, _)| present(id)).collect();
+        let mut line: Vec<_> =
+            (0..).zip(self.weights.iter().copied()).filter(|&(id, _)| present(id)).collect();
         line.shuffle(rng);
         let mut end = 0;
         for (_, weight) in &mut line {

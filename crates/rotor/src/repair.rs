@@ -97,7 +97,12 @@ impl BlockRequest {
         let chunks = (0..)
             .zip(transfers.chunks(CHUNK_TRANSFERS))
             .filter(|(chunk, _)| chunks & (1 << chunk) != 0)
-            .map(|(chunk, transfers)| BlockReply::Chunk { block, segment, chunk, transfers: transfers.to_vec() });
+            .map(|(chunk, transfers)| BlockReply::Chunk {
+                block,
+                segment,
+                chunk,
+                transfers: transfers.to_vec(),
+            });
         std::iter::once(path).chain(chunks).collect()
     }
 }

@@ -51,7 +51,8 @@ impl Partial {
     /// The transfers, if they are what the header has at this place.
     pub(crate) fn verify(self, chain_id: &Hash, header: &Header) -> Option<Batch> {
         let batch = Batch::new(chain_id, self.chunks.into_iter().flatten().flatten().collect());
-        let top = Tree::new(batch.leaves()).root_at(merkle::depth(header.transfers as usize).min(SEGMENT_LEVELS));
+        let top =
+            Tree::new(batch.leaves()).root_at(merkle::depth(header.transfers as usize).min(SEGMENT_LEVELS));
         (merkle::climb(top, self.index, count(header), &self.path?) == Some(header.root)).then_some(batch)
     }
 }

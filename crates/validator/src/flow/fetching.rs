@@ -1,0 +1,165 @@
+//! Fetches the blocks that votes have named and Rotor did not bring, and catches up with the final chain.
+//!
+//! A validator that is far behind asks for the certificates of the next few dozen blocks. Each proves a hash, and from
+//! there catching up is the same as any other fetch.
+
+use std::sync::Arc;
+
+use rand::seq::IndexedRandom;
+use tidewater_chain::{Batch, Block, BlockId, Finality, Record, Signers, ValidatorId, Vote};
+use tidewater_rotor::{BlockReply, Fetched, Want};
+
+use crate::parts::blocks::{Standing, Wanted};
+use crate::{Counter, Job, Message, PROOFS_PER_QUERY, Time, Validator};
+
+/// How many blocks are fetched at once, and how far above the last executed one.
+const FETCH_BLOCKS: usize = 24;
+
+/// A recent block is in every peer's memory and is wanted at once. An old one must be read by each source.
+const SOURCES_RECENT: usize = 8;
+const SOURCES_OLD: usize = 2;
+const RECENT_SLOTS: u64 = 6;
+
+/// The most damaged blocks being fetched again at a time.
+const MAX_DAMAGED: usize = 8;
+
+/// Our requests for old certificates.
+#[derive(Debug, Default)]
+pub(crate) struct ProofSearch {
+    next_ask: Time,
+    /// The last few peers asked, and how many more proofs each may make us check.
+    credit: Vec<(ValidatorId, usize)>,
+}
+
+impl Validator {
+    /// SafeToNotar needs to know the block's parent (Definition 16).
+    pub(crate) fn want_header(&mut self, block: BlockId) {
+        if let Some(header) = self.blocks.header(block) {
+            self.votor.on_header(block, header.parent);
+        }
+        self.blocks.want(self.now, block);
+    }
+
+    pub(crate) fn on_damaged(&mut self, block: BlockId) {
+        if self.damaged.len() < MAX_DAMAGED {
+            self.damaged.insert(block);
+        }
+    }
+
+    pub(crate) fn fetch_blocks(&mut self) {
+        let executed = self.blocks.with(Standing::Executed).map(|block| block.header().height);
+        let horizon = executed.fold(self.ledger.tip().height, u64::max) + FETCH_BLOCKS as u64;
+        let within_reach =
+            self.blocks.wanted().filter(|(_, it)| it.header.is_none_or(|header| header.height <= horizon));
+        let missing =
+            within_reach.take(FETCH_BLOCKS).filter_map(|(block, wanted)| self.plan_fetch(block, wanted));
+        let damaged =
+            self.damaged.iter().map(|&block| Want { block, body: true, sources: 1, likely: Arc::new([]) });
+        let wants: Vec<_> = missing.chain(damaged).collect();
+        for (peer, request) in self.fetcher.poll(self.now, &wants, &self.peers, &mut self.rng) {
+            self.effects.send(peer, Message::WantBlock(request));
+        }
+    }
+
+    /// Holds back while the block may be about to come by Rotor, for votes often outrun the last slice's checks.
+    fn plan_fetch(&self, block: BlockId, wanted: Wanted) -> Option<Want> {
+        let (waited, timing) = (self.now - wanted.since, &self.timing);
+        let streaming =
+            self.assembler.latest_piece_at(block.slot).is_some_and(|at| self.now < at + timing.retry);
+        if streaming && waited < timing.patience {
+            return None;
+        }
+        let arrived = self.incoming.get(&block.slot).is_some_and(|incoming| incoming.has_all_slices());
+        let recent = block.slot + RECENT_SLOTS >= self.votor.finalized().slot;
+        let voters = if recent { self.votor.voters(&Vote::Notar(block)) } else { Signers::default() };
+        let mut likely = self.heard_peers();
+        if likely.iter().any(|&peer| voters.contains(peer)) {
+            likely.retain(|&peer| voters.contains(peer));
+        }
+        let sources = if recent { SOURCES_RECENT } else { SOURCES_OLD };
+        Some(Want { block, body: !arrived || waited >= timing.standstill, sources, likely: likely.into() })
+    }
+
+    pub(crate) fn on_block_reply(&mut self, from: ValidatorId, reply: BlockReply) {
+        match self.fetcher.on_reply(self.now, from, reply) {
+            None => {}
+            Some(Fetched::Lie) => self.blame(from),
+            Some(Fetched::Header(header)) => {
+                let block = header.id(&self.chain.id());
+                self.votor.on_header(block, header.parent);
+                self.blocks.on_header(self.now, block, header);
+                self.fetch_blocks();
+            }
+            Some(Fetched::Block(block, batches)) => self.on_fetched(block, batches),
+        }
+    }
+
+    fn on_fetched(&mut self, block: Arc<Block>, batches: Vec<Arc<Batch>>) {
+        let (id, header) = (block.id(), *block.header());
+        if !self.damaged.remove(&id) && (id.slot <= self.ledger.tip().slot || self.blocks.get(id).is_some()) {
+            return;
+        }
+        self.effects.count(Counter::BlocksFetched, 1);
+        let parts = batches.iter().filter_map(|batch| self.effects.write_part(id.slot, batch)).collect();
+        self.effects.write(Record::Block { header, parts });
+        if id.slot <= self.ledger.tip().slot {
+            return;
+        }
+        if self.blocks.is_proven(id) {
+            self.blocks.hold(self.now, block, Standing::Final);
+            // Without a vote for this block we could not vote for the rest of its window (Algorithm 2, line 10).
+            return self.votor.on_block(id, header.parent);
+        }
+        self.votor.on_header(id, header.parent);
+        self.blocks.hold(self.now, block, Standing::Checking(batches.len() + 1));
+        batches.into_iter().for_each(|batch| self.effects.run(Job::Signatures(id, batch)));
+        self.on_signatures(id, true);
+    }
+
+    pub(crate) fn on_signatures(&mut self, block: BlockId, good: bool) {
+        let Some((_, Standing::Checking(left))) = self.blocks.get(block) else { return };
+        let standing = match (good, left) {
+            (false, _) => Standing::Invalid,
+            (true, 1) => Standing::Signed,
+            (true, _) => Standing::Checking(left - 1),
+        };
+        self.blocks.set_standing(block, standing);
+        if standing == Standing::Signed {
+            self.execute_waiting();
+        }
+    }
+
+    /// Asks for the certificates just above our tip, while finality is too far ahead to walk back from.
+    pub(crate) fn search_proofs(&mut self) {
+        let tip = *self.ledger.tip();
+        if self.votor.finalized().slot <= tip.slot + RECENT_SLOTS || self.now < self.proof_search.next_ask {
+            return;
+        }
+        let heard = self.heard_peers();
+        let Some(&peer) = if heard.is_empty() { &self.peers[..] } else { &heard[..] }.choose(&mut self.rng)
+        else {
+            return;
+        };
+        self.proof_search.next_ask = self.now + self.timing.retry;
+        self.proof_search.credit.truncate(7);
+        self.proof_search.credit.insert(0, (peer, PROOFS_PER_QUERY));
+        self.effects.send(peer, Message::WantFinality(tip.height + 1));
+    }
+
+    pub(crate) fn on_finality(&mut self, from: ValidatorId, finality: Box<Finality>) {
+        let is_news =
+            |block: BlockId| block.slot > self.ledger.tip().slot && !self.blocks.has_certificates(block);
+        let credit = self.proof_search.credit.iter_mut().find(|&&mut (peer, left)| peer == from && left > 0);
+        if let Some((_, left)) = credit.filter(|_| finality.block().is_some_and(is_news)) {
+            *left -= 1;
+            self.effects.run(Job::Finality(from, finality));
+        }
+    }
+
+    pub(crate) fn on_finality_checked(&mut self, from: ValidatorId, finality: Option<Box<Finality>>) {
+        match finality {
+            Some(finality) => self.prove(*finality),
+            None => self.blame(from),
+        }
+    }
+}

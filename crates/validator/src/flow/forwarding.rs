@@ -1,0 +1,185 @@
+//! Takes clients' transfers to whoever will be building when they arrive, and again when they go missing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_chain::{Batch, MAX_VALIDITY_BLOCKS, Transfer, TransferId, ValidatorId, Window};
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
+
+use crate::message::TRANSFERS_PER_MESSAGE;
+use crate::{Admission, Command, Counter, Job, Message, Note, Phase, Recipients, Validator};
+
+/// A leader to forward to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Route {
+    window: Window,
+    leader: ValidatorId,
+}
+
+impl Validator {
+    pub(crate) fn on_submit(&mut self, ticket: u64, batch: &Batch) {
+        let verdicts = batch.iter().map(|(id, transfer)| self.admit(id, transfer)).collect();
+        self.effects.push(Command::Admitted { ticket, verdicts });
+    }
+
+    fn admit(&mut self, id: &TransferId, transfer: &Transfer) -> Admission {
+        let (payment, height) = (&transfer.payment, self.ledger.tip().height);
+        let owed = || self.outbox.promised_by(&payment.sender) + u128::from(payment.amount);
+        if self.phase == Phase::CatchingUp {
+            Admission::CatchingUp
+        } else if payment.amount == 0 {
+            Admission::ZeroAmount
+        } else if payment.expires <= height || self.ledger.is_spent(id, payment.expires) {
+            Admission::Settled { height }
+        } else if payment.expires > height + MAX_VALIDITY_BLOCKS {
+            Admission::TooEarly
+        } else if self.is_pending(id) {
+            Admission::Pending
+        } else if owed() > self.ledger.balance(&payment.sender).into() {
+            Admission::InsufficientFunds
+        } else if !self.outbox.has_room(self.now, &payment.sender) {
+            Admission::Busy { retry_after: self.timing.slot }
+        } else {
+            self.outbox.insert(self.now, *id, *transfer);
+            Admission::Pending
+        }
+    }
+
+    pub(crate) fn one_way(&self, peer: ValidatorId) -> Duration {
+        if peer == self.me { Duration::ZERO } else { self.presence.one_way(peer) }
+    }
+
+    fn route(&self, window: Window) -> Route {
+        Route { window, leader: self.chain.leader(window.first()) }
+    }
+
+    /// Where a transfer sent now should go. Around a change of leader, when it may or may not be in time for the old
+    /// one, it goes to both: missing a window's end would cost it a round trip.
+    fn routes(&self) -> (Route, Option<Route>) {
+        let window = self.votor.ready_window();
+        let (current, next) = (self.route(window), self.route(self.next_live_window(window)));
+        if self.is_given_up(window) {
+            return (next, None);
+        }
+        let ends_from = |slot| Some(self.closed_at(slot)? + self.timing.slot * (window.last() - slot) as u32);
+        let Some(ends_at) = window.slots().rev().find_map(ends_from) else { return (current, None) };
+        let (arrival, doubt) = (self.now + self.one_way(current.leader), self.timing.tick * 2);
+        if arrival + doubt < ends_at {
+            (current, None)
+        } else {
+            (next, Some(current).filter(|_| arrival < ends_at + doubt && current.leader != next.leader))
+        }
+    }
+
+    pub(crate) fn flush_outbox(&mut self) {
+        if self.outbox.deadline().is_some_and(|due| self.now >= due) {
+            let (ids, (route, also)) = (self.outbox.take_unsent(), self.routes());
+            also.into_iter().chain([route]).for_each(|route| self.forward(route, &ids));
+        }
+    }
+
+    fn forward(&mut self, route: Route, ids: &[TransferId]) {
+        let transfers = self.outbox.dispatch(self.now, route.window, ids);
+        if route.leader == self.me {
+            return self.enqueue(transfers);
+        }
+        let due = self.now + self.one_way(route.leader) * 2 + self.timing.tick * 2;
+        let message = |bundle: &[(TransferId, Transfer)]| {
+            let (ids, transfers) = bundle.iter().copied().unzip();
+            Message::Forward { number: self.outbox.track(route.leader, ids, due), transfers }
+        };
+        let messages = transfers.chunks(TRANSFERS_PER_MESSAGE).map(message).collect();
+        self.effects.send_all(Recipients::One(route.leader), messages);
+    }
+
+    pub(crate) fn on_taken(&mut self, from: ValidatorId, number: u32, congested: bool) {
+        if self.outbox.on_taken(from, number) && congested {
+            self.outbox.on_congestion(self.now + self.timing.slot * 4);
+        }
+    }
+
+    /// Measures the way to the coming leaders, and sends again what was lost or left out.
+    pub(crate) fn chase_transfers(&mut self) {
+        let window = self.votor.ready_window();
+        let next = self.next_live_window(window);
+        for leader in [window, next].map(|window| self.route(window).leader) {
+            if leader != self.me && self.presence.start_ping(self.now, leader) {
+                self.effects.send(leader, Message::Ping(self.now.as_micros() as u64));
+            }
+        }
+        if ![window, next, self.next_live_window(next)].into_iter().any(|it| self.route(it).leader == self.me)
+        {
+            self.intake.queue.clear();
+        }
+
+        let (route, _) = self.routes();
+        let lost = self.outbox.take_lost(self.now);
+        self.effects.count(Counter::ForwardsLost, lost.len());
+        self.forward(route, &lost);
+
+        let mut missing = self.missing_transfers(route.window);
+        // One that its sender cannot pay for is kept, but troubles no leader until the funds are there.
+        missing.retain(|id| {
+            self.outbox.get(id).is_some_and(|it| self.ledger.balance(&it.payment.sender) >= it.payment.amount)
+        });
+        self.effects.count(Counter::Reforwarded, missing.len());
+        self.forward(route, &missing);
+    }
+
+    /// The transfers that were sent for a window other than `target`, and are not expected in any of its blocks.
+    fn missing_transfers(&self, target: Window) -> Vec<TransferId> {
+        let (tip, current) = (self.ledger.tip().slot, self.votor.ready_window());
+        let (mut standing, mut over) = (BTreeMap::new(), BTreeMap::new());
+        let may_stand = |slot| *standing.entry(slot).or_insert_with(|| slot > tip && !self.is_doubtful(slot));
+        let is_over = |window: Window| {
+            window < current
+                || self.is_given_up(window)
+                || self.blocks.in_slot(window.last()).next().is_some()
+        };
+        let missed = |window, sent_at| {
+            let overdue = self.now >= sent_at + self.timing.slot + self.timing.patience;
+            window != target && (overdue || *over.entry(window).or_insert_with(|| is_over(window)))
+        };
+        self.outbox.missing(may_stand, missed)
+    }
+
+    pub(crate) fn on_forward(&mut self, from: ValidatorId, number: u32, transfers: Vec<Transfer>) {
+        // The sender may have heard of a change of leader before we have.
+        let current = self.votor.ready_window();
+        let leading_soon =
+            (0..=SKIP_AHEAD_WINDOWS + 2).any(|count| self.route(current.plus(count)).leader == self.me);
+        if leading_soon && self.intake.take(self.now, from, transfers) {
+            self.effects.send(from, Message::Taken { number, congested: self.intake.is_congested() });
+        }
+    }
+
+    pub(crate) fn check_forwarded(&mut self) {
+        while let Some(transfers) = self.intake.poll_job(self.now) {
+            self.effects.run(Job::Forwarded(transfers));
+        }
+    }
+
+    pub(crate) fn on_forwarded_checked(
+        &mut self,
+        genuine: Vec<(TransferId, Transfer)>,
+        forgers: Vec<ValidatorId>,
+    ) {
+        self.intake.on_job_done();
+        forgers.into_iter().for_each(|forger| self.blame(forger));
+        self.enqueue(genuine);
+    }
+
+    fn enqueue(&mut self, transfers: Vec<(TransferId, Transfer)>) {
+        let sample: Vec<_> = transfers.iter().map(|&(id, _)| id).filter(|id| id.0[0] < 4).collect();
+        if !sample.is_empty() {
+            self.effects.note(Note::Queued(sample));
+        }
+        for (id, transfer) in transfers {
+            self.intake.queue.push(id, transfer);
+        }
+        if self.intake.is_congested() {
+            self.outbox.on_congestion(self.now + self.timing.slot * 4);
+        }
+        self.leadership.wake();
+    }
+}

@@ -1,0 +1,173 @@
+//! Leads our windows: chooses the parent, keeps the cadence, and deals out the pieces (white paper 2.7).
+
+use tidewater_chain::{BlockId, Record, Slot, TRANSFER_BYTES, Vote, Window};
+use tidewater_rotor::{CodedSlice, Seating};
+
+use super::receiving::begin_on;
+use crate::parts::builder::{Builder, Cut};
+use crate::parts::incoming::Making;
+use crate::{Counter, Job, Message, Note, Phase, Recipients, Time, Validator};
+
+#[derive(Debug)]
+pub(crate) struct Leadership {
+    /// When there may next be something to do.
+    pub(crate) due: Option<Time>,
+    /// The last window that we have begun, in this life or an earlier one. None is begun twice.
+    begun: Window,
+    /// The window that the log says we are about to lead, and the sync that makes it so.
+    claimed: Option<(Window, u64)>,
+    builder: Option<Builder>,
+    seating: Option<Seating>,
+    /// Our last block's slot, and when it was due to close.
+    cadence: Option<(Slot, Time)>,
+}
+
+impl Leadership {
+    pub(crate) fn new(led: Slot) -> Self {
+        Self { due: None, begun: Window::of(led), claimed: None, builder: None, seating: None, cadence: None }
+    }
+
+    /// Something has happened that may matter to a leader.
+    pub(crate) fn wake(&mut self) {
+        self.due = Some(Time::ZERO);
+    }
+}
+
+impl Validator {
+    pub(crate) fn lead(&mut self) {
+        if self.leadership.due.take_if(|due| self.now >= *due).is_none() {
+            return;
+        }
+        let building = self.leadership.builder.take().filter(|builder| self.may_lead(builder.slot));
+        let Some(mut builder) = building.or_else(|| self.begin_window()) else { return };
+        let ready = self.settle_parent(&mut builder);
+        builder.fill(&mut self.intake.queue, &self.ledger);
+        if let Some(Cut { index, last, contents }) = builder.poll(self.now, ready, &mut self.effects) {
+            self.outbox.see(builder.slot, contents.batch.ids());
+            self.effects.run(Job::Encode {
+                slot: builder.slot,
+                index,
+                last,
+                contents,
+                signer: self.signer.clone(),
+            });
+            // The next slice is filled in a call of its own, so that this one leaves first.
+            self.leadership.wake();
+            self.leadership.builder = if last { self.close(builder) } else { Some(builder) };
+        } else {
+            self.leadership.due = builder.deadline(ready);
+            self.leadership.builder = Some(builder);
+        }
+    }
+
+    fn may_lead(&self, slot: Slot) -> bool {
+        self.phase == Phase::Voting
+            && self.voting_from.is_some_and(|from| slot >= from)
+            && slot > self.votor.finalized().slot
+            && Window::of(slot) >= self.votor.ready_window()
+            && !self.is_doubtful(slot)
+    }
+
+    /// Algorithm 3, lines 1 and 2: begins as soon as the block before our window is here, without its certificate.
+    fn begin_window(&mut self) -> Option<Builder> {
+        let current = self.votor.ready_window();
+        let ours = |window: &Window| {
+            *window > self.leadership.begun
+                && self.chain.leader(window.first()) == self.me
+                && self.may_lead(window.first())
+        };
+        let window = [current, self.next_live_window(current)].into_iter().find(ours)?;
+        let sync = match self.leadership.claimed {
+            Some((claimed, sync)) if claimed == window => sync,
+            _ => self.effects.write_durably(Record::Leading(window.first())),
+        };
+        self.leadership.claimed = Some((window, sync));
+        if !self.effects.is_synced(sync) {
+            return None;
+        }
+        let making = match self.votor.first_vote(current.last()) {
+            _ if window == current => self.on_ready_parent(window)?,
+            Some(Vote::Notar(parent)) => begin_on(parent, &self.ledger, &self.blocks)?,
+            _ => return None,
+        };
+        self.leadership.begun = window;
+        // After a skipped window the cadence is already lost, and those who are waiting want a block soon.
+        let cadence = self.closed_at(making.parent.slot).map_or(Time::ZERO, |at| at + self.timing.slot);
+        Some(self.begin_block(window.first(), making, cadence.max(self.now + self.timing.slot / 16)))
+    }
+
+    fn on_ready_parent(&self, window: Window) -> Option<Making> {
+        let begin = |parent: BlockId| begin_on(parent, &self.ledger, &self.blocks);
+        self.votor.ready_parents(window).into_iter().find_map(begin)
+    }
+
+    fn begin_block(&mut self, slot: Slot, making: Making, close_at: Time) -> Builder {
+        // Having heard few, we may be the one who is cut off, and a block through few relays would overload them.
+        let informed = self.committee().reaches(self.presence.heard_stake(), 60);
+        let present = |relay| !informed || relay == self.me || self.presence.is_heard(self.now, relay);
+        self.leadership.seating = Some(self.relays.seat(present, &mut self.rng));
+        Builder::new(slot, making, close_at, self.timing, self.tuning.slice_pieces)
+    }
+
+    /// Algorithm 3, lines 7 to 9. Says whether the block's parent is ready.
+    fn settle_parent(&mut self, builder: &mut Builder) -> bool {
+        let window = Window::of(builder.slot);
+        if builder.slot != window.first() || self.votor.is_parent_ready(window, builder.parent()) {
+            return true;
+        }
+        let Some(making) = builder.may_switch().then(|| self.on_ready_parent(window)).flatten() else {
+            return false;
+        };
+        self.effects.count(Counter::ParentSwitches, 1);
+        builder.switch(making, &mut self.intake.queue);
+        true
+    }
+
+    /// Seals a block, and begins the next if the window has one (lines 14 to 16).
+    fn close(&mut self, builder: Builder) -> Option<Builder> {
+        let (slot, made) = (builder.slot, builder.making.seal(&self.chain.id(), builder.slot));
+        let block = made.block.id();
+        self.effects.note(Note::Closed(block));
+        self.effects.count(Counter::BlockBytes, made.block.body().ids().len() * TRANSFER_BYTES);
+        self.on_made(made);
+        // Each deadline follows from the last and not from the clock, so a little lateness does not add up.
+        let due = builder.close_at.max(self.now.saturating_sub(self.timing.slot / 4));
+        self.leadership.cadence = Some((slot, due));
+        let making =
+            begin_on(block, &self.ledger, &self.blocks).filter(|_| slot < Window::of(slot).last())?;
+        Some(self.begin_block(slot + 1, making, due + self.timing.slot))
+    }
+
+    /// When the block of `slot` closed, by our own clock: when its last slice was first heard of, less the way here.
+    pub(crate) fn closed_at(&self, slot: Slot) -> Option<Time> {
+        match self.leadership.cadence {
+            Some((ours, at)) if ours == slot => Some(at),
+            _ => {
+                let (heard_at, _) = self.assembler.latest_slice(slot).filter(|&(_, last)| last)?;
+                Some(heard_at.saturating_sub(self.one_way(self.chain.leader(slot))))
+            }
+        }
+    }
+
+    /// Sends each piece of our slice once, to its relay. We relay our own share ourselves.
+    pub(crate) fn on_encoded(&mut self, coded: CodedSlice) {
+        let Some(seating) = &self.leadership.seating else { return };
+        let mut ours = Vec::new();
+        for (relay, pieces) in seating.deal(coded.total(), &mut self.rng) {
+            if relay == self.me {
+                ours.extend(pieces.map(|index| coded.piece(index)));
+                continue;
+            }
+            let end = pieces.end;
+            let message =
+                |index| Message::Relay { piece: Box::new(coded.piece(index)), ends_run: index + 1 == end };
+            let messages: Vec<_> = pieces.map(message).collect();
+            self.effects.count(Counter::LeaderBytes, messages.iter().map(Message::size).sum());
+            self.effects.send_all(Recipients::One(relay), messages);
+        }
+        if !ours.is_empty() {
+            self.relay(ours);
+        }
+        self.assembler.keep(self.now, coded);
+    }
+}

@@ -1,0 +1,11 @@
+//! What a validator does, one activity to a module. Each is a set of methods on [`crate::Validator`].
+
+pub(crate) mod committing;
+pub(crate) mod fetching;
+mod forwarding;
+pub(crate) mod leading;
+mod receiving;
+pub(crate) mod recovery;
+mod serving;
+mod starting;
+mod voting;

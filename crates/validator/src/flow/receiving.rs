@@ -1,0 +1,203 @@
+//! From pieces to executed blocks: relaying, rebuilding, executing, and asking for pieces that are overdue.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tidewater_chain::{Block, BlockId, Record, SLOTS_PER_WINDOW, SliceHeader, Slot, ValidatorId};
+use tidewater_ledger::Ledger;
+use tidewater_rotor::{CodedSlice, Contents, Piece, Refusal};
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
+
+use crate::parts::blocks::{Blocks, Standing};
+use crate::parts::incoming::{Made, Making};
+use crate::{Counter, Job, Message, Note, Recipients, Time, Validator};
+
+/// How long a relay waits for the rest of a run, and the most pieces that it sends together.
+const RUN_WAIT: Duration = Duration::from_millis(1);
+const MAX_RUN: usize = 16;
+
+/// The most requests for pieces at a time. Beyond that, fetching the block by its hash is the better way.
+const MAX_PIECE_REQUESTS: usize = 32;
+
+impl Validator {
+    /// Slots are live from a little before the chain's head up to the last leader that could be building.
+    pub(crate) fn move_live_slots(&mut self) {
+        let (window, tip) = (self.votor.ready_window(), self.ledger.tip().slot);
+        let first = window.first().saturating_sub(2 * SLOTS_PER_WINDOW).max(tip.saturating_sub(1)).max(1);
+        let last = if self.is_behind() { 0 } else { window.plus(SKIP_AHEAD_WINDOWS + 1).last() };
+        self.assembler.set_live(first..=last);
+        self.incoming.retain(|&slot, _| slot >= first && slot > tip);
+    }
+
+    pub(crate) fn on_relay(&mut self, from: ValidatorId, piece: Piece, ends_run: bool) {
+        let from_leader = from == self.chain.leader(piece.slice.header.slot);
+        if self.on_piece(from, &piece, from_leader) {
+            let (_, run) = self.relaying.get_or_insert_with(|| (self.now, Vec::new()));
+            run.push(piece);
+        }
+        if let Some((_, run)) = self.relaying.take_if(|(_, run)| ends_run || run.len() >= MAX_RUN) {
+            self.relay(run);
+        }
+    }
+
+    pub(crate) fn relay_deadline(&self) -> Option<Time> {
+        self.relaying.as_ref().map(|&(since, _)| since + RUN_WAIT)
+    }
+
+    pub(crate) fn flush_relayed(&mut self) {
+        if let Some((_, run)) = self.relaying.take_if(|&mut (since, _)| self.now >= since + RUN_WAIT) {
+            self.relay(run);
+        }
+    }
+
+    /// Sends pieces to all but their leader: to the next leader first, as it needs them most (white paper 2.2).
+    pub(crate) fn relay(&mut self, run: Vec<Piece>) {
+        let leader_of = |piece: &Piece| self.chain.leader(piece.slice.header.slot);
+        let same_slot =
+            run.first().filter(|first| run.iter().all(|it| it.slice.header.slot == first.slice.header.slot));
+        let leader = same_slot.map_or(self.me, leader_of);
+        let next = self.chain.leader(self.next_live_window(self.votor.ready_window()).first());
+        let first = Some(next).filter(|&next| next != self.me && next != leader);
+        let rest = self.peers.iter().copied().filter(|&peer| peer != leader && peer != next);
+        let to: Arc<[_]> = first.into_iter().chain(rest).collect();
+        let messages: Vec<_> = run.into_iter().map(|piece| Message::Piece(Box::new(piece))).collect();
+        self.effects.count(Counter::RelayBytes, messages.iter().map(Message::size).sum::<usize>() * to.len());
+        self.effects.send_all(Recipients::Many(to), messages);
+    }
+
+    /// Takes a piece, and says whether to forward it.
+    pub(crate) fn on_piece(&mut self, from: ValidatorId, piece: &Piece, to_relay: bool) -> bool {
+        let SliceHeader { slot, last, .. } = piece.slice.header;
+        let undecided = slot > self.ledger.tip().slot;
+        match self.assembler.insert(self.now, piece, to_relay, &*self.verifier) {
+            Ok(accepted) => {
+                if let Some(rebuild) = accepted.rebuild.filter(|_| undecided) {
+                    self.incoming.entry(slot).or_default().on_rebuilding();
+                    self.effects.run(Job::Rebuild(rebuild));
+                    if last {
+                        self.effects.note(Note::Rebuilt(slot));
+                    }
+                }
+                return accepted.forward;
+            }
+            Err(Refusal::Unwanted) => {}
+            Err(Refusal::Forged) => self.blame(from),
+            Err(Refusal::Equivocation(evidence)) => {
+                self.keep_evidence(*evidence);
+                if undecided && self.tuning.skip_on_equivocation {
+                    self.incoming.entry(slot).or_default().condemn();
+                }
+            }
+        }
+        false
+    }
+
+    pub(crate) fn on_rebuilt(
+        &mut self,
+        header: &SliceHeader,
+        coded: Option<CodedSlice>,
+        contents: Option<Contents>,
+    ) {
+        if let Some(coded) = coded {
+            self.assembler.keep(self.now, coded);
+        }
+        let Some(incoming) = self.incoming.get_mut(&header.slot) else { return };
+        if let Some(contents) = &contents {
+            self.outbox.see(header.slot, contents.batch.ids());
+        }
+        incoming.on_rebuilt(header, contents);
+        if self.advance_incoming(header.slot) {
+            self.execute_waiting();
+        }
+    }
+
+    /// Says whether a block came of it.
+    fn advance_incoming(&mut self, slot: Slot) -> bool {
+        let Self { chain, incoming, ledger, blocks, effects, .. } = self;
+        let begin = |parent| begin_on(parent, ledger, blocks);
+        let made =
+            incoming.get_mut(&slot).and_then(|it| it.advance((&chain.id(), slot), ledger, begin, effects));
+        made.map(|made| self.on_made(made)).is_some()
+    }
+
+    /// Takes a live block, ours or another's, that has been executed to its end.
+    pub(crate) fn on_made(&mut self, Made { block, draft, parts }: Made) {
+        self.effects.write(Record::Block { header: *block.header(), parts });
+        self.ledger.insert(draft, &block);
+        self.blocks.hold(self.now, block.clone(), Standing::Executed);
+        self.on_executed(&block);
+    }
+
+    /// Algorithm 1's Block event. The block and its ancestors are in the log, so the vote's sync covers them.
+    fn on_executed(&mut self, block: &Block) {
+        self.effects.note(Note::Executed(block.id()));
+        self.votor.on_block(block.id(), block.header().parent);
+        self.leadership.wake();
+    }
+
+    /// Executes all that was waiting for its parent, in the order of slots, so that parents come first.
+    pub(crate) fn execute_waiting(&mut self) {
+        let held = self.blocks.with(Standing::Signed).map(|block| (block.id().slot, Some(block.clone())));
+        let mut waiting: Vec<_> = held.chain(self.incoming.keys().map(|&slot| (slot, None))).collect();
+        waiting.sort_by_key(|&(slot, _)| slot);
+        for (slot, block) in waiting {
+            match block {
+                Some(block) => self.execute_whole(&block),
+                None => drop(self.advance_incoming(slot)),
+            }
+        }
+    }
+
+    fn execute_whole(&mut self, block: &Block) {
+        let (header, body) = (block.header(), block.body());
+        let Some(mut draft) = self.ledger.begin(header.parent) else { return };
+        let mut transfers = body.ids().iter().zip(body.transfers());
+        let valid = draft.height() == header.height
+            && header.parent.slot < header.slot
+            && transfers.all(|(id, transfer)| self.ledger.apply(&mut draft, id, &transfer.payment).is_ok());
+        self.blocks.set_standing(block.id(), if valid { Standing::Executed } else { Standing::Invalid });
+        if valid {
+            self.ledger.insert(draft, block);
+            self.outbox.see(header.slot, body.ids());
+            self.on_executed(block);
+        }
+    }
+
+    /// Asks for the pieces of slices that should have been whole by now, each time of other peers.
+    pub(crate) fn repair_pieces(&mut self) {
+        if self.now < self.next_piece_repair {
+            return;
+        }
+        // A slice of which too little came has no entry in `incoming` yet.
+        let window = self.votor.ready_window();
+        let slots =
+            (self.ledger.tip().slot + 1).max(window.first() - 1)..=self.next_live_window(window).last();
+        let requests: Vec<_> = slots
+            .filter(|&slot| !self.is_doubtful(slot) && self.blocks.in_slot(slot).next().is_none())
+            .filter_map(|slot| Some((slot, self.incoming.get(&slot).map_or(Some(0), |it| it.repair_from())?)))
+            .flat_map(|(slot, start)| self.assembler.overdue(self.now, slot, start, self.timing.patience))
+            .take(MAX_PIECE_REQUESTS)
+            .collect();
+        if requests.is_empty() {
+            return;
+        }
+        self.next_piece_repair =
+            self.now + self.timing.retry + self.timing.retry.mul_f32(self.rng.random()) / 2;
+        self.effects.count(Counter::PieceRequests, requests.len());
+        let peers = self.heard_peers();
+        for request in requests {
+            if let Some(&peer) = peers.choose(&mut self.rng) {
+                self.effects.send(peer, Message::WantPieces(request));
+            }
+        }
+    }
+}
+
+/// Starts a block on `parent`, if that has been executed.
+pub(crate) fn begin_on(parent: BlockId, ledger: &Ledger, blocks: &Blocks) -> Option<Making> {
+    let draft = ledger.begin(parent)?;
+    let header = if parent.slot == ledger.tip().slot { *ledger.tip() } else { blocks.header(parent)? };
+    Some(Making::new(header, draft))
+}

@@ -1,0 +1,154 @@
+//! Recovers lost votes and certificates in about a round trip, where the white paper waits ten seconds (3.3).
+//!
+//! With 39% of the stake silent, every remaining vote is needed. A validator that has waited too long asks the voters
+//! that it has not heard from in that round, and a few others who may have the certificate. If nothing has been
+//! certified for a second, it also sends its own votes to all again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tidewater_chain::{Certificate, Claim, SignedVote, Signers, Slot, ValidatorId, Vote, Window};
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
+
+use super::voting::bundle;
+use crate::message::{CLAIMS_PER_MESSAGE, VOTES_PER_MESSAGE};
+use crate::{Ask, Counter, Message, Phase, Recipients, Time, Validator};
+
+/// How many slots one [`Ask`] covers.
+const ASK_SLOTS: u64 = 16;
+
+/// How many are asked at a time, of those whose vote is missing and of all.
+const MISSING_VOTERS_ASKED: usize = 12;
+const OTHERS_ASKED: usize = 2;
+
+#[derive(Debug, Default)]
+pub(crate) struct Recovery {
+    /// When the pool last got a certificate.
+    pub(crate) progress_at: Time,
+    /// When to say that we are ready, if we have sent no vote by then.
+    pub(crate) next_ready: Time,
+    /// The slots that we voted in and that are not settled, with the time of our last vote in each.
+    open: BTreeMap<Slot, Time>,
+    /// All earlier slots are certified.
+    certified_below: Slot,
+    next_ask: Time,
+    next_resend: Time,
+}
+
+impl Recovery {
+    pub(crate) fn on_own_vote(&mut self, now: Time, slot: Slot) {
+        self.open.insert(slot, now);
+    }
+}
+
+impl Validator {
+    pub(crate) fn first_uncertified(&self) -> Slot {
+        let from = self.recovery.certified_below.max(self.votor.finalized().slot + 1);
+        (from..).find(|&slot| !self.votor.is_certified(slot)).expect("only so many slots are certified")
+    }
+
+    pub(crate) fn recover_votes(&mut self) {
+        let (now, timing) = (self.now, self.timing);
+        self.recovery.certified_below = self.first_uncertified();
+        // Once the chain has left a window, its slots are made final by a later block and need no more votes.
+        let settled_below = (self.votor.finalized().slot + 1).max(self.votor.ready_window().first() - 1);
+        self.recovery.open.retain(|&slot, _| slot >= settled_below && !self.votor.is_skip_certified(slot));
+
+        let overdue =
+            self.recovery.open.iter().find(|&(_, &at)| now >= at + timing.patience).map(|(&slot, _)| slot);
+        let quiet = now >= self.recovery.progress_at + timing.slot + timing.patience;
+        let unready = self.unready_parent();
+        if now >= self.recovery.next_ask && (overdue.is_some() || quiet || unready.is_some()) {
+            self.recovery.next_ask = now + timing.retry + timing.tick.mul_f32(self.rng.random());
+            self.ask(overdue, unready);
+        }
+        if self.phase != Phase::Voting {
+            return;
+        }
+        if now >= (self.recovery.progress_at + timing.standstill).max(self.recovery.next_resend) {
+            self.recovery.next_resend = now + timing.standstill / 2;
+            self.effects.count(Counter::Standstills, 1);
+            let slots =
+                self.recovery.certified_below..self.votor.ready_window().plus(SKIP_AHEAD_WINDOWS).last() + 1;
+            self.broadcast_votes(&self.own_votes(slots, VOTES_PER_MESSAGE));
+        }
+        self.presence.hear(now, self.me);
+        if now >= self.recovery.next_ready {
+            self.recovery.next_ready = now + timing.silence / 3;
+            self.effects.send_all(Recipients::Many(self.peers.clone()), vec![Message::Ready]);
+        }
+    }
+
+    /// The slot of a parent that the current leader has built on, and for which we lack some certificate.
+    fn unready_parent(&self) -> Option<Slot> {
+        let window = self.votor.ready_window();
+        let mut blocks =
+            self.blocks.in_slot(window.first()).filter(|_| self.votor.first_vote(window.first()).is_none());
+        let parent = blocks.next()?.header().parent;
+        (!self.votor.is_parent_ready(window, parent)).then_some(parent.slot)
+    }
+
+    fn ask(&mut self, overdue: Option<Slot>, unready_parent: Option<Slot>) {
+        let (finalized, uncertified) = (self.votor.finalized().slot, self.recovery.certified_below);
+        let from =
+            (Window::of(uncertified).first() - 1).min(unready_parent.unwrap_or(Slot::MAX)).max(finalized + 1);
+        let held = (from..from + ASK_SLOTS).flat_map(|slot| self.votor.certificates(slot));
+        let held = held.map(|certificate| certificate.claim).take(CLAIMS_PER_MESSAGE).collect();
+
+        let missing = overdue.map_or_else(Vec::new, |slot| self.missing_voters(slot));
+        let mut asked: Signers =
+            missing.choose_multiple(&mut self.rng, MISSING_VOTERS_ASKED).copied().collect();
+        asked.extend(self.peers.choose_multiple(&mut self.rng, OTHERS_ASKED).copied());
+        self.effects.count(Counter::Asks, 1);
+        self.effects.send_all(
+            Recipients::Many(asked.iter().collect()),
+            vec![Message::Ask(Ask { finalized, from, held })],
+        );
+    }
+
+    /// The peers that are voting, and have not cast the like of our last vote in `slot`.
+    fn missing_voters(&self, slot: Slot) -> Vec<ValidatorId> {
+        let ours = self.votor.votes_of(self.me, slot).into_iter().map(|signed| signed.vote).max();
+        let alike = match ours {
+            Some(Vote::NotarFallback(block)) => vec![Vote::Notar(block), Vote::NotarFallback(block)],
+            Some(Vote::Skip(_) | Vote::SkipFallback(_)) => vec![Vote::Skip(slot), Vote::SkipFallback(slot)],
+            vote => vote.into_iter().collect(),
+        };
+        let voters: Vec<_> = alike.iter().map(|vote| self.votor.voters(vote)).collect();
+        let mut missing = self.heard_peers();
+        missing.retain(|&peer| !voters.iter().any(|voters| voters.contains(peer)));
+        missing
+    }
+
+    /// Our synced votes in `slots`, the earliest first.
+    fn own_votes(&self, slots: Range<Slot>, most: usize) -> Vec<SignedVote> {
+        slots.flat_map(|slot| self.votor.votes_of(self.me, slot)).take(most).collect()
+    }
+
+    pub(crate) fn answer_ask(&mut self, peer: ValidatorId, ask: &Ask) {
+        if !self.may_serve(peer) {
+            return;
+        }
+        let finalized = self.votor.finalized().slot;
+        let slots = ask.from.max(finalized + 1)..ask.from.saturating_add(ASK_SLOTS);
+        let lacking = slots.clone().flat_map(|slot| self.votor.certificates(slot));
+        let mut certificates: Vec<_> =
+            lacking.filter(|held| !ask.held.contains(&held.claim)).cloned().collect();
+        if finalized > ask.finalized {
+            certificates.extend(self.finality_certificates());
+        }
+        let open_from =
+            slots.clone().find(|&slot| !ask.held.contains(&Claim::Skip(slot))).unwrap_or(slots.end);
+        let mut messages = bundle(&self.own_votes(open_from..slots.end, 2 * VOTES_PER_MESSAGE));
+        messages
+            .extend(certificates.into_iter().map(|certificate| Message::Certificate(Box::new(certificate))));
+        self.serve(peer, messages);
+    }
+
+    /// What proves our highest final block.
+    pub(crate) fn finality_certificates(&self) -> Vec<Certificate> {
+        self.votor.finality().iter().flat_map(|finality| finality.certificates()).cloned().collect()
+    }
+}

@@ -1,0 +1,134 @@
+//! Feeds Votor, makes its votes durable before they leave, and decides when to give up on a leader.
+
+use rand::seq::IndexedRandom;
+use tidewater_chain::{Certificate, Claim, Evidence, Record, SignedVote, Slot, ValidatorId, Vote, Window};
+use tidewater_votor::{Output, SKIP_AHEAD_WINDOWS};
+
+use crate::message::VOTES_PER_MESSAGE;
+use crate::{Counter, Job, Message, Note, Phase, Recipients, Validator};
+
+/// Definition 13 sends each new certificate to all, but nearly all have made their own by then. We pass it to a few,
+/// who do the same if it is news to them, and whoever is still without it asks.
+const GOSSIP_PEERS: usize = 3;
+
+impl Validator {
+    pub(crate) fn on_votes(&mut self, from: ValidatorId, votes: Vec<SignedVote>) {
+        self.presence.hear(self.now, from);
+        for vote in votes {
+            self.votor.on_vote(from, vote);
+        }
+    }
+
+    pub(crate) fn drain_votor(&mut self) {
+        while let Some(output) = self.votor.poll() {
+            match output {
+                Output::Cast(vote) => self.effects.cast(vote),
+                Output::Check(check) => self.effects.run(Job::Votes(Box::new(check))),
+                Output::Certified(certificate) => self.on_certified(certificate.into_inner()),
+                Output::Finalized(finality) => self.on_finalized(finality),
+                Output::Fetch(block) => self.want_header(block),
+                Output::Evidence(evidence) => self.keep_evidence(evidence),
+                Output::Culprit(culprit) => self.effects.note(Note::Culprit(culprit)),
+            }
+        }
+    }
+
+    pub(crate) fn on_synced(&mut self, sync: u64) {
+        let votes = self.effects.on_synced(sync);
+        self.broadcast_votes(&votes);
+        for vote in votes {
+            self.recovery.on_own_vote(self.now, vote.vote.slot());
+            self.effects.note(Note::Voted(vote.vote));
+            self.votor.on_vote(self.me, vote);
+        }
+        self.leadership.wake();
+    }
+
+    pub(crate) fn broadcast_votes(&mut self, votes: &[SignedVote]) {
+        if !votes.is_empty() {
+            self.recovery.next_ready = self.now + self.timing.silence * 9 / 16;
+            self.effects.send_all(Recipients::Many(self.peers.clone()), bundle(votes));
+        }
+    }
+
+    pub(crate) fn keep_evidence(&mut self, evidence: Evidence) {
+        self.effects.count(Counter::Evidence, 1);
+        self.effects.write(Record::Evidence(evidence));
+    }
+
+    fn on_certified(&mut self, certificate: Certificate) {
+        self.recovery.progress_at = self.now;
+        self.check_log_against(&certificate);
+        if let Claim::Notar(block) | Claim::NotarFallback(block) = certificate.claim
+            && !self.is_behind()
+        {
+            self.blocks.want(self.now, block);
+        }
+        // Logged ahead of the votes that it leads to: a restarting peer relies on our knowing how far we had come.
+        self.effects.write(Record::Certificate(certificate.clone()));
+        let certificate = Box::new(certificate);
+        let some = self.peers.choose_multiple(&mut self.rng, GOSSIP_PEERS).copied().collect();
+        self.effects.send_all(Recipients::Many(some), vec![Message::Certificate(certificate.clone())]);
+        self.effects.note(Note::Certified(certificate));
+        self.move_live_slots();
+        self.leadership.wake();
+    }
+
+    /// Raises Algorithm 1's Timeout when it is due, and skips the windows of absent leaders before it is.
+    pub(crate) fn watch_leaders(&mut self) {
+        let Some(voting_from) = self.voting_from.filter(|_| self.phase == Phase::Voting) else { return };
+        let window = self.votor.ready_window();
+        let open_from = voting_from.max(self.votor.finalized().slot + 1);
+        if let Some(slot) =
+            window.slots().find(|&slot| slot >= open_from && self.votor.first_vote(slot).is_none())
+        {
+            self.pacemaker.wait_for(self.now, slot);
+            let hopeless = self.incoming.get(&slot).is_some_and(|incoming| incoming.is_hopeless(slot));
+            if hopeless
+                || self.is_led_by_absentee(window)
+                || self.pacemaker.has_expired(self.now, self.assembler.latest_slice(slot))
+            {
+                self.effects.count(Counter::Timeouts, 1);
+                self.pacemaker.on_timeout(self.now);
+                self.votor.on_timeout(slot);
+            }
+        }
+        // Only as far as the next leader that is present: those after it have time to come back.
+        for ahead in (1..=SKIP_AHEAD_WINDOWS).map(|count| window.plus(count)) {
+            if self.is_given_up(ahead) {
+                continue;
+            } else if !self.is_led_by_absentee(ahead) {
+                break;
+            }
+            self.effects.count(Counter::SkippedAhead, 1);
+            self.votor.skip_ahead(ahead);
+        }
+    }
+
+    fn is_led_by_absentee(&self, window: Window) -> bool {
+        let leader = self.chain.leader(window.first());
+        self.tuning.skip_ahead && leader != self.me && self.presence.is_absent(self.now, leader)
+    }
+
+    /// Whether we expect no block to stand in `slot`.
+    pub(crate) fn is_doubtful(&self, slot: Slot) -> bool {
+        self.votor.first_vote(slot) == Some(Vote::Skip(slot)) || self.votor.is_skip_certified(slot)
+    }
+
+    /// Whether we expect no more blocks from the leader of `window`.
+    pub(crate) fn is_given_up(&self, window: Window) -> bool {
+        self.is_doubtful(window.last())
+    }
+
+    /// The first window after `window` from which we expect blocks.
+    pub(crate) fn next_live_window(&self, window: Window) -> Window {
+        let mut ahead = (1..=SKIP_AHEAD_WINDOWS).map(|count| window.plus(count));
+        let live = ahead.find(|&ahead| !self.is_given_up(ahead) && !self.is_led_by_absentee(ahead));
+        live.unwrap_or(window.plus(SKIP_AHEAD_WINDOWS + 1))
+    }
+}
+
+/// Packs votes into as few messages as they fit.
+pub(crate) fn bundle(votes: &[SignedVote]) -> Vec<Message> {
+    votes.chunks(VOTES_PER_MESSAGE).map(|votes| Message::Votes(votes.to_vec())).collect()
+}

@@ -1,0 +1,161 @@
+//! What goes into a validator, and what comes out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_chain::{
+    Batch, Block, BlockId, Finality, FinalityProof, Height, Record, TransferId, ValidatorId,
+};
+
+use crate::{Job, Message, Note, Outcome, Priority, Time, Validator};
+
+/// The most blocks that one [`Query::Proofs`] covers.
+pub const PROOFS_PER_QUERY: usize = 48;
+
+/// What a node drives. [`Validator`] is the honest one; the lab's liars wrap it.
+pub trait Machine: Send {
+    /// Handles one event, and appends what should be done about it to `out`.
+    fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>);
+
+    /// When [`Event::Tick`] is due, if nothing else comes first.
+    fn deadline(&self) -> Time;
+
+    /// The validator inside, for questions.
+    fn validator(&self) -> &Validator;
+}
+
+/// Something that happened.
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "moved once; a box would cost more")]
+pub enum Event {
+    /// Time has passed.
+    Tick,
+    /// A message came on the authenticated link of `from`.
+    Message {
+        /// The sender.
+        from: ValidatorId,
+        /// The message.
+        message: Message,
+    },
+    /// Clients handed in transfers. Answered by [`Command::Admitted`].
+    Submit {
+        /// Matches the answer to the question.
+        ticket: u64,
+        /// The transfers, whose signatures have been checked.
+        batch: Arc<Batch>,
+    },
+    /// A [`Command::Run`] has finished.
+    Done(Outcome),
+    /// All that was written before the [`Command::Sync`] with this number is durable.
+    Synced(u64),
+    /// A [`Command::Load`] has finished.
+    Loaded {
+        /// What was asked.
+        query: Query,
+        /// What the archive said.
+        answer: Answer,
+    },
+    /// A stored final block failed its checksums, and should be fetched again.
+    Damaged(BlockId),
+}
+
+/// Something to do.
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "moved once; a box would cost more")]
+pub enum Command {
+    /// Send each message to each recipient, as one datagram. It may be lost.
+    Send {
+        /// To whom, in order.
+        to: Recipients,
+        /// What may wait for what.
+        priority: Priority,
+        /// The messages.
+        messages: Vec<Message>,
+    },
+    /// Run a job, on any thread and in any order.
+    Run(Job),
+    /// Append to the log.
+    Write(Record),
+    /// Make all earlier writes durable. The numbers rise, and an answer covers all lower ones.
+    Sync(u64),
+    /// Read from the archive.
+    Load(Query),
+    /// The verdicts on an [`Event::Submit`], in its order.
+    Admitted {
+        /// The submission's ticket.
+        ticket: u64,
+        /// One for each transfer.
+        verdicts: Vec<Admission>,
+    },
+    /// The next block of the chain is final. Receipts can be given at once; the ledger and the log follow in the next
+    /// call, so that merchants do not wait for them.
+    Final {
+        /// The block.
+        block: Arc<Block>,
+        /// Why it is final.
+        proof: Arc<FinalityProof>,
+    },
+    /// These transfers were pending here, and can now never take effect.
+    Expired(Vec<TransferId>),
+    /// For metrics and traces.
+    Note(Note),
+}
+
+/// Whom to send to.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Recipients {
+    /// One validator.
+    One(ValidatorId),
+    /// Several, the most urgent first.
+    Many(Arc<[ValidatorId]>),
+}
+
+/// A question for the archive of final blocks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Query {
+    /// A whole block.
+    Block(BlockId),
+    /// The certificates of up to [`PROOFS_PER_QUERY`] blocks.
+    Proofs {
+        /// The first block's height.
+        from: Height,
+        /// Who wants them.
+        peer: ValidatorId,
+    },
+}
+
+/// The archive's answer.
+#[derive(Debug, Clone)]
+pub enum Answer {
+    /// The block.
+    Block(Arc<Block>),
+    /// The certificates of those blocks that have their own.
+    Proofs(Vec<Finality>),
+    /// It is not there, or cannot be read now.
+    Missing,
+}
+
+/// What became of a submitted transfer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Admission {
+    /// It will be forwarded until it is in a [`Command::Final`] or a [`Command::Expired`].
+    Pending,
+    /// Its fate is sealed: if the chain up to `height` holds it, it is final, and if not it has expired for good.
+    Settled {
+        /// How far to look.
+        height: Height,
+    },
+    /// It expires too far ahead to be taken yet.
+    TooEarly,
+    /// It moves nothing.
+    ZeroAmount,
+    /// The sender's final balance does not cover this and its other pending transfers. This is advice.
+    InsufficientFunds,
+    /// The chain has more to do than it can.
+    Busy {
+        /// When to try again.
+        retry_after: Duration,
+    },
+    /// This validator does not know the chain well enough to answer.
+    CatchingUp,
+}

@@ -1,0 +1,135 @@
+//! Heavy work, which runs on other threads so that it never delays a vote.
+
+use std::sync::Arc;
+
+use tidewater_chain::{
+    Batch, BlockId, Finality, SignedSlice, Signer, Slot, Transfer, TransferId, ValidatorId, Verifier,
+};
+use tidewater_rotor::{CodedSlice, Contents, Rebuild};
+use tidewater_votor::{Check, Checked};
+
+/// Which threads a job belongs on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    /// Votes and certificates, which must never wait behind a block.
+    Votes,
+    /// Live blocks.
+    Blocks,
+    /// Catching up.
+    Background,
+}
+
+/// A piece of heavy work.
+pub enum Job {
+    /// Check votes or a certificate.
+    Votes(Box<Check>),
+    /// Code and sign one of our slices.
+    Encode {
+        /// Its slot.
+        slot: Slot,
+        /// Its index.
+        index: u8,
+        /// Whether it ends the block.
+        last: bool,
+        /// What it says.
+        contents: Contents,
+        /// Our keys.
+        signer: Arc<dyn Signer>,
+    },
+    /// Rebuild a slice, and check its transfers' signatures.
+    Rebuild(Rebuild),
+    /// Check the signatures in part of a fetched block.
+    Signatures(BlockId, Arc<Batch>),
+    /// Check transfers that were forwarded to us, each with its forwarder.
+    Forwarded(Vec<(ValidatorId, Transfer)>),
+    /// Check the certificates of an old block, from this peer.
+    Finality(ValidatorId, Box<Finality>),
+}
+
+/// What came of a [`Job`].
+#[derive(Debug)]
+pub enum Outcome {
+    /// For Votor.
+    Votes(Box<Checked>),
+    /// Our slice, ready to send.
+    Encoded(CodedSlice),
+    /// Another leader's slice.
+    Rebuilt {
+        /// Which.
+        slice: SignedSlice,
+        /// Its pieces, unless they are not a codeword.
+        coded: Option<CodedSlice>,
+        /// What it says, unless that is malformed or holds a forged transfer.
+        contents: Option<Contents>,
+    },
+    /// Whether all signatures in that part of the block are good.
+    Signatures(BlockId, bool),
+    /// The forwarded transfers, sorted out.
+    Forwarded {
+        /// Those that their senders signed.
+        genuine: Vec<(TransferId, Transfer)>,
+        /// Who forwarded the others.
+        forgers: Vec<ValidatorId>,
+    },
+    /// The certificates from this peer, if they verified.
+    Finality(ValidatorId, Option<Box<Finality>>),
+}
+
+impl Job {
+    /// Which threads it belongs on.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Votes(_) => Lane::Votes,
+            Self::Encode { .. } | Self::Rebuild(_) | Self::Signatures(..) | Self::Forwarded(_) => {
+                Lane::Blocks
+            }
+            Self::Finality(..) => Lane::Background,
+        }
+    }
+
+    /// Does the work.
+    pub fn run(self, verifier: &dyn Verifier) -> Outcome {
+        let chain_id = verifier.chain().id();
+        let all_signed = |batch: &Batch| !verifier.check_transfers(batch.transfers()).contains(&false);
+        match self {
+            Self::Votes(check) => Outcome::Votes(Box::new(check.run(verifier))),
+            Self::Encode { slot, index, last, contents, signer } => {
+                Outcome::Encoded(CodedSlice::encode(slot, index, last, contents.to_payload(), &*signer))
+            }
+            Self::Rebuild(rebuild) => {
+                let coded = rebuild.run();
+                let contents =
+                    coded.as_ref().and_then(|coded| Contents::from_payload(&chain_id, coded.payload()));
+                let contents = contents.filter(|contents| all_signed(&contents.batch));
+                Outcome::Rebuilt { slice: *rebuild.slice(), coded, contents }
+            }
+            Self::Signatures(block, batch) => Outcome::Signatures(block, all_signed(&batch)),
+            Self::Forwarded(forwarded) => {
+                let transfers: Vec<_> = forwarded.iter().map(|&(_, transfer)| transfer).collect();
+                let (mut genuine, mut forgers) = (Vec::with_capacity(transfers.len()), Vec::new());
+                for ((from, transfer), signed) in
+                    forwarded.into_iter().zip(verifier.check_transfers(&transfers))
+                {
+                    if signed { genuine.push((transfer.id(&chain_id), transfer)) } else { forgers.push(from) }
+                }
+                Outcome::Forwarded { genuine, forgers }
+            }
+            Self::Finality(from, finality) => {
+                Outcome::Finality(from, finality.verify(verifier).is_ok().then_some(finality))
+            }
+        }
+    }
+}
+
+impl std::fmt::Debug for Job {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Votes(check) => check.fmt(f),
+            Self::Encode { slot, index, last, .. } => write!(f, "Encode({slot}.{index}, last: {last})"),
+            Self::Rebuild(rebuild) => write!(f, "Rebuild({:?})", rebuild.slice().header),
+            Self::Signatures(block, _) => write!(f, "Signatures({block:?})"),
+            Self::Forwarded(transfers) => write!(f, "Forwarded({} transfers)", transfers.len()),
+            Self::Finality(from, finality) => write!(f, "Finality({:?} from {from})", finality.block()),
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! The validator's state, and the dispatch of events.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_chain::{
+    BlockId, Chain, Committee, Recovered, Signer, Signers, Slot, TransferId, ValidatorId, Verifier,
+};
+use tidewater_ledger::Ledger;
+use tidewater_rotor::{Assembler, Budget, Fetcher, Piece, Relays};
+use tidewater_votor::Votor;
+
+use crate::flow::committing::{Committed, Unapplied};
+use crate::flow::fetching::ProofSearch;
+use crate::flow::leading::Leadership;
+use crate::flow::recovery::Recovery;
+use crate::parts::blocks::Blocks;
+use crate::parts::effects::Effects;
+use crate::parts::incoming::Incoming;
+use crate::parts::intake::Intake;
+use crate::parts::library::Library;
+use crate::parts::outbox::Outbox;
+use crate::parts::pacemaker::Pacemaker;
+use crate::parts::presence::Presence;
+use crate::parts::rejoin::Rejoin;
+use crate::tuning::Timing;
+use crate::{Command, Event, Machine, Message, Note, Outcome, Phase, Stall, Status, Time, Tuning};
+
+/// What a validator starts from.
+pub struct Setup {
+    /// The chain.
+    pub chain: Arc<Chain>,
+    /// Which of its validators this is.
+    pub me: ValidatorId,
+    /// Its keys.
+    pub signer: Arc<dyn Signer>,
+    /// For the few checks that are too rare or too small to be jobs.
+    pub verifier: Arc<dyn Verifier>,
+    /// The final state, as far as its disk has it.
+    pub ledger: Ledger,
+    /// The rest of its log.
+    pub recovered: Recovered,
+    /// Secret, and fresh on each start.
+    pub seed: [u8; 32],
+    /// Its operator's choices.
+    pub tuning: Tuning,
+}
+
+/// One validator, without I/O.
+pub struct Validator {
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) me: ValidatorId,
+    pub(crate) signer: Arc<dyn Signer>,
+    pub(crate) verifier: Arc<dyn Verifier>,
+    pub(crate) tuning: Tuning,
+    pub(crate) timing: Timing,
+    /// Everyone else, by falling stake: the order in which a quorum is reached soonest.
+    pub(crate) peers: Arc<[ValidatorId]>,
+    /// Peers that have sent a forged piece, transfer or proof.
+    pub(crate) forgers: Signers,
+    pub(crate) rng: ChaCha8Rng,
+    pub(crate) now: Time,
+    next_tick: Time,
+    pub(crate) effects: Effects,
+
+    // Voting.
+    pub(crate) votor: Votor,
+    pub(crate) pacemaker: Pacemaker,
+    pub(crate) presence: Presence,
+    pub(crate) recovery: Recovery,
+    /// Until we vote. From then on, `voting_from` is the first slot that we may vote or lead in.
+    pub(crate) rejoin: Option<Rejoin>,
+    pub(crate) voting_from: Option<Slot>,
+    pub(crate) phase: Phase,
+
+    // Blocks on their way in.
+    pub(crate) assembler: Assembler,
+    pub(crate) incoming: BTreeMap<Slot, Incoming>,
+    /// Pieces that we are about to relay together, and since when.
+    pub(crate) relaying: Option<(Time, Vec<Piece>)>,
+    pub(crate) next_piece_repair: Time,
+    pub(crate) blocks: Blocks,
+    pub(crate) fetcher: Fetcher,
+    pub(crate) proof_search: ProofSearch,
+    pub(crate) damaged: BTreeSet<BlockId>,
+
+    // The final chain.
+    pub(crate) ledger: Ledger,
+    pub(crate) unapplied: Option<Unapplied>,
+    pub(crate) committed: VecDeque<Committed>,
+    pub(crate) library: Library,
+    pub(crate) budget: Budget,
+
+    // Transfers on their way into blocks.
+    pub(crate) outbox: Outbox,
+    pub(crate) intake: Intake,
+    pub(crate) relays: Relays,
+    pub(crate) leadership: Leadership,
+}
+
+impl Validator {
+    /// A validator that is yet to catch up. Its clock starts at zero.
+    pub fn new(setup: Setup) -> Self {
+        let Setup { chain, me, signer, verifier, ledger, recovered, seed, tuning } = setup;
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        let tip = ledger.tip().id(&chain.id());
+        let committee = chain.committee(tip.slot);
+        let (size, timing) = (committee.size(), Timing::new(chain.slot_time()));
+        let mut peers: Vec<_> = committee.ids().filter(|&id| id != me).collect();
+        peers.sort_by_key(|&id| std::cmp::Reverse(committee.stake(id)));
+        let relays = Relays::new(committee, chain.genesis().parameters.relay_cap_percent);
+        let bytes_per_s = |mb_per_s: u32| u64::from(mb_per_s) * 1_000_000;
+        let mut validator = Self {
+            votor: Votor::new(chain.clone(), me, signer.clone(), tip),
+            pacemaker: Pacemaker::new(timing, timing.tick.mul_f32(rng.random())),
+            presence: Presence::new(size, timing.silence),
+            recovery: Recovery::default(),
+            rejoin: Some(Rejoin::new(me, size, timing, rng.random(), tip.slot, &recovered)),
+            voting_from: None,
+            phase: Phase::CatchingUp,
+            assembler: Assembler::new(relays.allowance(me)),
+            incoming: BTreeMap::new(),
+            relaying: None,
+            next_piece_repair: Time::ZERO,
+            blocks: Blocks::new(tip.slot),
+            fetcher: Fetcher::new(chain.id()),
+            proof_search: ProofSearch::default(),
+            damaged: BTreeSet::new(),
+            unapplied: None,
+            committed: VecDeque::new(),
+            library: Library::default(),
+            budget: Budget::new(
+                size,
+                bytes_per_s(tuning.repair_peer_mb_per_s),
+                bytes_per_s(tuning.repair_total_mb_per_s),
+            ),
+            outbox: Outbox::new(rng.random()),
+            intake: Intake::new(size, rng.random()),
+            leadership: Leadership::new(recovered.led),
+            peers: peers.into(),
+            forgers: Signers::default(),
+            now: Time::ZERO,
+            next_tick: Time::ZERO,
+            effects: Effects::default(),
+            chain,
+            me,
+            signer,
+            verifier,
+            tuning,
+            timing,
+            rng,
+            ledger,
+            relays,
+        };
+        validator.restore(recovered);
+        validator
+    }
+
+    /// Which validator this is.
+    pub fn id(&self) -> ValidatorId {
+        self.me
+    }
+
+    /// The final state.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Whether a client's transfer is being looked after here.
+    pub fn is_pending(&self, id: &TransferId) -> bool {
+        self.outbox.get(id).is_some()
+    }
+
+    /// How the validator is doing.
+    pub fn status(&self, now: Time) -> Status {
+        let stalled = now >= self.recovery.progress_at + self.timing.standstill * 2;
+        let slot = self.first_uncertified();
+        Status {
+            phase: self.phase,
+            tip: *self.ledger.tip(),
+            finalized_slot: self.votor.finalized().slot,
+            window: self.votor.ready_window(),
+            heard_stake: self.presence.heard_stake(),
+            silent: self.committee().ids().filter(|&id| !self.presence.is_heard(now, id)).collect(),
+            pending: self.outbox.len(),
+            since_final: now.saturating_sub(self.pacemaker.finalized_at()),
+            stall: stalled.then(|| Stall { slot, first_round: self.votor.first_round(slot) }),
+        }
+    }
+
+    /// The committee of the slots in play.
+    pub(crate) fn committee(&self) -> &Committee {
+        self.chain.committee(self.ledger.tip().slot)
+    }
+
+    /// The peers that are voting.
+    pub(crate) fn heard_peers(&self) -> Vec<ValidatorId> {
+        self.peers.iter().copied().filter(|&peer| self.presence.is_heard(self.now, peer)).collect()
+    }
+
+    /// Stops taking pieces, transfers and proofs from `peer`. Correct validators check those before they pass them on.
+    pub(crate) fn blame(&mut self, peer: ValidatorId) {
+        if self.forgers.insert(peer) {
+            self.effects.note(Note::Culprit(peer));
+        }
+    }
+
+    fn on_message(&mut self, from: ValidatorId, message: Message) {
+        match message {
+            Message::Votes(votes) => self.on_votes(from, votes),
+            Message::Ready => self.presence.hear(self.now, from),
+            Message::Certificate(certificate) => self.votor.on_certificate(from, *certificate),
+            Message::Ask(ask) => self.answer_ask(from, &ask),
+            Message::Hello(hello) => self.answer_hello(from, &hello),
+            Message::Ping(sent_us) => self.effects.send(from, Message::Pong(sent_us)),
+            Message::Pong(sent_us) => self.presence.on_pong(self.now, from, Time::from_micros(sent_us)),
+            Message::Taken { number, congested } => self.on_taken(from, number, congested),
+            Message::WantPieces(request) => self.serve_pieces(from, &request),
+            Message::WantBlock(request) => self.serve_block(from, request),
+            Message::WantFinality(height) => self.serve_finality(from, height),
+            _ if self.forgers.contains(from) => {}
+            Message::Welcome(welcome) => self.on_welcome(from, &welcome),
+            Message::Relay { piece, ends_run } => self.on_relay(from, *piece, ends_run),
+            Message::Piece(piece) | Message::RepairedPiece(piece) => drop(self.on_piece(from, &piece, false)),
+            Message::Block(reply) => self.on_block_reply(from, reply),
+            Message::Finality(finality) => self.on_finality(from, finality),
+            Message::Forward { number, transfers } => self.on_forward(from, number, transfers),
+        }
+    }
+
+    fn on_outcome(&mut self, outcome: Outcome) {
+        match outcome {
+            Outcome::Votes(checked) => self.votor.on_checked(*checked),
+            Outcome::Encoded(coded) => self.on_encoded(coded),
+            Outcome::Rebuilt { slice, coded, contents } => self.on_rebuilt(&slice.header, coded, contents),
+            Outcome::Signatures(block, good) => self.on_signatures(block, good),
+            Outcome::Forwarded { genuine, forgers } => self.on_forwarded_checked(genuine, forgers),
+            Outcome::Finality(from, finality) => self.on_finality_checked(from, finality),
+        }
+    }
+
+    /// The work that is due a few dozen times a second.
+    fn tick(&mut self) {
+        self.next_tick = self.now + self.timing.tick;
+        self.presence.survey(self.now, self.chain.committee(self.ledger.tip().slot));
+        self.advance_rejoin();
+        self.watch_leaders();
+        self.drain_votor();
+        self.recover_votes();
+        self.repair_pieces();
+        self.fetch_blocks();
+        self.search_proofs();
+        self.chase_transfers();
+        self.library.expire(self.now);
+        self.leadership.wake();
+    }
+
+    /// The work that cannot wait for a tick.
+    fn settle(&mut self) {
+        self.flush_relayed();
+        self.flush_outbox();
+        self.check_forwarded();
+        self.drain_votor();
+        self.lead();
+        self.drain_votor();
+        self.commit_next();
+    }
+}
+
+impl Machine for Validator {
+    fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
+        self.now = self.now.max(now);
+        self.apply_committed();
+        match event {
+            Event::Tick => {}
+            Event::Message { from, message } if from != self.me && self.committee().stake(from) > 0 => {
+                self.on_message(from, message);
+            }
+            Event::Message { .. } => {}
+            Event::Submit { ticket, batch } => self.on_submit(ticket, &batch),
+            Event::Done(outcome) => self.on_outcome(outcome),
+            Event::Synced(sync) => self.on_synced(sync),
+            Event::Loaded { query, answer } => self.on_loaded(query, answer),
+            Event::Damaged(block) => self.on_damaged(block),
+        }
+        if self.now >= self.next_tick {
+            self.tick();
+        }
+        self.settle();
+        self.effects.drain_into(out);
+    }
+
+    fn deadline(&self) -> Time {
+        let apply = self.unapplied.as_ref().map(|_| self.now);
+        let timers = [
+            apply,
+            self.relay_deadline(),
+            self.outbox.deadline(),
+            self.intake.deadline(),
+            self.leadership.due,
+        ];
+        timers.into_iter().flatten().fold(self.next_tick, Time::min)
+    }
+
+    fn validator(&self) -> &Validator {
+        self
+    }
+}

@@ -1,0 +1,146 @@
+//! What validators say to each other. Each message is one datagram, in Borsh.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tidewater_chain::{Certificate, Claim, Finality, Height, SignedVote, Slot, Transfer, Vote};
+use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest};
+
+/// What a link can carry within an MTU of 1,500.
+pub const MAX_MESSAGE_BYTES: usize = 1420;
+
+/// How many of each thing fit a message.
+pub(crate) const VOTES_PER_MESSAGE: usize = 10;
+pub(crate) const CLAIMS_PER_MESSAGE: usize = 32;
+pub(crate) const TRANSFERS_PER_MESSAGE: usize = 8;
+
+/// One datagram.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// The sender's own votes.
+    Votes(Vec<SignedVote>),
+    /// The sender is ready to vote, though it has had nothing to vote on for a while.
+    Ready,
+    /// A certificate.
+    Certificate(Box<Certificate>),
+    /// The sender has waited too long for some votes or certificates.
+    Ask(Ask),
+    /// From a leader: forward this piece to all.
+    Relay {
+        /// The piece.
+        piece: Box<Piece>,
+        /// No more of the run follows, so there is no point in waiting to send them together.
+        ends_run: bool,
+    },
+    /// A piece from its relay.
+    Piece(Box<Piece>),
+    /// Asks for pieces of a live slice.
+    WantPieces(PieceRequest),
+    /// A piece that was asked for.
+    RepairedPiece(Box<Piece>),
+    /// Asks for part of a block.
+    WantBlock(BlockRequest),
+    /// Part of a block.
+    Block(BlockReply),
+    /// Asks for the certificates of the final blocks from this height on.
+    WantFinality(Height),
+    /// The certificates of one final block.
+    Finality(Box<Finality>),
+    /// Transfers for a leader.
+    Forward {
+        /// Names the datagram in the answer.
+        number: u32,
+        /// The transfers.
+        transfers: Vec<Transfer>,
+    },
+    /// The leader got a [`Message::Forward`].
+    Taken {
+        /// Which.
+        number: u32,
+        /// It has more waiting than its next block can hold.
+        congested: bool,
+    },
+    /// Measures the round trip. Carries the sender's clock, in microseconds.
+    Ping(u64),
+    /// Returns a ping.
+    Pong(u64),
+    /// The sender has just started.
+    Hello(Hello),
+    /// Answers a hello.
+    Welcome(Box<Welcome>),
+}
+
+/// Asks for the certificates that the sender lacks, and for the receiver's own votes.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ask {
+    /// The highest slot that the sender knows to be final.
+    pub finalized: Slot,
+    /// The first of the sixteen slots asked about.
+    pub from: Slot,
+    /// What the sender has certificates for, in those slots.
+    pub held: Vec<Claim>,
+}
+
+/// Asks how far the chain has come, and whether the sender's log has forgotten a vote.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    /// Fresh on each start, so that an answer to an earlier self cannot be replayed.
+    pub nonce: u128,
+    /// The first slot that `votes` covers.
+    pub from: Slot,
+    /// The votes in the sender's log.
+    pub votes: Vec<Vote>,
+}
+
+/// Answers a [`Hello`]. The certificates behind its two claims are sent with it, and it counts only once they verify.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Welcome {
+    /// The hello's nonce.
+    pub nonce: u128,
+    /// The highest slot known to be final.
+    pub finalized: Slot,
+    /// The highest slot with any certificate.
+    pub certified: Slot,
+    /// A vote of the asker's that its hello did not list.
+    pub forgotten: Option<SignedVote>,
+}
+
+/// What may wait for what.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// Votes and certificates.
+    Urgent,
+    /// Live pieces and forwarded transfers.
+    Live,
+    /// Repair.
+    Bulk,
+}
+
+impl Message {
+    /// The bytes to send.
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = Vec::with_capacity(self.size());
+        self.serialize(&mut bytes).expect("writing to memory cannot fail");
+        bytes.into()
+    }
+
+    /// Parses a datagram. Anything but exactly one message is refused.
+    pub fn decode(bytes: Bytes) -> Option<Self> {
+        (bytes.len() <= MAX_MESSAGE_BYTES).then(|| borsh::from_slice(&bytes).ok()).flatten()
+    }
+
+    /// The length of [`Self::encode`].
+    pub fn size(&self) -> usize {
+        borsh::object_length(self).expect("counting bytes cannot fail")
+    }
+
+    /// How urgent the message is, both to send and to read.
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Votes(_) | Self::Ready | Self::Certificate(_) | Self::Ask(_) => Priority::Urgent,
+            Self::Ping(_) | Self::Pong(_) | Self::Hello(_) | Self::Welcome(_) => Priority::Urgent,
+            Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
+            Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,
+            Self::RepairedPiece(_) | Self::Block(_) | Self::Finality(_) => Priority::Bulk,
+        }
+    }
+}

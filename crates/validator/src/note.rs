@@ -1,0 +1,74 @@
+//! What a validator tells metrics and traces. Nothing depends on it being heard.
+
+use tidewater_chain::{BlockId, Certificate, Slot, TransferId, ValidatorId, Vote};
+
+use crate::Phase;
+
+/// A milestone or a count.
+#[derive(Debug, Clone)]
+pub enum Note {
+    /// The validator has entered this phase.
+    Phase(Phase),
+    /// These transfers reached this leader's queue. A sample: only ids whose first byte is below 4.
+    Queued(Vec<TransferId>),
+    /// This leader closed a block.
+    Closed(BlockId),
+    /// The slot's last slice has enough pieces.
+    Rebuilt(Slot),
+    /// The block is checked and executed.
+    Executed(BlockId),
+    /// Our vote is synced, and on its way.
+    Voted(Vote),
+    /// The pool has a new certificate.
+    Certified(Box<Certificate>),
+    /// Add this much to a counter.
+    Count(Counter, u64),
+    /// This peer sent something forged, and is no longer listened to in such matters.
+    Culprit(ValidatorId),
+}
+
+macro_rules! counters {
+    ($($variant:ident $name:literal $help:literal,)*) => {
+        /// Something worth counting.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum Counter {
+            $(#[doc = $help] $variant,)*
+        }
+
+        impl Counter {
+            /// Every counter.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            /// Its name in metrics.
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* }
+            }
+
+            /// What it counts.
+            pub fn help(self) -> &'static str {
+                match self { $(Self::$variant => $help,)* }
+            }
+        }
+    };
+}
+
+counters! {
+    Timeouts "timeouts" "Windows given up on because a block was late, invalid or equivocated.",
+    SkippedAhead "skipped_ahead" "Windows given up on early because their leader was silent.",
+    Asks "asks" "Requests for lost votes and certificates.",
+    Standstills "standstills" "Times that our votes were sent to all again.",
+    ParentSwitches "parent_switches" "Blocks that we began on one parent and moved to another.",
+    BlockBytes "block_bytes" "Bytes of transfers in the blocks that we led.",
+    LeaderBytes "leader_bytes" "Bytes of pieces that we sent to relays as leader.",
+    RelayBytes "relay_bytes" "Bytes of pieces that we sent to all as relay.",
+    RepairBytes "repair_bytes" "Bytes that we served in repairs.",
+    RepairsRefused "repairs_refused" "Repair requests dropped for being over budget.",
+    PieceRequests "piece_requests" "Requests that we sent for pieces of a live slice.",
+    BlocksFetched "blocks_fetched" "Blocks that we fetched by their hash.",
+    Reforwarded "reforwarded" "Transfers sent to a further leader because they went missing.",
+    ForwardsLost "forwards_lost" "Transfers sent again because their datagram was not acknowledged.",
+    Evidence "evidence" "Proofs of misconduct found.",
+    Fenced "fenced" "Starts after which we sat out the windows that we might have voted in.",
+    ResumedFromLog "resumed_from_log" "Starts after which the chain needed us, and we trusted our log.",
+    OldDisk "old_disk" "Starts on which a peer showed a vote of ours that our log lacked.",
+}

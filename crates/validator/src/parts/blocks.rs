@@ -1,0 +1,166 @@
+//! The blocks above the ledger's tip: those that we hold, those that we want, and those proven final.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewater_chain::{Block, BlockId, Finality, FinalityProof, Hash, Header, Slot};
+
+use crate::Time;
+
+/// While catching up, later proofs are dropped beyond this many, and asked for again when their turn comes.
+const MAX_PROVEN: usize = 1024;
+
+/// How far a held block has been checked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// This many runs of its signatures are still being checked.
+    Checking(usize),
+    /// Its signatures are good, and it waits for its parent to be executed.
+    Signed,
+    /// The ledger has its state.
+    Executed,
+    /// It was proven final before we held it, so only its hashes needed checking.
+    Final,
+    Invalid,
+}
+
+/// A block that votes have named and that we lack.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Wanted {
+    pub(crate) since: Time,
+    pub(crate) header: Option<Header>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Blocks {
+    /// Nothing at or below this slot is of interest.
+    floor: Slot,
+    held: BTreeMap<BlockId, (Arc<Block>, Standing)>,
+    wanted: BTreeMap<BlockId, Wanted>,
+    /// Each with its own certificates, or else with the next one as its child.
+    proven: BTreeMap<BlockId, Option<Finality>>,
+}
+
+impl Blocks {
+    pub(crate) fn new(tip: Slot) -> Self {
+        Self { floor: tip, held: BTreeMap::new(), wanted: BTreeMap::new(), proven: BTreeMap::new() }
+    }
+
+    pub(crate) fn get(&self, block: BlockId) -> Option<(&Arc<Block>, Standing)> {
+        self.held.get(&block).map(|(block, standing)| (block, *standing))
+    }
+
+    pub(crate) fn header(&self, block: BlockId) -> Option<Header> {
+        self.get(block).map(|(block, _)| *block.header()).or_else(|| self.wanted.get(&block)?.header)
+    }
+
+    /// The held blocks that stand so, by slot.
+    pub(crate) fn with(&self, standing: Standing) -> impl Iterator<Item = &Arc<Block>> {
+        self.held.values().filter(move |(_, held)| *held == standing).map(|(block, _)| block)
+    }
+
+    /// The blocks of `slot` that we hold.
+    pub(crate) fn in_slot(&self, slot: Slot) -> impl Iterator<Item = &Arc<Block>> {
+        let from = self.held.range(BlockId { slot, hash: Hash::ZERO }..);
+        from.take_while(move |(block, _)| block.slot == slot).map(|(_, (block, _))| block)
+    }
+
+    pub(crate) fn has_certificates(&self, block: BlockId) -> bool {
+        self.proven.get(&block).is_some_and(Option::is_some)
+    }
+
+    pub(crate) fn wanted(&self) -> impl Iterator<Item = (BlockId, Wanted)> {
+        self.wanted.iter().map(|(block, wanted)| (*block, *wanted))
+    }
+
+    pub(crate) fn is_proven(&self, block: BlockId) -> bool {
+        self.proven.contains_key(&block)
+    }
+
+    pub(crate) fn hold(&mut self, now: Time, block: Arc<Block>, standing: Standing) {
+        let (id, header) = (block.id(), *block.header());
+        if id.slot > self.floor {
+            self.held.insert(id, (block, standing));
+            if self.wanted.remove(&id).is_some() {
+                self.follow_parents(now, id, header);
+            }
+        }
+    }
+
+    pub(crate) fn set_standing(&mut self, block: BlockId, standing: Standing) {
+        self.held.entry(block).and_modify(|(_, held)| *held = standing);
+    }
+
+    /// Wants `block` and its ancestors, as far as we lack them.
+    pub(crate) fn want(&mut self, now: Time, block: BlockId) {
+        match self.header(block) {
+            Some(header) => self.follow_parents(now, block, header),
+            None if block.slot > self.floor => {
+                self.wanted.entry(block).or_insert(Wanted { since: now, header: None });
+            }
+            None => {}
+        }
+    }
+
+    pub(crate) fn on_header(&mut self, now: Time, block: BlockId, header: Header) {
+        if let Some(wanted) = self.wanted.get_mut(&block) {
+            wanted.header = Some(header);
+            self.follow_parents(now, block, header);
+        }
+    }
+
+    /// Takes verified certificates. A one-round certificate is never replaced.
+    pub(crate) fn prove(&mut self, now: Time, block: BlockId, finality: Finality) {
+        let no_room =
+            self.proven.len() >= MAX_PROVEN && self.proven.keys().nth(MAX_PROVEN / 2) < Some(&block);
+        if block.slot <= self.floor || no_room {
+            return;
+        }
+        let kept = self.proven.entry(block).or_default();
+        if !matches!(kept, Some(Finality::OneRound(_))) {
+            *kept = Some(finality);
+        }
+        self.want(now, block);
+    }
+
+    /// Definition 14: the ancestors of a final block are final. Those of a wanted block are wanted.
+    fn follow_parents(&mut self, now: Time, mut block: BlockId, mut header: Header) {
+        while self.floor < header.parent.slot && header.parent.slot < block.slot {
+            if self.is_proven(block) {
+                self.proven.entry(header.parent).or_default();
+            }
+            block = header.parent;
+            let Some(parent) = self.header(block) else { return self.want(now, block) };
+            header = parent;
+        }
+    }
+
+    /// The final child of `tip` with its proof, if we hold it.
+    pub(crate) fn next_final(&self, chain_id: &Hash, tip: &Header) -> Option<(Arc<Block>, FinalityProof)> {
+        let (block, _) = self.get(*self.proven.first_key_value()?.0)?;
+        if block.header().parent != tip.id(chain_id) {
+            return None;
+        }
+        let mut descendants = Vec::new();
+        for (&id, finality) in &self.proven {
+            if id != block.id() {
+                descendants.push(self.header(id)?);
+            }
+            if let Some(finality) = finality.clone() {
+                return Some((
+                    block.clone(),
+                    FinalityProof { header: *block.header(), descendants, finality },
+                ));
+            }
+        }
+        None
+    }
+
+    /// Forgets all up to the new tip.
+    pub(crate) fn advance(&mut self, tip: Slot) {
+        self.floor = tip;
+        self.held.retain(|block, _| block.slot > tip);
+        self.wanted.retain(|block, _| block.slot > tip);
+        self.proven.retain(|block, _| block.slot > tip);
+    }
+}

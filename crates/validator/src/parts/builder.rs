@@ -1,0 +1,139 @@
+//! Builds one of our blocks, and says when each slice is due (white paper Algorithm 3).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_chain::{Batch, BlockId, MAX_BLOCK_TRANSFERS, Slot};
+use tidewater_ledger::{Ledger, Queue, Rejection};
+use tidewater_rotor::{Contents, MAX_NEEDED, MAX_SLICES};
+
+use super::effects::Effects;
+use super::incoming::Making;
+use crate::Time;
+use crate::tuning::Timing;
+
+/// The narrowest slices with which a full block fits in the slice indexes left after a switch of parent.
+const MIN_SLICE_PIECES: u8 = 32;
+
+/// The most slices sent while the parent is not ready.
+const MAX_OPTIMISTIC_SLICES: u8 = 48;
+
+/// A backlog goes out at this many times the rate of full blocks, and not in one burst that would overflow sockets.
+const DRAIN_SPEEDUP: u32 = 3;
+
+/// A slice, ready to be coded.
+#[derive(Debug)]
+pub(crate) struct Cut {
+    pub(crate) index: u8,
+    pub(crate) last: bool,
+    pub(crate) contents: Contents,
+}
+
+#[derive(Debug)]
+pub(crate) struct Builder {
+    pub(crate) slot: Slot,
+    pub(crate) making: Making,
+    pub(crate) close_at: Time,
+    timing: Timing,
+    capacity: usize,
+    unsent: Batch,
+    start: u8,
+    next: u8,
+    switched: bool,
+    /// When the last slice went out, if one has.
+    cut_at: Option<Time>,
+}
+
+impl Builder {
+    pub(crate) fn new(slot: Slot, making: Making, close_at: Time, timing: Timing, slice_pieces: u8) -> Self {
+        let capacity = Contents::capacity(slice_pieces.clamp(MIN_SLICE_PIECES, MAX_NEEDED));
+        let unsent = Batch::default();
+        Self {
+            slot,
+            making,
+            close_at,
+            timing,
+            capacity,
+            unsent,
+            start: 0,
+            next: 0,
+            switched: false,
+            cut_at: None,
+        }
+    }
+
+    pub(crate) fn parent(&self) -> BlockId {
+        self.making.draft.parent()
+    }
+
+    pub(crate) fn may_switch(&self) -> bool {
+        !self.switched
+    }
+
+    /// Starts again on another parent (line 9), and puts the transfers so far back in the queue.
+    pub(crate) fn switch(&mut self, making: Making, queue: &mut Queue) {
+        let (abandoned, unsent) =
+            (std::mem::replace(&mut self.making, making), std::mem::take(&mut self.unsent));
+        for (id, transfer) in
+            abandoned.body().ids().iter().zip(abandoned.body().transfers()).chain(unsent.iter())
+        {
+            queue.push(*id, *transfer);
+        }
+        (self.start, self.switched) = (self.next, true);
+    }
+
+    /// Executes transfers from the queue until the slice is full. Those that fail are dropped: whoever forwarded them
+    /// keeps them until they are final or expired.
+    pub(crate) fn fill(&mut self, queue: &mut Queue, ledger: &Ledger) {
+        while !self.is_slice_full() && !self.is_block_full() {
+            let Some((id, transfer)) = queue.pop() else { return };
+            match ledger.apply(&mut self.making.draft, &id, &transfer.payment) {
+                Ok(()) => self.unsent.push(id, transfer),
+                Err(Rejection::Stale) => {
+                    queue.push(id, transfer);
+                    return;
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// When the next slice is due, if nothing changes. The block cannot close before its parent is `ready`.
+    pub(crate) fn deadline(&self, ready: bool) -> Option<Time> {
+        let Some(cut_at) = self.cut_at else { return Some(Time::ZERO) };
+        let limit = if ready { MAX_SLICES - 1 } else { MAX_OPTIMISTIC_SLICES };
+        let pace = self.timing.slot * self.capacity as u32 / (MAX_BLOCK_TRANSFERS as u32 * DRAIN_SPEEDUP);
+        let wait = if self.is_slice_full() { pace } else { self.timing.slice_interval };
+        let slice = (self.next < limit).then_some(cut_at + wait);
+        let close = ready.then_some(self.close_at + self.grace());
+        slice.into_iter().chain(close).min()
+    }
+
+    /// The next slice, if it is due.
+    pub(crate) fn poll(&mut self, now: Time, ready: bool, effects: &mut Effects) -> Option<Cut> {
+        self.deadline(ready).filter(|&due| now >= due)?;
+        let last = ready && now >= self.close_at + self.grace();
+        let batch = Arc::new(std::mem::take(&mut self.unsent));
+        self.making.add_slice(self.slot, &batch, effects);
+        let cut = Cut {
+            index: self.next,
+            last,
+            contents: Contents { parent: self.parent(), start: self.start, batch },
+        };
+        (self.next, self.cut_at) = (self.next + 1, Some(now));
+        Some(cut)
+    }
+
+    /// A block that began late stays open a little for its backlog, rather than leave it to wait a whole slot.
+    fn grace(&self) -> Duration {
+        if self.is_slice_full() && !self.is_block_full() { self.timing.slot / 4 } else { Duration::ZERO }
+    }
+
+    fn is_slice_full(&self) -> bool {
+        self.unsent.transfers().len() >= self.capacity
+    }
+
+    fn is_block_full(&self) -> bool {
+        self.making.body().transfers().len() + self.unsent.transfers().len() >= MAX_BLOCK_TRANSFERS
+    }
+}

@@ -1,0 +1,78 @@
+//! Transfers that were forwarded to a leader, on their way through the signature check to its queue.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidewater_chain::{MAX_BLOCK_TRANSFERS, Transfer, ValidatorId};
+use tidewater_ledger::Queue;
+
+use crate::Time;
+
+const QUEUE_CAPACITY: usize = 4 * MAX_BLOCK_TRANSFERS;
+
+/// With this many waiting, forwarders are told to take in no more than they get through.
+const CONGESTED: usize = MAX_BLOCK_TRANSFERS * 5 / 4;
+
+/// Once half of this many are unchecked, no peer gets more than a sixteenth of the room.
+const MAX_UNCHECKED: usize = 2 * MAX_BLOCK_TRANSFERS;
+
+/// Signatures are checked eight at a time, and a job costs two wake-ups, so a few wait a moment for more.
+const JOB_TRANSFERS: std::ops::RangeInclusive<usize> = 64..=256;
+const JOB_WAIT: Duration = Duration::from_millis(1);
+const MAX_JOBS: usize = 3;
+
+pub(crate) struct Intake {
+    pub(crate) queue: Queue,
+    unchecked: VecDeque<(ValidatorId, Transfer)>,
+    unchecked_from: Vec<usize>,
+    waiting_since: Time,
+    jobs: usize,
+}
+
+impl Intake {
+    pub(crate) fn new(validators: usize, seed: u64) -> Self {
+        Self {
+            queue: Queue::new(QUEUE_CAPACITY, seed),
+            unchecked: VecDeque::new(),
+            unchecked_from: vec![0; validators],
+            waiting_since: Time::ZERO,
+            jobs: 0,
+        }
+    }
+
+    /// Says whether there was room.
+    pub(crate) fn take(&mut self, now: Time, from: ValidatorId, transfers: Vec<Transfer>) -> bool {
+        let (total, theirs) = (self.unchecked.len(), &mut self.unchecked_from[usize::from(from)]);
+        if total >= MAX_UNCHECKED || (total >= MAX_UNCHECKED / 2 && *theirs >= MAX_UNCHECKED / 16) {
+            return false;
+        }
+        if total == 0 {
+            self.waiting_since = now;
+        }
+        *theirs += transfers.len();
+        self.unchecked.extend(transfers.into_iter().map(|transfer| (from, transfer)));
+        true
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.queue.len() + self.unchecked.len() >= CONGESTED
+    }
+
+    /// When the next job can start, if there is one.
+    pub(crate) fn deadline(&self) -> Option<Time> {
+        let wait = if self.unchecked.len() >= *JOB_TRANSFERS.start() { Duration::ZERO } else { JOB_WAIT };
+        (self.jobs < MAX_JOBS && !self.unchecked.is_empty()).then_some(self.waiting_since + wait)
+    }
+
+    pub(crate) fn poll_job(&mut self, now: Time) -> Option<Vec<(ValidatorId, Transfer)>> {
+        self.deadline().filter(|&due| now >= due)?;
+        self.jobs += 1;
+        let job: Vec<_> = self.unchecked.drain(..self.unchecked.len().min(*JOB_TRANSFERS.end())).collect();
+        job.iter().for_each(|&(from, _)| self.unchecked_from[usize::from(from)] -= 1);
+        Some(job)
+    }
+
+    pub(crate) fn on_job_done(&mut self) {
+        self.jobs -= 1;
+    }
+}

@@ -1,0 +1,12 @@
+//! The validator's state, in parts that know nothing of each other or of the machine.
+
+pub(crate) mod blocks;
+pub(crate) mod builder;
+pub(crate) mod effects;
+pub(crate) mod incoming;
+pub(crate) mod intake;
+pub(crate) mod library;
+pub(crate) mod outbox;
+pub(crate) mod pacemaker;
+pub(crate) mod presence;
+pub(crate) mod rejoin;

@@ -1,0 +1,82 @@
+//! When to give up on a slot (white paper Definition 17 and section 3.4).
+//!
+//! The paper sets all of a window's timeouts when its parent is ready. We keep that limit and add two shorter ones,
+//! which the safety argument does not mind: a block must follow the one before it within a slot and Δ_timeout, so that
+//! a leader cannot bank time by rushing; and a leader must keep starting slices.
+
+use std::time::Duration;
+
+use tidewater_chain::{Slot, Window};
+
+use crate::Time;
+use crate::tuning::Timing;
+
+/// After this many slots' time with nothing final, each timeout makes the next 5% longer.
+const STANDSTILL_SLOTS: u32 = 25;
+const MAX_STRETCH: f64 = 100.0;
+
+#[derive(Debug)]
+pub(crate) struct Pacemaker {
+    timing: Timing,
+    /// Ours alone, so that validators do not all time out at once.
+    spread: Duration,
+    stretch: f64,
+    finalized_at: Time,
+    /// The slot that we are waiting to vote in, since when, and since when we have been in its window.
+    slot: Slot,
+    slot_since: Time,
+    window_since: Time,
+}
+
+impl Pacemaker {
+    pub(crate) fn new(timing: Timing, spread: Duration) -> Self {
+        let zero = Time::ZERO;
+        Self {
+            timing,
+            spread,
+            stretch: 1.0,
+            finalized_at: zero,
+            slot: 0,
+            slot_since: zero,
+            window_since: zero,
+        }
+    }
+
+    /// Says which slot we are waiting to vote in.
+    pub(crate) fn wait_for(&mut self, now: Time, slot: Slot) {
+        if Window::of(slot) != Window::of(self.slot) {
+            self.window_since = now;
+        }
+        if slot != self.slot {
+            (self.slot, self.slot_since) = (slot, now);
+        }
+    }
+
+    /// Whether that slot has timed out. `latest_slice` is when its highest slice began, and whether that is the last.
+    pub(crate) fn has_expired(&self, now: Time, latest_slice: Option<(Time, bool)>) -> bool {
+        let Timing { slot: block_time, late, quiet, .. } = self.timing;
+        let allow = |wait: Duration| wait.mul_f64(self.stretch) + self.spread;
+        let blocks = (self.slot - Window::of(self.slot).first() + 1) as u32;
+        let due = (self.window_since + block_time * blocks).min(self.slot_since + block_time);
+        let gone_quiet = match latest_slice {
+            Some((_, true)) => false,
+            Some((at, false)) => now >= at.max(self.slot_since) + allow(quiet),
+            None => now >= self.slot_since + allow(quiet),
+        };
+        gone_quiet || now >= due + allow(late)
+    }
+
+    pub(crate) fn on_timeout(&mut self, now: Time) {
+        if now >= self.finalized_at + self.timing.slot * STANDSTILL_SLOTS {
+            self.stretch = (self.stretch * 1.05).min(MAX_STRETCH);
+        }
+    }
+
+    pub(crate) fn on_finalized(&mut self, now: Time) {
+        (self.stretch, self.finalized_at) = (1.0, now);
+    }
+
+    pub(crate) fn finalized_at(&self) -> Time {
+        self.finalized_at
+    }
+}

@@ -1,0 +1,90 @@
+//! Who is voting, and how far away they are.
+
+use std::time::Duration;
+
+use tidewater_chain::{Committee, Stake, ValidatorId};
+
+use crate::Time;
+
+/// How long a measured round trip is believed.
+const ROUND_TRIP_LIFE: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Clone, Copy, Default)]
+struct Peer {
+    heard_at: Option<Time>,
+    round_trip: Option<(Duration, Time)>,
+    pinged_at: Option<Time>,
+}
+
+/// Every voting validator is heard from in each slot: a vote, or a word that it is ready.
+#[derive(Debug)]
+pub(crate) struct Presence {
+    peers: Vec<Peer>,
+    silence: Duration,
+    heard_stake: Stake,
+    /// Since when 60% of the stake has been heard without a break.
+    quorum_since: Option<Time>,
+    surveyed_at: Time,
+}
+
+impl Presence {
+    pub(crate) fn new(validators: usize, silence: Duration) -> Self {
+        let peers = vec![Peer::default(); validators];
+        Self { peers, silence, heard_stake: 0, quorum_since: None, surveyed_at: Time::ZERO }
+    }
+
+    pub(crate) fn hear(&mut self, now: Time, peer: ValidatorId) {
+        self.peers[usize::from(peer)].heard_at = Some(now);
+    }
+
+    pub(crate) fn is_heard(&self, now: Time, peer: ValidatorId) -> bool {
+        self.peers[usize::from(peer)].heard_at.is_some_and(|at| now < at + self.silence)
+    }
+
+    /// Adds up the stake that is heard. To be called on every tick.
+    pub(crate) fn survey(&mut self, now: Time, committee: &Committee) {
+        self.heard_stake =
+            committee.ids().filter(|&id| self.is_heard(now, id)).map(|id| committee.stake(id)).sum();
+        let was_paused = now > self.surveyed_at + self.silence / 2;
+        let unbroken_since = self.quorum_since.filter(|_| !was_paused).unwrap_or(now);
+        self.quorum_since = committee.reaches(self.heard_stake, 60).then_some(unbroken_since);
+        self.surveyed_at = now;
+    }
+
+    pub(crate) fn heard_stake(&self) -> Stake {
+        self.heard_stake
+    }
+
+    /// Whether `peer` is silent and the fault is not ours: we have heard 60% of the stake for as long as we have not
+    /// heard it. Otherwise the first moments after a partition heals would condemn the leaders who are far away.
+    pub(crate) fn is_absent(&self, now: Time, peer: ValidatorId) -> bool {
+        let watched =
+            |since| self.surveyed_at >= since + self.silence && now <= self.surveyed_at + self.silence / 2;
+        self.quorum_since.is_some_and(watched) && !self.is_heard(now, peer)
+    }
+
+    /// Whether to ping `peer` now.
+    pub(crate) fn start_ping(&mut self, now: Time, peer: ValidatorId) -> bool {
+        let peer = &mut self.peers[usize::from(peer)];
+        let wait = if peer.round_trip.is_some() { self.silence * 4 } else { self.silence / 2 };
+        let due = peer.pinged_at.is_none_or(|at| now >= at + wait);
+        if due {
+            peer.pinged_at = Some(now);
+        }
+        due
+    }
+
+    /// Keeps the shortest recent round trip, for a longer one has only met a queue.
+    pub(crate) fn on_pong(&mut self, now: Time, peer: ValidatorId, sent_at: Time) {
+        let (kept, sample) = (&mut self.peers[usize::from(peer)].round_trip, now.saturating_sub(sent_at));
+        if kept.is_none_or(|(best, at)| sample <= best || now >= at + ROUND_TRIP_LIFE) {
+            *kept = Some((sample, now));
+        }
+    }
+
+    /// Half the round trip to `peer`. It is capped, because a peer can pretend to be far.
+    pub(crate) fn one_way(&self, peer: ValidatorId) -> Duration {
+        let measured = self.peers[usize::from(peer)].round_trip.map(|(round_trip, _)| round_trip / 2);
+        measured.unwrap_or(self.silence / 16).min(self.silence / 4)
+    }
+}

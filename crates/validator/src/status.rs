@@ -1,0 +1,48 @@
+//! How a validator is doing.
+
+use std::time::Duration;
+
+use tidewater_chain::{Header, Slot, Stake, ValidatorId, Vote, Window};
+
+/// How far a validator has come since it started, or fell behind.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    /// It does not yet know the chain, and neither votes nor answers.
+    CatchingUp,
+    /// It has the chain and serves clients, but sits out the windows that its earlier self might have voted in.
+    Observing,
+    /// It takes full part.
+    Voting,
+}
+
+/// A snapshot for operators.
+#[derive(Debug, Clone)]
+pub struct Status {
+    /// Its phase.
+    pub phase: Phase,
+    /// The last final block that it has applied.
+    pub tip: Header,
+    /// The highest slot that it knows to be final.
+    pub finalized_slot: Slot,
+    /// The window that the chain is in.
+    pub window: Window,
+    /// The stake that it has lately heard is voting, its own included.
+    pub heard_stake: Stake,
+    /// Who it has not heard that from.
+    pub silent: Vec<ValidatorId>,
+    /// How many clients' transfers it is looking after.
+    pub pending: usize,
+    /// How long ago it last saw a block become final, or started.
+    pub since_final: Duration,
+    /// Set while no certificate has formed for much too long.
+    pub stall: Option<Stall>,
+}
+
+/// Where the chain is stuck, and the votes that show why.
+#[derive(Debug, Clone)]
+pub struct Stall {
+    /// The first slot with no certificate.
+    pub slot: Slot,
+    /// The stake behind each first-round vote in it.
+    pub first_round: Vec<(Vote, Stake)>,
+}
