@@ -7,6 +7,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use tidewater_validator::Tuning;
 
 const DEFAULT_WORKERS: usize = 4;
 const MAX_WORKERS: usize = 256;
@@ -29,6 +30,8 @@ pub struct Config {
     pub api: SocketAddr,
     /// How many threads check blocks. `None` is one a core, up to four.
     pub workers: Option<usize>,
+    /// Choices that bear on speed, never on safety.
+    pub tuning: Tuning,
 }
 
 impl Default for Config {
@@ -41,6 +44,7 @@ impl Default for Config {
             listen: None,
             api: (Ipv4Addr::LOCALHOST, 8700).into(),
             workers: None,
+            tuning: Tuning::default(),
         }
     }
 }
@@ -83,7 +87,7 @@ impl Config {
         let listen =
             self.listen.map_or("# listen = \"0.0.0.0:8600\"".into(), |at| format!("listen = \"{at}\""));
         let workers = self.workers.map_or("# workers = 4".into(), |count| format!("workers = {count}"));
-        let api = self.api;
+        let (api, tuning) = (self.api, toml::to_string(&self.tuning).expect("tuning is a flat table"));
         format!(
             r#"# A Tidewater validator. Relative paths are taken from this file's folder.
 
@@ -105,7 +109,11 @@ api = "{api}"
 
 # Threads that decode blocks and check their signatures. By default: one a core, up to four.
 {workers}
-"#
+
+# These bear on speed, never on safety: whether to vote to skip a silent or an equivocating leader early, how many
+# pieces rebuild a slice (32 to 128), and how much repair to serve to one peer and to all.
+[tuning]
+{tuning}"#
         )
     }
 }

@@ -1,7 +1,28 @@
 //! A running validator: the threads that drive the state machine, the HTTP API, and metrics.
+//!
+//! ```text
+//!  net-receive ──▶ ┌───────┐     ┌──────┐ ──▶ net-send
+//!  http ─────────▶ │ inbox │ ──▶ │ core │ ──▶ http                        admissions and final blocks
+//!             ┌──▶ └───────┘     └──────┘ ──▶ votes, worker, disk, reader ──┐
+//!             └─────────────────────────────────────────────────────────────┘
+//! ```
+//!
+//! The core thread owns the machine, and waits for nothing but its inbox. Whatever takes time, it hands to another
+//! thread, whose result comes back as an event. `docs/node.md` lists the threads, the queues and their limits.
 
 mod config;
+mod desk;
+mod halt;
+mod hooks;
+mod http;
+mod identity;
 mod key_file;
+mod limit;
+mod metrics;
+mod node;
+mod runtime;
 
 pub use config::Config;
+pub use hooks::Hooks;
 pub use key_file::{read_seed, write_seed};
+pub use node::{Node, init, run};

@@ -1,0 +1,62 @@
+//! Checks signatures, and hands the good transfers to the machine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_api::Code;
+use tidewater_chain::{Batch, Verifier};
+use tokio::sync::mpsc;
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep_until};
+
+use super::{Outcome, Tickets, Waiter};
+use crate::runtime::Handle;
+
+/// About a millisecond of checking, which is how long a receipt may wait for this thread.
+pub(crate) const MAX_BATCH: usize = 128;
+
+/// A transfer that comes to an idle validator goes on at once. In a steady flow, those that come within this time
+/// of the last batch share one check, one wake-up of the core and one datagram.
+const MIN_GAP: Duration = Duration::from_millis(2);
+
+pub(super) async fn serve(node: Arc<Handle>, mut arrivals: mpsc::Receiver<Vec<Waiter>>, tickets: Tickets) {
+    let mut next_batch = Instant::now();
+    for ticket in 0.. {
+        let Some(mut waiters) = arrivals.recv().await else { return };
+        if Instant::now() < next_batch {
+            sleep_until(next_batch).await;
+        }
+        while waiters.len() < MAX_BATCH
+            && let Ok(more) = arrivals.try_recv()
+        {
+            waiters.extend(more);
+        }
+        if waiters.len() < MAX_BATCH {
+            next_batch = Instant::now() + MIN_GAP;
+        }
+        let (batch, signed) = check(&node, waiters);
+        if !signed.is_empty() {
+            // The verdicts are read on this thread, so they cannot come before the ticket is filed.
+            match node.submit(ticket, batch) {
+                true => drop(tickets.lock().insert(ticket, signed)),
+                false => signed.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::Busy))),
+            }
+        }
+        yield_now().await;
+    }
+}
+
+/// Answers the forged transfers, and returns the rest.
+fn check(node: &Handle, waiters: Vec<Waiter>) -> (Batch, Vec<Waiter>) {
+    let transfers: Vec<_> = waiters.iter().map(|waiter| waiter.transfer).collect();
+    let (mut batch, mut signed) = (Batch::default(), Vec::with_capacity(waiters.len()));
+    for (waiter, is_signed) in waiters.into_iter().zip(node.chain.check_transfers(&transfers)) {
+        if is_signed {
+            batch.push(waiter.id, waiter.transfer);
+            signed.push(waiter);
+        } else {
+            waiter.answer(Outcome::rejected(Code::BadSignature));
+        }
+    }
+    (batch, signed)
+}

@@ -1,0 +1,96 @@
+//! A transfer whose client is waiting, and the answers that it can get.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_api::Code;
+use tidewater_chain::{Block, FinalityProof, Hash, Receipt, Signature, Transfer, TransferId};
+use tokio::sync::mpsc;
+
+use crate::limit::Seat;
+
+pub(crate) struct Waiter {
+    pub(crate) id: TransferId,
+    pub(crate) transfer: Transfer,
+    /// Its line in a stream. A transfer that came alone has none, and is also told when it is pending.
+    pub(crate) line: Option<u64>,
+    pub(crate) arrived: Instant,
+    /// Bounded by the seats.
+    pub(crate) client: mpsc::UnboundedSender<Answer>,
+    pub(crate) seat: Seat,
+}
+
+pub(crate) struct Answer {
+    pub(crate) id: Option<TransferId>,
+    pub(crate) line: Option<u64>,
+    pub(crate) outcome: Outcome,
+    /// Held until the client reads the answer.
+    pub(crate) seat: Option<Seat>,
+}
+
+pub(crate) enum Outcome {
+    Pending,
+    Final(Placed),
+    Expired,
+    Rejected { code: Code, retry_after: Option<Duration> },
+}
+
+impl Outcome {
+    pub(crate) fn rejected(code: Code) -> Self {
+        Self::Rejected { code, retry_after: code.is_transient().then_some(crate::runtime::RETRY_AFTER) }
+    }
+
+    /// Its label in the metrics.
+    pub(crate) fn name(&self) -> &'static str {
+        match self {
+            Self::Pending => "pending",
+            Self::Final(_) => "final",
+            Self::Expired => "expired",
+            Self::Rejected { code, .. } => code.name(),
+        }
+    }
+}
+
+/// Where a transfer is in a final block. It does not hold the block, so a slow reader pins little memory.
+pub(crate) struct Placed {
+    pub(crate) proof: Arc<FinalityProof>,
+    pub(crate) index: u32,
+    pub(crate) path: Vec<Hash>,
+    /// The block's signature, if its sender signed the payment twice and the client sent the other one.
+    pub(super) signature: Option<Signature>,
+    /// When the block became final, if the client was waiting then.
+    pub(crate) final_at: Option<Instant>,
+}
+
+impl Placed {
+    pub(super) fn new(sent: &Transfer, block: &Block, proof: &Arc<FinalityProof>, index: usize) -> Self {
+        let signature =
+            Some(block.body().transfers()[index].signature).filter(|held| *held != sent.signature);
+        let path = block.body().tree().path(index);
+        Self { proof: proof.clone(), index: index as u32, path, signature, final_at: None }
+    }
+
+    pub(crate) fn into_receipt(self, sent: Transfer) -> Receipt {
+        let transfer = Transfer { signature: self.signature.unwrap_or(sent.signature), ..sent };
+        Receipt { transfer, index: self.index, path: self.path, block: Arc::unwrap_or_clone(self.proof) }
+    }
+}
+
+impl Waiter {
+    /// Gives the last answer. The client may have left.
+    pub(super) fn answer(self, outcome: Outcome) {
+        let _ =
+            self.client.send(Answer { id: Some(self.id), line: self.line, outcome, seat: Some(self.seat) });
+    }
+
+    pub(super) fn tell_pending(&self) {
+        if self.line.is_none() {
+            let _ = self.client.send(Answer {
+                id: Some(self.id),
+                line: None,
+                outcome: Outcome::Pending,
+                seat: None,
+            });
+        }
+    }
+}

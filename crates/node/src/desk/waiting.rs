@@ -1,0 +1,103 @@
+//! Holds pending transfers until a final block includes them or passes their last height.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use tidewater_api::Code;
+use tidewater_chain::{Block, FinalityProof, Height, TransferId};
+use tidewater_validator::Admission;
+use tokio::sync::mpsc;
+use tokio::task::yield_now;
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::settle::settle;
+use super::{Outcome, Placed, Tickets, Waiter};
+use crate::runtime::{Handle, Notice};
+
+/// Clients that have left are forgotten at every block, and this often in a stall.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+struct Waiting {
+    node: Arc<Handle>,
+    pending: HashMap<TransferId, Vec<Waiter>>,
+    /// The last block that was searched for them.
+    height: Height,
+}
+
+pub(super) async fn serve(node: Arc<Handle>, mut notices: mpsc::Receiver<Notice>, tickets: Tickets) {
+    let mut waiting = Waiting { node, pending: HashMap::default(), height: 0 };
+    let mut sweeps = interval(SWEEP_INTERVAL);
+    sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            notice = notices.recv() => match notice {
+                Some(Notice::Admitted { ticket, verdicts }) => {
+                    let waiters = tickets.lock().remove(&ticket).unwrap_or_default();
+                    waiting.admit(waiters, verdicts);
+                }
+                Some(Notice::Final { block, proof, at }) => {
+                    waiting.answer(&block, &proof, at);
+                    // Receipts go out first.
+                    yield_now().await;
+                    waiting.sweep();
+                }
+                None => return,
+            },
+            _ = sweeps.tick(), if !waiting.pending.is_empty() => waiting.sweep(),
+        }
+    }
+}
+
+impl Waiting {
+    fn admit(&mut self, waiters: Vec<Waiter>, verdicts: Vec<Admission>) {
+        let mut settled = BTreeMap::<Height, Vec<Waiter>>::new();
+        for (waiter, verdict) in waiters.into_iter().zip(verdicts) {
+            match verdict {
+                Admission::Pending => {
+                    waiter.tell_pending();
+                    self.pending.entry(waiter.id).or_insert_with(|| Vec::with_capacity(1)).push(waiter);
+                }
+                Admission::Settled { height } => settled.entry(height).or_default().push(waiter),
+                Admission::TooEarly => waiter.answer(Outcome::rejected(Code::TooEarly)),
+                Admission::ZeroAmount => waiter.answer(Outcome::rejected(Code::ZeroAmount)),
+                Admission::InsufficientFunds => waiter.answer(Outcome::rejected(Code::InsufficientFunds)),
+                Admission::CatchingUp => waiter.answer(Outcome::rejected(Code::CatchingUp)),
+                Admission::Busy { retry_after } => {
+                    waiter.answer(Outcome::Rejected { code: Code::Busy, retry_after: Some(retry_after) });
+                }
+            }
+        }
+        for (height, waiters) in settled {
+            tokio::spawn(settle(self.node.clone(), height, waiters));
+        }
+    }
+
+    fn answer(&mut self, block: &Block, proof: &Arc<FinalityProof>, at: Instant) {
+        self.height = block.header().height;
+        if self.pending.is_empty() {
+            return;
+        }
+        for (index, id) in block.body().ids().iter().enumerate() {
+            for waiter in self.pending.remove(id).into_iter().flatten() {
+                self.node.metrics.submit_to_final.observe((at - waiter.arrived).as_secs_f64());
+                let placed =
+                    Placed { final_at: Some(at), ..Placed::new(&waiter.transfer, block, proof, index) };
+                waiter.answer(Outcome::Final(placed));
+            }
+        }
+    }
+
+    fn sweep(&mut self) {
+        let mut overdue = Vec::new();
+        self.pending.retain(|_, waiters| {
+            waiters.retain(|waiter| !waiter.client.is_closed());
+            overdue.extend(waiters.extract_if(.., |waiter| waiter.transfer.payment.expires <= self.height));
+            !waiters.is_empty()
+        });
+        if !overdue.is_empty() {
+            tokio::spawn(settle(self.node.clone(), self.height, overdue));
+        }
+    }
+}

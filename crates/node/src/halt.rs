@@ -1,0 +1,47 @@
+//! How one thread's failure stops the whole validator.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Context, Error, Result, anyhow};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// Keeps the first fatal error. Later ones are only its consequences.
+#[derive(Default)]
+pub(crate) struct Halt {
+    error: Mutex<Option<Error>>,
+    raised: Notify,
+}
+
+impl Halt {
+    /// Starts a thread whose failure is the validator's. Its name is its role in the metrics.
+    pub(crate) fn spawn(
+        self: &Arc<Self>,
+        name: &'static str,
+        work: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> Result<JoinHandle<()>> {
+        let halt = self.clone();
+        let guarded = move || {
+            let panicked = |_| Err(anyhow!("the {name} thread panicked; this is a bug, so please report it"));
+            if let Err(error) = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(panicked) {
+                halt.error.lock().get_or_insert(error);
+                halt.raised.notify_one();
+            }
+        };
+        let spawned = thread::Builder::new().name(name.into()).spawn(guarded);
+        spawned
+            .with_context(|| format!("cannot start the {name} thread; raise `ulimit -u` or free some memory"))
+    }
+
+    /// Waits until a thread has failed.
+    pub(crate) async fn raised(&self) {
+        self.raised.notified().await;
+    }
+
+    /// The error, if there was one.
+    pub(crate) fn outcome(&self) -> Result<()> {
+        self.error.lock().take().map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,22 @@
+//! Where a test bench plugs in.
+
+use std::sync::Arc;
+
+use tidewater_chain::{Chain, Signer};
+use tidewater_net::Wire;
+use tidewater_validator::{Machine, Note, Validator};
+
+type WrapWire = Box<dyn FnOnce(Arc<dyn Wire>) -> Arc<dyn Wire> + Send>;
+type WrapMachine = Box<dyn FnOnce(Validator, Arc<dyn Signer>, Arc<Chain>) -> Box<dyn Machine> + Send>;
+pub(crate) type WatchNotes = Box<dyn FnMut(&Note) + Send>;
+
+/// Lets a test bench shape links, make a validator lie, and watch it. A validator in service has none.
+#[derive(Default)]
+pub struct Hooks {
+    /// Wraps the UDP socket.
+    pub wire: Option<WrapWire>,
+    /// Wraps the state machine.
+    pub machine: Option<WrapMachine>,
+    /// Sees every note. It runs on the core thread, so it must not block.
+    pub notes: Option<WatchNotes>,
+}

@@ -1,0 +1,154 @@
+//! Final blocks, one or all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use futures_util::stream::unfold;
+use tidewater_api::{BINARY, BlockQuery, BlocksQuery, Code, FinalBlock, NDJSON, Problem, write_line};
+use tidewater_chain::{Block, FinalityProof, Height};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+
+use super::failure::Reply;
+use super::{Api, Shared, streaming};
+use crate::runtime::RETRY_AFTER;
+
+/// Fewer than the threads that read the archive, so that block readers cannot keep a merchant from a receipt.
+const MAX_READS: usize = 2;
+const MAX_UNSENT_BYTES: usize = 256 << 20;
+/// More than a full block takes as JSON.
+const RESERVED_BYTES: u32 = 12 << 20;
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Bounds the processor time and the memory that go to serving whole blocks.
+pub(super) struct BlockBudget {
+    reads: Arc<Semaphore>,
+    unsent_bytes: Arc<Semaphore>,
+}
+
+impl BlockBudget {
+    pub(super) fn new() -> Self {
+        Self {
+            reads: Semaphore::new(MAX_READS).into(),
+            unsent_bytes: Semaphore::new(MAX_UNSENT_BYTES).into(),
+        }
+    }
+
+    async fn reserve(&self) -> Option<(OwnedSemaphorePermit, OwnedSemaphorePermit)> {
+        let bytes = self.unsent_bytes.clone().acquire_many_owned(RESERVED_BYTES).await.ok()?;
+        Some((self.reads.clone().acquire_owned().await.ok()?, bytes))
+    }
+}
+
+/// Counts against the budget until the socket has taken it.
+struct Unsent {
+    bytes: Vec<u8>,
+    _counted: Option<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Form {
+    binary: bool,
+    transfers: bool,
+}
+
+impl Form {
+    fn new(headers: &HeaderMap, transfers: Option<bool>) -> Self {
+        let accepted = headers.get(ACCEPT).and_then(|value| value.to_str().ok());
+        Self {
+            binary: accepted.is_some_and(|types| types.starts_with(BINARY)),
+            transfers: transfers != Some(false),
+        }
+    }
+
+    fn media_type(self, json: &'static str) -> &'static str {
+        if self.binary { BINARY } else { json }
+    }
+
+    fn write(self, proof: FinalityProof, block: Option<&Block>) -> Vec<u8> {
+        let (transfers, mut bytes) = (block.map(|block| block.body().transfers()), Vec::new());
+        match self.binary {
+            true => FinalBlock::write_frame(&proof, transfers, &mut bytes),
+            false => write_line(&FinalBlock { proof, transfers: transfers.map(<[_]>::to_vec) }, &mut bytes),
+        }
+        bytes.shrink_to_fit();
+        bytes
+    }
+}
+
+/// A final block, with its proof and all its transfers.
+///
+/// `Accept: application/octet-stream` gives a compact binary form.
+#[utoipa::path(get, path = "/v1/blocks/{height}", tag = "chain",
+    params(("height" = u64, Path, minimum = 1), BlockQuery),
+    responses((status = 200, description = "The block",
+        content((FinalBlock = "application/json"), ("application/octet-stream")))))]
+pub(super) async fn block(
+    State(api): Shared,
+    Path(height): Path<Height>,
+    Query(query): Query<BlockQuery>,
+    headers: HeaderMap,
+) -> Reply<Response> {
+    let (tip, form) = (api.node.height(), Form::new(&headers, query.transfers));
+    if !(1..=tip).contains(&height) {
+        let detail =
+            format!("this validator's final blocks have heights from 1 to {tip}; a later one may yet come");
+        return Err(Problem::new(Code::NotFound, detail).into());
+    }
+    Ok(([(CONTENT_TYPE, form.media_type("application/json"))], read(&api, height, form).await?)
+        .into_response())
+}
+
+/// Every final block from a height on, without gaps and without end.
+///
+/// If it breaks off, ask again, here or elsewhere, from the height after the last block received.
+#[utoipa::path(get, path = "/v1/blocks", tag = "chain", params(BlocksQuery),
+    responses((status = 200, description = "One block a line, or a frame",
+        content((FinalBlock = "application/x-ndjson"), ("application/octet-stream")))))]
+pub(super) async fn follow(
+    State(api): Shared,
+    Query(query): Query<BlocksQuery>,
+    headers: HeaderMap,
+) -> Reply<Response> {
+    let (seat, form) = (api.stream_seat()?, Form::new(&headers, query.transfers));
+    let blocks = unfold((api, query.from.max(1)), move |(api, height)| async move {
+        api.node.archived(height).await;
+        loop {
+            match read(&api, height, form).await {
+                Ok(bytes) => return Some((bytes, (api, height + 1))),
+                Err(problem) if problem.code == Code::Busy => sleep(RETRY_AFTER).await,
+                Err(_) => return None,
+            }
+        }
+    });
+    Ok(streaming(form.media_type(NDJSON), seat, blocks))
+}
+
+async fn read(api: &Api, height: Height, form: Form) -> Result<Bytes, Problem> {
+    let reserved = match form.transfers {
+        true => Some(timeout(PATIENCE, api.blocks.reserve()).await.ok().flatten().ok_or(Code::Busy)?),
+        false => None,
+    };
+    let unsent = api.node.read(height, move |archive| {
+        let (_turn, room) = reserved.unzip();
+        let block = if form.transfers { archive.block(height)? } else { None };
+        let proof = archive.proof(height)?.filter(|_| block.is_some() == form.transfers);
+        Ok(proof.map(|proof| {
+            let bytes = form.write(proof, block.as_deref());
+            let counted = room.and_then(|mut room| room.split(bytes.len().min(room.num_permits())));
+            Unsent { bytes, _counted: counted }
+        }))
+    });
+    Ok(Bytes::from_owner(unsent.await?.ok_or(Code::Unavailable)?))
+}

@@ -1,0 +1,71 @@
+//! Cuts a body into lines of bounded length, however it is chunked.
+
+use tidewater_api::{Code, MAX_TRANSFER_JSON_BYTES};
+use tidewater_chain::Transfer;
+
+/// A line's number, from 1, and what it holds.
+pub(super) type Line = (u64, Result<Transfer, Code>);
+
+#[derive(Default)]
+pub(super) struct Lines {
+    ended: u64,
+    /// The start of the line that has not ended, cut off just beyond the limit.
+    partial: Vec<u8>,
+}
+
+impl Lines {
+    /// Consumes `bytes` up to the end of the next line that is not blank, or all of them if no such line ends there.
+    pub(super) fn next(&mut self, bytes: &mut &[u8]) -> Option<Line> {
+        while let Some(end) = memchr::memchr(b'\n', bytes) {
+            self.keep(&bytes[..end]);
+            *bytes = &bytes[end + 1..];
+            if let Some(line) = self.end_line() {
+                return Some(line);
+            }
+        }
+        self.keep(std::mem::take(bytes));
+        None
+    }
+
+    /// Ends the line, as the end of the body does.
+    pub(super) fn end_line(&mut self) -> Option<Line> {
+        self.ended += 1;
+        let parsed = match self.partial.trim_ascii() {
+            _ if self.partial.len() > MAX_TRANSFER_JSON_BYTES => Some(Err(Code::TooLarge)),
+            [] => None,
+            json => Some(serde_json::from_slice(json).map_err(|_| Code::Malformed)),
+        };
+        self.partial.clear();
+        parsed.map(|parsed| (self.ended, parsed))
+    }
+
+    fn keep(&mut self, bytes: &[u8]) {
+        let room = MAX_TRANSFER_JSON_BYTES + 1 - self.partial.len();
+        self.partial.extend_from_slice(&bytes[..bytes.len().min(room)]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn chunking_changes_nothing() {
+        let transfer = TestChain::new(&[1]).transfer(0, 1, 5, 0, 9);
+        let (json, long) = (serde_json::to_string(&transfer).unwrap(), "x".repeat(10_000));
+        let body = format!("{json}\r\n\n{long}\n{{}}\n{json}");
+        for size in [1, 7, 500, 5000, body.len()] {
+            let (mut lines, mut found) = (Lines::default(), Vec::new());
+            for mut chunk in body.as_bytes().chunks(size) {
+                found.extend(std::iter::from_fn(|| lines.next(&mut chunk)));
+            }
+            found.extend(lines.end_line());
+            assert_eq!(
+                found,
+                [(1, Ok(transfer)), (3, Err(Code::TooLarge)), (4, Err(Code::Malformed)), (5, Ok(transfer))]
+            );
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! The HTTP API. `docs/api.md` describes it for clients.
+
+mod blocks;
+mod failure;
+mod info;
+mod lines;
+mod queries;
+mod server;
+mod stream;
+mod transfers;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, Bytes};
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use futures_util::{Stream, StreamExt};
+use tidewater_api::{Code, MAX_TRANSFER_JSON_BYTES, Problem};
+use tower_http::cors::CorsLayer;
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::blocks::BlockBudget;
+use self::failure::{Failure, Reply};
+pub(crate) use self::server::{Listener, Server};
+use crate::desk::Desk;
+use crate::limit::{Limit, Seat};
+use crate::runtime::Handle;
+
+const MAX_STREAMS: usize = 1024;
+const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(86_400);
+
+/// What the handlers share.
+struct Api {
+    node: Arc<Handle>,
+    desk: Desk,
+    streams: Limit,
+    blocks: BlockBudget,
+}
+
+type Shared = State<Arc<Api>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Tidewater",
+        description = "Submit transfers to a validator, and get receipts that anyone can check against the genesis."
+    ),
+    components(schemas(Problem))
+)]
+struct Description;
+
+fn router(node: Arc<Handle>, desk: Desk) -> Router {
+    let api = Arc::new(Api { node, desk, streams: Limit::new(MAX_STREAMS), blocks: BlockBudget::new() });
+    let of_the_chain = OpenApiRouter::new()
+        .routes(routes!(transfers::submit))
+        .routes(routes!(transfers::look_up))
+        .routes(routes!(stream::submit_many))
+        .routes(routes!(queries::account))
+        .routes(routes!(queries::slot))
+        .routes(routes!(queries::evidence))
+        .routes(routes!(queries::events))
+        .routes(routes!(blocks::block))
+        .routes(routes!(blocks::follow))
+        .route_layer(middleware::from_fn_with_state(api.clone(), once_caught_up));
+    let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(info::health))
+        .routes(routes!(info::status))
+        .routes(routes!(info::metrics))
+        .routes(routes!(info::genesis))
+        .routes(routes!(info::validators))
+        .merge(of_the_chain)
+        .split_for_parts();
+    failure::describe(&mut description);
+    let description = Bytes::from(description.to_json().expect("the description is JSON"));
+    router
+        .route("/", get(info::page))
+        .route(
+            "/openapi.json",
+            get(async move || ([(CONTENT_TYPE, "application/json")], description.clone())),
+        )
+        .layer(DefaultBodyLimit::max(MAX_TRANSFER_JSON_BYTES))
+        .layer(middleware::map_response(failure::make_uniform))
+        .layer(CorsLayer::permissive().max_age(PREFLIGHT_LIFETIME))
+        .with_state(api)
+}
+
+/// A validator that is behind says nothing about the chain.
+async fn once_caught_up(State(api): Shared, request: Request, next: Next) -> Reply<Response> {
+    if !api.node.is_caught_up() {
+        return Err(Code::CatchingUp.into());
+    }
+    Ok(next.run(request).await)
+}
+
+impl Api {
+    fn stream_seat(&self) -> Result<Seat, Failure> {
+        Ok(self.streams.take().ok_or(Code::Busy)?)
+    }
+}
+
+/// A response that sends `chunks` as they come, and holds `seat` until it ends.
+fn streaming(
+    media_type: &'static str,
+    seat: Seat,
+    chunks: impl Stream<Item = Bytes> + Send + 'static,
+) -> Response {
+    let body = Body::from_stream(chunks.map(move |chunk| {
+        let _held = &seat;
+        Ok::<_, Infallible>(chunk)
+    }));
+    // The last header keeps nginx from holding receipts back.
+    ([(CONTENT_TYPE, media_type), (CACHE_CONTROL, "no-store")], [("x-accel-buffering", "no")], body)
+        .into_response()
+}

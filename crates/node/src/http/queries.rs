@@ -1,0 +1,74 @@
+//! Questions about accounts, slots and other validators' conduct.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::response::Response;
+use futures_util::stream::unfold;
+use tidewater_api::{Account, Code, Event, EvidenceList, NDJSON, Problem, SlotStatus, write_line};
+use tidewater_chain::{Address, Slot};
+
+use super::failure::Reply;
+use super::{Shared, streaming};
+
+/// An account's final balance.
+///
+/// It reflects every receipt that this validator has given.
+#[utoipa::path(get, path = "/v1/accounts/{address}", tag = "chain", params(("address" = Address, Path)),
+    responses((status = 200, description = "The balance", body = Account)))]
+pub(super) async fn account(State(api): Shared, Path(address): Path<Address>) -> Reply<Json<Account>> {
+    let read = || {
+        api.node.ask(move |validator, _| {
+            let ledger = validator.ledger();
+            Account { address, balance: ledger.balance(&address), height: ledger.tip().height }
+        })
+    };
+    let (least, account) = (api.node.height(), read().await?);
+    if account.height >= least {
+        return Ok(Json(account));
+    }
+    // Receipts go out before the ledger applies their block. The archive gets it after the ledger.
+    api.node.read(least, |_| Ok(())).await?;
+    Ok(Json(read().await?))
+}
+
+/// A slot's irrevocable outcome, with its proof.
+#[utoipa::path(get, path = "/v1/slots/{slot}", tag = "chain", params(("slot" = u64, Path, minimum = 1)),
+    responses((status = 200, description = "The outcome so far", body = SlotStatus)))]
+pub(super) async fn slot(State(api): Shared, Path(slot): Path<Slot>) -> Reply<Json<SlotStatus>> {
+    if slot == 0 {
+        return Err(Problem::new(Code::NotFound, "slot 0 is the genesis, which is at /v1/genesis").into());
+    }
+    let proof = api.node.read(api.node.height(), move |archive| match archive.height_from_slot(slot)? {
+        Some(height) => archive.proof(height),
+        None => Ok(None),
+    });
+    Ok(Json(match proof.await? {
+        None => SlotStatus::Undecided { slot },
+        Some(proof) if proof.header.slot == slot => SlotStatus::Final { slot, proof },
+        Some(proof) if (proof.header.parent.slot + 1..proof.header.slot).contains(&slot) => {
+            SlotStatus::Skipped { slot, proof }
+        }
+        Some(_) => return Err(Code::Unavailable.into()),
+    }))
+}
+
+/// Proof of other validators' misconduct.
+#[utoipa::path(get, path = "/v1/evidence", tag = "chain",
+    responses((status = 200, description = "What this validator has kept", body = EvidenceList)))]
+pub(super) async fn evidence(State(api): Shared) -> Json<EvidenceList> {
+    Json(EvidenceList { evidence: api.node.evidence() })
+}
+
+/// Certificates and final blocks, as they happen.
+///
+/// This is for watching, and has no memory: it ends if the client falls behind. `/v1/blocks` misses nothing.
+#[utoipa::path(get, path = "/v1/events", tag = "validator",
+    responses((status = 200, description = "One event a line, without end", body = Event, content_type = NDJSON)))]
+pub(super) async fn events(State(api): Shared) -> Reply<Response> {
+    let lines = unfold(api.node.events(), async |mut events| {
+        let mut line = Vec::new();
+        write_line(&*events.recv().await.ok()?, &mut line);
+        Some((line.into(), events))
+    });
+    Ok(streaming(NDJSON, api.stream_seat()?, lines))
+}

@@ -1,0 +1,151 @@
+//! The API's thread and its connections.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidewater_api::{Code, PROBLEM_JSON, Problem};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, oneshot};
+use tokio_io_timeout::TimeoutStream;
+
+use crate::desk::Desk;
+use crate::halt::Halt;
+use crate::limit::Limit;
+use crate::runtime::{Handle, Notice, RETRY_AFTER};
+
+const MAX_CONNECTIONS: u64 = 8192;
+/// Clients must never use up the file descriptors that the log needs.
+const RESERVED_FILES: u64 = 512;
+/// A connection's buffer each way, and so the longest request head.
+const BUFFER_BYTES: usize = 64 << 10;
+/// How long a connection may take to send its next request's head.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a client may read nothing while an answer waits for it.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
+/// Threads for reading the archive. They start when first needed, and then stay.
+const READ_THREADS: usize = 4;
+const READ_THREAD_LIFETIME: Duration = Duration::from_secs(365 * 86_400);
+
+/// The API's port, taken before the slow part of a start so that a clash shows at once.
+pub(crate) struct Listener(std::net::TcpListener);
+
+impl Listener {
+    pub(crate) fn bind(address: SocketAddr) -> Result<Self> {
+        let socket = std::net::TcpListener::bind(address).with_context(|| {
+            format!(
+                "cannot serve HTTP on {address}; stop whatever uses the port, or change `api` in the config"
+            )
+        })?;
+        // The standard library's backlog of 128 is too short for clients that all fail over at once.
+        rustix::net::listen(&socket, 4096)?;
+        socket.set_nonblocking(true)?;
+        Ok(Self(socket))
+    }
+}
+
+/// Serves the API on one thread. Dropping it closes every connection.
+pub(crate) struct Server {
+    address: SocketAddr,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Server {
+    pub(crate) fn start(
+        Listener(socket): Listener,
+        node: Arc<Handle>,
+        notices: mpsc::Receiver<Notice>,
+        halt: &Arc<Halt>,
+    ) -> Result<Self> {
+        let (address, (stop, stopped)) = (socket.local_addr()?, oneshot::channel());
+        let thread = halt.spawn("http", move || {
+            let mut runtime = tokio::runtime::Builder::new_current_thread();
+            runtime.thread_name("http-read").max_blocking_threads(READ_THREADS);
+            runtime.thread_keep_alive(READ_THREAD_LIFETIME).enable_all().build()?.block_on(async {
+                let router = super::router(node.clone(), Desk::open(&node, notices));
+                tokio::spawn(accept(TcpListener::from_std(socket)?, router, node));
+                let _ = stopped.await;
+                Ok(())
+            })
+        })?;
+        Ok(Self { address, running: Some((stop, thread)) })
+    }
+
+    pub(crate) fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            // A failure has already been reported through `Halt`.
+            let _ = thread.join();
+        }
+    }
+}
+
+async fn accept(listener: TcpListener, router: Router, node: Arc<Handle>) {
+    let connections = Limit::new(connection_limit());
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+            continue;
+        };
+        let Some(seat) = connections.take() else {
+            node.metrics.count_drops("connections", 1);
+            turn_away(socket);
+            continue;
+        };
+        let (router, open) = (router.clone(), node.metrics.connections.clone());
+        tokio::spawn(async move {
+            open.inc();
+            converse(socket, router).await;
+            open.dec();
+            drop(seat);
+        });
+    }
+}
+
+/// Raises the limit on open files as far as it goes, and says how many connections fit within it.
+fn connection_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    files.saturating_sub(RESERVED_FILES).max(files / 4).min(MAX_CONNECTIONS) as usize
+}
+
+/// Errors here are the client's own affair: it has left, or does not speak HTTP.
+async fn converse(socket: TcpStream, router: Router) {
+    let _ = socket.set_nodelay(true);
+    let mut socket = TimeoutStream::new(socket);
+    socket.set_write_timeout(Some(WRITE_TIMEOUT));
+    let _ = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(BUFFER_BYTES)
+        .serve_connection(TokioIo::new(Box::pin(socket)), TowerToHyperService::new(router))
+        .await;
+}
+
+/// Says "busy" without reading the request or waiting for the client, for either would hold a connection.
+fn turn_away(socket: TcpStream) {
+    let problem = Problem::from(Code::Busy).retry_after(RETRY_AFTER);
+    let (Ok(mut socket), Ok(body)) = (socket.into_std(), serde_json::to_string(&problem)) else { return };
+    let response = format!(
+        "HTTP/1.1 429 Too Many Requests\r\ncontent-type: {PROBLEM_JSON}\r\ncontent-length: {}\r\nretry-after: 1\r\n\
+         access-control-allow-origin: *\r\nconnection: close\r\n\r\n{body}",
+        body.len()
+    );
+    let _ = socket.write_all(response.as_bytes());
+}

@@ -1,0 +1,89 @@
+//! Submitting one transfer, and asking after one.
+
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{FromRequest, Path, Query, Request, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use tidewater_api::{Code, Problem, SubmitQuery, TransferStatus};
+use tidewater_chain::{Hash, Transfer};
+use tokio::sync::mpsc;
+use tokio::time::{timeout, timeout_at};
+
+use super::failure::{Reply, explain};
+use super::{Api, Shared};
+use crate::desk::{self, Outcome, Waiter};
+
+/// How long the client may take over its body, and the validator over its first answer.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Submit a transfer, and wait for its receipt.
+///
+/// Sending the same transfer again, to any validator, is always safe. Only a receipt and the code `expired` are
+/// definitive: after any other answer, a well-signed transfer may still take effect.
+#[utoipa::path(post, path = "/v1/transfers", tag = "transfers", params(SubmitQuery), request_body = Transfer,
+    responses((status = 200, description = "Final", body = TransferStatus),
+        (status = 202, description = "Still pending when the wait ended", body = TransferStatus)))]
+pub(super) async fn submit(
+    State(api): Shared,
+    Query(query): Query<SubmitQuery>,
+    request: Request,
+) -> Reply<Response> {
+    let body = timeout(PATIENCE, Bytes::from_request(request, &())).await;
+    let body = match body.map_err(|_| explain(Code::Malformed, "the body did not arrive in time"))? {
+        Ok(body) => body,
+        Err(rejection) => return Ok(rejection.into_response()),
+    };
+    let transfer: Transfer =
+        serde_json::from_slice(&body).map_err(|error| explain(Code::Malformed, error))?;
+    let id = transfer.id(&api.node.chain.id());
+    let outcome = wait(&api, id, transfer, query.wait()).await.unwrap_or(Outcome::rejected(Code::Busy));
+    api.node.metrics.count_answers(outcome.name(), 1);
+    match outcome {
+        Outcome::Pending => Ok((StatusCode::ACCEPTED, Json(TransferStatus::Pending { id })).into_response()),
+        Outcome::Final(placed) => {
+            if let Some(final_at) = placed.final_at {
+                api.node.metrics.time_stage("reply", final_at.elapsed());
+            }
+            Ok(Json(TransferStatus::Final { id, receipt: placed.into_receipt(transfer).into() })
+                .into_response())
+        }
+        Outcome::Expired => Err(Code::Expired.into()),
+        Outcome::Rejected { code, retry_after: None } => Err(code.into()),
+        Outcome::Rejected { code, retry_after: Some(wait) } => {
+            Err(Problem::from(code).retry_after(wait).into())
+        }
+    }
+}
+
+/// The last thing heard of `transfer` within `patience`, or `None` if the validator is too busy to say anything.
+async fn wait(api: &Api, id: Hash, transfer: Transfer, patience: Duration) -> Option<Outcome> {
+    let (arrived, (client, mut answers)) = (Instant::now(), mpsc::unbounded_channel());
+    let waiter = Waiter { id, transfer, line: None, arrived, client, seat: api.desk.seat()? };
+    let verdict = timeout(PATIENCE, async {
+        api.desk.submit(vec![waiter]).await;
+        answers.recv().await
+    });
+    match verdict.await.ok()??.outcome {
+        Outcome::Pending => {
+            let last = timeout_at((arrived + patience).into(), answers.recv()).await.ok().flatten();
+            Some(last.map_or(Outcome::Pending, |answer| answer.outcome))
+        }
+        last => Some(last),
+    }
+}
+
+/// A transfer's status, and its receipt however old.
+#[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Hash, Path)),
+    responses((status = 200, description = "What this validator knows", body = TransferStatus)))]
+pub(super) async fn look_up(State(api): Shared, Path(id): Path<Hash>) -> Reply<Json<TransferStatus>> {
+    // In this order, a transfer that becomes final between the two looks is found by the second.
+    let pending = api.node.ask(move |validator, _| validator.is_pending(&id)).await?;
+    Ok(Json(match desk::receipt(&api.node, api.node.height(), id).await? {
+        Some(receipt) => TransferStatus::Final { id, receipt: receipt.into() },
+        None if pending => TransferStatus::Pending { id },
+        None => TransferStatus::Unknown { id },
+    }))
+}

@@ -1,0 +1,75 @@
+//! Which chain this is, who we are on it, and where the others are.
+
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tidewater_chain::{Chain, Entry, Genesis, GenesisError, ValidatorId, ValidatorKeys};
+use tidewater_net::Peer;
+
+use crate::{Config, read_seed};
+
+pub(crate) struct Identity {
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) me: ValidatorId,
+    pub(crate) keys: ValidatorKeys,
+}
+
+impl Identity {
+    pub(crate) fn load(config: &Config) -> Result<Self> {
+        let (genesis, key) = (config.genesis.display(), config.key.display());
+        let keys = ValidatorKeys::from_seed(&read_seed(&config.key)?);
+        let json = fs::read(&config.genesis).with_context(|| {
+            format!("cannot read the genesis file {genesis}; check `genesis` in the config")
+        })?;
+        let chain = open_chain(&json, config).with_context(|| format!("cannot use {genesis}"))?;
+        let me = chain.validator_with(&keys.vote_key()).with_context(|| {
+            format!(
+                "no validator in {genesis} has the key in {key}; use the key that your entry was made with"
+            )
+        })?;
+        Ok(Self { chain: Arc::new(chain), me, keys })
+    }
+
+    /// Every interface, on the port of our own entry.
+    pub(crate) fn default_listen(&self) -> Result<SocketAddr> {
+        let address = &self.chain.genesis().validators[usize::from(self.me)].entry.address;
+        let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+        let port =
+            port.with_context(|| format!("our address {address:?} has no port; set `listen` in the config"))?;
+        let any: IpAddr = if address.starts_with('[') {
+            Ipv6Addr::UNSPECIFIED.into()
+        } else {
+            Ipv4Addr::UNSPECIFIED.into()
+        };
+        Ok((any, port).into())
+    }
+
+    pub(crate) fn links(&self, listen: SocketAddr) -> tidewater_net::Config {
+        let entries = self.chain.genesis().validators.iter().map(|member| &member.entry);
+        let peers = entries.map(|entry| Peer { key: entry.link_key.0, address: resolve(entry, listen) });
+        let (secret, prologue) = (self.keys.link_secret(), self.chain.id().0);
+        tidewater_net::Config { me: self.me, secret, prologue, peers: peers.collect() }
+    }
+}
+
+/// A data folder exists only for a genesis that has passed, so a restart skips a millisecond a validator.
+fn open_chain(json: &[u8], config: &Config) -> Result<Chain, GenesisError> {
+    let genesis: Genesis = serde_json::from_slice(json)?;
+    if tidewater_store::chain_id(&config.data_dir) == Some(genesis.chain_id()) {
+        Chain::reopen(genesis)
+    } else {
+        Chain::new(genesis)
+    }
+}
+
+/// Another validator's broken name must not keep ours from starting: it gets port 0, to which nothing is sent.
+fn resolve(entry: &Entry, listen: SocketAddr) -> SocketAddr {
+    let found = entry.address.to_socket_addrs().into_iter().flatten();
+    found.min_by_key(|address| address.is_ipv4() != listen.is_ipv4()).unwrap_or_else(|| {
+        let (validator, address) = (&entry.name, &entry.address);
+        tracing::warn!(validator, address, "cannot resolve this address; restart when it resolves again");
+        SocketAddr::new(listen.ip(), 0)
+    })
+}

@@ -1,0 +1,247 @@
+//! What `/metrics` serves.
+
+mod process;
+mod stages;
+
+use std::fmt::Write;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::encoding::text::encode_registry;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::{Metric, Registry};
+use tidewater_chain::{Header, Stake};
+use tidewater_net::{Priority, Stats, Traffic};
+use tidewater_validator::{self as validator, Phase, Status};
+
+use self::process::ProcessorTime;
+pub(crate) use self::stages::Stages;
+
+const PREFIX: &str = "tidewater";
+/// Finer around the times in which a transfer becomes final.
+const BUCKETS_MS: [f64; 23] = [
+    0.1, 0.25, 0.5, 1., 2., 4., 8., 16., 32., 64., 100., 150., 200., 300., 400., 500., 600., 700., 850.,
+    1000., 2000., 4000., 10_000.,
+];
+
+type Label = [(&'static str, &'static str); 1];
+
+/// What is read when the metrics are scraped, not counted as it happens.
+pub(crate) struct Gauges {
+    pub(crate) status: Option<Status>,
+    pub(crate) total_stake: Stake,
+    pub(crate) network: Stats,
+    pub(crate) disk_backlog_bytes: usize,
+    pub(crate) job_backlog: usize,
+}
+
+pub(crate) struct Metrics {
+    registry: Registry,
+    processor_time: Mutex<ProcessorTime>,
+    blocks: Family<Label, Counter>,
+    skipped_slots: Counter,
+    transfers: Counter,
+    answers: Family<Label, Counter>,
+    drops: Family<Label, Counter>,
+    /// In the order of the validator's counters.
+    protocol: Vec<Counter>,
+    stages: Family<Label, Histogram>,
+    pub(crate) culprits: Counter,
+    pub(crate) submit_to_final: Histogram,
+    pub(crate) sync: Histogram,
+    pub(crate) turn: Histogram,
+    pub(crate) connections: Gauge,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        let mut registry = Registry::with_prefix(PREFIX);
+        let r = &mut registry;
+        let stages = Family::<Label, Histogram>::new_with_constructor(seconds);
+        let metrics = Self {
+            blocks: add(r, "final_blocks", "Final blocks, by how they became final here", Family::default()),
+            skipped_slots: add(
+                r,
+                "skipped_slots",
+                "Slots that a final block passed over",
+                Counter::default(),
+            ),
+            transfers: add(r, "final_transfers", "Transfers in final blocks", Counter::default()),
+            answers: add(r, "submit_answers", "Answers to transfers submitted here", Family::default()),
+            drops: add(r, "queue_drops", "Inputs dropped, by the queue that was full", Family::default()),
+            protocol: validator::Counter::ALL
+                .iter()
+                .map(|counter| {
+                    add(r, counter.name(), counter.help().trim_end_matches('.'), Counter::default())
+                })
+                .collect(),
+            culprits: add(r, "culprits", "Peers caught sending something forged", Counter::default()),
+            stages: add(r, "stage_seconds", "Time spent in each stage on the way to finality", stages),
+            submit_to_final: add(
+                r,
+                "submit_to_final_seconds",
+                "From a transfer's arrival to its finality",
+                seconds(),
+            ),
+            sync: add(r, "sync_seconds", "Time that a sync of the log takes", seconds()),
+            turn: add(
+                r,
+                "core_turn_seconds",
+                "Time that the core spends between looks at its inbox",
+                seconds(),
+            ),
+            connections: add(r, "http_connections", "Open HTTP connections", Gauge::default()),
+            processor_time: Mutex::default(),
+            registry,
+        };
+        // A series that appears only with its first event hides that event from `rate` and `increase`.
+        for rounds in ["one", "two", "descendant"] {
+            drop(metrics.blocks.get_or_create(&[("rounds", rounds)]));
+        }
+        for queue in ["urgent", "live", "bulk", "clients", "reader", "connections", "undecodable"] {
+            drop(metrics.drops.get_or_create(&[("queue", queue)]));
+        }
+        metrics
+    }
+
+    pub(crate) fn count(&self, counter: validator::Counter, amount: u64) {
+        self.protocol[counter as usize].inc_by(amount);
+    }
+
+    pub(crate) fn count_drops(&self, queue: &'static str, count: usize) {
+        if count > 0 {
+            self.drops.get_or_create(&[("queue", queue)]).inc_by(count as u64);
+        }
+    }
+
+    pub(crate) fn count_answers(&self, answer: &'static str, count: usize) {
+        self.answers.get_or_create(&[("answer", answer)]).inc_by(count as u64);
+    }
+
+    pub(crate) fn count_block(&self, header: &Header, rounds: u8, direct: bool) {
+        let rounds = match (direct, rounds) {
+            (true, 1) => "one",
+            (true, _) => "two",
+            (false, _) => "descendant",
+        };
+        self.blocks.get_or_create(&[("rounds", rounds)]).inc();
+        self.skipped_slots.inc_by(header.slot.saturating_sub(header.parent.slot + 1));
+        self.transfers.inc_by(header.transfers.into());
+    }
+
+    pub(crate) fn time_stage(&self, stage: &'static str, time: Duration) {
+        self.stages.get_or_create(&[("stage", stage)]).observe(time.as_secs_f64());
+    }
+
+    /// Everything, in Prometheus's text format.
+    pub(crate) fn render(&self, gauges: &Gauges) -> String {
+        let mut now = Scrape(Registry::with_prefix(PREFIX));
+        if let Some(status) = &gauges.status {
+            now.status(status);
+        }
+        now.network(&gauges.network);
+        now.gauge("total_stake", "All the stake", gauges.total_stake as f64);
+        now.gauge("disk_backlog_bytes", "What waits to be written", gauges.disk_backlog_bytes as f64);
+        now.gauge("job_backlog", "Checks that are waiting or running", gauges.job_backlog as f64);
+        now.gauge("resident_memory_bytes", "Memory in use", process::resident_bytes() as f64);
+        now.counters("thread_cpu_seconds", "Processor time", "role", self.processor_time.lock().by_role());
+
+        let mut text = String::new();
+        for registry in [&self.registry, &now.0] {
+            encode_registry(&mut text, registry).expect("writing to memory cannot fail");
+        }
+        name_counters_in_full(&text)
+    }
+}
+
+fn seconds() -> Histogram {
+    Histogram::new(BUCKETS_MS.map(|ms| ms / 1000.))
+}
+
+fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+/// The library writes OpenMetrics, which describes `x_total` under the name `x`. The classic format, which every
+/// tool reads, differs only in describing it under its full name.
+fn name_counters_in_full(open_metrics: &str) -> String {
+    let mut text = String::with_capacity(open_metrics.len() + 1024);
+    for family in open_metrics.split("# HELP ").skip(1) {
+        let name = family.split(' ').next().unwrap_or_default();
+        let family = match family.contains(&format!("# TYPE {name} counter")) {
+            true => &family.replacen(&format!("{name} "), &format!("{name}_total "), 2),
+            false => family,
+        };
+        write!(text, "# HELP {family}").expect("writing to memory cannot fail");
+    }
+    text
+}
+
+/// The metrics that live for one scrape.
+struct Scrape(Registry);
+
+impl Scrape {
+    fn status(&mut self, status: &Status) {
+        let phases = Family::<Label, Gauge>::default();
+        let names =
+            [(Phase::CatchingUp, "catching_up"), (Phase::Observing, "observing"), (Phase::Voting, "voting")];
+        for (phase, name) in names {
+            phases.get_or_create(&[("phase", name)]).set((phase == status.phase).into());
+        }
+        self.0.register("phase", "1 for the phase that the validator is in", phases);
+        self.gauge("height", "The height of the last final block", status.tip.height as f64);
+        self.gauge("slot", "The slot of the last final block", status.tip.slot as f64);
+        self.gauge("finalized_slot", "The highest slot known to be final", status.finalized_slot as f64);
+        self.gauge(
+            "since_final_seconds",
+            "Time since a block became final",
+            status.since_final.as_secs_f64(),
+        );
+        self.gauge("heard_stake", "Stake lately heard from, ours included", status.heard_stake as f64);
+        self.gauge("silent_validators", "Validators not lately heard from", status.silent.len() as f64);
+        self.gauge("pending_transfers", "Transfers submitted here and not yet final", status.pending as f64);
+        self.gauge("stalled", "1 while a slot gets no certificate", status.stall.is_some().into());
+    }
+
+    fn network(&mut self, stats: &Stats) {
+        let sent = |amount: fn(Traffic) -> u64| {
+            let all = Priority::ALL.map(|priority| (priority.label(), stats.sent(priority)));
+            let all = all.into_iter().chain([("handshake", stats.sent_handshake)]);
+            all.map(move |(label, traffic)| (label, amount(traffic) as f64))
+        };
+        self.counters("net_sent_bytes", "UDP payload sent", "priority", sent(|traffic| traffic.bytes));
+        self.counters("net_sent_datagrams", "Datagrams sent", "priority", sent(|traffic| traffic.datagrams));
+        self.counter("net_received_bytes", "UDP payload received", stats.received.bytes);
+        self.counter("net_received_datagrams", "Datagrams received", stats.received.datagrams);
+        self.counter("net_handshakes", "Handshakes completed", stats.handshakes);
+        let drops = stats.drops().map(|(reason, count)| (reason, count as f64));
+        self.counters("net_drops", "Datagrams dropped", "reason", drops);
+        self.gauge("net_peers_linked", "Validators with which a link is up", stats.peers_linked as f64);
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) {
+        add(&mut self.0, name, help, Counter::<u64>::default()).inc_by(value);
+    }
+
+    fn counters(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        values: impl IntoIterator<Item = (&'static str, f64)>,
+    ) {
+        let family = add(&mut self.0, name, help, Family::<Label, Counter<f64, AtomicU64>>::default());
+        for (name, value) in values {
+            family.get_or_create(&[(label, name)]).inc_by(value);
+        }
+    }
+}

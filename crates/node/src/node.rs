@@ -1,0 +1,111 @@
+//! Starting and stopping.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tidewater_chain::{KeySigner, Signer};
+use tidewater_net::{UdpWire, Wire};
+use tidewater_store::Opened;
+use tidewater_validator::{Machine, Setup, Validator};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::halt::Halt;
+use crate::http::{Listener, Server};
+use crate::identity::Identity;
+use crate::runtime::{Parts, Runtime};
+use crate::{Config, Hooks};
+
+/// Creates the log of a validator that has never run. Without it, a validator waits to hear from a chain that is
+/// moving, for it cannot know what it has signed.
+pub fn init(config: &Config) -> Result<()> {
+    Ok(tidewater_store::init(&config.data_dir, &Identity::load(config)?.chain)?)
+}
+
+/// Runs a validator until SIGINT, SIGTERM or a fatal error.
+pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
+    let node = Node::start(config, hooks)?;
+    let signals = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    signals.block_on(async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
+            _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
+            () = node.halt.raised() => {}
+        }
+        anyhow::Ok(())
+    })?;
+    node.stop()
+}
+
+/// A validator running in this process. Dropping it stops it.
+pub struct Node {
+    // Fields drop in this order: clients are turned away before the machine stops.
+    server: Server,
+    runtime: Runtime,
+    halt: Arc<Halt>,
+}
+
+impl Node {
+    /// Opens the ports and the data folder, and starts the threads.
+    pub fn start(config: &Config, hooks: Hooks) -> Result<Self> {
+        let identity = Identity::load(config)?;
+        let listen = config.listen.map_or_else(|| identity.default_listen(), Ok)?;
+        let listener = Listener::bind(config.api)?;
+        let mut wire: Arc<dyn Wire> = Arc::new(UdpWire::bind(listen).context(
+            "cannot listen for other validators; stop whatever uses the port, or change `listen` in the config",
+        )?);
+        if let Some(wrap) = hooks.wire {
+            wire = wrap(wire);
+        }
+
+        let links = identity.links(listen);
+        let Identity { chain, me, keys } = identity;
+        let Opened { log, archive, ledger, recovered } =
+            tidewater_store::open(&config.data_dir, chain.clone(), &config.accounts, rand::random())?;
+        if recovered.fence.is_none() {
+            tracing::warn!(
+                "the log is missing or damaged, so this validator votes only once it has joined a chain that is \
+                 moving; if it has never run, stop it and run `tidewater init` on an empty data folder"
+            );
+        }
+        let (height, signatures) = (ledger.tip().height, tidewater_ed25519::backend());
+        let signer: Arc<dyn Signer> = Arc::new(KeySigner::new(chain.id(), keys));
+        let (seed, tuning) = (rand::random(), config.tuning);
+        let validator = Validator::new(Setup {
+            chain: chain.clone(),
+            verifier: chain.clone(),
+            me,
+            signer: signer.clone(),
+            ledger,
+            recovered,
+            seed,
+            tuning,
+        });
+        let machine: Box<dyn Machine> = match hooks.machine {
+            Some(wrap) => wrap(validator, signer, chain.clone()),
+            None => Box::new(validator),
+        };
+
+        let (halt, workers, notes) = (Arc::default(), config.worker_count(), hooks.notes);
+        let parts = Parts { chain: chain.clone(), me, machine, log, archive, wire, links, workers, notes };
+        let (runtime, notices) = Runtime::start(parts, &halt)?;
+        let server = Server::start(listener, runtime.handle(), notices, &halt)?;
+        let api = server.address();
+        tracing::info!(chain = %chain.id(), validator = me, height, %listen, %api, signatures, "started");
+        Ok(Self { server, runtime, halt })
+    }
+
+    /// Where the API listens, with the port filled in.
+    pub fn api_address(&self) -> SocketAddr {
+        self.server.address()
+    }
+
+    /// Stops every thread and syncs the log. Returns the fatal error, if there was one.
+    pub fn stop(self) -> Result<()> {
+        drop(self.server);
+        drop(self.runtime);
+        self.halt.outcome()
+    }
+}

@@ -1,0 +1,190 @@
+//! The thread that owns the machine.
+
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use tidewater_api as api;
+use tidewater_chain::{Block, Finality, FinalityProof, Record};
+use tidewater_net as net;
+use tidewater_validator::{Answer, Command, Event, Machine, Message, Note, Phase, Priority, Recipients};
+use tokio::sync::mpsc::{self, error::TrySendError};
+
+use super::disk::Task;
+use super::handle::{Handle, Notice};
+use super::inbox::Input;
+use crate::hooks::WatchNotes;
+use crate::metrics::Stages;
+
+/// Beyond these backlogs, repair waits in the inbox: catching up then runs at the pace of the disk and the workers.
+const CONGESTED_DISK_BYTES: usize = 128 << 20;
+const CONGESTED_JOBS: usize = 1024;
+/// Beyond this one, only votes are taken in.
+const OVERLOADED_JOBS: usize = 8192;
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
+pub(super) struct Core {
+    machine: Box<dyn Machine>,
+    shared: Arc<Handle>,
+    notices: mpsc::Sender<Notice>,
+    watch_notes: Option<WatchNotes>,
+    stages: Stages,
+    started: Instant,
+    commands: Vec<Command>,
+    disk_tasks: Vec<Task>,
+}
+
+impl Core {
+    pub(super) fn new(
+        machine: Box<dyn Machine>,
+        shared: Arc<Handle>,
+        notices: mpsc::Sender<Notice>,
+        watch_notes: Option<WatchNotes>,
+    ) -> Self {
+        let (stages, started) = (Stages::new(shared.metrics.clone()), Instant::now());
+        Self {
+            machine,
+            shared,
+            notices,
+            watch_notes,
+            stages,
+            started,
+            commands: Vec::new(),
+            disk_tasks: Vec::new(),
+        }
+    }
+
+    pub(super) fn run(mut self) -> Result<()> {
+        let mut turn = Vec::new();
+        loop {
+            if self.machine.deadline() <= self.started.elapsed() {
+                self.handle(Event::Tick)?;
+            }
+            let wake = self.started + self.machine.deadline().min(self.started.elapsed() + LONGEST_SLEEP);
+            if !self.shared.inbox.next_turn(wake, self.lowest_priority_taken(), &mut turn) {
+                return Ok(());
+            }
+            let began = Instant::now();
+            for input in turn.drain(..) {
+                match input {
+                    Input::Event(event) => self.handle(event)?,
+                    Input::Question(question) => question(self.machine.validator(), self.started.elapsed()),
+                }
+            }
+            self.shared.metrics.turn.observe(began.elapsed().as_secs_f64());
+        }
+    }
+
+    fn lowest_priority_taken(&self) -> Priority {
+        match self.shared.jobs.backlog() {
+            OVERLOADED_JOBS.. => Priority::Urgent,
+            CONGESTED_JOBS.. => Priority::Live,
+            _ if self.shared.disk.backlog_bytes() >= CONGESTED_DISK_BYTES => Priority::Live,
+            _ => Priority::Bulk,
+        }
+    }
+
+    fn handle(&mut self, event: Event) -> Result<()> {
+        let mut commands = mem::take(&mut self.commands);
+        self.machine.handle(self.started.elapsed(), event, &mut commands);
+        commands.drain(..).try_for_each(|command| self.obey(command))?;
+        self.commands = commands;
+        self.shared.disk.submit(&mut self.disk_tasks)
+    }
+
+    fn obey(&mut self, command: Command) -> Result<()> {
+        match command {
+            Command::Send { to, priority, messages } => self.send(to, priority, &messages),
+            Command::Run(job) => self.shared.jobs.run(job),
+            Command::Write(record) => self.write(record),
+            Command::Sync(number) => self.disk_tasks.push(Task::Sync(number)),
+            Command::Load(query) => {
+                if let Err(query) = self.shared.reader.load(query) {
+                    self.shared.metrics.count_drops("reader", 1);
+                    self.shared.inbox.report(Event::Loaded { query, answer: Answer::Missing });
+                }
+            }
+            Command::Admitted { ticket, verdicts } => self.notify(Notice::Admitted { ticket, verdicts })?,
+            Command::Final { block, proof } => self.announce(block, proof)?,
+            // The desk sees every final block, and so knows for itself what has expired.
+            Command::Expired(_) => {}
+            Command::Note(note) => self.note(note),
+        }
+        Ok(())
+    }
+
+    fn send(&self, to: Recipients, priority: Priority, messages: &[Message]) {
+        let to = match to {
+            Recipients::One(peer) => net::Recipients::One(peer),
+            Recipients::Many(peers) => net::Recipients::Many(peers),
+        };
+        let priority = match priority {
+            Priority::Urgent => net::Priority::Urgent,
+            Priority::Live => net::Priority::Live,
+            Priority::Bulk => net::Priority::Bulk,
+        };
+        self.shared.network.send(to, priority, messages.iter().map(Message::encode).collect());
+    }
+
+    fn write(&mut self, record: Record) {
+        let ledger = self.machine.validator().ledger();
+        let is_tip = matches!(&record, Record::Final { block, .. } if block.header() == ledger.tip());
+        self.disk_tasks.push(Task::Write(record));
+        // Only here is the ledger known to be that of the last final block in the log.
+        if is_tip && self.shared.disk.take_checkpoint_request() {
+            self.disk_tasks.push(Task::Checkpoint(ledger.snapshot()));
+        }
+    }
+
+    fn announce(&mut self, block: Arc<Block>, proof: Arc<FinalityProof>) -> Result<()> {
+        let (header, hash, at) = (*block.header(), block.id().hash, Instant::now());
+        let rounds = if matches!(proof.finality, Finality::OneRound(_)) { 1 } else { 2 };
+        let direct = proof.descendants.is_empty();
+        self.shared.progress.announced.store(header.height, SeqCst);
+        self.notify(Notice::Final { block, proof, at })?;
+
+        self.shared.metrics.count_block(&header, rounds, direct);
+        let finality_ms = self.stages.finalized(header.slot, at).map(|time| time.as_millis() as u64);
+        self.publish(api::Event::Final { header, hash, rounds, direct, finality_ms });
+        Ok(())
+    }
+
+    fn note(&mut self, note: Note) {
+        if let Some(watch) = &mut self.watch_notes {
+            watch(&note);
+        }
+        self.stages.note(&note);
+        match note {
+            Note::Phase(phase) => {
+                tracing::info!(?phase, height = self.shared.height(), "entered a new phase");
+                self.shared.progress.caught_up.store(phase != Phase::CatchingUp, SeqCst);
+            }
+            Note::Certified(certificate) => {
+                self.publish(api::Event::Certificate { certificate: *certificate })
+            }
+            Note::Count(counter, amount) => self.shared.metrics.count(counter, amount),
+            Note::Culprit(validator) => {
+                tracing::warn!(validator, "this validator sent a bad signature, and is now ignored");
+                self.shared.metrics.culprits.inc();
+            }
+            _ => {}
+        }
+    }
+
+    fn notify(&self, notice: Notice) -> Result<()> {
+        match self.notices.try_send(notice) {
+            Err(TrySendError::Full(_)) => {
+                bail!("the API's thread is stuck; this is a bug, so please report it")
+            }
+            // The API stops first.
+            Ok(()) | Err(TrySendError::Closed(_)) => Ok(()),
+        }
+    }
+
+    fn publish(&self, event: api::Event) {
+        // It fails only if nobody is watching.
+        let _ = self.shared.progress.events.send(Arc::new(event));
+    }
+}

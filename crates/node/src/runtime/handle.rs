@@ -1,0 +1,133 @@
+//! What the threads share, and all that the API may do to a running validator.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use tidewater_api::{Code, Problem};
+use tidewater_chain::{Batch, Block, Chain, Evidence, FinalityProof, Height, ValidatorId};
+use tidewater_net::Network;
+use tidewater_store::Archive;
+use tidewater_validator::{Admission, Event, Time, Validator};
+use tokio::sync::{broadcast, oneshot, watch};
+use tokio::time::timeout;
+
+use super::disk::Disk;
+use super::inbox::{Inbox, Input};
+use super::jobs::Jobs;
+use super::reader::{Reader, report_failure};
+use crate::metrics::{Gauges, Metrics};
+
+/// How long a client waits for the core or the disk before it is told to come back.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// When to come back, where nothing better is known.
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// How far a watcher of events may fall behind before it is cut off.
+const MAX_UNREAD_EVENTS: usize = 256;
+
+/// What the core tells the API, in the order in which it happened.
+pub(crate) enum Notice {
+    Admitted { ticket: u64, verdicts: Vec<Admission> },
+    Final { block: Arc<Block>, proof: Arc<FinalityProof>, at: Instant },
+}
+
+/// How far the validator has come.
+pub(super) struct Progress {
+    pub(super) caught_up: AtomicBool,
+    /// The last block for which a receipt may have been given.
+    pub(super) announced: AtomicU64,
+    /// The last block that the archive can prove final. It trails `announced` by milliseconds.
+    pub(super) archived: watch::Sender<Height>,
+    pub(super) events: broadcast::Sender<Arc<tidewater_api::Event>>,
+}
+
+impl Progress {
+    pub(super) fn new(height: Height) -> Self {
+        let (archived, events) = (watch::Sender::new(height), broadcast::Sender::new(MAX_UNREAD_EVENTS));
+        Self { caught_up: false.into(), announced: height.into(), archived, events }
+    }
+}
+
+pub(crate) struct Handle {
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) me: ValidatorId,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(super) archive: Archive,
+    pub(super) network: Network,
+    pub(super) progress: Progress,
+    pub(super) inbox: Arc<Inbox>,
+    pub(super) disk: Disk,
+    pub(super) jobs: Jobs,
+    pub(super) reader: Reader,
+}
+
+impl Handle {
+    pub(crate) fn is_caught_up(&self) -> bool {
+        self.progress.caught_up.load(SeqCst)
+    }
+
+    /// The height of the last final block. No read may answer from an earlier one.
+    pub(crate) fn height(&self) -> Height {
+        self.progress.announced.load(SeqCst)
+    }
+
+    pub(crate) fn evidence(&self) -> Vec<Evidence> {
+        self.archive.evidence()
+    }
+
+    pub(crate) fn events(&self) -> broadcast::Receiver<Arc<tidewater_api::Event>> {
+        self.progress.events.subscribe()
+    }
+
+    /// Hands the machine transfers whose signatures are good. Unless this says no, a [`Notice::Admitted`] follows.
+    pub(crate) fn submit(&self, ticket: u64, batch: Batch) -> bool {
+        self.inbox.offer(Input::Event(Event::Submit { ticket, batch: Arc::new(batch) }))
+    }
+
+    /// Runs `question`, which must be quick, on the core thread.
+    pub(crate) async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Validator, Time) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let (reply, answer) = oneshot::channel();
+        // If it is refused, `reply` is dropped with it.
+        self.inbox
+            .offer(Input::Question(Box::new(|validator, now| drop(reply.send(question(validator, now))))));
+        timeout(PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(Code::Busy.into())
+    }
+
+    /// Waits, however long it takes, until the archive can prove the block at `height`. Returns how far it can.
+    pub(crate) async fn archived(&self, height: Height) -> Height {
+        let mut archived = self.progress.archived.subscribe();
+        archived.wait_for(|&reached| reached >= height).await.map_or(0, |reached| *reached)
+    }
+
+    /// Runs `read` on a thread that may block, once the archive holds the block at `height`.
+    pub(crate) async fn read<T: Send + 'static>(
+        &self,
+        height: Height,
+        read: impl FnOnce(&Archive) -> Result<T, tidewater_store::Error> + Send + 'static,
+    ) -> Result<T, Problem> {
+        timeout(PATIENCE, self.archived(height)).await.map_err(|_| Code::Busy)?;
+        let (archive, (reply, answer)) = (self.archive.clone(), oneshot::channel());
+        // Work for a client that has left is skipped.
+        tokio::task::spawn_blocking(move || (!reply.is_closed()).then(|| drop(reply.send(read(&archive)))));
+        let outcome = timeout(PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(Code::Busy)?;
+        outcome.map_err(|error| {
+            report_failure(&error, &self.inbox);
+            Code::Unavailable.into()
+        })
+    }
+
+    /// The metrics, as Prometheus reads them. They are served even if the core does not answer.
+    pub(crate) async fn scrape(&self) -> String {
+        let status = self.ask(Validator::status).await.ok();
+        self.metrics.render(&Gauges {
+            status,
+            total_stake: self.chain.committee(0).total(),
+            network: self.network.stats(),
+            disk_backlog_bytes: self.disk.backlog_bytes(),
+            job_backlog: self.jobs.backlog(),
+        })
+    }
+}

@@ -1,0 +1,109 @@
+//! Everything that waits for the core thread.
+
+use std::collections::VecDeque;
+use std::iter;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tidewater_chain::ValidatorId;
+use tidewater_validator::{Event, Message, Priority, Time, Validator};
+
+use super::fair_queue::FairQueue;
+use super::mailbox::Mailbox;
+use crate::metrics::Metrics;
+
+struct Class {
+    label: &'static str,
+    capacity: usize,
+    /// How many are handled before the next class has its turn. Strict priority would let a flood of votes from
+    /// one peer starve every block.
+    per_turn: usize,
+}
+
+/// In the order of [`Priority`].
+const CLASSES: [Class; 3] = [
+    Class { label: "urgent", capacity: 32_768, per_turn: 256 },
+    Class { label: "live", capacity: 32_768, per_turn: 128 },
+    Class { label: "bulk", capacity: 16_384, per_turn: 32 },
+];
+const CLIENTS: Class = Class { label: "clients", capacity: 1024, per_turn: 8 };
+
+pub(super) type Question = Box<dyn FnOnce(&Validator, Time) + Send>;
+
+#[allow(clippy::large_enum_variant, reason = "nearly every input is an event")]
+pub(super) enum Input {
+    Event(Event),
+    Question(Question),
+}
+
+struct Queues {
+    /// Results of what the machine asked for. None may be lost, and it asks for a bounded amount.
+    results: Vec<Event>,
+    messages: [FairQueue<Message>; 3],
+    clients: VecDeque<Input>,
+}
+
+pub(super) struct Inbox {
+    queues: Mailbox<Queues>,
+    metrics: Arc<Metrics>,
+}
+
+impl Inbox {
+    pub(super) fn new(peers: usize, metrics: Arc<Metrics>) -> Self {
+        let messages = CLASSES.map(|class| FairQueue::new(peers, class.capacity));
+        Self {
+            queues: Mailbox::new(Queues { results: Vec::new(), messages, clients: VecDeque::new() }),
+            metrics,
+        }
+    }
+
+    /// Decodes and queues what the network has received.
+    pub(super) fn deliver(&self, datagrams: Vec<(ValidatorId, Bytes)>) {
+        let received = datagrams.len();
+        let decode = |(from, bytes)| Some((from, Message::decode(bytes)?));
+        let messages: Vec<_> = datagrams.into_iter().filter_map(decode).collect();
+        self.metrics.count_drops("undecodable", received - messages.len());
+        let mut dropped = [0; CLASSES.len()];
+        self.queues.put(|queues| {
+            for (from, message) in messages {
+                let class = message.priority() as usize;
+                dropped[class] += usize::from(!queues.messages[class].push(from, message));
+            }
+        });
+        for (class, count) in CLASSES.iter().zip(dropped) {
+            self.metrics.count_drops(class.label, count);
+        }
+    }
+
+    pub(super) fn report(&self, result: Event) {
+        self.queues.put(|queues| queues.results.push(result));
+    }
+
+    /// Queues a client's input, if there is room.
+    pub(super) fn offer(&self, input: Input) -> bool {
+        let taken = self.queues.put(|Queues { clients, .. }| {
+            (clients.len() < CLIENTS.capacity).then(|| clients.push_back(input)).is_some()
+        });
+        self.metrics.count_drops(CLIENTS.label, usize::from(!taken));
+        taken
+    }
+
+    /// Waits until `deadline` for a turn's inputs, the most urgent first, leaving messages below `lowest` queued.
+    /// Returns whether the inbox is still open.
+    pub(super) fn next_turn(&self, deadline: Instant, lowest: Priority, turn: &mut Vec<Input>) -> bool {
+        self.queues.take_until(deadline, |Queues { results, messages, clients }| {
+            turn.extend(results.drain(..).map(Input::Event));
+            for (queue, class) in messages.iter_mut().zip(&CLASSES).take(lowest as usize + 1) {
+                let taken = iter::from_fn(|| queue.pop()).take(class.per_turn);
+                turn.extend(taken.map(|(from, message)| Input::Event(Event::Message { from, message })));
+            }
+            turn.extend(iter::from_fn(|| clients.pop_front()).take(CLIENTS.per_turn));
+            !turn.is_empty()
+        })
+    }
+
+    pub(super) fn close(&self) {
+        self.queues.close();
+    }
+}

@@ -1,0 +1,111 @@
+//! The threads around the state machine.
+
+mod core;
+mod disk;
+mod fair_queue;
+mod handle;
+mod inbox;
+mod jobs;
+mod mailbox;
+mod reader;
+
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use anyhow::Result;
+use tidewater_chain::{Chain, ValidatorId};
+use tidewater_net::{Network, Wire};
+use tidewater_store::{Archive, Log};
+use tidewater_validator::Machine;
+use tokio::sync::mpsc;
+
+use self::core::Core;
+use self::disk::Disk;
+use self::handle::Progress;
+pub(crate) use self::handle::{Handle, Notice, RETRY_AFTER};
+use self::inbox::Inbox;
+use self::jobs::Jobs;
+use self::reader::Reader;
+use crate::halt::Halt;
+use crate::hooks::WatchNotes;
+use crate::metrics::Metrics;
+
+/// The API takes notices as fast as they come. So many unread means that its thread is stuck.
+const MAX_NOTICES: usize = 16_384;
+
+/// What a runtime is made of.
+pub(crate) struct Parts {
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) me: ValidatorId,
+    pub(crate) machine: Box<dyn Machine>,
+    pub(crate) log: Log,
+    pub(crate) archive: Archive,
+    pub(crate) wire: Arc<dyn Wire>,
+    pub(crate) links: tidewater_net::Config,
+    pub(crate) workers: usize,
+    pub(crate) notes: Option<WatchNotes>,
+}
+
+/// The running threads. Dropping it stops them.
+pub(crate) struct Runtime {
+    handle: Arc<Handle>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Runtime {
+    pub(crate) fn start(parts: Parts, halt: &Arc<Halt>) -> Result<(Self, mpsc::Receiver<Notice>)> {
+        let Parts { chain, me, machine, log, archive, wire, links, workers, notes } = parts;
+        let metrics = Arc::new(Metrics::new());
+        let inbox = Arc::new(Inbox::new(links.peers.len(), metrics.clone()));
+        let network = Network::start(links, wire, {
+            let inbox = inbox.clone();
+            move |datagrams| inbox.deliver(datagrams)
+        })?;
+        let progress = Progress::new(archive.height());
+        let (disk, jobs, reader) = (Disk::default(), Jobs::default(), Reader::default());
+        let handle =
+            Arc::new(Handle { chain, me, archive, metrics, network, progress, inbox, disk, jobs, reader });
+
+        let (notify, notices) = mpsc::channel(MAX_NOTICES);
+        let core = Core::new(machine, handle.clone(), notify, notes);
+        let mut runtime = Self { handle, threads: Vec::new() };
+        runtime
+            .spawn(halt, "disk", |it| it.disk.serve(log, &it.inbox, &it.progress.archived, &it.metrics))?;
+        runtime.spawn(halt, "reader", |it| it.reader.serve(&it.archive, &it.inbox))?;
+        runtime.spawn(halt, "votes", |it| it.jobs.votes.serve(&it.chain, &it.inbox))?;
+        for _ in 0..workers {
+            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&it.chain, &it.inbox))?;
+        }
+        runtime.spawn(halt, "core", |_| core.run())?;
+        Ok((runtime, notices))
+    }
+
+    pub(crate) fn handle(&self) -> Arc<Handle> {
+        self.handle.clone()
+    }
+
+    fn spawn(
+        &mut self,
+        halt: &Arc<Halt>,
+        name: &'static str,
+        work: impl FnOnce(&Handle) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let handle = self.handle();
+        self.threads.push(halt.spawn(name, move || work(&handle))?);
+        Ok(())
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        let Handle { inbox, disk, jobs, reader, .. } = &*self.handle;
+        inbox.close();
+        jobs.close();
+        reader.close();
+        disk.close();
+        for thread in self.threads.drain(..) {
+            // A failure has already been reported through `Halt`.
+            let _ = thread.join();
+        }
+    }
+}

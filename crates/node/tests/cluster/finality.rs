@@ -1,0 +1,172 @@
+//! Transfers become final, and every way of asking agrees.
+
+use std::collections::HashMap;
+use std::fs;
+
+use axum::body::Body;
+use futures_util::StreamExt;
+use tidewater_api::{Account, Code, FinalBlock, SlotStatus, StreamEvent, TransferStatus, write_line};
+use tidewater_chain::{Receipt, SlotOutcome, Transfer};
+
+use crate::harness::{Cluster, Reply};
+
+#[track_caller]
+fn receipt(cluster: &Cluster, reply: &Reply) -> Receipt {
+    let TransferStatus::Final { id, receipt } = reply.json() else { panic!("not final: {reply:?}") };
+    receipt.verify(&*cluster.test.chain).unwrap();
+    assert_eq!(id, receipt.transfer.id(&cluster.test.chain.id()));
+    *receipt
+}
+
+async fn balance(cluster: &Cluster, id: usize, transfer: &Transfer) -> u64 {
+    cluster.get(id, &format!("/v1/accounts/{}", transfer.payment.receiver)).await.json::<Account>().balance
+}
+
+#[tokio::test]
+async fn a_transfer_is_paid_once_and_reads_never_trail_its_receipt() {
+    let cluster = Cluster::running(4).await;
+    for id in 0..4 {
+        let transfer = cluster.transfer(id, id as u64, 10).await;
+        let first = receipt(&cluster, &cluster.submit(id, &transfer).await);
+        let (header, transfer_id) = (first.block.header, transfer.id(&cluster.test.chain.id()));
+        assert_eq!(first.transfer, transfer);
+
+        let paths = [
+            format!("/v1/transfers/{transfer_id}"),
+            format!("/v1/blocks/{}", header.height),
+            format!("/v1/slots/{}", header.slot),
+        ];
+        let (paid, found, block, slot) = tokio::join!(
+            balance(&cluster, id, &transfer),
+            cluster.get(id, &paths[0]),
+            cluster.get(id, &paths[1]),
+            cluster.get(id, &paths[2])
+        );
+        assert_eq!(paid, 10 * (id as u64 + 1));
+        assert_eq!(receipt(&cluster, &found).block.header, header);
+        assert_eq!(block.json::<FinalBlock>().transfers.unwrap()[first.index as usize], transfer);
+        assert!(matches!(slot.json(), SlotStatus::Final { proof, .. } if proof.header == header));
+
+        let again = receipt(&cluster, &cluster.submit((id + 1) % 4, &transfer).await);
+        assert_eq!((again.block.header, again.index), (header, first.index));
+    }
+}
+
+#[tokio::test]
+async fn a_stream_answers_every_line_once() {
+    let cluster = Cluster::running(4).await;
+    let (chain, expires) = (&cluster.test.chain, cluster.transfer(0, 0, 1).await.payment.expires);
+    let good: Vec<_> = (0..1000).map(|k| cluster.test.transfer(k % 16, 100, 1, k.into(), expires)).collect();
+    let forged = Transfer { signature: good[1].signature, ..good[0] };
+    let (expired, unfunded) =
+        (cluster.test.transfer(0, 100, 1, 0, 1), cluster.test.transfer(99, 0, 1, 0, expires));
+    let mut body = b"nonsense\n".to_vec();
+    [forged, expired, unfunded]
+        .iter()
+        .chain(&good)
+        .chain(&good[..10])
+        .for_each(|line| write_line(line, &mut body));
+
+    let sent: HashMap<_, _> = good.iter().map(|transfer| (transfer.id(&chain.id()), transfer)).collect();
+    // The first two race each other and finality. The last finds everything final already.
+    let stream = |id| cluster.send(id, "POST", "/v1/transfers/stream", body.clone());
+    let (first, second) = tokio::join!(stream(0), stream(1));
+    for reply in [first, second, stream(0).await] {
+        let (mut header, mut finals, mut others) = (None, HashMap::<_, u32>::new(), Vec::new());
+        for event in reply.lines() {
+            match event {
+                StreamEvent::Block { proof } => header = proof.verify(&**chain).map(|_| proof.header).ok(),
+                StreamEvent::Final(at) => {
+                    header.unwrap().check_inclusion(sent[&at.id], at.index, &at.path).unwrap();
+                    *finals.entry(at.id).or_default() += 1;
+                }
+                StreamEvent::Expired { id } if id == expired.id(&chain.id()) => {
+                    others.push((3, Code::Expired))
+                }
+                StreamEvent::Expired { id } => panic!("{id} has not expired"),
+                StreamEvent::Rejected(rejection) => others.push((rejection.line, rejection.code)),
+                StreamEvent::Heartbeat { .. } => {}
+            }
+        }
+        others.sort();
+        assert_eq!(
+            others,
+            [(1, Code::Malformed), (2, Code::BadSignature), (3, Code::Expired), (4, Code::InsufficientFunds)]
+        );
+        assert_eq!((finals.len(), finals.values().sum::<u32>()), (1000, 1010));
+    }
+    assert_eq!(balance(&cluster, 0, &good[0]).await, 1000);
+}
+
+#[tokio::test]
+async fn expired_and_final_never_disagree_at_the_last_height() {
+    let cluster = Cluster::running(4).await;
+    let height = cluster.wait_for(0, |_| true).await.height;
+    let race = (0..8).map(async |ahead| {
+        let transfer = cluster.test.transfer(0, 100, 1, 0, height + ahead);
+        (transfer, cluster.submit(0, &transfer).await)
+    });
+    let answers = futures_util::future::join_all(race).await;
+    cluster.wait_for(1, |status| status.height > height + 8).await;
+    for (transfer, first) in answers {
+        let later = cluster.submit(1, &transfer).await;
+        match first.0.status().is_success() {
+            true => {
+                assert_eq!(receipt(&cluster, &first).block.header, receipt(&cluster, &later).block.header)
+            }
+            false => assert_eq!((first.code(), later.code()), (Code::Expired, Code::Expired)),
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_chain_goes_on_without_a_validator_which_then_catches_up_from_nothing() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.stop(3);
+    fs::remove_dir_all(&cluster.configs[3].data_dir).unwrap();
+    let transfer = cluster.transfer(0, 0, 7).await;
+    let header = receipt(&cluster, &cluster.submit(0, &transfer).await).block.header;
+    let tip = cluster.wait_for(0, |status| status.slot > status.height).await;
+
+    cluster.start(3);
+    cluster.wait_for(3, |status| status.healthy && status.height >= tip.height).await;
+    assert_eq!(receipt(&cluster, &cluster.submit(3, &transfer).await).block.header, header);
+    let mut blocks = 0;
+    for slot in 1..=tip.slot {
+        let (proof, is_final) = match cluster.get(3, &format!("/v1/slots/{slot}")).await.json() {
+            SlotStatus::Final { proof, .. } => (proof, true),
+            SlotStatus::Skipped { proof, .. } => (proof, false),
+            SlotStatus::Undecided { .. } => panic!("slot {slot} is decided"),
+        };
+        assert_eq!(proof.verify_slot(slot, &*cluster.test.chain).unwrap() != SlotOutcome::Skipped, is_final);
+        blocks += u64::from(is_final);
+    }
+    assert_eq!(blocks, tip.height);
+}
+
+#[tokio::test]
+async fn all_restart_and_the_block_stream_has_no_gap() {
+    let mut cluster = Cluster::running(4).await;
+    let before = cluster.transfer(0, 0, 1).await;
+    receipt(&cluster, &cluster.submit(0, &before).await);
+    (0..4).for_each(|id| cluster.stop(id));
+    (0..4).for_each(|id| cluster.start(id));
+    cluster.wait_for(2, |status| status.healthy).await;
+
+    let mut stream =
+        cluster.open(2, "GET", "/v1/blocks?from=1", Body::empty()).await.into_body().into_data_stream();
+    let after = cluster.transfer(2, 1, 2).await;
+    let last = receipt(&cluster, &cluster.submit(2, &after).await).block.header.height;
+    let mut bytes = Vec::new();
+    while memchr::memchr_iter(b'\n', &bytes).count() < last as usize {
+        bytes.extend(stream.next().await.unwrap().unwrap());
+    }
+    let (mut parent, mut transfers) = (cluster.test.chain.genesis_block(), Vec::new());
+    for block in serde_json::Deserializer::from_slice(&bytes).into_iter::<FinalBlock>().take(last as usize) {
+        let block = block.unwrap();
+        assert_eq!(block.proof.header.parent, parent);
+        parent = block.proof.verify(&*cluster.test.chain).unwrap();
+        transfers.extend(block.transfers.unwrap());
+    }
+    assert_eq!(transfers, [before, after]);
+}

@@ -1,0 +1,152 @@
+//! Real validators in this process, with real sockets and disks.
+
+use std::fs;
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes, to_bytes};
+use axum::http::{Request, Response};
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::TokioExecutor;
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+use tidewater_api::{Code, PROBLEM_JSON, Problem, Status};
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Chain, Entry, LinkKey, Member, Parameters, Transfer, ValidatorKeys};
+use tidewater_node::{Config, Hooks, Node, init, write_seed};
+
+/// Only a hang takes this long.
+const DEADLINE: Duration = Duration::from_secs(120);
+
+pub(crate) struct Cluster {
+    nodes: Vec<Option<Node>>,
+    pub(crate) configs: Vec<Config>,
+    pub(crate) test: TestChain,
+    _dir: TempDir,
+}
+
+impl Cluster {
+    /// The files of `size` validators of equal stake, none of them running.
+    pub(crate) fn new(size: u8) -> Self {
+        let (dir, mut test) = (tempfile::tempdir().unwrap(), TestChain::new(&[1]));
+        let sockets: Vec<_> = (0..size).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
+        let mut genesis = test.chain.genesis().clone();
+        genesis.parameters = Parameters { slot_ms: 100, ..Parameters::default() };
+        genesis.validators.clear();
+        let mut configs = Vec::new();
+        for (id, socket) in (0..size).zip(&sockets) {
+            let (keys, address) = (ValidatorKeys::from_seed(&[id; 32]), socket.local_addr().unwrap());
+            let link_key = LinkKey(tidewater_net::link_public_key(&keys.link_secret()));
+            let entry = Entry::new(&keys, format!("v{id}"), address.to_string(), link_key);
+            genesis.validators.push(Member { stake: 1, entry });
+            configs.push(Config {
+                genesis: dir.path().join("genesis.json"),
+                accounts: dir.path().join("accounts.bin"),
+                key: dir.path().join(format!("{id}.key")),
+                data_dir: dir.path().join(format!("{id}")),
+                listen: Some(address),
+                api: "127.0.0.1:0".parse().unwrap(),
+                workers: Some(1),
+                ..Config::default()
+            });
+            write_seed(&configs[usize::from(id)].key, &[id; 32]).unwrap();
+        }
+        let accounts = test.allocations.iter().flat_map(|allocation| borsh::to_vec(allocation).unwrap());
+        fs::write(&configs[0].accounts, accounts.collect::<Vec<_>>()).unwrap();
+        fs::write(&configs[0].genesis, serde_json::to_vec(&genesis).unwrap()).unwrap();
+        configs.iter().for_each(|config| init(config).unwrap());
+        test.chain = Arc::new(Chain::new(genesis).unwrap());
+        Self { nodes: (0..size).map(|_| None).collect(), configs, test, _dir: dir }
+    }
+
+    /// A chain on which blocks have become final at every validator.
+    pub(crate) async fn running(size: u8) -> Self {
+        let mut cluster = Self::new(size);
+        (0..size.into()).for_each(|id| cluster.start(id));
+        for id in 0..size.into() {
+            cluster.wait_for(id, |status| status.healthy && status.height > 1).await;
+        }
+        cluster
+    }
+
+    pub(crate) fn start(&mut self, id: usize) {
+        self.nodes[id] = Some(Node::start(&self.configs[id], Hooks::default()).unwrap());
+    }
+
+    pub(crate) fn stop(&mut self, id: usize) {
+        self.nodes[id].take().unwrap().stop().unwrap();
+    }
+
+    pub(crate) fn node(&self, id: usize) -> &Node {
+        self.nodes[id].as_ref().unwrap()
+    }
+
+    pub(crate) async fn wait_for(&self, id: usize, wanted: impl Fn(&Status) -> bool) -> Status {
+        let deadline = std::time::Instant::now() + DEADLINE;
+        loop {
+            let status = self.get(id, "/v1/status").await.json();
+            if wanted(&status) {
+                return status;
+            }
+            assert!(std::time::Instant::now() < deadline, "stuck at {status:?}");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    /// A transfer to account 100 that stays valid for as long as it can.
+    pub(crate) async fn transfer(&self, id: usize, sender: u64, amount: u64) -> Transfer {
+        let height = self.wait_for(id, |_| true).await.height;
+        self.test.transfer(sender, 100, amount, 0, height + 250)
+    }
+
+    /// Returns as soon as the head of the response has come.
+    pub(crate) async fn open(&self, id: usize, method: &str, path: &str, body: Body) -> Response<Body> {
+        let uri = format!("http://{}{path}", self.node(id).api_address());
+        let request = Request::builder().method(method).uri(uri).body(body).unwrap();
+        Client::builder(TokioExecutor::new()).build_http().request(request).await.unwrap().map(Body::new)
+    }
+
+    pub(crate) async fn send(&self, id: usize, method: &str, path: &str, body: impl Into<Body>) -> Reply {
+        let (head, body) = self.open(id, method, path, body.into()).await.into_parts();
+        let body = tokio::time::timeout(DEADLINE, to_bytes(body, usize::MAX)).await.unwrap().unwrap();
+        Reply(Response::from_parts(head, body))
+    }
+
+    pub(crate) async fn get(&self, id: usize, path: &str) -> Reply {
+        self.send(id, "GET", path, ()).await
+    }
+
+    pub(crate) async fn submit(&self, id: usize, transfer: &Transfer) -> Reply {
+        self.send(id, "POST", "/v1/transfers?wait_ms=60000", serde_json::to_vec(transfer).unwrap()).await
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Reply(pub(crate) Response<Bytes>);
+
+impl Reply {
+    #[track_caller]
+    pub(crate) fn json<T: DeserializeOwned>(&self) -> T {
+        assert!(self.0.status().is_success(), "{self:?}");
+        serde_json::from_slice(self.0.body()).unwrap()
+    }
+
+    #[track_caller]
+    pub(crate) fn lines<T: DeserializeOwned>(&self) -> Vec<T> {
+        assert!(self.0.status().is_success(), "{self:?}");
+        serde_json::Deserializer::from_slice(self.0.body()).into_iter().map(Result::unwrap).collect()
+    }
+
+    /// The code of the problem that this must be.
+    #[track_caller]
+    pub(crate) fn code(&self) -> Code {
+        let headers = self.0.headers();
+        assert_eq!(headers["content-type"], PROBLEM_JSON, "{self:?}");
+        assert_eq!(headers["access-control-allow-origin"], "*");
+        let problem: Problem = serde_json::from_slice(self.0.body()).unwrap();
+        assert_eq!(problem.status, self.0.status().as_u16());
+        assert_eq!(problem.code.is_transient(), headers.contains_key("retry-after"));
+        problem.code
+    }
+}

@@ -1,0 +1,5 @@
+//! The node from outside: real validators, real sockets, real disks.
+
+mod finality;
+mod harness;
+mod refusals;

@@ -1,0 +1,126 @@
+//! Bad requests and bad set-ups get errors that say what to do.
+
+use std::io::{ErrorKind, Write};
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+use tidewater_api::{Code, TransferStatus};
+use tidewater_chain::Transfer;
+use tidewater_node::{Config, Hooks, Node, write_seed};
+
+use crate::harness::Cluster;
+
+#[tokio::test]
+async fn every_error_is_a_problem() {
+    let cluster = Cluster::running(1).await;
+    let long = "x".repeat(5000);
+    let requests = [
+        ("GET", "/v2", "", Code::NotFound),
+        ("GET", "/v1/blocks/0", "", Code::NotFound),
+        ("GET", "/v1/blocks/18446744073709551615", "", Code::NotFound),
+        ("DELETE", "/v1/status", "", Code::MethodNotAllowed),
+        ("GET", "/v1/blocks", "", Code::Malformed),
+        ("GET", "/v1/slots/-1", "", Code::Malformed),
+        ("GET", "/v1/accounts/%ff", "", Code::Malformed),
+        ("POST", "/v1/transfers", "{}", Code::Malformed),
+        ("POST", "/v1/transfers?wait_ms=soon", "{}", Code::Malformed),
+        ("POST", "/v1/transfers", &long, Code::TooLarge),
+    ];
+    for (method, path, body, code) in requests {
+        assert_eq!(cluster.send(0, method, path, body.to_owned()).await.code(), code, "{method} {path}");
+    }
+    assert!(cluster.send(0, "DELETE", "/v1/status", ()).await.0.headers().contains_key("allow"));
+
+    let (good, zero) = (cluster.transfer(0, 0, 1).await, cluster.transfer(0, 0, 0).await);
+    let transfers = [
+        (Transfer { signature: zero.signature, ..good }, Code::BadSignature),
+        (zero, Code::ZeroAmount),
+        (cluster.transfer(0, 0, u64::MAX).await, Code::InsufficientFunds),
+        (cluster.test.transfer(0, 1, 1, 0, u64::MAX), Code::TooEarly),
+        (cluster.test.transfer(0, 1, 1, 0, 0), Code::Expired),
+    ];
+    for (transfer, code) in transfers {
+        assert_eq!(cluster.submit(0, &transfer).await.code(), code);
+    }
+}
+
+#[tokio::test]
+async fn a_validator_that_hears_nobody_says_only_that() {
+    let mut cluster = Cluster::new(4);
+    cluster.start(0);
+    for path in ["/health", "/v1/slots/1", "/v1/blocks?from=1", "/v1/evidence"] {
+        assert_eq!(cluster.get(0, path).await.code(), Code::CatchingUp, "{path}");
+    }
+    for path in ["/", "/metrics", "/openapi.json", "/v1/status", "/v1/genesis", "/v1/validators"] {
+        assert_eq!(cluster.get(0, path).await.0.status(), 200, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn in_a_stall_a_transfer_is_pending() {
+    let mut cluster = Cluster::running(2).await;
+    cluster.stop(1);
+    let transfer = cluster.transfer(0, 0, 1).await;
+    let id = transfer.id(&cluster.test.chain.id());
+    let path = format!("/v1/transfers/{id}");
+    assert_eq!(cluster.get(0, &path).await.json::<TransferStatus>(), TransferStatus::Unknown { id });
+    let reply =
+        cluster.send(0, "POST", "/v1/transfers?wait_ms=0", serde_json::to_vec(&transfer).unwrap()).await;
+    assert_eq!(reply.0.status(), 202);
+    assert_eq!(cluster.get(0, &path).await.json::<TransferStatus>(), TransferStatus::Pending { id });
+    cluster.wait_for(0, |status| !status.healthy).await;
+    assert_eq!(cluster.get(0, "/health").await.0.status(), 503);
+}
+
+#[tokio::test]
+async fn the_description_defines_all_that_it_refers_to() {
+    let mut cluster = Cluster::new(1);
+    cluster.start(0);
+    let description: Value = cluster.get(0, "/openapi.json").await.json();
+    let text = description.to_string();
+    let names: Vec<_> =
+        text.split("#/components/schemas/").skip(1).filter_map(|rest| rest.split('"').next()).collect();
+    assert!(names.contains(&"Receipt"));
+    for name in names {
+        assert!(description["components"]["schemas"].get(name).is_some(), "{name} is not defined");
+    }
+}
+
+#[tokio::test]
+async fn the_metrics_count_and_pass_promtool() {
+    let cluster = Cluster::running(1).await;
+    cluster.submit(0, &cluster.transfer(0, 0, 1).await).await.json::<TransferStatus>();
+    let text = cluster.get(0, "/metrics").await.0.into_body();
+    for line in ["tidewater_final_transfers_total 1\n", "tidewater_submit_to_final_seconds_count 1\n"] {
+        assert!(String::from_utf8_lossy(&text).contains(line), "{line}");
+    }
+    match Command::new("promtool").args(["check", "metrics"]).stdin(Stdio::piped()).spawn() {
+        Err(error) if error.kind() == ErrorKind::NotFound => eprintln!("promtool is not installed"),
+        promtool => {
+            let mut promtool = promtool.unwrap();
+            promtool.stdin.take().unwrap().write_all(&text).unwrap();
+            assert!(promtool.wait().unwrap().success());
+        }
+    }
+}
+
+#[test]
+fn a_bad_set_up_says_what_to_do() {
+    let (mut cluster, other_chain) = (Cluster::new(2), Cluster::new(3));
+    cluster.start(0);
+    let (running, free) = (&cluster.configs[0], &cluster.configs[1]);
+    let stranger = free.key.with_file_name("stranger.key");
+    write_seed(&stranger, &[9; 32]).unwrap();
+    let cases = [
+        (Config { api: cluster.node(0).api_address(), ..free.clone() }, "change `api`"),
+        (Config { listen: running.listen, ..free.clone() }, "change `listen`"),
+        (Config { key: stranger, ..free.clone() }, "use the key that"),
+        (Config { genesis: free.accounts.clone(), ..free.clone() }, "not a genesis file"),
+        (Config { data_dir: running.data_dir.clone(), ..free.clone() }, "in use"),
+        (Config { data_dir: other_chain.configs[0].data_dir.clone(), ..free.clone() }, "chain"),
+    ];
+    for (config, advice) in cases {
+        let error = format!("{:#}", Node::start(&config, Hooks::default()).err().unwrap());
+        assert!(error.contains(advice), "{error}");
+    }
+}
