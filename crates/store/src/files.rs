@@ -22,18 +22,19 @@ pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// Fills `buffer` from `offset`. What lies beyond the end of the file reads as zeros, which no checksum accepts.
-pub(crate) fn read_padded(file: &File, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
-    while !buffer.is_empty() {
-        match file.read_at(buffer, offset) {
+/// The `length` bytes at `offset`, or fewer if the file ends first. No checksum accepts those.
+pub(crate) fn read_up_to(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut done) = (vec![0; length], 0);
+    while done < length {
+        match file.read_at(&mut bytes[done..], offset + done as u64) {
             Ok(0) => break,
-            Ok(count) => (buffer, offset) = (&mut buffer[count..], offset + count as u64),
+            Ok(count) => done += count,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) => return Err(error),
         }
     }
-    buffer.fill(0);
-    Ok(())
+    bytes.truncate(done);
+    Ok(bytes)
 }
 
 /// Makes a file, or a folder's list of names, durable.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::{Context, Result};
-use crate::files::{open_or_create, read_padded};
+use crate::files::{open_or_create, read_up_to};
 use crate::seal::{checksum, seal, unseal};
 use crate::segments::{Appender, Position, Segments};
 
@@ -112,8 +112,7 @@ impl Watermark {
     }
 
     pub(crate) fn read(&self) -> Result<Position> {
-        let mut bytes = [0; Self::BYTES];
-        read_padded(&self.file, &mut bytes, 0).context("read", &self.path)?;
+        let bytes = read_up_to(&self.file, 0, Self::BYTES).context("read", &self.path)?;
         Ok(unseal(self.salt, &bytes).unwrap_or(0))
     }
 

@@ -12,7 +12,7 @@ use tidewater_chain::{BlockId, Header, Height};
 
 use crate::entry::Entry;
 use crate::error::{Context, Result};
-use crate::files::{open_or_create, read_padded};
+use crate::files::{open_or_create, read_up_to};
 use crate::folder::Label;
 use crate::seal::{seal, unseal};
 use crate::segments::Position;
@@ -44,8 +44,8 @@ impl Heights {
     /// The row, or `None` if it is damaged.
     pub(crate) fn row(&self, height: Height) -> Result<Option<Row>> {
         let read = || {
-            let mut bytes = [0; ROW_BYTES];
-            read_padded(&self.file, &mut bytes, height * ROW_BYTES as u64).context("read", &self.path)?;
+            let bytes =
+                read_up_to(&self.file, height * ROW_BYTES as u64, ROW_BYTES).context("read", &self.path)?;
             Ok(unseal(self.label.salt ^ height, &bytes))
         };
         // A read can meet a write half way. Only the second try locks, so slow readers do not hold up the log.

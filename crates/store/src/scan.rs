@@ -19,6 +19,11 @@ pub(crate) enum Found {
 /// the next start finds it too.
 pub(crate) fn settle(frames: &Frames, start: Position, watermark: Position) -> Result<Position> {
     let mut end = start.max(watermark);
+    let stored = frames.segments.extents()?.into_iter().rfind(|extent| !extent.is_empty());
+    if stored.map_or(0, |extent| extent.end) < end {
+        // It was cut short, and may have gone on beyond what we know. A skipped byte is a hole for good.
+        return Ok(end + 1);
+    }
     let mut next = end;
     while let Some((at, head)) = frames.seek(next)? {
         (end, next) = (end.max(head.synced), at + head.frame_bytes());

@@ -1,4 +1,4 @@
-//! The log's bytes: one long run, cut into files of equal size. Bytes that are missing read as zeros.
+//! The log's bytes: one long run, cut into files of equal size.
 
 use std::fs::File;
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use crate::error::{Context, Result};
-use crate::files::{self, if_present, open_or_create, read_padded, sync_path};
+use crate::files::{self, if_present, open_or_create, read_up_to, sync_path};
 
 /// A count of bytes from the start of the log.
 pub(crate) type Position = u64;
@@ -43,12 +43,15 @@ impl Segments {
         })
     }
 
+    /// The `length` bytes from `start` on, up to the first that is missing.
     pub(crate) fn read(&self, start: Position, length: usize) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; length];
+        let mut bytes = Vec::new();
         for (segment, offset, range) in self.pieces(start, length) {
             let path = self.path(segment);
-            if let Some(file) = if_present(File::open(&path)).context("open", &path)? {
-                read_padded(&file, &mut bytes[range], offset).context("read", &path)?;
+            let piece = File::open(&path).and_then(|file| read_up_to(&file, offset, range.len()));
+            bytes.extend(if_present(piece).context("read", &path)?.unwrap_or_default());
+            if bytes.len() < range.end {
+                break;
             }
         }
         Ok(bytes)
@@ -134,7 +137,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn bytes_span_segments_and_missing_ones_read_as_zeros() -> Result<()> {
+    fn bytes_span_segments_and_a_read_stops_where_they_are_missing() -> Result<()> {
         let dir = tempfile::tempdir().unwrap();
         let segments = Segments { dir: dir.path().to_owned(), segment_bytes: 10 };
         let bytes: Vec<u8> = (1..=45).collect();
@@ -145,7 +148,7 @@ mod tests {
 
         files::remove(&segments.path(1))?;
         segments.cut(23)?;
-        assert_eq!(segments.read(8, 36)?, [&[9, 10][..], &[0; 10], &[21, 22, 23], &[0; 21]].concat());
+        assert_eq!([segments.read(8, 36)?, segments.read(21, 9)?], [[9, 10], [22, 23]]);
         Appender::new(segments.clone(), 23).append(&[7; 9])?;
         assert_eq!(segments.extents()?, [0..10, 20..30, 30..32, 40..40]);
         Ok(())

@@ -10,7 +10,7 @@ use tidewater_chain::Height;
 
 use super::Key;
 use crate::error::{Context, Error, Result};
-use crate::files::{PacedFile, read_padded, remove};
+use crate::files::{PacedFile, read_up_to, remove};
 use crate::seal::{checksum, encode, seal, unseal};
 use crate::task::Closing;
 
@@ -46,7 +46,7 @@ impl Name {
     pub(crate) fn parse(text: &str) -> Option<Self> {
         let mut numbers = text.split('-').map(|number| number.parse().ok());
         let span = Span { first: numbers.next()??, last: numbers.next()?? };
-        let name = Self { span, pages: numbers.next()?? };
+        let name = Self { span, pages: numbers.next()?.filter(|&pages| pages < 1 << 50)? };
         (name.path(Path::new("")) == Path::new(text) && span.first <= span.last).then_some(name)
     }
 
@@ -78,9 +78,8 @@ impl Run {
     }
 
     pub(crate) fn page(&self, page: u64) -> Result<Page> {
-        let mut bytes = [0; PAGE_BYTES];
-        read_padded(&self.file, &mut bytes, page.saturating_mul(PAGE_BYTES as u64))
-            .context("read", &self.path)?;
+        let bytes =
+            read_up_to(&self.file, page * PAGE_BYTES as u64, PAGE_BYTES).context("read", &self.path)?;
         unseal(page_seed(self.salt, self.name.span, page), &bytes).ok_or(Error::Reindexing)
     }
 

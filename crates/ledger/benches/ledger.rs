@@ -1,0 +1,89 @@
+//! Full blocks on a large ledger: `cargo bench -p tidewater-ledger -- [ACCOUNTS] [BLOCKS]`.
+//!
+//! The worst block matters as much as the mean, and the state has to build up, so this is one long run.
+
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Zipf;
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::*;
+use tidewater_ledger::Ledger;
+
+const BLOCKS_PER_SNAPSHOT: u64 = 100;
+
+fn address(account: u64) -> Address {
+    Address(Hash::of(&[&account.to_le_bytes()]).0)
+}
+
+fn block(chain: &Chain, parent: &Header, random: &mut SmallRng) -> Block {
+    let accounts = chain.genesis().accounts.count;
+    let [senders, receivers] = [0.6, 1.1].map(|skew| Zipf::new(accounts as f64, skew).unwrap());
+    // Scatters the ranks, so that busy accounts are not neighbours in memory.
+    let account = |rank: f64| address(rank as u64 * 2_654_435_761 % accounts);
+    let transfers = (0..MAX_BLOCK_TRANSFERS).map(|_| {
+        let (sender, receiver) = (account(random.sample(senders)), account(random.sample(receivers)));
+        let expires = parent.height + MAX_VALIDITY_BLOCKS - random.random_range(0..3);
+        let payment = Payment { sender, receiver, amount: 1, reference: Reference(random.random()), expires };
+        Transfer { payment, signature: Signature([0; 64]) }
+    });
+    let body = Body::from(&Batch::new(&chain.id(), transfers.collect()));
+    Block::seal(&chain.id(), parent.slot + 1, parent, 1, body)
+}
+
+fn timed<T>(times: &mut Vec<Duration>, work: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = work();
+    times.push(start.elapsed());
+    result
+}
+
+fn memory() -> String {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    status.lines().filter(|line| line.starts_with("VmRSS")).collect()
+}
+
+fn main() {
+    let mut numbers = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
+    let (count, blocks) = (numbers.next().unwrap_or(10_000_000), numbers.next().unwrap_or(600));
+    let allocations: Vec<_> =
+        (0..count).map(|n| Allocation { address: address(n), balance: 1 << 30 }).collect();
+    let accounts = Accounts::of(allocations.iter().copied()).unwrap();
+    let chain = Chain::reopen(Genesis { accounts, ..TestChain::new(&[1]).chain.genesis().clone() }).unwrap();
+
+    let [mut opening, mut applying, mut finalizing, mut after_snapshot] = [const { Vec::new() }; 4];
+    let mut ledger = timed(&mut opening, || Ledger::genesis(&chain, allocations, 1).unwrap());
+    let mut random = SmallRng::seed_from_u64(1);
+    // Each block is executed on a parent that is not yet final, as in a validator.
+    let mut parent = block(&chain, &Header::GENESIS, &mut random);
+    ledger.finalize(&parent).unwrap();
+    for height in 2..=blocks {
+        let child = block(&chain, parent.header(), &mut random);
+        timed(&mut applying, || {
+            let mut draft = ledger.begin(parent.id()).unwrap();
+            for (id, transfer) in child.body().ids().iter().zip(child.body().transfers()) {
+                ledger.apply(&mut draft, id, &transfer.payment).unwrap();
+            }
+            ledger.insert(draft, &child);
+        });
+        if height % BLOCKS_PER_SNAPSHOT == 0 {
+            timed(&mut after_snapshot, || (ledger.snapshot(), ledger.finalize(&parent).unwrap()));
+            println!("block {height}: {}", memory());
+        } else if height > 2 {
+            timed(&mut finalizing, || ledger.finalize(&parent).unwrap());
+        }
+        parent = child;
+    }
+    println!("genesis: {:.2?}", opening[0]);
+    for (name, mut times) in
+        [("apply", applying), ("finalize", finalizing), ("snapshot + finalize", after_snapshot)]
+    {
+        times.sort();
+        if let Some(worst) = times.last() {
+            let median = times[times.len() / 2];
+            let each = median / MAX_BLOCK_TRANSFERS as u32;
+            println!("{name}: median {median:.1?} a block ({each:?} a transfer), worst {worst:.1?}");
+        }
+    }
+}

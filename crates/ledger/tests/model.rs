@@ -1,0 +1,312 @@
+//! The ledger and the queue against models that copy everything and forget nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use tidewater_chain::testing::{BALANCE, TestChain};
+use tidewater_chain::*;
+use tidewater_ledger::{Draft, Ledger, OpeningError, Queue, Rejection, Snapshot};
+
+static TEST: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(&[1]));
+
+/// The first three are funded at genesis.
+const ACCOUNTS: u8 = 7;
+
+fn address(account: u8) -> Address {
+    if account < 3 { TEST.allocations[usize::from(account)].address } else { Address([account; 32]) }
+}
+
+fn transfer(sender: u8, receiver: u8, amount: u64, expires: Height) -> Transfer {
+    let (sender, receiver, reference) = (address(sender), address(receiver), Reference([0; 16]));
+    Transfer {
+        payment: Payment { sender, receiver, amount, reference, expires },
+        signature: Signature([0; 64]),
+    }
+}
+
+fn genesis(seed: u64) -> Ledger {
+    Ledger::genesis(&TEST.chain, TEST.allocations.iter().copied(), seed).unwrap()
+}
+
+/// The whole state after a block, or in the middle of one.
+#[derive(Debug, Clone)]
+struct Model {
+    balances: BTreeMap<Address, u64>,
+    spent: BTreeSet<(TransferId, Height)>,
+}
+
+impl Model {
+    fn balance(&self, address: &Address) -> u64 {
+        self.balances.get(address).copied().unwrap_or(0)
+    }
+
+    fn apply(&mut self, height: Height, id: TransferId, payment: &Payment) -> Result<(), Rejection> {
+        let rules = [
+            (payment.amount == 0, Rejection::ZeroAmount),
+            (payment.expires < height, Rejection::Expired),
+            (payment.expires >= height + MAX_VALIDITY_BLOCKS, Rejection::TooEarly),
+            (self.spent.contains(&(id, payment.expires)), Rejection::Replay),
+            (self.balance(&payment.sender) < payment.amount, Rejection::InsufficientFunds),
+        ];
+        if let Some((_, rejection)) = rules.into_iter().find(|(is_broken, _)| *is_broken) {
+            return Err(rejection);
+        }
+        *self.balances.entry(payment.sender).or_default() -= payment.amount;
+        *self.balances.entry(payment.receiver).or_default() += payment.amount;
+        self.spent.insert((id, payment.expires));
+        Ok(())
+    }
+
+    fn check(&self, ledger: &Ledger) {
+        for address in (0..ACCOUNTS).map(address) {
+            assert_eq!(ledger.balance(&address), self.balance(&address));
+        }
+    }
+}
+
+#[derive(Debug, Clone)]
+enum Step {
+    Begin(Index),
+    Apply(Index, Transfer),
+    /// Applies again a transfer that some draft took.
+    Replay(Index, Index),
+    Seal {
+        draft: Index,
+        insert: bool,
+    },
+    Finalize(Index),
+    Snapshot,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let amount = prop::sample::select(vec![0, 1, 2, BALANCE / 2, BALANCE, u64::MAX]);
+    let expires = prop_oneof![0..12u64, 250..262u64, Just(u64::MAX)];
+    let transfers = (0..ACCOUNTS, 0..ACCOUNTS, amount, expires).prop_map(|(s, r, a, e)| transfer(s, r, a, e));
+    prop_oneof![
+        5 => any::<Index>().prop_map(Step::Begin),
+        40 => (any::<Index>(), transfers).prop_map(|(draft, transfer)| Step::Apply(draft, transfer)),
+        8 => any::<(Index, Index)>().prop_map(|(draft, transfer)| Step::Replay(draft, transfer)),
+        4 => (any::<Index>(), prop::bool::weighted(0.85)).prop_map(|(draft, insert)| Step::Seal { draft, insert }),
+        2 => any::<Index>().prop_map(Step::Finalize),
+        1 => Just(Step::Snapshot),
+    ]
+}
+
+struct Open {
+    draft: Draft,
+    parent: usize,
+    batch: Batch,
+    model: Model,
+}
+
+struct Sealed {
+    block: Block,
+    parent: usize,
+    is_inserted: bool,
+    model: Model,
+}
+
+struct Run {
+    ledger: Ledger,
+    tip: usize,
+    blocks: Vec<Sealed>,
+    drafts: Vec<Open>,
+    taken: Vec<Transfer>,
+    snapshots: Vec<(Snapshot, Model)>,
+}
+
+/// One of the last few, so that chains grow deep.
+fn recent(index: Index, count: usize) -> Option<usize> {
+    (count > 0).then(|| count - 1 - index.index(count.min(3)))
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let balances = TEST.allocations.iter().map(|allocation| (allocation.address, BALANCE)).collect();
+        let block = Block::join(&TEST.chain.id(), Header::GENESIS, Body::default()).unwrap();
+        let model = Model { balances, spent: BTreeSet::new() };
+        let blocks = vec![Sealed { block, parent: 0, is_inserted: false, model }];
+        Self { ledger: genesis(seed), tip: 0, blocks, drafts: vec![], taken: vec![], snapshots: vec![] }
+    }
+
+    fn is_held(&self, block: usize) -> bool {
+        block == self.tip || (self.blocks[block].is_inserted && self.is_held(self.blocks[block].parent))
+    }
+
+    fn take(&mut self, step: Step) -> Option<()> {
+        match step {
+            Step::Begin(index) => {
+                let held: Vec<_> = (0..self.blocks.len()).filter(|&block| self.is_held(block)).collect();
+                let parent = held[recent(index, held.len())?];
+                let Sealed { block, model, .. } = &self.blocks[parent];
+                let draft = self.ledger.begin(block.id()).unwrap();
+                self.drafts.push(Open { draft, parent, batch: Batch::default(), model: model.clone() });
+            }
+            Step::Apply(draft, transfer) => self.apply(recent(draft, self.drafts.len())?, transfer),
+            Step::Replay(draft, taken) => {
+                let transfer = *self.taken.get(taken.index(self.taken.len().max(1)))?;
+                self.apply(recent(draft, self.drafts.len())?, transfer);
+            }
+            Step::Seal { draft, insert } => self.seal(recent(draft, self.drafts.len())?, insert),
+            Step::Finalize(index) => {
+                let children: Vec<_> =
+                    (1..self.blocks.len()).filter(|&block| self.blocks[block].parent == self.tip).collect();
+                self.tip = children[recent(index, children.len())?];
+                self.ledger.finalize(&self.blocks[self.tip].block).unwrap();
+                assert_eq!(self.ledger.finalize(&self.blocks[self.tip].block), Err(Rejection::Stale));
+            }
+            Step::Snapshot => {
+                self.snapshots.push((self.ledger.snapshot(), self.blocks[self.tip].model.clone()))
+            }
+        }
+        Some(())
+    }
+
+    fn apply(&mut self, draft: usize, transfer: Transfer) {
+        let (is_live, id) = (self.is_held(self.drafts[draft].parent), transfer.id(&TEST.chain.id()));
+        let Open { draft, parent, batch, model } = &mut self.drafts[draft];
+        let height = self.blocks[*parent].block.header().height + 1;
+        let expected =
+            if is_live { model.apply(height, id, &transfer.payment) } else { Err(Rejection::Stale) };
+        assert_eq!(self.ledger.apply(draft, &id, &transfer.payment), expected);
+        if expected.is_ok() {
+            batch.push(id, transfer);
+            self.taken.push(transfer);
+        }
+    }
+
+    fn seal(&mut self, draft: usize, insert: bool) {
+        let Open { draft, parent, batch, model } = self.drafts.remove(draft);
+        let (slot, header) = (self.blocks.len() as Slot, self.blocks[parent].block.header());
+        let block = Block::seal(&TEST.chain.id(), slot, header, 1, Body::from(&batch));
+        if insert {
+            self.ledger.insert(draft, &block);
+        }
+        self.blocks.push(Sealed { block, parent, is_inserted: insert && self.is_held(parent), model });
+    }
+
+    fn check(&self) {
+        let Sealed { block, model, .. } = &self.blocks[self.tip];
+        model.check(&self.ledger);
+        for transfer in &self.taken {
+            let (id, expires) = (transfer.id(&TEST.chain.id()), transfer.payment.expires);
+            let is_spent = model.spent.contains(&(id, expires)) && expires > block.header().height;
+            assert_eq!(self.ledger.is_spent(&id, expires), is_spent);
+        }
+        for (number, sealed) in self.blocks.iter().enumerate() {
+            assert_eq!(self.ledger.begin(sealed.block.id()).is_some(), self.is_held(number));
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn the_ledger_agrees_with_the_model_through_forks(steps in prop::collection::vec(step(), 0..500), seed: u64) {
+        let mut run = Run::new(seed);
+        for step in steps {
+            let may_change = !matches!(step, Step::Apply(..) | Step::Replay(..));
+            if run.take(step).is_some() && may_change {
+                run.check();
+            }
+        }
+        for (snapshot, model) in run.snapshots {
+            let opened: Vec<_> = snapshot.opened().collect();
+            model.check(&genesis(!seed).restore(*snapshot.tip(), &opened, &snapshot.balances()).unwrap());
+        }
+    }
+
+    #[test]
+    fn the_queue_is_bounded_ordered_and_fair(steps in prop::collection::vec(prop::option::weighted(0.7, (0..5u8, 0..40u64)), 0..300)) {
+        const CAPACITY: usize = 12;
+        let mut queue = Queue::new(CAPACITY, 1);
+        // The senders in the order of their turns.
+        let mut lanes: Vec<Vec<Transfer>> = Vec::new();
+        for step in steps {
+            let Some((sender, amount)) = step else {
+                let expected = lanes.first_mut().map(|lane| lane.remove(0));
+                prop_assert_eq!(queue.pop().map(|(_, transfer)| transfer), expected);
+                lanes.rotate_left(usize::from(expected.is_some()));
+                lanes.retain(|lane| !lane.is_empty());
+                continue;
+            };
+            let new = transfer(sender, 0, amount, 1);
+            prop_assert_eq!(queue.push(new.id(&Hash::ZERO), new), model_push(&mut lanes, CAPACITY, new));
+            prop_assert_eq!(queue.len(), lanes.concat().len());
+            prop_assert!(lanes.concat().iter().all(|held| queue.contains(&held.id(&Hash::ZERO))));
+        }
+    }
+}
+
+fn model_push(lanes: &mut Vec<Vec<Transfer>>, capacity: usize, new: Transfer) -> bool {
+    if lanes.concat().contains(&new) {
+        return true;
+    }
+    let own = lanes.iter().position(|lane| lane[0].payment.sender == new.payment.sender);
+    if lanes.concat().len() == capacity {
+        let weight = own.map_or(0, |own| lanes[own].len());
+        let heaviest = lanes.iter_mut().max_by_key(|lane| (lane.len(), lane[0].payment.sender)).unwrap();
+        if heaviest.len() <= weight + 1 {
+            return false;
+        }
+        heaviest.pop();
+    }
+    match own {
+        Some(own) => lanes[own].push(new),
+        None => lanes.push(vec![new]),
+    }
+    true
+}
+
+fn block(parent: &Header, transfers: Vec<Transfer>) -> Block {
+    let body = Body::from(&Batch::new(&TEST.chain.id(), transfers));
+    Block::seal(&TEST.chain.id(), parent.slot + 1, parent, 1, body)
+}
+
+#[test]
+fn a_transfer_is_refused_again_at_every_later_height() {
+    let (mut ledger, paid) = (genesis(1), transfer(0, 1, 5, MAX_VALIDITY_BLOCKS));
+    ledger.finalize(&block(&Header::GENESIS, vec![paid])).unwrap();
+    for height in 2..MAX_VALIDITY_BLOCKS + 9 {
+        let expected = if height <= MAX_VALIDITY_BLOCKS { Rejection::Replay } else { Rejection::Expired };
+        assert_eq!(
+            ledger.finalize(&block(ledger.tip(), vec![transfer(0, 2, 1, height), paid])),
+            Err(expected)
+        );
+        ledger.finalize(&block(ledger.tip(), vec![])).unwrap();
+    }
+    assert_eq!(ledger.balance(&address(0)), BALANCE - 5, "a refused block must change nothing");
+}
+
+#[test]
+fn a_snapshot_holds_still_while_another_thread_finalizes() {
+    let mut ledger = genesis(1);
+    for height in 1..200 {
+        let opening = |n: u8| {
+            let mut transfer = transfer(n % 3, 0, 1, height);
+            transfer.payment.receiver = Address(Hash::of(&[&height.to_le_bytes(), &[n]]).0);
+            transfer
+        };
+        let (snapshot, next) = (ledger.snapshot(), block(ledger.tip(), (0..50).map(opening).collect()));
+        let expected = snapshot.balances();
+        std::thread::scope(|scope| {
+            scope.spawn(|| (0..4).for_each(|_| assert!(snapshot.balances() == expected)));
+            ledger.finalize(&next).unwrap();
+        });
+        assert_eq!(snapshot.opened().len() as u64, 50 * (height - 1));
+        assert_eq!(expected.iter().sum::<u64>(), TEST.chain.genesis().accounts.supply);
+    }
+}
+
+#[test]
+fn only_the_committed_balances_open_a_ledger() {
+    let mut allocations = TEST.allocations.clone();
+    allocations[1].address = allocations[0].address;
+    let open = |chain| Ledger::genesis(chain, allocations.iter().copied(), 0).unwrap_err();
+    assert_eq!(open(&TEST.chain), OpeningError::Mismatch);
+    let accounts = Accounts::of(allocations.iter().copied()).unwrap();
+    let doubled = Chain::reopen(Genesis { accounts, ..TEST.chain.genesis().clone() }).unwrap();
+    assert_eq!(open(&doubled), OpeningError::Duplicate(address(0)));
+    assert_eq!(genesis(0).restore(Header::GENESIS, &[], &[1; 16]).unwrap_err(), OpeningError::Mismatch);
+}

@@ -1,0 +1,65 @@
+//! The id index stays exact while it is merged, damaged and rebuilt.
+
+use std::fs;
+
+use tidewater_chain::Hash;
+use tidewater_store::Error;
+
+use crate::world::{World, append, eventually, flip, locate};
+
+#[test]
+fn ids_are_found_while_runs_are_written_and_merged() {
+    let world = World::new(120, 250);
+    let mut store = world.open();
+    for height in 1..=120 {
+        world.advance(&mut store, height);
+        for earlier in (1..=height).step_by(7) {
+            assert_eq!(
+                store.archive.locate(&world.block(earlier).body().ids()[9]).unwrap(),
+                Some((earlier, 9))
+            );
+        }
+        assert_eq!(store.archive.locate(&Hash::of(&[&height.to_le_bytes()])).unwrap(), None);
+        // Lets each run be written before the next is due, so that there are about 30.
+        eventually(|| height % 4 != 0 || world.files_in("ids").iter().any(|run| ends_at(run, height)));
+    }
+    eventually(|| store.log.flush().is_ok() && world.files_in("ids").len() < 16);
+    drop(store);
+    world.check(&world.open(), 120);
+}
+
+fn ends_at(run: &std::path::Path, height: u64) -> bool {
+    run.file_name().unwrap().to_string_lossy().contains(&format!("-{height:012}-"))
+}
+
+#[test]
+fn a_damaged_run_never_says_no_and_is_made_again() {
+    let world = World::new(30, 20);
+    world.advance(&mut world.open(), 30);
+    let id = world.block(1).body().ids()[0];
+    for is_cut in [false, true] {
+        let run = &world.files_in("ids")[0];
+        let mut store = world.open();
+        if is_cut {
+            fs::write(run, []).unwrap()
+        } else {
+            flip(run, 100)
+        }
+        assert!(matches!(store.archive.locate(&id), Err(Error::Reindexing)));
+        store.log.flush().unwrap();
+        world.check(&store, 30);
+    }
+}
+
+#[test]
+fn a_rebuilding_that_meets_a_damaged_block_asks_for_it() {
+    let world = World::new(300, 1);
+    world.checkpoint_at(300);
+    flip(&world.segment(), world.place_of(7));
+    fs::remove_dir_all(world.path("ids")).unwrap();
+    let mut store = world.open();
+    let answer = locate(&store.archive, &Hash::ZERO);
+    assert!(matches!(answer, Err(Error::Damaged { block }) if block == world.block(7).id()));
+    append(&mut store, &world.copy_of(7));
+    world.check(&store, 300);
+}

@@ -1,0 +1,8 @@
+//! The store from outside: real files, reopened after crashes and damage.
+
+mod crashes;
+mod damage;
+mod folder;
+mod ids;
+mod reopening;
+mod world;
