@@ -28,6 +28,9 @@ use crate::parts::rejoin::Rejoin;
 use crate::tuning::Timing;
 use crate::{Command, Event, Machine, Message, Note, Outcome, Phase, Stall, Status, Time, Tuning};
 
+/// How often one peer is answered about votes and certificates. A correct one asks less than ten times a second.
+const ANSWERS_PER_PEER_PER_S: u64 = 16;
+
 /// What a validator starts from.
 pub struct Setup {
     /// The chain.
@@ -70,6 +73,8 @@ pub struct Validator {
     pub(crate) pacemaker: Pacemaker,
     pub(crate) presence: Presence,
     pub(crate) recovery: Recovery,
+    /// Counts answers, not bytes.
+    pub(crate) vote_budget: Budget,
     /// Until we vote. From then on, `voting_from` is the first slot that we may vote or lead in.
     pub(crate) rejoin: Option<Rejoin>,
     pub(crate) voting_from: Option<Slot>,
@@ -117,6 +122,7 @@ impl Validator {
             pacemaker: Pacemaker::new(timing, timing.tick.mul_f32(rng.random())),
             presence: Presence::new(size, timing.silence),
             recovery: Recovery::default(),
+            vote_budget: Budget::new(size, ANSWERS_PER_PEER_PER_S, ANSWERS_PER_PEER_PER_S * size as u64),
             rejoin: Some(Rejoin::new(me, size, timing, rng.random(), tip.slot, &recovered)),
             voting_from: None,
             phase: Phase::CatchingUp,

@@ -128,7 +128,7 @@ impl Validator {
     }
 
     pub(crate) fn answer_ask(&mut self, peer: ValidatorId, ask: &Ask) {
-        if !self.may_serve(peer) {
+        if !self.may_inform(peer) {
             return;
         }
         let finalized = self.votor.finalized().slot;
@@ -144,7 +144,7 @@ impl Validator {
         let mut messages = bundle(&self.own_votes(open_from..slots.end, 2 * VOTES_PER_MESSAGE));
         messages
             .extend(certificates.into_iter().map(|certificate| Message::Certificate(Box::new(certificate))));
-        self.serve(peer, messages);
+        self.effects.send_all(Recipients::One(peer), messages);
     }
 
     /// What proves our highest final block.

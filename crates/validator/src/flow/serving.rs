@@ -15,8 +15,18 @@ const READ_COST_BYTES: usize = 32_000;
 const READ_TRANSFER_COST_BYTES: usize = 40;
 
 impl Validator {
-    /// Whether to answer a request of `peer`, who is charged for it.
-    pub(crate) fn may_serve(&mut self, peer: ValidatorId) -> bool {
+    /// Whether to answer `peer` about votes and certificates. That has a budget of its own, for the chain may hang on it
+    /// just when repair has used up the other.
+    pub(crate) fn may_inform(&mut self, peer: ValidatorId) -> bool {
+        let allowed = self.vote_budget.allows(self.now, peer);
+        if allowed {
+            self.vote_budget.charge(self.now, peer, 1);
+        }
+        allowed
+    }
+
+    /// Whether to answer a request for repair from `peer`, who is charged for it.
+    fn may_serve(&mut self, peer: ValidatorId) -> bool {
         let allowed = self.budget.allows(self.now, peer);
         match allowed {
             true => self.budget.charge(self.now, peer, REQUEST_COST_BYTES),
@@ -25,7 +35,7 @@ impl Validator {
         allowed
     }
 
-    pub(crate) fn serve(&mut self, peer: ValidatorId, messages: Vec<Message>) {
+    fn serve(&mut self, peer: ValidatorId, messages: Vec<Message>) {
         let bytes = messages.iter().map(Message::size).sum();
         self.budget.charge(self.now, peer, bytes);
         self.effects.count(Counter::RepairBytes, bytes);

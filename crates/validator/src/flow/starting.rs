@@ -124,7 +124,7 @@ impl Validator {
             .rejoin
             .as_ref()
             .is_some_and(|rejoin| rejoin.log_fence().is_none() && rejoin.bearings().is_none());
-        if lost || !self.may_serve(peer) {
+        if lost || !self.may_inform(peer) {
             return;
         }
         let certified = self.votor.highest_certified();
@@ -147,6 +147,6 @@ impl Validator {
             certified,
             forgotten,
         })));
-        self.serve(peer, messages);
+        self.effects.send_all(Recipients::One(peer), messages);
     }
 }
