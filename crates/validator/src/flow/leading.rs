@@ -2,6 +2,7 @@
 
 use tidewater_chain::{BlockId, Record, Slot, TRANSFER_BYTES, Vote, Window};
 use tidewater_rotor::{CodedSlice, Seating};
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::receiving::begin_on;
 use crate::parts::builder::{Builder, Cut};
@@ -76,7 +77,9 @@ impl Validator {
                 && self.chain.leader(window.first()) == self.me
                 && self.may_lead(window.first())
         };
-        let window = [current, self.next_live_window(current)].into_iter().find(ours)?;
+        // No further ahead than we may vote, for that is what the fence after a restart allows for.
+        let next = self.next_live_window(current).min(current.plus(SKIP_AHEAD_WINDOWS));
+        let window = [current, next].into_iter().find(ours)?;
         let sync = match self.leadership.claimed {
             Some((claimed, sync)) if claimed == window => sync,
             _ => self.effects.write_durably(Record::Leading(window.first())),
