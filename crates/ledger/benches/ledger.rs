@@ -12,6 +12,7 @@ use tidewater_chain::*;
 use tidewater_ledger::Ledger;
 
 const BLOCKS_PER_SNAPSHOT: u64 = 100;
+const SLICE_TRANSFERS: usize = 1500;
 
 fn address(account: u64) -> Address {
     Address(Hash::of(&[&account.to_le_bytes()]).0)
@@ -52,7 +53,8 @@ fn main() {
     let accounts = Accounts::of(allocations.iter().copied()).unwrap();
     let chain = Chain::reopen(Genesis { accounts, ..TestChain::new(&[1]).chain.genesis().clone() }).unwrap();
 
-    let [mut opening, mut applying, mut finalizing, mut after_snapshot] = [const { Vec::new() }; 4];
+    let [mut opening, mut singly, mut together, mut finalizing, mut after_snapshot] =
+        [const { Vec::new() }; 5];
     let mut ledger = timed(&mut opening, || Ledger::genesis(&chain, allocations, 1).unwrap());
     let mut random = SmallRng::seed_from_u64(1);
     // Each block is executed on a parent that is not yet final, as in a validator.
@@ -60,13 +62,16 @@ fn main() {
     ledger.finalize(&parent).unwrap();
     for height in 2..=blocks {
         let child = block(&chain, parent.header(), &mut random);
-        timed(&mut applying, || {
-            let mut draft = ledger.begin(parent.id()).unwrap();
-            for (id, transfer) in child.body().ids().iter().zip(child.body().transfers()) {
-                ledger.apply(&mut draft, id, &transfer.payment).unwrap();
-            }
-            ledger.insert(draft, &child);
-        });
+        let (mut draft, body) = (ledger.begin(parent.id()).unwrap(), child.body());
+        if height % 2 == 0 {
+            let apply = |(id, transfer): (_, &Transfer)| ledger.apply(&mut draft, id, &transfer.payment);
+            timed(&mut singly, || body.ids().iter().zip(body.transfers()).try_for_each(apply)).unwrap();
+        } else {
+            let mut slices = body.ids().chunks(SLICE_TRANSFERS).zip(body.transfers().chunks(SLICE_TRANSFERS));
+            let apply_all = |(ids, transfers)| ledger.apply_all(&mut draft, ids, transfers);
+            timed(&mut together, || slices.try_for_each(apply_all)).unwrap();
+        }
+        ledger.insert(draft, &child);
         if height % BLOCKS_PER_SNAPSHOT == 0 {
             timed(&mut after_snapshot, || (ledger.snapshot(), ledger.finalize(&parent).unwrap()));
             println!("block {height}: {}", memory());
@@ -76,9 +81,12 @@ fn main() {
         parent = child;
     }
     println!("genesis: {:.2?}", opening[0]);
-    for (name, mut times) in
-        [("apply", applying), ("finalize", finalizing), ("snapshot + finalize", after_snapshot)]
-    {
+    for (name, mut times) in [
+        ("apply", singly),
+        ("apply_all", together),
+        ("finalize", finalizing),
+        ("snapshot + finalize", after_snapshot),
+    ] {
         times.sort();
         if let Some(worst) = times.last() {
             let median = times[times.len() / 2];

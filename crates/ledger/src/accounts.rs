@@ -13,23 +13,27 @@ pub(crate) type Number = u32;
 const SHARDS: usize = 256;
 const CHUNK: usize = 1 << 12;
 
-/// A list that only grows, so a copy shares all of it, and later costs at most one chunk.
+/// A list that only grows, so a copy shares all but its last chunk.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct Addresses(Vec<Arc<Vec<Address>>>);
+pub(crate) struct Addresses {
+    full: Vec<Arc<[Address]>>,
+    last: Vec<Address>,
+}
 
 impl Addresses {
     pub(crate) fn len(&self) -> usize {
-        self.0.last().map_or(0, |last| (self.0.len() - 1) * CHUNK + last.len())
+        self.full.len() * CHUNK + self.last.len()
     }
 
     pub(crate) fn get(&self, number: Number) -> &Address {
-        &self.0[number as usize / CHUNK][number as usize % CHUNK]
+        let chunk = self.full.get(number as usize / CHUNK).map_or(&self.last[..], |chunk| chunk);
+        &chunk[number as usize % CHUNK]
     }
 
     fn push(&mut self, address: Address) {
-        match self.0.last_mut() {
-            Some(last) if last.len() < CHUNK => Arc::make_mut(last).push(address),
-            _ => self.0.push(Arc::new(vec![address])),
+        self.last.push(address);
+        if self.last.len() == CHUNK {
+            self.full.push(self.last.drain(..).collect());
         }
     }
 }
@@ -53,6 +57,13 @@ impl Accounts {
     pub(crate) fn find(&self, address: &Address) -> Option<Number> {
         let hash = self.keys.hash_one(address);
         self.shards[shard(hash, SHARDS)].find(hash, |&number| self.addresses.get(number) == address).copied()
+    }
+
+    /// The likely numbers of those `addresses` that have one, without the wait for comparing addresses.
+    pub(crate) fn guess_numbers<'a>(&self, addresses: impl Iterator<Item = &'a Address>) -> Vec<Number> {
+        let hashes = addresses.map(|address| self.keys.hash_one(address));
+        let places: Vec<_> = hashes.map(|hash| (&self.shards[shard(hash, SHARDS)], hash)).collect();
+        places.into_iter().filter_map(|(table, hash)| table.find(hash, |_| true).copied()).collect()
     }
 
     /// The number of `address`, which is the next one if the account is new.

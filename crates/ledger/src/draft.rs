@@ -60,6 +60,11 @@ impl Changes {
         }
     }
 
+    pub(crate) fn reserve(&mut self, transfers: usize) {
+        self.spent.reserve(transfers);
+        self.numbered.reserve(transfers);
+    }
+
     pub(crate) fn balance(&self, account: Account) -> Option<u64> {
         let numbered = account.number.and_then(|number| self.numbered.get(&number));
         numbered.or_else(|| self.unnumbered.get(account.address)).copied()

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Address, Allocation, Block, BlockId, Chain, Hash, Header, Height, MAX_VALIDITY_BLOCKS, Payment,
+    Address, Allocation, Block, BlockId, Chain, Hash, Header, Height, MAX_VALIDITY_BLOCKS, Payment, Transfer,
     TransferId,
 };
 
-use crate::accounts::Accounts;
+use crate::accounts::{Accounts, Number};
 use crate::balances::Balances;
 use crate::draft::{Account, Changes};
 use crate::hashing::{Keys, keys};
@@ -17,6 +17,9 @@ use crate::{Draft, Rejection, Snapshot};
 
 /// Room is made in advance for at most this many accounts, whatever a genesis claims.
 const MAX_RESERVED_ACCOUNTS: u64 = 1 << 26;
+
+/// Enough to keep the memory system busy, and few enough to stay in its nearest cache.
+const BATCH: usize = 64;
 
 /// Why balances cannot open a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -54,13 +57,21 @@ impl Ledger {
         let capacity = genesis.count.min(MAX_RESERVED_ACCOUNTS) as usize;
         let mut accounts = Accounts::with_capacity(capacity, keys.clone());
         let (mut balances, mut duplicate) = (Balances::default(), None);
-        let opened = allocations.into_iter().inspect(|Allocation { address, balance }| {
-            let next = accounts.addresses().len();
-            let number = accounts.open(address);
-            duplicate = duplicate.or((number as usize != next).then_some(*address));
-            balances.write([(number, *balance)]);
+        let mut allocations = allocations.into_iter();
+        // In batches, so that the cache misses of many accounts overlap.
+        let batches = std::iter::from_fn(|| {
+            let batch: Vec<_> = allocations.by_ref().take(BATCH).collect();
+            let first = accounts.addresses().len();
+            std::hint::black_box(accounts.guess_numbers(batch.iter().map(|allocation| &allocation.address)));
+            for (next, Allocation { address, .. }) in (first..).zip(&batch) {
+                let is_new = accounts.open(address) as usize == next;
+                duplicate = duplicate.or((!is_new).then_some(*address));
+            }
+            balances.grow(first + batch.len());
+            balances.write((first as Number..).zip(batch.iter().map(|allocation| allocation.balance)));
+            (!batch.is_empty()).then_some(batch)
         });
-        if tidewater_chain::Accounts::of(opened).ok() != Some(genesis) {
+        if tidewater_chain::Accounts::of(batches.flatten()).ok() != Some(genesis) {
             return Err(OpeningError::Mismatch);
         }
         if let Some(address) = duplicate {
@@ -96,6 +107,7 @@ impl Ledger {
         if self.tip.height != 0 || !complete || supply != Some(self.genesis.supply) {
             return Err(OpeningError::Mismatch);
         }
+        self.balances.grow(count);
         self.balances.write((0..).zip(balances.iter().copied()));
         (self.tip, self.tip_id) = (tip, tip.id(&self.chain_id));
         Ok(self)
@@ -164,6 +176,35 @@ impl Ledger {
         Ok(())
     }
 
+    /// Applies `transfers` in order, and stops at the first that is rejected. On a large ledger this is much
+    /// faster than applying them one by one.
+    pub fn apply_all(
+        &self,
+        draft: &mut Draft,
+        ids: &[TransferId],
+        transfers: &[Transfer],
+    ) -> Result<(), Rejection> {
+        assert_eq!(ids.len(), transfers.len(), "each transfer comes with its id");
+        draft.changes.reserve(transfers.len());
+        for (ids, transfers) in ids.chunks(BATCH).zip(transfers.chunks(BATCH)) {
+            self.warm(transfers);
+            ids.iter()
+                .zip(transfers)
+                .try_for_each(|(id, transfer)| self.apply(draft, id, &transfer.payment))?;
+        }
+        Ok(())
+    }
+
+    /// Reading an account is three cache misses in a row. Here those of many accounts overlap.
+    fn warm(&self, transfers: &[Transfer]) {
+        let addresses =
+            transfers.iter().flat_map(|transfer| [&transfer.payment.sender, &transfer.payment.receiver]);
+        for number in self.accounts.guess_numbers(addresses) {
+            let address = &self.accounts.addresses().get(number).0;
+            std::hint::black_box((address[0], address[31], self.balances.get(number)));
+        }
+    }
+
     fn balance_in(&self, draft: &Draft, account: Account) -> u64 {
         let changed = draft.layers(self.tip.height).find_map(|layer| layer.balance(account));
         changed.or_else(|| account.number.map(|number| self.balances.get(number))).unwrap_or(0)
@@ -193,10 +234,11 @@ impl Ledger {
             Some(changes) => changes,
             None => Arc::new(self.execute(block)?),
         };
-        let opened =
-            changes.unnumbered.iter().map(|(address, &balance)| (self.accounts.open(address), balance));
-        self.balances
-            .write(opened.chain(changes.numbered.iter().map(|(&number, &balance)| (number, balance))));
+        let open = |(address, &balance)| (self.accounts.open(address), balance);
+        let opened: Vec<_> = changes.unnumbered.iter().map(open).collect();
+        self.balances.grow(self.accounts.addresses().len());
+        self.balances.write(opened.iter().copied());
+        self.balances.write(changes.numbered.iter().map(|(&number, &balance)| (number, balance)));
         (self.tip, self.tip_id) = (*header, block.id());
         self.replay.expire(header.height);
         for (id, transfer) in block.body().ids().iter().zip(block.body().transfers()) {
@@ -213,9 +255,7 @@ impl Ledger {
 
     fn execute(&self, block: &Block) -> Result<Changes, Rejection> {
         let mut draft = self.begin(block.header().parent).ok_or(Rejection::Stale)?;
-        for (id, transfer) in block.body().ids().iter().zip(block.body().transfers()) {
-            self.apply(&mut draft, id, &transfer.payment)?;
-        }
+        self.apply_all(&mut draft, block.body().ids(), block.body().transfers())?;
         Ok(draft.changes)
     }
 
@@ -225,7 +265,7 @@ impl Ledger {
             tip: self.tip,
             genesis_accounts: self.genesis.count as usize,
             addresses: self.accounts.addresses().clone(),
-            balances: self.balances.clone(),
+            balances: self.balances.view(&self.keys),
         }
     }
 }

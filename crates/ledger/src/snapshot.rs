@@ -3,15 +3,16 @@
 use tidewater_chain::{Address, Header};
 
 use crate::accounts::{Addresses, Number};
-use crate::balances::Balances;
+use crate::balances::View;
 
-/// What [`crate::Ledger::restore`] needs. Later blocks do not change it.
+/// What [`crate::Ledger::restore`] needs. Later blocks do not change it, but each costs a little more while it
+/// is held.
 #[derive(Debug, Clone)]
 pub struct Snapshot {
     pub(crate) tip: Header,
     pub(crate) genesis_accounts: usize,
     pub(crate) addresses: Addresses,
-    pub(crate) balances: Balances,
+    pub(crate) balances: View,
 }
 
 impl Snapshot {
