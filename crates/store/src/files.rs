@@ -69,21 +69,6 @@ pub(crate) fn start_writeback(file: &File) {
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn start_writeback(_: &File) {}
 
-/// Whether `STORE_VARIANT` asks for this way of writing.
-pub(crate) fn trying(variant: &str) -> bool {
-    static VARIANT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("STORE_VARIANT").unwrap_or_default());
-    *VARIANT == variant
-}
-
-/// Reserves the 16 MB from `offset` on.
-#[allow(unsafe_code)]
-pub(crate) fn preallocate(file: &File, offset: u64) {
-    use std::os::fd::AsRawFd;
-    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
-    unsafe { libc::posix_fallocate(file.as_raw_fd(), offset as i64, 1 << 24) };
-}
-
 const DRAFT_SUFFIX: &str = ".draft";
 
 /// Removes what [`PacedFile`]s left behind in a crash.
@@ -120,9 +105,6 @@ impl PacedFile {
         if self.step.len() >= STEP_BYTES {
             self.file.write_all(&self.step).context("write", &self.draft)?;
             self.step.clear();
-            if trying("unpaced") {
-                return Ok(());
-            }
             start_writeback(&self.file);
             if !self.closing.has_begun() {
                 std::thread::sleep(STEP_TIME.saturating_sub(self.step_began.elapsed()));

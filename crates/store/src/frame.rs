@@ -151,7 +151,7 @@ impl FrameWriter {
         let (body_bytes, body_checksum) = (body.len() as u32, checksum(seed, body));
         let head = Head { magic: MAGIC, kind, body_bytes, synced: self.synced, body_checksum };
         self.appender.append(&[&seal(seed, &head, HEAD_BYTES), body].concat())?;
-        if self.end() - self.written_back >= WRITEBACK_BYTES && !crate::files::trying("late") {
+        if self.end() - self.written_back >= WRITEBACK_BYTES {
             self.appender.start_writeback();
             self.written_back = self.end();
         }

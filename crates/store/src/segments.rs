@@ -110,10 +110,6 @@ impl Appender {
                 self.has_new_name = true;
             }
             let (_, file) = &self.open[self.open.len() - 1];
-            let end = offset + range.len() as u64;
-            if files::trying("preallocated") && (offset == 0 || end >> 24 != offset >> 24) {
-                files::preallocate(file, end >> 24 << 24);
-            }
             file.write_all_at(&bytes[range], offset).context("write", &path)?;
         }
         self.end += bytes.len() as u64;
