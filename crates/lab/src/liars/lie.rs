@@ -1,0 +1,166 @@
+//! The lies, by name.
+
+use std::fmt;
+use std::str::FromStr;
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+/// One way to lie, or a mix of them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Lie {
+    /// Signs two versions of some slice.
+    Equivocate,
+    /// Signs two versions of a block's last slice.
+    EquivocateLast,
+    /// Signs one slice both as the last and as not.
+    EquivocateFlag,
+    /// Signs pieces that do not re-encode.
+    BadCoding,
+    /// Keeps a block, or the end of it, from all or from some.
+    WithholdBlocks,
+    /// Sends its slices late, each a little later than the one before.
+    Drip,
+    /// Includes a transfer that its sender did not sign.
+    ForgedTransfer,
+    /// Includes a transfer that its sender cannot pay.
+    UnfundedTransfer,
+    /// Includes a transfer for the second time.
+    ReplayedTransfer,
+    /// Includes a transfer that has expired, is not yet valid, or moves nothing.
+    InvalidTransfer,
+    /// Builds on a block that the chain has moved past.
+    StaleParent,
+    /// Acknowledges forwarded transfers, and drops them.
+    Censor,
+
+    /// Follows each vote with one that conflicts.
+    DoubleVotes,
+    /// Tells each validator that it votes the same way.
+    EchoVotes,
+    /// Sends its votes and certificates to some only.
+    SelectiveVotes,
+    /// Says that it is ready, and does not vote.
+    WithholdVotes,
+    /// Sends votes with wrong or malformed signatures.
+    BadSignatures,
+    /// Sends bad signatures that cancel an accomplice's in a sum.
+    CancellingSignatures,
+    /// Sends certificates that lack the signatures or the stake.
+    ForgedCertificates,
+
+    /// Relays to nobody, or to some only.
+    DropPieces,
+    /// Alters the pieces that it relays.
+    CorruptPieces,
+
+    /// Alters what it serves in repairs.
+    FalseRepair,
+    /// Offers blocks, and then does not serve them.
+    WithholdRepair,
+    /// Floods peers with requests, and with answers that they never asked for.
+    Flood,
+    /// Gives false answers to a validator that restarts.
+    FalseWelcome,
+
+    /// Any of the above, drawn anew for each window.
+    #[default]
+    Mix,
+    /// Equivocates as leader and as voter, but sends one first-round vote to all in every slot.
+    Equivocating,
+    /// Withholds blocks, pieces and votes, but never equivocates.
+    Withholding,
+    /// Equivocates, and echoes votes: forks the chain if the liars hold well over a fifth of the stake.
+    Fork,
+    /// White paper Example 44: splits the honest votes evenly, while no liar votes. With a fifth of the stake crashed
+    /// as well, the chain stalls until some of it returns.
+    #[serde(rename = "example-44")]
+    #[value(name = "example-44")]
+    Example44,
+    /// Keeps its blocks from 39% of the stake, with its accomplices as the only relays. They are certified all the
+    /// same, so all of those validators must fetch them at once.
+    RepairStorm,
+}
+
+/// The jobs in which a validator can lie. It tells at most one lie in each at a time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Role {
+    Leader,
+    Voter,
+    Relay,
+    Peer,
+}
+
+impl Lie {
+    /// Every lie and mix.
+    pub fn all() -> &'static [Self] {
+        Self::value_variants()
+    }
+
+    /// Whether it can both equivocate as leader and keep its first-round votes from some. Together with crashes,
+    /// that can stall the chain.
+    pub fn can_stall(self) -> bool {
+        matches!(self, Self::Mix | Self::Fork | Self::Example44)
+    }
+
+    /// The single lies that it is made of.
+    pub(super) fn parts(self) -> Vec<Self> {
+        match self {
+            Self::Mix => Self::all().iter().copied().filter(|&lie| lie < Self::Mix).collect(),
+            Self::Equivocating => {
+                vec![Self::Equivocate, Self::EquivocateLast, Self::EquivocateFlag, Self::DoubleVotes]
+            }
+            Self::Withholding => vec![
+                Self::WithholdBlocks,
+                Self::WithholdVotes,
+                Self::SelectiveVotes,
+                Self::DropPieces,
+                Self::WithholdRepair,
+            ],
+            Self::Fork => vec![Self::EquivocateFlag, Self::EchoVotes],
+            single => vec![single],
+        }
+    }
+
+    /// Whether it is told in `role`.
+    pub(super) fn is_told_as(self, role: Role) -> bool {
+        match self {
+            Self::Example44 => matches!(role, Role::Leader | Role::Voter),
+            Self::RepairStorm => role != Role::Voter,
+            _ if self < Self::DoubleVotes => role == Role::Leader,
+            _ if self < Self::DropPieces => role == Role::Voter,
+            _ if self < Self::FalseRepair => role == Role::Relay,
+            _ => role == Role::Peer,
+        }
+    }
+
+    /// Whether its victims can tell who lied, and stop listening.
+    pub(super) fn is_forgery(self) -> bool {
+        matches!(
+            self,
+            Self::BadSignatures
+                | Self::CancellingSignatures
+                | Self::ForgedCertificates
+                | Self::CorruptPieces
+                | Self::FalseRepair
+        )
+    }
+}
+
+impl fmt::Display for Lie {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.to_possible_value().ok_or(fmt::Error)?.get_name())
+    }
+}
+
+impl FromStr for Lie {
+    type Err = anyhow::Error;
+
+    fn from_str(name: &str) -> anyhow::Result<Self> {
+        <Self as ValueEnum>::from_str(name, false).map_err(|_| {
+            let names: Vec<_> = Self::all().iter().map(Self::to_string).collect();
+            anyhow::anyhow!("there is no lie called {name:?}; choose one of {}", names.join(", "))
+        })
+    }
+}

@@ -1,0 +1,163 @@
+//! Validators that lie. Each wraps an honest [`Validator`] and rewrites what it sends, so the same liars serve the
+//! simulator and real processes, and the shipped validator holds no lying code.
+//!
+//! Accomplices share no memory and exchange no secret messages. What they must agree on, they work out from the chain.
+
+mod leader;
+mod lie;
+mod peer;
+mod plot;
+mod slices;
+mod transfers;
+mod voter;
+
+use std::sync::Arc;
+
+use tidewater_chain::{Signer, Slot, ValidatorId, Verifier};
+use tidewater_validator::{Command, Event, Job, Machine, Message, Recipients, Time, Validator};
+
+use leader::Leader;
+pub use lie::Lie;
+use peer::Peer;
+use plot::{Fate, Plot, send};
+use voter::Voter;
+
+/// Makes `validator` tell `lie`. `chain` is the [`tidewater_chain::Chain`], or the simulator's stand-in for its
+/// signature checks. `accomplices` are the other liars, with or without this one.
+pub fn corrupt(
+    lie: Lie,
+    validator: Validator,
+    signer: Arc<dyn Signer>,
+    chain: Arc<dyn Verifier>,
+    accomplices: &[ValidatorId],
+    seed: u64,
+) -> Box<dyn Machine> {
+    let plot = Plot::new(lie, validator.id(), signer, chain, accomplices, seed);
+    let (leader, voter, peer) = (Leader::new(&plot), Voter::default(), Peer::default());
+    Box::new(Liar { validator, plot, leader, voter, peer, commands: Vec::new() })
+}
+
+struct Liar {
+    validator: Validator,
+    plot: Plot,
+    leader: Leader,
+    voter: Voter,
+    peer: Peer,
+    /// What the validator inside wants done.
+    commands: Vec<Command>,
+}
+
+impl Machine for Liar {
+    fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
+        let event = self.overhear(event, out);
+        let mut commands = std::mem::take(&mut self.commands);
+        self.validator.handle(now, event, &mut commands);
+        for command in commands.drain(..) {
+            match command {
+                Command::Send { to, messages, .. } => self.rewrite(&to, messages, out),
+                other => {
+                    self.watch(now, &other, out);
+                    out.push(other);
+                }
+            }
+        }
+        self.commands = commands;
+        self.leader.release(now, out);
+        self.peer.flood(now, &mut self.plot, self.validator.ledger().tip(), out);
+    }
+
+    fn deadline(&self) -> Time {
+        self.leader.deadline().min(self.validator.deadline())
+    }
+
+    fn validator(&self) -> &Validator {
+        &self.validator
+    }
+}
+
+impl Liar {
+    /// Stands in for the slot where a message names none.
+    fn present_slot(&self) -> Slot {
+        self.validator.ledger().tip().slot + 1
+    }
+
+    /// Acts on an event, and returns what the validator inside is to see of it.
+    fn overhear(&mut self, event: Event, out: &mut Vec<Command>) -> Event {
+        match &event {
+            Event::Submit { batch, .. } => self.leader.hoard.see(batch.transfers()),
+            Event::Message { from, message: Message::Votes(votes) } => {
+                self.voter.echo(&self.plot, *from, votes, out);
+                self.peer.remember(*from, votes);
+            }
+            Event::Message { from, message: Message::Relay { piece, .. } } => {
+                self.peer.relay_for_storm(&self.plot, *from, piece, out);
+            }
+            Event::Message { from, message: Message::Forward { number, transfers } } => {
+                self.leader.hoard.see(transfers);
+                if self.plot.lie_as(lie::Role::Leader, self.present_slot()) == Some(Lie::Censor) {
+                    send(&[*from], vec![Message::Taken { number: *number, congested: false }], out);
+                    return Event::Tick;
+                }
+            }
+            _ => {}
+        }
+        event
+    }
+
+    fn watch(&mut self, now: Time, command: &Command, out: &mut Vec<Command>) {
+        match command {
+            Command::Run(Job::Encode { slot, index, last, contents, .. }) => {
+                let slice =
+                    slices::Slice { slot: *slot, index: *index, last: *last, contents: contents.clone() };
+                self.leader.on_slice(now, &mut self.plot, &self.validator, slice, out);
+            }
+            Command::Final { block, .. } => self.leader.hoard.on_final(block),
+            _ => {}
+        }
+    }
+
+    fn rewrite(&mut self, to: &Recipients, messages: Vec<Message>, out: &mut Vec<Command>) {
+        let to = match to {
+            Recipients::One(peer) => std::slice::from_ref(peer),
+            Recipients::Many(peers) => peers,
+        };
+        let (mut to_all, mut to_some, mut favoured_in) = (Vec::new(), Vec::new(), 0);
+        for message in messages {
+            match self.judge(to, message, out) {
+                Fate::Send(message) => to_all.push(message),
+                Fate::Favour(slot, message) => {
+                    favoured_in = slot;
+                    to_some.push(message);
+                }
+                Fate::Drop => {}
+            }
+        }
+        send(to, to_all, out);
+        if !to_some.is_empty() {
+            let some: Vec<_> =
+                to.iter().copied().filter(|&peer| self.plot.favours(peer, favoured_in)).collect();
+            send(&some, to_some, out);
+        }
+    }
+
+    fn judge(&mut self, to: &[ValidatorId], message: Message, out: &mut Vec<Command>) -> Fate {
+        let slot = self.present_slot();
+        match message {
+            Message::Relay { ref piece, .. }
+            | Message::Piece(ref piece)
+            | Message::RepairedPiece(ref piece)
+                if self.leader.has_taken_over(&piece.slice.header) =>
+            {
+                Fate::Drop
+            }
+            Message::Votes(votes) => self.voter.on_votes(&mut self.plot, to, votes, out),
+            Message::Certificate(certificate) => voter::on_certificate(&self.plot, certificate),
+            Message::Piece(piece) => peer::on_relayed(&mut self.plot, piece),
+            Message::Welcome(welcome) => self.peer.on_welcome(&mut self.plot, slot, to, welcome),
+            Message::RepairedPiece(_) | Message::Block(_) | Message::Finality(_) => {
+                peer::on_served(&mut self.plot, slot, message)
+            }
+            other => Fate::Send(other),
+        }
+    }
+}
