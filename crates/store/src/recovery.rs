@@ -202,7 +202,7 @@ fn execute(reader: &Reader, ledger: &mut Ledger) -> Result<u64> {
 }
 
 /// After damage, the rest of a long chain may lie above the tip. Beyond this weight it is fetched again.
-const MAX_RECOVERED_WEIGHT: u64 = 1 << 22;
+const MAX_RECOVERED_WEIGHT: u64 = 1 << 21;
 
 /// Also drops from `live` the blocks that it does not return, so that no final block comes to rest on a damaged one.
 fn recover(reader: &Reader, live: &mut Live) -> Result<Recovered> {

@@ -153,10 +153,9 @@ impl Validator {
     fn execute_whole(&mut self, block: &Block) {
         let (header, body) = (block.header(), block.body());
         let Some(mut draft) = self.ledger.begin(header.parent) else { return };
-        let mut transfers = body.ids().iter().zip(body.transfers());
         let valid = draft.height() == header.height
             && header.parent.slot < header.slot
-            && transfers.all(|(id, transfer)| self.ledger.apply(&mut draft, id, &transfer.payment).is_ok());
+            && self.ledger.apply_all(&mut draft, body.ids(), body.transfers()).is_ok();
         self.blocks.set_standing(block.id(), if valid { Standing::Executed } else { Standing::Invalid });
         if valid {
             self.ledger.insert(draft, block);

@@ -171,8 +171,5 @@ fn execute(making: &mut Making, start: u8, contents: &Contents, ledger: &Ledger)
     contents.start == start
         && contents.parent == making.draft.parent()
         && making.body.transfers().len() + contents.batch.transfers().len() <= MAX_BLOCK_TRANSFERS
-        && contents
-            .batch
-            .iter()
-            .all(|(id, transfer)| ledger.apply(&mut making.draft, id, &transfer.payment).is_ok())
+        && ledger.apply_all(&mut making.draft, contents.batch.ids(), contents.batch.transfers()).is_ok()
 }
