@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
-use tidewater_chain::{FinalityProof, Hash, TransferId};
+use tidewater_chain::{FinalityProof, Hash, Signature, TransferId};
 use utoipa::ToSchema;
 
 use crate::Code;
@@ -49,6 +49,9 @@ pub struct Inclusion {
     pub index: u32,
     /// The Merkle path from its leaf to the header's root.
     pub path: Vec<Hash>,
+    /// The signature in the block, if it is not the one that was sent: a sender can sign one payment in many ways.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub signature: Option<Signature>,
 }
 
 /// Why a line was not taken.
@@ -87,6 +90,7 @@ struct Fields {
     height: Option<u64>,
     index: Option<u32>,
     path: Option<Vec<Hash>>,
+    signature: Option<Signature>,
     line: Option<u64>,
     code: Option<Code>,
     retry_after_ms: Option<u64>,
@@ -94,7 +98,7 @@ struct Fields {
 
 impl<'de> Deserialize<'de> for StreamEvent {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Fields { kind, proof, id, height, index, path, line, code, retry_after_ms } =
+        let Fields { kind, proof, id, height, index, path, signature, line, code, retry_after_ms } =
             Fields::deserialize(deserializer)?;
         Ok(match kind {
             Kind::Block => Self::Block { proof: need(proof, "proof")? },
@@ -103,6 +107,7 @@ impl<'de> Deserialize<'de> for StreamEvent {
                 height: need(height, "height")?,
                 index: need(index, "index")?,
                 path: need(path, "path")?,
+                signature,
             }),
             Kind::Expired => Self::Expired { id: need(id, "id")? },
             Kind::Rejected => Self::Rejected(Rejection {

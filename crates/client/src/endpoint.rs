@@ -26,7 +26,7 @@ const JSON: &str = "application/json";
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 
 /// A connection is dropped when idle for this long, before the validator would close it under a request.
-const IDLE_CONNECTION: Duration = Duration::from_secs(4);
+const IDLE_CONNECTION: Duration = Duration::from_secs(60);
 
 pub(crate) type Outgoing = BoxBody<Bytes, Infallible>;
 

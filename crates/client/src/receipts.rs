@@ -43,18 +43,20 @@ impl Receipts {
     }
 
     /// Checks that a `final` line proves `sent`, the caller's own copy of the transfer, and returns its block.
-    ///
-    /// The path covers the signature. If the sender signed this payment twice and the other signature got in, this
-    /// fails, and [`crate::Client::receipt`] has the receipt.
     pub fn check(&self, sent: &Transfer, line: &Inclusion) -> Result<&Arc<FinalityProof>, Fault> {
         let proof = self.proofs.get(&line.height).ok_or(Fault::Wrong("a receipt came without its block"))?;
-        proof.header.check_inclusion(sent, line.index, &line.path)?;
+        proof.header.check_inclusion(&included(sent, line), line.index, &line.path)?;
         Ok(proof)
     }
 
     /// Like [`Self::check`], and puts together a receipt that stands alone.
     pub fn receipt(&self, sent: &Transfer, line: Inclusion) -> Result<Receipt, Fault> {
         let block = FinalityProof::clone(self.check(sent, &line)?);
-        Ok(Receipt { transfer: *sent, index: line.index, path: line.path, block })
+        Ok(Receipt { transfer: included(sent, &line), index: line.index, path: line.path, block })
     }
+}
+
+/// The payment that was sent, with the signature that the block holds for it.
+fn included(sent: &Transfer, line: &Inclusion) -> Transfer {
+    Transfer { payment: sent.payment, signature: line.signature.unwrap_or(sent.signature) }
 }

@@ -57,7 +57,7 @@ pub(crate) struct Placed {
     pub(crate) index: u32,
     pub(crate) path: Vec<Hash>,
     /// The block's signature, if its sender signed the payment twice and the client sent the other one.
-    pub(super) signature: Option<Signature>,
+    pub(crate) signature: Option<Signature>,
     /// When the block became final, if the client was waiting then.
     pub(crate) final_at: Option<Instant>,
 }

@@ -143,12 +143,12 @@ impl Output {
 
     fn write_answer(&mut self, Answer { id, line, outcome, .. }: Answer, chunk: &mut Vec<u8>) {
         let event = match (outcome, id) {
-            (Outcome::Final(Placed { proof, index, path, .. }), Some(id)) => {
+            (Outcome::Final(Placed { proof, index, path, signature, .. }), Some(id)) => {
                 let height = proof.header.height;
                 if self.proven.replace(height) != Some(height) {
                     write_line(&StreamEvent::Block { proof }, chunk);
                 }
-                StreamEvent::Final(Inclusion { id, height, index, path })
+                StreamEvent::Final(Inclusion { id, height, index, path, signature })
             }
             (Outcome::Expired, Some(id)) => StreamEvent::Expired { id },
             (Outcome::Rejected { code, retry_after }, id) => {
