@@ -1,0 +1,139 @@
+//! A devnet's folder: its genesis, two funded accounts, and a folder for each validator.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tidewater_chain::{AccountKey, Allocation, Chain, Member, Parameters};
+use tidewater_node::Config;
+
+use crate::genesis::{self, ACCOUNTS_FILE, GENESIS_FILE};
+use crate::{files, keys};
+
+const DEFAULT_VALIDATORS: u16 = 4;
+const STAKE: u64 = 100;
+const OPENING_BALANCE: u64 = 1_000_000_000;
+
+/// A devnet's folder, locked against other devnets.
+pub(super) struct Folder {
+    pub(super) path: PathBuf,
+    pub(super) api_port: u16,
+    _lock: File,
+}
+
+impl Folder {
+    pub(super) fn lock(path: PathBuf, api_port: u16) -> Result<Self> {
+        let name = path.display();
+        let lock = fs::create_dir_all(&path).and_then(|()| File::open(&path));
+        let lock =
+            lock.with_context(|| format!("cannot use the folder {name}; choose another with --dir"))?;
+        lock.try_lock()
+            .with_context(|| format!("another devnet is using {name}; stop it, or choose another --dir"))?;
+        Ok(Self { path, api_port, _lock: lock })
+    }
+
+    pub(super) fn genesis(&self) -> PathBuf {
+        self.path.join(GENESIS_FILE)
+    }
+
+    pub(super) fn account_keys(&self) -> [PathBuf; 2] {
+        ["alice.key", "bob.key"].map(|name| self.path.join(name))
+    }
+
+    pub(super) fn config(&self, validator: u16) -> PathBuf {
+        self.home(validator).join("validator.toml")
+    }
+
+    pub(super) fn log(&self, validator: u16) -> PathBuf {
+        self.home(validator).join("validator.log")
+    }
+
+    /// Where a validator serves HTTP. On a new chain it takes the same number for UDP, so that two devnets clash
+    /// only if their API ports do.
+    pub(super) fn address(&self, validator: u16) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.api_port + validator).into()
+    }
+
+    fn home(&self, validator: u16) -> PathBuf {
+        self.path.join(format!("validator-{validator}"))
+    }
+
+    /// The folder's chain, made now if there is none.
+    pub(super) fn open(&self, validators: Option<u16>) -> Result<Chain> {
+        let name = self.path.display();
+        if !self.genesis().exists() {
+            let count = validators.unwrap_or(DEFAULT_VALIDATORS);
+            self.check_ports(count, true)?;
+            return self
+                .create(count)
+                .with_context(|| format!("cannot make a chain in {name}; use an empty --dir"));
+        }
+        let chain = files::read_chain(&self.genesis())?;
+        let count = chain.committee(0).ids().end;
+        ensure!(self.config(0).exists(), "{name} holds a genesis but no devnet; choose another --dir");
+        ensure!(
+            validators.is_none_or(|asked| asked == count),
+            "the chain in {name} has {count} validators; leave out --validators, or choose another --dir"
+        );
+        self.check_ports(count, false)?;
+        Ok(chain)
+    }
+
+    fn check_ports(&self, count: u16, udp_too: bool) -> Result<()> {
+        ensure!(
+            self.api_port.checked_add(count - 1).is_some(),
+            "ports end at 65535; choose a lower --api-port"
+        );
+        for address in (0..count).map(|validator| self.address(validator)) {
+            let advice =
+                || format!("cannot use port {}; free it, or choose another --api-port", address.port());
+            TcpListener::bind(address).with_context(advice)?;
+            if udp_too {
+                UdpSocket::bind(address).with_context(advice)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn create(&self, count: u16) -> Result<Chain> {
+        let fund = |path: &PathBuf| {
+            let address = AccountKey::from_seed(&keys::new_seed(path)?).address();
+            Ok(Allocation { address, balance: OPENING_BALANCE })
+        };
+        let mut allocations = self.account_keys().iter().map(fund).collect::<Result<Vec<_>>>()?;
+        allocations.sort_by_key(|allocation| allocation.address);
+        let members = (0..count).map(|validator| self.create_validator(validator)).collect::<Result<_>>()?;
+
+        // The genesis gets its real name last, so that a folder which has one is whole.
+        let draft = self.path.join("genesis.draft.json");
+        let chain =
+            genesis::write(&draft, "devnet".to_owned(), Parameters::default(), members, &allocations)?;
+        for validator in 0..count {
+            tidewater_node::init(&Config {
+                genesis: draft.clone(),
+                ..Config::load(self.config(validator))?
+            })?;
+        }
+        fs::rename(draft, self.genesis())?;
+        Ok(chain)
+    }
+
+    fn create_validator(&self, validator: u16) -> Result<Member> {
+        let (home, address, shared) = (self.home(validator), self.address(validator), Path::new(".."));
+        let config = Config {
+            genesis: shared.join(GENESIS_FILE),
+            accounts: shared.join(ACCOUNTS_FILE),
+            listen: Some(address),
+            api: address,
+            ..Config::default()
+        };
+        fs::create_dir(&home)?;
+        files::create(&self.config(validator), config.render().as_bytes())?;
+        let seed = keys::new_seed(&home.join(config.key))?;
+        Ok(Member {
+            stake: STAKE,
+            entry: keys::entry(&seed, format!("validator-{validator}"), address.to_string()),
+        })
+    }
+}

@@ -1,0 +1,97 @@
+//! A local chain of real processes.
+
+mod children;
+mod folder;
+mod welcome;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use clap::value_parser;
+use tidewater_chain::{Chain, MAX_VALIDATORS};
+use tidewater_client::{Client, Endpoint};
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::children::{Children, obituary};
+use self::folder::Folder;
+use crate::output::{Output, note, program, progress, quote};
+
+/// How long the validators have to become healthy.
+const START_LIMIT: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Start a chain on this machine, make a first transfer, and keep running
+///
+/// Each validator is its own process, with its own ports and disk. SIGINT or SIGTERM stops them all. Started again
+/// on the same folder, it carries on the same chain.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  tidewater devnet\n  tidewater devnet --validators 7 --dir second --api-port 8800"
+)]
+pub(crate) struct Devnet {
+    /// How many validators a new chain has [default: 4]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=MAX_VALIDATORS as i64))]
+    validators: Option<u16>,
+    /// Where the chain's keys, logs and blocks are kept
+    #[arg(long, default_value = "devnet")]
+    dir: PathBuf,
+    /// Validator k serves HTTP on PORT + k. A new chain takes the same numbers for UDP
+    #[arg(long, value_name = "PORT", default_value_t = 8700, value_parser = value_parser!(u16).range(1..))]
+    api_port: u16,
+}
+
+impl Devnet {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        // Listening first means that a signal cannot leave the folder half made.
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let folder = Folder::lock(self.dir, self.api_port)?;
+        let chain = folder.open(self.validators)?;
+        let mut children = Children::start(&folder, chain.committee(0).ids().end)?;
+        let outcome = tokio::select! {
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+            failure = serve(out, &folder, chain, &mut children) => failure,
+        };
+        children.stop().await;
+        outcome
+    }
+}
+
+/// Returns only with an error. A validator that dies is fatal during the start; later it is an experiment.
+async fn serve(out: Output, folder: &Folder, chain: Chain, children: &mut Children) -> Result<()> {
+    let endpoints = chain.committee(0).ids().map(|validator| folder.address(validator).to_string().parse());
+    let endpoints = endpoints.collect::<Result<Vec<Endpoint>, _>>()?;
+    let (client, pids) = (Client::new(Arc::new(chain), endpoints.clone()), children.pids());
+    let start = async {
+        tokio::time::timeout(START_LIMIT, wait_until_healthy(&endpoints)).await.ok().with_context(|| {
+            format!(
+                "the validators did not become healthy; see their logs, such as {}",
+                folder.log(0).display()
+            )
+        })?;
+        welcome::run(out, folder, &client, &pids).await
+    };
+    tokio::select! {
+        started = start => started?,
+        Some((validator, status)) = children.next_exit() => return Err(anyhow!(obituary(folder, validator, status))),
+    }
+    while let Some((validator, status)) = children.next_exit().await {
+        let (config, api) = (quote(&folder.config(validator)), folder.address(validator));
+        note(&obituary(folder, validator, status));
+        note(&format!("To start it again: {} run --config {config} --api {api}", program()));
+    }
+    bail!("every validator has stopped; run this command again to carry on the chain")
+}
+
+async fn wait_until_healthy(validators: &[Endpoint]) {
+    let bar = progress("Starting validators", validators.len() as u64);
+    for validator in validators {
+        while !validator.status().await.is_ok_and(|status| status.healthy && status.height > 0) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        bar.inc(1);
+    }
+}

@@ -1,0 +1,52 @@
+//! Reading and writing files, with errors that name them.
+
+use std::fs::{self, File};
+use std::io::{BufReader, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_chain::Chain;
+
+use crate::output::spinner;
+
+/// The one file that a client trusts.
+#[derive(clap::Args)]
+pub(crate) struct GenesisFile {
+    /// The chain's genesis file, against which everything is checked
+    #[arg(long = "genesis", value_name = "FILE", env = "TIDEWATER_GENESIS", default_value = "genesis.json")]
+    pub(crate) path: PathBuf,
+}
+
+pub(crate) fn read_chain(path: &Path) -> Result<Chain> {
+    let json = fs::read(path).with_context(|| {
+        format!("cannot read the genesis file {}; name it with --genesis", path.display())
+    })?;
+    let _spinner = spinner("Checking the genesis");
+    Chain::from_json(&json).with_context(|| path.display().to_string())
+}
+
+/// Reads the JSON of `what`, such as "a receipt".
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
+    let name = path.display();
+    let file = File::open(path).with_context(|| format!("cannot read {name}; check the path"))?;
+    serde_json::from_reader(BufReader::new(file))
+        .with_context(|| format!("{name} does not hold {what}; check the path, or get the file again"))
+}
+
+pub(crate) fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    create(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
+}
+
+/// Writes a new file durably. It never replaces one, which might be somebody's only proof of payment.
+pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<()> {
+    let write = || {
+        let mut file = File::create_new(path)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
+        File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+    };
+    write().with_context(|| format!("cannot create {}; choose another path", path.display()))
+}

@@ -1,0 +1,135 @@
+//! Assembling a genesis. The same entries, stakes and balances give the same bytes, in whatever order they come.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use tidewater_chain::{Accounts, Allocation, Chain, Entry, Genesis, Member, Parameters, Stake};
+
+use crate::output::{Output, progress, spinner};
+use crate::{files, keys};
+
+pub(crate) const GENESIS_FILE: &str = "genesis.json";
+pub(crate) const ACCOUNTS_FILE: &str = "accounts.bin";
+
+/// Assemble genesis.json and accounts.bin from published entries, stakes and opening balances
+///
+/// Everyone who starts from the same inputs gets the same chain id, so compare it with the others before launch.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  tidewater genesis --name harbour --balances balances.csv ana.json=60 bo.json=40"
+)]
+pub(crate) struct Assemble {
+    /// Each validator's entry file and its stake
+    #[arg(value_name = "ENTRY=STAKE", required = true, value_parser = parse_member)]
+    validators: Vec<(PathBuf, Stake)>,
+    /// The chain's name
+    #[arg(long)]
+    name: String,
+    /// The opening balances: a line of ADDRESS,AMOUNT for each account. # begins a comment
+    #[arg(long, value_name = "FILE")]
+    balances: PathBuf,
+    /// The time from one block to the next
+    #[arg(long, value_name = "MS", default_value_t = Parameters::default().slot_ms)]
+    slot_ms: u32,
+    /// Cap what any validator relays at this percentage of an equal share
+    #[arg(long, value_name = "PERCENT")]
+    relay_cap_percent: Option<u32>,
+    /// The folder to write to
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    out: PathBuf,
+}
+
+impl Assemble {
+    pub(crate) fn run(self, out: Output) -> Result<()> {
+        let (members, allocations) = (read_members(&self.validators)?, read_balances(&self.balances)?);
+        let parameters = Parameters { slot_ms: self.slot_ms, relay_cap_percent: self.relay_cap_percent };
+        let path = self.out.join(GENESIS_FILE);
+        fs::create_dir_all(&self.out).with_context(|| format!("cannot create {}", self.out.display()))?;
+        let chain = write(&path, self.name, parameters, members, &allocations)?;
+
+        let (id, Genesis { validators, accounts, .. }) = (chain.id(), chain.genesis());
+        let words = format!(
+            "Wrote {} and {ACCOUNTS_FILE}: {} validators, {} accounts holding {}.\nChain id: {id}",
+            path.display(),
+            validators.len(),
+            accounts.count,
+            accounts.supply
+        );
+        out.show(&words, &json!({ "chain_id": id, "validators": validators.len(), "accounts": accounts }))
+    }
+}
+
+/// Checks a genesis, and writes it to `path` with the accounts file beside it.
+pub(crate) fn write(
+    path: &Path,
+    name: String,
+    parameters: Parameters,
+    validators: Vec<Member>,
+    allocations: &[Allocation],
+) -> Result<Chain> {
+    ensure!(!path.exists(), "{} exists already; choose another folder", path.display());
+    let _spinner = spinner("Checking and writing the genesis");
+    let accounts = Accounts::of(allocations.iter().copied())?;
+    let chain = Chain::new(Genesis { name, parameters, validators, accounts })?;
+    let mut bytes = Vec::new();
+    allocations.iter().try_for_each(|allocation| borsh::to_writer(&mut bytes, allocation))?;
+    files::create(&path.with_file_name(ACCOUNTS_FILE), &bytes)?;
+    files::create_json(path, chain.genesis())?;
+    Ok(chain)
+}
+
+fn parse_member(text: &str) -> Result<(PathBuf, Stake)> {
+    let (path, stake) = text.rsplit_once('=').context("write the entry's file, `=` and its stake")?;
+    Ok((path.into(), stake.parse().context("the stake must be a whole number")?))
+}
+
+/// The members, by name.
+fn read_members(files: &[(PathBuf, Stake)]) -> Result<Vec<Member>> {
+    let (mut members, mut names, mut addresses) = (Vec::new(), HashSet::new(), HashSet::new());
+    for (path, stake) in files {
+        let entry: Entry = files::read_json(path, "a validator's entry")?;
+        keys::check_labels(&entry).with_context(|| path.display().to_string())?;
+        ensure!(
+            names.insert(entry.name.clone()) && addresses.insert(entry.address.clone()),
+            "{} has the name or the address of another entry; each validator needs its own",
+            path.display()
+        );
+        members.push(Member { stake: *stake, entry });
+    }
+    members.sort_by(|a, b| a.entry.name.cmp(&b.entry.name));
+    Ok(members)
+}
+
+/// The opening balances, by address.
+fn read_balances(path: &Path) -> Result<Vec<Allocation>> {
+    let name = path.display();
+    let file = File::open(path).with_context(|| format!("cannot read {name}; check the path"))?;
+    let bar = progress("Reading balances", file.metadata()?.len());
+    let mut allocations = Vec::new();
+    for (number, line) in (1u64..).zip(BufReader::new(bar.wrap_read(file)).lines()) {
+        let allocation = line.map_err(Into::into).and_then(|line| parse_balance(&line));
+        allocations.extend(allocation.with_context(|| format!("{name}, line {number}"))?);
+    }
+    allocations.sort_unstable_by_key(|allocation| allocation.address);
+    if let Some(pair) = allocations.windows(2).find(|pair| pair[0].address == pair[1].address) {
+        bail!("{name} lists {} twice; give each account one line", pair[0].address);
+    }
+    // There is no way to mint money later.
+    ensure!(!allocations.is_empty(), "{name} lists no account; add a line of ADDRESS,AMOUNT");
+    Ok(allocations)
+}
+
+fn parse_balance(line: &str) -> Result<Option<Allocation>> {
+    let line = line.split_once('#').map_or(line, |(data, _comment)| data).trim();
+    if line.is_empty() {
+        return Ok(None);
+    }
+    let (address, amount) = line.split_once(',').context("expected ADDRESS,AMOUNT")?;
+    let balance: std::num::NonZeroU64 =
+        amount.trim().parse().context("expected a whole amount above zero")?;
+    Ok(Some(Allocation { address: address.trim().parse()?, balance: balance.get() }))
+}

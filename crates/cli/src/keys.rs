@@ -1,0 +1,120 @@
+//! Making keys, and the signed entry that a validator publishes.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidewater_chain::{AccountKey, Entry, LinkKey, ValidatorKeys};
+use tidewater_node::{read_seed, write_seed};
+
+use crate::output::{Output, print};
+
+/// Make a secret key, in a new file that only you can read
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  tidewater keygen account alice.key\n  tidewater keygen validator validator.key"
+)]
+pub(crate) struct Keygen {
+    /// What the key is for
+    kind: Kind,
+    /// Where to write it. An existing file is never replaced
+    file: PathBuf,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Kind {
+    /// Holds and spends money
+    Account,
+    /// Votes and leads
+    Validator,
+}
+
+impl Keygen {
+    pub(crate) fn run(self, out: Output) -> Result<()> {
+        let (seed, file) = (new_seed(&self.file)?, self.file.display().to_string());
+        let wrote = format!("Wrote {file}. Back it up, and show it to nobody.");
+        match self.kind {
+            Kind::Account => {
+                let address = AccountKey::from_seed(&seed).address();
+                out.show(
+                    &format!("{wrote}\nAddress: {address}"),
+                    &json!({ "file": file, "address": address }),
+                )
+            }
+            Kind::Validator => out.show(
+                &format!("{wrote}\nNext, make its public entry with `tidewater entry`."),
+                &json!({ "file": file, "vote_key": ValidatorKeys::from_seed(&seed).vote_key() }),
+            ),
+        }
+    }
+}
+
+/// Print the address of an account's key
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater address alice.key")]
+pub(crate) struct ShowAddress {
+    /// The account's key file
+    key: PathBuf,
+}
+
+impl ShowAddress {
+    pub(crate) fn run(self, out: Output) -> Result<()> {
+        let address = account_key(&self.key)?.address();
+        out.show(&address.to_string(), &json!({ "address": address }))
+    }
+}
+
+/// Print a validator's signed public entry, for others to put in a genesis
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater entry --name ana --address ana.example:8600 > ana.json")]
+pub(crate) struct MakeEntry {
+    /// The validator's key file. Nothing secret is printed
+    #[arg(long, value_name = "FILE", default_value = "validator.key")]
+    key: PathBuf,
+    /// A name for people
+    #[arg(long)]
+    name: String,
+    /// Where other validators will reach this one, over UDP
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+}
+
+impl MakeEntry {
+    pub(crate) fn run(self) -> Result<()> {
+        let entry = entry(&read_seed(&self.key)?, self.name, self.address);
+        check_labels(&entry)?;
+        print(&serde_json::to_string_pretty(&entry)?)
+    }
+}
+
+/// Draws a seed from a generator that the operating system seeds, and saves it.
+pub(crate) fn new_seed(path: &Path) -> Result<[u8; 32]> {
+    let seed = rand::random();
+    write_seed(path, &seed).map(|()| seed)
+}
+
+pub(crate) fn account_key(path: &Path) -> Result<AccountKey> {
+    Ok(AccountKey::from_seed(&read_seed(path)?))
+}
+
+pub(crate) fn entry(seed: &[u8; 32], name: String, address: String) -> Entry {
+    let keys = ValidatorKeys::from_seed(seed);
+    Entry::new(&keys, name, address, LinkKey(tidewater_net::link_public_key(&keys.link_secret())))
+}
+
+/// Checks the parts of an entry that a person typed, for a genesis cannot be corrected after the launch.
+pub(crate) fn check_labels(Entry { name, address, .. }: &Entry) -> Result<()> {
+    ensure!(
+        (1..=64).contains(&name.len()) && !name.contains(char::is_control),
+        "the name {name:?} must be from 1 to 64 bytes of printable text"
+    );
+    let reachable = |(host, port): (&str, &str)| {
+        let plain = host.chars().all(|letter| letter.is_ascii_alphanumeric() || ".-_:[]".contains(letter));
+        plain && !["", "0.0.0.0", "[::]"].contains(&host) && port.parse::<std::num::NonZeroU16>().is_ok()
+    };
+    ensure!(
+        address.rsplit_once(':').is_some_and(reachable),
+        "the address {address:?} must be a HOST:PORT that other validators can reach, such as ana.example:8600"
+    );
+    Ok(())
+}

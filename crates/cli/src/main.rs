@@ -1,0 +1,119 @@
+//! The `tidewater` program.
+
+mod devnet;
+mod files;
+mod genesis;
+mod keys;
+mod output;
+mod query;
+mod status;
+mod transfer;
+mod validator;
+mod verify;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::output::Output;
+
+const EXAMPLES: &str = "\
+Try it:
+  tidewater devnet
+
+Launch a chain among strangers:
+  tidewater keygen validator validator.key                              # each
+  tidewater entry --name ana --address ana.example:8600 > ana.json      # each; publish it
+  tidewater genesis --name harbour --balances balances.csv ana.json=60 bo.json=40    # anyone
+  tidewater config > validator.toml && tidewater init && tidewater run  # each
+
+Exit status: 0 done; 1 failed, invalid or unhealthy; 2 bad arguments; 3 a transfer has no outcome yet.";
+
+/// A payments chain on the Alpenglow protocol, with receipts that anyone can check offline.
+#[derive(Parser)]
+#[command(name = "tidewater", version, after_help = EXAMPLES)]
+struct Cli {
+    /// Print results and errors as JSON
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Devnet(devnet::Devnet),
+    Transfer(transfer::Pay),
+    Submit(transfer::Submit),
+    Balance(query::Balance),
+    Receipt(query::FetchReceipt),
+    Verify(verify::Verify),
+    Keygen(keys::Keygen),
+    Address(keys::ShowAddress),
+    Entry(keys::MakeEntry),
+    Genesis(genesis::Assemble),
+    /// Print a validator's config file, with comments and the default settings
+    #[command(after_help = "Example:\n  tidewater config > validator.toml")]
+    Config,
+    Init(validator::Init),
+    Run(validator::Run),
+    Status(status::ShowStatus),
+    /// Print completions for a shell
+    #[command(after_help = "Example:\n  source <(tidewater completions bash)")]
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    let out = Output { json: cli.json };
+    cli.command.run(out).unwrap_or_else(|error| {
+        out.error(&error);
+        if error.is::<transfer::Unfinished>() { ExitCode::from(3) } else { ExitCode::FAILURE }
+    })
+}
+
+impl Command {
+    fn run(self, out: Output) -> Result<ExitCode> {
+        match self {
+            Self::Devnet(command) => block_on(command.run(out)),
+            Self::Transfer(command) => block_on(command.run(out)),
+            Self::Submit(command) => block_on(command.run(out)),
+            Self::Balance(command) => block_on(command.run(out)),
+            Self::Receipt(command) => block_on(command.run(out)),
+            Self::Verify(command) => command.run(out),
+            Self::Keygen(command) => command.run(out),
+            Self::Address(command) => command.run(out),
+            Self::Entry(command) => command.run(),
+            Self::Genesis(command) => command.run(out),
+            Self::Config => output::print(tidewater_node::Config::default().render().trim_end()),
+            Self::Init(command) => command.run(out),
+            Self::Run(command) => command.run(out),
+            Self::Status(command) => return block_on(command.run(out)),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Cli::command(), "tidewater", &mut script);
+                output::print(&String::from_utf8(script)?)
+            }
+        }?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Runs `work` on the main thread. The devnet relies on that: a child's death signal follows the thread that
+/// spawned it.
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}
+
+#[test]
+fn every_command_is_well_formed_and_has_an_example() {
+    Cli::command().debug_assert();
+    for command in Cli::command().get_subcommands() {
+        let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+        assert!(help.contains(&format!("tidewater {}", command.get_name())), "{}", command.get_name());
+    }
+}

@@ -1,0 +1,68 @@
+//! Results for people or for programs. Results go to stdout; progress and errors go to stderr.
+
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::{Value, json};
+
+/// How results are printed.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Output {
+    pub(crate) json: bool,
+}
+
+impl Output {
+    /// Prints a result in the form that was asked for.
+    pub(crate) fn show(self, words: &str, data: &Value) -> Result<()> {
+        if self.json { print(&data.to_string()) } else { print(words) }
+    }
+
+    pub(crate) fn error(self, error: &anyhow::Error) {
+        let text = format!("{error:#}");
+        note(&if self.json { json!({ "error": text }).to_string() } else { format!("error: {text}") });
+    }
+}
+
+/// Prints a line. A reader that has had enough, such as `head`, is no error.
+pub(crate) fn print(text: &str) -> Result<()> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written.context("cannot write to standard output"),
+    }
+}
+
+/// Tells whoever is watching. Unlike `eprintln!`, it survives a closed stderr.
+pub(crate) fn note(text: &str) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
+/// A bar for `steps` of work, which shows only on a terminal and clears itself.
+pub(crate) fn progress(message: &'static str, steps: u64) -> ProgressBar {
+    styled(ProgressBar::new(steps), "{msg} {wide_bar} {percent}% {elapsed}", message)
+}
+
+/// Like [`progress`], for work of unknown length.
+pub(crate) fn spinner(message: &'static str) -> ProgressBar {
+    styled(ProgressBar::new_spinner(), "{spinner} {msg} {elapsed}", message)
+}
+
+fn styled(bar: ProgressBar, template: &str, message: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the templates are constants");
+    let bar = bar.with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(Duration::from_millis(100));
+    bar
+}
+
+/// `path` as a word that can be pasted into a shell.
+pub(crate) fn quote(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    shlex::try_quote(&text).map_or_else(|_| text.to_string(), Into::into)
+}
+
+/// This program, called as the user called it.
+pub(crate) fn program() -> String {
+    quote(Path::new(&std::env::args_os().next().unwrap_or_else(|| "tidewater".into())))
+}

@@ -1,0 +1,181 @@
+//! Paying. The signed transfer is saved before it is sent, so that an interrupted payment can be finished without
+//! the risk of paying twice.
+
+use std::fs;
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_chain::{Address, Chain, Receipt, Reference, Transfer, TransferId};
+use tidewater_client::{Client, Error, Timing};
+
+use crate::output::{Output, program, quote, spinner};
+use crate::query::Connection;
+use crate::{files, keys, verify};
+
+/// Pay, wait for the receipt, check it and save it
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  tidewater transfer --key alice.key --to $(tidewater address bob.key) --amount 250"
+)]
+pub(crate) struct Pay {
+    /// The sender's key file
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_KEY")]
+    key: PathBuf,
+    /// The receiver
+    #[arg(long, value_name = "ADDRESS")]
+    to: Address,
+    /// How much, in the smallest unit
+    #[arg(long, value_parser = parse_amount)]
+    amount: NonZeroU64,
+    /// Your own label, such as an invoice's UUID, as 32 hex digits [default: random]
+    #[arg(long, value_name = "HEX", value_parser = |text: &str| text.replace('-', "").parse::<Reference>())]
+    reference: Option<Reference>,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+impl Pay {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let (key, client) = (keys::account_key(&self.key)?, self.delivery.client()?);
+        let reference = self.reference.unwrap_or_else(|| Reference(rand::random()));
+        let transfer = client.sign(&key, self.to, self.amount.get(), reference).await?;
+        let receipt = self.delivery.receipt_path(&client, &transfer)?;
+        let pending = receipt.with_extension("pending.json");
+        ensure!(
+            !pending.exists(),
+            "an earlier transfer is unfinished, so nothing was sent; finish it with: {}",
+            self.delivery.resume_command(&pending, &receipt)
+        );
+        files::create_json(&pending, &transfer)?;
+        self.delivery.deliver(out, &client, &transfer, &pending).await
+    }
+}
+
+/// Send a saved, signed transfer, and wait for its receipt. Sending one twice pays once
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater submit paid.pending.json --receipt paid.json")]
+pub(crate) struct Submit {
+    /// The signed transfer, as JSON
+    file: PathBuf,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+impl Submit {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let transfer = files::read_json(&self.file, "a signed transfer")?;
+        self.delivery.deliver(out, &self.delivery.client()?, &transfer, &self.file).await
+    }
+}
+
+#[derive(clap::Args)]
+struct Delivery {
+    /// Where to save the receipt [default: receipt-ID.json]
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    /// How long to keep trying [default: long enough for the transfer to expire]
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Delivery {
+    fn client(&self) -> Result<Client> {
+        let client = self.connection.client()?;
+        let timing = Timing::of(client.chain());
+        let submit = self.timeout.map_or(timing.submit, |seconds| Duration::from_secs(seconds.into()));
+        Ok(client.with_timing(Timing { submit, ..timing }))
+    }
+
+    fn receipt_path(&self, client: &Client, transfer: &Transfer) -> Result<PathBuf> {
+        let path =
+            self.receipt.clone().unwrap_or_else(|| default_receipt_path(&transfer.id(&client.chain().id())));
+        ensure!(
+            !path.exists(),
+            "{} exists, so nothing was sent; name a new file with --receipt",
+            path.display()
+        );
+        Ok(path)
+    }
+
+    /// Sees through `transfer`, which is saved in the file `saved`.
+    async fn deliver(&self, out: Output, client: &Client, transfer: &Transfer, saved: &Path) -> Result<()> {
+        let path = self.receipt_path(client, transfer)?;
+        let (spinner, started) = (spinner("Waiting for the receipt"), Instant::now());
+        let outcome = client.submit(transfer).await;
+        let took = started.elapsed();
+        drop(spinner);
+
+        if let Ok(receipt) = &outcome {
+            let id = transfer.id(&client.chain().id());
+            files::create_json(&path, receipt).with_context(|| {
+                format!("the money HAS moved; get its receipt with `tidewater receipt {id}`")
+            })?;
+        }
+        let settled = matches!(outcome, Ok(_) | Err(Error::Expired(_) | Error::Invalid(_)));
+        if settled && saved == path.with_extension("pending.json") {
+            // A file left behind is harmless: its transfer cannot take effect again.
+            let _ = fs::remove_file(saved);
+        }
+        match outcome {
+            Ok(receipt) => show_receipt(out, client.chain(), &receipt, &path, Some(took)),
+            Err(error) if settled => Err(error.into()),
+            Err(error) => {
+                let advice = format!(
+                    "{error}\nTo try this same transfer again: {}",
+                    self.resume_command(saved, &path)
+                );
+                Err(if matches!(error, Error::Undecided { .. }) {
+                    Unfinished(advice).into()
+                } else {
+                    anyhow::Error::msg(advice)
+                })
+            }
+        }
+    }
+
+    fn resume_command(&self, saved: &Path, receipt: &Path) -> String {
+        let api: Vec<_> = self.connection.api.iter().map(ToString::to_string).collect();
+        let [saved, receipt, genesis] = [saved, receipt, &self.connection.genesis.path].map(quote);
+        format!(
+            "{} submit {saved} --receipt {receipt} --genesis {genesis} --api {}",
+            program(),
+            api.join(",")
+        )
+    }
+}
+
+/// A transfer that may still take effect. It has an exit status of its own.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Unfinished(String);
+
+fn parse_amount(text: &str) -> Result<NonZeroU64> {
+    text.parse().context("expected a whole number from 1 to 2^64 - 1")
+}
+
+pub(crate) fn default_receipt_path(id: &TransferId) -> PathBuf {
+    format!("receipt-{}.json", &id.to_string()[..16]).into()
+}
+
+/// Prints a receipt that has been checked and saved.
+pub(crate) fn show_receipt(
+    out: Output,
+    chain: &Chain,
+    receipt: &Receipt,
+    path: &Path,
+    took: Option<Duration>,
+) -> Result<()> {
+    let (id, file) = (receipt.transfer.id(&chain.id()), path.display().to_string());
+    let took_ms = took.map(|took| took.as_millis() as u64);
+    let time = took_ms.map(|ms| format!(" in {ms} ms")).unwrap_or_default();
+    let details = verify::describe(chain, receipt);
+    out.show(
+        &format!("Final{time}. The receipt is verified, and saved in {file}.\n{details}"),
+        &json!({ "status": "final", "id": id, "took_ms": took_ms, "file": file, "receipt": receipt }),
+    )
+}

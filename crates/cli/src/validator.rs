@@ -1,0 +1,91 @@
+//! Running a validator.
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_node::{Config, Hooks};
+use tracing_subscriber::EnvFilter;
+
+use crate::output::{Output, spinner};
+
+/// Create the log of a validator that has never run
+///
+/// Do this once, before its first start. Never do it after losing a disk: it declares that this key has signed
+/// nothing. After a loss, just `run`; the validator catches up and rejoins safely.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater init --config validator.toml")]
+pub(crate) struct Init {
+    /// The validator's config file; `tidewater config` prints one
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_CONFIG", default_value = "validator.toml")]
+    config: PathBuf,
+}
+
+impl Init {
+    pub(crate) fn run(self, out: Output) -> Result<()> {
+        let config = Config::load(&self.config)?;
+        let spinner = spinner("Checking the genesis and the key");
+        tidewater_node::init(&config)?;
+        drop(spinner);
+        let folder = config.data_dir.display().to_string();
+        let words = format!("Created {folder}. Start the validator with `tidewater run`.");
+        out.show(&words, &json!({ "data_dir": folder }))
+    }
+}
+
+/// Run a validator until SIGINT or SIGTERM
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  tidewater run --config validator.toml\n  tidewater run --log-format json --log debug"
+)]
+pub(crate) struct Run {
+    /// The validator's config file; `tidewater config` prints one
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_CONFIG", default_value = "validator.toml")]
+    config: PathBuf,
+    /// Serve HTTP here, whatever the config says
+    #[arg(long, value_name = "IP:PORT")]
+    api: Option<SocketAddr>,
+    /// What to log to stderr: a level, or a filter such as info,tidewater_node=debug
+    #[arg(long, value_name = "FILTER", env = "TIDEWATER_LOG", default_value = "info")]
+    log: String,
+    /// The form of the log; --json implies json
+    #[arg(long, value_name = "FORMAT", env = "TIDEWATER_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    /// Die when the parent, which has this process id, dies. The devnet passes it
+    #[arg(long, hide = true)]
+    parent: Option<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Run {
+    pub(crate) fn run(self, out: Output) -> Result<()> {
+        if let Some(parent) = self.parent {
+            die_with(parent)?;
+        }
+        let filter =
+            EnvFilter::try_new(&self.log).context("--log must be a level, such as info, or a filter")?;
+        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        if out.json || self.log_format == LogFormat::Json {
+            logs.json().flatten_event(true).init();
+        } else {
+            logs.with_ansi(std::io::stderr().is_terminal()).init();
+        }
+        let config = Config::load(&self.config)?;
+        tidewater_node::run(&Config { api: self.api.unwrap_or(config.api), ..config }, Hooks::default())
+    }
+}
+
+fn die_with(parent: u32) -> Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    // No signal comes for a parent that died before we asked.
+    ensure!(std::os::unix::process::parent_id() == parent, "the devnet that started this validator has gone");
+    Ok(())
+}
