@@ -6,7 +6,7 @@ use tidewater_chain::{BlockId, Certificate, Claim, Finality};
 const MAX_PER_SLOT: usize = 16;
 
 /// The certificates of one slot. None of them implies another.
-#[derive(Debug, Clone, Default, Hash)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct SlotCertificates(Vec<Certificate>);
 
 impl SlotCertificates {

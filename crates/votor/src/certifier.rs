@@ -53,7 +53,7 @@ pub(crate) fn check_votes(pool: &mut Pool, committee: &Committee, slot: Slot) ->
 ///
 /// A peer has one check running at a time, and after a forgery it is heard no more: so a liar costs one check, ever.
 /// A claim too has one check running at a time. Other copies wait, so that a forgery cannot crowd out the real one.
-#[derive(Debug, Clone, Default, Hash)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Inbox {
     waiting: BTreeMap<ValidatorId, VecDeque<Certificate>>,
     checking: BTreeMap<ValidatorId, Claim>,

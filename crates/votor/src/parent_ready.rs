@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_chain::{BlockId, Hash, Slot, Window};
 
-#[derive(Debug, Clone, Hash)]
+#[derive(Debug, Clone)]
 pub(crate) struct ParentReady {
     /// Blocks with a notar-fallback certificate or better.
     blocks: BTreeSet<BlockId>,

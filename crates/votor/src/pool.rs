@@ -21,7 +21,7 @@ const SLOTS_KEPT_BELOW_READY: u64 = 64;
 /// again for one that is ahead of us.
 const HORIZON_WINDOWS: u64 = 2 * (SKIP_AHEAD_WINDOWS + 1);
 
-#[derive(Debug, Clone, Hash)]
+#[derive(Debug, Clone)]
 pub(crate) struct Pool {
     pub(crate) votes: BTreeMap<Slot, SlotVotes>,
     certificates: BTreeMap<Slot, SlotCertificates>,

@@ -15,14 +15,14 @@ use crate::votes::is_first_round;
 const MAX_BLOCKS_PER_SLOT: usize = 16;
 
 /// What the rules have decided.
-#[derive(Debug, Clone, Copy, Hash)]
+#[derive(Debug, Clone, Copy)]
 pub(crate) enum Action {
     Cast(Vote),
     Fetch(BlockId),
 }
 
 /// Definition 18. `Voted`, `VotedNotar`, `ItsOver` and `BadWindow` all follow from the votes cast.
-#[derive(Debug, Clone, Default, Hash)]
+#[derive(Debug, Clone, Default)]
 struct SlotState {
     cast: BTreeSet<Vote>,
     /// `pendingBlocks`: valid blocks in the order that they came, until we have voted.
@@ -48,7 +48,7 @@ impl SlotState {
     }
 }
 
-#[derive(Debug, Clone, Hash)]
+#[derive(Debug, Clone)]
 pub(crate) struct Rules {
     slots: BTreeMap<Slot, SlotState>,
     /// Votes up to this slot may have left the log, so it and all before it are closed.

@@ -15,7 +15,7 @@ use crate::check::Check;
 const MAX_NOTAR_FALLBACK_VOTES: usize = 3;
 
 /// Everyone who cast one particular vote.
-#[derive(Debug, Clone, Default, Hash)]
+#[derive(Debug, Clone, Default)]
 struct Tally {
     voters: Signers,
     /// The stake of `voters`. It never falls.
@@ -31,7 +31,7 @@ struct Tally {
 }
 
 /// The votes of one slot.
-#[derive(Debug, Clone, Default, Hash)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct SlotVotes {
     /// Each validator's votes, by its id.
     ballots: Vec<Vec<SignedVote>>,

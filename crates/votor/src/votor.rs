@@ -1,7 +1,6 @@
 //! The pool, the rules and the signature checks as one state machine.
 
 use std::collections::VecDeque;
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use tidewater_chain::{
@@ -335,12 +334,5 @@ impl Votor {
             Action::Cast(vote) => Output::Cast(self.signer.sign_vote(vote)),
             Action::Fetch(block) => Output::Fetch(block),
         }));
-    }
-}
-
-/// Hashes what decides future behaviour, once all outputs are polled. A model check tells states apart by it.
-impl Hash for Votor {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.me, &self.pool, &self.rules, &self.inbox, &self.culprits, &self.accused).hash(state);
     }
 }

@@ -1,0 +1,45 @@
+//! How far ahead a validator votes. A restarted peer's fence rests on these.
+
+use tidewater_chain::{Claim, Vote, Window};
+use tidewater_votor::{Output, SKIP_AHEAD_WINDOWS};
+
+use crate::harness::{Node, block};
+
+#[test]
+fn it_votes_no_further_than_skip_ahead_allows_beyond_its_highest_certificate() {
+    let mut node = Node::new();
+    for slot in 1..=12 {
+        node.certify([if slot % 3 == 0 { Claim::FastFinal(block(slot, 1)) } else { Claim::Skip(slot) }]);
+        node.blocks(1..=40);
+        (1..=40).for_each(|slot| node.timeout(slot));
+        let furthest = |node: &Node| node.cast().iter().map(|vote| Window::of(vote.slot())).max().unwrap();
+        (1..=10).for_each(|window| node.with(|votor| votor.skip_ahead(Window(window))));
+        assert_eq!(furthest(&node), Window::of(slot + 1).plus(SKIP_AHEAD_WINDOWS));
+    }
+}
+
+#[test]
+fn a_timeout_beyond_the_ready_window_is_ignored() {
+    let mut node = Node::new();
+    node.timeout(5);
+    node.certify([Claim::Notar(block(4, 1))]);
+    assert_eq!(node.cast(), []);
+}
+
+#[test]
+fn a_certificate_comes_out_before_the_vote_that_it_allows() {
+    let mut node = Node::new();
+    node.blocks(5..=5);
+    node.hear(1..=6, Vote::Notar(block(4, 1)));
+    assert!(matches!(node.outputs[..], [Output::Check(_), Output::Certified(_), Output::Cast(_)]));
+}
+
+#[test]
+fn a_window_skipped_ahead_costs_no_time_when_it_comes_up() {
+    let mut node = Node::new();
+    node.with(|votor| votor.skip_ahead(Window(2)));
+    (5..=8).for_each(|slot| node.hear(1..=5, Vote::Skip(slot)));
+    assert_eq!(node.votor.ready_window(), Window(1));
+    node.certify([Claim::Notar(block(4, 1))]);
+    assert_eq!(node.votor.ready_parents(Window(3)), [block(4, 1)]);
+}

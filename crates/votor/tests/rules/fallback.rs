@@ -1,0 +1,109 @@
+//! `SafeToNotar` and `SafeToSkip` (Definition 16).
+
+use tidewater_chain::{Claim, Vote, Window};
+use tidewater_votor::Output;
+
+use crate::harness::{Node, block};
+
+#[test]
+fn safe_to_notar_waits_for_no_block_in_a_windows_first_slot() {
+    let mut node = Node::new();
+    node.timeout(1);
+    node.hear(1..=3, Vote::Notar(block(1, 1)));
+    assert!(!node.has_cast(Vote::NotarFallback(block(1, 1))));
+    node.hear(4..=4, Vote::Notar(block(1, 1)));
+    assert!(node.has_cast(Vote::NotarFallback(block(1, 1))));
+}
+
+#[test]
+fn safe_to_notar_in_a_later_slot_fires_on_whichever_condition_comes_last() {
+    let conditions: [fn(&mut Node); 5] = [
+        |node| node.timeout(2),
+        |node| node.hear(1..=2, Vote::Notar(block(2, 1))),
+        |node| node.hear(3..=6, Vote::Skip(2)),
+        |node| node.with(|votor| votor.on_header(block(2, 1), block(1, 1))),
+        |node| node.certify([Claim::Notar(block(1, 1))]),
+    ];
+    for last in 0..conditions.len() {
+        let mut node = Node::new();
+        for step in 1..=conditions.len() {
+            assert!(!node.has_cast(Vote::NotarFallback(block(2, 1))), "it did not wait for {last}");
+            conditions[(last + step) % conditions.len()](&mut node);
+        }
+        assert!(node.has_cast(Vote::NotarFallback(block(2, 1))), "it missed {last}");
+    }
+}
+
+#[test]
+fn a_missing_header_is_asked_for_once() {
+    let mut node = Node::new();
+    node.timeout(2);
+    node.hear(1..=5, Vote::Notar(block(2, 1)));
+    let fetched = node.pick(|output| if let Output::Fetch(block) = output { Some(*block) } else { None });
+    assert_eq!(fetched, [block(2, 1)]);
+}
+
+#[test]
+fn safe_to_skip_counts_all_but_the_leading_block() {
+    let mut node = Node::new();
+    node.blocks(1..=1);
+    node.hear(1..=3, Vote::Notar(block(1, 1)));
+    node.hear(4..=5, Vote::Notar(block(1, 2)));
+    node.hear(6..=6, Vote::Skip(1));
+    assert_eq!(node.cast().len(), 1);
+    node.hear(7..=7, Vote::Notar(block(1, 3)));
+    assert!(node.has_cast(Vote::SkipFallback(1)));
+}
+
+#[test]
+fn falling_back_skips_the_rest_of_the_window_and_rules_out_a_final_vote() {
+    let mut node = Node::new();
+    node.blocks(1..=2);
+    node.hear(1..=4, Vote::Skip(1));
+    node.certify([Claim::Notar(block(1, 1))]);
+    assert_eq!(node.cast()[2..], [Vote::Skip(3), Vote::Skip(4), Vote::SkipFallback(1)]);
+}
+
+#[test]
+fn after_a_final_vote_it_skips_the_rest_of_the_window_but_does_not_fall_back() {
+    let mut node = Node::new();
+    node.blocks(1..=2);
+    node.certify([Claim::Notar(block(1, 1))]);
+    node.hear(1..=4, Vote::Notar(block(1, 2)));
+    assert_eq!(node.cast()[2..], [Vote::Final(1), Vote::Skip(3), Vote::Skip(4)]);
+}
+
+#[test]
+fn a_voter_counts_once_across_a_vote_and_its_fallback() {
+    let b = block(1, 1);
+    for claim in [Claim::NotarFallback(b), Claim::Skip(1)] {
+        let (vote, fallback) = (claim.vote(), claim.fallback_vote().unwrap());
+        let mut node = Node::new();
+        node.hear(1..=3, vote);
+        node.hear(1..=5, fallback);
+        node.hear(4..=5, vote);
+        assert_eq!(node.checks(), 0);
+        node.hear(6..=6, fallback);
+        assert_eq!(node.certified(), [claim]);
+    }
+}
+
+/// White paper, Example 44: two halves of 31% get different blocks, 18% lies low and 20% has crashed.
+#[test]
+fn example_44_stalls_safely_and_recovers_when_stake_returns() {
+    let (ours, theirs) = (block(1, 1), block(1, 2));
+    let mut node = Node::with_stakes(&[31, 31, 18, 20]);
+    node.blocks(1..=1);
+    node.hear(1..=1, Vote::Notar(theirs));
+    node.timeout(2);
+    (2..=4).for_each(|slot| node.hear(1..=1, Vote::Skip(slot)));
+    assert_eq!(node.cast(), [Vote::Notar(ours), Vote::Skip(2), Vote::Skip(3), Vote::Skip(4)]);
+    assert!(!node.votor.is_certified(1) && node.votor.ready_window() == Window(1));
+    assert_eq!(node.votor.first_round(1), [(Vote::Notar(ours), 31), (Vote::Notar(theirs), 31)]);
+
+    node.hear(3..=3, Vote::Skip(1));
+    assert!(node.has_cast(Vote::SkipFallback(1)));
+    node.hear(1..=1, Vote::SkipFallback(1));
+    assert_eq!(node.votor.ready_parents(Window(2)), [node.genesis]);
+    assert!(node.finalized().is_empty());
+}

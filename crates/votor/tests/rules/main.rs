@@ -1,0 +1,9 @@
+//! One validator, real signatures, and each rule in turn. Most tests have ten validators of equal stake.
+
+mod ahead;
+mod fallback;
+mod finality;
+mod harness;
+mod limits;
+mod restart;
+mod signatures;
