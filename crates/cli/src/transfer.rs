@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde_json::json;
 use tidewater_chain::{Address, Chain, Receipt, Reference, Transfer, TransferId};
 use tidewater_client::{Client, Error, Timing};
@@ -25,7 +26,7 @@ pub(crate) struct Pay {
     #[arg(long, value_name = "FILE", env = "TIDEWATER_KEY")]
     key: PathBuf,
     /// The receiver
-    #[arg(long, value_name = "ADDRESS")]
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_receiver)]
     to: Address,
     /// How much, in the smallest unit
     #[arg(long, value_parser = parse_amount)]
@@ -153,6 +154,15 @@ impl Delivery {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub(crate) struct Unfinished(String);
+
+/// The chain pays any 32 bytes, but nobody means to pay these.
+fn parse_receiver(text: &str) -> Result<Address> {
+    let address: Address = text.parse()?;
+    let point = CompressedEdwardsY(address.0).decompress();
+    let point = point.context("no key has this address, so the money would be lost; check it for a typo")?;
+    ensure!(!point.is_small_order(), "anyone can spend from this address; ask the receiver for its own");
+    Ok(address)
+}
 
 fn parse_amount(text: &str) -> Result<NonZeroU64> {
     text.parse().context("expected a whole number from 1 to 2^64 - 1")

@@ -1,0 +1,58 @@
+//! What clients in other languages depend on.
+
+use tidewater_api::{Code, FinalBlock, FrameError, Problem, StreamEvent};
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Claim, Finality, FinalityProof, Header};
+
+#[test]
+fn every_kind_of_line_reads_and_writes_the_same() {
+    let (hash, signature) = ("ab".repeat(32), "cd".repeat(64));
+    for line in [
+        format!(r#"{{"type":"block","proof":{}}}"#, serde_json::to_string(&proof()).unwrap()),
+        format!(r#"{{"type":"final","id":"{hash}","height":7,"index":1,"path":["{hash}"]}}"#),
+        format!(
+            r#"{{"type":"final","id":"{hash}","height":7,"index":0,"path":[],"signature":"{signature}"}}"#
+        ),
+        format!(r#"{{"type":"expired","id":"{hash}"}}"#),
+        format!(r#"{{"type":"rejected","line":3,"id":"{hash}","code":"busy","retry_after_ms":400}}"#),
+        r#"{"type":"rejected","line":3,"code":"malformed"}"#.to_owned(),
+        r#"{"type":"heartbeat","height":7}"#.to_owned(),
+    ] {
+        let event: StreamEvent = serde_json::from_str(&line).unwrap();
+        assert_eq!(serde_json::to_string(&event).unwrap(), line);
+    }
+    assert!(serde_json::from_str::<StreamEvent>(r#"{"type":"final","height":7}"#).is_err());
+}
+
+#[test]
+fn codes_keep_their_names_and_statuses() {
+    let codes = "malformed 400, too_large 413, bad_signature 422, expired 422, too_early 422, zero_amount 422, \
+        insufficient_funds 422, busy 429, catching_up 503, not_found 404, method_not_allowed 405, unavailable 503";
+    for (name, status) in codes.split(", ").filter_map(|pair| pair.split_once(' ')) {
+        let problem = Problem::from(serde_json::from_value::<Code>(name.into()).unwrap());
+        assert_eq!(problem.kind, format!("urn:tidewater:problem:{name}"));
+        assert_eq!(problem.status.to_string(), status);
+    }
+    assert_eq!(serde_json::from_value::<Code>("invented_later".into()).unwrap(), Code::Other);
+}
+
+#[test]
+fn a_frame_is_read_only_when_whole() {
+    let transfer = TestChain::new(&[1]).transfer(0, 1, 2, 3, 4);
+    for transfers in [None, Some(Vec::new()), Some(vec![transfer; 2])] {
+        let (block, mut bytes) = (FinalBlock { proof: proof(), transfers }, Vec::new());
+        FinalBlock::write_frame(&block.proof, block.transfers.as_deref(), &mut bytes);
+        let length = bytes.len();
+        assert!((0..length).all(|cut| matches!(FinalBlock::read_frame(&bytes[..cut]), Ok(None))));
+        bytes.push(0);
+        assert_eq!(FinalBlock::read_frame(&bytes).unwrap(), Some((block, length)));
+    }
+    assert!(matches!(FinalBlock::read_frame(&[0xff; 4]), Err(FrameError::TooLong(_))));
+    assert!(matches!(FinalBlock::read_frame(&[1, 0, 0, 0, 9]), Err(FrameError::Malformed(_))));
+}
+
+fn proof() -> FinalityProof {
+    let test = TestChain::new(&[1]);
+    let finality = Finality::OneRound(test.certificate(Claim::FastFinal(test.chain.genesis_block()), &[0]));
+    FinalityProof { header: Header::GENESIS, descendants: Vec::new(), finality }
+}

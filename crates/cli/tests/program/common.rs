@@ -1,0 +1,112 @@
+//! Runs the real program in a folder of its own.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, UdpSocket};
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub(crate) struct Folder(TempDir);
+
+impl Folder {
+    pub(crate) fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub(crate) fn write(&self, name: &str, text: impl ToString) {
+        fs::write(self.path(name), text.to_string()).unwrap();
+    }
+
+    pub(crate) fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    pub(crate) fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        command.args(arguments.split_whitespace()).current_dir(self.0.path()).env_clear();
+        command
+    }
+
+    pub(crate) fn run(&self, arguments: &str) -> Output {
+        self.command(arguments).output().unwrap()
+    }
+
+    /// What a command that must succeed prints.
+    #[track_caller]
+    pub(crate) fn ok(&self, arguments: &str) -> String {
+        let output = self.run(arguments);
+        assert!(output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    }
+
+    #[track_caller]
+    pub(crate) fn json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.ok(&format!("{arguments} --json"))).unwrap()
+    }
+
+    /// Checks that a command fails, without a panic, and says each of `words`.
+    #[track_caller]
+    pub(crate) fn fails(&self, arguments: &str, words: &[&str]) {
+        let output = self.run(arguments);
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(matches!(output.status.code(), Some(1 | 2)), "{arguments}: {}: {said}", output.status);
+        assert!(words.iter().all(|word| said.contains(word)), "{arguments}: expected {words:?} in: {said}");
+    }
+
+    /// Starts a devnet in this folder, and returns it with what it printed when it was ready.
+    pub(crate) fn devnet(&self, validators: u16, port: u16) -> (Process, Value) {
+        let arguments = format!("devnet --json --dir . --validators {validators} --api-port {port}");
+        let mut process = Process(self.command(&arguments).stdout(Stdio::piped()).spawn().unwrap());
+        let mut line = String::new();
+        BufReader::new(process.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
+        (process, serde_json::from_str(&line).expect("the devnet should start"))
+    }
+}
+
+/// A process that is killed when the test ends, however it ends.
+pub(crate) struct Process(pub(crate) Child);
+
+impl Process {
+    /// Sends `with`, and says whether the process then ended cleanly.
+    pub(crate) fn stop(mut self, with: Signal) -> bool {
+        signal(self.0.id().into(), with);
+        self.0.wait().unwrap().success()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+pub(crate) fn signal(pid: u64, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// The first of `count` ports that are free for TCP and UDP, below those that the system hands out.
+pub(crate) fn free_ports(count: u16) -> u16 {
+    let free =
+        |port| TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok();
+    let mut candidates = std::iter::repeat_with(|| rand::random_range(10_000..16_000));
+    candidates.find(|&first| (first..first + count).all(free)).unwrap()
+}
+
+#[track_caller]
+pub(crate) fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !holds() {
+        assert!(Instant::now() < deadline, "never happened: {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}

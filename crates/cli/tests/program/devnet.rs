@@ -1,0 +1,122 @@
+//! A devnet's life, and a merchant's commands against it.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tidewater_chain::{AccountKey, Payment, Reference};
+
+use crate::common::{Folder, eventually, free_ports, signal};
+
+fn pids(ready: &Value) -> Vec<u64> {
+    serde_json::from_value(ready["pids"].clone()).unwrap()
+}
+
+/// A zombie has no command line, and counts as gone.
+fn is_running(pid: &u64) -> bool {
+    fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty())
+}
+
+#[test]
+fn a_devnet_pays_carries_on_and_leaves_no_orphans() {
+    let (folder, port) = (Folder::new(), free_ports(4));
+    let (devnet, first) = folder.devnet(4, port);
+    let suggestions = first["try"].as_array().unwrap().iter().filter_map(Value::as_str);
+    for command in suggestions.filter(|command| !command.starts_with("curl")) {
+        let output = Command::new("sh").args(["-c", command]).current_dir(folder.path(".")).output().unwrap();
+        assert!(output.status.success(), "{command}: {output:?}");
+    }
+    folder.fails(&format!("devnet --dir . --api-port {}", free_ports(4)), &["another devnet", "--dir"]);
+    assert!(pids(&first).iter().all(is_running));
+    assert!(devnet.stop(Signal::TERM));
+    assert!(!pids(&first).iter().any(is_running));
+
+    folder.fails("devnet --dir . --validators 5", &["has 4 validators"]);
+    let (devnet, second) = folder.devnet(4, port);
+    assert_eq!(second["chain_id"], first["chain_id"]);
+    assert!(!devnet.stop(Signal::KILL));
+    eventually("the validators die with the devnet", || !pids(&second).iter().any(is_running));
+
+    let (_devnet, _) = folder.devnet(4, port);
+    let bob = folder.ok("address bob.key");
+    assert_eq!(folder.json(&format!("balance {bob} --api 127.0.0.1:{port}"))["balance"], "1000000550");
+    folder.write("old.json", &first["receipt"]);
+    let id = folder.json("verify old.json")["id"].as_str().unwrap().to_owned();
+    let fetched = folder.json(&format!("receipt {id} --api 127.0.0.1:{}", port + 2));
+    assert_eq!(fetched["receipt"]["block"]["header"], first["receipt"]["block"]["header"]);
+}
+
+#[test]
+fn a_payment_outlasts_a_dead_validator_and_a_stall_and_is_made_once() {
+    let (folder, port) = (Folder::new(), free_ports(4));
+    let (_devnet, ready) = folder.devnet(4, port);
+    let (bob, api) = (folder.ok("address bob.key"), format!("--api 127.0.0.1:{port},127.0.0.1:{}", port + 1));
+    let pay = format!("transfer --key alice.key --to {bob} --amount 7 {api}");
+    signal(pids(&ready)[0], Signal::KILL);
+    assert_eq!(folder.json(&pay)["status"], "final");
+    folder.fails(&format!("status {api}"), &["NOT healthy", "cannot be reached"]);
+
+    signal(pids(&ready)[3], Signal::STOP);
+    let status = format!("status --api 127.0.0.1:{}", port + 1);
+    let finding = "It hears from 50% of the stake";
+    eventually("the stall is explained", || {
+        String::from_utf8_lossy(&folder.run(&status).stdout).contains(finding)
+    });
+    assert_eq!(folder.run(&format!("{pay} --receipt paid.json --timeout 1")).status.code(), Some(3));
+    folder.fails(&format!("{pay} --receipt paid.json"), &["unfinished", "submit paid.pending.json"]);
+
+    signal(pids(&ready)[3], Signal::CONT);
+    let receipt =
+        folder.json(&format!("submit paid.pending.json --receipt paid.json {api}"))["receipt"].take();
+    assert!(!folder.path("paid.pending.json").exists());
+    folder.write("again.json", &receipt["transfer"]);
+    assert_eq!(folder.json(&format!("submit again.json {api}"))["receipt"]["path"], receipt["path"]);
+    assert_eq!(folder.json(&format!("balance {bob} {api}"))["balance"], "1000000114");
+}
+
+#[test]
+fn bad_transfers_and_tampered_receipts_are_explained() {
+    let (folder, port) = (Folder::new(), free_ports(1));
+    let (_devnet, ready) = folder.devnet(1, port);
+    let (bob, api) = (folder.ok("address bob.key"), format!("--api 127.0.0.1:{port}"));
+    let pay = |rest: &str| format!("transfer --key alice.key {api} {rest}");
+    folder
+        .fails(&pay(&format!("--to {bob} --amount 9999999999")), &["insufficient_funds", "fund the sender"]);
+    folder.fails(&pay(&format!("--to {bob} --amount 0")), &["from 1"]);
+    folder.fails(&pay("--to bob --amount 1"), &["64 hex digits"]);
+    folder.fails(&pay(&format!("--to {:0<64} --amount 1", "00")), &["anyone can spend"]);
+    folder.fails(&pay(&format!("--to {:0<64} --amount 1", "02")), &["would be lost"]);
+    folder.fails(&pay(&format!("--to {bob} --amount 1 --receipt first-receipt.json")), &["nothing was sent"]);
+
+    let key = AccountKey::from_seed(&tidewater_node::read_seed(&folder.path("alice.key")).unwrap());
+    let sign = |expires| {
+        let (sender, receiver, reference) = (key.address(), bob.parse().unwrap(), Reference([0; 16]));
+        let chain_id = serde_json::from_value(ready["chain_id"].clone()).unwrap();
+        json!(key.sign(&chain_id, Payment { sender, receiver, amount: 1, reference, expires }))
+    };
+    let mut forged = sign(100);
+    forged["payment"]["amount"] = "2".into();
+    for (transfer, words) in [
+        (forged, ["bad_signature", "sender's key"]),
+        (sign(1), ["expired", "sign a new one"]),
+        (sign(1_000_000), ["too_early", "at most 256"]),
+        (json!({ "payment": 1 }), ["does not hold a signed transfer", "check the path"]),
+    ] {
+        folder.write("transfer.json", transfer);
+        folder.fails(&format!("submit transfer.json {api}"), &words);
+    }
+
+    let tamperings = [
+        ("/transfer/payment/amount", json!("101")),
+        ("/block/header/slot", json!(999)),
+        ("/block/finality/one_round/votes/signature", json!("00".repeat(96))),
+    ];
+    for (field, value) in tamperings {
+        let mut receipt = ready["receipt"].clone();
+        *receipt.pointer_mut(field).unwrap() = value;
+        folder.write("tampered.json", receipt);
+        folder.fails("verify tampered.json", &["NOT valid"]);
+    }
+    assert_eq!(folder.json(&format!("balance {bob} {api}"))["balance"], "1000000100");
+}

@@ -1,0 +1,140 @@
+//! A launch among strangers, and an operator's mistakes.
+
+use std::fs;
+use std::net::{TcpListener, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Evidence, Signer, Vote};
+
+use crate::common::{Folder, Process, eventually, free_ports};
+
+const ASSEMBLE: &str = "genesis --name harbour --balances balances.csv";
+
+/// Two validators' keys, entries and configs, and two funded accounts.
+fn prepare(port: u16) -> Folder {
+    let folder = Folder::new();
+    for (name, port) in [("ana", port), ("bo", port + 1)] {
+        folder.ok(&format!("keygen validator {name}.key"));
+        let entry = folder.ok(&format!("entry --key {name}.key --name {name} --address 127.0.0.1:{port}"));
+        assert!(!entry.contains(folder.read(&format!("{name}.key")).trim()));
+        folder.write(&format!("{name}.json"), entry);
+        let config = folder.ok("config").replace("validator.key", &format!("{name}.key"));
+        let config = config.replace("\"data\"", &format!("\"{name}\"")).replace("8700", &port.to_string());
+        folder.write(&format!("{name}.toml"), config);
+    }
+    let [alice, bob] =
+        ["alice", "bob"].map(|name| folder.json(&format!("keygen account {name}.key"))["address"].take());
+    let (alice, bob) = (alice.as_str().unwrap(), bob.as_str().unwrap());
+    folder.write("balances.csv", format!("# opening\n{alice},500\n\n{bob}, 1 # a little\n"));
+    folder.write("reversed.csv", format!("{bob},1\n{alice},500"));
+    folder
+}
+
+#[test]
+fn strangers_assemble_the_same_genesis_and_run_it() {
+    let port = free_ports(2);
+    let folder = prepare(port);
+    folder.ok(&format!("{ASSEMBLE} ana.json=60 bo.json=40"));
+    folder.ok("genesis --name harbour --balances reversed.csv --out copy bo.json=40 ana.json=60");
+    for file in ["genesis.json", "accounts.bin"] {
+        assert_eq!(fs::read(folder.path(file)).unwrap(), fs::read(folder.path("copy").join(file)).unwrap());
+    }
+    let validators = ["ana", "bo"].map(|name| {
+        folder.ok(&format!("init --config {name}.toml"));
+        let log = fs::File::create(folder.path(&format!("{name}.log"))).unwrap();
+        Process(
+            folder
+                .command(&format!("run --config {name}.toml --log-format json"))
+                .stderr(log)
+                .spawn()
+                .unwrap(),
+        )
+    });
+    let api = format!("--api 127.0.0.1:{port}");
+    eventually("health", || folder.run(&format!("status {api}")).status.success());
+    let bob = folder.ok("address bob.key");
+    folder.ok(&format!("transfer --key alice.key --to {bob} --amount 500 --receipt paid.json {api}"));
+
+    let spare = free_ports(1);
+    let twin =
+        format!("key = 'ana.key'\ndata_dir = 'ana'\napi = '127.0.0.1:{spare}'\nlisten = '127.0.0.1:{spare}'");
+    folder.write("twin.toml", twin);
+    folder.fails("run --config twin.toml", &["in use"]);
+    folder.ok(&format!("{ASSEMBLE} --out other ana.json=1 bo.json=1"));
+    folder.fails(&format!("balance {bob} --genesis other/genesis.json {api}"), &["another chain"]);
+
+    assert!(validators.into_iter().all(|validator| validator.stop(Signal::TERM)));
+    assert!(folder.read("ana.log").lines().all(|line| serde_json::from_str::<Value>(line).is_ok()));
+    assert_eq!(folder.json("verify paid.json")["payment"]["amount"], "500");
+    folder.fails("verify paid.json --genesis other/genesis.json", &["NOT valid", "another chain"]);
+}
+
+#[test]
+fn keys_are_private_and_never_replaced() {
+    let folder = Folder::new();
+    folder.ok("keygen account alice.key");
+    let key = folder.read("alice.key");
+    assert_eq!(fs::metadata(folder.path("alice.key")).unwrap().permissions().mode() & 0o777, 0o600);
+    folder.fails("keygen validator alice.key", &["choose another path"]);
+    assert_eq!(folder.read("alice.key"), key);
+    fs::set_permissions(folder.path("alice.key"), fs::Permissions::from_mode(0o644)).unwrap();
+    folder.fails("address alice.key", &["chmod 600"]);
+}
+
+#[test]
+fn a_bad_launch_is_explained() {
+    let folder = prepare(9000);
+    folder.fails("entry --key ana.key --name ana --address ana.example", &["HOST:PORT"]);
+    folder.fails(&format!("{ASSEMBLE} ana.json"), &["stake"]);
+    folder.fails(&format!("{ASSEMBLE} ana.json=0"), &["needs some stake"]);
+    folder.fails(&format!("{ASSEMBLE} ana.json=1 ana.json=2"), &["each validator needs its own"]);
+    folder.write("altered.json", folder.read("bo.json").replace("127.0.0.1", "127.0.0.2"));
+    folder.fails(&format!("{ASSEMBLE} ana.json=1 altered.json=1"), &["\"bo\" is not signed"]);
+    let balances = folder.read("balances.csv");
+    for (text, word) in [(balances.repeat(2), "twice"), (balances + "nobody,5", "line 5")] {
+        folder.write("balances.csv", text);
+        folder.fails(&format!("{ASSEMBLE} ana.json=1"), &[word]);
+    }
+    assert!(!folder.path("accounts.bin").exists());
+}
+
+#[test]
+fn a_bad_start_is_explained() {
+    let port = free_ports(2);
+    let folder = prepare(port);
+    folder.ok(&format!("{ASSEMBLE} ana.json=1"));
+    folder.ok("init --config ana.toml");
+    folder.fails("init --config ana.toml", &["already"]);
+    folder.fails("run --config bo.toml", &["bo.key", "genesis"]);
+    folder.fails("run", &["validator.toml", "check the path"]);
+    folder.write("typo.toml", "wrokers = 2");
+    folder.fails("run --config typo.toml", &["typo.toml", "wrokers"]);
+
+    let taken = TcpListener::bind(("127.0.0.1", port)).unwrap();
+    folder.fails("run --config ana.toml", &[&port.to_string(), "change `api`"]);
+    folder.fails(&format!("devnet --api-port {port}"), &[&port.to_string(), "--api-port"]);
+    drop(taken);
+    let taken = UdpSocket::bind(("127.0.0.1", port)).unwrap();
+    folder.fails("run --config ana.toml", &[&port.to_string(), "change `listen`"]);
+    drop(taken);
+
+    folder.ok(&format!("{ASSEMBLE} --out other ana.json=2"));
+    fs::rename(folder.path("other/genesis.json"), folder.path("genesis.json")).unwrap();
+    folder.fails("run --config ana.toml", &["holds chain", "choose another folder"]);
+    folder.write("genesis.json", "{");
+    folder.fails("run --config ana.toml", &["not a genesis file", "fresh copy"]);
+}
+
+#[test]
+fn evidence_is_checked_offline() {
+    let (folder, test) = (Folder::new(), TestChain::new(&[1; 3]));
+    folder.write("genesis.json", json!(test.chain.genesis()));
+    let votes = [Vote::Skip(3), Vote::Final(3)].map(|vote| test.signer(1).sign_vote(vote));
+    folder.write("true.json", json!({ "evidence": [Evidence::Votes { voter: 1, votes }] }));
+    assert_eq!(folder.json("verify true.json")["culprits"][0]["validator"], 1);
+    folder.write("framed.json", json!(Evidence::Votes { voter: 2, votes }));
+    folder.fails("verify framed.json", &["NOT valid"]);
+}

@@ -1,0 +1,76 @@
+//! What a receipt from a full block costs a client.
+
+use std::sync::Arc;
+
+use divan::{Bencher, black_box};
+use serde::Deserialize;
+use tidewater_api::{Inclusion, StreamEvent};
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{
+    Batch, Block, Chain, Claim, Finality, FinalityProof, Hash, Header, MAX_BLOCK_TRANSFERS, Receipt,
+};
+use tidewater_client::{CachingVerifier, Receipts};
+
+fn main() {
+    divan::main();
+}
+
+fn sample() -> (Arc<Chain>, Receipt, Inclusion) {
+    let test = TestChain::new(&[1; 16]);
+    let (chain_id, transfer) = (test.chain.id(), test.transfer(0, 1, 1, 0, 1));
+    let batch = Batch::new(&chain_id, vec![transfer; MAX_BLOCK_TRANSFERS]);
+    let block = Block::seal(&chain_id, 1, &Header::GENESIS, 1, (&batch).into());
+    let certificate = test.certificate(Claim::FastFinal(block.id()), &Vec::from_iter(0..13));
+    let proof = FinalityProof {
+        header: *block.header(),
+        descendants: Vec::new(),
+        finality: Finality::OneRound(certificate),
+    };
+    let path = block.body().tree().path(0);
+    let line =
+        Inclusion { id: transfer.id(&chain_id), height: 1, index: 0, path: path.clone(), signature: None };
+    (test.chain, Receipt { transfer, index: 0, path, block: proof }, line)
+}
+
+#[divan::bench]
+fn parse_line(bencher: Bencher) {
+    let line = serde_json::to_vec(&StreamEvent::Final(sample().2)).unwrap();
+    bencher.bench(|| serde_json::from_slice::<StreamEvent>(black_box(&line)).unwrap());
+}
+
+/// The same line through serde's own tagged enum, for comparison.
+#[divan::bench]
+fn parse_line_derived(bencher: Bencher) {
+    #[derive(Deserialize)]
+    #[serde(tag = "type", rename_all = "snake_case")]
+    enum Derived {
+        Final { id: Hash, height: u64, index: u32, path: Vec<Hash> },
+    }
+    let line = serde_json::to_vec(&StreamEvent::Final(sample().2)).unwrap();
+    bencher.bench(|| {
+        let Derived::Final { id, height, index, path } = serde_json::from_slice(black_box(&line)).unwrap();
+        (id, height, index, path)
+    });
+}
+
+#[divan::bench]
+fn check_line(bencher: Bencher) {
+    let (chain, receipt, line) = sample();
+    let mut receipts = Receipts::new(chain);
+    receipts.add_block(receipt.block.into()).unwrap();
+    bencher.bench(|| receipts.check(black_box(&receipt.transfer), &line).map(drop).unwrap());
+}
+
+#[divan::bench]
+fn check_receipt(bencher: Bencher) {
+    let (chain, receipt, _) = sample();
+    bencher.bench(|| black_box(&receipt).verify(&*chain).unwrap());
+}
+
+#[divan::bench]
+fn check_receipt_cached(bencher: Bencher) {
+    let (chain, receipt, _) = sample();
+    let verifier = CachingVerifier::new(chain);
+    receipt.verify(&verifier).unwrap();
+    bencher.bench(|| black_box(&receipt).verify(&verifier).unwrap());
+}

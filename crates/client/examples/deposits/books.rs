@@ -1,0 +1,93 @@
+//! Books that credit each deposit exactly once.
+//!
+//! Three facts do the work. The block stream has no gaps and no repeats. A transfer is in one final block at most,
+//! and to be included is to be paid. And the credits are saved together with the height that they reach, in one
+//! atomic step: here a rename, and in a real exchange a database transaction.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tidewater_chain::{Address, Hash, Height, Payment};
+use tidewater_client::{Client, ProvenBlock};
+
+/// Blocks without a deposit are safe to read again, so the height alone is saved only this often.
+const SAVE_INTERVAL_BLOCKS: Height = 100;
+
+/// What is saved.
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    chain_id: Hash,
+    account: Address,
+    /// Every deposit up to this height is in `deposits`, and none above it.
+    height: Height,
+    deposits: Vec<Payment>,
+}
+
+/// The deposits to one account. Only one process may keep a file of books.
+pub(crate) struct Books {
+    path: PathBuf,
+    saved: Saved,
+}
+
+impl Books {
+    /// Opens the books at `path`, or begins them.
+    pub(crate) fn open(path: &Path, chain_id: Hash, account: Address) -> Result<Self> {
+        let saved = match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Saved { chain_id, account, height: 0, deposits: Vec::new() }
+            }
+            json => serde_json::from_slice(&json?).context("the books are damaged")?,
+        };
+        ensure!((saved.chain_id, saved.account) == (chain_id, account), "these books are another account's");
+        Ok(Self { path: path.to_owned(), saved })
+    }
+
+    /// Every deposit so far, in the chain's order.
+    pub(crate) fn deposits(&self) -> &[Payment] {
+        &self.saved.deposits
+    }
+
+    /// Follows the chain up to height `until`, from wherever the books left off. An error consumes the books, for
+    /// what is in memory may then be ahead of the disk.
+    pub(crate) async fn follow(mut self, client: &Client, until: Height) -> Result<Self> {
+        let mut blocks = client.blocks(self.saved.height + 1);
+        while self.saved.height < until {
+            match blocks.next().await {
+                Ok(block) => self.enter(&block)?,
+                // The validators are down or restarting. The stream keeps its place.
+                Err(error) => eprintln!("waiting: {error}"),
+            }
+        }
+        Ok(self)
+    }
+
+    fn enter(&mut self, proven: &ProvenBlock) -> Result<()> {
+        let (account, known) = (self.saved.account, self.saved.deposits.len());
+        let payments = proven.block().body().transfers().iter().map(|transfer| transfer.payment);
+        // Paying oneself brings in no money.
+        self.saved
+            .deposits
+            .extend(payments.filter(|paid| paid.receiver == account && paid.sender != account));
+        self.saved.height = proven.block().header().height;
+        if self.saved.deposits.len() > known || self.saved.height.is_multiple_of(SAVE_INTERVAL_BLOCKS) {
+            self.save().context("cannot save the books")?;
+        }
+        // This is a log, which a crash can cut short. The file is the credit.
+        for Payment { amount, sender, reference, .. } in &self.saved.deposits[known..] {
+            println!("credited {amount} from {sender} for {reference}");
+        }
+        Ok(())
+    }
+
+    fn save(&self) -> Result<()> {
+        let draft = self.path.with_extension("draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(&serde_json::to_vec_pretty(&self.saved)?)?;
+        file.sync_all()?;
+        fs::rename(draft, &self.path)?;
+        Ok(File::open(fs::canonicalize(&self.path)?.with_file_name(""))?.sync_all()?)
+    }
+}

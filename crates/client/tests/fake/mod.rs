@@ -1,0 +1,186 @@
+//! A validator's API over a fixed, really signed chain, which tells whatever lie a test asks for.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures_util::{StreamExt, stream};
+use tidewater_api::{Code, EvidenceList, FinalBlock, Phase, Problem, SlotStatus, Status, TransferStatus};
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{
+    Batch, Block, Claim, Evidence, Finality, FinalityProof, Header, Height, Receipt, Signer, Transfer, Vote,
+};
+use tidewater_client::{Client, Endpoint, Timing};
+
+/// The chain's height. The block at height `h` is in slot `2h`, and holds [`paid`] `(h, 0..3)`.
+pub(crate) const HEIGHT: Height = 6;
+
+pub(crate) static CHAIN: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(&[1; 5]));
+
+static BLOCKS: LazyLock<Vec<(Block, FinalityProof)>> = LazyLock::new(|| {
+    let (chain_id, mut parent) = (CHAIN.chain.id(), Header::GENESIS);
+    let seal = |height| {
+        let batch = Batch::new(&chain_id, (0..3).map(|receiver| paid(height, receiver)).collect());
+        let block = Block::seal(&chain_id, 2 * height, &parent, 1, (&batch).into());
+        parent = *block.header();
+        let finality = Finality::OneRound(CHAIN.certificate(Claim::FastFinal(block.id()), &[0, 1, 2, 3]));
+        (block, FinalityProof { header: parent, descendants: Vec::new(), finality })
+    };
+    (1..=HEIGHT).map(seal).collect()
+});
+
+/// The transfer in the block at `height` that pays `height` to account `receiver`.
+pub(crate) fn paid(height: Height, receiver: u64) -> Transfer {
+    CHAIN.transfer(9, receiver, height, height.into(), HEIGHT)
+}
+
+/// The true receipt of `transfer`, if it is in the chain.
+pub(crate) fn receipt_of(transfer: &Transfer) -> Option<Receipt> {
+    BLOCKS.iter().find_map(|(block, proof)| {
+        let index = block.body().transfers().iter().position(|included| included == transfer)?;
+        let path = block.body().tree().path(index);
+        Some(Receipt { transfer: *transfer, index: index as u32, path, block: proof.clone() })
+    })
+}
+
+/// How a fake validator departs from the truth. The default does not.
+#[derive(Clone, Copy)]
+pub(crate) struct Conduct {
+    /// Alters every receipt.
+    pub(crate) receipt: fn(&mut Receipt),
+    /// Alters every block.
+    pub(crate) block: fn(&mut FinalBlock),
+    /// Refuses every transfer so.
+    pub(crate) refusal: Option<Code>,
+    /// Sends the block at this height when asked for another.
+    pub(crate) height: fn(Height) -> Height,
+    /// Breaks off a stream after so many blocks.
+    pub(crate) stream_length: usize,
+    /// Never answers.
+    pub(crate) paused: bool,
+}
+
+impl Default for Conduct {
+    fn default() -> Self {
+        let (refusal, stream_length) = (None, usize::MAX);
+        Self {
+            receipt: |_| {},
+            block: |_| {},
+            refusal,
+            height: |height| height,
+            stream_length,
+            paused: false,
+        }
+    }
+}
+
+/// A client of fake validators, in this order.
+pub(crate) async fn client(validators: &[Conduct]) -> Client {
+    let endpoints = stream::iter(validators).then(|conduct| conduct.serve()).collect().await;
+    let limit = Duration::from_secs(60);
+    let timing = Timing { patience: Duration::from_secs(1), request: limit, submit: limit };
+    Client::new(Arc::clone(&CHAIN.chain), endpoints).with_timing(timing)
+}
+
+impl Conduct {
+    async fn serve(self) -> Endpoint {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = listener.local_addr().unwrap().to_string().parse().unwrap();
+        let router = Router::new()
+            .route("/v1/status", get(status))
+            .route("/v1/transfers", post(submit))
+            .route("/v1/slots/{slot}", get(slot))
+            .route("/v1/blocks/{height}", get(block))
+            .route("/v1/blocks", get(blocks))
+            .route("/v1/evidence", get(evidence));
+        tokio::spawn(async move {
+            if self.paused {
+                std::future::pending::<()>().await;
+            }
+            axum::serve(listener, router.with_state(self)).await
+        });
+        endpoint
+    }
+
+    fn final_block(&self, height: Height) -> Option<FinalBlock> {
+        let (block, proof) = BLOCKS.get((self.height)(height) as usize - 1)?;
+        let mut answer =
+            FinalBlock { proof: proof.clone(), transfers: Some(block.body().transfers().to_vec()) };
+        (self.block)(&mut answer);
+        Some(answer)
+    }
+
+    fn frame(&self, height: Height) -> Option<Vec<u8>> {
+        let (FinalBlock { proof, transfers }, mut frame) = (self.final_block(height)?, Vec::new());
+        FinalBlock::write_frame(&proof, transfers.as_deref(), &mut frame);
+        Some(frame)
+    }
+}
+
+fn refuse(code: Code) -> Response {
+    (StatusCode::from_u16(code.status()).unwrap(), Json(Problem::from(code))).into_response()
+}
+
+async fn status(State(conduct): State<Conduct>) -> Json<Status> {
+    Json(Status {
+        version: String::new(),
+        chain_id: CHAIN.chain.id(),
+        validator: 0,
+        name: String::new(),
+        phase: Phase::Voting,
+        healthy: true,
+        height: (conduct.height)(HEIGHT),
+        slot: 2 * HEIGHT,
+        finalized_slot: 2 * HEIGHT,
+        since_final_ms: 0,
+        heard_stake: 5,
+        total_stake: 5,
+        silent: Vec::new(),
+        pending: 0,
+        stall: None,
+    })
+}
+
+async fn submit(State(conduct): State<Conduct>, Json(transfer): Json<Transfer>) -> Response {
+    let id = transfer.id(&CHAIN.chain.id());
+    match (conduct.refusal, receipt_of(&transfer)) {
+        (Some(code), _) => refuse(code),
+        (None, Some(mut receipt)) => {
+            (conduct.receipt)(&mut receipt);
+            Json(TransferStatus::Final { id, receipt: receipt.into() }).into_response()
+        }
+        (None, None) if transfer.payment.expires <= HEIGHT => refuse(Code::Expired),
+        (None, None) => Json(TransferStatus::Pending { id }).into_response(),
+    }
+}
+
+/// Calls every slot skipped, which only the proof can put right.
+async fn slot(State(conduct): State<Conduct>, Path(slot): Path<u64>) -> Json<SlotStatus> {
+    let skipped = |block: FinalBlock| SlotStatus::Skipped { slot, proof: block.proof };
+    Json(conduct.final_block(slot.div_ceil(2)).map_or(SlotStatus::Undecided { slot }, skipped))
+}
+
+async fn block(State(conduct): State<Conduct>, Path(height): Path<Height>) -> Response {
+    conduct.frame(height).map_or_else(|| refuse(Code::NotFound), IntoResponse::into_response)
+}
+
+/// Sends the frames in small pieces, so that none arrives whole.
+async fn blocks(State(conduct): State<Conduct>, Query(query): Query<HashMap<String, String>>) -> Body {
+    let frames = (query["from"].parse().unwrap()..).map_while(|height| conduct.frame(height));
+    let bytes: Vec<u8> = frames.take(conduct.stream_length).flatten().collect();
+    let pieces: Vec<_> = bytes.chunks(97).map(|piece| Ok::<_, Infallible>(piece.to_vec())).collect();
+    Body::from_stream(stream::iter(pieces))
+}
+
+/// Validator 1 really voted both ways. A fake that moves heights moves the blame too.
+async fn evidence(State(conduct): State<Conduct>) -> Json<EvidenceList> {
+    let votes = [Vote::Skip(3), Vote::Final(3)].map(|vote| CHAIN.signer(1).sign_vote(vote));
+    Json(EvidenceList { evidence: vec![Evidence::Votes { voter: (conduct.height)(1) as u16, votes }] })
+}

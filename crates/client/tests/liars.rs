@@ -1,0 +1,168 @@
+//! The client, and the deposits example, against validators that fail and lie.
+
+#[path = "../examples/deposits/books.rs"]
+mod books;
+mod fake;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_api::{Code, FinalBlock, Inclusion};
+use tidewater_chain::testing::{TestChain, account_key};
+use tidewater_chain::{Claim, Finality, FinalityProof, Hash, ProofError, Receipt, Reference, SlotOutcome};
+use tidewater_client::{CachingVerifier, Client, Error, Fault, Receipts, Timing, VALIDITY_BLOCKS};
+
+use crate::books::Books;
+use crate::fake::{CHAIN, Conduct, HEIGHT, client, paid, receipt_of};
+
+fn certify(proof: &mut FinalityProof, chain: &TestChain, voters: &[u16]) {
+    let claim = Claim::FastFinal(proof.header.id(&CHAIN.chain.id()));
+    proof.finality = Finality::OneRound(chain.certificate(claim, voters));
+}
+
+/// A client that gives up soon, for tests in which no outcome can come.
+fn hasty(client: Client) -> Client {
+    let timing = Timing { submit: Duration::from_millis(500), ..Timing::of(client.chain()) };
+    client.with_timing(timing)
+}
+
+fn only_fault<T: std::fmt::Debug>(answer: Result<T, Error>) -> Fault {
+    match answer {
+        Err(Error::Unanswered(mut faults)) if faults.len() == 1 => faults.remove(0).1,
+        other => panic!("expected one fault, not {other:?}"),
+    }
+}
+
+const FORGERIES: [fn(&mut Receipt); 7] = [
+    |receipt| receipt.index ^= 1,
+    |receipt| receipt.path[0] = Hash::ZERO,
+    |receipt| receipt.block.header.height += 1,
+    |receipt| certify(&mut receipt.block, &CHAIN, &[0, 1, 2]),
+    |receipt| certify(&mut receipt.block, &TestChain::new(&[2; 5]), &[0, 1, 2, 3]),
+    |receipt| receipt.transfer.payment.amount += 1,
+    // A perfect receipt, for somebody else's transfer.
+    |receipt| *receipt = receipt_of(&paid(1, 0)).unwrap(),
+];
+
+#[tokio::test]
+async fn a_forged_receipt_is_passed_over_for_a_true_one() {
+    let transfer = paid(2, 1);
+    for receipt in FORGERIES {
+        let client = client(&[Conduct { receipt, ..Conduct::default() }, Conduct::default()]).await;
+        assert_eq!(client.submit(&transfer).await.ok(), receipt_of(&transfer));
+    }
+}
+
+#[tokio::test]
+async fn forgers_alone_give_no_outcome_even_when_the_true_block_is_cached() {
+    let client = client(&FORGERIES.map(|receipt| Conduct { receipt, ..Conduct::default() })).await;
+    client.block(2).await.unwrap().unwrap();
+    assert!(matches!(hasty(client).submit(&paid(2, 1)).await, Err(Error::Undecided { .. })));
+}
+
+#[tokio::test]
+async fn a_paused_busy_or_refusing_validator_costs_only_time() {
+    let refusing = |code| Conduct { refusal: Some(code), ..Conduct::default() };
+    let paused = Conduct { paused: true, ..Conduct::default() };
+    let client =
+        client(&[paused, refusing(Code::Busy), refusing(Code::InsufficientFunds), Conduct::default()]).await;
+    assert_eq!(client.submit(&paid(3, 0)).await.ok(), receipt_of(&paid(3, 0)));
+
+    let refused = fake::client(&[refusing(Code::InsufficientFunds); 2]).await.submit(&paid(3, 0)).await;
+    assert_eq!(refused, Err(Error::Refused(Code::InsufficientFunds.into())));
+}
+
+#[tokio::test]
+async fn expiry_is_believed_only_when_proven() {
+    let liar = Conduct { refusal: Some(Code::Expired), ..Conduct::default() };
+    let client = client(&[liar]).await;
+    for height in [1, HEIGHT] {
+        assert_eq!(client.submit(&paid(height, 2)).await.ok(), receipt_of(&paid(height, 2)));
+    }
+    assert_eq!(client.submit(&CHAIN.transfer(0, 1, 1, 0, HEIGHT)).await, Err(Error::Expired(HEIGHT)));
+
+    let still_valid = CHAIN.transfer(0, 1, 1, 0, HEIGHT + 1);
+    assert!(matches!(client.audit(&still_valid).await, Err(Error::Undecided { .. })));
+    assert!(matches!(hasty(client).submit(&still_valid).await, Err(Error::Undecided { .. })));
+
+    let hider = Conduct { block: |block| block.transfers.as_mut().unwrap().truncate(2), ..liar };
+    let hidden = fake::client(&[hider]).await.audit(&paid(4, 2)).await;
+    assert!(matches!(only_fault(hidden), Fault::Wrong(_)));
+}
+
+#[tokio::test]
+async fn a_transfer_expires_by_a_proven_height() {
+    let client =
+        client(&[Conduct { height: |height| height + 1000, ..Conduct::default() }, Conduct::default()]).await;
+    let transfer =
+        client.sign(&account_key(0), account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
+    assert_eq!(transfer.payment.expires, HEIGHT + VALIDITY_BLOCKS);
+}
+
+#[tokio::test]
+async fn slots_and_evidence_rest_on_their_proofs() {
+    let honest = client(&[Conduct::default()]).await;
+    assert_eq!(honest.slot(3).await.unwrap().unwrap().0, SlotOutcome::Skipped);
+    assert!(matches!(honest.slot(4).await.unwrap().unwrap().0, SlotOutcome::Final(block) if block.slot == 4));
+    assert_eq!(honest.slot(2 * HEIGHT + 1).await, Ok(None));
+    assert_eq!(honest.evidence().await.unwrap()[0].0, 1);
+
+    let liar = client(&[Conduct { height: |height| height + 1, ..Conduct::default() }]).await;
+    assert_eq!(only_fault(liar.slot(4).await), Fault::Forged(ProofError::WrongSlot));
+    assert_eq!(only_fault(liar.evidence().await), Fault::Forged(ProofError::BadSignature));
+}
+
+fn bad_block_servers() -> Vec<Conduct> {
+    let alterations: [fn(&mut FinalBlock); 4] = [
+        |block| block.transfers = None,
+        |block| block.transfers.as_mut().unwrap().swap(0, 1),
+        |block| block.transfers.as_mut().unwrap()[1].payment.amount += 1000,
+        |block| certify(&mut block.proof, &CHAIN, &[0]),
+    ];
+    let heights: [fn(u64) -> u64; 2] = [|height| height + 1, |height| (height - 1).max(1)];
+    let altering = alterations.map(|block| Conduct { block, ..Conduct::default() });
+    altering.into_iter().chain(heights.map(|height| Conduct { height, ..Conduct::default() })).collect()
+}
+
+#[tokio::test]
+async fn an_altered_or_misplaced_block_is_refused() {
+    for conduct in bad_block_servers() {
+        let fault = only_fault(client(&[conduct]).await.block(3).await);
+        assert!(matches!(fault, Fault::Wrong(_) | Fault::Forged(_)), "{fault}");
+    }
+}
+
+#[tokio::test]
+async fn deposits_are_credited_once_across_restarts_broken_streams_and_lies() {
+    let mut validators = bad_block_servers();
+    validators.push(Conduct { stream_length: 1, ..Conduct::default() });
+    let (dir, account) = (tempfile::tempdir().unwrap(), account_key(1).address());
+    let open = || Books::open(&dir.path().join("books.json"), CHAIN.chain.id(), account).unwrap();
+    for until in [2, 2, 3, HEIGHT] {
+        // As after a crash in the middle of a save.
+        std::fs::write(dir.path().join("books.draft"), "{ torn").unwrap();
+        open().follow(&client(&validators).await, until).await.unwrap();
+        assert_eq!(open().deposits(), (1..=until).map(|height| paid(height, 1).payment).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn a_streams_receipt_needs_its_block_and_the_payment_that_was_sent() {
+    let (sent, mut receipts) =
+        (paid(2, 1), Receipts::new(Arc::new(CachingVerifier::new(CHAIN.chain.clone()))));
+    let truth = receipt_of(&sent).unwrap();
+    let id = sent.id(&CHAIN.chain.id());
+    let line = Inclusion { id, height: 2, index: truth.index, path: truth.path.clone(), signature: None };
+
+    let mut forged = truth.block.clone();
+    certify(&mut forged, &CHAIN, &[0]);
+    assert!(receipts.add_block(forged.into()).is_err());
+    assert!(receipts.check(&sent, &line).is_err());
+
+    receipts.add_block(truth.block.clone().into()).unwrap();
+    assert_eq!(receipts.receipt(&sent, line.clone()), Ok(truth.clone()));
+    let resigned = Inclusion { signature: Some(sent.signature), ..line };
+    assert!(receipts.check(&paid(2, 0), &resigned).is_err());
+    let twin = tidewater_chain::Transfer { signature: paid(2, 0).signature, ..sent };
+    assert_eq!(receipts.receipt(&twin, resigned), Ok(truth));
+}
