@@ -6,7 +6,8 @@ use std::fs;
 use axum::body::Body;
 use futures_util::StreamExt;
 use tidewater_api::{Account, Code, FinalBlock, SlotStatus, StreamEvent, TransferStatus, write_line};
-use tidewater_chain::{Receipt, SlotOutcome, Transfer};
+use tidewater_chain::testing::account_key;
+use tidewater_chain::{Address, Payment, Receipt, Signature, SlotOutcome, Transfer};
 
 use crate::harness::{Cluster, Reply};
 
@@ -96,6 +97,26 @@ async fn a_stream_answers_every_line_once() {
         assert_eq!((finals.len(), finals.values().sum::<u32>()), (1000, 1010));
     }
     assert_eq!(balance(&cluster, 0, &good[0]).await, 1000);
+}
+
+#[tokio::test]
+async fn a_payment_signed_twice_gets_the_signature_that_is_in_the_block() {
+    let cluster = Cluster::running(1).await;
+    // Under a key of small order, any small-order point and a zero scalar make a valid signature.
+    let (sender, usual) = (Address([0; 32]), cluster.transfer(0, 0, 5).await.payment);
+    let funding = account_key(0).sign(&cluster.test.chain.id(), Payment { receiver: sender, ..usual });
+    receipt(&cluster, &cluster.submit(0, &funding).await);
+    let first = Transfer { payment: Payment { sender, ..usual }, signature: Signature([0; 64]) };
+    let mut second = first;
+    second.signature.0[0] = 1;
+
+    receipt(&cluster, &cluster.submit(0, &first).await);
+    assert_eq!(receipt(&cluster, &cluster.submit(0, &second).await).transfer, first);
+    let reply = cluster.send(0, "POST", "/v1/transfers/stream", serde_json::to_vec(&second).unwrap()).await;
+    let names_first =
+        |event| matches!(event, StreamEvent::Final(at) if at.signature == Some(first.signature));
+    assert!(reply.lines().into_iter().any(names_first));
+    assert_eq!(balance(&cluster, 0, &first).await, 5);
 }
 
 #[tokio::test]
