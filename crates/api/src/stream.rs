@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Serialize};
 use tidewater_chain::{FinalityProof, Hash, Signature, TransferId};
 use utoipa::ToSchema;
 
@@ -13,7 +13,7 @@ use crate::Code;
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A line of the answer to a stream of transfers.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum StreamEvent {
     /// A final block. It comes before the `final` lines that refer to its height.
@@ -39,7 +39,7 @@ pub enum StreamEvent {
 }
 
 /// Where a transfer is in a final block.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Inclusion {
     /// The transfer's id.
     pub id: TransferId,
@@ -55,7 +55,7 @@ pub struct Inclusion {
 }
 
 /// Why a line was not taken.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rejection {
     /// The line's number in the request, from 1.
     pub line: u64,
@@ -67,60 +67,4 @@ pub struct Rejection {
     /// How long to wait before sending it again.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Kind {
-    Block,
-    Final,
-    Expired,
-    Rejected,
-    Heartbeat,
-}
-
-/// Every field of every kind of line. Serde reads a tagged enum by first copying the line into a tree; this it
-/// reads in one pass.
-#[derive(Deserialize)]
-struct Fields {
-    #[serde(rename = "type")]
-    kind: Kind,
-    proof: Option<Arc<FinalityProof>>,
-    id: Option<TransferId>,
-    height: Option<u64>,
-    index: Option<u32>,
-    path: Option<Vec<Hash>>,
-    signature: Option<Signature>,
-    line: Option<u64>,
-    code: Option<Code>,
-    retry_after_ms: Option<u64>,
-}
-
-impl<'de> Deserialize<'de> for StreamEvent {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Fields { kind, proof, id, height, index, path, signature, line, code, retry_after_ms } =
-            Fields::deserialize(deserializer)?;
-        Ok(match kind {
-            Kind::Block => Self::Block { proof: need(proof, "proof")? },
-            Kind::Final => Self::Final(Inclusion {
-                id: need(id, "id")?,
-                height: need(height, "height")?,
-                index: need(index, "index")?,
-                path: need(path, "path")?,
-                signature,
-            }),
-            Kind::Expired => Self::Expired { id: need(id, "id")? },
-            Kind::Rejected => Self::Rejected(Rejection {
-                line: need(line, "line")?,
-                id,
-                code: need(code, "code")?,
-                retry_after_ms,
-            }),
-            Kind::Heartbeat => Self::Heartbeat { height: need(height, "height")? },
-        })
-    }
-}
-
-fn need<T, E: de::Error>(field: Option<T>, name: &'static str) -> Result<T, E> {
-    field.ok_or_else(|| E::missing_field(name))
 }

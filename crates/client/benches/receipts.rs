@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use divan::{Bencher, black_box};
-use serde::Deserialize;
 use tidewater_api::{Inclusion, StreamEvent};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Batch, Block, Chain, Claim, Finality, FinalityProof, Hash, Header, MAX_BLOCK_TRANSFERS, Receipt,
+    Batch, Block, Chain, Claim, Finality, FinalityProof, Header, MAX_BLOCK_TRANSFERS, Receipt,
 };
 use tidewater_client::{CachingVerifier, Receipts};
 
@@ -36,21 +35,6 @@ fn sample() -> (Arc<Chain>, Receipt, Inclusion) {
 fn parse_line(bencher: Bencher) {
     let line = serde_json::to_vec(&StreamEvent::Final(sample().2)).unwrap();
     bencher.bench(|| serde_json::from_slice::<StreamEvent>(black_box(&line)).unwrap());
-}
-
-/// The same line through serde's own tagged enum, for comparison.
-#[divan::bench]
-fn parse_line_derived(bencher: Bencher) {
-    #[derive(Deserialize)]
-    #[serde(tag = "type", rename_all = "snake_case")]
-    enum Derived {
-        Final { id: Hash, height: u64, index: u32, path: Vec<Hash> },
-    }
-    let line = serde_json::to_vec(&StreamEvent::Final(sample().2)).unwrap();
-    bencher.bench(|| {
-        let Derived::Final { id, height, index, path } = serde_json::from_slice(black_box(&line)).unwrap();
-        (id, height, index, path)
-    });
 }
 
 #[divan::bench]
