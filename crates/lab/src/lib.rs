@@ -1,7 +1,17 @@
 //! Measures Tidewater and tries to break it. `docs/lab.md` says how to use it.
 
+pub mod clock;
+pub mod cluster;
+mod files;
+pub mod fleet;
+mod http;
 pub mod liars;
+pub mod load;
+pub mod plan;
 pub mod profile;
+pub mod record;
+pub mod report;
+pub mod run;
 pub mod scenario;
 pub mod seed;
 pub mod stake;

@@ -1,10 +1,14 @@
 //! The `tidewater-lab` program.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use tidewater_lab::fleet::{HostArgs, LoadArgs, MarkArgs, PlanArgs, ReportArgs, WaitArgs};
+use tidewater_lab::report::Report;
 use tidewater_lab::scenario::Flags;
+use tidewater_lab::{cluster, run};
 
 /// Measures Tidewater and tries to break it.
 #[derive(Parser)]
@@ -16,16 +20,54 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Prints the scenario that these flags amount to.
-    Plan(Flags),
+    /// Runs real validators on this machine under load and faults, checks every promise, and reports
+    Run {
+        #[command(flatten)]
+        flags: Flags,
+        /// Where the record and the report go. An earlier run's are replaced
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// Where validators keep their data while they run [default: the same folder]
+        #[arg(long, value_name = "DIR")]
+        scratch: Option<PathBuf>,
+    },
+    /// Several hosts, step 1: makes the genesis and the configs. The same arguments always give the same plan
+    Plan(PlanArgs),
+    /// Step 2: runs this host's validators, until SIGINT or SIGTERM
+    Host(HostArgs),
+    /// Step 3: waits until every validator votes
+    Wait(WaitArgs),
+    /// Step 4: offers this host's share of the load
+    Load(LoadArgs),
+    /// Puts into the record a fault that was inflicted from outside, such as a power cut
+    Mark(MarkArgs),
+    /// Step 5: merges the hosts' records, checks every promise, and reports
+    Report(ReportArgs),
+    /// One validator of a plan, as `run` and `host` start it
+    #[command(hide = true)]
+    Validator { plan: PathBuf, id: u16, inside: PathBuf },
 }
 
 /// Whether all went well.
 fn execute(command: Command) -> Result<bool> {
     match command {
-        Command::Plan(flags) => println!("{}", toml::to_string(&flags.scenario()?)?),
+        Command::Run { flags, out, scratch } => {
+            return run::run(flags.scenario()?, &out, scratch.as_ref().unwrap_or(&out)).map(announce);
+        }
+        Command::Plan(args) => args.execute()?,
+        Command::Host(args) => args.execute()?,
+        Command::Wait(args) => args.execute()?,
+        Command::Load(args) => args.execute()?,
+        Command::Mark(args) => args.execute()?,
+        Command::Report(args) => return args.execute().map(announce),
+        Command::Validator { plan, id, inside } => cluster::run_validator(&plan, id, &inside)?,
     }
     Ok(true)
+}
+
+fn announce(report: Report) -> bool {
+    println!("{report}");
+    report.passed()
 }
 
 fn main() -> ExitCode {

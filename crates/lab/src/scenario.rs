@@ -7,6 +7,8 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_chain::{MAX_VALIDATORS, MAX_VALIDITY_BLOCKS, ValidatorId};
 
+use crate::files::read_toml;
+use crate::liars::Lie;
 use crate::profile::Profile;
 
 /// The contents of a file in `scenarios/`. `docs/lab.md` explains each key.
@@ -40,7 +42,7 @@ pub struct Scenario {
     /// The stake that lies from the start.
     pub byzantine_percent: f64,
     /// How it lies.
-    pub lie: Option<String>,
+    pub lie: Option<Lie>,
     /// The geography. Its `file` key names a profile that the other keys override.
     pub profile: Profile,
     /// Overrides of the validators' tuning.
@@ -99,7 +101,7 @@ pub struct Group {
     /// Overrides the profile's.
     pub stake_zipf: Option<f64>,
     /// How they lie.
-    pub lie: Option<String>,
+    pub lie: Option<Lie>,
 }
 
 /// A stretch of constant load.
@@ -137,6 +139,8 @@ pub enum Who {
     Group(String),
     /// A region's.
     Region(String),
+    /// Those on these hosts.
+    Hosts(Vec<String>),
     /// These.
     Ids(Vec<ValidatorId>),
 }
@@ -191,6 +195,48 @@ pub enum Fault<V = Vec<ValidatorId>> {
         loss_percent: f64,
     },
     Heal,
+}
+
+impl Fault {
+    /// The validators whose processes it touches.
+    pub fn victims(&self) -> &[ValidatorId] {
+        match self {
+            Self::Kill { validators }
+            | Self::Pause { validators }
+            | Self::Resume { validators }
+            | Self::Backup { validators }
+            | Self::Restart { validators, .. } => validators,
+            Self::Partition { .. } | Self::Degrade { .. } | Self::Heal => &[],
+        }
+    }
+
+    /// Whether it changes links, not processes.
+    pub fn is_about_links(&self) -> bool {
+        matches!(self, Self::Partition { .. } | Self::Degrade { .. } | Self::Heal)
+    }
+}
+
+impl std::fmt::Display for Fault {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let count = self.victims().len();
+        match self {
+            Self::Kill { .. } => write!(f, "kill {count}"),
+            Self::Pause { .. } => write!(f, "pause {count}"),
+            Self::Resume { .. } => write!(f, "resume {count}"),
+            Self::Backup { .. } => write!(f, "back up {count}"),
+            Self::Restart { disk, .. } => {
+                write!(f, "restart {count} ({})", format!("{disk:?}").to_lowercase())
+            }
+            Self::Partition { sides, one_way } => {
+                let sizes: Vec<_> = sides.iter().map(|side| side.len().to_string()).collect();
+                write!(f, "partition {}", sizes.join(if *one_way { " < " } else { " | " }))
+            }
+            Self::Degrade { validators, delay_ms, loss_percent } => {
+                write!(f, "degrade {} (+{delay_ms} ms, {loss_percent}% loss)", validators.len())
+            }
+            Self::Heal => write!(f, "heal"),
+        }
+    }
 }
 
 /// A fault and its time.
@@ -252,12 +298,6 @@ impl Scenario {
     }
 }
 
-/// Reads a TOML file, naming it in any error.
-pub fn read_toml<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    toml::from_str(&text).with_context(|| format!("cannot make sense of {}", path.display()))
-}
-
 /// The flags that describe a run. Each overrides the scenario file.
 #[derive(Debug, Default, clap::Args)]
 pub struct Flags {
@@ -290,7 +330,7 @@ pub struct Flags {
     pub byzantine_percent: Option<f64>,
     /// How it lies [default: a mix]
     #[arg(long, value_name = "NAME")]
-    pub lie: Option<String>,
+    pub lie: Option<Lie>,
     /// The time from one block to the next [default: 400]
     #[arg(long, value_name = "MS")]
     pub slot_ms: Option<u32>,
@@ -313,7 +353,7 @@ impl Flags {
             seed: self.seed.unwrap_or(file.seed),
             crash_percent: self.crash_percent.unwrap_or(file.crash_percent),
             byzantine_percent: self.byzantine_percent.unwrap_or(file.byzantine_percent),
-            lie: self.lie.clone().or(file.lie),
+            lie: self.lie.or(file.lie),
             slot_ms: self.slot_ms.unwrap_or(file.slot_ms),
             ..file
         };

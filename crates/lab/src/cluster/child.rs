@@ -1,0 +1,49 @@
+//! The inside of a validator's process: the real node, with the lab's hooks.
+
+use std::io::stdin;
+use std::path::Path;
+use std::{process, thread};
+
+use anyhow::{Result, ensure};
+use tidewater_chain::ValidatorId;
+use tidewater_node::{Config, Hooks};
+
+use super::shaping::Shaper;
+use super::trace;
+use crate::liars;
+use crate::plan::Plan;
+use crate::scenario::Fault;
+
+/// Runs validator `id` of the plan in `plan_dir`. Faults of its links arrive as lines on its standard input, and it
+/// ends when that does.
+pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<()> {
+    // A paused process would not notice the end of its input.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    tracing_subscriber::fmt().with_ansi(false).init();
+    let plan = Plan::open(plan_dir)?;
+    ensure!(plan.ids().contains(&id), "the plan has no validator {id}");
+    let config = Config::load(plan.config_path(id))?;
+    let shaper = Shaper::new(&plan, id);
+    let mut hooks = Hooks { notes: Some(Box::new(trace::writer(inside, id)?)), ..Hooks::default() };
+    if plan.is_shaped() || plan.faults.iter().any(|timed| timed.fault.is_about_links()) {
+        let shaper = shaper.clone();
+        hooks.wire = Some(Box::new(move |socket| shaper.wrap(socket)));
+    }
+    if let Some(lie) = plan.role(id).lie {
+        let accomplices: Vec<_> = plan.ids().filter(|id| !plan.is_honest(*id)).collect();
+        let seed = plan.scenario.seed;
+        hooks.machine = Some(Box::new(move |validator, signer, chain| {
+            liars::corrupt(lie, validator, signer, chain, &accomplices, seed)
+        }));
+    }
+    thread::Builder::new().name("lab-orders".to_owned()).spawn(move || {
+        let lines = stdin().lines().map_while(Result::ok);
+        lines
+            .filter_map(|line| serde_json::from_str::<Fault>(&line).ok())
+            .for_each(|fault| shaper.apply(&fault));
+        process::exit(1);
+    })?;
+    drop(plan);
+    tidewater_node::run(&config, hooks)
+}

@@ -1,0 +1,201 @@
+//! Delay, jitter, loss and partitions, put in on the sender's side of a validator's socket.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use tidewater_chain::ValidatorId;
+use tidewater_net::Wire;
+
+use crate::plan::Plan;
+use crate::scenario::Fault;
+use crate::seed;
+
+/// Departures are rounded to the nearest multiple of this, so that one wake-up serves many.
+const GRAIN_US: u64 = 400;
+
+/// What the wires of the world will hold for one sender. Beyond it they drop, as a router would.
+const MAX_IN_FLIGHT_BYTES: usize = 256 << 20;
+
+/// One validator's outgoing links.
+pub(super) struct Shaper {
+    me: ValidatorId,
+    started: Instant,
+    jitter_ms: f64,
+    state: Mutex<State>,
+    earlier_departure: Condvar,
+}
+
+struct State {
+    links: Vec<Link>,
+    in_flight: BinaryHeap<Reverse<Parcel>>,
+    in_flight_bytes: usize,
+    parcels: u64,
+    rng: ChaCha8Rng,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Link {
+    geography: Impairment,
+    degradation: Impairment,
+    cut: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Impairment {
+    delay_ms: f64,
+    loss_percent: f64,
+}
+
+/// A run of datagrams, kept whole so that it still leaves in one system call.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Parcel {
+    due_us: u64,
+    number: u64,
+    peer: ValidatorId,
+    address: SocketAddr,
+    segment_bytes: usize,
+    run: Vec<u8>,
+}
+
+impl Shaper {
+    /// The links of validator `me`. Between real machines they begin as they are.
+    pub(super) fn new(plan: &Plan, me: ValidatorId) -> Arc<Self> {
+        let (profile, home) = (&plan.scenario.profile, plan.role(me).region);
+        let geography = |region| Impairment {
+            delay_ms: profile.one_way_ms(home, region),
+            loss_percent: if region == home { 0.0 } else { profile.loss_percent },
+        };
+        let links = plan.roles.iter().map(|role| Link {
+            geography: if plan.is_shaped() { geography(role.region) } else { Impairment::default() },
+            ..Link::default()
+        });
+        let rng = seed::rng(plan.scenario.seed, "links", me.into());
+        let state =
+            State { links: links.collect(), in_flight: [].into(), in_flight_bytes: 0, parcels: 0, rng };
+        Arc::new(Self {
+            me,
+            started: Instant::now(),
+            jitter_ms: if plan.is_shaped() { profile.jitter_ms } else { 0.0 },
+            state: Mutex::new(state),
+            earlier_departure: Condvar::new(),
+        })
+    }
+
+    /// Changes the links, if `fault` is about links.
+    pub(super) fn apply(&self, fault: &Fault) {
+        let side = |sides: &[Vec<ValidatorId>], id| sides.iter().position(|side| side.contains(&id));
+        for (peer, link) in (0..).zip(&mut self.state.lock().links) {
+            match *fault {
+                Fault::Partition { ref sides, one_way } => {
+                    let ends = side(sides, self.me).zip(side(sides, peer));
+                    link.cut = ends.is_some_and(|(from, to)| if one_way { from < to } else { from != to });
+                }
+                Fault::Degrade { ref validators, delay_ms, loss_percent } => {
+                    let struck = validators.contains(&self.me) || validators.contains(&peer);
+                    link.degradation =
+                        if struck { Impairment { delay_ms, loss_percent } } else { Impairment::default() };
+                }
+                Fault::Heal => *link = Link { geography: link.geography, ..Link::default() },
+                _ => {}
+            }
+        }
+    }
+
+    /// Puts these links in front of `socket`, for as long as the process lives.
+    pub(super) fn wrap(self: Arc<Self>, socket: Arc<dyn Wire>) -> Arc<dyn Wire> {
+        let wire = Arc::new(Shaped { shaper: self, socket });
+        let courier = wire.clone();
+        let thread = thread::Builder::new().name("lab-links".to_owned());
+        thread.spawn(move || courier.deliver()).expect("a validator that is starting can have a thread");
+        wire
+    }
+
+    fn elapsed_us(&self) -> u64 {
+        self.started.elapsed().as_micros() as u64
+    }
+}
+
+impl State {
+    /// What is left of `run` after the losses. Only a run's last datagram can be short, so it is still a run.
+    fn survivors(&mut self, link: Link, run: &[u8], segment_bytes: usize) -> Vec<u8> {
+        let passes = |impairment: Impairment| 1.0 - impairment.loss_percent / 100.0;
+        let chance = if link.cut { 0.0 } else { passes(link.geography) * passes(link.degradation) };
+        let mut kept = Vec::with_capacity(run.len());
+        for datagram in run.chunks(segment_bytes).filter(|_| self.rng.random_bool(chance)) {
+            kept.extend_from_slice(datagram);
+        }
+        kept
+    }
+}
+
+struct Shaped {
+    shaper: Arc<Shaper>,
+    socket: Arc<dyn Wire>,
+}
+
+impl Shaped {
+    fn deliver(&self) {
+        let shaper = &self.shaper;
+        let mut state = shaper.state.lock();
+        loop {
+            match state.in_flight.peek().map(|Reverse(parcel)| parcel.due_us) {
+                None => shaper.earlier_departure.wait(&mut state),
+                Some(due_us) if due_us > shaper.elapsed_us() => {
+                    shaper
+                        .earlier_departure
+                        .wait_until(&mut state, shaper.started + Duration::from_micros(due_us));
+                }
+                Some(_) => {
+                    let Some(Reverse(parcel)) = state.in_flight.pop() else { continue };
+                    state.in_flight_bytes -= parcel.run.len();
+                    // A datagram that the socket refuses is one more loss.
+                    let _ = MutexGuard::unlocked(&mut state, || {
+                        self.socket.send(parcel.peer, parcel.address, &parcel.run, parcel.segment_bytes)
+                    });
+                }
+            }
+        }
+    }
+}
+
+impl Wire for Shaped {
+    fn send(&self, peer: u16, address: SocketAddr, run: &[u8], segment_bytes: usize) -> io::Result<()> {
+        let shaper = &self.shaper;
+        let mut state = shaper.state.lock();
+        let link = state.links[usize::from(peer)];
+        let run = state.survivors(link, run, segment_bytes);
+        if run.is_empty() || state.in_flight_bytes > MAX_IN_FLIGHT_BYTES {
+            return Ok(());
+        }
+        let jitter_ms = state.rng.random::<f64>() * shaper.jitter_ms;
+        let delay_us = ((link.geography.delay_ms + link.degradation.delay_ms + jitter_ms) * 1000.0) as u64;
+        if delay_us == 0 {
+            drop(state);
+            return self.socket.send(peer, address, &run, segment_bytes);
+        }
+        let due_us = (shaper.elapsed_us() + delay_us + GRAIN_US / 2) / GRAIN_US * GRAIN_US;
+        if state.in_flight.peek().is_none_or(|Reverse(next)| due_us < next.due_us) {
+            shaper.earlier_departure.notify_one();
+        }
+        state.parcels += 1;
+        state.in_flight_bytes += run.len();
+        let parcel = Parcel { due_us, number: state.parcels, peer, address, segment_bytes, run };
+        state.in_flight.push(Reverse(parcel));
+        Ok(())
+    }
+
+    fn receive(&self, each: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        self.socket.receive(each)
+    }
+
+    fn close(&self) {
+        self.socket.close();
+    }
+}

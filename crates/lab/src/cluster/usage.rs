@@ -1,0 +1,128 @@
+//! What the validators cost, as the operating system counts it, and what their own counters say.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewater_chain::ValidatorId;
+
+use crate::clock::{Micros, now_us, until};
+use crate::files;
+use crate::http::Api;
+use crate::plan::Plan;
+
+/// How the name of a host's file of samples ends.
+pub const SUFFIX: &str = ".usage";
+
+/// Each validator is sampled every second, or more rarely where there are so many that sampling would be a load.
+const PERIOD_PER_VALIDATOR_US: Micros = 10_000;
+const PERIOD_US: std::ops::RangeInclusive<Micros> = 1_000_000..=5_000_000;
+const SCRAPE_PATIENCE: Duration = Duration::from_millis(900);
+
+/// One look at one validator. Totals count from the start of its process.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Sample {
+    /// When.
+    pub at_us: Micros,
+    /// Which validator.
+    pub validator: ValidatorId,
+    /// Which of its lives.
+    pub pid: u32,
+    /// Its processor time, user and system.
+    pub cpu_ms: f64,
+    /// Its resident memory.
+    pub rss_mb: f64,
+    /// The most resident memory that it has had.
+    pub peak_rss_mb: f64,
+    /// Processor time by the name of the thread, less any number.
+    pub thread_ms: BTreeMap<String, f64>,
+    /// The counters of `/metrics` that are not zero, if it answered.
+    pub counters: Option<BTreeMap<String, f64>>,
+}
+
+type Pids = Mutex<BTreeMap<ValidatorId, u32>>;
+
+/// Samples a host's validators until it is dropped.
+pub(super) struct Sampler(Arc<Pids>);
+
+impl Sampler {
+    pub(super) fn start(plan: Arc<Plan>, inside: &Path, host: &str) -> Result<Self> {
+        let pids = Arc::default();
+        let file = files::append(&inside.join(format!("{host}{SUFFIX}")))?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let period_us =
+            (plan.roles.len() as u64 * PERIOD_PER_VALIDATOR_US).clamp(*PERIOD_US.start(), *PERIOD_US.end());
+        let work = sample_while_wanted(Api::new(plan)?, Arc::downgrade(&pids), period_us, file);
+        thread::Builder::new().name("usage".to_owned()).spawn(move || runtime.block_on(work))?;
+        Ok(Self(pids))
+    }
+
+    /// Says which process is now that validator.
+    pub(super) fn follow(&self, validator: ValidatorId, pid: Option<u32>) {
+        let mut pids = self.0.lock();
+        pids.remove(&validator);
+        pids.extend(pid.map(|pid| (validator, pid)));
+    }
+}
+
+async fn sample_while_wanted(api: Api, pids: Weak<Pids>, period_us: Micros, mut file: fs::File) {
+    while let Some(running) = pids.upgrade().map(|pids| pids.lock().clone()) {
+        let (round_us, gap_us) = (now_us(), period_us / running.len().max(1) as u64);
+        let mut samples = tokio::task::JoinSet::new();
+        for (turn, (validator, pid)) in (0..).zip(running) {
+            tokio::time::sleep(until(round_us + turn * gap_us)).await;
+            samples.spawn(sample(api.clone(), validator, pid));
+        }
+        let mut lines = Vec::new();
+        samples.join_all().await.iter().flatten().for_each(|one| tidewater_api::write_line(one, &mut lines));
+        if file.write_all(&lines).is_err() {
+            return;
+        }
+        tokio::time::sleep(until(round_us + period_us)).await;
+    }
+}
+
+async fn sample(api: Api, validator: ValidatorId, pid: u32) -> Option<Sample> {
+    let (at_us, dir) = (now_us(), Path::new("/proc").join(pid.to_string()));
+    let (_, cpu_ms) = name_and_cpu_ms(&dir)?;
+    let status = fs::read_to_string(dir.join("status")).ok()?;
+    let megabytes = |key| {
+        let kilobytes = status.lines().find_map(|line| line.strip_prefix(key))?.split_whitespace().next()?;
+        kilobytes.parse::<f64>().ok().map(|kilobytes| kilobytes / 1024.0)
+    };
+    let (rss_mb, peak_rss_mb) = (megabytes("VmRSS:")?, megabytes("VmHWM:").unwrap_or(0.0));
+    let mut thread_ms = BTreeMap::new();
+    for (name, ms) in files::list(&dir.join("task"), "").ok()?.iter().filter_map(|task| name_and_cpu_ms(task))
+    {
+        let role = name.trim_end_matches(|c: char| c.is_ascii_digit() || c == '-');
+        *thread_ms.entry(role.to_owned()).or_default() += ms;
+    }
+    let scrape = async { api.get(validator, "/metrics").timeout(SCRAPE_PATIENCE).send().await?.text().await };
+    let counters = scrape.await.ok().map(|text| counters(&text));
+    Some(Sample { at_us, validator, pid, cpu_ms, rss_mb, peak_rss_mb, thread_ms, counters })
+}
+
+/// Reads the `stat` file of a process or a thread: see proc(5).
+fn name_and_cpu_ms(dir: &Path) -> Option<(String, f64)> {
+    let stat = fs::read_to_string(dir.join("stat")).ok()?;
+    let (name, fields) = stat.split_once('(')?.1.rsplit_once(')')?;
+    let ticks: u64 = fields.split_whitespace().skip(11).take(2).flat_map(str::parse::<u64>).sum();
+    Some((name.to_owned(), ticks as f64 * 1000.0 / rustix::param::clock_ticks_per_second() as f64))
+}
+
+fn counters(metrics: &str) -> BTreeMap<String, f64> {
+    let counter = |line: &str| {
+        let (series, value) = line.strip_prefix("tidewater_")?.rsplit_once(' ')?;
+        let value: f64 = value.parse().ok().filter(|value| *value > 0.0)?;
+        let (name, labels) = series.split_at(series.find('{').unwrap_or(series.len()));
+        Some((format!("{}{}", name.strip_suffix("_total")?, labels.replace('"', "")), value))
+    };
+    metrics.lines().filter_map(counter).collect()
+}

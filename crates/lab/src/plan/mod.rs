@@ -1,0 +1,187 @@
+//! A scenario worked out in full: every validator's stake, host and port, every client, every fault's victims.
+//!
+//! A plan follows from its arguments alone, so each host can make the same one for itself.
+
+pub mod accounts;
+mod cast;
+mod hosts;
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tidewater_chain::{
+    Chain, Entry, Genesis, LinkKey, Member, Parameters, Stake, ValidatorId, ValidatorKeys,
+};
+use tidewater_node::Config;
+
+pub use self::cast::{Role, resolve};
+pub use self::hosts::{FreePorts, Host, Merchant};
+use crate::scenario::{Scenario, Timed};
+use crate::{files, seed};
+
+/// The genesis file, in a plan's folder and in a record.
+pub const GENESIS_FILE: &str = "genesis.json";
+/// The opening balances, in a plan's folder and in a record.
+pub const ACCOUNTS_FILE: &str = "accounts.bin";
+const PLAN_FILE: &str = "plan.json";
+
+/// Every client checks every block's certificate, and on one machine that adds up.
+const MAX_LOCAL_MERCHANTS: u64 = 64;
+
+/// All that is decided before a run begins.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Plan {
+    /// What was asked for.
+    pub scenario: Scenario,
+    /// The machines.
+    pub hosts: Vec<Host>,
+    /// Each validator's part.
+    pub roles: Vec<Role>,
+    /// Each validator's place in `hosts`.
+    pub placement: Vec<usize>,
+    /// Each validator's port, for UDP and HTTP alike.
+    pub ports: Vec<u16>,
+    /// The clients.
+    pub merchants: Vec<Merchant>,
+    /// The faults, in order of time.
+    pub faults: Vec<Timed>,
+    /// The folder of the plan's files.
+    #[serde(skip)]
+    pub dir: PathBuf,
+}
+
+impl Plan {
+    /// Works out `scenario` on `hosts`. Nothing is written yet.
+    pub fn new(scenario: Scenario, hosts: Vec<Host>, ports: Vec<u16>, dir: PathBuf) -> Result<Self> {
+        let roles = cast::roles(&scenario)?;
+        let most = if hosts.len() == 1 { MAX_LOCAL_MERCHANTS } else { u64::MAX };
+        let merchants = scenario.clients.unwrap_or(scenario.validators.min(most));
+        let plan = Self {
+            placement: hosts::place(&scenario.profile, &hosts, &roles)?,
+            merchants: hosts::merchants(&scenario, &hosts, &roles, merchants)?,
+            faults: Vec::new(),
+            scenario,
+            hosts,
+            roles,
+            ports,
+            dir,
+        };
+        Ok(Self { faults: cast::faults(&plan)?, ..plan })
+    }
+
+    /// Reads the plan that [`Self::write`] left in `dir`.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let plan = files::read_json(&dir.join(PLAN_FILE)).context("make a plan with `tidewater-lab plan`")?;
+        Ok(Self { dir: dir.to_owned(), ..plan })
+    }
+
+    /// Writes the plan, the genesis, the accounts, and the keys and configs of one host's validators or of all.
+    /// The configs keep the validators' data under `data`.
+    pub fn write(&self, host: Option<usize>, data: &Path) -> Result<()> {
+        files::create_dir(&self.dir.join("validators"))?;
+        let data = std::path::absolute(data)?;
+        let wanted: Vec<_> = host.map_or(self.ids().collect(), |host| self.validators_on(host));
+        wanted.par_iter().try_for_each(|id| self.write_config(*id, &data))?;
+        let Scenario { seed, accounts, slot_ms, relay_cap_percent, .. } = self.scenario;
+        let genesis = Genesis {
+            name: format!("lab-{seed}"),
+            parameters: Parameters { slot_ms, relay_cap_percent },
+            validators: self.ids().into_par_iter().map(|id| self.member(id)).collect(),
+            accounts: accounts::write(&self.dir.join(ACCOUNTS_FILE), seed, accounts)?,
+        };
+        files::write_json(&self.dir.join(GENESIS_FILE), Chain::reopen(genesis)?.genesis())?;
+        files::write_json(&self.dir.join(PLAN_FILE), self)
+    }
+
+    fn member(&self, id: ValidatorId) -> Member {
+        let keys = ValidatorKeys::from_seed(&self.secret(id));
+        let link_key = LinkKey(tidewater_net::link_public_key(&keys.link_secret()));
+        let name = format!("{}-{id}", self.scenario.profile.regions[self.role(id).region]);
+        Member { stake: self.role(id).stake, entry: Entry::new(&keys, name, self.address(id), link_key) }
+    }
+
+    fn secret(&self, id: ValidatorId) -> [u8; 32] {
+        seed::secret(self.scenario.seed, "validator", id.into())
+    }
+
+    fn write_config(&self, id: ValidatorId, data: &Path) -> Result<()> {
+        let (path, place) = (self.config_path(id), usize::from(id));
+        let loopback = self.hosts[self.placement[place]].address.parse().ok().filter(Ipv4Addr::is_loopback);
+        let bind = (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), self.ports[place]).into();
+        let config = Config {
+            genesis: Path::new("..").join(GENESIS_FILE),
+            accounts: Path::new("..").join(ACCOUNTS_FILE),
+            key: format!("{id}.key").into(),
+            data_dir: data.join(id.to_string()),
+            listen: Some(bind),
+            api: bind,
+            workers: self.scenario.workers,
+            tuning: self
+                .scenario
+                .tuning
+                .clone()
+                .try_into()
+                .context("the scenario's [tuning] has a mistake")?,
+        };
+        let key = path.with_extension("key");
+        files::remove(&key)?;
+        tidewater_node::write_seed(&key, &self.secret(id))?;
+        fs::write(&path, config.render()).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// The chain of the genesis that was written. We made its keys, so their proofs need no check.
+    pub fn chain(&self) -> Result<Chain> {
+        Ok(Chain::reopen(files::read_json(&self.dir.join(GENESIS_FILE))?)?)
+    }
+
+    /// Where a validator's config is.
+    pub fn config_path(&self, id: ValidatorId) -> PathBuf {
+        self.dir.join(format!("validators/{id}.toml"))
+    }
+
+    /// Every validator.
+    pub fn ids(&self) -> std::ops::Range<ValidatorId> {
+        0..self.roles.len() as ValidatorId
+    }
+
+    /// A validator's part.
+    pub fn role(&self, id: ValidatorId) -> &Role {
+        &self.roles[usize::from(id)]
+    }
+
+    /// Whether a validator is honest.
+    pub fn is_honest(&self, id: ValidatorId) -> bool {
+        self.role(id).lie.is_none()
+    }
+
+    /// The stake of some validators together.
+    pub fn stake_of(&self, ids: impl IntoIterator<Item = ValidatorId>) -> Stake {
+        ids.into_iter().map(|id| self.role(id).stake).sum()
+    }
+
+    /// A validator's `host:port`.
+    pub fn address(&self, id: ValidatorId) -> String {
+        let place = usize::from(id);
+        format!("{}:{}", self.hosts[self.placement[place]].address, self.ports[place])
+    }
+
+    /// The place in `hosts` of the host with this address.
+    pub fn host(&self, address: &str) -> Result<usize> {
+        let place = self.hosts.iter().position(|host| host.address == address);
+        place.with_context(|| format!("{address} is not in the list of hosts; spell it as the list does"))
+    }
+
+    /// The validators that a host runs.
+    pub fn validators_on(&self, host: usize) -> Vec<ValidatorId> {
+        self.ids().filter(|id| self.placement[usize::from(*id)] == host).collect()
+    }
+
+    /// Whether one machine plays all regions, so that the distances between them have to be put in by software.
+    pub fn is_shaped(&self) -> bool {
+        self.hosts.iter().all(|host| host.region.is_none())
+    }
+}

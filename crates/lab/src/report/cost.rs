@@ -1,0 +1,124 @@
+//! Processor, memory and the validators' own counters, over the time of the load.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::Result;
+use serde::Serialize;
+use tidewater_chain::ValidatorId;
+
+use crate::clock::{Micros, SECOND};
+use crate::cluster::usage::{self, Sample};
+use crate::files;
+use crate::record::INSIDE_DIR;
+
+type Named = BTreeMap<String, f64>;
+
+#[derive(Serialize)]
+pub(super) struct Cost {
+    pub(super) cores_per_validator: Option<f64>,
+    pub(super) cores_max: Option<f64>,
+    pub(super) rss_mb_max: Option<f64>,
+    /// Cores by the name of the thread, for the mean validator.
+    pub(super) cores_by_thread: Named,
+    /// How much each counter rose, over all validators.
+    pub(super) counters: Named,
+    pub(super) by_validator: Vec<Spender>,
+    pub(super) usage: Vec<Moment>,
+}
+
+/// One validator, while it ran during the load.
+#[derive(Default, Serialize)]
+pub(super) struct Spender {
+    pub(super) validator: ValidatorId,
+    pub(super) seconds: f64,
+    pub(super) cores: f64,
+    pub(super) counters: Named,
+}
+
+/// The validators at one time.
+#[derive(Default, Serialize)]
+pub(super) struct Moment {
+    pub(super) second: u64,
+    #[serde(skip)]
+    samples: f64,
+    pub(super) cores_mean: f64,
+    pub(super) rss_mb_mean: f64,
+    pub(super) rss_mb_max: f64,
+    /// How fast the mean validator's counters of bytes rose.
+    pub(super) bytes_per_s: Named,
+}
+
+pub(super) fn measure(dir: &Path, load: &Range<Micros>) -> Result<Cost> {
+    let samples = read_samples(dir)?;
+    let (mut spenders, mut moments, mut threads) = (BTreeMap::new(), BTreeMap::new(), Named::new());
+    let during = |pair: &&[Sample]| {
+        pair[0].pid == pair[1].pid && load.contains(&pair[0].at_us.midpoint(pair[1].at_us))
+    };
+    for pair in samples.windows(2).filter(|pair| pair[0].validator == pair[1].validator).filter(during) {
+        let (before, after) = (&pair[0], &pair[1]);
+        let seconds = (after.at_us - before.at_us).max(1) as f64 / SECOND as f64;
+        let busy_s = (after.cpu_ms - before.cpu_ms) / 1000.0;
+        let counted =
+            after.counters.iter().zip(&before.counters).flat_map(|(after, before)| rises(before, after));
+        let spender: &mut Spender = spenders.entry(after.validator).or_default();
+        (spender.validator, spender.seconds) = (after.validator, spender.seconds + seconds);
+        spender.cores += (busy_s - spender.cores * seconds) / spender.seconds;
+        add(&mut spender.counters, counted.clone(), 1.0);
+        add(&mut threads, rises(&before.thread_ms, &after.thread_ms), 0.001);
+        let moment: &mut Moment = moments.entry(after.at_us.saturating_sub(load.start) / SECOND).or_default();
+        (moment.samples, moment.rss_mb_max) = (moment.samples + 1.0, moment.rss_mb_max.max(after.rss_mb));
+        moment.cores_mean += (busy_s / seconds - moment.cores_mean) / moment.samples;
+        moment.rss_mb_mean += (after.rss_mb - moment.rss_mb_mean) / moment.samples;
+        add(&mut moment.bytes_per_s, counted.filter(|(name, _)| name.contains("bytes")), 1.0 / seconds);
+    }
+    let by_validator: Vec<_> = spenders.into_values().collect();
+    let seconds: f64 = by_validator.iter().map(|spender| spender.seconds).sum();
+    let busy_s: f64 = by_validator.iter().map(|spender| spender.cores * spender.seconds).sum();
+    let mut counters = Named::new();
+    by_validator
+        .iter()
+        .for_each(|spender| add(&mut counters, spender.counters.iter().map(|(k, v)| (k, *v)), 1.0));
+    let finish = |(second, mut moment): (u64, Moment)| {
+        moment.bytes_per_s.values_mut().for_each(|rate| *rate /= moment.samples);
+        Moment { second, ..moment }
+    };
+    Ok(Cost {
+        cores_per_validator: (seconds > 0.0).then(|| busy_s / seconds),
+        cores_max: by_validator.iter().map(|spender| spender.cores).reduce(f64::max),
+        rss_mb_max: samples.iter().map(|sample| sample.rss_mb.max(sample.peak_rss_mb)).reduce(f64::max),
+        cores_by_thread: threads.into_iter().map(|(name, busy_s)| (name, busy_s / seconds)).collect(),
+        counters,
+        by_validator,
+        usage: moments.into_iter().map(finish).collect(),
+    })
+}
+
+/// By validator and time. One that did not answer is taken to have counted nothing until it next did.
+fn read_samples(dir: &Path) -> Result<Vec<Sample>> {
+    let mut samples = Vec::<Sample>::new();
+    for path in files::list(&dir.join(INSIDE_DIR), usage::SUFFIX)? {
+        samples.extend(files::read_lines(&path)?);
+    }
+    samples.sort_by_key(|sample| (sample.validator, sample.at_us));
+    for place in 0..samples.len() {
+        if samples[place].counters.is_none() {
+            let before = samples[..place].last().filter(|before| before.pid == samples[place].pid);
+            samples[place].counters =
+                Some(before.and_then(|before| before.counters.clone()).unwrap_or_default());
+        }
+    }
+    Ok(samples)
+}
+
+fn rises<'a>(before: &'a Named, after: &'a Named) -> impl Iterator<Item = (&'a String, f64)> + Clone {
+    after
+        .iter()
+        .map(|(name, value)| (name, value - before.get(name).unwrap_or(&0.0)))
+        .filter(|(_, rise)| *rise > 0.0)
+}
+
+fn add<'a>(totals: &mut Named, parts: impl Iterator<Item = (&'a String, f64)>, scale: f64) {
+    parts.for_each(|(name, part)| *totals.entry(name.clone()).or_default() += part * scale);
+}

@@ -1,0 +1,122 @@
+//! The run as its logs tell it: when the load ran, what went wrong, and who was down when.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use tidewater_chain::ValidatorId;
+
+use crate::clock::Micros;
+use crate::cluster::trace::{self, Mark};
+use crate::files;
+use crate::plan::Plan;
+use crate::record::{Happening, INSIDE_DIR, LOG_SUFFIX, Line};
+use crate::scenario::Fault;
+use crate::stake::TOTAL_STAKE;
+
+pub(super) struct History {
+    /// The logs' lines in order of time, without the requests.
+    pub(super) lines: Vec<Line>,
+    /// Each validator's trace.
+    pub(super) traces: Vec<Vec<(Micros, Mark)>>,
+    pub(super) load: Range<Micros>,
+    /// For each validator, when it was dead, paused, or back but not yet voting.
+    pub(super) outages: Vec<Vec<Range<Micros>>>,
+}
+
+impl History {
+    pub(super) fn read(plan: &Plan, dir: &Path) -> Result<Self> {
+        let logs = files::list(dir, LOG_SUFFIX)?.into_par_iter().map(|path| files::read_lines::<Line>(&path));
+        let mut lines: Vec<_> = logs.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+        lines.retain(|line| !matches!(line.happening, Happening::Request(_)));
+        lines.sort_by_key(|line| line.at_us);
+        let load = lines.iter().find_map(|line| match line.happening {
+            Happening::Load { start_us, end_us } => Some(start_us..end_us),
+            _ => None,
+        });
+        let load = load.with_context(|| format!("{} holds no record of a load", dir.display()))?;
+        // Hosts are shut down after the run, and that is no fault of it.
+        let drained = lines.iter().rfind(|line| matches!(line.happening, Happening::Drained));
+        let over_us = drained.map_or(Micros::MAX, |line| line.at_us);
+        lines.retain(|line| line.at_us <= over_us || !matches!(line.happening, Happening::Fault(_)));
+        let traces = plan.ids().into_par_iter().map(|id| trace::read(&dir.join(INSIDE_DIR), id));
+        let mut history = Self { lines, traces: traces.collect::<Result<_>>()?, load, outages: Vec::new() };
+        history.outages = plan.ids().into_par_iter().map(|id| history.find_outages(id)).collect();
+        Ok(history)
+    }
+
+    pub(super) fn faults(&self) -> impl Iterator<Item = (Micros, &Fault)> {
+        self.lines.iter().filter_map(|line| match &line.happening {
+            Happening::Fault(fault) => Some((line.at_us, fault)),
+            _ => None,
+        })
+    }
+
+    fn find_outages(&self, id: ValidatorId) -> Vec<Range<Micros>> {
+        // For each change: whether the validator goes or is back, if either, and whether it now stands still.
+        let change = |line: &Line| match &line.happening {
+            Happening::Exit { validator, .. } if *validator == id => Some((line.at_us, Some(true), false)),
+            Happening::Fault(fault) if fault.victims().contains(&id) => match fault {
+                Fault::Kill { .. } | Fault::Restart { .. } => Some((line.at_us, Some(true), false)),
+                Fault::Pause { .. } => Some((line.at_us, None, true)),
+                Fault::Resume { .. } => Some((line.at_us, None, false)),
+                _ => None,
+            },
+            _ => None,
+        };
+        let mut changes: Vec<_> = self.lines.iter().filter_map(change).collect();
+        let voting = self.traces[usize::from(id)].iter().filter(|(_, mark)| matches!(mark, Mark::Voting));
+        changes.extend(voting.map(|(at_us, _)| (*at_us, Some(false), false)));
+        changes.sort_unstable();
+        let mut gone = false;
+        spans(changes.into_iter().map(|(at_us, goes, paused)| {
+            gone = goes.unwrap_or(gone);
+            (at_us, gone || paused)
+        }))
+    }
+
+    /// When the two-second promise does not apply: a fifth of the stake lies, more than a fifth is down, or the
+    /// network is not whole.
+    pub(super) fn excused(&self, plan: &Plan) -> Vec<Range<Micros>> {
+        if plan.stake_of(plan.ids().filter(|id| !plan.is_honest(*id))) * 5 >= TOTAL_STAKE {
+            return spans([(0, true)]);
+        }
+        let mut down = BTreeMap::<Micros, i64>::new();
+        for id in plan.ids().filter(|id| plan.is_honest(*id)) {
+            for outage in &self.outages[usize::from(id)] {
+                *down.entry(outage.start).or_default() += plan.role(id).stake as i64;
+                *down.entry(outage.end).or_default() -= plan.role(id).stake as i64;
+            }
+        }
+        let mut stake = 0;
+        let mut excused = spans(down.into_iter().map(|(at_us, change)| {
+            stake += change;
+            (at_us, stake * 5 > TOTAL_STAKE as i64)
+        }));
+        let links = self.faults().filter(|(_, fault)| fault.is_about_links());
+        excused.extend(spans(links.map(|(at_us, fault)| (at_us, *fault != Fault::Heal))));
+        excused
+    }
+
+    /// Whether the validator was running and voting throughout.
+    pub(super) fn was_up(&self, id: ValidatorId, during: &Range<Micros>) -> bool {
+        self.outages[usize::from(id)]
+            .iter()
+            .all(|outage| outage.end <= during.start || during.end < outage.start)
+    }
+}
+
+/// The stretches in which something holds, from the times at which it is said to or not to.
+fn spans(states: impl IntoIterator<Item = (Micros, bool)>) -> Vec<Range<Micros>> {
+    let (mut spans, mut since) = (Vec::new(), None);
+    for (at_us, holds) in states {
+        match holds {
+            true => since = since.or(Some(at_us)),
+            false => spans.extend(since.take().map(|since| since..at_us)),
+        }
+    }
+    spans.extend(since.map(|since| since..Micros::MAX));
+    spans
+}

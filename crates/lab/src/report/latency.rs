@@ -1,0 +1,216 @@
+//! What became of each offered transfer, read back from the clients' files.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use serde::Serialize;
+use tidewater_chain::{BlockId, FinalityProof, Hash, ValidatorId};
+
+use crate::clock::{Micros, SECOND, to_ms};
+use crate::cluster::trace;
+use crate::files;
+use crate::record::{Entry, TRANSFERS_SUFFIX, read_entries};
+
+/// The wait of a transfer that got no receipt.
+const NEVER: Micros = Micros::MAX;
+
+/// An offered transfer.
+#[derive(Clone, Copy)]
+pub(super) struct Offer {
+    pub(super) scheduled_us: Micros,
+    /// Until its first verified receipt.
+    wait_us: Micros,
+    pub(super) lag_us: u32,
+    pub(super) region: u8,
+}
+
+/// A final transfer that the validators traced.
+pub(super) struct Traced {
+    pub(super) tag: u64,
+    pub(super) scheduled_us: Micros,
+    pub(super) receipt_us: Micros,
+    pub(super) validator: ValidatorId,
+    pub(super) block: BlockId,
+}
+
+/// All clients' files, digested.
+#[derive(Default)]
+pub(super) struct Traffic {
+    pub(super) offers: Vec<Offer>,
+    pub(super) traced: Vec<Traced>,
+    /// Attempts, lost streams, and answers other than receipts.
+    pub(super) counts: BTreeMap<String, u64>,
+    /// "Busy" answers, by the second of the run.
+    busy: BTreeMap<u64, u64>,
+}
+
+impl Traffic {
+    pub(super) fn read(dir: &Path, chain_id: &Hash, start_us: Micros) -> Result<Self> {
+        let paths = files::list(dir, TRANSFERS_SUFFIX)?;
+        let clients = paths.par_iter().map(|path| Self::read_client(path, chain_id, start_us));
+        let mut all = Self::default();
+        for client in clients.collect::<Result<Vec<_>>>()? {
+            all.offers.extend(client.offers);
+            all.traced.extend(client.traced);
+            client.counts.into_iter().for_each(|(name, count)| *all.counts.entry(name).or_default() += count);
+            client.busy.into_iter().for_each(|(second, count)| *all.busy.entry(second).or_default() += count);
+        }
+        Ok(all)
+    }
+
+    fn read_client(path: &Path, chain_id: &Hash, start_us: Micros) -> Result<Self> {
+        let (mut client, mut blocks, mut tags, mut attempts) =
+            (Self::default(), Vec::new(), BTreeMap::new(), 0);
+        for entry in read_entries(path)? {
+            match entry {
+                Entry::Offered { scheduled_us, at_us, region, transfer } => {
+                    tags.extend(
+                        trace::tag(&transfer.id(chain_id)).map(|tag| (client.offers.len() as u32, tag)),
+                    );
+                    let lag_us = at_us.saturating_sub(scheduled_us).try_into().unwrap_or(u32::MAX);
+                    client.offers.push(Offer { scheduled_us, wait_us: NEVER, lag_us, region });
+                }
+                Entry::Sent { .. } => attempts += 1,
+                Entry::Proof { proof, .. } => {
+                    blocks.push(serde_json::from_str::<FinalityProof>(&proof)?.header.id(chain_id));
+                }
+                Entry::Final { number, at_us, validator, proof_number, verified: true, .. } => {
+                    let Some(offer) = client.offers.get_mut(number as usize) else { continue };
+                    let scheduled_us = offer.scheduled_us;
+                    offer.wait_us = offer.wait_us.min(at_us.saturating_sub(scheduled_us));
+                    if let Some((tag, &block)) = tags.remove(&number).zip(blocks.get(proof_number as usize)) {
+                        client.traced.push(Traced { tag, scheduled_us, receipt_us: at_us, validator, block });
+                    }
+                }
+                Entry::Final { .. } => client.count("bad_receipt".to_owned()),
+                Entry::Expired { .. } => client.count("expired".to_owned()),
+                Entry::Lost { .. } => client.count("streams_lost".to_owned()),
+                Entry::Rejected { at_us, code, .. } => {
+                    if code == "busy" {
+                        *client.busy.entry(at_us.saturating_sub(start_us) / SECOND).or_default() += 1;
+                    }
+                    client.count(code);
+                }
+            }
+        }
+        client.counts.insert("attempts".to_owned(), attempts);
+        Ok(client)
+    }
+
+    fn count(&mut self, name: String) {
+        *self.counts.entry(name).or_default() += 1;
+    }
+
+    /// The waits of the offers that are `wanted`.
+    pub(super) fn waits(&self, wanted: impl Fn(&Offer) -> bool) -> Spans {
+        Spans::new(self.offers.iter().filter(|offer| wanted(offer)).map(|offer| offer.wait_us).collect())
+    }
+
+    /// When each receipt came.
+    pub(super) fn receipts_us(&self) -> impl Iterator<Item = Micros> {
+        self.offers
+            .iter()
+            .filter(|offer| offer.wait_us != NEVER)
+            .map(|offer| offer.scheduled_us + offer.wait_us)
+    }
+
+    /// The run, second by second.
+    pub(super) fn seconds(&self, start_us: Micros) -> Vec<Second> {
+        let second = |time_us: Micros| (time_us.saturating_sub(start_us) / SECOND) as usize;
+        let scheduled = self.offers.iter().map(|offer| offer.scheduled_us);
+        let count = scheduled.chain(self.receipts_us()).max().map_or(0, |last| second(last) + 1);
+        let (mut waits, mut receipts) = (vec![Vec::new(); count], vec![0; count]);
+        self.offers.iter().for_each(|offer| waits[second(offer.scheduled_us)].push(offer.wait_us));
+        self.receipts_us().for_each(|time_us| receipts[second(time_us)] += 1);
+        let describe = |(second, waits): (usize, Vec<Micros>)| {
+            let waits = Spans::new(waits);
+            Second {
+                second: second as u64,
+                offered: waits.count(),
+                receipts: receipts[second],
+                busy: self.busy.get(&(second as u64)).copied().unwrap_or(0),
+                p50_ms: waits.percentile_ms(50.0),
+                p99_ms: waits.percentile_ms(99.0),
+            }
+        };
+        waits.into_par_iter().enumerate().map(describe).collect()
+    }
+}
+
+/// One second of a run. Its percentiles are of the transfers scheduled in it, whenever they were answered.
+#[derive(Serialize)]
+pub(super) struct Second {
+    pub(super) second: u64,
+    pub(super) offered: u64,
+    #[serde(rename = "final")]
+    pub(super) receipts: u64,
+    pub(super) busy: u64,
+    pub(super) p50_ms: Option<f64>,
+    pub(super) p99_ms: Option<f64>,
+}
+
+/// Spans of time, in order.
+pub(super) struct Spans(Vec<Micros>);
+
+impl Spans {
+    pub(super) fn new(mut spans: Vec<Micros>) -> Self {
+        spans.par_sort_unstable();
+        Self(spans)
+    }
+
+    pub(super) fn count(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    /// How many are no longer than `limit`.
+    pub(super) fn count_within(&self, limit: Micros) -> u64 {
+        self.0.partition_point(|span| *span <= limit) as u64
+    }
+
+    /// By nearest rank. `None` if it is infinite, or there are no spans.
+    pub(super) fn percentile_ms(&self, percent: f64) -> Option<f64> {
+        let rank = (self.0.len() as f64 * percent / 100.0).ceil() as usize;
+        self.0.get(rank.max(1) - 1).copied().filter(|span| *span != NEVER).map(to_ms)
+    }
+
+    pub(super) fn mean_ms(&self) -> Option<f64> {
+        self.percentile_ms(100.0).map(|_| to_ms(self.0.iter().sum::<Micros>() / self.count()))
+    }
+}
+
+/// The usual figures for some waits.
+#[derive(Serialize)]
+pub(super) struct Latency {
+    pub(super) offered: u64,
+    #[serde(rename = "final")]
+    pub(super) receipts: u64,
+    pub(super) unanswered: u64,
+    pub(super) p50_ms: Option<f64>,
+    pub(super) p99_ms: Option<f64>,
+    pub(super) max_ms: Option<f64>,
+}
+
+impl From<&Spans> for Latency {
+    fn from(waits: &Spans) -> Self {
+        let (offered, receipts) = (waits.count(), waits.count_within(NEVER - 1));
+        let [p50_ms, p99_ms, max_ms] = [50.0, 99.0, 100.0].map(|percent| waits.percentile_ms(percent));
+        Self { offered, receipts, unanswered: offered - receipts, p50_ms, p99_ms, max_ms }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unanswered_transfer_waits_for_ever() {
+        let waits = |lost| {
+            Spans::new((1..=100 - lost).map(|ms| ms * 1000).chain(vec![NEVER; lost as usize]).collect())
+        };
+        let one = Latency::from(&waits(1));
+        assert_eq!((one.unanswered, one.p50_ms, one.p99_ms, one.max_ms), (1, Some(50.0), Some(99.0), None));
+        assert_eq!((Latency::from(&waits(2)).p99_ms, waits(1).mean_ms()), (None, None));
+    }
+}

@@ -1,0 +1,154 @@
+//! From a record to `report.json`, `report.html` and a verdict.
+
+mod cost;
+mod history;
+mod latency;
+mod slots;
+mod split;
+mod summary;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::Value;
+
+use self::history::History;
+use self::latency::{Latency, Second, Spans, Traffic};
+use crate::clock::{Micros, SECOND, from_seconds};
+use crate::plan::Plan;
+use crate::record::Happening;
+use crate::scenario::{Bounds, Fault, Step};
+use crate::{files, stake};
+
+const RAMP_US: Micros = 5 * SECOND;
+const SETTLE_US: Micros = 10 * SECOND;
+const MAX_SEND_LAG_MS: f64 = 10.0;
+
+/// The contents of `report.json`, whose keys `docs/lab.md` explains.
+#[derive(Serialize)]
+pub struct Report {
+    seed: u64,
+    validators: usize,
+    crashed_percent: f64,
+    byzantine_percent: f64,
+    #[serde(flatten)]
+    all: Latency,
+    p99_settled_ms: Option<f64>,
+    final_per_s: Option<f64>,
+    send_lag_p99_ms: Option<f64>,
+    void: bool,
+    violations: Vec<String>,
+    unmet: Vec<String>,
+    by_region: BTreeMap<String, Latency>,
+    by_step: Vec<StepReport>,
+    client_counts: BTreeMap<String, u64>,
+    #[serde(flatten)]
+    slots: slots::Slots,
+    split: Vec<split::Stage>,
+    split_transfers: u64,
+    seconds: Vec<Second>,
+    #[serde(flatten)]
+    cost: cost::Cost,
+}
+
+/// One step of the load.
+#[derive(Serialize)]
+struct StepReport {
+    rate: f64,
+    final_per_s: Option<f64>,
+    #[serde(flatten)]
+    latency: Latency,
+}
+
+impl Report {
+    /// Checks and measures the record in `dir`, and writes the report there.
+    pub fn write(plan: &Plan, dir: &Path) -> Result<Self> {
+        let (chain, history) = (plan.chain()?, History::read(plan, dir)?);
+        let load = &history.load;
+        let traffic = Traffic::read(dir, &chain.id(), load.start)?;
+        let settled_us = history.faults().last().map_or(0, |(at_us, _)| at_us + SETTLE_US);
+        let lags = Spans::new(traffic.offers.iter().map(|offer| offer.lag_us.into()).collect());
+        let send_lag_p99_ms = lags.percentile_ms(99.0);
+        let regions = plan.scenario.profile.regions.iter().zip(0..=u8::MAX);
+        let regions: Vec<_> =
+            regions.map(|(name, place)| (name, traffic.waits(|offer| offer.region == place))).collect();
+        let killed = history.faults().filter(|(_, fault)| matches!(fault, Fault::Kill { .. }));
+        let killed: BTreeSet<_> = killed.flat_map(|(_, fault)| fault.victims()).collect();
+        let (split, split_transfers) = split::measure(&chain, &history.traces, &traffic.traced);
+        let mut report = Self {
+            seed: plan.scenario.seed,
+            validators: plan.roles.len(),
+            crashed_percent: stake::to_percent(plan.stake_of(plan.ids().filter(|id| killed.contains(id)))),
+            byzantine_percent: stake::to_percent(plan.stake_of(plan.ids().filter(|id| !plan.is_honest(*id)))),
+            all: Latency::from(&traffic.waits(|_| true)),
+            p99_settled_ms: traffic.waits(|offer| offer.scheduled_us >= settled_us).percentile_ms(99.0),
+            final_per_s: final_per_s(&traffic, load.start, load.end),
+            send_lag_p99_ms,
+            void: send_lag_p99_ms.is_some_and(|lag_ms| lag_ms > MAX_SEND_LAG_MS),
+            violations: seen_by_the_lab(&history),
+            unmet: Vec::new(),
+            by_region: regions.iter().map(|(name, waits)| ((*name).clone(), waits.into())).collect(),
+            by_step: steps(plan, &traffic, load.start),
+            client_counts: traffic.counts.clone(),
+            slots: slots::measure(plan, &chain, &history),
+            split,
+            split_transfers,
+            seconds: traffic.seconds(load.start),
+            cost: cost::measure(dir, load)?,
+        };
+        report.unmet = unmet(&plan.scenario.expect, &serde_json::to_value(&report)?);
+        files::write_json(&dir.join("report.json"), &report)?;
+        Ok(report)
+    }
+
+    /// Whether nothing was violated and the scenario's expectations were met.
+    pub fn passed(&self) -> bool {
+        self.failures().next().is_none()
+    }
+}
+
+/// Receipts a second, once the load has had time to fill the pipe.
+fn final_per_s(traffic: &Traffic, start_us: Micros, end_us: Micros) -> Option<f64> {
+    let steady = start_us + RAMP_US..end_us;
+    let receipts = traffic.receipts_us().filter(|at_us| steady.contains(at_us)).count();
+    (!steady.is_empty()).then(|| receipts as f64 * SECOND as f64 / (steady.end - steady.start) as f64)
+}
+
+fn steps(plan: &Plan, traffic: &Traffic, mut end_us: Micros) -> Vec<StepReport> {
+    let measure = |Step { seconds, rate }| {
+        let span = end_us..end_us + from_seconds(seconds);
+        end_us = span.end;
+        let latency = Latency::from(&traffic.waits(|offer| span.contains(&offer.scheduled_us)));
+        StepReport { rate, final_per_s: final_per_s(traffic, span.start, span.end), latency }
+    };
+    plan.scenario.steps().into_iter().map(measure).collect()
+}
+
+fn seen_by_the_lab(history: &History) -> Vec<String> {
+    let violations = history.lines.iter().filter_map(|line| match &line.happening {
+        Happening::Complaint { text } => Some(text.clone()),
+        Happening::Exit { validator, status } => {
+            Some(format!("validator {validator} ended unasked ({status}); see inside/{validator}.log"))
+        }
+        _ => None,
+    });
+    violations.collect()
+}
+
+/// A figure that is missing or infinite meets no bounds.
+fn unmet(expectations: &BTreeMap<String, Bounds>, report: &Value) -> Vec<String> {
+    let judge = |(key, Bounds { min, max }): (&String, &Bounds)| {
+        let Some(found) = report.pointer(&format!("/{}", key.replace('.', "/"))) else {
+            return Some(format!("the report has no {key}"));
+        };
+        match (found.as_f64(), min, max) {
+            (None, ..) => Some(format!("{key} is {found}")),
+            (Some(value), Some(min), _) if value < *min => Some(format!("{key} is {value:.1}, under {min}")),
+            (Some(value), _, Some(max)) if value > *max => Some(format!("{key} is {value:.1}, over {max}")),
+            _ => None,
+        }
+    };
+    expectations.iter().filter_map(judge).collect()
+}

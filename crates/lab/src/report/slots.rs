@@ -1,0 +1,212 @@
+//! Blocks and slots, as the watched validators' events show them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidewater_api::Event;
+use tidewater_chain::{Chain, Claim, Header, Height, Slot, ValidatorId};
+
+use super::history::History;
+use super::latency::Spans;
+use crate::clock::{Micros, SECOND, to_ms};
+use crate::plan::Plan;
+use crate::record::Happening;
+use crate::scenario::Fault;
+
+const PROMISED_US: Micros = 2 * SECOND;
+
+#[derive(Serialize)]
+pub(super) struct Slots {
+    pub(super) blocks: u64,
+    pub(super) largest_block: u32,
+    pub(super) block_interval_mean_ms: Option<f64>,
+    pub(super) block_interval_max_ms: Option<f64>,
+    pub(super) one_round_percent: Option<f64>,
+    pub(super) honest_slots_skipped_percent: Option<f64>,
+    pub(super) slot_certified_max_ms: Option<f64>,
+    pub(super) slot_final_max_ms: Option<f64>,
+    pub(super) slots_timed: u64,
+    pub(super) slot_final_over_2s: u64,
+    pub(super) slot_final_over_2s_percent: Option<f64>,
+    pub(super) finality_after_heal_ms: Option<f64>,
+}
+
+/// One unbroken stream of a validator's events.
+struct Watch {
+    validator: ValidatorId,
+    end_us: Micros,
+    /// When each slot first had a certificate that lets the chain move on.
+    certified: BTreeMap<Slot, Micros>,
+    one_round: BTreeSet<Slot>,
+    finals: Vec<(Micros, Header)>,
+}
+
+pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
+    let watches = watches(history);
+    let mut blocks = BTreeMap::<Height, (Micros, Header)>::new();
+    for &(at_us, header) in watches.iter().flat_map(|watch| &watch.finals) {
+        let first = blocks.entry(header.height).or_insert((at_us, header));
+        first.0 = first.0.min(at_us);
+    }
+    let largest_block = blocks.values().map(|(_, header)| header.transfers).max().unwrap_or(0);
+    let blocks: Vec<_> = blocks.into_values().filter(|(at_us, _)| history.load.contains(at_us)).collect();
+    let steps = || blocks.windows(2).filter(|pair| pair[0].1.height + 1 == pair[1].1.height);
+    let intervals = Spans::new(steps().map(|pair| pair[1].0.saturating_sub(pair[0].0)).collect());
+    let one_round =
+        blocks.iter().filter(|(_, header)| watches.iter().any(|w| w.one_round.contains(&header.slot)));
+    let (mut led, mut skipped) = (0, 0);
+    for pair in steps() {
+        let [(from_us, parent), (to_us, child)] = [pair[0], pair[1]];
+        let sound = |leader| plan.is_honest(leader) && history.was_up(leader, &(from_us..to_us));
+        for slot in (parent.slot + 1..=child.slot).filter(|slot| sound(chain.leader(*slot))) {
+            (led, skipped) = (led + 1, skipped + u64::from(slot != child.slot));
+        }
+    }
+    let [certified, finalized] = slowest_views(plan, history, &watches);
+    let late = finalized.count() - finalized.count_within(PROMISED_US);
+    Slots {
+        blocks: blocks.len() as u64,
+        largest_block,
+        block_interval_mean_ms: intervals.mean_ms(),
+        block_interval_max_ms: intervals.percentile_ms(100.0),
+        one_round_percent: percent(one_round.count() as u64, blocks.len() as u64),
+        honest_slots_skipped_percent: percent(skipped, led),
+        slot_certified_max_ms: certified.percentile_ms(100.0),
+        slot_final_max_ms: finalized.percentile_ms(100.0),
+        slots_timed: finalized.count(),
+        slot_final_over_2s: late,
+        slot_final_over_2s_percent: percent(late, finalized.count()),
+        finality_after_heal_ms: after_heals(history, &watches).map(to_ms),
+    }
+}
+
+fn percent(part: u64, whole: u64) -> Option<f64> {
+    (whole > 0).then(|| part as f64 * 100.0 / whole as f64)
+}
+
+fn watches(history: &History) -> Vec<Watch> {
+    let (mut open, mut ended) = (BTreeMap::new(), Vec::new());
+    for line in &history.lines {
+        let at_us = line.at_us;
+        match line.happening {
+            Happening::Watch { validator } => {
+                ended.extend(open.insert(validator, Watch::new(validator, at_us)))
+            }
+            Happening::Unwatch { validator } => {
+                ended.extend(open.remove(&validator).map(|watch| Watch { end_us: at_us, ..watch }));
+            }
+            Happening::Event { validator, ref event } => {
+                if let (Some(watch), Ok(event)) = (open.get_mut(&validator), Event::deserialize(event)) {
+                    watch.see(at_us, event);
+                }
+            }
+            _ => {}
+        }
+    }
+    // A chain that has stalled sends no events. Its watches lasted at least as long as the load.
+    ended.extend(
+        open.into_values().map(|watch| Watch { end_us: watch.end_us.max(history.load.end), ..watch }),
+    );
+    ended
+}
+
+impl Watch {
+    fn new(validator: ValidatorId, end_us: Micros) -> Self {
+        Self { validator, end_us, certified: BTreeMap::new(), one_round: BTreeSet::new(), finals: Vec::new() }
+    }
+
+    fn see(&mut self, at_us: Micros, event: Event) {
+        self.end_us = at_us;
+        match event {
+            Event::Certificate { certificate } => {
+                if let Claim::FastFinal(block) = certificate.claim {
+                    self.one_round.insert(block.slot);
+                }
+                if !matches!(certificate.claim, Claim::Final(_)) {
+                    self.certified.entry(certificate.claim.slot()).or_insert(at_us);
+                }
+            }
+            Event::Final { header, .. } => self.finals.push((at_us, header)),
+        }
+    }
+
+    /// For each slot that began during the watch: its start, its certificate, and its irrevocable outcome. A slot
+    /// starts when all earlier ones are certified. What had not come by the end of the watch counts as coming then.
+    fn slots(&self) -> Vec<(Slot, Micros, [Micros; 2])> {
+        let Some(&(mut start_us, first)) = self.finals.first() else { return Vec::new() };
+        let mut slots = Vec::new();
+        for slot in first.slot + 1.. {
+            let deciding = self.finals.get(self.finals.partition_point(|(_, header)| header.slot < slot));
+            let final_us = deciding.map(|(at_us, _)| *at_us);
+            let certified_us = self.certified.get(&slot).copied().into_iter().chain(final_us).min();
+            slots.push((slot, start_us, [certified_us, final_us].map(|time| time.unwrap_or(self.end_us))));
+            let Some(certified_us) = certified_us else { break };
+            start_us = start_us.max(certified_us);
+        }
+        slots
+    }
+}
+
+/// Both readings of the two-second promise, each slot as the slowest watcher saw it.
+fn slowest_views(plan: &Plan, history: &History, watches: &[Watch]) -> [Spans; 2] {
+    let mut slowest = [BTreeMap::<Slot, Micros>::new(), BTreeMap::new()];
+    let excused_for_all = history.excused(plan);
+    for watch in watches {
+        let excused = [&excused_for_all[..], &history.outages[usize::from(watch.validator)]].concat();
+        for (slot, start_us, ends_us) in watch.slots() {
+            for (slowest, end_us) in slowest.iter_mut().zip(ends_us) {
+                if let Some(span) = unexcused(start_us.min(end_us)..end_us, &excused) {
+                    slowest.entry(slot).and_modify(|longest| *longest = span.max(*longest)).or_insert(span);
+                }
+            }
+        }
+    }
+    slowest.map(|spans| Spans::new(spans.into_values().collect()))
+}
+
+/// The longest stretch of `wait` in which the promise applied, if it did at all.
+fn unexcused(wait: Range<Micros>, excused: &[Range<Micros>]) -> Option<Micros> {
+    let starts = excused.iter().map(|span| span.end).filter(|end| wait.contains(end)).chain([wait.start]);
+    let length = |start: Micros| {
+        let next = excused.iter().map(|span| span.start).filter(|next| *next > start).min();
+        next.unwrap_or(wait.end).min(wait.end) - start
+    };
+    starts.filter(|start| !excused.iter().any(|span| span.contains(start))).map(length).max()
+}
+
+/// The longest that a watcher waited, after a heal, for a block higher than any that was final before it.
+fn after_heals(history: &History, watches: &[Watch]) -> Option<Micros> {
+    let heals = history.faults().filter(|(_, fault)| **fault == Fault::Heal).map(|(at_us, _)| at_us);
+    let waits = heals.flat_map(|heal_us| {
+        let before = watches.iter().flat_map(|watch| &watch.finals).filter(|(at_us, _)| *at_us < heal_us);
+        let height = before.map(|(_, header)| header.height).max().unwrap_or(0);
+        watches.iter().filter(move |watch| watch.end_us > heal_us).map(move |watch| {
+            let next = watch.finals.iter().find(|(_, header)| header.height > height);
+            next.map_or(watch.end_us, |(at_us, _)| *at_us) - heal_us
+        })
+    });
+    waits.max()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_skipped_slot_is_certified_early_and_final_late_and_a_stall_still_counts() {
+        let block = |at_us, slot| (at_us, Header { slot, ..Header::GENESIS });
+        let certified = [(2, 50), (3, 400)].into();
+        let watch = Watch { certified, finals: vec![block(100, 1), block(500, 3)], ..Watch::new(0, 9000) };
+        assert_eq!(watch.slots(), [(2, 100, [50, 500]), (3, 100, [400, 500]), (4, 400, [9000, 9000])]);
+    }
+
+    #[test]
+    fn the_clock_runs_only_while_the_promise_applies() {
+        let excused = [100..200, 150..300];
+        assert_eq!(unexcused(0..50, &excused), Some(50));
+        assert_eq!(unexcused(120..280, &excused), None);
+        assert_eq!(unexcused(90..340, &excused), Some(40));
+        assert_eq!(unexcused(0..340, &excused), Some(100));
+    }
+}

@@ -1,0 +1,103 @@
+//! The report in a few lines, for a terminal.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::Report;
+use super::split::Stage;
+
+const MAX_LISTED: usize = 10;
+
+/// A figure with that many decimals, or a dash if it is infinite or there is none.
+pub(super) fn figure(value: Option<f64>, decimals: usize) -> String {
+    value.map_or("-".to_owned(), |value| format!("{value:.decimals$}"))
+}
+
+impl Report {
+    /// The main figures, a topic a line.
+    pub(super) fn headlines(&self) -> [(&'static str, String); 6] {
+        let (all, slots, cost) = (&self.all, &self.slots, &self.cost);
+        let (ms, tenths) = (|value| figure(value, 0), |value| figure(value, 1));
+        let cluster = format!(
+            "{} validators, {:.1}% crashed, {:.1}% lying, seed {}",
+            self.validators, self.crashed_percent, self.byzantine_percent, self.seed
+        );
+        let counts: String =
+            self.client_counts.iter().map(|(name, count)| format!(", {name} {count}")).collect();
+        let load = format!(
+            "offered {}, final {} ({}/s), unanswered {}{counts}",
+            all.offered,
+            all.receipts,
+            ms(self.final_per_s),
+            all.unanswered
+        );
+        let latency = format!(
+            "p50 {} ms, p99 {} ms, max {} ms, settled p99 {} ms; send lag p99 {} ms",
+            ms(all.p50_ms),
+            ms(all.p99_ms),
+            ms(all.max_ms),
+            ms(self.p99_settled_ms),
+            tenths(self.send_lag_p99_ms)
+        );
+        let blocks = format!(
+            "{}, every {} ms, {}% in one round, largest {}; {}% of honest slots skipped",
+            slots.blocks,
+            tenths(slots.block_interval_mean_ms),
+            tenths(slots.one_round_percent),
+            slots.largest_block,
+            tenths(slots.honest_slots_skipped_percent)
+        );
+        let healed = slots.finality_after_heal_ms.map(|ms| format!("; final {ms:.0} ms after a heal"));
+        let timing = format!(
+            "certified within {} ms, final within {} ms, {} of {} over 2 s{}",
+            ms(slots.slot_certified_max_ms),
+            ms(slots.slot_final_max_ms),
+            slots.slot_final_over_2s,
+            slots.slots_timed,
+            healed.unwrap_or_default()
+        );
+        let spent = format!(
+            "{} cores a validator (most {}), {} MB at most",
+            figure(cost.cores_per_validator, 2),
+            figure(cost.cores_max, 2),
+            ms(cost.rss_mb_max)
+        );
+        [
+            ("cluster", cluster),
+            ("load", load),
+            ("latency", latency),
+            ("blocks", blocks),
+            ("slots", timing),
+            ("cost", spent),
+        ]
+    }
+
+    /// All that makes the run a failure.
+    pub(super) fn failures(&self) -> impl Iterator<Item = String> {
+        let violations = self.violations.iter().map(|text| format!("violation: {text}"));
+        violations.chain(self.unmet.iter().map(|text| format!("unmet: {text}")))
+    }
+
+    pub(super) fn verdict(&self) -> String {
+        let void = if self.void { ", but its times are void: the load generator ran late" } else { "" };
+        match self.failures().count() {
+            0 => format!("PASSED{void}"),
+            count => format!("FAILED ({count}){void}"),
+        }
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let stage = |stage: &Stage| {
+            format!("{} {}/{}", stage.stage, figure(stage.mean_ms, 0), figure(stage.slowest_mean_ms, 0))
+        };
+        let threads = self.cost.cores_by_thread.iter().filter(|(_, cores)| **cores >= 0.005);
+        let threads: Vec<_> = threads.map(|(name, cores)| format!("{name} {cores:.2}")).collect();
+        let stages: Vec<_> = self.split.iter().map(stage).collect();
+        self.failures().take(MAX_LISTED).try_for_each(|failure| writeln!(f, "{failure}"))?;
+        self.headlines().iter().try_for_each(|(topic, line)| writeln!(f, "{topic:8} {line}"))?;
+        writeln!(f, "threads  {}", threads.join(", "))?;
+        writeln!(f, "split    {} (ms, mean/slowest 1%)", stages.join(", "))?;
+        f.write_str(&self.verdict())
+    }
+}
