@@ -1,0 +1,151 @@
+//! Single requests: is each answer true, and is it recent enough?
+
+use rayon::prelude::*;
+
+use super::{Case, parse_hash};
+use crate::format::{Hash, Proof};
+use crate::record::{Answer, Balance, Receipt, Request, SlotStatus};
+use crate::report::Rule;
+use crate::witness::Source;
+
+/// The peers that a restarted validator asks may not have heard yet of what became final just before.
+const NEWS_US: u64 = 1_000_000;
+
+pub(super) fn check_answers(case: &Case) {
+    let requests: Vec<&Request> = case.record.log.requests().collect();
+    requests.par_iter().for_each(|request| check_answer(case, request));
+}
+
+fn check_answer(case: &Case, request: &Request) {
+    let source = Source { validator: request.validator, at_us: request.at_us };
+    let honest = case.record.is_honest(request.validator);
+    match &request.answer {
+        Answer::Receipt(receipt) => check_receipt(case, request, receipt, source),
+        Answer::Slot(SlotStatus::Final { proof }) => {
+            let about = |slot| proof.header.slot == slot;
+            check_proof(
+                case,
+                request,
+                proof,
+                Rule::ProofsVerify,
+                number(request, "/v1/slots/").is_some_and(about),
+            );
+        }
+        Answer::Slot(SlotStatus::Skipped { proof }) => {
+            let has_block = |slot| case.chain.deciding(slot).is_some_and(|header| header.slot == slot);
+            let skipped = |slot| proof.header.passes_over(slot) && !has_block(slot);
+            check_proof(
+                case,
+                request,
+                proof,
+                Rule::Skipped,
+                number(request, "/v1/slots/").is_some_and(skipped),
+            );
+        }
+        Answer::Block(proof) => {
+            let about = number(request, "/v1/blocks/") == Some(proof.header.height);
+            check_proof(case, request, proof, Rule::ProofsVerify, about);
+        }
+        Answer::Balance(balance) if honest => check_balance(case, request, balance),
+        Answer::Malformed(why) if honest => {
+            case.findings.violate(Rule::ProofsVerify, format!("{request}, gave an unreadable answer: {why}"));
+        }
+        answer if honest && answer.is_problem("expired") => {
+            let Some(transfer) = request.transfer else { return };
+            let place = case.chain.find(&transfer.id(&case.record.committee.chain));
+            case.check_expired(request.validator, transfer.expires(), place);
+        }
+        _ => {}
+    }
+}
+
+fn number(request: &Request, prefix: &str) -> Option<u64> {
+    request.subject(prefix)?.parse().ok()
+}
+
+/// The id of the transfer that was sent or asked about.
+fn transfer_id(case: &Case, request: &Request) -> Option<Hash> {
+    let sent = request.transfer.map(|transfer| transfer.id(&case.record.committee.chain));
+    sent.or_else(|| parse_hash(request.subject("/v1/transfers/")?))
+}
+
+fn check_proof(case: &Case, request: &Request, proof: &Proof, rule: Rule, supports_answer: bool) {
+    let valid = case.witness.proof(proof, Source { validator: request.validator, at_us: request.at_us });
+    if case.record.is_honest(request.validator) {
+        case.findings.require(rule, valid && supports_answer, || {
+            format!("{request}, answered what its proof of slot {} does not show", proof.header.slot)
+        });
+    }
+}
+
+fn check_receipt(case: &Case, request: &Request, receipt: &Receipt, source: Source) {
+    let Receipt { transfer, index, path, block } = receipt;
+    let id = transfer.id(&case.record.committee.chain);
+    let path: Vec<Hash> = path.iter().map(|hash| hash.0).collect();
+    let valid = case.witness.proof(block, source) && block.header.includes(transfer.leaf(), *index, &path);
+    if case.record.is_honest(source.validator) {
+        let sound = valid && transfer_id(case, request) == Some(id);
+        case.findings.require(Rule::ProofsVerify, sound, || {
+            format!("{request}, gave no valid receipt for that transfer")
+        });
+    }
+    if valid {
+        case.witness.receipt(block.header.height, source);
+        case.check_position(source.validator, &block.header, *index, case.chain.find(&id));
+    }
+}
+
+fn check_balance(case: &Case, request: &Request, answer: &Balance) {
+    let Balance { address, balance, height } = answer;
+    let replayed = case.chain.balance(*height, address.0);
+    let about = request.subject("/v1/accounts/").and_then(parse_hash) == Some(address.0);
+    case.findings.require(Rule::Balances, about && replayed == Some(balance.0), || {
+        let truth = replayed.map_or("has no such height".into(), |amount| format!("gives {amount}"));
+        format!("{request}, said that {address:?} held {} at height {height}; the replay {truth}", balance.0)
+    });
+}
+
+/// The greatest height that the validator can have been at, if it gave this answer. `None` if it claims nothing.
+fn height_shown(case: &Case, request: &Request) -> Option<u64> {
+    let below = |height: u64| height.saturating_sub(1);
+    match &request.answer {
+        Answer::Balance(balance) => Some(balance.height),
+        Answer::Progress(progress) if request.path == "/health" || progress.phase != "catching_up" => {
+            Some(progress.height)
+        }
+        Answer::NotFinal => {
+            case.chain.find(&transfer_id(case, request)?).map(|place| below(place.height.into()))
+        }
+        Answer::Slot(SlotStatus::Undecided) => {
+            case.chain.deciding(number(request, "/v1/slots/")?).map(|header| below(header.height))
+        }
+        answer if answer.is_problem("not_found") => number(request, "/v1/blocks/").map(below),
+        _ => None,
+    }
+}
+
+/// No answer trails the validator's own receipts, or what was final before it was restarted.
+pub(super) fn check_freshness(case: &Case) {
+    let Case { record, timeline, findings, .. } = case;
+    let seen = case.witness.seen();
+    for request in record.log.requests().filter(|request| record.is_honest(request.validator)) {
+        let Some(shown) = height_shown(case, request) else { continue };
+        let restart = timeline.at(request.sent_us).members[request.validator].restart;
+        let started_us = restart.map_or(0, |(at_us, _)| at_us);
+        if restart.is_some() {
+            let floor = seen.height_at(started_us.saturating_sub(NEWS_US));
+            findings.require(Rule::Restarts, shown >= floor, || {
+                format!(
+                    "{request}, answered as of height {shown} or less; {floor} was final before its restart"
+                )
+            });
+        }
+        let receipts = seen.receipts.get(&request.validator).into_iter().flatten();
+        let earlier = receipts.filter(|(at_us, _)| *at_us < request.sent_us).map(|(_, height)| *height);
+        if let Some(floor) = earlier.max().filter(|_| !matches!(request.answer, Answer::Progress(_))) {
+            findings.require(Rule::ReadsFollowReceipts, shown >= floor, || {
+                format!("{request}, answered as of height {shown} or less, after its own receipt of height {floor}")
+            });
+        }
+    }
+}

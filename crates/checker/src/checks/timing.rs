@@ -1,0 +1,292 @@
+//! The promises of time, measured on the watched validators' event streams.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rayon::prelude::*;
+
+use super::Case;
+use crate::format::{Claim, Vote};
+use crate::record::{Answer, Event, Line, Stall};
+use crate::report::Rule;
+use crate::witness::Source;
+
+/// One unbroken event stream of one honest validator.
+#[derive(Default)]
+pub(super) struct Session {
+    validator: usize,
+    from_us: u64,
+    to_us: u64,
+    /// When each slot got a certificate that lets the chain move on.
+    certified_us: BTreeMap<u64, u64>,
+    /// Each new highest final slot, with its time.
+    finals: Vec<(u64, u64)>,
+    notarized: BTreeSet<u64>,
+    finalized: BTreeSet<u64>,
+}
+
+impl Session {
+    fn finalize(&mut self, slot: u64, at_us: u64) {
+        if self.finals.last().is_none_or(|(highest, _)| slot > *highest) {
+            self.finals.push((slot, at_us));
+        }
+    }
+
+    fn certify(&mut self, claim: Claim, at_us: u64) {
+        let slot = claim.slot();
+        match claim {
+            Claim::Final(_) => _ = self.finalized.insert(slot),
+            _ => _ = self.certified_us.entry(slot).or_insert(at_us),
+        }
+        if let Claim::Notar(_) = claim {
+            self.notarized.insert(slot);
+        }
+        if matches!(claim, Claim::FastFinal(_))
+            || self.notarized.contains(&slot) && self.finalized.contains(&slot)
+        {
+            self.finalize(slot, at_us);
+        }
+    }
+
+    /// The first final slot at or after `slot`, and its time.
+    fn deciding(&self, slot: u64) -> Option<(u64, u64)> {
+        self.finals.get(self.finals.partition_point(|(decided, _)| *decided < slot)).copied()
+    }
+
+    /// How long it took from `from_us` until `done_us`, if the promise applied for that long or for all of its limit.
+    fn wait_us(&self, case: &Case, from_us: u64, done_us: Option<u64>) -> Option<u64> {
+        let timeline = case.timeline;
+        let wait_us = done_us.unwrap_or(self.to_us).saturating_sub(from_us);
+        let until_us = from_us + wait_us.min(timeline.limit_us);
+        let watched = self.from_us.max(timeline.start_us) <= from_us
+            && (done_us.is_some() || wait_us > timeline.limit_us);
+        let applied =
+            timeline.throughout(from_us, until_us, |now| now.calm && now.members[self.validator].is_voting());
+        (watched && applied).then_some(wait_us)
+    }
+}
+
+/// Verifies every event, and cuts the events into sessions.
+pub(super) fn sessions(case: &Case) -> Vec<Session> {
+    let Case { record, timeline, .. } = case;
+    let valid: Vec<bool> =
+        record.log.lines.par_iter().map(|(at_us, line)| verify_event(case, *at_us, line)).collect();
+    let (mut open, mut closed) = (BTreeMap::<usize, Session>::new(), Vec::new());
+    let lines = record.log.lines.iter().zip(valid).take_while(|((at_us, _), _)| *at_us <= timeline.end_us);
+    for (&(at_us, ref line), valid) in lines {
+        match *line {
+            Line::Watch { validator } if record.is_honest(validator) => {
+                open.entry(validator).or_insert(Session {
+                    validator,
+                    from_us: at_us,
+                    to_us: timeline.end_us,
+                    ..Session::default()
+                });
+            }
+            Line::Unwatch { validator } => {
+                closed.extend(open.remove(&validator).map(|session| Session { to_us: at_us, ..session }));
+            }
+            Line::Event { validator, ref event } if valid => match (open.get_mut(&validator), &**event) {
+                (Some(session), Event::Certificate { certificate }) => {
+                    session.certify(certificate.claim, at_us)
+                }
+                (Some(session), Event::Final { header, .. }) => session.finalize(header.slot, at_us),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+    closed.extend(open.into_values());
+    closed
+}
+
+fn verify_event(case: &Case, at_us: u64, line: &Line) -> bool {
+    let Line::Event { validator, event } = line else { return false };
+    let source = Source { validator: *validator, at_us };
+    match &**event {
+        Event::Certificate { certificate } => case.witness.certificate(certificate, source),
+        Event::Final { header, hash } if case.record.is_honest(*validator) => {
+            case.witness.block(header, source);
+            let what =
+                || format!("validator {validator} announced slot {} with another header's hash", header.slot);
+            case.findings.require(
+                Rule::ProofsVerify,
+                header.id(&case.record.committee.chain).hash == *hash,
+                what,
+            );
+            true
+        }
+        _ => false,
+    }
+}
+
+/// An honest validator's report that the chain is stuck in the corner of the white paper's Example 44.
+pub(super) struct CornerStall {
+    pub at_us: u64,
+    slot: u64,
+}
+
+/// A stall is excused only if it is reported, with the leader's equivocation proven and a tally on which neither
+/// fallback condition fires, while under 80% of the stake is honest and able to vote.
+pub(super) fn corner_stalls(case: &Case, equivocations: &BTreeSet<u64>) -> Vec<CornerStall> {
+    let committee = &case.record.committee;
+    let stuck = |stall: &Stall| {
+        let stakes =
+            stall.first_round.iter().map(|tally| (tally.vote, tally.stake.min(committee.total_stake)));
+        let all = stakes.clone().fold(0, |sum, (_, stake)| committee.total_stake.min(sum + stake));
+        let best = stakes
+            .filter(|(vote, _)| matches!(vote, Vote::Notar(_)))
+            .map(|(_, stake)| stake)
+            .max()
+            .unwrap_or(0);
+        !committee.reaches(best, 40) && !committee.reaches(all - best, 40)
+    };
+    let reports = case.record.log.requests().filter_map(|request| {
+        let Answer::Progress(progress) = &request.answer else { return None };
+        let stall =
+            progress.stall.as_ref().filter(|stall| equivocations.contains(&stall.slot) && stuck(stall))?;
+        let short = !committee.reaches(case.timeline.at(request.at_us).able_stake, 80);
+        (short && case.record.is_honest(request.validator))
+            .then_some(CornerStall { at_us: request.at_us, slot: stall.slot })
+    });
+    reports.collect()
+}
+
+pub(super) fn check(case: &Case, sessions: &[Session], corner: &[CornerStall]) {
+    let stalled: BTreeSet<u64> = corner.iter().map(|stall| stall.slot).collect();
+    let mut waits = Waits::default();
+    sessions.iter().for_each(|session| waits.time_slots(case, session, &stalled));
+    let Waits { certified_max_us, final_max_us, behind_liars } = waits;
+    case.findings.note(Rule::TwoSecondsCertified, format!("the longest took {} ms", certified_max_us / 1000));
+    case.findings.note(Rule::TwoSecondsFinal, format!("the longest took {} ms", final_max_us / 1000));
+    if !stalled.is_empty() {
+        case.findings.note(
+            Rule::TwoSecondsCertified,
+            format!("slots {stalled:?} stalled as in Example 44, with evidence"),
+        );
+    }
+    if !behind_liars.is_empty() {
+        case.findings.note(
+            Rule::TwoSecondsFinal,
+            format!("{} slots were late behind lying leaders", behind_liars.len()),
+        );
+    }
+    check_heals(case, sessions);
+    check_progress(case, corner);
+}
+
+#[derive(Default)]
+struct Waits {
+    certified_max_us: u64,
+    final_max_us: u64,
+    behind_liars: BTreeSet<u64>,
+}
+
+impl Waits {
+    /// A slot starts when all earlier slots are certified. Finality certifies every slot up to its own.
+    fn time_slots(&mut self, case: &Case, session: &Session, stalled: &BTreeSet<u64>) {
+        let Case { timeline, findings, .. } = case;
+        let Some(&(first, mut start_us)) = session.finals.first() else { return };
+        let last = case
+            .chain
+            .headers
+            .last()
+            .map_or(0, |tip| tip.slot)
+            .max(session.certified_us.keys().copied().max().unwrap_or(0));
+        for slot in first.saturating_add(1)..=last.saturating_add(1) {
+            let final_us = session.deciding(slot).map(|(_, at_us)| at_us);
+            let certified_us = session.certified_us.get(&slot).copied().into_iter().chain(final_us).min();
+            let judge = |rule, wait_us: u64| {
+                findings.require(rule, wait_us <= timeline.limit_us, || {
+                    format!(
+                        "slot {slot} took {} ms from {start_us}, at validator {}",
+                        wait_us / 1000,
+                        session.validator
+                    )
+                });
+            };
+            if let Some(wait_us) =
+                session.wait_us(case, start_us, certified_us).filter(|_| !stalled.contains(&slot))
+            {
+                self.certified_max_us = self.certified_max_us.max(wait_us);
+                judge(Rule::TwoSecondsCertified, wait_us);
+            }
+            if let Some(wait_us) = session.wait_us(case, start_us, final_us) {
+                self.final_max_us = self.final_max_us.max(wait_us);
+                if wait_us > timeline.limit_us && held_up_by_liar(case, session, slot, start_us) {
+                    self.behind_liars.insert(slot);
+                } else {
+                    judge(Rule::TwoSecondsFinal, wait_us);
+                }
+            }
+            let Some(certified_us) = certified_us else { break };
+            start_us = start_us.max(certified_us);
+        }
+    }
+}
+
+/// Whether a liar led any slot from `slot` up to the one that was open when the limit ran out.
+fn held_up_by_liar(case: &Case, session: &Session, slot: u64, from_us: u64) -> bool {
+    let in_time = |slot: &u64| {
+        session.certified_us.get(slot).is_some_and(|at_us| *at_us <= from_us + case.timeline.limit_us)
+    };
+    let open = (slot..u64::MAX).find(|slot| !in_time(slot)).unwrap_or(slot);
+    (slot..=open).any(|slot| !case.record.is_honest(case.record.committee.leader(slot)))
+}
+
+/// After a partition, each watched validator learns of a final slot that none of them knew at the heal.
+fn check_heals(case: &Case, sessions: &[Session]) {
+    let Case { timeline, findings, .. } = case;
+    let mut longest_us = None;
+    for pair in timeline.periods.windows(2).filter(|pair| pair[0].partitioned && !pair[1].partitioned) {
+        let heal_us = pair[1].from_us;
+        let known =
+            sessions.iter().flat_map(|session| &session.finals).filter(|(_, at_us)| *at_us <= heal_us);
+        let next = known.map(|(slot, _)| slot.saturating_add(1)).max().unwrap_or(1);
+        for session in sessions {
+            let Some(wait_us) =
+                session.wait_us(case, heal_us, session.deciding(next).map(|(_, at_us)| at_us))
+            else {
+                continue;
+            };
+            longest_us = longest_us.max(Some(wait_us));
+            if wait_us <= timeline.limit_us || !held_up_by_liar(case, session, next, heal_us) {
+                findings.require(Rule::Heals, wait_us <= timeline.limit_us, || {
+                    format!(
+                        "validator {} saw nothing new final for {} ms after the heal at {heal_us}",
+                        session.validator,
+                        wait_us / 1000
+                    )
+                });
+            }
+        }
+    }
+    if let Some(longest_us) = longest_us {
+        findings.note(Rule::Heals, format!("the longest took {} ms", longest_us / 1000));
+    }
+}
+
+/// While over 60% of the stake is able to vote, the chain never stands still for long.
+fn check_progress(case: &Case, corner: &[CornerStall]) {
+    let Case { timeline, findings, .. } = case;
+    let finals: Vec<u64> = case.witness.seen().blocks.values().map(|block| block.first_us).collect();
+    let signs_of_life: BTreeSet<u64> =
+        finals.into_iter().chain(corner.iter().map(|stall| stall.at_us)).collect();
+    let stretches: Vec<_> = timeline.periods.chunk_by(|a, b| a.live == b.live).map(|run| &run[0]).collect();
+    for (i, first) in stretches.iter().enumerate().filter(|(_, first)| first.live) {
+        let mut last_us = first.from_us.max(timeline.start_us);
+        let to_us = stretches.get(i + 1).map_or(u64::MAX, |next| next.from_us).min(timeline.end_us);
+        if last_us.saturating_add(timeline.patience_us()) > to_us {
+            continue;
+        }
+        findings.count(Rule::KeepsGoing, 1);
+        for at_us in signs_of_life.range(last_us..to_us).copied().chain([to_us]) {
+            if at_us - last_us > timeline.patience_us() {
+                findings.violate(
+                    Rule::KeepsGoing,
+                    format!("nothing became final for {} ms from {last_us}", (at_us - last_us) / 1000),
+                );
+            }
+            last_us = at_us;
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Headers and Merkle trees.
+
+use rayon::prelude::*;
+use serde::Deserialize;
+
+use super::{Hash, Hex, Transfer, hash, message};
+
+const ZERO: Hash = [0; 32];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+pub(crate) struct BlockId {
+    pub slot: u64,
+    pub hash: Hex<32>,
+}
+
+impl BlockId {
+    pub(super) fn bytes(&self) -> Vec<u8> {
+        [&self.slot.to_le_bytes()[..], &self.hash.0].concat()
+    }
+}
+
+impl std::fmt::Display for BlockId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "block {:?} of slot {}", self.hash, self.slot)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub(crate) struct Header {
+    pub slot: u64,
+    pub height: u64,
+    pub parent: BlockId,
+    pub slices: u16,
+    pub transfers: u32,
+    pub root: Hex<32>,
+}
+
+impl Header {
+    pub(crate) const GENESIS: Header = Header {
+        slot: 0,
+        height: 0,
+        parent: BlockId { slot: 0, hash: Hex(ZERO) },
+        slices: 0,
+        transfers: 0,
+        root: Hex(ZERO),
+    };
+
+    pub(crate) fn id(&self, chain: &Hash) -> BlockId {
+        let bytes = [
+            &self.slot.to_le_bytes()[..],
+            &self.height.to_le_bytes(),
+            &self.parent.bytes(),
+            &self.slices.to_le_bytes(),
+            &self.transfers.to_le_bytes(),
+            &self.root.0,
+        ];
+        BlockId { slot: self.slot, hash: Hex(hash(&[&message("block", chain, &bytes.concat())])) }
+    }
+
+    /// Whether this block's parent link passes over `slot`, which skips it for good.
+    pub(crate) fn passes_over(&self, slot: u64) -> bool {
+        self.parent.slot < slot && slot < self.slot
+    }
+
+    pub(crate) fn includes(&self, leaf: Hash, index: u32, path: &[Hash]) -> bool {
+        let depth = u64::from(self.transfers).next_power_of_two().trailing_zeros();
+        let climb = |below: Hash, (level, sibling): (usize, &Hash)| match index >> level & 1 {
+            0 => node(&below, sibling),
+            _ => node(sibling, &below),
+        };
+        index < self.transfers
+            && path.len() == depth as usize
+            && path.iter().enumerate().fold(leaf, climb) == self.root.0
+    }
+}
+
+fn node(left: &Hash, right: &Hash) -> Hash {
+    hash(&[&[1], left, right])
+}
+
+pub(crate) fn merkle_root(transfers: &[Transfer]) -> Hash {
+    let mut level: Vec<Hash> = transfers.par_iter().with_min_len(256).map(Transfer::leaf).collect();
+    while level.len() > 1 {
+        let pairs = level.par_chunks(2).with_min_len(256);
+        level = pairs.map(|pair| node(&pair[0], pair.get(1).unwrap_or(&ZERO))).collect();
+    }
+    level.first().copied().unwrap_or(ZERO)
+}

@@ -1,0 +1,171 @@
+//! Votes, certificates and proofs of finality.
+
+use anyhow::{Result, bail, ensure};
+use serde::Deserialize;
+
+use super::{BlockId, Committee, Hash, Header, Hex, message};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Vote {
+    Notar(BlockId),
+    NotarFallback(BlockId),
+    Skip(u64),
+    SkipFallback(u64),
+    Final(u64),
+}
+
+impl Vote {
+    pub(crate) fn slot(&self) -> u64 {
+        match *self {
+            Vote::Notar(block) | Vote::NotarFallback(block) => block.slot,
+            Vote::Skip(slot) | Vote::SkipFallback(slot) | Vote::Final(slot) => slot,
+        }
+    }
+
+    pub(super) fn message(&self, chain: &Hash) -> Vec<u8> {
+        let (tag, content) = match self {
+            Vote::Notar(block) => (0, block.bytes()),
+            Vote::NotarFallback(block) => (1, block.bytes()),
+            Vote::Skip(slot) => (2, slot.to_le_bytes().to_vec()),
+            Vote::SkipFallback(slot) => (3, slot.to_le_bytes().to_vec()),
+            Vote::Final(slot) => (4, slot.to_le_bytes().to_vec()),
+        };
+        message("vote", chain, &[&[tag], &content[..]].concat())
+    }
+
+    /// Whether no honest validator casts both.
+    pub(crate) fn conflicts_with(&self, other: &Vote) -> bool {
+        let excludes = |a: &Vote, b: &Vote| match (a, b) {
+            (Vote::Notar(one), Vote::Notar(another)) => one != another,
+            (Vote::Notar(_), Vote::Skip(_)) => true,
+            (Vote::Final(_), Vote::Skip(_) | Vote::SkipFallback(_) | Vote::NotarFallback(_)) => true,
+            _ => false,
+        };
+        self.slot() == other.slot() && (excludes(self, other) || excludes(other, self))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Claim {
+    FastFinal(BlockId),
+    Notar(BlockId),
+    NotarFallback(BlockId),
+    Skip(u64),
+    Final(u64),
+}
+
+impl Claim {
+    /// The percentage of stake needed, and what `votes` and `fallback_votes` sign.
+    fn rule(&self) -> (u64, Vote, Option<Vote>) {
+        match *self {
+            Claim::FastFinal(block) => (80, Vote::Notar(block), None),
+            Claim::Notar(block) => (60, Vote::Notar(block), None),
+            Claim::NotarFallback(block) => (60, Vote::Notar(block), Some(Vote::NotarFallback(block))),
+            Claim::Skip(slot) => (60, Vote::Skip(slot), Some(Vote::SkipFallback(slot))),
+            Claim::Final(slot) => (60, Vote::Final(slot), None),
+        }
+    }
+
+    pub(crate) fn slot(&self) -> u64 {
+        self.rule().1.slot()
+    }
+}
+
+/// A set of validators, as a bitmap.
+#[derive(Clone, Default, PartialEq, Eq, Hash, Deserialize)]
+pub(crate) struct Signers(#[serde(with = "const_hex")] Vec<u8>);
+
+impl Signers {
+    pub(crate) fn contains(&self, id: usize) -> bool {
+        self.0.get(id / 8).is_some_and(|byte| byte >> (id % 8) & 1 == 1)
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = usize> {
+        (0..self.0.len() * 8).filter(|id| self.contains(*id))
+    }
+
+    pub(crate) fn add(&mut self, others: &Signers) {
+        self.0.resize(self.0.len().max(others.0.len()), 0);
+        self.0.iter_mut().zip(&others.0).for_each(|(byte, other)| *byte |= other);
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
+pub(crate) struct Aggregate {
+    pub signers: Signers,
+    signature: Hex<96>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
+pub(crate) struct Certificate {
+    pub claim: Claim,
+    votes: Option<Aggregate>,
+    fallback_votes: Option<Aggregate>,
+}
+
+impl Certificate {
+    /// Each aggregate that is present, with the vote that it signs.
+    pub(crate) fn parts(&self) -> impl Iterator<Item = (Vote, &Aggregate)> {
+        let (_, vote, fallback) = self.claim.rule();
+        Some(vote).zip(self.votes.as_ref()).into_iter().chain(fallback.zip(self.fallback_votes.as_ref()))
+    }
+
+    pub(crate) fn verify(&self, committee: &Committee) -> Result<()> {
+        let (percent, _, fallback) = self.claim.rule();
+        ensure!(fallback.is_some() || self.fallback_votes.is_none(), "WrongCertificate");
+        let mut union = Signers::default();
+        for (_, Aggregate { signers, .. }) in self.parts() {
+            let known = signers.ids().all(|id| id < committee.stakes.len());
+            ensure!(known && signers.0.last().is_some_and(|byte| *byte != 0), "UnknownSigner");
+            union.add(signers);
+        }
+        ensure!(committee.reaches(committee.stake_of(|id| union.contains(id)), percent), "TooLittleStake");
+        for (vote, Aggregate { signers, signature }) in self.parts() {
+            ensure!(
+                committee.signed(signers.ids(), &vote.message(&committee.chain), signature),
+                "BadSignature"
+            );
+        }
+        Ok(())
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "proofs are checked and dropped, not kept")]
+pub(crate) enum Finality {
+    OneRound(Certificate),
+    TwoRounds { notarization: Certificate, finalization: Certificate },
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Proof {
+    pub header: Header,
+    pub descendants: Vec<Header>,
+    pub finality: Finality,
+}
+
+impl Proof {
+    /// Checks all but the certificates' own validity, and returns those that must be valid too.
+    pub(crate) fn rests_on(&self, chain: &Hash) -> Result<Vec<&Certificate>> {
+        let certificates = match &self.finality {
+            Finality::OneRound(certificate) => vec![certificate],
+            Finality::TwoRounds { notarization, finalization } => vec![notarization, finalization],
+        };
+        let claims: Vec<Claim> = certificates.iter().map(|certificate| certificate.claim).collect();
+        let certified = match claims[..] {
+            [Claim::FastFinal(block)] => block,
+            [Claim::Notar(block), Claim::Final(slot)] if slot == block.slot => block,
+            _ => bail!("WrongCertificate"),
+        };
+        let mut reached = self.header.id(chain);
+        for header in &self.descendants {
+            ensure!(header.parent == reached, "BrokenChain");
+            reached = header.id(chain);
+        }
+        ensure!(reached == certified, "BrokenChain");
+        Ok(certificates)
+    }
+}

@@ -1,0 +1,100 @@
+//! Transfers and their signatures.
+
+use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
+use rayon::prelude::*;
+use serde::{Deserialize, Deserializer};
+
+use super::{Hash, Hex, Money, ed25519_holds, hash, message};
+
+pub(crate) type Address = [u8; 32];
+
+const SIGNATURES_PER_BATCH: usize = 128;
+
+/// A transfer's 160 bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct Transfer(pub [u8; 160]);
+
+impl Transfer {
+    fn field<const N: usize>(&self, offset: usize) -> [u8; N] {
+        std::array::from_fn(|i| self.0[offset + i])
+    }
+
+    pub(crate) fn sender(&self) -> Address {
+        self.field(0)
+    }
+
+    pub(crate) fn receiver(&self) -> Address {
+        self.field(32)
+    }
+
+    pub(crate) fn amount(&self) -> u64 {
+        u64::from_le_bytes(self.field(64))
+    }
+
+    pub(crate) fn expires(&self) -> u64 {
+        u64::from_le_bytes(self.field(88))
+    }
+
+    fn signed(&self, chain: &Hash) -> Vec<u8> {
+        message("transfer", chain, &self.0[..96])
+    }
+
+    pub(crate) fn id(&self, chain: &Hash) -> Hash {
+        hash(&[&self.signed(chain)])
+    }
+
+    pub(crate) fn leaf(&self) -> Hash {
+        hash(&[&[0], &self.0])
+    }
+
+    pub(crate) fn is_signed(&self, chain: &Hash) -> bool {
+        ed25519_holds(self.sender(), self.field(96), &self.signed(chain))
+    }
+}
+
+/// The place of the first transfer that lacks its sender's signature.
+pub(crate) fn first_forgery(transfers: &[Transfer], chain: &Hash) -> Option<usize> {
+    let all_signed = transfers.par_chunks(SIGNATURES_PER_BATCH).all(|chunk| {
+        let mut verifier = batch::Verifier::new();
+        for transfer in chunk {
+            let signature = Signature::from(transfer.field::<64>(96));
+            verifier.queue((
+                VerificationKeyBytes::from(transfer.sender()),
+                signature,
+                &transfer.signed(chain),
+            ));
+        }
+        verifier.verify(rand::rng()).is_ok()
+    });
+    if all_signed { None } else { transfers.par_iter().position_first(|transfer| !transfer.is_signed(chain)) }
+}
+
+impl<'de> Deserialize<'de> for Transfer {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Payment {
+            sender: Hex<32>,
+            receiver: Hex<32>,
+            amount: Money,
+            reference: Hex<16>,
+            expires: u64,
+        }
+        #[derive(Deserialize)]
+        struct Json {
+            payment: Payment,
+            signature: Hex<64>,
+        }
+        let Json { payment, signature } = Json::deserialize(input)?;
+        let bytes = [
+            &payment.sender.0[..],
+            &payment.receiver.0,
+            &payment.amount.0.to_le_bytes(),
+            &payment.reference.0,
+            &payment.expires.to_le_bytes(),
+            &signature.0,
+        ]
+        .concat();
+        Ok(Transfer(std::array::from_fn(|i| bytes[i])))
+    }
+}

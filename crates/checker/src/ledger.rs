@@ -1,0 +1,56 @@
+//! The checker's own balances.
+
+use std::fs::File;
+use std::io::{BufReader, Read};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use foldhash::{HashMap, HashMapExt};
+use sha2::{Digest, Sha256};
+
+use crate::format::{Address, Committee, Transfer};
+
+const VALIDITY_BLOCKS: u64 = 256;
+
+pub(crate) struct Ledger(HashMap<Address, u64>);
+
+impl Ledger {
+    /// Reads the accounts file, which must be the one that the genesis names.
+    pub(crate) fn open(path: &Path, committee: &Committee) -> Result<Ledger> {
+        let expected = &committee.accounts;
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let wrong_file = || format!("{} is not the accounts file that the genesis names", path.display());
+        ensure!(expected.count.checked_mul(40) == Some(file.metadata()?.len()), wrong_file());
+        let (mut file, mut digest) = (BufReader::new(file), Sha256::new());
+        let mut balances = HashMap::with_capacity(expected.count as usize);
+        for _ in 0..expected.count {
+            let (mut address, mut balance) = ([0; 32], [0; 8]);
+            file.read_exact(&mut address)?;
+            file.read_exact(&mut balance)?;
+            digest = digest.chain_update(address).chain_update(balance);
+            balances.insert(address, u64::from_le_bytes(balance));
+        }
+        let supply: u128 = balances.values().map(|balance| u128::from(*balance)).sum();
+        ensure!(digest.finalize()[..] == expected.hash.0 && supply == expected.supply.0.into(), wrong_file());
+        Ok(Ledger(balances))
+    }
+
+    pub(crate) fn balance(&self, address: &Address) -> u64 {
+        self.0.get(address).copied().unwrap_or(0)
+    }
+
+    /// Applies a transfer of the block at `height`, or says which rule it breaks. Signatures and repeats are
+    /// checked elsewhere, in bulk.
+    pub(crate) fn apply(&mut self, transfer: &Transfer, height: u64) -> Result<(), &'static str> {
+        let amount = transfer.amount();
+        let funds = self.0.entry(transfer.sender()).or_default();
+        *funds = funds.checked_sub(amount).ok_or("is not funded")?;
+        *self.0.entry(transfer.receiver()).or_default() += amount;
+        match transfer.expires().checked_sub(height) {
+            None => Err("had expired"),
+            Some(VALIDITY_BLOCKS..) => Err("was not yet valid"),
+            _ if amount == 0 => Err("moves nothing"),
+            _ => Ok(()),
+        }
+    }
+}

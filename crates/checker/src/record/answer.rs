@@ -1,0 +1,101 @@
+//! What a validator's HTTP answers say, by its `/openapi.json`.
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::format::{Evidence, Hex, Money, Proof, Transfer, Vote};
+
+pub(crate) enum Answer {
+    /// No answer came.
+    Silence,
+    /// An error, with its code.
+    Problem(String),
+    /// An answer that is not of the shape that its path promises.
+    Malformed(String),
+    /// A path that the checker has no promise for.
+    Unread,
+    Progress(Progress),
+    Balance(Balance),
+    Slot(SlotStatus),
+    Block(Box<Proof>),
+    Receipt(Box<Receipt>),
+    /// The transfer is "pending" or "unknown".
+    NotFinal,
+    Evidence(Vec<Evidence>),
+}
+
+/// The answer of `/health` or of `/v1/status`.
+#[derive(Deserialize)]
+pub(crate) struct Progress {
+    pub phase: String,
+    pub height: u64,
+    pub stall: Option<Stall>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Stall {
+    pub slot: u64,
+    pub first_round: Vec<Tally>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Tally {
+    pub vote: Vote,
+    pub stake: u64,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Balance {
+    pub address: Hex<32>,
+    pub balance: Money,
+    pub height: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub(crate) enum SlotStatus {
+    Final { proof: Box<Proof> },
+    Skipped { proof: Box<Proof> },
+    Undecided,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Receipt {
+    pub transfer: Transfer,
+    pub index: u32,
+    pub path: Vec<Hex<32>>,
+    pub block: Proof,
+}
+
+impl Answer {
+    pub(super) fn read(path: &str, status: u16, body: &Value) -> Answer {
+        match (status, body["code"].as_str()) {
+            (0, _) => Answer::Silence,
+            (200 | 202, _) => {
+                Answer::success(path, body).unwrap_or_else(|why| Answer::Malformed(why.to_string()))
+            }
+            (_, Some(code)) => Answer::Problem(code.to_owned()),
+            (_, None) => Answer::Malformed(format!("status {status} without a code")),
+        }
+    }
+
+    fn success(path: &str, body: &Value) -> serde_json::Result<Answer> {
+        let parts: Vec<&str> = path.split('?').take(1).flat_map(|path| path.split('/')).skip(1).collect();
+        Ok(match parts[..] {
+            ["health"] | ["v1", "status"] => Answer::Progress(Deserialize::deserialize(body)?),
+            ["v1", "accounts", _] => Answer::Balance(Deserialize::deserialize(body)?),
+            ["v1", "slots", _] => Answer::Slot(Deserialize::deserialize(body)?),
+            ["v1", "blocks", _] => Answer::Block(Deserialize::deserialize(&body["proof"])?),
+            ["v1", "evidence"] => Answer::Evidence(Deserialize::deserialize(&body["evidence"])?),
+            ["v1", "transfers", ..] => match body["status"].as_str() {
+                Some("pending" | "unknown") => Answer::NotFinal,
+                _ => Answer::Receipt(Deserialize::deserialize(&body["receipt"])?),
+            },
+            _ => Answer::Unread,
+        })
+    }
+
+    pub(crate) fn is_problem(&self, code: &str) -> bool {
+        matches!(self, Answer::Problem(given) if given == code)
+    }
+}

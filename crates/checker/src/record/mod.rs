@@ -1,0 +1,91 @@
+//! Reads the folder that `docs/record.md` describes.
+
+mod answer;
+mod binary;
+mod log;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+pub(crate) use answer::{Answer, Balance, Receipt, SlotStatus, Stall};
+pub(crate) use binary::{BlockEntry, Entries, LoadEntry, Reply};
+pub(crate) use log::{Action, Disk, Event, Line, Log, Purpose, Request};
+
+use crate::format::Committee;
+use crate::report::{Findings, Rule};
+
+#[derive(Deserialize)]
+struct Run {
+    validators: Vec<Validator>,
+}
+
+#[derive(Deserialize)]
+struct Validator {
+    stake: u64,
+    lie: Option<serde_json::Value>,
+}
+
+pub(crate) struct Record {
+    pub dir: PathBuf,
+    pub committee: Committee,
+    pub log: Log,
+    pub load_files: Vec<PathBuf>,
+    honest: Vec<bool>,
+}
+
+impl Record {
+    pub(crate) fn open(dir: &Path, findings: &Findings) -> Result<Record> {
+        let read = |name| {
+            std::fs::read(dir.join(name))
+                .with_context(|| format!("{} is no record: it lacks {name}", dir.display()))
+        };
+        let run: Run = serde_json::from_slice(&read("run.json")?).context("run.json is damaged")?;
+        let committee = Committee::from_genesis(&read("genesis.json")?).context("genesis.json is damaged")?;
+        let same_stakes = run.validators.iter().map(|validator| &validator.stake).eq(&committee.stakes);
+        ensure!(
+            same_stakes,
+            "run.json and genesis.json list different validators: they are from different runs"
+        );
+        let record = Record {
+            dir: dir.to_owned(),
+            log: Log::read(&files(dir, ".ndjson")?, committee.stakes.len(), findings)?,
+            load_files: files(dir, ".transfers.zst")?,
+            honest: run.validators.iter().map(|validator| validator.lie.is_none()).collect(),
+            committee,
+        };
+        for file in &record.log.broken_tails {
+            record.broken_tail(file, "its last line is cut short", findings);
+        }
+        Ok(record)
+    }
+
+    pub(crate) fn is_honest(&self, validator: usize) -> bool {
+        self.honest.get(validator) == Some(&true)
+    }
+
+    /// Whether a host that offered load lost power: it was killed, and never said that it had drained.
+    pub(crate) fn lost_a_host(&self) -> bool {
+        let killed = self.log.lines.iter().any(|(_, line)| matches!(line, Line::Fault(Action::Kill { .. })));
+        killed && (1..self.log.load_starts_us.len()).contains(&self.log.drained_us.len())
+    }
+
+    /// A file may end in mid-entry only if its host lost power.
+    pub(crate) fn broken_tail(&self, file: &Path, why: impl std::fmt::Display, findings: &Findings) {
+        let what = format!("{} breaks off: {why}", file.display());
+        if self.lost_a_host() {
+            findings.note(Rule::WholeRecord, what);
+        } else {
+            findings.violate(Rule::WholeRecord, what);
+        }
+    }
+}
+
+/// The files in `dir` whose names end in `suffix`.
+pub(crate) fn files(dir: &Path, suffix: &str) -> Result<Vec<PathBuf>> {
+    let mut paths = std::fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| path.to_string_lossy().ends_with(suffix));
+    paths.sort();
+    Ok(paths)
+}

@@ -1,0 +1,146 @@
+//! What the faults made of the cluster at each moment, and so which promises of time applied.
+
+use crate::record::{Action, Answer, Disk, Line, Record};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Life {
+    Voting,
+    /// Started again, and not yet seen to vote.
+    Returning,
+    Dead,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Member {
+    life: Life,
+    paused: bool,
+    /// Whether its log has all its votes, so that it may resume in a stall.
+    remembers: bool,
+    /// When it was last restarted, and on what disk.
+    pub restart: Option<(u64, Disk)>,
+}
+
+impl Member {
+    pub(crate) fn is_running(&self) -> bool {
+        self.life != Life::Dead && !self.paused
+    }
+
+    pub(crate) fn is_voting(&self) -> bool {
+        self.life == Life::Voting && !self.paused
+    }
+
+    fn is_able(&self) -> bool {
+        self.is_running() && self.remembers
+    }
+}
+
+/// A stretch of time in which nothing changed.
+#[derive(Clone, Default)]
+pub(crate) struct Period {
+    pub from_us: u64,
+    pub members: Vec<Member>,
+    pub partitioned: bool,
+    /// Partitioned or degraded.
+    pub disturbed: bool,
+    /// The honest stake that votes, or could if the chain needed it.
+    pub able_stake: u64,
+    /// Under 20% lies, the network is healed, and over 60% is able.
+    pub live: bool,
+    /// Under 20% lies, the network is healed, and at most 20% has crashed.
+    pub calm: bool,
+}
+
+impl Period {
+    /// Applies a line of the log, and says whether it changed anything.
+    fn apply(&mut self, at_us: u64, line: &Line) -> bool {
+        let mut change = |ids: &[usize], edit: &dyn Fn(&mut Member)| {
+            ids.iter().for_each(|id| edit(&mut self.members[*id]))
+        };
+        match line {
+            Line::Exit { validator, .. } => change(&[*validator], &|member| member.life = Life::Dead),
+            Line::Fault(Action::Kill { validators }) => {
+                change(validators, &|member| member.life = Life::Dead)
+            }
+            Line::Fault(Action::Pause { validators }) => change(validators, &|member| member.paused = true),
+            Line::Fault(Action::Resume { validators }) => change(validators, &|member| member.paused = false),
+            Line::Fault(Action::Restart { validators, disk }) => change(validators, &|member| {
+                let remembers = member.remembers && *disk == Disk::Intact;
+                *member =
+                    Member { life: Life::Returning, paused: false, remembers, restart: Some((at_us, *disk)) };
+            }),
+            Line::Fault(Action::Partition) => (self.partitioned, self.disturbed) = (true, true),
+            Line::Fault(Action::Degrade) => self.disturbed = true,
+            Line::Fault(Action::Heal) => (self.partitioned, self.disturbed) = (false, false),
+            Line::Request(request) => {
+                let member = &mut self.members[request.validator];
+                let votes =
+                    matches!(&request.answer, Answer::Progress(progress) if progress.phase == "voting");
+                let fresh = member.restart.is_some_and(|(restart_us, _)| restart_us <= request.sent_us);
+                if !(votes && fresh && member.life == Life::Returning) {
+                    return false;
+                }
+                (member.life, member.remembers) = (Life::Voting, true);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn weighed(&self, from_us: u64, record: &Record) -> Period {
+        let committee = &record.committee;
+        let honest = |test: fn(&Member) -> bool| {
+            committee.stake_of(|id| record.is_honest(id) && test(&self.members[id]))
+        };
+        let sound = !self.disturbed && !committee.reaches(committee.stake_of(|id| !record.is_honest(id)), 20);
+        let able_stake = honest(Member::is_able);
+        let live = sound && committee.exceeds(able_stake, 60);
+        let calm = sound && !committee.exceeds(honest(|member| !member.is_voting()), 20);
+        Period { from_us, able_stake, live, calm, ..self.clone() }
+    }
+}
+
+pub(crate) struct Timeline {
+    /// In order of time, from 0.
+    pub periods: Vec<Period>,
+    /// When the load began, and when the first host stopped watching.
+    pub start_us: u64,
+    pub end_us: u64,
+    /// The promised two seconds, which are five slots' time if slots are longer than 400 ms.
+    pub limit_us: u64,
+}
+
+impl Timeline {
+    pub(crate) fn new(record: &Record) -> Timeline {
+        let member = Member { life: Life::Voting, paused: false, remembers: true, restart: None };
+        let mut now = Period { members: vec![member; record.committee.stakes.len()], ..Period::default() };
+        let mut periods = vec![now.weighed(0, record)];
+        for (at_us, line) in &record.log.lines {
+            if now.apply(*at_us, line) {
+                periods.push(now.weighed(*at_us, record));
+            }
+        }
+        Timeline {
+            periods,
+            start_us: record.log.load_starts_us.iter().copied().min().unwrap_or(0),
+            end_us: record.log.drained_us.first().copied().unwrap_or(0),
+            limit_us: u64::from(record.committee.slot_ms.max(400)) * 5_000,
+        }
+    }
+
+    /// The time allowed for what is promised to happen, but not how soon: the 10 s after which `/health` fails.
+    pub(crate) fn patience_us(&self) -> u64 {
+        5 * self.limit_us
+    }
+
+    fn position(&self, at_us: u64) -> usize {
+        self.periods.partition_point(|period| period.from_us <= at_us) - 1
+    }
+
+    pub(crate) fn at(&self, at_us: u64) -> &Period {
+        &self.periods[self.position(at_us)]
+    }
+
+    pub(crate) fn throughout(&self, from_us: u64, to_us: u64, holds: impl Fn(&Period) -> bool) -> bool {
+        self.periods[self.position(from_us)..=self.position(to_us.max(from_us))].iter().all(holds)
+    }
+}
