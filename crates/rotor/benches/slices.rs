@@ -1,0 +1,110 @@
+//! What a block costs its leader and each receiver, on one core, transfers' signatures aside.
+//!
+//! `cargo bench -p tidewater-rotor`. See `journal/slices.md`.
+
+use std::sync::Arc;
+
+use divan::Bencher;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Batch, MAX_BLOCK_TRANSFERS, Transfer};
+use tidewater_rotor::{Assembler, CodedSlice, Contents, MAX_NEEDED, Piece, Rebuild, Time};
+
+const SLOT: u64 = 1;
+
+fn main() {
+    divan::main();
+}
+
+/// A block's slices, and for each just enough of its pieces, drawn at random.
+struct Sample {
+    test: TestChain,
+    contents: Vec<Contents>,
+    pieces: Vec<Piece>,
+}
+
+impl Sample {
+    fn new(transfers: usize, width: u8) -> Self {
+        let (test, mut rng) = (TestChain::new(&[1]), ChaCha8Rng::seed_from_u64(1));
+        let transfers: Vec<_> = (0..transfers).map(|_| Transfer::from_bytes(&rng.random())).collect();
+        let contents = transfers.chunks(Contents::capacity(width)).map(|run| Contents {
+            parent: test.chain.genesis_block(),
+            start: 0,
+            batch: Arc::new(Batch::new(&test.chain.id(), run.to_vec())),
+        });
+        let mut sample = Self { contents: contents.collect(), test, pieces: Vec::new() };
+        for coded in sample.encode(&sample.test.signer(0)) {
+            let mut pieces: Vec<_> = (0..coded.total()).map(|index| coded.piece(index)).collect();
+            pieces.shuffle(&mut rng);
+            sample.pieces.extend(pieces.into_iter().take(coded.slice().header.needed.into()));
+        }
+        sample
+    }
+
+    fn encode(&self, signer: &dyn tidewater_chain::Signer) -> Vec<CodedSlice> {
+        let slices = (0..).zip(&self.contents);
+        slices.map(|(index, it)| CodedSlice::encode(SLOT, index, false, it.to_payload(), signer)).collect()
+    }
+
+    fn check(&self) -> Vec<Rebuild> {
+        let mut assembler = Assembler::new(0);
+        assembler.set_live(SLOT..=SLOT);
+        let insert = |piece| assembler.insert(Time::ZERO, piece, false, &*self.test.chain).unwrap().rebuild;
+        let rebuilds: Vec<_> = self.pieces.iter().filter_map(insert).collect();
+        assert_eq!(rebuilds.len(), self.contents.len());
+        rebuilds
+    }
+
+    fn parse(&self, coded: &CodedSlice) -> Contents {
+        Contents::from_payload(&self.test.chain.id(), coded.payload()).unwrap()
+    }
+
+    fn receive(&self) -> Vec<(Contents, CodedSlice)> {
+        rebuild(&self.check()).into_iter().map(|coded| (self.parse(&coded), coded)).collect()
+    }
+}
+
+fn rebuild(rebuilds: &[Rebuild]) -> Vec<CodedSlice> {
+    rebuilds.iter().map(|rebuild| rebuild.run().unwrap()).collect()
+}
+
+/// Everything: pieces checked, slices decoded and encoded again, transfers parsed and hashed.
+#[divan::bench(args = [32, 64, 128], sample_count = 40)]
+fn receive_full_block(bencher: Bencher, width: u8) {
+    let sample = Sample::new(MAX_BLOCK_TRANSFERS, width);
+    bencher.bench(|| sample.receive());
+}
+
+#[divan::bench(args = [1, 10, 100, 818])]
+fn receive_one_slice(bencher: Bencher, transfers: usize) {
+    let sample = Sample::new(transfers, MAX_NEEDED);
+    bencher.bench(|| sample.receive());
+}
+
+#[divan::bench(args = [32, 64, 128], sample_count = 40)]
+fn encode_full_block(bencher: Bencher, width: u8) {
+    let sample = Sample::new(MAX_BLOCK_TRANSFERS, width);
+    let signer = sample.test.signer(0);
+    bencher.bench(|| sample.encode(&signer));
+}
+
+#[divan::bench(sample_count = 40)]
+fn stage_1_check_pieces(bencher: Bencher) {
+    let sample = Sample::new(MAX_BLOCK_TRANSFERS, MAX_NEEDED);
+    bencher.bench(|| sample.check());
+}
+
+#[divan::bench(sample_count = 40)]
+fn stage_2_decode_and_encode(bencher: Bencher) {
+    let rebuilds = Sample::new(MAX_BLOCK_TRANSFERS, MAX_NEEDED).check();
+    bencher.bench(|| rebuild(&rebuilds));
+}
+
+#[divan::bench(sample_count = 40)]
+fn stage_3_hash_transfers(bencher: Bencher) {
+    let sample = Sample::new(MAX_BLOCK_TRANSFERS, MAX_NEEDED);
+    let slices = rebuild(&sample.check());
+    bencher.bench(|| slices.iter().map(|coded| sample.parse(coded)).collect::<Vec<_>>());
+}
