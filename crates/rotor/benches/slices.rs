@@ -70,7 +70,14 @@ fn rebuild(rebuilds: &[Rebuild]) -> Vec<CodedSlice> {
     rebuilds.iter().map(|rebuild| rebuild.run().unwrap()).collect()
 }
 
-/// Everything: pieces checked, slices decoded and encoded again, transfers parsed and hashed.
+/// Pieces checked, and slices decoded and encoded again.
+#[divan::bench(args = [32, 64, 128], sample_count = 40)]
+fn rebuild_full_block(bencher: Bencher, width: u8) {
+    let sample = Sample::new(MAX_BLOCK_TRANSFERS, width);
+    bencher.bench(|| rebuild(&sample.check()));
+}
+
+/// That, and the transfers parsed and hashed.
 #[divan::bench(args = [32, 64, 128], sample_count = 40)]
 fn receive_full_block(bencher: Bencher, width: u8) {
     let sample = Sample::new(MAX_BLOCK_TRANSFERS, width);

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_chain::{Evidence, SignedSlice, Slot, Verifier};
+use tidewater_chain::{Evidence, SignedSlice, Slot, Verifier, merkle};
 
 use crate::code::{Checked, Shape};
-use crate::{CodedSlice, Piece, PieceRequest, PieceSet, Rebuild, Time};
+use crate::paths::Paths;
+use crate::{CodedSlice, Piece, PieceRequest, PieceSet, Rebuild, Time, reed_solomon};
 
 /// The most slices in a slot, those before a switch of parent included.
 pub const MAX_SLICES: u8 = 192;
@@ -15,8 +16,9 @@ pub const MAX_SLICES: u8 = 192;
 /// The most that a leader can make us hold for a slot: a full block, abandoned and built again.
 const MAX_SLOT_BYTES: usize = 9 << 20;
 
-/// Sent beyond what is needed in a repair, so that one more loss does not cost another round trip.
-const SPARE_REPAIR_PIECES: usize = 2;
+/// A repair sends two pieces beyond what is needed, and one more for each this many, so that a little loss does not cost
+/// another round trip.
+const PIECES_PER_SPARE: usize = 16;
 
 /// What came of a genuine piece.
 #[derive(Debug, Default)]
@@ -49,6 +51,7 @@ enum Stage {
 #[derive(Debug)]
 struct Slice {
     signed: SignedSlice,
+    paths: Paths,
     held: PieceSet,
     forwarded: PieceSet,
     stage: Stage,
@@ -75,14 +78,15 @@ pub struct Assembler {
 impl Assembler {
     /// An assembler that forwards at most `relay_allowance` pieces a slot. No slot is live yet.
     pub fn new(relay_allowance: usize) -> Self {
+        reed_solomon::prepare();
         Self { slots: BTreeMap::new(), live: RangeInclusive::new(1, 0), relay_allowance }
     }
 
-    /// Takes pieces of these slots only, and forgets earlier ones. The range must never move back, or a piece could
-    /// be relayed twice.
+    /// Takes pieces of these slots only, and forgets earlier ones. The start never moves back, or a piece could be
+    /// relayed twice.
     pub fn set_live(&mut self, live: RangeInclusive<Slot>) {
-        self.slots.retain(|slot, _| slot >= live.start());
-        self.live = live;
+        self.live = *live.start().max(self.live.start())..=*live.end();
+        self.slots.retain(|slot, _| slot >= self.live.start());
     }
 
     /// Checks and keeps a piece. `to_relay` says that the slot's leader itself asked us to forward it.
@@ -108,7 +112,15 @@ impl Assembler {
         if !forward && !needed {
             return Ok(Accepted::default());
         }
-        let leaf = piece.checked_leaf(shape).ok_or(Refusal::Forged)?;
+        // A leader can sign one header in many ways. That is no equivocation, and must not split the slice's pieces.
+        let signed = piece.slice.signature == slice.signed.signature || verifier.check_slice(&piece.slice);
+        let leaf = merkle::leaf(&piece.data);
+        if !signed
+            || piece.data.len() != shape.piece_bytes
+            || !slice.paths.check(leaf, piece.index.into(), &piece.path)
+        {
+            return Err(Refusal::Forged);
+        }
         if forward {
             slice.forwarded.insert(piece.index);
             assembly.forwarded += 1;
@@ -126,8 +138,11 @@ impl Assembler {
         let signed = *coded.slice();
         if self.live.contains(&signed.header.slot) {
             let slices = &mut self.slots.entry(signed.header.slot).or_default().slices;
-            let slice = slices.entry(signed.header.index).or_insert_with(|| Slice::new(now, signed));
-            slice.stage = Stage::Rebuilt(coded);
+            let slice =
+                slices.entry(signed.header.index).or_insert_with(|| Slice::new(now, signed, coded.total()));
+            if slice.signed.header == signed.header {
+                slice.stage = Stage::Rebuilt(coded);
+            }
         }
     }
 
@@ -169,15 +184,15 @@ impl Assembler {
     pub fn answer(&self, request: &PieceRequest) -> Vec<Piece> {
         let slice = self.slots.get(&request.slot).and_then(|assembly| assembly.slices.get(&request.slice));
         let Some(Slice { stage: Stage::Rebuilt(coded), signed, .. }) = slice else { return Vec::new() };
-        let count =
-            (usize::from(signed.header.needed) + SPARE_REPAIR_PIECES).saturating_sub(request.held.count());
+        let short = usize::from(signed.header.needed).saturating_sub(request.held.count());
+        let count = if short == 0 { 0 } else { short + 2 + short / PIECES_PER_SPARE };
         let lacking = (0..coded.total()).filter(|&index| !request.held.contains(index as u8));
         lacking.take(count).map(|index| coded.piece(index)).collect()
     }
 }
 
 impl Assembly {
-    /// Makes sure that `signed` is the slice that we keep at its index.
+    /// Makes sure that `signed` has the header that we keep at its index.
     fn admit(
         &mut self,
         now: Time,
@@ -186,7 +201,7 @@ impl Assembly {
         verifier: &dyn Verifier,
     ) -> Result<(), Refusal> {
         let known = self.slices.get(&signed.header.index).map(|slice| &slice.signed);
-        if known == Some(signed) {
+        if known.is_some_and(|known| known.header == signed.header) {
             return Ok(());
         }
         // The highest slice is the only one that can be marked last, or lie beyond one that is.
@@ -198,7 +213,7 @@ impl Assembly {
             .find(Evidence::conflicts);
         let acceptable = match conflict {
             Some(_) => !self.equivocated,
-            None => known.is_none() && self.bytes + shape.payload_bytes() <= MAX_SLOT_BYTES,
+            None => self.bytes + shape.payload_bytes() <= MAX_SLOT_BYTES,
         };
         if !acceptable {
             return Err(Refusal::Unwanted);
@@ -211,16 +226,17 @@ impl Assembly {
             return Err(Refusal::Equivocation(Box::new(evidence)));
         }
         self.bytes += shape.payload_bytes();
-        self.slices.insert(signed.header.index, Slice::new(now, *signed));
+        self.slices.insert(signed.header.index, Slice::new(now, *signed, shape.total()));
         Ok(())
     }
 }
 
 impl Slice {
-    fn new(now: Time, signed: SignedSlice) -> Self {
+    fn new(now: Time, signed: SignedSlice, pieces: usize) -> Self {
         let none = PieceSet::default();
         Self {
             signed,
+            paths: Paths::new(signed.header.root, pieces),
             held: none,
             forwarded: none,
             stage: Stage::Collecting(Vec::new()),

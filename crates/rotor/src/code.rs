@@ -2,9 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use tidewater_chain::merkle::{self, Tree};
 use tidewater_chain::{Hash, SignedSlice, Signer, SliceHeader, Slot};
+
+use crate::reed_solomon;
 
 /// The most data in a piece. With its header and its path, a piece then fills a datagram.
 pub(crate) const MAX_PIECE_BYTES: usize = 1024;
@@ -41,7 +42,7 @@ impl Shape {
         legal.then_some(Self { needed, piece_bytes })
     }
 
-    fn spare(self) -> usize {
+    pub(crate) fn spare(self) -> usize {
         self.needed.max(MIN_SPARE)
     }
 
@@ -52,19 +53,6 @@ impl Shape {
 
     pub(crate) fn payload_bytes(self) -> usize {
         self.needed * self.piece_bytes
-    }
-
-    /// Appends the spare pieces to the payload.
-    fn extend(self, mut payload: Vec<u8>) -> Bytes {
-        const LEGAL: &str = "the coder supports every legal shape";
-        payload.reserve_exact((self.total() * self.piece_bytes).saturating_sub(payload.len()));
-        payload.resize(self.payload_bytes(), 0);
-        let mut encoder = ReedSolomonEncoder::new(self.needed, self.spare(), self.piece_bytes).expect(LEGAL);
-        for piece in payload.chunks(self.piece_bytes) {
-            encoder.add_original_shard(piece).expect(LEGAL);
-        }
-        encoder.encode().expect(LEGAL).recovery_iter().for_each(|piece| payload.extend_from_slice(piece));
-        payload.into()
     }
 }
 
@@ -81,15 +69,6 @@ pub struct Piece {
     pub data: Bytes,
 }
 
-impl Piece {
-    /// The piece's leaf, if it is the piece at `index` under the header's root.
-    pub(crate) fn checked_leaf(&self, shape: Shape) -> Option<Hash> {
-        let leaf = merkle::leaf(&self.data);
-        let root = merkle::climb(leaf, self.index.into(), shape.total(), &self.path);
-        (self.data.len() == shape.piece_bytes && root == Some(self.slice.header.root)).then_some(leaf)
-    }
-}
-
 /// A slice with all its pieces.
 #[derive(Debug, Clone)]
 pub struct CodedSlice {
@@ -103,7 +82,7 @@ impl CodedSlice {
     /// Codes and signs `payload` as slice `index` of `slot`.
     pub fn encode(slot: Slot, index: u8, last: bool, payload: Vec<u8>, signer: &dyn Signer) -> Self {
         let shape = Shape::for_payload(payload.len());
-        let pieces = shape.extend(payload);
+        let pieces = Bytes::from(reed_solomon::extend(shape, payload));
         let tree = Tree::new(&pieces.chunks(shape.piece_bytes).map(merkle::leaf).collect::<Vec<_>>());
         let (needed, piece_bytes) = (shape.needed as u8, shape.piece_bytes as u16);
         let slice =
@@ -158,7 +137,8 @@ impl Rebuild {
     /// Decodes, encodes again and compares the root, so that every subset of a slice's pieces gives the same slice,
     /// or every subset gives none.
     pub fn run(&self) -> Option<CodedSlice> {
-        let pieces = self.shape.extend(self.decode().ok()?);
+        let held = self.pieces.iter().map(|piece| (usize::from(piece.index), &piece.data[..]));
+        let pieces = Bytes::from(reed_solomon::extend(self.shape, reed_solomon::decode(self.shape, held)?));
         let mut received = vec![None; self.shape.total()];
         for piece in &self.pieces {
             received[usize::from(piece.index)] = Some(piece);
@@ -172,25 +152,5 @@ impl Rebuild {
             Tree::new(&pieces.chunks(self.shape.piece_bytes).zip(received).map(leaf).collect::<Vec<_>>());
         let Self { slice, shape, .. } = *self;
         (tree.root() == slice.header.root).then_some(CodedSlice { slice, shape, pieces, tree })
-    }
-
-    fn decode(&self) -> Result<Vec<u8>, reed_solomon_simd::Error> {
-        let Shape { needed, piece_bytes } = self.shape;
-        let mut payload = Vec::with_capacity(self.shape.total() * piece_bytes);
-        payload.resize(self.shape.payload_bytes(), 0);
-        let mut place =
-            |index: usize, data: &[u8]| payload[index * piece_bytes..][..piece_bytes].copy_from_slice(data);
-        let mut decoder = ReedSolomonDecoder::new(needed, self.shape.spare(), piece_bytes)?;
-        for piece in &self.pieces {
-            let index = usize::from(piece.index);
-            if index < needed {
-                decoder.add_original_shard(index, &piece.data)?;
-                place(index, &piece.data);
-            } else {
-                decoder.add_recovery_shard(index - needed, &piece.data)?;
-            }
-        }
-        decoder.decode()?.restored_original_iter().for_each(|(index, data)| place(index, data));
-        Ok(payload)
     }
 }

@@ -4,7 +4,7 @@
 //! become its sources, and each is kept busy with a few segments at a time, so fast sources end up doing most of the
 //! work. A source that stalls is dropped from the fetch, and one that lies is never asked again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,10 @@ const SEARCH_INTERVAL: Duration = Duration::from_millis(150);
 
 /// What a source is given for a segment, beyond its round trip.
 const SEGMENT_SLACK: Duration = Duration::from_millis(200);
+
+/// How often, and with how much slack, a source is asked again for the few chunks that a segment lacks.
+const MAX_CHASES: u8 = 2;
+const CHASE_SLACK: Duration = Duration::from_millis(50);
 
 /// The longest round trip that a source is credited with.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
@@ -63,16 +67,16 @@ enum Segment {
 struct Asked {
     source: ValidatorId,
     partial: Partial,
+    round_trip: Duration,
     due: Time,
-    /// How many chunks were asked for, at the last asking.
-    chunks: u32,
+    chases: u8,
 }
 
 #[derive(Debug, Default)]
 struct Fetch {
     header: Option<Header>,
     segments: Vec<Segment>,
-    /// Peers asked for the header, and when.
+    /// Peers asked for the header, and when first. Timing from a later asking would make a far peer seem near.
     asked: BTreeMap<ValidatorId, Time>,
     /// Peers that answered, and how long they took.
     sources: BTreeMap<ValidatorId, Duration>,
@@ -108,7 +112,6 @@ impl Fetcher {
         }
         for want in wants {
             let fetch = self.fetches.entry(want.block).or_default();
-            fetch.sources.retain(|&source, _| !self.liars.contains(source));
             fetch.search(now, want, peers, rng, &mut requests);
             if want.body {
                 fetch.assign(now, want, &mut load, &mut requests);
@@ -137,11 +140,14 @@ impl Fetcher {
             _ => return None,
         }
         if !asked.partial.is_complete() {
+            // The round trip is over, however long the source made it seem.
+            asked.due = asked.due.min(now + SEGMENT_SLACK);
             return None;
         }
         let Segment::Asked(asked) = std::mem::replace(place, Segment::Unasked) else { return None };
         let Some(batch) = asked.partial.verify(&self.chain_id, fetch.header.as_ref()?) else {
             self.liars.insert(from);
+            self.fetches.values_mut().for_each(|fetch| fetch.disown(from));
             return Some(Fetched::Lie);
         };
         *place = Segment::Done(Arc::new(batch));
@@ -152,7 +158,7 @@ impl Fetcher {
         let block = header.id(&self.chain_id);
         let fetch =
             self.fetches.get_mut(&block).filter(|_| header.transfers as usize <= MAX_BLOCK_TRANSFERS)?;
-        let asked_at = fetch.asked.remove(&from)?;
+        let asked_at = fetch.asked.remove(&from).filter(|_| !self.liars.contains(from))?;
         fetch.sources.insert(from, (now - asked_at).min(MAX_ROUND_TRIP));
         if fetch.header.replace(header).is_some() {
             return None;
@@ -181,6 +187,16 @@ impl Fetch {
         })
     }
 
+    /// Frees at once all that was asked of a liar.
+    fn disown(&mut self, liar: ValidatorId) {
+        self.sources.remove(&liar);
+        for segment in &mut self.segments {
+            if matches!(segment, Segment::Asked(asked) if asked.source == liar) {
+                *segment = Segment::Unasked;
+            }
+        }
+    }
+
     /// Asks further peers for the header, more of them each time that nobody has answered.
     fn search(
         &mut self,
@@ -199,32 +215,29 @@ impl Fetch {
         self.searches += 1;
         let likely = want.likely.choose_multiple(rng, enough - self.sources.len() + widen);
         let others = peers.choose_multiple(rng, if want.likely.is_empty() { enough + widen } else { widen });
-        for &peer in likely.chain(others) {
-            if !self.sources.contains_key(&peer) && self.asked.get(&peer) != Some(&now) {
-                self.asked.entry(peer).and_modify(|at| *at = now.min(*at + MAX_ROUND_TRIP)).or_insert(now);
+        for peer in likely.chain(others).copied().collect::<BTreeSet<_>>() {
+            if !self.sources.contains_key(&peer) {
+                self.asked.entry(peer).or_insert(now);
                 requests.push((peer, BlockRequest::Header(want.block)));
             }
         }
     }
 
     /// Asks again for what a late segment lacks if most of it came, and otherwise gives up on its source. A liar
-    /// that drips can thus hold a segment for only a few round trips.
+    /// that drips can thus hold a segment for only three round trips.
     fn chase(&mut self, now: Time, block: BlockId, requests: &mut Requests) {
         for (index, segment) in (0..).zip(&mut self.segments) {
             let Segment::Asked(asked) = segment else { continue };
             if now < asked.due {
                 continue;
             }
-            let chunks = asked.partial.missing();
-            match self.sources.get(&asked.source) {
-                Some(&round_trip) if chunks.count_ones() * 2 < asked.chunks => {
-                    (asked.due, asked.chunks) = (now + round_trip + SEGMENT_SLACK, chunks.count_ones());
-                    requests.push((asked.source, BlockRequest::Segment { block, segment: index, chunks }));
-                }
-                _ => {
-                    self.sources.remove(&asked.source);
-                    *segment = Segment::Unasked;
-                }
+            if asked.chases < MAX_CHASES && asked.partial.is_mostly_here() {
+                (asked.due, asked.chases) = (now + asked.round_trip + CHASE_SLACK, asked.chases + 1);
+                let chunks = asked.partial.missing();
+                requests.push((asked.source, BlockRequest::Segment { block, segment: index, chunks }));
+            } else {
+                self.sources.remove(&asked.source);
+                *segment = Segment::Unasked;
             }
         }
     }
@@ -238,7 +251,7 @@ impl Fetch {
         requests: &mut Requests,
     ) {
         let Some(header) = self.header else { return };
-        let share = self.segments.len().div_ceil(want.sources);
+        let share = self.segments.len().div_ceil(want.sources.max(1));
         let mut sources: Vec<_> =
             self.sources.iter().map(|(&source, &round_trip)| (round_trip, source)).collect();
         sources.sort_unstable();
@@ -254,7 +267,7 @@ impl Fetch {
                 let partial = Partial::new(&header, usize::from(index));
                 let chunks = partial.missing();
                 let due = now + round_trip + SEGMENT_SLACK;
-                *segment = Segment::Asked(Asked { source, partial, due, chunks: chunks.count_ones() });
+                *segment = Segment::Asked(Asked { source, partial, round_trip, due, chases: 0 });
                 *busy += 1;
                 requests.push((source, BlockRequest::Segment { block: want.block, segment: index, chunks }));
             }

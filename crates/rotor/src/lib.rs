@@ -13,6 +13,8 @@ mod budget;
 mod code;
 mod contents;
 mod fetch;
+mod paths;
+mod reed_solomon;
 mod relays;
 mod repair;
 mod segment;

@@ -10,10 +10,10 @@ use rand::seq::SliceRandom;
 use tidewater_chain::{Committee, Stake, ValidatorId};
 
 /// A slice has at most this many relays. Wide slices give each a run of pieces, which costs it little more than one.
-const SEATS: usize = 64;
+const SEATS: usize = 128;
 
 /// The pieces of a full block.
-const FULL_BLOCK_PIECES: u128 = 7_680;
+const FULL_BLOCK_PIECES: f64 = 7_680.0;
 
 /// Each validator's weight as a relay: its stake, up to a cap.
 #[derive(Debug, Clone)]
@@ -39,12 +39,15 @@ impl Relays {
         Self { weights: capped(fair).collect() }
     }
 
+    /// The part of all pieces that `relay` carries while everyone is present.
+    pub fn share(&self, relay: ValidatorId) -> f64 {
+        self.weights[usize::from(relay)] as f64 / self.weights.iter().sum::<Stake>() as f64
+    }
+
     /// The most pieces that `relay` forwards for one slot: three times its share of a full block, which covers
     /// absent relays and a switch of parent, and some more for the luck of the draw.
     pub fn allowance(&self, relay: ValidatorId) -> usize {
-        let total: Stake = self.weights.iter().sum();
-        (3 * FULL_BLOCK_PIECES * u128::from(self.weights[usize::from(relay)]) / u128::from(total)) as usize
-            + 64
+        (3.0 * FULL_BLOCK_PIECES * self.share(relay)) as usize + 64
     }
 
     /// Lines up the relays that are `present`, of which there must be one at least, in a random order.

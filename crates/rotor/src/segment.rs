@@ -44,6 +44,12 @@ impl Partial {
         (0..).zip(&self.chunks).filter(|(_, chunk)| chunk.is_none()).map(|(bit, _)| 1 << bit).sum()
     }
 
+    /// Whether half of the datagrams have come, counting the path.
+    pub(crate) fn is_mostly_here(&self) -> bool {
+        let came = self.chunks.iter().flatten().count() + usize::from(self.path.is_some());
+        2 * came > self.chunks.len()
+    }
+
     pub(crate) fn is_complete(&self) -> bool {
         self.path.is_some() && self.missing() == 0
     }

@@ -1,0 +1,61 @@
+//! Asking for the missing pieces of a live slice.
+
+use tidewater_rotor::{CodedSlice, PieceRequest};
+
+use crate::fixture::{Receiver, SLOT, ms, pieces, slice};
+
+fn overdue(receiver: &Receiver, now_ms: u64, start: u8) -> Vec<PieceRequest> {
+    receiver.0.overdue(ms(now_ms), SLOT, start, ms(100))
+}
+
+fn holder(coded: &CodedSlice) -> Receiver {
+    let mut holder = Receiver::new();
+    holder.0.keep(ms(0), coded.clone());
+    holder
+}
+
+#[test]
+fn repair_asks_only_for_slices_that_are_late_and_short() {
+    let mut receiver = Receiver::new();
+    receiver.take_all(&pieces(&slice(0, false, 200))[..8]);
+    receiver.take_all(&pieces(&slice(2, false, 200))[..7]);
+    receiver.take_all(&pieces(&slice(3, true, 200))[..8]);
+    let asked =
+        |now_ms, start| overdue(&receiver, now_ms, start).iter().map(|it| it.slice).collect::<Vec<_>>();
+    assert!(asked(99, 0).is_empty());
+    assert_eq!(asked(100, 0), [1, 2]);
+    assert_eq!(asked(100, 2), [2], "slices before a switch of parent are not needed");
+}
+
+#[test]
+fn an_answer_holds_only_missing_pieces_and_survives_a_little_loss() {
+    let coded = slice(0, false, 128 * 1024);
+    for (held, sent) in [(1, 136), (100, 31), (127, 3)] {
+        let (mut receiver, held) =
+            (Receiver::new(), pieces(&coded).into_iter().step_by(2).take(held).collect::<Vec<_>>());
+        receiver.take_all(&held);
+        let answer = holder(&coded).0.answer(&overdue(&receiver, 100, 0)[0]);
+        assert_eq!(answer.len(), sent);
+        assert!(answer.iter().all(|piece| !held.contains(piece)));
+        assert_eq!(receiver.take_all(&answer[2..]).unwrap().run().unwrap().payload(), coded.payload());
+        assert!(overdue(&receiver, 1000, 0).is_empty());
+    }
+}
+
+#[test]
+fn a_false_answer_is_refused_and_the_request_stands() {
+    let (coded, mut receiver) = (slice(0, false, 200), Receiver::new());
+    receiver.take_all(&pieces(&coded)[..7]);
+    let request = overdue(&receiver, 100, 0)[0];
+    let mut lie = holder(&coded).0.answer(&request).remove(0);
+    lie.data = coded.piece(0).data;
+    assert!(receiver.take(&lie).is_err());
+    assert_eq!(overdue(&receiver, 200, 0), [request]);
+}
+
+#[test]
+fn a_slice_that_has_not_been_rebuilt_is_not_served() {
+    let mut receiver = Receiver::new();
+    receiver.take_all(&pieces(&slice(0, false, 200))[..7]);
+    assert!(receiver.0.answer(&PieceRequest { slot: SLOT, slice: 0, held: Default::default() }).is_empty());
+}
