@@ -64,7 +64,8 @@ impl Config {
         Ok(config)
     }
 
-    fn parse(text: &str) -> Result<Self> {
+    /// Parses the text of a config file, leaving its paths as they are.
+    pub fn parse(text: &str) -> Result<Self> {
         let config: Self = toml::from_str(text)?;
         ensure!(
             (1..=MAX_WORKERS).contains(&config.worker_count()),

@@ -9,7 +9,8 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use tidewater_chain::{Committee, Stake, ValidatorId};
 
-/// A slice has at most this many relays. Wide slices give each a run of pieces, which costs it little more than one.
+/// A slice has at most this many relays. The widest gives each a run of two pieces, which costs it little more than
+/// one. Longer runs are cheaper still, but a few silent relays then lose the slice: see `journal/slices.md`.
 const SEATS: usize = 128;
 
 /// The pieces of a full block.

@@ -19,7 +19,10 @@ mod tuning;
 pub use io::{Admission, Answer, Command, Event, Machine, PROOFS_PER_QUERY, Query, Recipients};
 pub use job::{Job, Lane, Outcome};
 pub use machine::{Setup, Validator};
-pub use message::{Ask, Hello, MAX_MESSAGE_BYTES, Message, Priority, Welcome};
+pub use message::{
+    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, Priority, TRANSFERS_PER_MESSAGE,
+    VOTES_PER_MESSAGE, Welcome,
+};
 pub use note::{Counter, Note};
 pub use status::{Phase, Stall, Status};
 pub use tidewater_rotor::Time;

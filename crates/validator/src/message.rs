@@ -8,10 +8,14 @@ use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest};
 /// What a link can carry within an MTU of 1,500.
 pub const MAX_MESSAGE_BYTES: usize = 1420;
 
-/// How many of each thing fit a message.
-pub(crate) const VOTES_PER_MESSAGE: usize = 10;
-pub(crate) const CLAIMS_PER_MESSAGE: usize = 32;
-pub(crate) const TRANSFERS_PER_MESSAGE: usize = 8;
+/// How many votes fit a message.
+pub const VOTES_PER_MESSAGE: usize = 10;
+
+/// How many claims, or votes without their signatures, fit a message.
+pub const CLAIMS_PER_MESSAGE: usize = 32;
+
+/// How many transfers fit a message.
+pub const TRANSFERS_PER_MESSAGE: usize = 8;
 
 /// One datagram.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,0 +1,127 @@
+//! The largest message of every kind fits a datagram, and its bytes are pinned in `messages.txt`.
+//!
+//! After a deliberate change of format, run with `UPDATE_VECTORS=1`.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{
+    Aggregate, Batch, Block, Body, Certificate, Claim, Finality, Header, MAX_BLOCK_TRANSFERS, MAX_VALIDATORS,
+    Signer, ValidatorId, Vote,
+};
+use tidewater_rotor::{BlockRequest, CodedSlice, Contents, MAX_NEEDED, PieceRequest, PieceSet};
+use tidewater_validator::{
+    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, TRANSFERS_PER_MESSAGE, VOTES_PER_MESSAGE,
+    Welcome,
+};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/messages.txt");
+
+fn largest() -> Vec<(&'static str, Message)> {
+    let test = TestChain::new(&[1]);
+    let batch = Batch::new(&test.chain.id(), vec![test.transfer(0, 1, 2, 3, 4); MAX_BLOCK_TRANSFERS]);
+    let block = Block::seal(&test.chain.id(), 7, &Header::GENESIS, 30, Body::from(&batch));
+    [about_votes(&test, &block), about_blocks(&test, &block)].concat()
+}
+
+fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> {
+    let (block, nonce) = (block.id(), 0x0102_0304_0506_0708_090a_0b0c_0d0e_0f10);
+    let vote = test.signer(0).sign_vote(Vote::Notar(block));
+    let all = Aggregate { signers: (0..MAX_VALIDATORS as ValidatorId).collect(), signature: vote.signature };
+    let certificate = |claim: Claim| Certificate {
+        claim,
+        votes: Some(all.clone()),
+        fallback_votes: claim.fallback_vote().map(|_| all.clone()),
+    };
+    let [notarization, finalization] = [Claim::Notar(block), Claim::Final(block.slot)].map(certificate);
+    let (held, votes) = (vec![Claim::Notar(block); CLAIMS_PER_MESSAGE], vec![vote.vote; CLAIMS_PER_MESSAGE]);
+    vec![
+        ("votes", Message::Votes(vec![vote; VOTES_PER_MESSAGE])),
+        ("ready", Message::Ready),
+        ("certificate", Message::Certificate(Box::new(certificate(Claim::NotarFallback(block))))),
+        ("ask", Message::Ask(Ask { finalized: 5, from: 6, held })),
+        ("want_finality", Message::WantFinality(5)),
+        ("finality", Message::Finality(Box::new(Finality::TwoRounds { notarization, finalization }))),
+        ("ping", Message::Ping(1_000)),
+        ("pong", Message::Pong(1_000)),
+        ("hello", Message::Hello(Hello { nonce, from: 6, votes })),
+        (
+            "welcome",
+            Message::Welcome(Box::new(Welcome { nonce, finalized: 5, certified: 6, forgotten: Some(vote) })),
+        ),
+    ]
+}
+
+fn about_blocks(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> {
+    let transfers = block.body().transfers();
+    let batch = Batch::new(&test.chain.id(), transfers[..Contents::capacity(MAX_NEEDED)].to_vec()).into();
+    let payload = Contents { parent: block.header().parent, start: 1, batch }.to_payload();
+    let piece = Box::new(CodedSlice::encode(7, 2, true, payload, &test.signer(0)).piece(255));
+    let header = BlockRequest::Header(block.id());
+    let segment = BlockRequest::Segment { block: block.id(), segment: 3, chunks: 1 << 5 };
+    let answer = |request: BlockRequest, place| Message::Block(request.answer(block).remove(place));
+    vec![
+        ("relay", Message::Relay { piece: piece.clone(), ends_run: true }),
+        ("piece", Message::Piece(piece.clone())),
+        ("want_pieces", Message::WantPieces(PieceRequest { slot: 7, slice: 2, held: PieceSet::default() })),
+        ("repaired_piece", Message::RepairedPiece(piece)),
+        ("want_header", Message::WantBlock(header)),
+        ("want_segment", Message::WantBlock(segment)),
+        ("header", answer(header, 0)),
+        ("path", answer(segment, 0)),
+        ("chunk", answer(segment, 1)),
+        ("forward", Message::Forward { number: 9, transfers: transfers[..TRANSFERS_PER_MESSAGE].to_vec() }),
+        ("taken", Message::Taken { number: 9, congested: true }),
+    ]
+}
+
+#[test]
+fn the_largest_message_of_every_kind_fits_a_datagram() {
+    let mut kinds = BTreeSet::new();
+    for (name, message) in largest() {
+        let bytes = message.encode();
+        assert!(bytes.len() <= MAX_MESSAGE_BYTES, "{name} takes {} bytes", bytes.len());
+        assert_eq!(bytes.len(), message.size());
+        kinds.insert(bytes[0]);
+        assert_eq!(Message::decode(bytes), Some(message));
+    }
+    for kind in (0..=u8::MAX).filter(|kind| !kinds.contains(kind)) {
+        let exists =
+            (0..400).any(|zeros| Message::decode([vec![kind], vec![0; zeros]].concat().into()).is_some());
+        assert!(!exists, "add the largest message of kind {kind} to this test");
+    }
+}
+
+#[test]
+fn the_wire_format_is_pinned() {
+    let line = |(name, message): (&str, Message)| format!("{name} {}\n", const_hex::encode(message.encode()));
+    let lines: Vec<_> = largest().into_iter().map(line).collect();
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(FIXTURES, lines.concat()).unwrap();
+    }
+    let pinned = std::fs::read_to_string(FIXTURES).unwrap();
+    assert_eq!(lines.len(), pinned.lines().count());
+    lines.iter().zip(pinned.lines()).for_each(|(line, pinned)| assert_eq!(line.trim_end(), pinned));
+}
+
+#[test]
+fn anything_but_exactly_one_message_is_refused() {
+    for (name, message) in largest() {
+        let bytes = message.encode();
+        assert!(
+            (0..bytes.len()).all(|end| Message::decode(bytes.slice(..end)).is_none()),
+            "{name}, cut short"
+        );
+        assert!(
+            Message::decode(Bytes::from([&bytes[..], &[0]].concat())).is_none(),
+            "{name}, and one more byte"
+        );
+        if let Message::Votes(votes) = message {
+            assert!(
+                Message::decode(Message::Votes(votes.repeat(2)).encode()).is_none(),
+                "longer than a datagram"
+            );
+        }
+    }
+}
