@@ -35,8 +35,14 @@ fn three_honest_validators_across_a_window_boundary() {
 }
 
 #[test]
-fn four_honest_validators_in_one_slot() {
+fn three_honest_validators_within_a_window() {
+    check(&[41, 20, 20], 3..=4);
+}
+
+#[test]
+fn other_stakes_in_one_slot() {
     check(&[21, 20, 20, 20], 4..=4);
+    check(&[27, 27, 27], 4..=4);
 }
 
 #[test]
@@ -60,6 +66,13 @@ fn a_liar_of_a_fifth_or_more_can_fork_the_chain() {
         let report = explore(&World::new(&honest, liar, 4..=5), |violation| violation == Violation::Fork);
         assert!(report.violations.contains_key(&Violation::Fork));
     }
+}
+
+/// White paper, Example 44: only 62% votes, and the leader splits it in half.
+#[test]
+fn the_known_stall_is_found() {
+    let report = explore(&World::new(&[31, 31], 38, 4..=4), |violation| violation == Violation::Stuck);
+    assert!(report.violations.contains_key(&Violation::Stuck));
 }
 
 #[test]
