@@ -44,6 +44,8 @@ struct Included {
 pub(crate) struct Chain {
     /// By height, from the genesis block.
     pub headers: Vec<Header>,
+    /// Whether it reaches the height at which the audit says that it ended.
+    pub complete: bool,
     /// The true balances for the heights and accounts that the log asks about.
     balances: BTreeMap<(u64, Address), u64>,
     /// Sorted by id.
@@ -57,8 +59,12 @@ impl Chain {
             Answer::Balance(answer) => Some(((answer.height, answer.address.0), 0)),
             _ => None,
         });
-        let mut chain =
-            Chain { headers: vec![Header::GENESIS], balances: asked.collect(), transfers: Vec::new() };
+        let mut chain = Chain {
+            headers: vec![Header::GENESIS],
+            complete: false,
+            balances: asked.collect(),
+            transfers: Vec::new(),
+        };
         chain.note_balances(&ledger);
         let mut read = || -> Result<()> {
             let mut entries = Entries::open(&record.dir.join(CHAIN_FILE))?;
@@ -76,6 +82,7 @@ impl Chain {
                 format!("{CHAIN_FILE} is unusable after height {}: {why}", chain.tip()),
             );
         }
+        chain.complete = record.log.audited_tip == Some(chain.tip());
         chain.transfers.par_sort_unstable_by_key(|included| (included.id, included.place));
         for pair in chain.transfers.windows(2).filter(|pair| pair[0].id == pair[1].id) {
             pair[1].sent.store(true, Relaxed);
@@ -136,6 +143,11 @@ impl Chain {
 
     pub(crate) fn tip(&self) -> u64 {
         self.headers.len() as u64 - 1
+    }
+
+    /// Whether `height` is beyond the chain, and not merely beyond what is left of its file.
+    pub(crate) fn never_reached(&self, height: u64) -> bool {
+        self.complete && height > self.tip()
     }
 
     /// The first block at or after `slot`, which is the one that decides it.

@@ -117,7 +117,8 @@ fn check_stream(case: &Case, validator: usize, from_height: u64, heights: &[u64]
     for (i, (height, due)) in heights.iter().zip(from_height..=u64::MAX).enumerate() {
         let audited =
             case.chain.headers.get(due as usize).map(|header| header.id(&case.record.committee.chain).hash);
-        case.findings.require(Rule::Streams, *height == due && audited.as_ref() == hashes.get(i), || {
+        let right = audited.map_or(!case.chain.never_reached(due), |hash| hashes.get(i) == Some(&hash));
+        case.findings.require(Rule::Streams, *height == due && right, || {
             format!("validator {validator} streamed another block, of height {height}, where {due} was due")
         });
     }
@@ -135,9 +136,7 @@ fn check_parts(case: &Case) {
         log.lines.iter().any(|(_, line)| matches!(line, Line::Event { .. })),
         "the watched validators' events",
     );
-    let audited =
-        |line: &Line| matches!(line, Line::Audited { tip_height } if *tip_height == case.chain.tip());
-    part(log.lines.iter().any(|(_, line)| audited(line)), "an `audited` line with the chain's last height");
+    part(case.chain.complete, "an `audited` line with the chain's last height");
     part(!record.load_files.is_empty(), "the load's files");
 
     let members = timeline.at(u64::MAX).members.iter().enumerate();

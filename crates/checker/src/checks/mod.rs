@@ -60,7 +60,7 @@ impl Case<'_> {
     /// "Expired" is right when the chain has reached the last height without the transfer.
     fn check_expired(&self, validator: usize, expires: u64, place: Option<Place>) {
         let tip = self.chain.tip();
-        self.findings.require(Rule::Expired, place.is_none() && expires <= tip, || match place {
+        self.findings.require(Rule::Expired, place.is_none() && !self.chain.never_reached(expires), || match place {
             Some(place) => format!("validator {validator} called a transfer expired, and it is at {place}"),
             None => format!(
                 "validator {validator} called a transfer expired at {expires}, and the chain ends at {tip}"

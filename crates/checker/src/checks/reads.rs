@@ -99,7 +99,8 @@ fn check_balance(case: &Case, request: &Request, answer: &Balance) {
     let Balance { address, balance, height } = answer;
     let replayed = case.chain.balance(*height, address.0);
     let about = request.subject("/v1/accounts/").and_then(parse_hash) == Some(address.0);
-    case.findings.require(Rule::Balances, about && replayed == Some(balance.0), || {
+    let right = replayed.map_or(!case.chain.never_reached(*height), |amount| amount == balance.0);
+    case.findings.require(Rule::Balances, about && right, || {
         let truth = replayed.map_or("has no such height".into(), |amount| format!("gives {amount}"));
         format!("{request}, said that {address:?} held {} at height {height}; the replay {truth}", balance.0)
     });

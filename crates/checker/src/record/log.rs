@@ -166,6 +166,7 @@ pub(crate) struct Log {
     pub lines: Vec<(u64, Line)>,
     pub load_starts_us: Vec<u64>,
     pub drained_us: Vec<u64>,
+    pub audited_tip: Option<u64>,
     pub broken_tails: Vec<PathBuf>,
 }
 
@@ -190,6 +191,7 @@ impl Log {
         for (at_us, line) in &log.lines {
             match line {
                 Line::Load { start_us } => log.load_starts_us.push(*start_us),
+                Line::Audited { tip_height } => log.audited_tip = Some(*tip_height),
                 Line::Drained => log.drained_us.push(*at_us),
                 _ => {}
             }

@@ -1,0 +1,176 @@
+//! Signs anything for a chain of five validators, as only a test that holds every key can.
+
+use blst::min_sig::{AggregateSignature, SecretKey};
+use const_hex::encode as hex;
+use ed25519_zebra::{SigningKey, VerificationKeyBytes};
+use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
+
+pub(crate) type Hash = [u8; 32];
+pub(crate) type Transfer = [u8; 160];
+
+pub(crate) const VALIDATORS: usize = 5;
+pub(crate) const FUNDS: u64 = 1_000_000;
+const FUNDED_ACCOUNTS: u8 = 4;
+
+fn hash(parts: &[&[u8]]) -> Hash {
+    Sha256::digest(parts.concat()).into()
+}
+
+fn vote_key(validator: usize) -> SecretKey {
+    SecretKey::key_gen(&[validator as u8; 32], &[]).unwrap()
+}
+
+/// Account `n`'s key, which is also validator `n`'s slice key.
+fn key(account: u8) -> SigningKey {
+    SigningKey::from([account; 32])
+}
+
+pub(crate) fn address(account: u8) -> Hash {
+    VerificationKeyBytes::from(&key(account)).into()
+}
+
+pub(crate) fn transfer_json(transfer: &Transfer) -> Value {
+    let number = |at: usize| u64::from_le_bytes(transfer[at..at + 8].try_into().unwrap());
+    let payment = json!({
+        "sender": hex(&transfer[..32]), "receiver": hex(&transfer[32..64]), "amount": number(64).to_string(),
+        "reference": hex(&transfer[72..88]), "expires": number(88),
+    });
+    json!({"payment": payment, "signature": hex(&transfer[96..])})
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Block {
+    pub slot: u64,
+    pub height: u64,
+    pub hash: Hash,
+    pub header: Value,
+    pub transfers: Vec<Transfer>,
+    /// The Merkle tree's levels, from the leaves up, without the root.
+    levels: Vec<Vec<Hash>>,
+}
+
+impl Block {
+    pub(crate) fn id(&self) -> Value {
+        json!({"slot": self.slot, "hash": hex(self.hash)})
+    }
+
+    pub(crate) fn path(&self, index: usize) -> Vec<Hash> {
+        self.levels.iter().enumerate().map(|(level, nodes)| nodes[index >> level ^ 1]).collect()
+    }
+}
+
+pub(crate) struct Forge {
+    pub genesis: Value,
+    pub accounts: Vec<u8>,
+    chain: Hash,
+}
+
+impl Forge {
+    pub(crate) fn new() -> Forge {
+        let accounts: Vec<u8> =
+            (0..FUNDED_ACCOUNTS).flat_map(|n| [&address(n)[..], &FUNDS.to_le_bytes()].concat()).collect();
+        // An empty name, 400 ms slots and no relay cap.
+        let mut bytes =
+            [&[0; 4][..], &400u32.to_le_bytes(), &[0], &(VALIDATORS as u32).to_le_bytes()].concat();
+        let mut validators = Vec::new();
+        for id in 0..VALIDATORS {
+            let (public, slice, link) =
+                (vote_key(id).sk_to_pk().compress(), address(id as u8), [id as u8; 32]);
+            let entry = [&[0; 8][..], &public, &slice, &link].concat();
+            let proof =
+                vote_key(id).sign(&entry, b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_", &[]).serialize();
+            bytes.extend([&stake(id).to_le_bytes()[..], &entry, &proof].concat());
+            validators.push(json!({"stake": stake(id), "entry": {
+                "name": "", "address": "", "vote_key": hex(public), "slice_key": hex(slice), "link_key": hex(link),
+                "proof": hex(proof),
+            }}));
+        }
+        let (count, digest) = (u64::from(FUNDED_ACCOUNTS), hash(&[&accounts]));
+        bytes.extend([&count.to_le_bytes()[..], &(count * FUNDS).to_le_bytes(), &digest].concat());
+        let genesis = json!({
+            "name": "", "parameters": {"slot_ms": 400}, "validators": validators,
+            "accounts": {"count": count, "supply": (count * FUNDS).to_string(), "hash": hex(digest)},
+        });
+        Forge { genesis, accounts, chain: hash(&[b"tidewater/genesis", &[0; 32], &bytes]) }
+    }
+
+    fn message(&self, kind: &str, value: &[u8]) -> Vec<u8> {
+        [b"tidewater/", kind.as_bytes(), &self.chain, value].concat()
+    }
+
+    pub(crate) fn transfer(&self, from: u8, to: u8, amount: u64, reference: u128, expires: u64) -> Transfer {
+        let numbers = [&amount.to_le_bytes()[..], &reference.to_le_bytes(), &expires.to_le_bytes()].concat();
+        let payment = [&address(from)[..], &address(to), &numbers].concat();
+        let signature = key(from).sign(&self.message("transfer", &payment)).to_bytes();
+        [&payment[..], &signature].concat().try_into().unwrap()
+    }
+
+    pub(crate) fn transfer_id(&self, transfer: &Transfer) -> String {
+        hex(hash(&[&self.message("transfer", &transfer[..96])]))
+    }
+
+    pub(crate) fn genesis_block(&self) -> Block {
+        Block { hash: hash(&[&self.message("block", &[0; 94])]), ..Block::default() }
+    }
+
+    pub(crate) fn block(&self, parent: &Block, slot: u64, transfers: Vec<Transfer>) -> Block {
+        let mut levels = Vec::new();
+        let mut level: Vec<Hash> = transfers.iter().map(|transfer| hash(&[&[0], transfer])).collect();
+        while level.len() > 1 {
+            level.resize(level.len().next_multiple_of(2), [0; 32]);
+            let above = level.chunks(2).map(|pair| hash(&[&[1], &pair[0], &pair[1]])).collect();
+            levels.push(std::mem::replace(&mut level, above));
+        }
+        let (height, count, root) =
+            (parent.height + 1, transfers.len() as u32, level.pop().unwrap_or_default());
+        let numbers = [slot, height, parent.slot].map(u64::to_le_bytes);
+        let bytes = [numbers.as_flattened(), &parent.hash, &[1, 0], &count.to_le_bytes(), &root].concat();
+        let header = json!({
+            "slot": slot, "height": height, "parent": parent.id(), "slices": 1, "transfers": count, "root": hex(root),
+        });
+        Block { slot, height, hash: hash(&[&self.message("block", &bytes)]), header, transfers, levels }
+    }
+
+    /// The vote that a claim of this kind is made of, and the sum of these validators' signatures of it.
+    fn sign(&self, kind: &str, block: &Block, voters: &[usize]) -> (Value, String) {
+        let slot = block.slot.to_le_bytes();
+        let (content, vote) = match kind {
+            "skip" => (json!(block.slot), [&[2], &slot[..]].concat()),
+            "final" => (json!(block.slot), [&[4], &slot[..]].concat()),
+            _ => (block.id(), [&[0], &slot[..], &block.hash].concat()),
+        };
+        let (message, tag) = (self.message("vote", &vote), b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_");
+        let signatures: Vec<_> = voters.iter().map(|id| vote_key(*id).sign(&message, tag, &[])).collect();
+        let sum = AggregateSignature::aggregate(&signatures.iter().collect::<Vec<_>>(), false).unwrap();
+        (json!({kind: content}), hex(sum.to_signature().serialize()))
+    }
+
+    pub(crate) fn vote(&self, kind: &str, block: &Block, voter: usize) -> Value {
+        let (vote, signature) = self.sign(kind, block, &[voter]);
+        json!({"vote": vote, "signature": signature})
+    }
+
+    pub(crate) fn certificate(&self, kind: &str, block: &Block, voters: &[usize]) -> Value {
+        let (claim, signature) = self.sign(kind, block, voters);
+        let signers = voters.iter().fold(0u8, |bits, id| bits | 1 << id);
+        json!({"claim": claim, "votes": {"signers": hex([signers]), "signature": signature}})
+    }
+
+    pub(crate) fn one_round(&self, block: &Block) -> Value {
+        let certificate = self.certificate("fast_final", block, &[0, 1, 2, 3]);
+        json!({"header": block.header, "descendants": [], "finality": {"one_round": certificate}})
+    }
+
+    pub(crate) fn two_rounds(&self, block: &Block) -> Value {
+        let [notarization, finalization] =
+            ["notar", "final"].map(|kind| self.certificate(kind, block, &[0, 1, 2]));
+        let finality = json!({"two_rounds": {"notarization": notarization, "finalization": finalization}});
+        json!({"header": block.header, "descendants": [], "finality": finality})
+    }
+}
+
+/// Any three of the first four make 60%, and all four 80%. The last is small enough to lie.
+pub(crate) fn stake(validator: usize) -> u64 {
+    if validator < 4 { 21 } else { 16 }
+}
