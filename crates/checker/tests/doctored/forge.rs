@@ -157,6 +157,21 @@ impl Forge {
         json!({"claim": claim, "votes": {"signers": hex([signers]), "signature": signature}})
     }
 
+    /// Two conflicting slices of the first slot that `leader` leads, and that slot.
+    pub(crate) fn equivocation(&self, leader: u8) -> (u64, Value) {
+        let leads = |window: &u64| {
+            let draw = hash(&[&self.message("leader", &window.to_le_bytes())]);
+            u128::from_le_bytes(draw[..16].try_into().unwrap()) % 100 / u128::from(stake(0)) == leader.into()
+        };
+        let slot = (1..).find(leads).unwrap() * 4;
+        let slices = [1, 2].map(|byte| {
+let signed = self.message("slice", &[&slot.to_le_bytes()[..], &[0, 1, 1, 2, 0], &[byte; 32]].concat());
+let header = json!({"slot": slot, "index": 0, "last": true, "needed": 1, "piece_bytes": 2, "root": hex([byte; 32])});
+json!({"header": header, "signature": hex(key(leader).sign(&signed).to_bytes())})
+});
+        (slot, json!({"slices": slices}))
+    }
+
     pub(crate) fn one_round(&self, block: &Block) -> Value {
         let certificate = self.certificate("fast_final", block, &[0, 1, 2, 3]);
         json!({"header": block.header, "descendants": [], "finality": {"one_round": certificate}})
