@@ -64,6 +64,9 @@ impl Validator {
             self.committed.push_front(Committed { block: block.id(), height: block.header().height });
         }
         self.effects.write(Record::Final { block: block.clone(), finality });
+        // Without a vote for this block we could not vote for the rest of its window (Algorithm 2, line 10). One that
+        // was fetched has only now been executed, with all its ancestors in the log.
+        self.votor.on_block(block.id(), block.header().parent);
         let expired = self.outbox.on_final(&block);
         if !expired.is_empty() {
             self.effects.push(Command::Expired(expired));

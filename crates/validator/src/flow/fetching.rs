@@ -106,9 +106,7 @@ impl Validator {
             return;
         }
         if self.blocks.is_proven(id) {
-            self.blocks.hold(self.now, block, Standing::Final);
-            // Without a vote for this block we could not vote for the rest of its window (Algorithm 2, line 10).
-            return self.votor.on_block(id, header.parent);
+            return self.blocks.hold(self.now, block, Standing::Final);
         }
         self.votor.on_header(id, header.parent);
         self.blocks.hold(self.now, block, Standing::Checking(batches.len() + 1));
