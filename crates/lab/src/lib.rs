@@ -14,4 +14,5 @@ pub mod report;
 pub mod run;
 pub mod scenario;
 pub mod seed;
+pub mod sim;
 pub mod stake;

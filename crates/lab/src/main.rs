@@ -31,6 +31,8 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         scratch: Option<PathBuf>,
     },
+    /// Runs the real validator code under simulated time, network and disks
+    Sim(tidewater_lab::sim::Options),
     /// Several hosts, step 1: makes the genesis and the configs. The same arguments always give the same plan
     Plan(PlanArgs),
     /// Step 2: runs this host's validators, until SIGINT or SIGTERM
@@ -54,6 +56,7 @@ fn execute(command: Command) -> Result<bool> {
         Command::Run { flags, out, scratch } => {
             return run::run(flags.scenario()?, &out, scratch.as_ref().unwrap_or(&out)).map(announce);
         }
+        Command::Sim(options) => return Ok(tidewater_lab::sim::run(&options)),
         Command::Plan(args) => args.execute()?,
         Command::Host(args) => args.execute()?,
         Command::Wait(args) => args.execute()?,

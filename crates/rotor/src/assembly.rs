@@ -82,6 +82,11 @@ impl Assembler {
         Self { slots: BTreeMap::new(), live: RangeInclusive::new(1, 0), relay_allowance }
     }
 
+    /// How many slots it keeps pieces of.
+    pub fn footprint(&self) -> usize {
+        self.slots.len()
+    }
+
     /// Takes pieces of these slots only, and forgets earlier ones. The start never moves back, or a piece could be
     /// relayed twice.
     pub fn set_live(&mut self, live: RangeInclusive<Slot>) {

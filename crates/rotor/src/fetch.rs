@@ -100,6 +100,11 @@ impl Fetcher {
         Self { chain_id, fetches: BTreeMap::new(), liars: Signers::default() }
     }
 
+    /// How many fetches are under way.
+    pub fn footprint(&self) -> usize {
+        self.fetches.len()
+    }
+
     /// Drops the fetches that are not in `wants`, and returns what to ask now for those that are, the first first.
     /// `peers` are asked as well as the likely ones, in case those have failed.
     pub fn poll(&mut self, now: Time, wants: &[Want], peers: &[ValidatorId], rng: &mut impl Rng) -> Requests {

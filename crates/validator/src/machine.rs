@@ -179,6 +179,12 @@ impl Validator {
         self.outbox.get(id).is_some()
     }
 
+    /// How many entries it keeps for slots and blocks. That must not grow with the chain, or with what peers send.
+    pub fn footprint(&self) -> usize {
+        let arriving = self.assembler.footprint() + self.incoming.len() + self.fetcher.footprint();
+        self.votor.footprint() + arriving + self.blocks.footprint()
+    }
+
     /// How the validator is doing.
     pub fn status(&self, now: Time) -> Status {
         let stalled = now >= self.recovery.progress_at + self.timing.standstill * 2;

@@ -23,6 +23,10 @@ impl ParentReady {
         Self { blocks: BTreeSet::from([tip]), skipped: BTreeMap::new(), highest }
     }
 
+    pub(crate) fn footprint(&self) -> usize {
+        self.blocks.len() + self.skipped.len()
+    }
+
     /// The highest window that has a parent, or that a final block leads into.
     pub(crate) fn highest(&self) -> Window {
         self.highest

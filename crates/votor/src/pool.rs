@@ -39,6 +39,10 @@ impl Pool {
         }
     }
 
+    pub(crate) fn footprint(&self) -> usize {
+        self.votes.len() + self.certificates.len() + self.parent_ready.footprint()
+    }
+
     pub(crate) fn finalized(&self) -> BlockId {
         self.finalized
     }

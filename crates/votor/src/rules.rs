@@ -63,6 +63,10 @@ impl Rules {
         Self { slots: BTreeMap::new(), tip_slot, vote_from: None, actions: Vec::new() }
     }
 
+    pub(crate) fn footprint(&self) -> usize {
+        self.slots.len()
+    }
+
     pub(crate) fn vote_from(&mut self, slot: Slot) {
         self.vote_from = Some(slot);
     }

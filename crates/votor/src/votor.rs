@@ -169,6 +169,11 @@ impl Votor {
 
 /// Queries.
 impl Votor {
+    /// How many entries it keeps for slots and blocks.
+    pub fn footprint(&self) -> usize {
+        self.pool.footprint() + self.rules.footprint()
+    }
+
     /// The highest block known to be final.
     pub fn finalized(&self) -> BlockId {
         self.pool.finalized()

@@ -46,6 +46,10 @@ impl Blocks {
         Self { floor: tip, held: BTreeMap::new(), wanted: BTreeMap::new(), proven: BTreeMap::new() }
     }
 
+    pub(crate) fn footprint(&self) -> usize {
+        self.held.len() + self.wanted.len() + self.proven.len()
+    }
+
     pub(crate) fn get(&self, block: BlockId) -> Option<(&Arc<Block>, Standing)> {
         self.held.get(&block).map(|(block, standing)| (block, *standing))
     }

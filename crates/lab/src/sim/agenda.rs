@@ -1,0 +1,39 @@
+//! What is going to happen, in order.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use super::Micros;
+
+/// Things due at the same time come in the order in which they were added.
+pub(super) struct Agenda<T> {
+    /// When, in which turn, and where in `items`.
+    order: BinaryHeap<Reverse<(Micros, u32, u32)>>,
+    items: Vec<Option<T>>,
+    vacant: Vec<u32>,
+    turn: u32,
+}
+
+impl<T> Agenda<T> {
+    pub(super) fn new() -> Self {
+        Self { order: BinaryHeap::new(), items: Vec::new(), vacant: Vec::new(), turn: 0 }
+    }
+
+    pub(super) fn add(&mut self, at: Micros, item: T) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.items.push(None);
+            self.items.len() as u32 - 1
+        });
+        self.items[place as usize] = Some(item);
+        self.turn += 1;
+        self.order.push(Reverse((at, self.turn, place)));
+    }
+
+    /// The next item, if it is due by `limit`.
+    pub(super) fn pop_by(&mut self, limit: Micros) -> Option<(Micros, T)> {
+        let &Reverse((at, _, place)) = self.order.peek().filter(|next| next.0.0 <= limit)?;
+        self.order.pop();
+        self.vacant.push(place);
+        Some((at, self.items[place as usize].take()?))
+    }
+}

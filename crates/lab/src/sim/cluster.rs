@@ -1,0 +1,60 @@
+//! The chain that a plan calls for, and its keys.
+
+use std::sync::{Arc, LazyLock};
+
+use tidewater_chain::testing::{TestChain, account_key, validator_keys};
+use tidewater_chain::{
+    Accounts, Allocation, Chain, Genesis, KeySigner, Member, Parameters, Payment, Signer, Transfer,
+    ValidatorId, Verifier,
+};
+
+use super::crypto::{StandInSigner, StandInVerifier, sign_payment};
+use super::plan::{MAX_VALIDATORS, Plan};
+
+/// The first accounts can pay all that they are asked to. The others run dry, and their transfers compete.
+pub(super) const RICH_ACCOUNTS: usize = 6;
+pub(super) const ACCOUNTS: usize = 8;
+
+/// Making keys takes longer than a whole run, so all chains share them.
+static TEMPLATE: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(&[1; MAX_VALIDATORS]));
+
+pub(super) struct Cluster {
+    pub(super) chain: Arc<Chain>,
+    pub(super) verifier: Arc<dyn Verifier>,
+    pub(super) allocations: Vec<Allocation>,
+    real_signatures: bool,
+}
+
+impl Cluster {
+    pub(super) fn new(plan: &Plan) -> Self {
+        let mut allocations = TEMPLATE.allocations[..ACCOUNTS].to_vec();
+        allocations[RICH_ACCOUNTS..].iter_mut().for_each(|poor| poor.balance = 20);
+        let members = TEMPLATE.chain.genesis().validators.iter().zip(&plan.stakes);
+        let genesis = Genesis {
+            name: format!("sim-{}", plan.seed),
+            parameters: Parameters { relay_cap_percent: plan.relay_cap_percent, ..Parameters::default() },
+            validators: members
+                .map(|(member, &stake)| Member { stake, entry: member.entry.clone() })
+                .collect(),
+            accounts: Accounts::of(allocations.iter().copied()).expect("the supply is small"),
+        };
+        let chain = Arc::new(Chain::reopen(genesis).expect("a plan's stakes are sound"));
+        let verifier: Arc<dyn Verifier> =
+            if plan.real_signatures { chain.clone() } else { Arc::new(StandInVerifier(chain.clone())) };
+        Self { chain, verifier, allocations, real_signatures: plan.real_signatures }
+    }
+
+    pub(super) fn signer(&self, validator: ValidatorId) -> Arc<dyn Signer> {
+        match self.real_signatures {
+            true => Arc::new(KeySigner::new(self.chain.id(), validator_keys(validator))),
+            false => Arc::new(StandInSigner(validator)),
+        }
+    }
+
+    pub(super) fn sign(&self, sender: usize, payment: Payment) -> Transfer {
+        match self.real_signatures {
+            true => account_key(sender as u64).sign(&self.chain.id(), payment),
+            false => sign_payment(payment),
+        }
+    }
+}

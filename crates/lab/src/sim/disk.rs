@@ -1,0 +1,236 @@
+//! A log of whole records, which gives back after a restart what the real store would.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rand::Rng;
+use tidewater_chain::{
+    Batch, Block, BlockId, Body, Certificate, Finality, Hash, Header, Height, PartId, Record, Recovered,
+    SignedVote, Slot,
+};
+use tidewater_validator::{Answer, PROOFS_PER_QUERY, Query};
+
+/// What can happen to a disk while its validator is down.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Mishap {
+    /// Restored from an earlier copy, which nothing on it betrays.
+    Old,
+    Empty,
+    /// One record fails its checksum.
+    Damaged,
+}
+
+#[derive(Debug, Clone)]
+pub(super) enum Entry {
+    Block(Arc<Block>),
+    Final(BlockId, Option<Finality>),
+    Upgrade(Height, Finality),
+    Vote(SignedVote),
+    Certificate(Certificate),
+    Leading(Slot),
+    Fence(Slot),
+    /// A record that cannot be read.
+    Hole,
+}
+
+pub(super) struct Final {
+    pub(super) block: Arc<Block>,
+    pub(super) finality: Option<Finality>,
+    place: usize,
+}
+
+pub(super) struct Disk {
+    chain_id: Hash,
+    log: Vec<Entry>,
+    /// How many entries are durable.
+    synced: usize,
+    parts: BTreeMap<PartId, Arc<Batch>>,
+    /// Each block, and its first place in the log.
+    blocks: BTreeMap<BlockId, (Arc<Block>, usize)>,
+    /// From height 1.
+    finals: Vec<Final>,
+    /// Final blocks that fail their checksums until they are written again.
+    pub(super) rotten: BTreeSet<BlockId>,
+}
+
+impl Disk {
+    /// What `init` leaves.
+    pub(super) fn new(chain_id: Hash) -> Self {
+        let (parts, blocks, finals, rotten) = Default::default();
+        Self { chain_id, log: vec![Entry::Fence(0)], synced: 1, parts, blocks, finals, rotten }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.log.len()
+    }
+
+    pub(super) fn finals(&self) -> &[Final] {
+        &self.finals
+    }
+
+    pub(super) fn durable_height(&self) -> Height {
+        self.finals.partition_point(|it| it.place < self.synced) as Height
+    }
+
+    /// Whether `block` and all its ancestors are durable.
+    pub(super) fn holds_durably(&self, block: BlockId) -> bool {
+        let mut next = block;
+        while next.slot > 0 {
+            let Some((held, _)) = self.blocks.get(&next).filter(|(_, place)| *place < self.synced) else {
+                return false;
+            };
+            if self
+                .final_at(held.header().height)
+                .is_some_and(|it| it.block.id() == next && it.place < self.synced)
+            {
+                break;
+            }
+            next = held.header().parent;
+        }
+        true
+    }
+
+    fn final_at(&self, height: Height) -> Option<&Final> {
+        self.finals.get(height.checked_sub(1)? as usize)
+    }
+
+    fn tip(&self) -> BlockId {
+        self.finals.last().map_or_else(|| Header::GENESIS.id(&self.chain_id), |tip| tip.block.id())
+    }
+
+    /// Fails where the real store would stop the validator.
+    pub(super) fn append(&mut self, record: Record) -> Result<(), String> {
+        let entry = match record {
+            Record::Part { id, batch, .. } => {
+                self.parts.insert(id, batch);
+                return Ok(());
+            }
+            Record::Block { header, parts } => {
+                let block =
+                    self.join(header, &parts).ok_or_else(|| format!("{header:?} without its parts"))?;
+                self.rotten.remove(&block.id());
+                Entry::Block(Arc::new(block))
+            }
+            Record::Final { block, .. } if block.header().parent != self.tip() => {
+                return Err(format!("final block {:?}, which does not follow the last one", block.id()));
+            }
+            Record::Final { block, finality } => {
+                if !self.blocks.contains_key(&block.id()) {
+                    self.push(Entry::Block(block.clone()));
+                }
+                Entry::Final(block.id(), finality)
+            }
+            Record::Upgrade { height, finality } => {
+                if self.final_at(height).map(|it| it.block.id()) != finality.block() {
+                    return Err(format!("certificates of {:?} for height {height}", finality.block()));
+                }
+                Entry::Upgrade(height, finality)
+            }
+            Record::Vote(vote) => Entry::Vote(vote),
+            Record::Certificate(certificate) => Entry::Certificate(certificate),
+            Record::Leading(slot) => Entry::Leading(slot),
+            Record::Fence(slot) => Entry::Fence(slot),
+            Record::Evidence(_) => return Ok(()),
+        };
+        self.push(entry);
+        Ok(())
+    }
+
+    fn join(&self, header: Header, parts: &[PartId]) -> Option<Block> {
+        let mut body = Body::default();
+        for part in parts {
+            body.extend(self.parts.get(part)?);
+        }
+        Block::join(&self.chain_id, header, body)
+    }
+
+    fn push(&mut self, entry: Entry) {
+        let place = self.log.len();
+        match &entry {
+            Entry::Block(block) => drop(self.blocks.entry(block.id()).or_insert((block.clone(), place))),
+            Entry::Final(id, finality) => {
+                if let Some((block, _)) =
+                    self.blocks.get(id).filter(|(block, _)| block.header().parent == self.tip())
+                {
+                    self.finals.push(Final { block: block.clone(), finality: finality.clone(), place });
+                }
+            }
+            Entry::Upgrade(height, finality) => {
+                if let Some(upgraded) = self.finals.get_mut(*height as usize - 1) {
+                    upgraded.finality = Some(finality.clone());
+                }
+            }
+            _ => {}
+        }
+        self.log.push(entry);
+    }
+
+    /// Makes the first `length` entries durable, and returns those that were not yet.
+    pub(super) fn sync(&mut self, length: usize) -> Vec<Entry> {
+        let from = self.synced;
+        self.synced = from.max(length);
+        self.log[from..self.synced].to_vec()
+    }
+
+    /// Of what was not synced, any first part survives: the store cuts a torn record off, with all that follows it.
+    pub(super) fn lose_power(&mut self, rng: &mut impl Rng) -> Vec<Entry> {
+        let survivors = self.sync(rng.random_range(self.synced..=self.log.len()));
+        self.log.truncate(self.synced);
+        self.reindex();
+        survivors
+    }
+
+    pub(super) fn suffer(&mut self, mishap: Mishap, rng: &mut impl Rng) {
+        let length = self.log.len();
+        let reach = if rng.random() { length } else { length.min(20) };
+        let place = length - rng.random_range(reach.min(1)..=reach);
+        match mishap {
+            Mishap::Old => self.log.truncate(place.max(1)),
+            Mishap::Empty => self.log.clear(),
+            Mishap::Damaged => self.log.iter_mut().skip(place).take(1).for_each(|entry| *entry = Entry::Hole),
+        }
+        self.rotten.clear();
+        self.reindex();
+    }
+
+    fn reindex(&mut self) {
+        (self.parts, self.blocks, self.finals) = Default::default();
+        std::mem::take(&mut self.log).into_iter().for_each(|entry| self.push(entry));
+        self.synced = self.log.len();
+    }
+
+    pub(super) fn recover(&self) -> Recovered {
+        let tip = self.tip().slot;
+        let unsettled = self.blocks.values().filter(|(block, _)| block.id().slot > tip);
+        let mut recovered = Recovered {
+            finality: self.finals.last().and_then(|tip| tip.finality.clone()),
+            blocks: unsettled.map(|(block, _)| block.clone()).collect(),
+            ..Recovered::default()
+        };
+        for entry in &self.log {
+            match entry {
+                Entry::Vote(signed) if signed.vote.slot() >= tip => recovered.votes.push(*signed),
+                Entry::Certificate(it) if it.claim.slot() >= tip => recovered.certificates.push(it.clone()),
+                Entry::Leading(slot) => recovered.led = recovered.led.max(*slot),
+                Entry::Fence(slot) => recovered.fence = Some(*slot),
+                Entry::Hole => recovered.fence = None,
+                _ => {}
+            }
+        }
+        recovered
+    }
+
+    pub(super) fn answer(&self, query: Query) -> Answer {
+        match query {
+            Query::Block(id) => {
+                let found = self.finals.iter().find(|it| it.block.id() == id && !self.rotten.contains(&id));
+                found.map_or(Answer::Missing, |it| Answer::Block(it.block.clone()))
+            }
+            Query::Proofs { from, .. } => {
+                let heights = (from..from.saturating_add(PROOFS_PER_QUERY as Height))
+                    .filter_map(|it| self.final_at(it));
+                Answer::Proofs(heights.filter_map(|it| it.finality.clone()).collect())
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Does for a simulated validator what the node does for a real one: feeds it events and carries out its commands.
+
+use std::rc::Rc;
+
+use rand::Rng;
+use tidewater_chain::ValidatorId;
+use tidewater_validator::{Command, Event, MAX_MESSAGE_BYTES, Message, Recipients};
+
+use super::faults::HostId;
+use super::host::Input;
+use super::oracle::{Stop, Verdict, require};
+use super::world::{Happening, World};
+use super::{MS, Micros, trace};
+
+/// The runs of datagrams that a paused validator's socket holds.
+const SOCKET_RUNS: usize = 300;
+
+impl World<'_> {
+    pub(super) fn deliver(&mut self, index: HostId, input: Input) -> Verdict {
+        let host = &mut self.hosts[index];
+        let Some(process) = &mut host.process else { return Ok(()) };
+        if self.now < host.paused_until {
+            if process.backlog.len() < SOCKET_RUNS || !matches!(input, Input::Datagrams { .. }) {
+                process.backlog.push(input);
+            }
+            return Ok(());
+        }
+        match input {
+            Input::Datagrams { from, messages, spared } => {
+                messages.iter().try_for_each(|message| self.receive(index, from, message, spared))
+            }
+            Input::Synced { sync, entries } => {
+                for entry in host.disk.sync(entries).iter().filter(|_| host.honest) {
+                    self.oracle.on_durable(self.now, host.id, entry, &host.disk)?;
+                }
+                self.handle(index, Event::Synced(sync))
+            }
+            Input::Event(event) => self.handle(index, *event),
+        }
+    }
+
+    fn receive(&mut self, index: HostId, from: ValidatorId, message: &Message, spared: bool) -> Verdict {
+        let (arrives, straggles) = if spared { (true, None) } else { self.network.fate(&mut self.rng) };
+        if let Some(delay) = straggles {
+            let input = Input::Datagrams { from, messages: Rc::new([message.clone()]), spared: true };
+            self.agenda.add(self.late(self.now, delay), Happening::Input(index, None, input));
+        }
+        let host = &self.hosts[index];
+        if !arrives || host.process.is_none() {
+            return Ok(());
+        }
+        if host.honest {
+            self.oracle.on_delivery(host.id, from, message);
+        }
+        self.handle(index, Event::Message { from, message: message.clone() })
+    }
+
+    /// `due` with a fault's `delay`, which ends with the healing.
+    fn late(&self, due: Micros, delay: Micros) -> Micros {
+        (due + delay).min(self.plan.heal_at).max(due)
+    }
+
+    pub(super) fn handle(&mut self, index: HostId, event: Event) -> Verdict {
+        if let Some(line) = self.tracing.then(|| trace::event(&event)).flatten() {
+            self.trace(format_args!("{index} <- {line}"));
+        }
+        let (mut commands, clock) = (std::mem::take(&mut self.commands), self.hosts[index].clock(self.now));
+        if let Some(process) = &mut self.hosts[index].process {
+            process.machine.handle(clock, event, &mut commands);
+        }
+        for command in commands.drain(..) {
+            let Some(process) = &mut self.hosts[index].process else { break };
+            let counts = matches!(command, Command::Write(_) | Command::Sync(_) | Command::Send { .. });
+            match &mut process.crash_after_commands {
+                Some(0) => self.crash(index)?,
+                Some(left) => {
+                    *left -= u32::from(counts);
+                    self.execute(index, command)?;
+                }
+                None => self.execute(index, command)?,
+            }
+        }
+        self.commands = commands;
+        self.ticks[index] = self.hosts[index].next_tick();
+        Ok(())
+    }
+
+    fn execute(&mut self, index: HostId, command: Command) -> Verdict {
+        if let Some(line) = self.tracing.then(|| trace::command(&command)).flatten() {
+            self.trace(format_args!("{index} {line}"));
+        }
+        let host = &mut self.hosts[index];
+        match command {
+            Command::Send { to: Recipients::One(to), messages, .. } => self.send(index, &[to], messages)?,
+            Command::Send { to: Recipients::Many(to), messages, .. } => self.send(index, &to, messages)?,
+            Command::Run(job) => {
+                let outcome = self.workers.run(job, &*self.cluster.verifier, self.plan.real_decoding)?;
+                self.answer(index, Event::Done(outcome));
+            }
+            Command::Write(record) => {
+                let misuse = |what| Stop::Violation("log", format!("host {index} writes {what}"));
+                host.disk.append(record).map_err(misuse)?;
+            }
+            Command::Sync(sync) => {
+                let (input, life) = (Input::Synced { sync, entries: host.disk.len() }, host.life);
+                let done_at = self.work(index);
+                if let Some(process) = &mut self.hosts[index].process {
+                    process.disk_busy_until = process.disk_busy_until.max(done_at);
+                    self.agenda.add(process.disk_busy_until, Happening::Input(index, Some(life), input));
+                }
+            }
+            Command::Load(query) => {
+                let answer = host.disk.answer(query);
+                self.answer(index, Event::Loaded { query, answer });
+            }
+            _ if !host.honest => {}
+            Command::Admitted { ticket, verdicts } => {
+                let batch = host.process.as_ref().and_then(|process| process.submitted.get(ticket as usize));
+                let batch = batch.ok_or_else(|| Stop::Violation("answers", format!("no ticket {ticket}")))?;
+                self.oracle.on_admitted(host.id, batch, &verdicts)?;
+            }
+            other => self.oracle.on_command(self.now, host.id, &other)?,
+        }
+        Ok(())
+    }
+
+    /// When a job, a read or a sync that starts now is done.
+    fn work(&mut self, index: HostId) -> Micros {
+        let (usual, slowness) = (self.rng.random_range(20..4 * MS), self.hosts[index].slowness);
+        let delay = if slowness > 0 { self.rng.random_range(0..slowness) } else { 0 };
+        self.late(self.now + usual, delay)
+    }
+
+    fn answer(&mut self, index: HostId, event: Event) {
+        let (done_at, life) = (self.work(index), self.hosts[index].life);
+        self.agenda.add(done_at, Happening::Input(index, Some(life), Input::Event(Box::new(event))));
+    }
+
+    fn send(&mut self, index: HostId, to: &[ValidatorId], messages: Vec<Message>) -> Verdict {
+        let host = &self.hosts[index];
+        for message in &messages {
+            let bytes = message.encode();
+            require!(bytes.len() <= MAX_MESSAGE_BYTES, "datagrams", "{} bytes: {message:?}", bytes.len());
+            require!(Message::decode(bytes).as_ref() == Some(message), "datagrams", "garbled: {message:?}");
+            if let Some(validator) = host.validator().filter(|_| host.honest) {
+                self.oracle.on_send(validator, to, message)?;
+            }
+        }
+        let (from, messages) = (host.id, Rc::<[_]>::from(messages));
+        for receiver in 0..self.hosts.len() {
+            let id = self.hosts[receiver].id;
+            if id != from
+                && to.contains(&id)
+                && let Some((wire, delay)) = self.network.transit(index, receiver, &mut self.rng)
+            {
+                let input = Input::Datagrams { from, messages: messages.clone(), spared: false };
+                self.agenda.add(self.late(self.now + wire, delay), Happening::Input(receiver, None, input));
+            }
+        }
+        Ok(())
+    }
+}

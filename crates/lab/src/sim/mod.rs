@@ -1,0 +1,149 @@
+//! The real validator under simulated time, network and disks. `docs/simulator.md` says what it does and checks.
+//!
+//! A seed draws a `plan`. The `world` plays it, the `driver` stands in for the node, and the `oracle` watches. Nothing
+//! else goes in, so a seed replays exactly.
+
+mod agenda;
+mod clients;
+mod cluster;
+mod crypto;
+mod disk;
+mod driver;
+mod faults;
+mod host;
+mod network;
+mod oracle;
+mod paths;
+mod plan;
+#[cfg(test)]
+mod tests;
+mod trace;
+mod workers;
+mod world;
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use cluster::Cluster;
+use oracle::{Stop, Verdict};
+use paths::Paths;
+use plan::Plan;
+use world::World;
+
+/// True time, or a length of it.
+type Micros = u64;
+const MS: Micros = 1_000;
+const SECOND: Micros = 1_000 * MS;
+
+/// Which seeds to run.
+#[derive(Debug, Clone, clap::Args)]
+pub struct Options {
+    /// The seeds from FROM up to but not including TO
+    #[arg(long, value_name = "FROM..TO", value_parser = parse_seeds)]
+    pub seeds: Range<u64>,
+    /// How many run at once [default: one on each core]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+    /// Print each seed's plan and all that happens in it
+    #[arg(long)]
+    pub trace: bool,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
+    let seeds = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    seeds.filter(|seeds| !seeds.is_empty()).ok_or("give FROM..TO with FROM below TO, such as 0..1000")
+}
+
+/// What came of some seeds.
+#[derive(Debug, Default, PartialEq, Eq)]
+struct Summary {
+    paths: Paths,
+    simulated: Micros,
+    /// For each check, how many seeds failed it.
+    failures: BTreeMap<&'static str, u64>,
+}
+
+impl Summary {
+    fn add(&mut self, other: &Self) {
+        self.paths.add(&other.paths);
+        self.simulated += other.simulated;
+        other.failures.iter().for_each(|(check, seeds)| *self.failures.entry(check).or_default() += seeds);
+    }
+}
+
+thread_local! {
+    /// For a panic to name.
+    static RUNNING: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+fn replay_command(seed: u64) -> String {
+    format!("replay with: tidewater-lab sim --seeds {seed}..{} --trace", seed + 1)
+}
+
+fn play(plan: &Plan, tracing: bool) -> (Verdict, Summary) {
+    let cluster = Cluster::new(plan);
+    let mut world = World::new(plan, &cluster, tracing);
+    let leaders: Vec<_> = (0..32).map(|window| cluster.chain.leader(4 * window)).collect();
+    world.trace(format_args!("{plan:?}\nleaders by window: {leaders:?}"));
+    let verdict = world.run_until(Micros::MAX);
+    (verdict, Summary { paths: world.oracle.paths, simulated: world.now, failures: BTreeMap::new() })
+}
+
+fn play_seed(seed: u64, tracing: bool) -> Summary {
+    RUNNING.set(Some(seed));
+    let (verdict, mut summary) = play(&Plan::draw(seed), tracing);
+    match verdict {
+        Ok(()) => {}
+        Err(Stop::BeyondPromises) => summary.paths.reach("ended early: too much stake forgot its votes"),
+        Err(Stop::Violation(check, detail)) => {
+            let at_ms = summary.simulated / MS;
+            println!("seed {seed} fails \"{check}\" at {at_ms} ms: {detail}\n  {}", replay_command(seed));
+            summary.failures.insert(check, 1);
+        }
+    }
+    summary
+}
+
+fn play_seeds(seeds: Range<u64>, threads: usize, tracing: bool) -> Summary {
+    let (next, total) = (AtomicU64::new(seeds.start), parking_lot::Mutex::new(Summary::default()));
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
+        {
+            let summary = play_seed(seed, tracing);
+            total.lock().add(&summary);
+            let done = seed - seeds.start;
+            if done > 0 && done.is_multiple_of(10_000) {
+                eprintln!("{done} of {} seeds", seeds.end - seeds.start);
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    total.into_inner()
+}
+
+/// Runs the seeds and prints what they reached. Says whether all were safe, and live once healed.
+pub fn run(options: &Options) -> bool {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        RUNNING.get().inspect(|&seed| println!("seed {seed} panics\n  {}", replay_command(seed)));
+    }));
+    let threads =
+        options.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    let started = Instant::now();
+    let summary = play_seeds(options.seeds.clone(), if options.trace { 1 } else { threads }, options.trace);
+    println!("{}", summary.paths);
+    summary.failures.iter().for_each(|(check, seeds)| println!("{seeds} seeds fail \"{check}\""));
+    println!(
+        "{} seeds, {} failed: {} simulated seconds in {:.1?}",
+        options.seeds.end - options.seeds.start,
+        summary.failures.values().sum::<u64>(),
+        summary.simulated / SECOND,
+        started.elapsed(),
+    );
+    summary.failures.is_empty()
+}

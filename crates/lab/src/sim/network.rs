@@ -1,0 +1,63 @@
+//! How long a datagram takes, and whether it arrives.
+
+use rand::Rng;
+
+use super::faults::HostId;
+use super::{MS, Micros};
+
+/// What the network does to datagrams, beyond the time on the wire.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Weather {
+    pub(super) loss_percent: u32,
+    pub(super) duplicate_percent: u32,
+    /// Single datagrams that fall behind.
+    pub(super) reorder_percent: u32,
+    /// Whole runs that do.
+    pub(super) slow_links_percent: u32,
+    pub(super) longest_delay: Micros,
+}
+
+pub(super) struct Network {
+    /// Hosts lie on a line, in microseconds.
+    places: Vec<Micros>,
+    pub(super) cuts: Vec<u64>,
+    pub(super) weather: Weather,
+}
+
+fn happens(percent: u32, rng: &mut impl Rng) -> bool {
+    percent > 0 && rng.random_ratio(percent, 100)
+}
+
+impl Network {
+    pub(super) fn new(hosts: usize, diameter: Micros, rng: &mut impl Rng) -> Self {
+        let places = (0..hosts).map(|_| rng.random_range(0..=diameter)).collect();
+        Self { places, cuts: vec![0; hosts], weather: Weather::default() }
+    }
+
+    pub(super) fn heal(&mut self) {
+        self.cuts.fill(0);
+        self.weather = Weather::default();
+    }
+
+    /// The time on the wire and the time lost to the weather, unless a partition is in the way.
+    pub(super) fn transit(&self, from: HostId, to: HostId, rng: &mut impl Rng) -> Option<(Micros, Micros)> {
+        let wire = self.places[from].abs_diff(self.places[to]) + rng.random_range(50..2 * MS);
+        let delay = if happens(self.weather.slow_links_percent, rng) { self.delay(rng) } else { 0 };
+        (self.cuts[from] >> to & 1 == 0).then_some((wire, delay))
+    }
+
+    /// Whether a datagram arrives with its run, and after what further delay it, or a copy, arrives alone.
+    pub(super) fn fate(&self, rng: &mut impl Rng) -> (bool, Option<Micros>) {
+        if happens(self.weather.loss_percent, rng) {
+            (false, None)
+        } else if happens(self.weather.reorder_percent, rng) {
+            (false, Some(self.delay(rng)))
+        } else {
+            (true, happens(self.weather.duplicate_percent, rng).then(|| self.delay(rng)))
+        }
+    }
+
+    fn delay(&self, rng: &mut impl Rng) -> Micros {
+        rng.random_range(0..=self.weather.longest_delay)
+    }
+}

@@ -1,0 +1,126 @@
+//! The one final chain, replayed in a ledger of our own: promises 1, 2, 3, 6 and 7, and the answers to clients.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewater_chain::{
+    Address, Batch, Block, BlockId, Height, MAX_VALIDITY_BLOCKS, Transfer, TransferId, ValidatorId,
+};
+use tidewater_validator::{Admission, Validator};
+
+use super::{Verdict, require};
+use crate::sim::cluster::Cluster;
+use crate::sim::disk::Disk;
+
+pub(super) struct History {
+    /// By height, from genesis: each final block, and the balances after it.
+    chain: Vec<(BlockId, BTreeMap<Address, u64>)>,
+    /// All that an account with money has ever signed.
+    issued: BTreeMap<TransferId, Transfer>,
+    paid_at: BTreeMap<TransferId, Height>,
+}
+
+impl History {
+    pub(super) fn new(cluster: &Cluster) -> Self {
+        let balances = cluster.allocations.iter().map(|it| (it.address, it.balance)).collect();
+        let chain = vec![(cluster.chain.genesis_block(), balances)];
+        Self { chain, issued: BTreeMap::new(), paid_at: BTreeMap::new() }
+    }
+
+    pub(super) fn height(&self) -> Height {
+        self.chain.len() as Height - 1
+    }
+
+    pub(super) fn on_issued(&mut self, batch: &Batch) {
+        self.issued.extend(batch.iter().map(|(id, transfer)| (*id, *transfer)));
+    }
+
+    pub(super) fn on_final(&mut self, block: &Arc<Block>) -> Verdict {
+        let (id, header) = (block.id(), block.header());
+        if let Some((known, _)) = self.chain.get(header.height as usize) {
+            require!(
+                *known == id,
+                "one chain",
+                "{known:?} and {id:?} are both final at height {}",
+                header.height
+            );
+            return Ok(());
+        }
+        let (tip, mut balances) = self.chain.last().cloned().expect("genesis is there");
+        require!(
+            header.parent == tip && id.slot > tip.slot,
+            "one chain",
+            "{header:?} is final after {tip:?}"
+        );
+        for (id, transfer) in block.body().ids().iter().zip(block.body().transfers()) {
+            self.pay(id, transfer, header.height, &mut balances)?;
+        }
+        self.chain.push((id, balances));
+        Ok(())
+    }
+
+    fn pay(
+        &mut self,
+        id: &TransferId,
+        transfer: &Transfer,
+        height: Height,
+        balances: &mut BTreeMap<Address, u64>,
+    ) -> Verdict {
+        let payment = &transfer.payment;
+        require!(self.issued.get(id) == Some(transfer), "money", "no client signed {transfer:?}");
+        require!(self.paid_at.insert(*id, height).is_none(), "money", "{id} is paid twice");
+        let timely = (height..height + MAX_VALIDITY_BLOCKS).contains(&payment.expires);
+        require!(timely, "money", "{payment:?} is paid at height {height}");
+        let funds = balances.entry(payment.sender).or_default();
+        require!((1..=*funds).contains(&payment.amount), "money", "{payment:?} is paid out of {funds}");
+        *funds -= payment.amount;
+        *balances.entry(payment.receiver).or_default() += payment.amount;
+        Ok(())
+    }
+
+    fn is_paid_by(&self, id: &TransferId, height: Height) -> bool {
+        self.paid_at.get(id).is_some_and(|&at| at <= height)
+    }
+
+    /// `height` is that of the last final block that the validator has announced.
+    pub(super) fn check_expired(&self, id: &TransferId, height: Height) -> Verdict {
+        let over = self.issued.get(id).is_some_and(|transfer| transfer.payment.expires <= height);
+        require!(
+            over && !self.paid_at.contains_key(id),
+            "answers",
+            "{id} is called expired at height {height}"
+        );
+        Ok(())
+    }
+
+    pub(super) fn check_admission(&self, id: &TransferId, verdict: Admission, height: Height) -> Verdict {
+        let payment = self.issued[id].payment;
+        let settled_by = |height| self.is_paid_by(id, height) || payment.expires <= height;
+        let right = match verdict {
+            Admission::Pending => !settled_by(height) && payment.amount > 0,
+            Admission::Settled { height: by } => by <= height && settled_by(by),
+            Admission::TooEarly => payment.expires > height + MAX_VALIDITY_BLOCKS,
+            Admission::ZeroAmount => payment.amount == 0,
+            Admission::InsufficientFunds | Admission::Busy { .. } | Admission::CatchingUp => true,
+        };
+        require!(right, "answers", "{payment:?} is answered {verdict:?} at height {height}");
+        Ok(())
+    }
+
+    pub(super) fn check_balances(&self, validator: &Validator) -> Verdict {
+        let (id, ledger) = (validator.id(), validator.ledger());
+        for (address, &balance) in &self.chain[ledger.tip().height as usize].1 {
+            let theirs = ledger.balance(address);
+            require!(theirs == balance, "money", "{id} gives {address} {theirs} for {balance}");
+        }
+        Ok(())
+    }
+
+    /// The disk's blocks were joined from their parts and checked against their headers as they were written.
+    pub(super) fn check_archive(&self, id: ValidatorId, disk: &Disk, height: Height) -> Verdict {
+        let stored = disk.finals().iter().map(|it| it.block.id());
+        let whole = stored.eq(self.chain[1..=height as usize].iter().map(|(block, _)| *block));
+        require!(whole, "rebuildable", "the disk of {id} does not hold the chain up to height {height}");
+        Ok(())
+    }
+}

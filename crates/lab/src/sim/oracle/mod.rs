@@ -1,0 +1,310 @@
+//! Watches honest validators from outside, and stops the run at the first broken promise.
+//!
+//! It sees what they write, send and answer, and keeps its own chain, ledger and tallies. It shares no logic with them.
+
+mod ballots;
+mod conduct;
+mod history;
+mod memory;
+mod progress;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewater_chain::{Batch, Block, FinalityProof, Height, Recovered, TransferId, ValidatorId};
+use tidewater_validator::{Admission, Command, Counter, Message, Note, Validator};
+
+use super::Micros;
+use super::cluster::{Cluster, RICH_ACCOUNTS};
+use super::disk::{Disk, Entry, Mishap};
+use super::paths::Paths;
+use super::plan::Plan;
+use ballots::Ballots;
+use conduct::Conduct;
+use history::History;
+use memory::Memory;
+use progress::Progress;
+
+/// Why a run ended early.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Stop {
+    /// The check that failed, and how.
+    Violation(&'static str, String),
+    /// Validators that forgot their votes have brought the Byzantine stake to a fifth, so nothing is promised.
+    BeyondPromises,
+}
+
+pub(super) type Verdict<T = ()> = Result<T, Stop>;
+
+/// Fails the named check unless the condition holds.
+macro_rules! require {
+    ($holds:expr, $check:literal, $($detail:tt)+) => {
+        if !$holds {
+            return Err($crate::sim::oracle::Stop::Violation($check, format!($($detail)+)));
+        }
+    };
+}
+pub(super) use require;
+
+/// What one life of a validator has told its clients.
+#[derive(Default)]
+struct Desk {
+    /// Of its last final block.
+    height: Height,
+    /// How far it must catch up before it answers.
+    floor: Height,
+    /// Taken in, and sure to be paid for.
+    pending: BTreeSet<TransferId>,
+}
+
+pub(super) struct Oracle<'a> {
+    plan: &'a Plan,
+    cluster: &'a Cluster,
+    pub(super) paths: Paths,
+    history: History,
+    ballots: Ballots<'a>,
+    conduct: Conduct,
+    memory: Memory<'a>,
+    progress: Progress<'a>,
+    desks: Vec<Desk>,
+}
+
+impl<'a> Oracle<'a> {
+    pub(super) fn new(plan: &'a Plan, cluster: &'a Cluster) -> Self {
+        Self {
+            plan,
+            cluster,
+            paths: Paths::default(),
+            history: History::new(cluster),
+            ballots: Ballots::new(plan),
+            conduct: Conduct::new(cluster.chain.clone(), plan.stakes.len()),
+            memory: Memory::new(plan),
+            progress: Progress::new(plan, cluster.chain.clone()),
+            desks: plan.stakes.iter().map(|_| Desk::default()).collect(),
+        }
+    }
+
+    pub(super) fn height(&self) -> Height {
+        self.history.height()
+    }
+
+    pub(super) fn on_issued(&mut self, batch: &Batch) {
+        self.history.on_issued(batch);
+    }
+
+    /// `others` are the disks of the honest validators besides it.
+    pub(super) fn on_start<'d>(
+        &mut self,
+        now: Micros,
+        validator: &Validator,
+        (recovered, mishap): (&Recovered, Option<Mishap>),
+        others: impl Iterator<Item = (ValidatorId, &'d Disk)>,
+    ) {
+        let (id, tip) = (validator.id(), validator.ledger().tip());
+        // Any 40% of the stake includes one of those whose answers it must wait for.
+        let reliable = others.filter(|(other, _)| !self.plan.forgetful.contains(other));
+        let mut heights: Vec<_> = reliable.map(|(other, disk)| (disk.durable_height(), other)).collect();
+        heights.sort_unstable();
+        let mut stake = 0;
+        let floor = heights.iter().rev().find(|(_, other)| {
+            stake += self.plan.stake_of([other]);
+            stake > self.plan.under(40)
+        });
+        let floor = floor.map_or(0, |(height, _)| *height);
+        self.desks[usize::from(id)] = Desk { height: tip.height, floor, pending: BTreeSet::new() };
+        self.conduct.on_start(id, recovered.led);
+        self.memory.on_start(id, mishap, tip.slot, recovered, self.ballots.cast_by(id));
+        self.progress.on_start(now, id, tip.slot, recovered);
+    }
+
+    pub(super) fn on_crash(&mut self, id: ValidatorId) {
+        self.desks[usize::from(id)].pending.clear();
+        self.progress.on_crash(id);
+    }
+
+    /// A vote counts as cast from the moment that it is durable.
+    pub(super) fn on_durable(&mut self, now: Micros, id: ValidatorId, entry: &Entry, disk: &Disk) -> Verdict {
+        match entry {
+            Entry::Vote(signed) => {
+                self.paths.on_vote(signed.vote);
+                self.progress.on_vote(now, signed.vote);
+                let verdict = self.ballots.cast(now, id, signed.vote, disk, self.memory.suspect_stake());
+                self.unless_excused(id, verdict)?;
+            }
+            Entry::Leading(slot) => self.conduct.on_leading(id, *slot),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_delivery(&mut self, to: ValidatorId, from: ValidatorId, message: &Message) {
+        self.memory.on_delivery(to, from, message);
+    }
+
+    pub(super) fn on_send(
+        &mut self,
+        validator: &Validator,
+        to: &[ValidatorId],
+        message: &Message,
+    ) -> Verdict {
+        let id = validator.id();
+        self.memory.on_send(validator, to, message);
+        match message {
+            Message::Votes(votes) => votes.iter().try_for_each(|it| self.ballots.check_durable(id, it.vote)),
+            Message::Certificate(certificate) => self.ballots.check_certificate(certificate),
+            _ => {
+                let verdict = self.conduct.on_send(id, message);
+                self.unless_excused(id, verdict)
+            }
+        }
+    }
+
+    /// Sees any command that neither writes nor sends.
+    pub(super) fn on_command(&mut self, now: Micros, id: ValidatorId, command: &Command) -> Verdict {
+        match command {
+            Command::Final { block, proof } => self.on_final(now, id, block, proof),
+            Command::Expired(ids) => ids.iter().try_for_each(|transfer| {
+                let desk = &mut self.desks[usize::from(id)];
+                desk.pending.remove(transfer);
+                self.paths.reach("transfer: expired");
+                self.history.check_expired(transfer, desk.height)
+            }),
+            Command::Note(note) => self.on_note(now, id, note),
+            _ => Ok(()),
+        }
+    }
+
+    fn on_note(&mut self, now: Micros, id: ValidatorId, note: &Note) -> Verdict {
+        match note {
+            Note::Phase(phase) => self.progress.on_phase(now, id, *phase),
+            Note::Certified(certificate) => {
+                self.ballots.check_certificate(certificate)?;
+                let verdict = self.ballots.on_certified(certificate.claim, &mut self.paths);
+                self.unless_outnumbered(verdict)?;
+                self.progress.on_certified(now, id, certificate.claim)?;
+            }
+            Note::Culprit(culprit) => {
+                let lies = self.plan.lie.is_some() && self.plan.byzantine.contains(culprit);
+                require!(lies, "no honest culprit", "{id} blames {culprit}");
+                self.paths.reach("liar: blamed");
+            }
+            Note::Count(counter, _) => {
+                self.paths.reach(counter.name());
+                if matches!(counter, Counter::Fenced | Counter::ResumedFromLog) {
+                    self.check_caught_up(id, "votes")?;
+                    self.memory.on_voting(id, *counter == Counter::ResumedFromLog)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn on_final(
+        &mut self,
+        now: Micros,
+        id: ValidatorId,
+        block: &Arc<Block>,
+        proof: &FinalityProof,
+    ) -> Verdict {
+        let (header, desk) = (block.header(), &mut self.desks[usize::from(id)]);
+        desk.height += 1;
+        require!(
+            header.height == desk.height,
+            "in order",
+            "{id} announces {header:?} at height {}",
+            desk.height
+        );
+        desk.pending.retain(|transfer| !block.body().ids().contains(transfer));
+        let proven = proof.verify(&*self.cluster.verifier);
+        require!(
+            proven == Ok(block.id()),
+            "proof",
+            "{id} proves {:?} with {proof:?}: {proven:?}",
+            block.id()
+        );
+        proof.finality.certificates().into_iter().try_for_each(|it| self.ballots.check_certificate(it))?;
+        self.paths.on_final(proof);
+        let is_news = header.height > self.history.height();
+        let verdict = self.history.on_final(block);
+        self.unless_outnumbered(verdict)?;
+        self.progress.on_final(now, id, header, is_news)
+    }
+
+    pub(super) fn on_admitted(&mut self, id: ValidatorId, batch: &Batch, verdicts: &[Admission]) -> Verdict {
+        require!(verdicts.len() == batch.ids().len(), "answers", "{id} gives {} verdicts", verdicts.len());
+        for ((transfer_id, transfer), &verdict) in batch.iter().zip(verdicts) {
+            if verdict != Admission::CatchingUp {
+                self.check_caught_up(id, "answers")?;
+            }
+            let desk = &mut self.desks[usize::from(id)];
+            self.history.check_admission(transfer_id, verdict, desk.height)?;
+            let is_rich =
+                |sender| self.cluster.allocations[..RICH_ACCOUNTS].iter().any(|it| it.address == sender);
+            if verdict == Admission::Pending && is_rich(transfer.payment.sender) {
+                desk.pending.insert(*transfer_id);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_caught_up(&self, id: ValidatorId, act: &str) -> Verdict {
+        let Desk { height, floor, .. } = self.desks[usize::from(id)];
+        require!(
+            height >= floor,
+            "catches up first",
+            "{id} {act} at height {height}, but started after {floor}"
+        );
+        Ok(())
+    }
+
+    /// Looks over the running honest validators, and says whether the run has shown all that it must.
+    pub(super) fn review(&mut self, now: Micros, running: &[(&Validator, &Disk)]) -> Verdict<bool> {
+        for (validator, _) in running {
+            self.history.check_balances(validator)?;
+            self.progress.check_bounded(validator)?;
+        }
+        let owed = |&(validator, disk): &(&Validator, &Disk)| {
+            let (id, pending) = (validator.id(), &self.desks[usize::from(validator.id())].pending);
+            let transfer =
+                pending.first().map(|transfer| format!("{id} still has transfer {transfer} pending"));
+            transfer.or_else(|| disk.rotten.first().map(|block| format!("{id} has not mended {block:?}")))
+        };
+        if !self.progress.review(now, running.iter().find_map(owed))? {
+            return Ok(false);
+        }
+        for &(validator, disk) in running {
+            let id = validator.id();
+            self.history.check_archive(id, disk, validator.ledger().tip().height)?;
+            self.ballots.check_one_round(id, disk, self.progress.steady_for(id)..now)?;
+        }
+        Ok(true)
+    }
+
+    /// A validator that forgot its votes, in a way that the promises leave out, counts as Byzantine.
+    fn unless_excused(&self, id: ValidatorId, verdict: Verdict) -> Verdict {
+        match verdict {
+            Err(Stop::Violation("no conflict", _)) if self.memory.is_excused(id) => {
+                // With it among the liars, the absent may be too many for the chain to move.
+                let absent = self.plan.stake_of(self.plan.forgetful.iter().chain(&self.plan.doomed));
+                let within = absent + self.plan.stake_of(&self.plan.byzantine) <= self.plan.under(20);
+                if within { Ok(()) } else { Err(Stop::BeyondPromises) }
+            }
+            other => other,
+        }
+    }
+
+    fn unless_outnumbered(&self, verdict: Verdict) -> Verdict {
+        let byzantine = self.plan.stake_of(&self.plan.byzantine);
+        match verdict {
+            // The plan is out to find a fork, and these only herald it.
+            Err(Stop::Violation("certificates agree", _)) if byzantine > self.plan.under(20) => Ok(()),
+            Err(_)
+                if byzantine <= self.plan.under(20) && self.memory.suspect_stake() > self.plan.under(20) =>
+            {
+                Err(Stop::BeyondPromises)
+            }
+            other => other,
+        }
+    }
+}

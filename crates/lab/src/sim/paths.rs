@@ -1,0 +1,82 @@
+//! How often each path through the protocol was reached. A check says nothing of a path that no seed takes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use tidewater_chain::{Claim, Finality, FinalityProof, Vote};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+struct Reached {
+    times: u64,
+    seeds: u64,
+}
+
+/// Counts for one seed, or for many.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Paths(BTreeMap<&'static str, Reached>);
+
+impl Paths {
+    pub(super) fn reach(&mut self, path: &'static str) {
+        self.0.entry(path).or_insert(Reached { times: 0, seeds: 1 }).times += 1;
+    }
+
+    pub(super) fn add(&mut self, other: &Self) {
+        for (path, more) in &other.0 {
+            let reached = self.0.entry(path).or_default();
+            *reached = Reached { times: reached.times + more.times, seeds: reached.seeds + more.seeds };
+        }
+    }
+
+    pub(super) fn on_vote(&mut self, vote: Vote) {
+        self.reach(match vote {
+            Vote::Notar(_) => "vote: notar",
+            Vote::NotarFallback(_) => "vote: notar-fallback",
+            Vote::Skip(_) => "vote: skip",
+            Vote::SkipFallback(_) => "vote: skip-fallback",
+            Vote::Final(_) => "vote: final",
+        });
+    }
+
+    /// `claim` is new among the slot's `claims`.
+    pub(super) fn on_certified(&mut self, claim: Claim, claims: &BTreeSet<Claim>) {
+        self.reach(match claim {
+            Claim::FastFinal(_) => "certificate: fast-final",
+            Claim::Notar(_) => "certificate: notar",
+            Claim::NotarFallback(_) => "certificate: notar-fallback",
+            Claim::Skip(_) => "certificate: skip",
+            Claim::Final(_) => "certificate: final",
+        });
+        let block = |claim: &Claim| if let Vote::Notar(block) = claim.vote() { Some(block) } else { None };
+        let earlier: BTreeSet<_> = claims.iter().filter(|&&other| other != claim).filter_map(block).collect();
+        let completes_pair = match claim {
+            Claim::Skip(_) => !earlier.is_empty(),
+            _ => block(&claim).is_some() && earlier.is_empty() && claims.contains(&Claim::Skip(claim.slot())),
+        };
+        if completes_pair {
+            self.reach("slot: certified both as skipped and with a block");
+        }
+        if earlier.len() == 1 && block(&claim).is_some_and(|block| !earlier.contains(&block)) {
+            self.reach("slot: certified with two blocks");
+        }
+    }
+
+    pub(super) fn on_final(&mut self, proof: &FinalityProof) {
+        self.reach(match proof.finality {
+            _ if !proof.descendants.is_empty() => "final: through a descendant",
+            Finality::OneRound(_) => "final: in one round",
+            Finality::TwoRounds { .. } => "final: in two rounds",
+        });
+    }
+
+    #[cfg(test)]
+    pub(super) fn has(&self, path: &str) -> bool {
+        self.0.contains_key(path)
+    }
+}
+
+impl fmt::Display for Paths {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:<52}{:>9}{:>13}", "path", "seeds", "times")?;
+        self.0.iter().try_for_each(|(path, it)| writeln!(f, "{path:<52}{:>9}{:>13}", it.seeds, it.times))
+    }
+}

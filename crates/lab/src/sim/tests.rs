@@ -1,0 +1,79 @@
+use tidewater_chain::{Stake, Vote};
+
+use super::faults::Fault;
+use super::*;
+use crate::liars::Lie;
+
+fn with_liars(seed: u64, lie: Lie, liars: &[Stake], honest: &[Stake]) -> Plan {
+    let byzantine = (0..liars.len() as u16).collect();
+    Plan { lie: Some(lie), byzantine, heal_at: 6 * SECOND, ..Plan::calm(seed, [liars, honest].concat()) }
+}
+
+/// A plan in which the liars lead the second window.
+fn led_by_liars(plan: impl Fn(u64) -> Plan) -> Plan {
+    let leads = |plan: &Plan| plan.byzantine.contains(&Cluster::new(plan).chain.leader(5));
+    (0..).map(plan).find(leads).unwrap()
+}
+
+#[test]
+fn the_first_seeds_are_safe_and_live() {
+    assert_eq!(play_seeds(0..24, 2, false).failures, BTreeMap::new());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(play_seeds(24..27, 1, false), play_seeds(24..27, 2, false));
+}
+
+#[test]
+fn no_lie_breaks_a_promise() {
+    for &lie in Lie::all() {
+        let plan = led_by_liars(|seed| with_liars(seed, lie, &[10, 9], &[27, 27, 27]));
+        assert_eq!(play(&plan, false).0, Ok(()), "{lie}");
+    }
+}
+
+#[test]
+fn real_signatures_and_real_decoding_work_too() {
+    let plan = led_by_liars(|seed| with_liars(seed, Lie::CancellingSignatures, &[10, 9], &[41, 40]));
+    let plan = Plan { real_signatures: true, real_decoding: true, heal_at: SECOND, ..plan };
+    assert_eq!(play(&plan, false).0, Ok(()));
+}
+
+#[test]
+fn liars_with_well_over_a_fifth_of_the_stake_fork_the_chain() {
+    let (verdict, _) = play(&led_by_liars(|seed| with_liars(seed, Lie::Fork, &[36], &[16; 4])), false);
+    assert!(matches!(verdict, Err(Stop::Violation("one chain", _))), "{verdict:?}");
+}
+
+#[test]
+fn a_repair_storm_is_fetched_by_those_whom_it_starves() {
+    let plan = led_by_liars(|seed| with_liars(seed, Lie::RepairStorm, &[10, 9], &[13, 13, 13, 13, 13, 16]));
+    let (verdict, summary) = play(&plan, false);
+    assert_eq!(verdict, Ok(()));
+    assert!(summary.paths.has("blocks_fetched") && !summary.paths.has("certificate: skip"));
+}
+
+#[test]
+fn example_44_stalls_safely_says_why_and_ends_when_stake_returns() {
+    let (crashed, heal_at) = (1, 15 * SECOND);
+    let faults = vec![
+        (0, Fault::Crash { host: crashed, after_commands: 0 }),
+        (heal_at, Fault::Restart(crashed, None)),
+    ];
+    let plan = led_by_liars(|seed| Plan {
+        faults: faults.clone(),
+        heal_at,
+        ..with_liars(seed, Lie::Example44, &[19], &[20, 16, 15, 15, 15])
+    });
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    assert_eq!(world.run_until(heal_at - SECOND), Ok(()));
+    for host in &world.hosts[2..] {
+        let stall =
+            host.validator().unwrap().status(host.clock(world.now)).stall.expect("the chain is stalled");
+        assert_eq!(stall.slot, 5);
+        assert!(matches!(stall.first_round[..], [(Vote::Notar(_), 31), (Vote::Notar(_), 30)]), "{stall:?}");
+    }
+    assert_eq!(world.run_until(Micros::MAX), Ok(()));
+}

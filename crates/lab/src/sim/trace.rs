@@ -1,0 +1,51 @@
+//! One short line for each thing worth reading in a replay.
+
+use tidewater_chain::{Record, SliceHeader};
+use tidewater_rotor::BlockReply;
+use tidewater_validator::{Command, Counter, Event, Job, Message, Note};
+
+fn slice(header: &SliceHeader) -> String {
+    format!("{}.{}{} {:?}", header.slot, header.index, if header.last { " last" } else { "" }, header.root)
+}
+
+/// Pieces are far too many to show. Their slices show when they are rebuilt.
+fn message(message: &Message) -> Option<String> {
+    Some(match message {
+        Message::Piece(_) | Message::Relay { .. } | Message::RepairedPiece(_) => return None,
+        Message::Ping(_) | Message::Pong(_) | Message::Block(BlockReply::Chunk { .. }) => return None,
+        Message::Votes(votes) => format!("{:?}", Vec::from_iter(votes.iter().map(|signed| signed.vote))),
+        Message::Certificate(certificate) => format!("Certificate({:?})", certificate.claim),
+        Message::Finality(finality) => format!("Finality({:?})", finality.block()),
+        Message::Forward { number, transfers } => format!("Forward({number}, {} transfers)", transfers.len()),
+        other => format!("{other:?}"),
+    })
+}
+
+pub(super) fn event(event: &Event) -> Option<String> {
+    match event {
+        Event::Message { from, message: it } => Some(format!("{from} {}", message(it)?)),
+        Event::Submit { batch, .. } => Some(format!("Submit({:?})", batch.ids())),
+        Event::Damaged(_) => Some(format!("{event:?}")),
+        _ => None,
+    }
+}
+
+pub(super) fn command(command: &Command) -> Option<String> {
+    Some(match command {
+        Command::Run(Job::Rebuild(rebuild)) => format!("rebuilds {}", slice(&rebuild.slice().header)),
+        Command::Run(Job::Encode { slot, index, contents, .. }) => {
+            format!("cuts {slot}.{index} on {:?} with {:?}", contents.parent, contents.batch.ids())
+        }
+        Command::Write(Record::Vote(signed)) => format!("casts {:?}", signed.vote),
+        Command::Write(record @ (Record::Leading(_) | Record::Fence(_))) => format!("writes {record:?}"),
+        Command::Final { block, .. } => format!("FINAL {:?} at height {}", block.id(), block.header().height),
+        Command::Admitted { .. } | Command::Expired(_) => format!("{command:?}"),
+        Command::Note(Note::Certified(certificate)) => format!("certifies {:?}", certificate.claim),
+        Command::Note(Note::Count(Counter::BlockBytes | Counter::LeaderBytes | Counter::RelayBytes, _)) => {
+            return None;
+        }
+        Command::Note(Note::Voted(_) | Note::Rebuilt(_) | Note::Queued(_)) => return None,
+        Command::Note(note) => format!("notes {note:?}"),
+        _ => return None,
+    })
+}

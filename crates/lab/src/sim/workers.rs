@@ -1,0 +1,57 @@
+//! Runs jobs, and saves the decoding of honest leaders' slices, which would be most of a run's cost.
+
+use std::collections::BTreeMap;
+
+use tidewater_chain::{Hash, SignedSlice, Slot, Verifier};
+use tidewater_rotor::{CodedSlice, Contents};
+use tidewater_validator::{Job, Outcome};
+
+use super::oracle::{Verdict, require};
+
+#[derive(Default)]
+pub(super) struct Workers {
+    /// What validators have coded, by slot, index and root.
+    coded: BTreeMap<(Slot, u8, Hash), (CodedSlice, Contents)>,
+    /// What each slice was first rebuilt as.
+    rebuilt: BTreeMap<(Slot, u8, Hash), Option<Contents>>,
+}
+
+fn key(slice: &SignedSlice) -> (Slot, u8, Hash) {
+    (slice.header.slot, slice.header.index, slice.header.root)
+}
+
+impl Workers {
+    /// A liar's own slices are always decoded, each time from the pieces that the validator really got.
+    pub(super) fn run(&mut self, job: Job, verifier: &dyn Verifier, real_decoding: bool) -> Verdict<Outcome> {
+        let encoding = match &job {
+            Job::Rebuild(rebuild) if !real_decoding => {
+                let slice = *rebuild.slice();
+                if let Some((coded, contents)) =
+                    self.coded.get(&key(&slice)).filter(|it| *it.0.slice() == slice)
+                {
+                    return Ok(Outcome::Rebuilt {
+                        slice,
+                        coded: Some(coded.clone()),
+                        contents: Some(contents.clone()),
+                    });
+                }
+                None
+            }
+            Job::Encode { contents, .. } => Some(contents.clone()),
+            _ => None,
+        };
+        let outcome = job.run(verifier);
+        match (&outcome, encoding) {
+            (Outcome::Encoded(coded), Some(contents)) => {
+                self.rebuilt.entry(key(coded.slice())).or_insert_with(|| Some(contents.clone()));
+                self.coded.insert(key(coded.slice()), (coded.clone(), contents));
+            }
+            (Outcome::Rebuilt { slice, contents, .. }, _) => {
+                let first = self.rebuilt.entry(key(slice)).or_insert_with(|| contents.clone());
+                require!(first == contents, "one slice", "{:?} is rebuilt in two ways", slice.header);
+            }
+            _ => {}
+        }
+        Ok(outcome)
+    }
+}
