@@ -147,6 +147,7 @@ impl Validator {
             certified,
             forgotten,
         })));
+        messages.extend(self.rejoin.as_ref().and_then(|rejoin| rejoin.greet(peer)).map(Message::Hello));
         self.effects.send_all(Recipients::One(peer), messages);
     }
 }

@@ -102,11 +102,22 @@ impl Rejoin {
         let stale =
             |peer: &Peer| peer.answered_at.is_none_or(|at| stalled && now >= at + self.timing.silence);
         let to = (0..).zip(&self.peers).filter(|&(id, peer)| id != self.me && stale(peer)).map(|(id, _)| id);
+        Some((self.hello(), to.collect()))
+    }
+
+    /// A hello for `peer`, who has just started and so may have missed ours. Validators that start together then get
+    /// their answers together. One that got them a retry later would find the chain moving, and sit out nine windows.
+    pub(crate) fn greet(&self, peer: ValidatorId) -> Option<Hello> {
+        let Peer { unproven, answered_at } = self.peers[usize::from(peer)];
+        (self.bearings.is_none() && unproven.is_none() && answered_at.is_none()).then(|| self.hello())
+    }
+
+    fn hello(&self) -> Hello {
         let mut votes: Vec<_> = self.log_votes.iter().copied().collect();
         votes.sort_by_key(|vote| std::cmp::Reverse(vote.slot()));
         let from = votes.get(CLAIMS_PER_MESSAGE).map_or(0, |cut| cut.slot() + 1).max(self.log_from);
         votes.retain(|vote| vote.slot() >= from);
-        Some((Hello { nonce: self.nonce, from, votes }, to.collect()))
+        Hello { nonce: self.nonce, from, votes }
     }
 
     pub(crate) fn on_answer(&mut self, peer: ValidatorId, finalized: Slot, certified: Slot) {
