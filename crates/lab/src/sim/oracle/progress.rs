@@ -28,6 +28,8 @@ const FOOTPRINT_PER_SLOT: usize = 10;
 struct Runner {
     voting_since: Option<Micros>,
     height: Height,
+    /// The last window that an earlier life began to lead. It may have signed slices, so this one must not.
+    led: Window,
     /// The first slot that it has no certificate for, since when, and the later ones that it has.
     frontier: Slot,
     frontier_since: Micros,
@@ -73,8 +75,14 @@ impl<'a> Progress<'a> {
 
     pub(super) fn on_start(&mut self, now: Micros, id: ValidatorId, tip: Slot, log: &Recovered) {
         let certified = BTreeSet::new();
-        let mut runner =
-            Runner { voting_since: None, height: 0, frontier: tip + 1, frontier_since: now, certified };
+        let mut runner = Runner {
+            voting_since: None,
+            height: 0,
+            led: Window::of(log.led),
+            frontier: tip + 1,
+            frontier_since: now,
+            certified,
+        };
         log.certificates.iter().for_each(|certificate| runner.pass(certificate.claim));
         self.runners.insert(id, runner);
     }
@@ -148,7 +156,8 @@ impl<'a> Progress<'a> {
         for slot in (header.parent.slot + 1..header.slot).filter(|_| is_news) {
             let leader = self.chain.leader(slot);
             let doubted_at = self.first_skip_at.get(&Window::of(slot)).copied().unwrap_or(now);
-            let excused = doubted_at <= self.steady_for(leader).saturating_add(SETTLING);
+            let excused = doubted_at <= self.steady_for(leader).saturating_add(SETTLING)
+                || self.runners[&leader].led >= Window::of(slot);
             require!(
                 excused,
                 "honest leaders",
