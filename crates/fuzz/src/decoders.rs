@@ -1,0 +1,88 @@
+//! Targets that take one message, line or file. What parses must survive being written and read again, and being checked.
+
+use std::sync::LazyLock;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_api as api;
+use tidewater_chain::{Certificate, Chain, Evidence, FinalityProof, Genesis, Receipt, Transfer, Verifier};
+use tidewater_node::Config;
+use tidewater_rotor::Relays;
+use tidewater_validator::Message;
+
+use crate::seeds;
+
+/// The chain of `docs/vectors.json`, on which the seeds' signatures are good.
+static CHAIN: LazyLock<Chain> =
+    LazyLock::new(|| Chain::from_json(&seeds::genesis()[0]).expect("it is tested"));
+
+/// A datagram between validators. Each has one spelling.
+pub fn message(bytes: &[u8]) -> bool {
+    let message = Message::decode(bytes.to_vec().into());
+    message.inspect(|message| assert_eq!(message.encode(), bytes)).is_some()
+}
+
+/// Any body or stream line that a node or a client reads.
+pub fn json(bytes: &[u8]) -> bool {
+    let chain = &*CHAIN;
+    let parsed = [
+        parse::<Transfer>(bytes).map(|it| chain.check_transfers(&[it])).is_some(),
+        parse::<Certificate>(bytes).map(|it| it.verify(chain)).is_some(),
+        parse::<FinalityProof>(bytes).map(|it| it.verify_slot(bytes.len() as u64 % 16, chain)).is_some(),
+        parse::<Receipt>(bytes).map(|it| it.verify(chain)).is_some(),
+        parse::<Evidence>(bytes).map(|it| it.verify(chain)).is_some(),
+        parse::<api::StreamEvent>(bytes).is_some(),
+        parse::<api::Event>(bytes).is_some(),
+        parse::<api::TransferStatus>(bytes).is_some(),
+        parse::<api::SlotStatus>(bytes).is_some(),
+        parse::<api::FinalBlock>(bytes).is_some(),
+        parse::<api::Account>(bytes).is_some(),
+        parse::<api::Validators>(bytes).is_some(),
+        parse::<api::EvidenceList>(bytes).is_some(),
+        parse::<api::Status>(bytes).is_some(),
+        parse::<api::Health>(bytes).is_some(),
+        parse::<api::Problem>(bytes).is_some(),
+    ];
+    parsed.contains(&true)
+}
+
+fn parse<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let write = |value: &T| serde_json::to_string(value).expect("what was read can be written");
+    let value = serde_json::from_slice(bytes).ok()?;
+    let again = serde_json::from_str(&write(&value)).expect("what was written can be read");
+    assert_eq!(write(&value), write(&again));
+    Some(value)
+}
+
+/// A genesis file, and the arithmetic that a validator does on its stakes.
+pub fn genesis(bytes: &[u8]) -> bool {
+    let Some(Ok(chain)) = parse::<Genesis>(bytes).map(Chain::reopen) else { return false };
+    let (genesis, leader) = (chain.genesis(), chain.leader(u64::MAX));
+    genesis.validators[usize::from(leader)].entry.is_signed();
+    let relays = Relays::new(chain.committee(0), genesis.parameters.relay_cap_percent);
+    assert!(relays.allowance(leader) > 0);
+    true
+}
+
+/// A block in its binary form.
+pub fn frame(bytes: &[u8]) -> bool {
+    let Ok(Some((block, length))) = api::FinalBlock::read_frame(bytes) else { return false };
+    let mut again = Vec::new();
+    api::FinalBlock::write_frame(&block.proof, block.transfers.as_deref(), &mut again);
+    assert_eq!(again, bytes[..length]);
+    let _ = block.proof.verify(&*CHAIN);
+    true
+}
+
+/// A validator's config file.
+pub fn config(bytes: &[u8]) -> bool {
+    let Ok(Ok(config)) = str::from_utf8(bytes).map(Config::parse) else { return false };
+    let text = config.render();
+    assert_eq!(Config::parse(&text).expect("what was written can be read").render(), text);
+    true
+}
+
+/// Anything on a validator's disk.
+pub fn store(bytes: &[u8]) -> bool {
+    tidewater_store::fuzz::decode(bytes) > 0
+}

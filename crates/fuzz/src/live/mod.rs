@@ -1,0 +1,208 @@
+//! A running chain of four validators, one of which does whatever the script says.
+//!
+//! The others must not panic, fork, loop, blame each other or send an oversized message. When the script is over, the
+//! liar falls silent and the chain must go on.
+
+mod cluster;
+pub(crate) mod stamps;
+
+use std::sync::Arc;
+
+use tidewater_chain::{
+    Batch, Block, BlockId, Body, Hash, Header, Payment, Reference, Signature, Signer, Slot, Transfer,
+    Verifier, Vote,
+};
+use tidewater_rotor::{BlockRequest, CodedSlice, Contents, PieceRequest};
+use tidewater_validator::{Ask, Event, Hello, Message, Time, Welcome};
+
+use self::cluster::Cluster;
+use self::stamps::{Checker, LIAR, Stamp, TEST};
+use crate::script::Script;
+
+const MAX_STEPS: usize = 128;
+
+/// How long the chain may take to finalize another block, once the liar is silent and everyone hears again.
+const RECOVERY_S: u64 = 20;
+
+/// Plays the script.
+pub fn run(bytes: &[u8]) -> bool {
+    let mut liar = Liar { script: Script(bytes), cluster: Cluster::new(), blocks: Vec::new() };
+    // Some scripts begin while the validators are starting, and the rest just before the liar's window.
+    if liar.script.below(4) > 0 {
+        while liar.cluster.slot() < 3 {
+            liar.tell(u8::MAX, &Message::Ready);
+            liar.cluster.run_for(Time::from_millis(200));
+        }
+    }
+    for _ in 0..MAX_STEPS {
+        if !liar.script.is_over() {
+            liar.step();
+        }
+    }
+    let Liar { mut cluster, .. } = liar;
+    cluster.deaf = None;
+    let slot = cluster.slot();
+    let goes_on = (0..RECOVERY_S * 2).any(|_| {
+        cluster.run_for(Time::from_millis(500));
+        cluster.slot() > slot
+    });
+    assert!(goes_on, "the chain is stuck after slot {slot}");
+    slot > 3
+}
+
+struct Liar<'a> {
+    script: Script<'a>,
+    cluster: Cluster,
+    /// The blocks that it has made.
+    blocks: Vec<Block>,
+}
+
+impl Liar<'_> {
+    fn step(&mut self) {
+        let messages = match self.script.below(16) {
+            0..=2 => return self.cluster.run_for(Time::from_millis(self.script.byte().into()) * 2),
+            3 => return self.cluster.deaf = Some(self.script.below(8) as u16),
+            4 => return self.submit(),
+            5..=7 => vec![Message::Votes(vec![Stamp(LIAR).sign_vote(self.vote())])],
+            8..=10 => self.slice(),
+            11..=12 => vec![self.request()],
+            13 => self.answer(),
+            _ => self.script.recent(&self.cluster.overheard, 256).cloned().into_iter().collect(),
+        };
+        let (to, tampered) = (self.script.byte(), self.script.below(4 * messages.len()));
+        for (place, message) in messages.iter().enumerate() {
+            let mut bytes = message.encode().to_vec();
+            if place == tampered {
+                self.script.tamper(&mut bytes);
+            }
+            Message::decode(bytes.into()).inspect(|message| self.tell(to, message));
+        }
+        self.cluster.run_for(Time::ZERO);
+    }
+
+    /// Sends to each validator for which one of two bits of `mask` is set.
+    fn tell(&mut self, mask: u8, message: &Message) {
+        for to in (0..LIAR).filter(|to| (mask >> (2 * to)) & 3 != 0) {
+            self.cluster.post(to, Event::Message { from: LIAR, message: message.clone() });
+        }
+    }
+
+    /// A client hands in transfers. The API would have turned away forged ones.
+    fn submit(&mut self) {
+        let (to, batch) = (self.script.below(3) as u16, Arc::new(self.batch()));
+        if !Checker.check_transfers(batch.transfers()).contains(&false) {
+            self.cluster.post(to, Event::Submit { ticket: 0, batch });
+        }
+    }
+
+    fn slot(&mut self) -> Slot {
+        self.script.near(self.cluster.slot())
+    }
+
+    fn header(&mut self) -> Header {
+        *self.script.recent(&self.cluster.headers, 3).expect("genesis is there")
+    }
+
+    fn block_id(&mut self) -> BlockId {
+        let real = self.header().id(&TEST.chain.id());
+        match self.script.below(8) {
+            0 => BlockId { slot: self.slot(), ..real },
+            1 => BlockId { hash: Hash([self.script.byte(); 32]), ..real },
+            _ => real,
+        }
+    }
+
+    fn vote(&mut self) -> Vote {
+        match self.script.below(6) {
+            0 => Vote::Skip(self.slot()),
+            1 => Vote::SkipFallback(self.slot()),
+            2 => Vote::Final(self.slot()),
+            3 => Vote::NotarFallback(self.block_id()),
+            _ => Vote::Notar(self.block_id()),
+        }
+    }
+
+    fn batch(&mut self) -> Batch {
+        let (script, height) = (&mut self.script, self.cluster.chain.len() as u64);
+        let count = script.below(3);
+        let transfer = |_| {
+            let [sender, receiver] = [(); 2].map(|()| TEST.allocations[script.below(4)].address);
+            let (amount, expires) = (script.near(2), script.near(height + 3));
+            let payment = Payment { sender, receiver, amount, reference: Reference([0; 16]), expires };
+            Transfer { payment, signature: Signature([u8::from(script.below(16) == 15); 64]) }
+        };
+        Batch::new(&TEST.chain.id(), (0..count).map(transfer).collect())
+    }
+
+    /// Mostly a block of one slice in the slot after its parent's, sent whole, in part, or for relaying.
+    fn slice(&mut self) -> Vec<Message> {
+        let (parent, batch) = (self.header(), self.batch());
+        let (mut slot, mut index, mut start, mut last) = (parent.slot.saturating_add(1), 0, 0, true);
+        let mut contents = Contents { parent: parent.id(&TEST.chain.id()), start, batch: Arc::new(batch) };
+        match self.script.below(8) {
+            0 => slot = self.slot(),
+            1 => contents.parent = self.block_id(),
+            2 | 3 => {
+                (index, start, last) =
+                    (self.script.near(1) as u8, self.script.near(0) as u8, self.script.flag())
+            }
+            _ => {}
+        }
+        // A forged piece would end the fun, for its sender is not listened to again.
+        if TEST.chain.leader(slot) != LIAR {
+            return vec![Message::Ready];
+        }
+        let block = Block::seal(&TEST.chain.id(), slot, &parent, 1, Body::from(&*contents.batch));
+        self.cluster.headers.push(*block.header());
+        self.blocks.push(block);
+        let coded =
+            CodedSlice::encode(slot, index, last, Contents { start, ..contents }.to_payload(), &Stamp(LIAR));
+        let (relayed, count) = (self.script.flag(), if self.script.below(4) == 0 { 5 } else { 9 });
+        let pieces = (self.script.below(20)..).take(count).map(|index| Box::new(coded.piece(index)));
+        pieces
+            .map(
+                |piece| {
+                    if relayed { Message::Relay { piece, ends_run: false } } else { Message::Piece(piece) }
+                },
+            )
+            .collect()
+    }
+
+    fn request(&mut self) -> Message {
+        let (slot, small) = (self.slot(), self.script.near(0));
+        match self.script.below(9) {
+            0 => Message::Ask(Ask { finalized: self.slot(), from: slot, held: Vec::new() }),
+            1 => Message::WantPieces(PieceRequest { slot, slice: small as u8, held: Default::default() }),
+            2 => Message::WantBlock(BlockRequest::Header(self.block_id())),
+            3 => Message::WantBlock(BlockRequest::Segment {
+                block: self.block_id(),
+                segment: small as u8,
+                chunks: !0,
+            }),
+            4 => Message::WantFinality(slot),
+            5 => Message::Forward { number: small as u32, transfers: self.batch().transfers().to_vec() },
+            6 => Message::Taken { number: small as u32, congested: self.script.flag() },
+            7 => Message::Pong(small),
+            _ => Message::Hello(Hello { nonce: 0, from: slot, votes: vec![self.vote()] }),
+        }
+    }
+
+    /// Answers one of the last hellos or requests for a block.
+    fn answer(&mut self) -> Vec<Message> {
+        let overheard = self.cluster.overheard.iter();
+        let asked: Vec<_> =
+            overheard.filter(|it| matches!(it, Message::Hello(_) | Message::WantBlock(_))).collect();
+        match self.script.recent(&asked, 4).copied().cloned() {
+            Some(Message::Hello(Hello { nonce, .. })) => {
+                let (finalized, certified) = (self.slot(), self.slot());
+                vec![Message::Welcome(Box::new(Welcome { nonce, finalized, certified, forgotten: None }))]
+            }
+            Some(Message::WantBlock(request)) => {
+                let mut blocks = self.blocks.iter().chain(self.cluster.chain.values().map(|block| &**block));
+                let block = blocks.find(|block| block.id() == request.block());
+                block.into_iter().flat_map(|block| request.answer(block)).map(Message::Block).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
