@@ -17,6 +17,7 @@ use crate::flow::fetching::ProofSearch;
 use crate::flow::leading::Leadership;
 use crate::flow::recovery::Recovery;
 use crate::parts::blocks::Blocks;
+use crate::parts::courier::Courier;
 use crate::parts::effects::Effects;
 use crate::parts::incoming::Incoming;
 use crate::parts::intake::Intake;
@@ -100,6 +101,7 @@ pub struct Validator {
 
     // Transfers on their way into blocks.
     pub(crate) outbox: Outbox,
+    pub(crate) courier: Courier,
     pub(crate) intake: Intake,
     pub(crate) relays: Relays,
     pub(crate) leadership: Leadership,
@@ -143,6 +145,7 @@ impl Validator {
                 bytes_per_s(tuning.repair_total_mb_per_s),
             ),
             outbox: Outbox::new(rng.random()),
+            courier: Courier::new(size, timing, rng.random()),
             intake: Intake::new(size, rng.random()),
             leadership: Leadership::new(recovered.led),
             peers: peers.into(),
@@ -309,7 +312,7 @@ impl Machine for Validator {
         let timers = [
             apply,
             self.relay_deadline(),
-            self.outbox.deadline(),
+            self.courier.deadline(),
             self.intake.deadline(),
             self.leadership.due,
         ];

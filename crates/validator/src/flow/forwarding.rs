@@ -40,7 +40,8 @@ impl Validator {
         } else if !self.outbox.has_room(self.now, &payment.sender) {
             Admission::Busy { retry_after: self.timing.slot }
         } else {
-            self.outbox.insert(self.now, *id, *transfer);
+            self.outbox.insert(*id, *transfer);
+            self.courier.push_new(self.now, *id);
             Admission::Pending
         }
     }
@@ -72,28 +73,35 @@ impl Validator {
     }
 
     pub(crate) fn flush_outbox(&mut self) {
-        if self.outbox.deadline().is_some_and(|due| self.now >= due) {
-            let (ids, (route, also)) = (self.outbox.take_unsent(), self.routes());
-            also.into_iter().chain([route]).for_each(|route| self.forward(route, &ids));
+        if self.courier.deadline().is_none_or(|due| self.now < due) {
+            return;
         }
+        let (route, also) = self.routes();
+        self.courier.aim(route.leader, self.outbox.usual_per_block());
+        let transfers = self.outbox.dispatch(self.now, route.window, &self.courier.take());
+        if let Some(also) = also {
+            // The copy for the old leader is worth one try, so its answer is not waited for.
+            self.forward(also.leader, &transfers, false);
+        }
+        self.forward(route.leader, &transfers, true);
     }
 
-    fn forward(&mut self, route: Route, ids: &[TransferId]) {
-        let transfers = self.outbox.dispatch(self.now, route.window, ids);
-        if route.leader == self.me {
-            return self.enqueue(transfers);
+    fn forward(&mut self, leader: ValidatorId, transfers: &[(TransferId, Transfer)], tracked: bool) {
+        if leader == self.me {
+            return self.enqueue(transfers.to_vec());
         }
-        let due = self.now + self.one_way(route.leader) * 2 + self.timing.tick * 2;
+        let expected_at = self.now + self.one_way(leader) * 2;
         let message = |bundle: &[(TransferId, Transfer)]| {
             let (ids, transfers) = bundle.iter().copied().unzip();
-            Message::Forward { number: self.outbox.track(route.leader, ids, due), transfers }
+            let number = if tracked { self.courier.track(leader, ids, expected_at) } else { 0 };
+            Message::Forward { number, transfers }
         };
         let messages = transfers.chunks(TRANSFERS_PER_MESSAGE).map(message).collect();
-        self.effects.send_all(Recipients::One(route.leader), messages);
+        self.effects.send_all(Recipients::One(leader), messages);
     }
 
     pub(crate) fn on_taken(&mut self, from: ValidatorId, number: u32, congested: bool) {
-        if self.outbox.on_taken(from, number) && congested {
+        if self.courier.on_taken(self.now, from, number, congested) && congested {
             self.outbox.on_congestion(self.now + self.timing.slot * 4);
         }
     }
@@ -113,9 +121,11 @@ impl Validator {
         }
 
         let (route, _) = self.routes();
-        let lost = self.outbox.take_lost(self.now);
+        self.courier.aim(route.leader, self.outbox.usual_per_block());
+        let mut lost = self.courier.take_lost(self.now);
+        lost.retain(|id| !self.outbox.is_seen(id));
         self.effects.count(Counter::ForwardsLost, lost.len());
-        self.forward(route, &lost);
+        self.courier.push_old(self.outbox.recall(lost));
 
         let mut missing = self.missing_transfers(route.window);
         // One that its sender cannot pay for is kept, but troubles no leader until the funds are there.
@@ -123,7 +133,7 @@ impl Validator {
             self.outbox.get(id).is_some_and(|it| self.ledger.balance(&it.payment.sender) >= it.payment.amount)
         });
         self.effects.count(Counter::Reforwarded, missing.len());
-        self.forward(route, &missing);
+        self.courier.push_old(self.outbox.recall(missing));
     }
 
     /// The transfers that were sent for a window other than `target`, and are not expected in any of its blocks.

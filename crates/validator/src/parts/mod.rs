@@ -2,6 +2,7 @@
 
 pub(crate) mod blocks;
 pub(crate) mod builder;
+pub(crate) mod courier;
 pub(crate) mod effects;
 pub(crate) mod incoming;
 pub(crate) mod intake;

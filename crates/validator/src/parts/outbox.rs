@@ -1,22 +1,18 @@
 //! Our clients' transfers, looked after until each is final or expired.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::time::Duration;
+use std::collections::{HashMap, VecDeque};
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use tidewater_chain::{Address, Block, MAX_BLOCK_TRANSFERS, Slot, Transfer, TransferId, ValidatorId, Window};
+use tidewater_chain::{Address, Block, MAX_BLOCK_TRANSFERS, Slot, Transfer, TransferId, Window};
 
 use crate::Time;
-use crate::message::TRANSFERS_PER_MESSAGE;
 
 const MAX_PENDING: usize = 8 * MAX_BLOCK_TRANSFERS;
 
-/// New transfers wait this long to share a datagram.
-const BUNDLE_WAIT: Duration = Duration::from_millis(1);
-
-/// While leaders are congested, we take in only as many as this many of the last blocks took from us, halved. Every
-/// validator does so, which keeps the whole chain's backlog near three blocks however many validators there are.
+/// While leaders are congested, we hold only this many times what a block has lately taken from us. Every validator
+/// does so, which keeps the whole chain's backlog at that many blocks, however many validators there are.
+const BACKLOG_BLOCKS: usize = 3;
 const THROUGHPUT_BLOCKS: usize = 6;
 const MIN_ROOM: usize = 16;
 
@@ -26,18 +22,10 @@ const LIGHT_SENDER: usize = 4;
 #[derive(Debug)]
 struct Pending {
     transfer: Transfer,
-    /// The last window whose leader was sent it, and when.
+    /// The last window whose leader was sent it, and when. `None` while the courier has it.
     sent: Option<(Window, Time)>,
     /// The slot of a block, not yet final, that holds it.
     seen_in: Option<Slot>,
-}
-
-/// A datagram that its leader has not acknowledged.
-#[derive(Debug)]
-struct Unacknowledged {
-    leader: ValidatorId,
-    ids: Vec<TransferId>,
-    due: Time,
 }
 
 #[derive(Debug)]
@@ -46,10 +34,6 @@ pub(crate) struct Outbox {
     /// For each sender, how many transfers are pending and what they add up to.
     senders: HashMap<Address, (usize, u128), FixedState>,
     seen: usize,
-    unsent: Vec<TransferId>,
-    unsent_since: Time,
-    unacknowledged: BTreeMap<u32, Unacknowledged>,
-    next_number: u32,
     finals_by_block: VecDeque<usize>,
     congested_until: Time,
 }
@@ -60,10 +44,6 @@ impl Outbox {
             pending: IndexMap::with_hasher(FixedState::with_seed(seed)),
             senders: HashMap::with_hasher(FixedState::with_seed(seed)),
             seen: 0,
-            unsent: Vec::new(),
-            unsent_since: Time::ZERO,
-            unacknowledged: BTreeMap::new(),
-            next_number: seed as u32,
             finals_by_block: VecDeque::new(),
             congested_until: Time::ZERO,
         }
@@ -84,7 +64,7 @@ impl Outbox {
 
     pub(crate) fn has_room(&self, now: Time, sender: &Address) -> bool {
         let room = match now < self.congested_until {
-            true => self.finals_by_block.iter().sum::<usize>() / 2 + MIN_ROOM,
+            true => self.usual_per_block() * BACKLOG_BLOCKS + MIN_ROOM,
             false => 3 * MAX_BLOCK_TRANSFERS,
         };
         let waiting = self.pending.len() - self.seen;
@@ -92,28 +72,19 @@ impl Outbox {
         self.pending.len() < MAX_PENDING && (waiting < room * 3 / 4 || (waiting < room && is_light()))
     }
 
-    pub(crate) fn insert(&mut self, now: Time, id: TransferId, transfer: Transfer) {
+    pub(crate) fn insert(&mut self, id: TransferId, transfer: Transfer) {
         let (count, amount) = self.senders.entry(transfer.payment.sender).or_default();
         *count += 1;
         *amount += u128::from(transfer.payment.amount);
         self.pending.insert(id, Pending { transfer, sent: None, seen_in: None });
-        if self.unsent.is_empty() {
-            self.unsent_since = now;
-        }
-        self.unsent.push(id);
     }
 
-    /// When the new transfers should go out, if there are any.
-    pub(crate) fn deadline(&self) -> Option<Time> {
-        let wait = if self.unsent.len() >= TRANSFERS_PER_MESSAGE { Duration::ZERO } else { BUNDLE_WAIT };
-        (!self.unsent.is_empty()).then_some(self.unsent_since + wait)
+    /// How many of our transfers a block has lately held.
+    pub(crate) fn usual_per_block(&self) -> usize {
+        self.finals_by_block.iter().sum::<usize>() / THROUGHPUT_BLOCKS
     }
 
-    pub(crate) fn take_unsent(&mut self) -> Vec<TransferId> {
-        std::mem::take(&mut self.unsent)
-    }
-
-    /// The transfers among `ids` that are still pending, which are now being sent for `window`.
+    /// The transfers among `ids` that have not turned up, which are now being sent for `window`.
     pub(crate) fn dispatch(
         &mut self,
         now: Time,
@@ -123,34 +94,27 @@ impl Outbox {
         let dispatch = |id: &TransferId| {
             let pending = self.pending.get_mut(id)?;
             pending.sent = Some((window, now));
-            self.seen -= usize::from(pending.seen_in.take().is_some());
-            Some((*id, pending.transfer))
+            pending.seen_in.is_none().then_some((*id, pending.transfer))
         };
         ids.iter().filter_map(dispatch).collect()
     }
 
-    /// Numbers a datagram, which counts as lost if it is not acknowledged by `due`.
-    pub(crate) fn track(&mut self, leader: ValidatorId, ids: Vec<TransferId>, due: Time) -> u32 {
-        self.next_number = self.next_number.wrapping_add(1);
-        self.unacknowledged.insert(self.next_number, Unacknowledged { leader, ids, due });
-        self.next_number
+    /// Takes back the transfers among `ids` that were sent, and returns them to be sent again.
+    pub(crate) fn recall(&mut self, mut ids: Vec<TransferId>) -> Vec<TransferId> {
+        ids.retain(|id| {
+            let Some(pending) = self.pending.get_mut(id) else { return false };
+            self.seen -= usize::from(pending.seen_in.take().is_some());
+            pending.sent.take().is_some()
+        });
+        ids
     }
 
-    /// Says whether this answers a datagram of ours.
-    pub(crate) fn on_taken(&mut self, from: ValidatorId, number: u32) -> bool {
-        self.unacknowledged.get(&number).is_some_and(|datagram| datagram.leader == from)
-            && self.unacknowledged.remove(&number).is_some()
+    pub(crate) fn is_seen(&self, id: &TransferId) -> bool {
+        self.pending.get(id).is_some_and(|pending| pending.seen_in.is_some())
     }
 
     pub(crate) fn on_congestion(&mut self, until: Time) {
         self.congested_until = until;
-    }
-
-    /// The transfers in datagrams that count as lost, unless they have turned up all the same.
-    pub(crate) fn take_lost(&mut self, now: Time) -> Vec<TransferId> {
-        let lost = self.unacknowledged.extract_if(.., |_, datagram| now >= datagram.due);
-        let unseen = |id: &TransferId| self.pending.get(id).is_some_and(|pending| pending.seen_in.is_none());
-        lost.flat_map(|(_, datagram)| datagram.ids).filter(unseen).collect()
     }
 
     /// Notes the transfers that a block in `slot` holds.

@@ -1,0 +1,142 @@
+//! Paces what we forward to a leader, and finds what was lost on the way.
+//!
+//! Every validator sends to the same leader at once. If each sent all it had, and again whenever an answer was late, a
+//! leader that fell behind would be buried, and so would the next. So only so much may be unanswered, the wait for an
+//! answer grows while answers are late, and a congested leader is left alone for a moment.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidewater_chain::{MAX_BLOCK_TRANSFERS, TransferId, ValidatorId};
+
+use crate::Time;
+use crate::message::TRANSFERS_PER_MESSAGE;
+use crate::tuning::Timing;
+
+/// New transfers wait this long to share a datagram.
+const BUNDLE_WAIT: Duration = Duration::from_millis(1);
+
+#[derive(Debug)]
+struct Datagram {
+    ids: Vec<TransferId>,
+    /// When the answer would come if the leader took no time, and when it counts as lost.
+    expected_at: Time,
+    lost_at: Time,
+}
+
+#[derive(Debug)]
+pub(crate) struct Courier {
+    timing: Timing,
+    /// What may be unanswered at first: between all validators, two blocks.
+    base_credit: usize,
+    unsent: VecDeque<TransferId>,
+    unsent_since: Time,
+    next_number: u32,
+    /// To any leader. Those to an earlier one are still sent again if they were lost, but use no credit.
+    unanswered: BTreeMap<u32, (ValidatorId, Datagram)>,
+
+    leader: Option<ValidatorId>,
+    in_flight: usize,
+    credit: usize,
+    /// How much later than the wires explain an answer may come.
+    slack: Duration,
+    paused_until: Time,
+}
+
+impl Courier {
+    pub(crate) fn new(validators: usize, timing: Timing, first_number: u32) -> Self {
+        Self {
+            timing,
+            base_credit: (2 * MAX_BLOCK_TRANSFERS / validators).max(2 * TRANSFERS_PER_MESSAGE),
+            unsent: VecDeque::new(),
+            unsent_since: Time::ZERO,
+            next_number: first_number,
+            unanswered: BTreeMap::new(),
+            leader: None,
+            in_flight: 0,
+            credit: 0,
+            slack: Duration::ZERO,
+            paused_until: Time::ZERO,
+        }
+    }
+
+    pub(crate) fn push_new(&mut self, now: Time, id: TransferId) {
+        if self.unsent.is_empty() {
+            self.unsent_since = now;
+        }
+        self.unsent.push_back(id);
+    }
+
+    /// These have waited longest, so they go first.
+    pub(crate) fn push_old(&mut self, ids: Vec<TransferId>) {
+        ids.into_iter().rev().for_each(|id| self.unsent.push_front(id));
+    }
+
+    /// Sends to `leader` from now on. A validator that has lately got `usual` transfers into a block may start with
+    /// that much more credit.
+    pub(crate) fn aim(&mut self, leader: ValidatorId, usual: usize) {
+        if self.leader.replace(leader) != Some(leader) {
+            let theirs = self.unanswered.values().filter(|&&(to, _)| to == leader);
+            self.in_flight = theirs.map(|(_, datagram)| datagram.ids.len()).sum();
+            (self.credit, self.slack, self.paused_until) =
+                (self.base_credit + usual, Duration::ZERO, Time::ZERO);
+        }
+    }
+
+    /// When there is next something to send.
+    pub(crate) fn deadline(&self) -> Option<Time> {
+        let wait = if self.unsent.len() >= TRANSFERS_PER_MESSAGE { Duration::ZERO } else { BUNDLE_WAIT };
+        let blocked = self.unsent.is_empty() || (self.leader.is_some() && self.in_flight >= self.credit);
+        (!blocked).then(|| (self.unsent_since + wait).max(self.paused_until))
+    }
+
+    /// As many as may be sent now.
+    pub(crate) fn take(&mut self) -> Vec<TransferId> {
+        let count = self.unsent.len().min(self.credit.saturating_sub(self.in_flight));
+        self.unsent.drain(..count).collect()
+    }
+
+    /// Numbers a datagram for `leader`, whose answer the wires would bring at `expected_at`.
+    pub(crate) fn track(&mut self, leader: ValidatorId, ids: Vec<TransferId>, expected_at: Time) -> u32 {
+        self.in_flight += if self.leader == Some(leader) { ids.len() } else { 0 };
+        self.next_number = self.next_number.wrapping_add(1);
+        let lost_at = expected_at + self.timing.tick * 2 + self.slack;
+        self.unanswered.insert(self.next_number, (leader, Datagram { ids, expected_at, lost_at }));
+        self.next_number
+    }
+
+    /// Says whether this answers a datagram of ours.
+    pub(crate) fn on_taken(&mut self, now: Time, from: ValidatorId, number: u32, congested: bool) -> bool {
+        let ours = self.unanswered.get(&number).is_some_and(|&(to, _)| to == from);
+        let Some((_, datagram)) = ours.then(|| self.unanswered.remove(&number)).flatten() else {
+            return false;
+        };
+        if self.leader == Some(from) {
+            self.in_flight -= datagram.ids.len();
+            self.slack = (self.slack * 15 / 16).max(now.saturating_sub(datagram.expected_at) * 3 / 2);
+            if congested {
+                (self.credit, self.paused_until) = (self.base_credit, now + self.timing.slot / 8);
+            } else {
+                self.credit =
+                    (self.credit + datagram.ids.len()).min(MAX_BLOCK_TRANSFERS.max(self.base_credit));
+            }
+        }
+        true
+    }
+
+    /// The transfers in the datagrams that now count as lost.
+    pub(crate) fn take_lost(&mut self, now: Time) -> Vec<TransferId> {
+        let (mut lost, mut from_leader) = (Vec::new(), 0);
+        for (_, (to, datagram)) in self.unanswered.extract_if(.., |_, (_, datagram)| now >= datagram.lost_at)
+        {
+            from_leader += if self.leader == Some(to) { datagram.ids.len() } else { 0 };
+            lost.extend(datagram.ids);
+        }
+        if from_leader > 0 {
+            self.in_flight -= from_leader;
+            self.credit = self.credit.saturating_sub(from_leader).max(self.base_credit);
+            self.slack = (self.slack * 2 + self.timing.tick).min(self.timing.silence);
+        }
+        lost
+    }
+}
