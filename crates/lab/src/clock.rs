@@ -26,6 +26,11 @@ pub fn to_ms(span: Micros) -> f64 {
     span as f64 / MS as f64
 }
 
+/// That span in seconds.
+pub fn to_seconds(span: Micros) -> f64 {
+    span as f64 / SECOND as f64
+}
+
 /// How long it is until `time`.
 pub fn until(time: Micros) -> Duration {
     Duration::from_micros(time.saturating_sub(now_us()))

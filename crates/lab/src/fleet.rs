@@ -9,11 +9,12 @@ use clap::Args;
 
 use crate::clock::{from_seconds, now_us};
 use crate::cluster::Cluster;
+use crate::fault::{Disk, Fault, Who};
 use crate::load::{Load, WARM_UP_US};
 use crate::plan::{self, Host, Plan};
 use crate::record::{self, Happening, Line, Log};
 use crate::report::Report;
-use crate::scenario::{Disk, Fault, Flags, Who};
+use crate::scenario::Flags;
 use crate::{files, run};
 
 /// The arguments of `plan`.

@@ -2,6 +2,7 @@
 
 pub mod clock;
 pub mod cluster;
+pub mod fault;
 mod files;
 pub mod fleet;
 mod http;

@@ -1,6 +1,6 @@
 //! The `tidewater-lab` program.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -33,6 +33,11 @@ enum Command {
     },
     /// Runs the real validator code under simulated time, network and disks
     Sim(tidewater_lab::sim::Options),
+    /// Decides every promise from a saved record
+    Check {
+        /// The record's folder
+        dir: PathBuf,
+    },
     /// Several hosts, step 1: makes the genesis and the configs. The same arguments always give the same plan
     Plan(PlanArgs),
     /// Step 2: runs this host's validators, until SIGINT or SIGTERM
@@ -57,6 +62,7 @@ fn execute(command: Command) -> Result<bool> {
             return run::run(flags.scenario()?, &out, scratch.as_ref().unwrap_or(&out)).map(announce);
         }
         Command::Sim(options) => return Ok(tidewater_lab::sim::run(&options)),
+        Command::Check { dir } => return check(&dir),
         Command::Plan(args) => args.execute()?,
         Command::Host(args) => args.execute()?,
         Command::Wait(args) => args.execute()?,
@@ -66,6 +72,15 @@ fn execute(command: Command) -> Result<bool> {
         Command::Validator { plan, id, inside } => cluster::run_validator(&plan, id, &inside)?,
     }
     Ok(true)
+}
+
+fn check(dir: &Path) -> Result<bool> {
+    let report = tidewater_checker::check(dir)?;
+    for promise in &report.promises {
+        println!("{:24} {:14} {}", promise.name, promise.verdict, promise.detail);
+    }
+    report.violations.iter().for_each(|violation| println!("violation: {violation}"));
+    Ok(report.violations.is_empty())
 }
 
 fn announce(report: Report) -> bool {

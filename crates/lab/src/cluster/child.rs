@@ -10,16 +10,16 @@ use tidewater_node::{Config, Hooks};
 
 use super::shaping::Shaper;
 use super::trace;
+use crate::fault::Fault;
 use crate::liars;
 use crate::plan::Plan;
-use crate::scenario::Fault;
 
 /// Runs validator `id` of the plan in `plan_dir`. Faults of its links arrive as lines on its standard input, and it
 /// ends when that does.
 pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<()> {
     // A paused process would not notice the end of its input.
-    #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    rustix::thread::set_name(c"tidewater-lab")?;
     tracing_subscriber::fmt().with_ansi(false).init();
     let plan = Plan::open(plan_dir)?;
     ensure!(plan.ids().contains(&id), "the plan has no validator {id}");

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use rand::Rng;
 
+use crate::fault::Disk;
 use crate::files;
-use crate::scenario::Disk;
 
 /// How many bytes are changed in each file of a damaged disk.
 const FLIPS_PER_FILE: usize = 2;

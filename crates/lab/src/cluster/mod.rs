@@ -21,9 +21,9 @@ use tidewater_node::Config;
 
 pub use self::child::run_validator;
 use self::usage::Sampler;
+use crate::fault::{Disk, Fault};
 use crate::plan::Plan;
 use crate::record::{Happening, INSIDE_DIR, Log};
-use crate::scenario::{Disk, Fault};
 use crate::{files, seed};
 
 /// Dropping it kills the processes. They also die with the thread that started them.
@@ -125,7 +125,9 @@ impl Cluster {
 
     fn start(&mut self, id: ValidatorId) -> Result<()> {
         let output = files::append(&output_path(&self.inside, id))?;
-        let mut command = Command::new(std::env::current_exe()?);
+        // By this name it is the same program even if it has been rebuilt since the run began.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("tidewater-lab");
         command.arg("validator").arg(&self.plan.dir).arg(id.to_string()).arg(&self.inside);
         // In a group of its own, a Ctrl-C reaches it only through us, and is not mistaken for a crash.
         command.stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output).process_group(0);

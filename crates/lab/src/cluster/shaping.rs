@@ -13,8 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_chain::ValidatorId;
 use tidewater_net::Wire;
 
+use crate::fault::Fault;
 use crate::plan::Plan;
-use crate::scenario::Fault;
 use crate::seed;
 
 /// Departures are rounded to the nearest multiple of this, so that one wake-up serves many.
@@ -197,5 +197,36 @@ impl Wire for Shaped {
 
     fn close(&self) {
         self.socket.close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::Host;
+    use crate::scenario::Scenario;
+
+    /// How many of 10,000 datagrams that validator 1 of four sends reach each validator.
+    fn reached(faults: &[Fault]) -> Vec<usize> {
+        let scenario = Scenario { validators: 4, ..Scenario::default() };
+        let plan = Plan::new(scenario, vec![Host::local()], vec![0; 4], "".into()).unwrap();
+        let shaper = Shaper::new(&plan, 1);
+        faults.iter().for_each(|fault| shaper.apply(fault));
+        let mut state = shaper.state.lock();
+        state.links.clone().into_iter().map(|link| state.survivors(link, &[0; 30_000], 3).len() / 3).collect()
+    }
+
+    #[test]
+    fn a_partition_cuts_between_sides_only() {
+        let partition = |one_way| Fault::Partition { sides: vec![vec![0], vec![1], vec![2]], one_way };
+        assert_eq!(reached(&[partition(false)]), [0, 10_000, 0, 10_000]);
+        assert_eq!(reached(&[partition(true)]), [10_000, 10_000, 0, 10_000]);
+        assert_eq!(reached(&[partition(false), Fault::Heal]), [10_000; 4]);
+    }
+
+    #[test]
+    fn loss_strikes_single_datagrams_of_a_run() {
+        let reached = reached(&[Fault::Degrade { validators: vec![2], delay_ms: 0.0, loss_percent: 30.0 }]);
+        assert!((6800..7200).contains(&reached[2]) && reached[3] == 10_000, "{reached:?}");
     }
 }

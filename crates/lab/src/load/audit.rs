@@ -19,6 +19,7 @@ use crate::record::{BLOCKS_SUFFIX, BlockEntry, EntryFile, Happening, Purpose};
 use crate::seed;
 
 const MAX_AUDITED: usize = 40;
+const CHANCES: usize = 3;
 const BALANCES_PER_VALIDATOR: usize = 24;
 const OLD_BLOCKS_PER_VALIDATOR: u64 = 8;
 const REQUESTS_AT_ONCE: usize = 16;
@@ -70,13 +71,23 @@ async fn running(context: &Context, rng: &mut impl Rng) -> (Vec<ValidatorId>, Ve
     honest.shuffle(rng);
     let (back, steady): (Vec<_>, Vec<_>) = honest.into_iter().partition(|id| restarted.contains(id));
     let answering = async |ids: Vec<ValidatorId>| {
-        let asked = stream::iter(ids).map(async |id| context.api.status(id).await.map(|_| id));
+        let asked = stream::iter(ids).map(async |id| answers(context, id).await.then_some(id));
         asked.buffered(MAX_AUDITED).filter_map(async |id| id).take(MAX_AUDITED).collect::<Vec<_>>().await
     };
     let (back, mut audited) = (answering(back).await, answering(steady).await);
     audited.truncate(MAX_AUDITED - back.len().min(MAX_AUDITED / 2));
     audited.extend(back.iter().take(MAX_AUDITED - audited.len()));
     (audited, back)
+}
+
+/// A slow validator gets a few chances, and the record shows each.
+async fn answers(context: &Context, validator: ValidatorId) -> bool {
+    for _ in 0..CHANCES {
+        if context.ask(Purpose::Audit, validator, "/v1/status".to_owned()).await.0 != 0 {
+            return true;
+        }
+    }
+    false
 }
 
 /// Busy receivers, some senders, and accounts that probes tried to overspend.

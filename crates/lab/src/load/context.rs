@@ -48,7 +48,7 @@ impl Context {
         let mut remembered = self.remembered.lock();
         if remembered.len() == MAX_REMEMBERED {
             let mut turn = 0..;
-            remembered.retain(|_| turn.next().is_some_and(|turn: u32| turn % 2 == 0));
+            remembered.retain(|_| turn.next().is_some_and(|turn: u32| turn.is_multiple_of(2)));
         }
         remembered.push(transfer);
     }

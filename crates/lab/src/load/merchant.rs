@@ -24,8 +24,10 @@ const MAX_PATIENCE_FACTOR: u32 = 3;
 const RETRY_AFTER_US: Micros = 200 * MS;
 /// How long a transfer that was sent more than once is remembered, so that late answers are recorded too.
 const REMEMBER_US: Micros = 20 * SECOND;
-/// How much unused allowance for retries may pile up.
-const RETRY_BURST_S: f64 = 0.05;
+/// Retries may come this much faster than the load at its peak.
+const RETRY_FACTOR: f64 = 2.0;
+/// How much unused allowance for retries may pile up: enough for all that a failed stream owed.
+const RETRY_BURST_S: f64 = 1.5;
 
 pub(super) struct Merchant {
     pub(super) routes: Routes,
@@ -45,8 +47,8 @@ pub(super) struct Merchant {
     alarms: BinaryHeap<Reverse<(Micros, TransferId)>>,
     /// To be sent again, oldest first.
     retries: BinaryHeap<Reverse<(u32, TransferId)>>,
-    /// Retries are held to this merchant's share of what the chain can carry. Otherwise a backlog of a million would
-    /// be sent again in full every time that it was told "busy".
+    /// Retries are held in proportion to the load, and to what blocks can carry. Otherwise a backlog of a million
+    /// would be sent again in full every time that it was told "busy", or a stream failed.
     retries_per_s: f64,
     allowance: f64,
     allowed_us: Micros,
@@ -86,7 +88,8 @@ impl Merchant {
             sent: HashMap::default(),
             alarms: BinaryHeap::new(),
             retries: BinaryHeap::new(),
-            retries_per_s: part.share * MAX_BLOCK_TRANSFERS as f64 / slot_s,
+            retries_per_s: part.share
+                * (RETRY_FACTOR * plan.scenario.peak_rate()).min(MAX_BLOCK_TRANSFERS as f64 / slot_s),
             allowance: 0.0,
             allowed_us: 0,
         }
@@ -176,7 +179,7 @@ impl Merchant {
         }
     }
 
-    /// A stream has failed. All that it owed goes elsewhere at once.
+    /// A stream has failed. All that it owed goes elsewhere.
     pub(super) fn lost(&mut self, route: Route, reason: String, now_us: Micros) {
         if !self.routes.close(route, now_us) {
             return;
@@ -184,10 +187,9 @@ impl Merchant {
         self.outboxes[route].clear();
         self.record(&Entry::Lost { at_us: now_us, validator: self.routes.validator(route), reason });
         let owed = self.sent.iter().filter(|(_, sent)| sent.stage == Stage::Asked(route));
-        let mut owed: Vec<_> = owed.map(|(id, sent)| (sent.number, *id)).collect();
-        owed.sort_unstable();
-        let next = self.routes.best(now_us, None);
-        owed.into_iter().for_each(|(_, id)| self.send_or_queue(id, next, now_us));
+        for id in owed.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.enter(id, Stage::Queued { avoid: None }, 0);
+        }
     }
 
     /// The transfer with this id and its number, unless it was never sent or is long since answered.
@@ -269,3 +271,6 @@ impl Merchant {
         entry.serialize(&mut self.journal).expect("writing to memory cannot fail");
     }
 }
+
+#[cfg(test)]
+mod tests;

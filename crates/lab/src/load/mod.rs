@@ -28,10 +28,10 @@ use self::merchant::Merchant;
 use self::schedule::{Population, Schedule};
 use self::stream::{Runtimes, Shop};
 use crate::clock::{MS, Micros, SECOND, from_seconds, now_us, until};
+use crate::fault::Fault;
 use crate::http::Api;
 use crate::plan::Plan;
 use crate::record::{EntryFile, Happening, Log, TRANSFERS_SUFFIX};
-use crate::scenario::Fault;
 
 /// How long before the load its streams are opened.
 pub const WARM_UP_US: Micros = 2 * SECOND;
@@ -150,8 +150,8 @@ fn trade(context: &Arc<Context>, numbers: &[usize], runtimes: &Runtimes, out: &P
     let file = |number| EntryFile::create(&out.join(format!("client-{number}{TRANSFERS_SUFFIX}")));
     let files = numbers.iter().map(file).collect::<Result<Vec<_>>>()?;
     let share: f64 = numbers.iter().map(|number| plan.merchants[*number].share).sum();
-    let peak = plan.scenario.steps().iter().map(|step| step.rate * share).fold(1.0, f64::max);
-    let signers = ((peak / TRANSFERS_PER_SIGNER).ceil() as usize).min(merchants.len());
+    let signers =
+        ((share * plan.scenario.peak_rate() / TRANSFERS_PER_SIGNER).ceil() as usize).min(merchants.len());
     let (signing, stopped) = (&AtomicUsize::new(signers), &AtomicBool::new(false));
     thread::scope(|scope| {
         let named = |name: &str| thread::Builder::new().name(name.to_owned());
@@ -191,7 +191,6 @@ fn sign(context: &Context, merchants: &[&(usize, SharedMerchant)]) {
 
 fn pace(context: &Arc<Context>, mut shops: Vec<Shop>, runtimes: &Runtimes, signing: &AtomicUsize) {
     // A late generator voids the run, so this thread goes first, where we are allowed to ask for that.
-    #[cfg(target_os = "linux")]
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -15);
     loop {
         let tick_us = now_us();

@@ -16,10 +16,10 @@ use tokio::time::sleep;
 
 use super::Context;
 use crate::clock::{from_seconds, now_us, until};
+use crate::fault::Fault;
 use crate::http::Lines;
 use crate::plan::Plan;
 use crate::record::{Happening, Purpose};
-use crate::scenario::Fault;
 use crate::seed;
 
 const MIN_WATCHED: usize = 3;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tidewater_chain::{AccountKey, Accounts, Address, Allocation};
 
-use crate::seed;
+use crate::{files, seed};
 
 /// What every account holds at genesis: more than the busiest sender can spend.
 pub const BALANCE: u64 = 10_000_000_000;
@@ -28,7 +28,7 @@ pub(super) fn write(path: &Path, seed: u64, count: u64) -> Result<Accounts> {
     let allocations: Vec<_> = (0..count + SPARE).into_par_iter().map(allocate).collect();
     let mut bytes = Vec::with_capacity(allocations.len() * ALLOCATION_BYTES);
     allocations.iter().try_for_each(|allocation| borsh::to_writer(&mut bytes, allocation))?;
-    fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+    files::write(path, bytes)?;
     Ok(Accounts::of(allocations)?)
 }
 

@@ -5,9 +5,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_chain::{Stake, ValidatorId};
 
 use super::Plan;
+use crate::fault::{Disk, Fault, Timed, Who};
 use crate::liars::Lie;
 use crate::profile::{Profile, Region};
-use crate::scenario::{Disk, Fault, Group, Scenario, Timed, Who};
+use crate::scenario::{Group, Scenario};
 use crate::seed;
 use crate::stake::{self, TOTAL_STAKE};
 

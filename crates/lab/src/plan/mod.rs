@@ -6,7 +6,6 @@ pub mod accounts;
 mod cast;
 mod hosts;
 
-use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
@@ -20,7 +19,8 @@ use tidewater_node::Config;
 
 pub use self::cast::{Role, resolve};
 pub use self::hosts::{FreePorts, Host, Merchant};
-use crate::scenario::{Scenario, Timed};
+use crate::fault::Timed;
+use crate::scenario::Scenario;
 use crate::{files, seed};
 
 /// The genesis file, in a plan's folder and in a record.
@@ -130,7 +130,7 @@ impl Plan {
         let key = path.with_extension("key");
         files::remove(&key)?;
         tidewater_node::write_seed(&key, &self.secret(id))?;
-        fs::write(&path, config.render()).with_context(|| format!("cannot write {}", path.display()))
+        files::write(&path, config.render())
     }
 
     /// The chain of the genesis that was written. We made its keys, so their proofs need no check.

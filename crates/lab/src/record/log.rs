@@ -11,8 +11,8 @@ use serde_json::Value;
 use tidewater_chain::{Hash, Height, Transfer, ValidatorId};
 
 use crate::clock::{Micros, now_us};
+use crate::fault::Fault;
 use crate::files;
-use crate::scenario::Fault;
 
 /// How a log's name ends.
 pub const LOG_SUFFIX: &str = ".ndjson";

@@ -8,12 +8,12 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tidewater_chain::ValidatorId;
 
-use crate::clock::Micros;
+use crate::clock::{Micros, SECOND, to_seconds};
 use crate::cluster::trace::{self, Mark};
+use crate::fault::Fault;
 use crate::files;
 use crate::plan::Plan;
 use crate::record::{Happening, INSIDE_DIR, LOG_SUFFIX, Line};
-use crate::scenario::Fault;
 use crate::stake::TOTAL_STAKE;
 
 pub(super) struct History {
@@ -52,6 +52,18 @@ impl History {
             Happening::Fault(fault) => Some((line.at_us, fault)),
             _ => None,
         })
+    }
+
+    /// The faults since the load began, for a chart. One that many hosts each did their part of is one mark.
+    pub(super) fn fault_marks(&self) -> Vec<(f64, String)> {
+        let mut merged: Vec<(Micros, Fault)> = Vec::new();
+        for (at_us, fault) in self.faults().filter(|(at_us, _)| *at_us >= self.load.start) {
+            let mut recent = merged.iter_mut().filter(|(first_us, _)| at_us < first_us + SECOND / 2);
+            if !recent.any(|(_, earlier)| earlier.absorb(fault)) {
+                merged.push((at_us, fault.clone()));
+            }
+        }
+        merged.iter().map(|(at_us, fault)| (to_seconds(at_us - self.load.start), fault.to_string())).collect()
     }
 
     fn find_outages(&self, id: ValidatorId) -> Vec<Range<Micros>> {

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use tidewater_chain::{BlockId, FinalityProof, Hash, ValidatorId};
 
-use crate::clock::{Micros, SECOND, to_ms};
+use crate::clock::{Micros, SECOND, to_ms, to_seconds};
 use crate::cluster::trace;
 use crate::files;
 use crate::record::{Entry, TRANSFERS_SUFFIX, read_entries};
@@ -24,6 +24,7 @@ pub(super) struct Offer {
     wait_us: Micros,
     pub(super) lag_us: u32,
     pub(super) region: u8,
+    told_busy: bool,
 }
 
 /// A final transfer that the validators traced.
@@ -70,7 +71,13 @@ impl Traffic {
                         trace::tag(&transfer.id(chain_id)).map(|tag| (client.offers.len() as u32, tag)),
                     );
                     let lag_us = at_us.saturating_sub(scheduled_us).try_into().unwrap_or(u32::MAX);
-                    client.offers.push(Offer { scheduled_us, wait_us: NEVER, lag_us, region });
+                    client.offers.push(Offer {
+                        scheduled_us,
+                        wait_us: NEVER,
+                        lag_us,
+                        region,
+                        told_busy: false,
+                    });
                 }
                 Entry::Sent { .. } => attempts += 1,
                 Entry::Proof { proof, .. } => {
@@ -87,8 +94,9 @@ impl Traffic {
                 Entry::Final { .. } => client.count("bad_receipt".to_owned()),
                 Entry::Expired { .. } => client.count("expired".to_owned()),
                 Entry::Lost { .. } => client.count("streams_lost".to_owned()),
-                Entry::Rejected { at_us, code, .. } => {
-                    if code == "busy" {
+                Entry::Rejected { number, at_us, code, .. } => {
+                    if let Some(offer) = client.offers.get_mut(number as usize).filter(|_| code == "busy") {
+                        offer.told_busy = true;
                         *client.busy.entry(at_us.saturating_sub(start_us) / SECOND).or_default() += 1;
                     }
                     client.count(code);
@@ -116,6 +124,18 @@ impl Traffic {
             .map(|offer| offer.scheduled_us + offer.wait_us)
     }
 
+    /// How a surge was worked off, if anyone was told "busy".
+    pub(super) fn backlog(&self, start_us: Micros, seconds: &[Second]) -> Option<Backlog> {
+        let refused = || self.offers.iter().filter(|offer| offer.told_busy);
+        let end_us = refused().map(|offer| offer.scheduled_us.saturating_add(offer.wait_us)).max()?;
+        let end_s = (end_us != NEVER).then(|| to_seconds(end_us.saturating_sub(start_us)));
+        let slow =
+            |second: &&Second| second.offered > 0 && second.p99_ms.is_none_or(|p99_ms| p99_ms >= 1000.0);
+        let calm_s = seconds.iter().rfind(slow).map_or(0, |second| second.second + 1) as f64;
+        let calm_after_s = end_s.map(|end_s| (calm_s - end_s).max(0.0));
+        Some(Backlog { transfers: refused().count() as u64, end_s, calm_after_s })
+    }
+
     /// The run, second by second.
     pub(super) fn seconds(&self, start_us: Micros) -> Vec<Second> {
         let second = |time_us: Micros| (time_us.saturating_sub(start_us) / SECOND) as usize;
@@ -137,6 +157,16 @@ impl Traffic {
         };
         waits.into_par_iter().enumerate().map(describe).collect()
     }
+}
+
+/// The transfers that were told "busy".
+#[derive(Serialize)]
+pub(super) struct Backlog {
+    pub(super) transfers: u64,
+    /// When the last of them had its receipt.
+    pub(super) end_s: Option<f64>,
+    /// How much later every second's p99 was under a second again.
+    pub(super) calm_after_s: Option<f64>,
 }
 
 /// One second of a run. Its percentiles are of the transfers scheduled in it, whenever they were answered.
@@ -206,7 +236,7 @@ mod tests {
 
     #[test]
     fn an_unanswered_transfer_waits_for_ever() {
-        let waits = |lost| {
+        let waits = |lost: u64| {
             Spans::new((1..=100 - lost).map(|ms| ms * 1000).chain(vec![NEVER; lost as usize]).collect())
         };
         let one = Latency::from(&waits(1));

@@ -1,7 +1,9 @@
 //! From a record to `report.json`, `report.html` and a verdict.
 
+mod chart;
 mod cost;
 mod history;
+mod html;
 mod latency;
 mod slots;
 mod split;
@@ -15,11 +17,11 @@ use serde::Serialize;
 use serde_json::Value;
 
 use self::history::History;
-use self::latency::{Latency, Second, Spans, Traffic};
+use self::latency::{Backlog, Latency, Second, Spans, Traffic};
 use crate::clock::{Micros, SECOND, from_seconds};
+use crate::fault::Fault;
 use crate::plan::Plan;
-use crate::record::Happening;
-use crate::scenario::{Bounds, Fault, Step};
+use crate::scenario::{Bounds, Step};
 use crate::{files, stake};
 
 const RAMP_US: Micros = 5 * SECOND;
@@ -41,6 +43,8 @@ pub struct Report {
     void: bool,
     violations: Vec<String>,
     unmet: Vec<String>,
+    promises: Vec<tidewater_checker::Promise>,
+    backlog: Option<Backlog>,
     by_region: BTreeMap<String, Latency>,
     by_step: Vec<StepReport>,
     client_counts: BTreeMap<String, u64>,
@@ -57,6 +61,7 @@ pub struct Report {
 #[derive(Serialize)]
 struct StepReport {
     rate: f64,
+    final_per_s_min: Option<f64>,
     final_per_s: Option<f64>,
     #[serde(flatten)]
     latency: Latency,
@@ -76,7 +81,9 @@ impl Report {
             regions.map(|(name, place)| (name, traffic.waits(|offer| offer.region == place))).collect();
         let killed = history.faults().filter(|(_, fault)| matches!(fault, Fault::Kill { .. }));
         let killed: BTreeSet<_> = killed.flat_map(|(_, fault)| fault.victims()).collect();
+        let slots = slots::measure(plan, &chain, &history);
         let (split, split_transfers) = split::measure(&chain, &history.traces, &traffic.traced);
+        let (seconds, checked) = (traffic.seconds(load.start), tidewater_checker::check(dir)?);
         let mut report = Self {
             seed: plan.scenario.seed,
             validators: plan.roles.len(),
@@ -87,19 +94,25 @@ impl Report {
             final_per_s: final_per_s(&traffic, load.start, load.end),
             send_lag_p99_ms,
             void: send_lag_p99_ms.is_some_and(|lag_ms| lag_ms > MAX_SEND_LAG_MS),
-            violations: seen_by_the_lab(&history),
+            violations: checked.violations,
+            promises: checked.promises,
+            backlog: traffic.backlog(load.start, &seconds),
             unmet: Vec::new(),
             by_region: regions.iter().map(|(name, waits)| ((*name).clone(), waits.into())).collect(),
-            by_step: steps(plan, &traffic, load.start),
+            by_step: steps(plan, &slots, &traffic, load.start),
             client_counts: traffic.counts.clone(),
-            slots: slots::measure(plan, &chain, &history),
+            slots,
             split,
             split_transfers,
-            seconds: traffic.seconds(load.start),
+            seconds,
             cost: cost::measure(dir, load)?,
         };
         report.unmet = unmet(&plan.scenario.expect, &serde_json::to_value(&report)?);
         files::write_json(&dir.join("report.json"), &report)?;
+        files::write(
+            &dir.join("report.html"),
+            html::render(&report, plan, &regions, &history.fault_marks()),
+        )?;
         Ok(report)
     }
 
@@ -116,25 +129,15 @@ fn final_per_s(traffic: &Traffic, start_us: Micros, end_us: Micros) -> Option<f6
     (!steady.is_empty()).then(|| receipts as f64 * SECOND as f64 / (steady.end - steady.start) as f64)
 }
 
-fn steps(plan: &Plan, traffic: &Traffic, mut end_us: Micros) -> Vec<StepReport> {
+fn steps(plan: &Plan, slots: &slots::Slots, traffic: &Traffic, mut end_us: Micros) -> Vec<StepReport> {
     let measure = |Step { seconds, rate }| {
         let span = end_us..end_us + from_seconds(seconds);
         end_us = span.end;
         let latency = Latency::from(&traffic.waits(|offer| span.contains(&offer.scheduled_us)));
-        StepReport { rate, final_per_s: final_per_s(traffic, span.start, span.end), latency }
+        let final_per_s_min = slots.slowest_per_s(&(span.start + RAMP_US..span.end));
+        StepReport { rate, final_per_s_min, final_per_s: final_per_s(traffic, span.start, span.end), latency }
     };
     plan.scenario.steps().into_iter().map(measure).collect()
-}
-
-fn seen_by_the_lab(history: &History) -> Vec<String> {
-    let violations = history.lines.iter().filter_map(|line| match &line.happening {
-        Happening::Complaint { text } => Some(text.clone()),
-        Happening::Exit { validator, status } => {
-            Some(format!("validator {validator} ended unasked ({status}); see inside/{validator}.log"))
-        }
-        _ => None,
-    });
-    violations.collect()
 }
 
 /// A figure that is missing or infinite meets no bounds.

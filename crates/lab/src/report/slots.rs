@@ -10,9 +10,9 @@ use tidewater_chain::{Chain, Claim, Header, Height, Slot, ValidatorId};
 use super::history::History;
 use super::latency::Spans;
 use crate::clock::{Micros, SECOND, to_ms};
+use crate::fault::Fault;
 use crate::plan::Plan;
 use crate::record::Happening;
-use crate::scenario::Fault;
 
 const PROMISED_US: Micros = 2 * SECOND;
 
@@ -30,6 +30,23 @@ pub(super) struct Slots {
     pub(super) slot_final_over_2s: u64,
     pub(super) slot_final_over_2s_percent: Option<f64>,
     pub(super) finality_after_heal_ms: Option<f64>,
+    /// The blocks that became final during the load, and when.
+    #[serde(skip)]
+    finals: Vec<(Micros, Header)>,
+}
+
+impl Slots {
+    /// The fewest transfers a second over any ten blocks in a row. A window of fixed length would hold now more
+    /// blocks and now fewer, however steady the chain.
+    pub(super) fn slowest_per_s(&self, during: &Range<Micros>) -> Option<f64> {
+        let rate = |[(from_us, _), blocks @ ..]: &[(Micros, Header); 11]| {
+            let transfers: f64 = blocks.iter().map(|(_, header)| f64::from(header.transfers)).sum();
+            let to_us = blocks[9].0;
+            (during.contains(from_us) && during.contains(&to_us) && to_us > *from_us)
+                .then(|| transfers * SECOND as f64 / (to_us - from_us) as f64)
+        };
+        self.finals.windows(11).filter_map(<[_]>::first_chunk).filter_map(rate).reduce(f64::min)
+    }
 }
 
 /// One unbroken stream of a validator's events.
@@ -78,6 +95,7 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
         slot_final_over_2s: late,
         slot_final_over_2s_percent: percent(late, finalized.count()),
         finality_after_heal_ms: after_heals(history, &watches).map(to_ms),
+        finals: blocks,
     }
 }
 

@@ -96,6 +96,24 @@ impl Display for Report {
         let stages: Vec<_> = self.split.iter().map(stage).collect();
         self.failures().take(MAX_LISTED).try_for_each(|failure| writeln!(f, "{failure}"))?;
         self.headlines().iter().try_for_each(|(topic, line)| writeln!(f, "{topic:8} {line}"))?;
+        for step in self.by_step.iter().filter(|_| self.by_step.len() > 1) {
+            let [mean, least, p50, p99] =
+                [step.final_per_s, step.final_per_s_min, step.latency.p50_ms, step.latency.p99_ms]
+                    .map(|value| figure(value, 0));
+            writeln!(
+                f,
+                "step     {}/s: final {mean}/s (least {least}), p50 {p50} ms, p99 {p99} ms",
+                step.rate
+            )?;
+        }
+        if let Some(backlog) = &self.backlog {
+            let (end, calm) = (figure(backlog.end_s, 1), figure(backlog.calm_after_s, 1));
+            writeln!(
+                f,
+                "backlog  {} told busy; gone at {end} s; p99 under 1 s again {calm} s later",
+                backlog.transfers
+            )?;
+        }
         writeln!(f, "threads  {}", threads.join(", "))?;
         writeln!(f, "split    {} (ms, mean/slowest 1%)", stages.join(", "))?;
         f.write_str(&self.verdict())

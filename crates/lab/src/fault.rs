@@ -1,0 +1,144 @@
+//! What can be done to validators and their links.
+
+use serde::{Deserialize, Serialize};
+use tidewater_chain::ValidatorId;
+
+/// Names some validators.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Who {
+    /// Every validator.
+    All,
+    /// As a partition's last side: everyone who is on no other.
+    Rest,
+    /// Honest validators with as close to this share of the stake as is possible without passing it. The same
+    /// share always names the same validators.
+    Percent(f64),
+    /// A group's.
+    Group(String),
+    /// A region's.
+    Region(String),
+    /// Those on these hosts.
+    Hosts(Vec<String>),
+    /// These.
+    Ids(Vec<ValidatorId>),
+}
+
+/// What a restarted validator finds on its disk.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    /// What it left there.
+    #[default]
+    Intact,
+    /// Its last backup.
+    Old,
+    /// Nothing.
+    Empty,
+    /// What it left there, with some bytes changed.
+    Damaged,
+}
+
+/// Something that goes wrong, or right again. `V` names validators: a scenario by [`Who`], a record by their ids.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+#[expect(missing_docs, reason = "docs/record.md has the table of actions and their fields")]
+pub enum Fault<V = Vec<ValidatorId>> {
+    Kill {
+        validators: V,
+    },
+    Pause {
+        validators: V,
+    },
+    Resume {
+        validators: V,
+    },
+    Backup {
+        validators: V,
+    },
+    Restart {
+        validators: V,
+        #[serde(default)]
+        disk: Disk,
+    },
+    Partition {
+        sides: Vec<V>,
+        #[serde(default)]
+        one_way: bool,
+    },
+    Degrade {
+        validators: V,
+        #[serde(default)]
+        delay_ms: f64,
+        #[serde(default)]
+        loss_percent: f64,
+    },
+    Heal,
+}
+
+impl Fault {
+    /// The validators whose processes it touches.
+    pub fn victims(&self) -> &[ValidatorId] {
+        match self {
+            Self::Kill { validators }
+            | Self::Pause { validators }
+            | Self::Resume { validators }
+            | Self::Backup { validators }
+            | Self::Restart { validators, .. } => validators,
+            Self::Partition { .. } | Self::Degrade { .. } | Self::Heal => &[],
+        }
+    }
+
+    /// Takes in the victims of `other`, if that is the same fault on another host.
+    pub fn absorb(&mut self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Kill { validators }, Self::Kill { .. })
+            | (Self::Pause { validators }, Self::Pause { .. })
+            | (Self::Resume { validators }, Self::Resume { .. })
+            | (Self::Backup { validators }, Self::Backup { .. }) => validators.extend(other.victims()),
+            (Self::Restart { validators, disk }, Self::Restart { disk: theirs, .. }) if disk == theirs => {
+                validators.extend(other.victims());
+            }
+            (this, _) => return this == other,
+        }
+        true
+    }
+
+    /// Whether it changes links, not processes.
+    pub fn is_about_links(&self) -> bool {
+        matches!(self, Self::Partition { .. } | Self::Degrade { .. } | Self::Heal)
+    }
+}
+
+impl std::fmt::Display for Fault {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let count = self.victims().len();
+        match self {
+            Self::Kill { .. } => write!(f, "kill {count}"),
+            Self::Pause { .. } => write!(f, "pause {count}"),
+            Self::Resume { .. } => write!(f, "resume {count}"),
+            Self::Backup { .. } => write!(f, "back up {count}"),
+            Self::Restart { disk, .. } => {
+                write!(f, "restart {count} ({})", format!("{disk:?}").to_lowercase())
+            }
+            Self::Partition { sides, one_way } => {
+                let sizes: Vec<_> = sides.iter().map(|side| side.len().to_string()).collect();
+                write!(f, "partition {}", sizes.join(if *one_way { " < " } else { " | " }))
+            }
+            Self::Degrade { validators, delay_ms, loss_percent } => {
+                write!(f, "degrade {} (+{delay_ms} ms, {loss_percent}% loss)", validators.len())
+            }
+            Self::Heal => write!(f, "heal"),
+        }
+    }
+}
+
+/// A fault and its time.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Timed<V = Vec<ValidatorId>> {
+    /// Counted from the start of the load.
+    pub at_s: f64,
+    /// What happens.
+    #[serde(flatten)]
+    pub fault: Fault<V>,
+}
