@@ -16,7 +16,7 @@ enum Peer {
     Silent,
     /// Answers for the header, and nothing more.
     Teasing,
-    /// Sends just over half of what is asked for.
+    /// Sends just over half of the chunks asked for, and never the last.
     Dripping,
     /// Changes a transfer in each segment.
     Lying,
@@ -27,7 +27,9 @@ impl Peer {
         let mut replies = request.answer(block);
         match (self, request, replies.last_mut()) {
             (Self::Silent, ..) | (Self::Teasing, BlockRequest::Segment { .. }, _) => replies.clear(),
-            (Self::Dripping, ..) => replies.truncate(replies.len() / 2 + 1),
+            (Self::Dripping, ..) => {
+                replies.truncate(if replies.len() > 2 { replies.len().div_ceil(2) + 1 } else { 1 })
+            }
             (Self::Lying, _, Some(BlockReply::Chunk { transfers, .. })) => transfers[0].payment.amount ^= 1,
             _ => {}
         }
