@@ -67,6 +67,7 @@ enum Segment {
 struct Asked {
     source: ValidatorId,
     partial: Partial,
+    at: Time,
     round_trip: Duration,
     due: Time,
     chases: u8,
@@ -146,6 +147,7 @@ impl Fetcher {
         }
         if !asked.partial.is_complete() {
             // The round trip is over, however long the source made it seem.
+            asked.round_trip = asked.round_trip.min(now - asked.at);
             asked.due = asked.due.min(now + SEGMENT_SLACK);
             return None;
         }
@@ -272,7 +274,7 @@ impl Fetch {
                 let partial = Partial::new(&header, usize::from(index));
                 let chunks = partial.missing();
                 let due = now + round_trip + SEGMENT_SLACK;
-                *segment = Segment::Asked(Asked { source, partial, round_trip, due, chases: 0 });
+                *segment = Segment::Asked(Asked { source, partial, at: now, round_trip, due, chases: 0 });
                 *busy += 1;
                 requests.push((source, BlockRequest::Segment { block: want.block, segment: index, chunks }));
             }

@@ -44,10 +44,9 @@ impl Partial {
         (0..).zip(&self.chunks).filter(|(_, chunk)| chunk.is_none()).map(|(bit, _)| 1 << bit).sum()
     }
 
-    /// Whether half of the datagrams have come, counting the path.
+    /// Whether over half of the chunks have come.
     pub(crate) fn is_mostly_here(&self) -> bool {
-        let came = self.chunks.iter().flatten().count() + usize::from(self.path.is_some());
-        2 * came > self.chunks.len()
+        2 * self.chunks.iter().flatten().count() > self.chunks.len()
     }
 
     pub(crate) fn is_complete(&self) -> bool {

@@ -149,6 +149,13 @@ fn a_fetch_survives_dripping_peers() {
 }
 
 #[test]
+fn a_path_alone_earns_a_source_no_second_chance() {
+    let peers = [Peer::Dripping, Peer::Dripping, Peer::Honest(100)];
+    let report = fetch(&block(1), &peers, 0.0, 0);
+    assert_eq!(report.chunks(), 3, "{report:?}");
+}
+
+#[test]
 fn a_fetch_survives_lying_peers_and_names_only_them() {
     let liars: Vec<_> = among_honest(Peer::Lying).into_iter().flat_map(|report| report.liars).collect();
     assert!(!liars.is_empty() && liars.iter().all(|&liar| liar < 3));
