@@ -1,0 +1,94 @@
+// A checked genesis, and what follows from it alone: ids, signatures and the leader schedule.
+
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { join, u64 } from "./codec.js";
+import { blsVerify, edVerify, hash, POSSESSION_TAG, readVoteKey, type Account, type VoteKey } from "./crypto.js";
+import { ensure } from "./errors.js";
+import { Genesis, Hash, Header, Payment, UnprovenEntry, type BlockId, type Entry, type Transfer } from "./formats.js";
+
+type Kind = "transfer" | "block" | "vote" | "slice" | "leader" | "genesis";
+
+const message = (kind: Kind, chainId: Hash, value: Uint8Array) =>
+  join([utf8ToBytes(`tidewater/${kind}`), hexToBytes(chainId), value]);
+
+export const sameBlock = (a: BlockId, b: BlockId): boolean => a.slot === b.slot && a.hash === b.hash;
+
+export class Chain {
+  readonly id: Hash;
+  readonly genesis: Genesis;
+  readonly totalStake: bigint;
+  readonly #voteKeys: (VoteKey | undefined)[] = [];
+
+  /**
+   * Takes the JSON of a genesis that you trust, and checks it, at the cost of a pairing for each validator.
+   * With `checkedId`, the id of a genesis that has passed before, the JSON may come from anywhere and no pairing is due.
+   */
+  constructor(json: unknown, checkedId?: string) {
+    this.genesis = Genesis.read(json);
+    this.id = hash(message("genesis", "00".repeat(32), Genesis.bytes(this.genesis)));
+    this.totalStake = this.genesis.validators.reduce((sum, { stake }) => sum + BigInt(stake), 0n);
+    if (checkedId === undefined) this.#checkGenesis();
+    else ensure(this.id === Hash.read(checkedId), "BadGenesis", `this is the genesis of another chain, ${this.id}`);
+  }
+
+  #checkGenesis(): void {
+    const { validators, parameters } = this.genesis;
+    const rule = (holds: boolean, detail: string) => ensure(holds, "BadGenesis", detail);
+    rule(validators.length >= 1 && validators.length <= 2048, "it must list from 1 to 2,048 validators");
+    rule(!validators.some(({ stake }) => stake === 0), "every validator needs stake");
+    rule(this.totalStake < 2n ** 53n, "the total stake must be below 2^53");
+    rule(parameters.slot_ms >= 50 && parameters.slot_ms <= 60_000, "slot_ms must be from 50 to 60,000");
+    rule((parameters.relay_cap_percent ?? 100) >= 100, "relay_cap_percent must be at least 100");
+    const keys = validators.flatMap(({ entry }) => [entry.vote_key, entry.slice_key, entry.link_key]);
+    rule(new Set(keys).size === keys.length, "a key appears twice");
+    for (const [id, { entry }] of validators.entries()) {
+      const proven = blsVerify(entry.proof, UnprovenEntry.bytes(entry), POSSESSION_TAG, this.voteKey(id));
+      rule(proven, `validator ${id} has a wrong proof of possession`);
+    }
+  }
+
+  entry(validator: number): Entry {
+    const member = this.genesis.validators[validator];
+    ensure(member, "UnknownSigner", `there is no validator ${validator}`);
+    return member.entry;
+  }
+
+  voteKey(validator: number): VoteKey {
+    const key = (this.#voteKeys[validator] ??= readVoteKey(this.entry(validator).vote_key));
+    ensure(key, "BadGenesis", `the vote key of validator ${validator} is no point of G2`);
+    return key;
+  }
+
+  message(kind: Kind, value: Uint8Array): Uint8Array {
+    return message(kind, this.id, value);
+  }
+
+  #paymentMessage(payment: Payment): Uint8Array {
+    return this.message("transfer", Payment.bytes(Payment.read(payment)));
+  }
+
+  transferId(payment: Payment): Hash {
+    return hash(this.#paymentMessage(payment));
+  }
+
+  /** Signs offline. `Client.sign` also chooses `expires`, and guards against some mistakes. */
+  sign(account: Account, fields: Omit<Payment, "sender">): Transfer {
+    const payment = Payment.read({ ...fields, sender: account.address });
+    return { payment, signature: account.sign(this.#paymentMessage(payment)) };
+  }
+
+  isSigned({ payment, signature }: Transfer): boolean {
+    return edVerify(signature, this.#paymentMessage(payment), payment.sender);
+  }
+
+  blockId(header: Header): BlockId {
+    return { slot: header.slot, hash: hash(this.message("block", Header.bytes(header))) };
+  }
+
+  leader(slot: number): number {
+    const digest = hexToBytes(hash(this.message("leader", u64.bytes(Math.ceil(slot / 4)))));
+    let point = bytesToNumberLE(digest.subarray(0, 16)) % this.totalStake;
+    return this.genesis.validators.findIndex(({ stake }) => (point -= BigInt(stake)) < 0n);
+  }
+}

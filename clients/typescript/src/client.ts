@@ -1,0 +1,125 @@
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import type { Chain } from "./chain.js";
+import { money, struct, u64 } from "./codec.js";
+import { isSafeAddress, type Account } from "./crypto.js";
+import { ensure, Expired, Problem, Unanswered } from "./errors.js";
+import { searchBlocks } from "./expiry.js";
+import { Validators, type Options, type Question } from "./failover.js";
+import { Address, Hash, Transfer, type Block, type Receipt } from "./formats.js";
+import type { Api } from "./http.js";
+import { verifyBlock, verifyProof, verifyReceipt, verifySlot, type SlotOutcome } from "./verify.js";
+
+const EXPIRY_BLOCKS = 150;
+const Balance = struct({ balance: money, height: u64 });
+
+export interface Order {
+  receiver: string;
+  amount: bigint;
+  /** 16 bytes in hex, such as an invoice's UUID without its dashes. Random by default. */
+  reference?: string;
+}
+
+/** Talks to validators that may be dead, behind or lying. A call that gets no good answer throws `Unanswered`. */
+export class Client {
+  readonly #validators: Validators;
+  #provenHeight = 0;
+
+  constructor(
+    readonly chain: Chain,
+    apis: string[],
+    options: Options = {},
+  ) {
+    const { patienceMs = 3 * chain.genesis.parameters.slot_ms, timeoutMs = 120_000, onFailure = () => {} } = options;
+    this.#validators = new Validators(apis, { patienceMs, timeoutMs, onFailure });
+  }
+
+  /** A height that is proven final. It is the best of three validators', as an old height has a good proof too. */
+  async height(signal?: AbortSignal): Promise<number> {
+    const learn = async (api: Api) => {
+      const height = u64.read((await api.request("/v1/status")).height);
+      if (height <= this.#provenHeight) return;
+      const { proof } = await api.request(`/v1/blocks/${height}?transfers=false`);
+      if (height <= this.#provenHeight) return;
+      this.#provenHeight = Math.max(this.#provenHeight, verifyProof(this.chain, proof).header.height);
+    };
+    await Promise.all([this.#validators.ask(learn, signal), this.#validators.consult(learn, signal)]);
+    return this.#provenHeight;
+  }
+
+  /** Makes a new transfer, and sends nothing. Save it before you submit it: signing again would pay again. */
+  async sign(account: Account, order: Order, signal?: AbortSignal): Promise<Transfer> {
+    const { receiver, amount, reference = bytesToHex(randomBytes(16)) } = order;
+    ensure(isSafeAddress(Address.read(receiver)), "UnsafeAddress", "money sent there would be lost or free to take");
+    const expires = (await this.height(signal)) + EXPIRY_BLOCKS;
+    return this.chain.sign(account, { receiver, amount: String(amount), reference, expires });
+  }
+
+  /** Resolves to a verified receipt, or throws `Expired` with proof in hand. Always safe to call again. */
+  async submit(signed: Transfer, signal?: AbortSignal): Promise<Receipt> {
+    // Checked here, so that a validator that says otherwise need not be believed.
+    const transfer = Transfer.read(signed);
+    ensure(transfer.payment.amount !== "0", "ZeroAmount", "send at least 1");
+    ensure(this.chain.isSigned(transfer), "BadSignature", "the sender did not sign this payment for this chain");
+
+    const id = this.chain.transferId(transfer.payment);
+    const receipt = await this.#validators.ask(async (api) => {
+      try {
+        return await this.#requestReceipt(api, id, "/v1/transfers", transfer);
+      } catch (error) {
+        if (error instanceof Problem && error.code === "expired")
+          return searchBlocks(this.chain, api, transfer.payment);
+        throw error;
+      }
+    }, signal);
+    if (!receipt) throw new Expired(id);
+    return receipt;
+  }
+
+  /** A verified receipt, however old. `undefined` proves nothing: nobody has one yet. */
+  async receipt(transferId: string, signal?: AbortSignal): Promise<Receipt | undefined> {
+    const id = Hash.read(transferId);
+    return this.#lookUp("unknown", (api) => this.#requestReceipt(api, id, `/v1/transfers/${id}`), signal);
+  }
+
+  /** A slot's verified outcome, or `undefined` if nobody has one yet. */
+  async slot(slot: number, signal?: AbortSignal): Promise<SlotOutcome | undefined> {
+    const path = `/v1/slots/${u64.read(slot)}`;
+    const question = async (api: Api) => {
+      const { status, proof } = await api.request(path);
+      if (status === "undecided") throw new Problem(status);
+      return verifySlot(this.chain, slot, proof);
+    };
+    return this.#lookUp("undecided", question, signal);
+  }
+
+  /** A verified block in full, or `undefined` if nobody has it yet. */
+  async block(height: number, signal?: AbortSignal): Promise<Block | undefined> {
+    const path = `/v1/blocks/${u64.read(height)}`;
+    return this.#lookUp("not_found", async (api) => verifyBlock(this.chain, height, await api.request(path)), signal);
+  }
+
+  /** One validator's word, **with no proof**. Credit deposits from receipts or blocks. */
+  async balance(address: string, signal?: AbortSignal): Promise<{ balance: bigint; height: number }> {
+    const path = `/v1/accounts/${Address.read(address)}`;
+    const { balance, height } = await this.#validators.ask(
+      async (api) => Balance.read(await api.request(path)),
+      signal,
+    );
+    return { balance: BigInt(balance), height };
+  }
+
+  async #requestReceipt(api: Api, id: Hash, path: string, transfer?: Transfer): Promise<Receipt> {
+    const { status, receipt } = await api.request(path, transfer);
+    if (status === "pending" || status === "unknown") throw new Problem(status);
+    return verifyReceipt(this.chain, receipt, id);
+  }
+
+  async #lookUp<T>(absent: string, question: Question<T>, signal?: AbortSignal): Promise<T | undefined> {
+    try {
+      return await this.#validators.ask(question, signal);
+    } catch (error) {
+      if (error instanceof Unanswered && error.heard(absent)) return undefined;
+      throw error;
+    }
+  }
+}

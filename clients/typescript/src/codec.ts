@@ -1,0 +1,178 @@
+// The notation of docs/formats.md. A value stays in its JSON form, so that `JSON.stringify` saves it.
+
+import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { ensure } from "./errors.js";
+
+export interface Codec<T> {
+  /** Checks untrusted JSON, and copies what it knows of it, with hex in its one spelling. */
+  read(json: unknown): T;
+  /** The byte form of a value that `read` gave. */
+  bytes(value: T): Uint8Array;
+}
+
+export type Value<C> = C extends Codec<infer T> ? T : never;
+type Fields = Record<string, Codec<unknown>>;
+
+export function join(parts: Uint8Array[]): Uint8Array {
+  const joined = new Uint8Array(parts.reduce((length, part) => length + part.length, 0));
+  let offset = 0;
+  for (const part of parts) {
+    joined.set(part, offset);
+    offset += part.length;
+  }
+  return joined;
+}
+
+function littleEndian(value: bigint, width: number): Uint8Array {
+  return Uint8Array.from({ length: width }, (_, place) => Number((value >> BigInt(8 * place)) & 0xffn));
+}
+
+function unsigned(width: number): Codec<number> {
+  const bits = Math.min(8 * width, 53);
+  return {
+    read(json) {
+      const fits = typeof json === "number" && Number.isInteger(json) && json >= 0 && json < 2 ** bits;
+      ensure(fits, "Malformed", `expected a whole number below 2^${bits}`);
+      return json;
+    },
+    bytes: (value) => littleEndian(BigInt(value), width),
+  };
+}
+
+export const u8 = unsigned(1);
+export const u16 = unsigned(2);
+export const u32 = unsigned(4);
+export const u64 = unsigned(8);
+
+export const money: Codec<string> = {
+  read(json) {
+    const fits = typeof json === "string" && /^(0|[1-9][0-9]{0,19})$/.test(json) && BigInt(json) < 2n ** 64n;
+    ensure(fits, "Malformed", 'expected an amount below 2^64, such as "100"');
+    return json;
+  },
+  bytes: (value) => littleEndian(BigInt(value), 8),
+};
+
+export const bool: Codec<boolean> = {
+  read(json) {
+    ensure(typeof json === "boolean", "Malformed", "expected true or false");
+    return json;
+  },
+  bytes: (value) => Uint8Array.of(Number(value)),
+};
+
+const counted = (bytes: Uint8Array) => join([u32.bytes(bytes.length), bytes]);
+
+export const string: Codec<string> = {
+  read(json) {
+    ensure(typeof json === "string", "Malformed", "expected a string");
+    return json;
+  },
+  bytes: (value) => counted(utf8ToBytes(value)),
+};
+
+function readHex(json: unknown, leastBytes: number, mostBytes: number): string {
+  const digits = string.read(json).replace(/^0x/, "").toLowerCase();
+  const length = digits.length / 2;
+  const fits = Number.isInteger(length) && length >= leastBytes && length <= mostBytes && /^[0-9a-f]*$/.test(digits);
+  ensure(fits, "Malformed", `expected ${leastBytes < mostBytes ? "at most " : ""}${mostBytes} bytes in hex`);
+  return digits;
+}
+
+export function fixed(length: number): Codec<string> {
+  return { read: (json) => readHex(json, length, length), bytes: hexToBytes };
+}
+
+export function bytes(mostBytes: number): Codec<string> {
+  return { read: (json) => readHex(json, 0, mostBytes), bytes: (value) => counted(hexToBytes(value)) };
+}
+
+export function list<T>(item: Codec<T>): Codec<T[]> {
+  return {
+    read(json) {
+      ensure(Array.isArray(json), "Malformed", "expected an array");
+      return json.map((each) => item.read(each));
+    },
+    bytes: (items) => join([u32.bytes(items.length), ...items.map((each) => item.bytes(each))]),
+  };
+}
+
+export function pair<T>(item: Codec<T>): Codec<[T, T]> {
+  return {
+    read(json) {
+      ensure(Array.isArray(json) && json.length === 2, "Malformed", "expected an array of two");
+      return [item.read(json[0]), item.read(json[1])];
+    },
+    bytes: (items) => join(items.map((each) => item.bytes(each))),
+  };
+}
+
+export function option<T>(item: Codec<T>): Codec<T | null> {
+  return {
+    read: (json) => (json === null || json === undefined ? null : item.read(json)),
+    bytes: (value) => (value === null ? Uint8Array.of(0) : join([Uint8Array.of(1), item.bytes(value)])),
+  };
+}
+
+function readObject(json: unknown): Record<string, unknown> {
+  ensure(typeof json === "object" && json !== null && !Array.isArray(json), "Malformed", "expected an object");
+  return json as Record<string, unknown>;
+}
+
+function readField(object: Record<string, unknown>, name: string, codec: Codec<unknown>): [string, unknown] {
+  try {
+    return [name, codec.read(object[name])];
+  } catch (error) {
+    (error as Error).message += `, in ${name}`;
+    throw error;
+  }
+}
+
+type Struct<F> = { [Name in keyof F]: Value<F[Name]> };
+
+export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
+  const entries = Object.entries(fields);
+  return {
+    read(json) {
+      const object = readObject(json);
+      return Object.fromEntries(entries.map(([name, codec]) => readField(object, name, codec))) as Struct<F>;
+    },
+    bytes: (value) => join(entries.map(([name, codec]) => codec.bytes(value[name]))),
+  };
+}
+
+/** A struct that refuses unknown fields, lest a reader take an unsigned one for a signed one. */
+export function closed<F extends Fields>(fields: F): Codec<Struct<F>> {
+  const open = struct(fields);
+  return {
+    read(json) {
+      const unknown = Object.keys(readObject(json)).find((name) => !Object.hasOwn(fields, name));
+      ensure(unknown === undefined, "Malformed", `unknown field "${unknown}"`);
+      return open.read(json);
+    },
+    bytes: open.bytes,
+  };
+}
+
+type Choice<F> = { [Name in keyof F]: Record<Name, Value<F[Name]>> }[keyof F];
+
+/** The tags follow the order of `cases`. */
+export function choice<F extends Fields>(cases: F): Codec<Choice<F>> {
+  const names = Object.keys(cases);
+  function chosen(json: unknown) {
+    const object = readObject(json);
+    const [name = "", ...more] = Object.keys(object);
+    ensure(names.includes(name) && !more.length, "Malformed", `expected exactly one of ${names.join(", ")}`);
+    return { object, name, codec: cases[name]! };
+  }
+  return {
+    read(json) {
+      const { object, name, codec } = chosen(json);
+      return Object.fromEntries([readField(object, name, codec)]) as Choice<F>;
+    },
+    bytes(value) {
+      const { object, name, codec } = chosen(value);
+      return join([Uint8Array.of(names.indexOf(name)), codec.bytes(object[name])]);
+    },
+  };
+}

@@ -1,0 +1,55 @@
+import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+
+export const VOTE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+export type VoteKey = typeof bls.G2.Point.BASE;
+
+export const hash = (bytes: Uint8Array): string => bytesToHex(sha256(bytes));
+
+/** The library throws at a bad point, where the formats call for a plain "no". */
+function attempt<T>(work: () => T): T | undefined {
+  try {
+    return work();
+  } catch {
+    return undefined;
+  }
+}
+
+export const readVoteKey = (key: string): VoteKey | undefined => attempt(() => bls.G2.Point.fromHex(key));
+
+export function blsVerify(signature: string, message: Uint8Array, tag: string, key: VoteKey): boolean {
+  const bytes = hexToBytes(signature);
+  if (bytes[0]! & 0xe0 || key.is0()) return false;
+  const point = attempt(() => bls.G1.Point.fromBytes(bytes));
+  if (!point || point.is0()) return false;
+  return bls.shortSignatures.verify(point, bls.shortSignatures.hash(message, tag), key);
+}
+
+export function edVerify(signature: string, message: Uint8Array, key: string): boolean {
+  return attempt(() => ed25519.verify(hexToBytes(signature), message, hexToBytes(key), { zip215: true })) ?? false;
+}
+
+/** Whether exactly one secret can spend from this address: it is a point, and not one of small order. */
+export function isSafeAddress(address: string): boolean {
+  return attempt(() => !ed25519.Point.fromBytes(hexToBytes(address), true).isSmallOrder()) ?? false;
+}
+
+/** An account's secret. It never shows in a log or in JSON. */
+export class Account {
+  readonly address: string;
+  readonly #seed: Uint8Array;
+
+  /** Takes a 32-byte seed, or the text of a key file. */
+  constructor(seed: Uint8Array | string) {
+    this.#seed = typeof seed === "string" ? hexToBytes(seed.trim()) : Uint8Array.from(seed);
+    this.address = bytesToHex(ed25519.getPublicKey(this.#seed));
+  }
+
+  sign(message: Uint8Array): string {
+    return bytesToHex(ed25519.sign(message, this.#seed));
+  }
+}

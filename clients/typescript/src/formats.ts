@@ -1,0 +1,80 @@
+// The types of docs/formats.md. Each name is both a codec and the type of its values.
+
+import { bool, bytes, choice, closed, fixed, list, money, option, pair, string, struct } from "./codec.js";
+import { u8, u16, u32, u64, type Value } from "./codec.js";
+
+export const Hash = fixed(32);
+export type Hash = Value<typeof Hash>;
+
+export const Address = fixed(32);
+export type Address = Value<typeof Address>;
+
+const entryFields = { name: string, address: string, vote_key: fixed(96), slice_key: fixed(32), link_key: fixed(32) };
+
+/** What a proof of possession signs. */
+export const UnprovenEntry = struct(entryFields);
+
+export const Entry = closed({ ...entryFields, proof: fixed(96) });
+export type Entry = Value<typeof Entry>;
+
+export const Genesis = closed({
+  name: string,
+  parameters: closed({ slot_ms: u32, relay_cap_percent: option(u32) }),
+  validators: list(closed({ stake: u64, entry: Entry })),
+  accounts: closed({ count: u64, supply: money, hash: Hash }),
+});
+export type Genesis = Value<typeof Genesis>;
+
+export const Payment = closed({
+  sender: Address,
+  receiver: Address,
+  amount: money,
+  reference: fixed(16),
+  expires: u64,
+});
+export type Payment = Value<typeof Payment>;
+
+export const Transfer = struct({ payment: Payment, signature: fixed(64) });
+export type Transfer = Value<typeof Transfer>;
+
+export const BlockId = struct({ slot: u64, hash: Hash });
+export type BlockId = Value<typeof BlockId>;
+
+export const Header = struct({ slot: u64, height: u64, parent: BlockId, slices: u16, transfers: u32, root: Hash });
+export type Header = Value<typeof Header>;
+
+export const Vote = choice({ notar: BlockId, notar_fallback: BlockId, skip: u64, skip_fallback: u64, final: u64 });
+export type Vote = Value<typeof Vote>;
+
+export const Claim = choice({ fast_final: BlockId, notar: BlockId, notar_fallback: BlockId, skip: u64, final: u64 });
+export type Claim = Value<typeof Claim>;
+
+export const Aggregate = struct({ signers: bytes(256), signature: fixed(96) });
+export type Aggregate = Value<typeof Aggregate>;
+
+export const Certificate = struct({ claim: Claim, votes: option(Aggregate), fallback_votes: option(Aggregate) });
+export type Certificate = Value<typeof Certificate>;
+
+export const Finality = choice({
+  one_round: Certificate,
+  two_rounds: struct({ notarization: Certificate, finalization: Certificate }),
+});
+export type Finality = Value<typeof Finality>;
+
+export const FinalityProof = struct({ header: Header, descendants: list(Header), finality: Finality });
+export type FinalityProof = Value<typeof FinalityProof>;
+
+export const Receipt = struct({ transfer: Transfer, index: u32, path: list(Hash), block: FinalityProof });
+export type Receipt = Value<typeof Receipt>;
+
+export const Block = struct({ proof: FinalityProof, transfers: list(Transfer) });
+export type Block = Value<typeof Block>;
+
+export const SliceHeader = struct({ slot: u64, index: u8, last: bool, needed: u8, piece_bytes: u16, root: Hash });
+export type SliceHeader = Value<typeof SliceHeader>;
+
+export const Evidence = choice({
+  votes: struct({ voter: u16, votes: pair(struct({ vote: Vote, signature: fixed(96) })) }),
+  slices: pair(struct({ header: SliceHeader, signature: fixed(64) })),
+});
+export type Evidence = Value<typeof Evidence>;

@@ -1,0 +1,93 @@
+// Requests to one validator, which may stall or answer without end.
+
+import { ensure, Problem } from "./errors.js";
+
+/** A full block is about 9 million characters of JSON. */
+const MOST_LINE_CHARACTERS = 16_000_000;
+const MOST_SILENCE_MS = 15_000;
+
+export type Json = Record<string, unknown>;
+
+/** A controller that also aborts with `parent`, and when its time is up. Abort it when done, to free its timer. */
+export class Deadline extends AbortController {
+  #timer?: ReturnType<typeof setTimeout>;
+
+  constructor(
+    readonly limitMs: number,
+    parent?: AbortSignal,
+  ) {
+    super();
+    const follow = () => this.abort(parent?.reason);
+    parent?.addEventListener("abort", follow);
+    this.signal.addEventListener("abort", () => {
+      clearTimeout(this.#timer);
+      parent?.removeEventListener("abort", follow);
+    });
+    this.renew();
+    if (parent?.aborted) follow();
+  }
+
+  renew(): void {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.abort(new Error(`no answer in ${this.limitMs} ms`)), this.limitMs);
+  }
+}
+
+async function* lines(body: ReadableStream<BufferSource>): AsyncGenerator<string> {
+  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+  let partial = "";
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    const parts = chunk.value.split("\n");
+    parts[0] = partial + parts[0];
+    ensure(parts[0].length <= MOST_LINE_CHARACTERS, "Malformed", "the answer is too long");
+    partial = parts.pop()!;
+    yield* parts;
+  }
+  if (partial) yield partial;
+}
+
+function problem({ code, detail, retry_after_ms }: Json): Problem {
+  return new Problem(String(code), String(detail).slice(0, 500), Number(retry_after_ms) || 0);
+}
+
+/** One validator's API, for as long as `signal` allows. Nothing that it returns has been checked. */
+export class Api {
+  constructor(
+    readonly url: string,
+    readonly signal: AbortSignal,
+  ) {}
+
+  /** Yields each line of the answer. With a `body`, the request is a POST. */
+  async *stream(path: string, body?: unknown): AsyncGenerator<Json> {
+    const deadline = new Deadline(MOST_SILENCE_MS, this.signal);
+    const post = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
+    try {
+      const response = await fetch(this.url + path, {
+        signal: deadline.signal,
+        redirect: "error",
+        ...(body ? post : {}),
+      });
+      const isJson = response.headers.get("content-type")?.includes("json");
+      if (!response.body || !isJson) throw new Error(`HTTP ${response.status} with no JSON`);
+      for await (const line of lines(response.body)) {
+        const json = JSON.parse(line) as Json;
+        if (!response.ok) throw problem(json);
+        yield json;
+        deadline.renew();
+      }
+    } finally {
+      deadline.abort();
+    }
+  }
+
+  async request(path: string, body?: unknown): Promise<Json> {
+    // Read to the end, so that the connection can be used again.
+    let answer: Json | undefined;
+    for await (const line of this.stream(path, body)) {
+      ensure(!answer, "Malformed", "the answer has several lines");
+      answer = line;
+    }
+    ensure(answer, "Malformed", "the answer is empty");
+    return answer;
+  }
+}

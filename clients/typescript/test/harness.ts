@@ -1,0 +1,44 @@
+// Starts what the checks need, and stops it when the test ends.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import type { TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
+import { Chain } from "../src/index.js";
+import { liar } from "./liar.js";
+import type { Network, Signal } from "./live.js";
+
+export const PACKAGE = fileURLToPath(new URL("../..", import.meta.url));
+const PROJECT = join(PACKAGE, "../..");
+export const TIMEOUT = { timeout: 300_000 };
+
+const readJson = async (path: string) => JSON.parse(await readFile(path, "utf8"));
+export const readVectors = () => readJson(join(PROJECT, "docs/vectors.json"));
+
+export async function serve(test: TestContext, listener: RequestListener): Promise<string> {
+  const server = createServer(listener).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  test.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+export async function startDevnet(test: TestContext): Promise<{ network: Network; signal: Signal }> {
+  const devnet = spawn(join(PROJECT, "tools/scratch_devnet.py"), { stdio: ["pipe", "pipe", "inherit"] });
+  const ended = once(devnet, "exit");
+  test.after(async () => {
+    devnet.stdin.end();
+    await ended;
+  });
+  for await (const line of createInterface(devnet.stdout)) {
+    const { dir, apis, pids, receipt } = JSON.parse(line);
+    const [genesis, key] = [await readJson(join(dir, "genesis.json")), await readFile(join(dir, "alice.key"), "utf8")];
+    const network = { genesis, key, apis, liar: await serve(test, liar(new Chain(genesis), apis[1], receipt)) };
+    return { network, signal: async (validator, signal) => process.kill(pids[validator], signal) };
+  }
+  throw new Error("the devnet did not start");
+}

@@ -1,0 +1,162 @@
+// Against a devnet of four validators, which these checks leave with three.
+
+import { Account, Chain, Client, Expired, Unanswered, verifyReceipt, type Options, type Transfer } from "../src/index.js";
+import { equal, fails, nameOf, type Suite } from "./expect.js";
+
+export interface Network {
+  genesis: unknown;
+  /** The text of a funded account's key file. */
+  key: string;
+  apis: string[];
+  /** `${liar}/${lie}` is the API of a validator that tells that lie. */
+  liar: string;
+}
+
+export type Signal = (validator: number, signal: "SIGSTOP" | "SIGKILL") => Promise<unknown>;
+
+/** Each lie about a receipt, and the check that catches it. */
+const FORGERIES = {
+  "another-transfer": "WrongTransfer",
+  "another-place": "NotIncluded",
+  "invented-block": "BrokenChain",
+  "invented-claim": "BadSignature",
+  "one-signer": "TooLittleStake",
+  "notarized-only": "WrongCertificate",
+  "endless-answer": "Malformed",
+};
+
+/** So long that a busy machine cannot bring in the next validator before the first has answered. */
+const PATIENT = { patienceMs: 60_000 };
+
+export function liveSuite({ genesis, key, apis, liar }: Network, signal: Signal): Suite {
+  const chain = new Chain(genesis);
+  const alice = new Account(key);
+  const stranger = () => new Account(crypto.getRandomValues(new Uint8Array(32)));
+  const honest = new Client(chain, apis);
+  const sign = (receiver = stranger().address) => honest.sign(alice, { receiver, amount: 7n });
+
+  /** A client that asks `first` first, and the failures that it has passed over. */
+  function watched(first: string, options: Options = PATIENT) {
+    const failures: string[] = [];
+    const onFailure = (api: string, failure: Error) => api === first && failures.push(nameOf(failure));
+    return { client: new Client(chain, [first, ...apis], { ...options, onFailure }), failures };
+  }
+
+  const forgeries = Object.entries(FORGERIES).map(([lie, check]) => [
+    `a forged receipt is refused: ${lie}`,
+    async () => {
+      const { client, failures } = watched(`${liar}/${lie}`);
+      const transfer = await sign();
+      equal((await client.submit(transfer)).transfer, transfer);
+      equal(failures[0], check);
+    },
+  ]);
+
+  return {
+    async "a transfer is paid once, however often it is sent, and can be looked up"() {
+      const client = new Client(chain, apis, PATIENT);
+      const transfer = await sign();
+      const id = chain.transferId(transfer.payment);
+      equal(await client.receipt(id), undefined);
+      const receipt = await client.submit(transfer);
+      const { header } = receipt.block;
+      equal((await client.submit(transfer)).block.header, header);
+      equal((await client.balance(transfer.payment.receiver)).balance, 7n);
+      equal(verifyReceipt(chain, JSON.parse(JSON.stringify(receipt)), id).transfer, transfer);
+      equal((await client.receipt(id))?.block.header, header);
+      equal((await client.block(header.height))?.transfers[receipt.index], transfer);
+      equal((await client.slot(header.slot))?.status, "final");
+      equal([await client.slot(2 ** 40), await client.block(2 ** 40)], [undefined, undefined]);
+    },
+    async "bad payments are refused"() {
+      const transfer = await sign();
+      await fails(() => sign("00".repeat(32)), "UnsafeAddress");
+      await fails(() => honest.submit({ ...transfer, payment: { ...transfer.payment, amount: "8" } }), "BadSignature");
+      const unfunded = await honest.sign(stranger(), { receiver: alice.address, amount: 1n });
+      const error = await fails(() => honest.submit(unfunded), "Unanswered");
+      equal((error as Unanswered).heard("insufficient_funds"), true);
+    },
+    async "an expiry is proven"() {
+      const { payment } = await sign();
+      await fails(
+        async () => honest.submit(chain.sign(alice, { ...payment, expires: await honest.height() })),
+        "Expired",
+      );
+    },
+    ...Object.fromEntries(forgeries),
+    async "a liar alone yields no receipt"() {
+      const client = new Client(chain, [`${liar}/invented-claim`], { timeoutMs: 500 });
+      await fails(async () => client.submit(await sign()), "Unanswered");
+    },
+    async "a false refusal, expiry or height is not believed"() {
+      const transfer = await sign();
+      equal((await watched(`${liar}/no-funds`).client.submit(transfer)).transfer, transfer);
+
+      const brief = await briefTransfer();
+      equal((await new Client(chain, [`${liar}/expired`]).submit(brief)).transfer, brief);
+      for (const [lie, check] of [
+        ["expired-and-hidden", "WrongBlock"],
+        ["expired-and-rewritten", "BrokenChain"],
+      ]) {
+        const { client, failures } = watched(`${liar}/${lie}`);
+        equal([(await client.submit(brief)).transfer, failures[0]], [brief, check], lie);
+      }
+
+      for (const lie of ["old-height", "future-height"]) {
+        const height = await watched(`${liar}/${lie}`).client.height();
+        equal(height >= brief.payment.expires && height < 2 ** 20, true, `${lie} gave ${height}`);
+      }
+    },
+    async "a slot's outcome is taken from its proof"() {
+      const { slot } = (await honest.block(2))!.proof.header;
+      equal((await watched(`${liar}/skipped`).client.slot(slot))?.status, "final");
+      const { client, failures } = watched(`${liar}/another-slot`);
+      equal([(await client.slot(slot))?.proof.header.slot, failures[0]], [slot, "WrongSlot"]);
+    },
+    async "it fails over from a paused validator, and from one killed in mid-request, whose slots are skipped"() {
+      const [first, second] = [await sign(), await sign()];
+      // The victim is soon to lead, so that a skipped slot is not long in coming.
+      const victim = chain.leader(await slotAhead(honest));
+      await signal(victim, "SIGSTOP");
+      const survivors = new Client(chain, apis.filter((_, id) => id !== victim));
+      let doomed = await slotAhead(survivors);
+      while (chain.leader(doomed) !== victim) doomed += 4;
+
+      const waiting = watched(apis[victim]!);
+      const pending = waiting.client.submit(second);
+      equal((await watched(apis[victim]!, {}).client.submit(first)).transfer, first);
+      await signal(victim, "SIGKILL");
+      equal([(await pending).transfer, waiting.failures.length > 0], [second, true]);
+      equal("two_rounds" in (await honest.submit(await sign())).block.finality, true, "75% takes two rounds");
+      equal((await until(() => honest.slot(doomed))).status, "skipped");
+    },
+  };
+
+  /** A final transfer whose last height has passed, so that a liar can show every block that could hold it. */
+  async function briefTransfer(): Promise<Transfer> {
+    const { payment } = await sign();
+    const transfer = chain.sign(alice, { ...payment, expires: (await honest.height()) + 6 });
+    try {
+      await honest.submit(transfer);
+    } catch (error) {
+      if (error instanceof Expired) return briefTransfer();
+      throw error;
+    }
+    for (const api of apis) await until(() => new Client(chain, [api]).block(transfer.payment.expires));
+    return transfer;
+  }
+}
+
+/** The last slot of the window after next. */
+async function slotAhead(client: Client): Promise<number> {
+  const { slot } = (await client.block(await client.height()))!.proof.header;
+  return 4 * (Math.ceil(slot / 4) + 2);
+}
+
+async function until<T>(look: () => Promise<T | undefined>): Promise<T> {
+  for (;;) {
+    const found = await look();
+    if (found) return found;
+    await new Promise((resolve) => setTimeout(resolve, 200));
+  }
+}

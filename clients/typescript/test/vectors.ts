@@ -1,0 +1,116 @@
+// Every case of docs/vectors.json.
+
+import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
+import { bytesToNumberBE } from "@noble/curves/utils.js";
+import { hkdf } from "@noble/hashes/hkdf.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex as hex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { join } from "../src/codec.js";
+import { blsVerify, edVerify, hash, VOTE_TAG } from "../src/crypto.js";
+import { Finality, Genesis, Header, Payment, SliceHeader, Transfer, UnprovenEntry, Vote } from "../src/formats.js";
+import { Account, Chain, verifyCertificate, verifyEvidence, verifyReceipt, verifySlot } from "../src/index.js";
+import { leaf, tree } from "../src/merkle.js";
+import { equal, fails, type Suite } from "./expect.js";
+
+async function cases(list: any[], verify: (input: any) => unknown): Promise<void> {
+  equal(list.length > 0, true, "there are cases");
+  for (const { name, input, valid, result, error } of list) {
+    if (valid) equal(verify(input) ?? null, result, name);
+    else await fails(() => verify(input), error, name);
+  }
+}
+
+function blsKeyGen(material: Uint8Array): bigint {
+  const salt = sha256(utf8ToBytes("BLS-SIG-KEYGEN-SALT-"));
+  const wide = hkdf(sha256, join([material, Uint8Array.of(0)]), salt, Uint8Array.of(0, 48), 48);
+  return bytesToNumberBE(wide) % bls.fields.Fr.ORDER;
+}
+
+export function vectorSuite(vectors: any): Suite {
+  const { genesis, keys } = vectors;
+  const chain = new Chain(genesis);
+  return {
+    keys() {
+      const secret = (role: string) =>
+        sha256(join([utf8ToBytes(`tidewater/key/${role}`), hexToBytes(keys.validator_seed)]));
+      equal(new Account(keys.account_seed).address, keys.address);
+      equal(bls.G2.Point.BASE.multiply(blsKeyGen(secret("vote"))).toHex(), keys.vote_key);
+      equal(new Account(secret("slice")).address, keys.slice_key);
+      equal(hex(secret("link")), keys.link_secret);
+    },
+    async genesis() {
+      equal(hex(Genesis.bytes(chain.genesis)), vectors.genesis_bytes);
+      equal(chain.id, vectors.chain_id);
+      equal(hex(UnprovenEntry.bytes(chain.entry(0))), vectors.first_entry_message);
+      equal(hash(hexToBytes(vectors.accounts_file)), chain.genesis.accounts.hash);
+      equal({ slot: 0, hash: hash(chain.message("block", new Uint8Array(94))) }, vectors.genesis_block);
+      const capped = { ...genesis, parameters: { ...genesis.parameters, relay_cap_percent: 300 } };
+      equal(new Chain(capped, vectors.chain_id_with_relay_cap_300).id, vectors.chain_id_with_relay_cap_300);
+      await fails(() => new Chain(capped, chain.id), "BadGenesis", "another chain's id");
+      for (const { name, genesis } of vectors.invalid_genesis)
+        await fails(() => new Chain(genesis), "BadGenesis", name);
+    },
+    leaders() {
+      for (const { slot, leader } of vectors.leaders) equal(chain.leader(slot), leader, `slot ${slot}`);
+    },
+    transfers() {
+      for (const { name, transfer: json, ...expected } of vectors.transfers) {
+        const transfer = Transfer.read(json);
+        const message = hex(chain.message("transfer", Payment.bytes(transfer.payment)));
+        const found = { bytes: hex(Transfer.bytes(transfer)), id: chain.transferId(transfer.payment), message };
+        equal({ ...found, leaf: leaf(transfer), valid: chain.isSigned(transfer) }, expected, name);
+      }
+      const { transfer } = vectors.transfers[0];
+      equal(chain.sign(new Account(keys.account_seed), transfer.payment), transfer);
+    },
+    blocks() {
+      for (const { header, bytes, id, transfers, paths } of vectors.blocks) {
+        equal([hex(Header.bytes(header)), chain.blockId(header), tree(transfers).root], [bytes, id, header.root]);
+        equal(
+          transfers.map((_: unknown, index: number) => tree(transfers, index).path),
+          paths,
+        );
+      }
+    },
+    "votes, a slice and finality"() {
+      for (const { message, signed, voter } of vectors.votes) {
+        equal(hex(chain.message("vote", Vote.bytes(signed.vote))), message);
+        equal(blsVerify(signed.signature, hexToBytes(message), VOTE_TAG, chain.voteKey(voter)), true);
+      }
+      const { message, signed } = vectors.slice;
+      equal(hex(chain.message("slice", SliceHeader.bytes(signed.header))), message);
+      equal(
+        edVerify(signed.signature, hexToBytes(message), chain.entry(chain.leader(signed.header.slot)).slice_key),
+        true,
+      );
+      for (const { bytes, finality } of vectors.finality) equal(hex(Finality.bytes(finality)), bytes);
+    },
+    certificates: () => cases(vectors.certificates, (input) => void verifyCertificate(chain, input)),
+    receipts: () => cases(vectors.receipts, (input) => void verifyReceipt(chain, input)),
+    slots: () => cases(vectors.slots, ({ slot, proof }) => verifySlot(chain, slot, proof).status),
+    evidence: () => cases(vectors.evidence, (input) => verifyEvidence(chain, input)),
+
+    async "JSON that would read as one value and verify as another is refused"() {
+      const receipt = vectors.receipts[0].input;
+      const { payment } = receipt.transfer;
+      const paying = (change: object) => ({
+        ...receipt,
+        transfer: { ...receipt.transfer, payment: { ...payment, ...change } },
+      });
+      const wrapped = String(BigInt(payment.amount) + 2n ** 64n);
+      const changes = [
+        { amount: wrapped },
+        { amount: `0${payment.amount}` },
+        { amount: Number(payment.amount) },
+        { expires: payment.expires + 0.5 },
+        { receiver: `${payment.receiver}00` },
+        { memo: "unsigned" },
+      ];
+      for (const json of [...changes.map(paying), { ...receipt, index: receipt.index + 2 ** 32 }, null]) {
+        await fails(() => verifyReceipt(chain, json), "Malformed", JSON.stringify(json).slice(0, 80));
+      }
+      const shouted = paying({ receiver: `0x${payment.receiver.toUpperCase()}` });
+      equal(verifyReceipt(chain, { ...shouted, unsigned: true }), receipt);
+    },
+  };
+}

@@ -1,0 +1,19 @@
+"""Teaches schemathesis the API's streams, of one JSON value a line."""
+
+import json
+
+import schemathesis
+
+
+@schemathesis.serializer("application/x-ndjson")
+def write_line(_context, value):
+    return value if isinstance(value, bytes) else json.dumps(value).encode() + b"\n"
+
+
+@schemathesis.deserializer("application/x-ndjson")
+def read_last_line(_context, response):
+    """The schema describes one line. The last is the verdict on the one line sent; no input gets no line."""
+    lines = response.content.splitlines()
+    if not lines:
+        raise NotImplementedError("the stream is empty")
+    return json.loads(lines[-1])

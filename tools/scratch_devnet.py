@@ -1,0 +1,52 @@
+#!/usr/bin/env python3
+"""A devnet for tests, on free ports and in a temporary folder.
+
+Run as a program, it prints the devnet's JSON and its `dir` on one line, and lives until its input closes.
+It uses the program named by $TIDEWATER, or else the debug build.
+"""
+
+import contextlib
+import json
+import os
+import random
+import socket
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+VALIDATORS = 4
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).resolve().parent.parent / "target"))
+PROGRAM = os.environ.get("TIDEWATER", TARGET / "debug/tidewater")
+
+
+def free_ports():
+    """The first of a run of ports that are free for TCP and UDP, below those that the kernel hands out."""
+    while True:
+        first = random.randrange(10_000, 30_000)
+        with contextlib.suppress(OSError):
+            for port in range(first, first + VALIDATORS):
+                for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                    with socket.socket(type=kind) as probe:
+                        probe.bind(("127.0.0.1", port))
+            return first
+
+
+@contextlib.contextmanager
+def devnet():
+    with tempfile.TemporaryDirectory(prefix="tidewater-") as folder:
+        options = ["--validators", str(VALIDATORS), "--api-port", str(free_ports()), "--dir", folder]
+        with subprocess.Popen([PROGRAM, "devnet", "--json", *options], stdout=subprocess.PIPE, text=True) as process:
+            try:
+                line = process.stdout.readline()
+                if '"apis"' not in line:
+                    sys.exit(f"error: the devnet did not start: {line}")
+                yield {**json.loads(line), "dir": folder}
+            finally:
+                process.terminate()
+
+
+if __name__ == "__main__":
+    with devnet() as started:
+        print(json.dumps(started), flush=True)
+        sys.stdin.read()
