@@ -1,6 +1,15 @@
 // Against a devnet of four validators, which these checks leave with three.
 
-import { Account, Chain, Client, Expired, Unanswered, verifyReceipt, type Options, type Transfer } from "../src/index.js";
+import {
+  Account,
+  Chain,
+  Client,
+  Expired,
+  Unanswered,
+  verifyReceipt,
+  type Options,
+  type Transfer,
+} from "../src/index.js";
 import { equal, fails, nameOf, type Suite } from "./expect.js";
 
 export interface Network {
@@ -118,7 +127,10 @@ export function liveSuite({ genesis, key, apis, liar }: Network, signal: Signal)
       // The victim is soon to lead, so that a skipped slot is not long in coming.
       const victim = chain.leader(await slotAhead(honest));
       await signal(victim, "SIGSTOP");
-      const survivors = new Client(chain, apis.filter((_, id) => id !== victim));
+      const survivors = new Client(
+        chain,
+        apis.filter((_, id) => id !== victim),
+      );
       let doomed = await slotAhead(survivors);
       while (chain.leader(doomed) !== victim) doomed += 4;
 
