@@ -130,7 +130,7 @@ impl Findings {
             let (cases, failures) = (tally.cases.load(Relaxed), tally.failures.load(Relaxed));
             let (verdict, summary) = match (failures, cases) {
                 (1.., _) => (Verdict::Violated, format!("{failures} violations; {cases} {unit}")),
-                (0, 0) => (Verdict::NotExercised, format!("no {unit}")),
+                (0, 0) => (Verdict::NotExercised, format!("nothing to judge: it counts {unit}")),
                 _ if whole => (Verdict::Held, format!("{cases} {unit}")),
                 _ => (Verdict::NotExercised, format!("{cases} {unit}, but the record is not whole")),
             };

@@ -31,7 +31,7 @@ pub(super) fn check_restarted_blocks(case: &Case) {
     if let Err(why) = read() {
         findings.violate(Rule::WholeRecord, format!("the restarted validators' blocks break off: {why}"));
     }
-    findings.note(Rule::Rebuildable, format!("{} restarted validators served old blocks", served.len()));
+    findings.note(Rule::Rebuildable, format!("{} validators served old blocks after a fault", served.len()));
     served.extend(
         record
             .log
@@ -119,7 +119,7 @@ fn check_stream(case: &Case, validator: usize, from_height: u64, heights: &[u64]
             case.chain.headers.get(due as usize).map(|header| header.id(&case.record.committee.chain).hash);
         let right = audited.map_or(!case.chain.never_reached(due), |hash| hashes.get(i) == Some(&hash));
         case.findings.require(Rule::Streams, *height == due && right, || {
-            format!("validator {validator} streamed another block, of height {height}, where {due} was due")
+            format!("where the chain's block {due} was due, validator {validator} streamed another, of height {height}")
         });
     }
 }
