@@ -42,9 +42,9 @@ pub(super) fn check_restarted_blocks(case: &Case) {
     let members = timeline.at(u64::MAX).members.iter().enumerate();
     let restarted = members
         .filter(|(id, member)| record.is_honest(*id) && member.restart.is_some() && member.is_running());
-    let (asked, due) = (served.len(), restarted.count().min(AUDITED_MAX));
-    findings.require(Rule::WholeRecord, asked >= due, || {
-        format!("{asked} of {due} restarted validators were asked for blocks")
+    let missed: Vec<usize> = restarted.map(|(id, _)| id).filter(|id| !served.contains(id)).collect();
+    findings.require(Rule::WholeRecord, missed.is_empty() || served.len() >= AUDITED_MAX, || {
+        format!("restarted validators {missed:?} were not asked for their old blocks")
     });
 }
 

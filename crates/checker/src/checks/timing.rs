@@ -142,13 +142,20 @@ pub(super) fn corner_stalls(case: &Case, equivocations: &BTreeSet<u64>) -> Vec<C
     };
     let reports = case.record.log.requests().filter_map(|request| {
         let Answer::Progress(progress) = &request.answer else { return None };
-        let stall =
-            progress.stall.as_ref().filter(|stall| equivocations.contains(&stall.slot) && stuck(stall))?;
+        let stall = progress.stall.as_ref().filter(|stall| stall.first_round.len() > 1 && stuck(stall))?;
         let short = !committee.reaches(case.timeline.at(request.at_us).able_stake, 80);
         (short && case.record.is_honest(request.validator))
             .then_some(CornerStall { at_us: request.at_us, slot: stall.slot })
     });
-    reports.collect()
+    let (proven, unproven): (Vec<_>, Vec<_>) = reports.partition(|stall| equivocations.contains(&stall.slot));
+    let slots: BTreeSet<u64> = unproven.iter().map(|stall| stall.slot).collect();
+    if !slots.is_empty() {
+        let note = format!(
+            "slots {slots:?} stalled with split votes, but nobody served evidence against their leaders"
+        );
+        case.findings.note(Rule::TwoSecondsCertified, note);
+    }
+    proven
 }
 
 pub(super) fn check(case: &Case, sessions: &[Session], corner: &[CornerStall]) {
@@ -170,8 +177,24 @@ pub(super) fn check(case: &Case, sessions: &[Session], corner: &[CornerStall]) {
             format!("{} slots were late behind lying leaders", behind_liars.len()),
         );
     }
+    note_freezes(case);
     check_heals(case, sessions);
     check_progress(case, corner);
+}
+
+/// Samples go on during any fault, so a silent log means that the clients' own machine stood still. That explains a
+/// violation, but does not excuse it.
+fn note_freezes(case: &Case) {
+    let Case { record, timeline, findings, .. } = case;
+    let pairs = record.log.lines.windows(2).map(|pair| (pair[1].0 - pair[0].0, pair[0].0));
+    let longest = pairs.filter(|(_, from_us)| (timeline.start_us..timeline.end_us).contains(from_us)).max();
+    if let Some((gap_us, from_us)) = longest.filter(|(gap_us, _)| *gap_us > timeline.limit_us) {
+        let note = format!(
+            "the log itself is silent for {} ms from {from_us}: did the machine stand still?",
+            gap_us / 1000
+        );
+        findings.note(Rule::TwoSecondsCertified, note);
+    }
 }
 
 #[derive(Default)]
