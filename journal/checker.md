@@ -14,7 +14,7 @@ blocks, leaders, certificates, receipts and evidence on its first run. So that d
   in such a run.
 - A record that is not whole lets nothing hold.
 
-**Cost.** A real run of 4 validators with 3.0 million transfers offered, 1.8 million receipts and 1 million accounts
+**Cost.** A real run of 4 validators with 3.0 million transfers offered, 1.9 million in the chain and 1 million accounts
 (914 MB) took 8.4 s, 82 s of processor time and 274 MB. That was one run, on a shared, busy 32-core Xeon.
 
 **A wrong guess.** The first version blamed validators for balances and expiries above the end of a chain file that had
