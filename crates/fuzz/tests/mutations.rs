@@ -49,3 +49,14 @@ fn no_target_fails() {
         TARGETS.into_iter().for_each(|target| drop(scope.spawn(move || fuzz(target))))
     });
 }
+
+/// `found/TARGET/` holds each input that has ever shown a bug.
+#[test]
+fn no_old_bug_is_back() {
+    for Target { name, run, .. } in TARGETS {
+        let folder = format!("{}/tests/found/{name}", env!("CARGO_MANIFEST_DIR"));
+        for file in std::fs::read_dir(folder).into_iter().flatten() {
+            run(&std::fs::read(file.unwrap().path()).unwrap());
+        }
+    }
+}

@@ -70,9 +70,10 @@ impl Validator {
         if now >= (self.recovery.progress_at + timing.standstill).max(self.recovery.next_resend) {
             self.recovery.next_resend = now + timing.standstill / 2;
             self.effects.count(Counter::Standstills, 1);
-            let slots =
-                self.recovery.certified_below..self.votor.ready_window().plus(SKIP_AHEAD_WINDOWS).last() + 1;
-            self.broadcast_votes(&self.own_votes(slots, VOTES_PER_MESSAGE));
+            let first =
+                Window::of(self.recovery.certified_below).first().max(self.votor.finalized().slot + 1);
+            let slots = first..self.votor.ready_window().plus(SKIP_AHEAD_WINDOWS).last() + 1;
+            self.broadcast_votes(&self.own_votes(slots, 2 * VOTES_PER_MESSAGE));
         }
         self.presence.hear(now, self.me);
         if now >= self.recovery.next_ready {
@@ -139,8 +140,10 @@ impl Validator {
         if finalized > ask.finalized {
             certificates.extend(self.finality_certificates());
         }
-        let open_from =
-            slots.clone().find(|&slot| !ask.held.contains(&Claim::Skip(slot))).unwrap_or(slots.end);
+        // A skip certificate does not end the need for a slot's votes: a later slot of its window may be waiting for a
+        // notar-fallback certificate in it (Definition 16).
+        let open = slots.clone().find(|&slot| !ask.held.contains(&Claim::Skip(slot)));
+        let open_from = open.map_or(slots.end, |slot| Window::of(slot).first().max(slots.start));
         let mut messages = bundle(&self.own_votes(open_from..slots.end, 2 * VOTES_PER_MESSAGE));
         messages
             .extend(certificates.into_iter().map(|certificate| Message::Certificate(Box::new(certificate))));
