@@ -27,7 +27,9 @@ struct Lab(Child);
 
 impl Lab {
     fn start(dir: &Path, arguments: &str) -> Self {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-lab"));
+        // Cargo's variable for this path has a hyphen in its name, and the shell of .cargo/rustc-wrapper drops it.
+        let deps = std::env::current_exe().unwrap().with_file_name("");
+        let mut command = Command::new(deps.with_file_name("tidewater-lab"));
         Self(command.current_dir(dir).args(arguments.split(' ')).stdin(Stdio::null()).spawn().unwrap())
     }
 
