@@ -69,7 +69,12 @@ impl Validator {
         if streaming && waited < timing.patience {
             return None;
         }
-        let arrived = self.incoming.get(&block.slot).is_some_and(|incoming| incoming.has_all_slices());
+        // Slices on another parent are another block's, and would wait for that parent in vain.
+        let is_other = |parent| wanted.header.is_some_and(|header| header.parent != parent);
+        let arrived = self
+            .incoming
+            .get(&block.slot)
+            .is_some_and(|it| it.has_all_slices() && !it.parent().is_some_and(is_other));
         let recent = block.slot + RECENT_SLOTS >= self.votor.finalized().slot;
         let voters = if recent { self.votor.voters(&Vote::Notar(block)) } else { Signers::default() };
         let mut likely = self.heard_peers();

@@ -121,6 +121,15 @@ impl Incoming {
         matches!(self.state, State::Waiting | State::Executing(_)).then_some(self.start)
     }
 
+    /// The parent that the slices name, while a block may yet come of them.
+    pub(crate) fn parent(&self) -> Option<BlockId> {
+        match &self.state {
+            State::Waiting => self.slices.values().flatten().next().map(|contents| contents.parent),
+            State::Executing(making) => Some(making.draft.parent()),
+            _ => None,
+        }
+    }
+
     /// Whether all slices are here, and only work or the parent is awaited.
     pub(crate) fn has_all_slices(&self) -> bool {
         let here = self.slices.len() + self.rebuilding;
