@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
-use tidewater_chain::{Batch, Block, BlockId, Finality, Record, Signers, ValidatorId, Vote};
+use tidewater_chain::{Batch, Block, BlockId, Claim, Finality, Record, Signers, ValidatorId, Vote};
 use tidewater_rotor::{BlockReply, Fetched, Want};
 
 use crate::parts::blocks::{Standing, Wanted};
@@ -38,6 +38,14 @@ impl Validator {
             self.votor.on_header(block, header.parent);
         }
         self.blocks.want(self.now, block);
+    }
+
+    pub(crate) fn want_certified(&mut self, claim: Claim) {
+        if let Claim::Notar(block) | Claim::NotarFallback(block) = claim
+            && !self.is_behind()
+        {
+            self.blocks.want(self.now, block);
+        }
     }
 
     pub(crate) fn on_damaged(&mut self, block: BlockId) {

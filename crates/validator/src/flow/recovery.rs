@@ -82,13 +82,23 @@ impl Validator {
         }
     }
 
-    /// The slot of a parent that the current leader has built on, and for which we lack some certificate.
+    /// The current leader has built on a parent that is not ready here. This is the first slot that we lack a
+    /// certificate for, between that parent and the window.
     fn unready_parent(&self) -> Option<Slot> {
         let window = self.votor.ready_window();
-        let mut blocks =
-            self.blocks.in_slot(window.first()).filter(|_| self.votor.first_vote(window.first()).is_none());
-        let parent = blocks.next()?.header().parent;
-        (!self.votor.is_parent_ready(window, parent)).then_some(parent.slot)
+        let held = self.blocks.in_slot(window.first()).next().map(|block| block.header().parent);
+        let parent = held.or_else(|| self.incoming.get(&window.first())?.parent())?;
+        if self.votor.first_vote(window.first()).is_some()
+            || self.votor.is_parent_ready(window, parent)
+            || parent.slot < self.votor.finalized().slot
+        {
+            return None;
+        }
+        let is_certified =
+            parent == self.votor.finalized() || !self.votor.wants(&Claim::NotarFallback(parent));
+        let unskipped =
+            (parent.slot..window.first()).skip(1).find(|&slot| !self.votor.is_skip_certified(slot));
+        if is_certified { unskipped } else { Some(parent.slot) }
     }
 
     fn ask(&mut self, overdue: Option<Slot>, unready_parent: Option<Slot>) {

@@ -30,6 +30,8 @@ impl Validator {
             self.blocks.hold(self.now, block, Standing::Signed);
         }
         self.execute_waiting();
+        // A certificate can reach the log before its block does, and the next leader may have to build on that.
+        recovered.certificates.iter().for_each(|certificate| self.want_certified(certificate.claim));
         self.move_live_slots();
     }
 

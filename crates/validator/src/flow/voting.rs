@@ -1,7 +1,7 @@
 //! Feeds Votor, makes its votes durable before they leave, and decides when to give up on a leader.
 
 use rand::seq::IndexedRandom;
-use tidewater_chain::{Certificate, Claim, Evidence, Record, SignedVote, Slot, ValidatorId, Vote, Window};
+use tidewater_chain::{Certificate, Evidence, Record, SignedVote, Slot, ValidatorId, Vote, Window};
 use tidewater_votor::{Output, SKIP_AHEAD_WINDOWS};
 
 use crate::message::VOTES_PER_MESSAGE;
@@ -59,11 +59,7 @@ impl Validator {
     fn on_certified(&mut self, certificate: Certificate) {
         self.recovery.progress_at = self.now;
         self.check_log_against(&certificate);
-        if let Claim::Notar(block) | Claim::NotarFallback(block) = certificate.claim
-            && !self.is_behind()
-        {
-            self.blocks.want(self.now, block);
-        }
+        self.want_certified(certificate.claim);
         // Logged ahead of the votes that it leads to: a restarting peer relies on our knowing how far we had come.
         self.effects.write(Record::Certificate(certificate.clone()));
         let certificate = Box::new(certificate);
