@@ -98,6 +98,11 @@ impl Lie {
         Self::value_variants()
     }
 
+    /// Whether it signs two versions of a slice.
+    pub fn equivocates(self) -> bool {
+        self == Self::Example44 || self.parts().iter().any(|&part| part <= Self::EquivocateFlag)
+    }
+
     /// Whether it can both equivocate as leader and keep its first-round votes from some. Together with crashes,
     /// that can stall the chain.
     pub fn can_stall(self) -> bool {

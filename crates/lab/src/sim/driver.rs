@@ -40,7 +40,8 @@ impl World<'_> {
     }
 
     fn receive(&mut self, index: HostId, from: ValidatorId, message: &Message, spared: bool) -> Verdict {
-        let (arrives, straggles) = if spared { (true, None) } else { self.network.fate(&mut self.rng) };
+        let (arrives, straggles) =
+            if spared { (true, None) } else { self.network.fate(index, message, &mut self.rng) };
         if let Some(delay) = straggles {
             let input = Input::Datagrams { from, messages: Rc::new([message.clone()]), spared: true };
             self.agenda.add(self.late(self.now, delay), Happening::Input(index, None, input));

@@ -41,12 +41,12 @@ struct Script<'a, R> {
 pub(super) fn draw(plan: &Plan, rng: &mut impl Rng) -> Vec<(Micros, Fault)> {
     let mut script = Script { plan, rng, hosts: plan.hosts().len(), faults: Vec::new() };
     let has_twins = script.hosts > plan.stakes.len();
-    script.repeat(50, 3, Script::weather);
+    script.repeat(65, 4, Script::weather);
     script.repeat(if has_twins { 90 } else { 45 }, 5, Script::partition);
     script.repeat(25, 3, Script::pause);
     script.repeat(25, 3, Script::slow);
     script.repeat(35, 4, Script::bounce);
-    script.repeat(12, 2, Script::blackout);
+    script.repeat(18, 2, Script::blackout);
     script.repeat(4, 1, Script::surge);
     for &id in &plan.forgetful {
         script.repeat(90, 2, |script, at| script.forget(at, id.into()));
@@ -75,15 +75,18 @@ impl<R: Rng> Script<'_, R> {
 
     /// Some time after `at`, and not after the healing.
     fn after(&mut self, at: Micros) -> Micros {
-        let longest = pick(self.rng, &[100 * MS, SECOND, 3 * SECOND, 3 * SECOND, 20 * SECOND]);
+        let longest = pick(self.rng, &[100 * MS, SECOND, 3 * SECOND, 3 * SECOND, self.plan.heal_at]);
         (at + self.rng.random_range(1..longest)).min(self.plan.heal_at)
     }
 
     fn weather(&mut self, at: Micros) {
+        let choosy = self.rng.random();
         let weather = Weather {
-            loss_percent: pick(self.rng, &[0, 2, 10, 30, 60]),
+            loss_percent: pick(self.rng, if choosy { &[0, 50, 90, 100, 100] } else { &[0, 2, 10, 30, 60] }),
+            spared_kinds: if choosy { self.rng.random() } else { 0 },
+            spared_hosts: if choosy && self.rng.random() { self.rng.random() } else { 0 },
             duplicate_percent: pick(self.rng, &[0, 0, 5, 20]),
-            reorder_percent: pick(self.rng, &[0, 5, 30]),
+            reorder_percent: pick(self.rng, &[0, 0, 5, 30, 100]),
             longest_delay: pick(self.rng, &[20, 200, 700, 3000]) * MS,
             slow_links_percent: pick(self.rng, &[0, 0, 30, 100]),
         };
@@ -133,18 +136,24 @@ impl<R: Rng> Script<'_, R> {
         self.outage(at, host, after_commands, None);
     }
 
+    /// All lose power at once, or about half do. Either way the chain is likely to stall.
     fn blackout(&mut self, at: Micros) {
-        (0..self.hosts).for_each(|host| self.outage(at, host, 0, None));
+        let struck = if self.rng.random_ratio(2, 3) { u64::MAX } else { self.rng.random() };
+        for host in (0..self.hosts).filter(|host| struck >> host & 1 == 1) {
+            let forgets = self.plan.forgetful.iter().any(|&id| usize::from(id) == host);
+            let mishap = self.mishap().filter(|_| forgets);
+            self.outage(at, host, 0, mishap);
+        }
+    }
+
+    fn mishap(&mut self) -> Option<Mishap> {
+        [Mishap::Old, Mishap::Old, Mishap::Empty, Mishap::Damaged].get(self.rng.random_range(0..5)).copied()
     }
 
     fn forget(&mut self, at: Micros, host: HostId) {
-        let mishap = pick(
-            self.rng,
-            &[Some(Mishap::Old), Some(Mishap::Old), Some(Mishap::Empty), Some(Mishap::Damaged), None],
-        );
-        match mishap {
-            Some(_) => self.outage(at, host, 0, mishap),
+        match self.mishap() {
             None => self.faults.push((at, Fault::Rot(host))),
+            mishap => self.outage(at, host, 0, mishap),
         }
     }
 

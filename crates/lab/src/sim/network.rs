@@ -1,6 +1,7 @@
 //! How long a datagram takes, and whether it arrives.
 
 use rand::Rng;
+use tidewater_validator::Message;
 
 use super::faults::HostId;
 use super::{MS, Micros};
@@ -15,6 +16,22 @@ pub(super) struct Weather {
     /// Whole runs that do.
     pub(super) slow_links_percent: u32,
     pub(super) longest_delay: Micros,
+    /// A bit for each kind of message, and for each receiving host, whose single datagrams are left alone. Losing only
+    /// the votes to a few, say, leads to states that even loss hardly ever does.
+    pub(super) spared_kinds: u8,
+    pub(super) spared_hosts: u64,
+}
+
+fn kind(message: &Message) -> u8 {
+    match message {
+        Message::Votes(_) => 0,
+        Message::Certificate(_) => 1,
+        Message::Relay { .. } | Message::Piece(_) => 2,
+        Message::RepairedPiece(_) | Message::Block(_) | Message::Finality(_) => 3,
+        Message::Hello(_) | Message::Welcome(_) => 4,
+        Message::Forward { .. } | Message::Taken { .. } => 5,
+        _ => 6,
+    }
 }
 
 pub(super) struct Network {
@@ -47,8 +64,10 @@ impl Network {
     }
 
     /// Whether a datagram arrives with its run, and after what further delay it, or a copy, arrives alone.
-    pub(super) fn fate(&self, rng: &mut impl Rng) -> (bool, Option<Micros>) {
-        if happens(self.weather.loss_percent, rng) {
+    pub(super) fn fate(&self, to: HostId, message: &Message, rng: &mut impl Rng) -> (bool, Option<Micros>) {
+        if self.weather.spared_kinds >> kind(message) & 1 == 1 || self.weather.spared_hosts >> to & 1 == 1 {
+            (true, None)
+        } else if happens(self.weather.loss_percent, rng) {
             (false, None)
         } else if happens(self.weather.reorder_percent, rng) {
             (false, Some(self.delay(rng)))

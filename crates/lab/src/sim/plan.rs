@@ -73,7 +73,8 @@ impl Plan {
         plan.real_decoding = rng.random_ratio(1, 100);
         plan.diameter = pick(rng, &[1, 20, 80, 150, 150]) * MS;
         plan.transfers_per_s = pick(rng, &[0, 2, 4, 10]);
-        let longest = pick(rng, &[8, 8, 14, 14, 30]) * SECOND;
+        // A few runs outlast the replay window, and leave validators hundreds of blocks behind.
+        let longest = if rng.random_ratio(1, 50) { 200 } else { pick(rng, &[8, 8, 14, 14, 30]) } * SECOND;
         plan.heal_at = rng.random_range(3 * SECOND..longest);
         plan.cast_roles(rng);
         plan.faults = faults::draw(&plan, rng);

@@ -6,7 +6,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::Batch;
-use tidewater_validator::{Command, Event};
+use tidewater_validator::{Command, Event, Phase};
 
 use super::agenda::Agenda;
 use super::clients::Clients;
@@ -151,13 +151,16 @@ impl<'a> World<'a> {
         }
         let honest = self.hosts.iter().filter(|host| host.honest);
         let running: Vec<_> = honest.filter_map(|host| Some((host.validator()?, &host.disk))).collect();
-        if running
-            .iter()
-            .any(|(it, _)| it.status(self.hosts[usize::from(it.id())].clock(self.now)).stall.is_some())
-        {
-            self.oracle.paths.reach("stall: reported");
+        let mut idle_liars = 0;
+        for host in &self.hosts {
+            let status = host.validator().map(|validator| validator.status(host.clock(self.now)));
+            if host.honest && status.as_ref().is_some_and(|status| status.stall.is_some()) {
+                self.oracle.paths.reach("stall: reported");
+            } else if !host.honest && status.is_none_or(|status| status.phase != Phase::Voting) {
+                idle_liars += self.plan.stake_of([&host.id]);
+            }
         }
-        self.oracle.review(self.now, &running)
+        self.oracle.review(self.now, &running, idle_liars)
     }
 
     fn submit(&mut self, host: HostId, count: usize) -> Verdict {

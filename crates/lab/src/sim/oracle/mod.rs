@@ -11,7 +11,7 @@ mod progress;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_chain::{Batch, Block, FinalityProof, Height, Recovered, TransferId, ValidatorId};
+use tidewater_chain::{Batch, Block, FinalityProof, Height, Recovered, Stake, TransferId, ValidatorId};
 use tidewater_validator::{Admission, Command, Counter, Message, Note, Validator};
 
 use super::Micros;
@@ -259,7 +259,12 @@ impl<'a> Oracle<'a> {
     }
 
     /// Looks over the running honest validators, and says whether the run has shown all that it must.
-    pub(super) fn review(&mut self, now: Micros, running: &[(&Validator, &Disk)]) -> Verdict<bool> {
+    pub(super) fn review(
+        &mut self,
+        now: Micros,
+        running: &[(&Validator, &Disk)],
+        idle_liars: Stake,
+    ) -> Verdict<bool> {
         for (validator, _) in running {
             self.history.check_balances(validator)?;
             self.progress.check_bounded(validator)?;
@@ -270,7 +275,7 @@ impl<'a> Oracle<'a> {
                 pending.first().map(|transfer| format!("{id} still has transfer {transfer} pending"));
             transfer.or_else(|| disk.rotten.first().map(|block| format!("{id} has not mended {block:?}")))
         };
-        if !self.progress.review(now, running.iter().find_map(owed))? {
+        if !self.progress.review(now, idle_liars, running.iter().find_map(owed))? {
             return Ok(false);
         }
         for &(validator, disk) in running {

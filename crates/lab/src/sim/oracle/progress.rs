@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewater_chain::{Chain, Claim, Header, Height, Recovered, Slot, ValidatorId, Vote, Window};
+use tidewater_chain::{Chain, Claim, Header, Height, Recovered, Slot, Stake, ValidatorId, Vote, Window};
 use tidewater_validator::{Phase, Validator};
 
 use super::{Verdict, require};
@@ -54,6 +54,8 @@ pub(super) struct Progress<'a> {
     runners: BTreeMap<ValidatorId, Runner>,
     /// Since when the conditions of promise 4 have held. Those that do not vote yet count as crashed.
     steady_since: Option<Micros>,
+    /// Liars that equivocate and do not vote yet. With the absent, they could take the chain into Example 44's corner.
+    idle_equivocators: Stake,
     height_at_healing: Height,
     highest_certified: Slot,
     first_skip_at: BTreeMap<Window, Micros>,
@@ -67,6 +69,7 @@ impl<'a> Progress<'a> {
             chain,
             runners,
             steady_since: None,
+            idle_equivocators: 0,
             height_at_healing: 0,
             highest_certified: 0,
             first_skip_at,
@@ -102,7 +105,7 @@ impl<'a> Progress<'a> {
         let voting =
             self.runners.iter().filter(|(_, runner)| runner.voting_since.is_some()).map(|(id, _)| id);
         let absent = self.plan.total() - self.plan.stake_of(voting.chain(&self.plan.byzantine));
-        let steady = now >= self.plan.heal_at && absent <= self.plan.most_absent();
+        let steady = now >= self.plan.heal_at && absent + self.idle_equivocators <= self.plan.most_absent();
         self.steady_since = steady.then(|| self.steady_since.unwrap_or(now));
     }
 
@@ -177,7 +180,9 @@ impl<'a> Progress<'a> {
     }
 
     /// Says whether the chain has come back in full. `owed` is something else that is still outstanding.
-    pub(super) fn review(&mut self, now: Micros, owed: Option<String>) -> Verdict<bool> {
+    pub(super) fn review(&mut self, now: Micros, idle_liars: Stake, owed: Option<String>) -> Verdict<bool> {
+        let promises_votes = self.plan.lie.is_some_and(|lie| lie.equivocates() && !lie.can_stall());
+        self.idle_equivocators = if promises_votes { idle_liars } else { 0 };
         self.survey(now);
         self.runners.keys().try_for_each(|&id| self.check_slot_time(now, id))?;
         if now < self.plan.heal_at {
