@@ -42,7 +42,10 @@ impl Validator {
         let building = self.leadership.builder.take().filter(|builder| self.may_lead(builder.slot));
         let Some(mut builder) = building.or_else(|| self.begin_window()) else { return };
         let ready = self.settle_parent(&mut builder);
-        builder.fill(&mut self.intake.queue, &self.ledger);
+        // Once another parent is ready, whatever goes into this block will most likely be thrown away.
+        if ready || Window::of(builder.slot) > self.votor.ready_window() {
+            builder.fill(&mut self.intake.queue, &self.ledger);
+        }
         if let Some(Cut { index, last, contents }) = builder.poll(self.now, ready, &mut self.effects) {
             self.outbox.see(builder.slot, contents.batch.ids());
             self.effects.run(Job::Encode {
@@ -89,7 +92,7 @@ impl Validator {
             return None;
         }
         let making = match self.votor.first_vote(current.last()) {
-            _ if window == current => self.on_ready_parent(window)?,
+            _ if window == current => self.on_ready_parent(window).or_else(|| self.on_stopgap(window))?,
             Some(Vote::Notar(parent)) => begin_on(parent, &self.ledger, &self.blocks)?,
             _ => return None,
         };
@@ -102,6 +105,13 @@ impl Validator {
     fn on_ready_parent(&self, window: Window) -> Option<Making> {
         let begin = |parent: BlockId| begin_on(parent, &self.ledger, &self.blocks);
         self.votor.ready_parents(window).into_iter().find_map(begin)
+    }
+
+    /// A leader that is still fetching its parent would be taken for dead, and a liar could bring that about by keeping
+    /// a block from it. So it sends empty slices on its last final block, and switches when the parent is here.
+    fn on_stopgap(&self, window: Window) -> Option<Making> {
+        let overdue = self.now >= self.pacemaker.waiting_since(window)? + self.timing.slice_interval;
+        overdue.then(|| begin_on(self.ledger.tip().id(&self.chain.id()), &self.ledger, &self.blocks))?
     }
 
     fn begin_block(&mut self, slot: Slot, making: Making, close_at: Time) -> Builder {
