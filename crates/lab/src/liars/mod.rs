@@ -82,8 +82,10 @@ impl Liar {
     }
 
     /// Acts on an event, and returns what the validator inside is to see of it.
-    fn overhear(&mut self, event: Event, out: &mut Vec<Command>) -> Event {
-        match &event {
+    fn overhear(&mut self, mut event: Event, out: &mut Vec<Command>) -> Event {
+        match &mut event {
+            // It would take our lies for votes that its log has lost, and stop voting.
+            Event::Message { message: Message::Welcome(welcome), .. } => welcome.forgotten = None,
             Event::Submit { batch, .. } => self.leader.hoard.see(batch.transfers()),
             Event::Message { from, message: Message::Votes(votes) } => {
                 self.voter.echo(&self.plot, *from, votes, out);

@@ -190,6 +190,8 @@ impl<'a> Oracle<'a> {
             }
             Note::Count(counter, _) => {
                 self.paths.reach(counter.name());
+                let misled = *counter == Counter::OldDisk && !self.plan.forgetful.contains(&id);
+                require!(!misled, "old disk", "{id} is talked out of trusting its sound log");
                 if matches!(counter, Counter::Fenced | Counter::ResumedFromLog) {
                     self.check_caught_up(id, "votes")?;
                     self.memory.on_voting(id, *counter == Counter::ResumedFromLog)?;
