@@ -12,8 +12,11 @@ use tidewater_rotor::{BlockReply, Fetched, Want};
 use crate::parts::blocks::{Standing, Wanted};
 use crate::{Counter, Job, Message, PROOFS_PER_QUERY, Time, Validator};
 
-/// How many blocks are fetched at once, and how far above the last executed one.
+/// How many final blocks are fetched at once, and how far above the last executed one.
 const FETCH_BLOCKS: usize = 24;
+
+/// Of the blocks not known to be final, this many of the newest are fetched at once, and this many of the rest.
+const UNPROVEN_BLOCKS: usize = 8;
 
 /// A recent block is in every peer's memory and is wanted at once. An old one must be read by each source.
 const SOURCES_RECENT: usize = 8;
@@ -55,18 +58,31 @@ impl Validator {
     }
 
     pub(crate) fn fetch_blocks(&mut self) {
-        let executed = self.blocks.with(Standing::Executed).map(|block| block.header().height);
-        let horizon = executed.fold(self.ledger.tip().height, u64::max) + FETCH_BLOCKS as u64;
-        let within_reach =
-            self.blocks.wanted().filter(|(_, it)| it.header.is_none_or(|header| header.height <= horizon));
         let missing =
-            within_reach.take(FETCH_BLOCKS).filter_map(|(block, wanted)| self.plan_fetch(block, wanted));
+            self.next_to_fetch().into_iter().filter_map(|(block, wanted)| self.plan_fetch(block, wanted));
         let damaged =
             self.damaged.iter().map(|&block| Want { block, body: true, sources: 1, likely: Arc::new([]) });
         let wants: Vec<_> = missing.chain(damaged).collect();
         for (peer, request) in self.fetcher.poll(self.now, &wants, &self.peers, &mut self.rng) {
             self.effects.send(peer, Message::WantBlock(request));
         }
+    }
+
+    /// Final blocks come first, in order, and some honest peer holds each. The others may be lost for good, with a
+    /// leader that has died or with peers that have moved on. So the newest go next, and the rest take turns.
+    fn next_to_fetch(&self) -> Vec<(BlockId, Wanted)> {
+        let executed = self.blocks.with(Standing::Executed).map(|block| block.header().height);
+        let horizon = executed.fold(self.ledger.tip().height, u64::max) + FETCH_BLOCKS as u64;
+        let within_reach =
+            self.blocks.wanted().filter(|(_, it)| it.header.is_none_or(|header| header.height <= horizon));
+        let (mut chosen, mut others): (Vec<_>, Vec<_>) =
+            within_reach.partition(|&(block, _)| self.blocks.is_proven(block));
+        chosen.truncate(FETCH_BLOCKS);
+        chosen.extend(others.drain(others.len().saturating_sub(UNPROVEN_BLOCKS)..));
+        let turn = (self.now.as_millis() / self.timing.standstill.as_millis()) as usize;
+        let turns = others.len().div_ceil(UNPROVEN_BLOCKS).max(1);
+        chosen.extend(others.chunks(UNPROVEN_BLOCKS).nth(turn % turns).unwrap_or_default());
+        chosen
     }
 
     /// Holds back while the block may be about to come by Rotor, for votes often outrun the last slice's checks.
