@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use tidewater_chain::{Claim, Finality, FinalityProof, Vote};
+use tidewater_validator::{Counter, Message};
+
+use super::plan::Plan;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 struct Reached {
@@ -16,6 +19,20 @@ struct Reached {
 pub(super) struct Paths(BTreeMap<&'static str, Reached>);
 
 impl Paths {
+    /// What is known before a run begins.
+    pub(super) fn of(plan: &Plan) -> Self {
+        let traits = [
+            (plan.lie.is_some(), "plan: liars"),
+            (plan.lie.is_none() && !plan.byzantine.is_empty(), "plan: twins"),
+            (!plan.doomed.is_empty(), "plan: some stay down"),
+            (plan.real_signatures, "plan: real signatures"),
+            (plan.real_decoding, "plan: real decoding"),
+        ];
+        let mut paths = Self::default();
+        traits.into_iter().filter(|(holds, _)| *holds).for_each(|(_, path)| paths.reach(path));
+        paths
+    }
+
     pub(super) fn reach(&mut self, path: &'static str) {
         self.0.entry(path).or_insert(Reached { times: 0, seeds: 1 }).times += 1;
     }
@@ -24,6 +41,20 @@ impl Paths {
         for (path, more) in &other.0 {
             let reached = self.0.entry(path).or_default();
             *reached = Reached { times: reached.times + more.times, seeds: reached.seeds + more.seeds };
+        }
+    }
+
+    pub(super) fn on_count(&mut self, counter: Counter) {
+        if !counter.name().ends_with("_bytes") {
+            self.reach(counter.name());
+        }
+    }
+
+    pub(super) fn on_delivery(&mut self, message: &Message) {
+        match message {
+            Message::RepairedPiece(_) => self.reach("repair: a piece"),
+            Message::Finality(_) => self.reach("repair: an old block's certificates"),
+            _ => {}
         }
     }
 

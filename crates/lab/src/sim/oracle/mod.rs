@@ -74,7 +74,7 @@ impl<'a> Oracle<'a> {
         Self {
             plan,
             cluster,
-            paths: Paths::default(),
+            paths: Paths::of(plan),
             history: History::new(cluster),
             ballots: Ballots::new(plan),
             conduct: Conduct::new(cluster.chain.clone(), plan.stakes.len()),
@@ -138,6 +138,7 @@ impl<'a> Oracle<'a> {
     }
 
     pub(super) fn on_delivery(&mut self, to: ValidatorId, from: ValidatorId, message: &Message) {
+        self.paths.on_delivery(message);
         self.memory.on_delivery(to, from, message);
     }
 
@@ -189,7 +190,7 @@ impl<'a> Oracle<'a> {
                 self.paths.reach("liar: blamed");
             }
             Note::Count(counter, _) => {
-                self.paths.reach(counter.name());
+                self.paths.on_count(*counter);
                 let misled = *counter == Counter::OldDisk && !self.plan.forgetful.contains(&id);
                 require!(!misled, "old disk", "{id} is talked out of trusting its sound log");
                 if matches!(counter, Counter::Fenced | Counter::ResumedFromLog) {
