@@ -42,13 +42,6 @@ pub enum Error {
     /// [`crate::init`] found a log.
     #[error("the data folder {} already has a log, and needs no init; just run the validator", .0.display())]
     Exists(PathBuf),
-    /// The folder has a log, but no label that says how to read it.
-    #[error(
-        "the label of the data folder {} is lost, or from another version; move the folder away and run the \
-         validator without init, and it will fetch the chain again",
-        .0.display()
-    )]
-    Unlabelled(PathBuf),
     /// The accounts file is not the genesis's.
     #[error(
         "the accounts file {} does not fit the genesis: {reason}; get both from whoever launched the chain",

@@ -93,8 +93,12 @@ fn ensure_label(dir: &Path, expected: Hash) -> Result<Label> {
         Some(label) => {
             return Err(Error::OtherChain { dir: dir.to_owned(), found: label.chain_id, expected });
         }
-        None if has_log(dir)? => return Err(Error::Unlabelled(dir.to_owned())),
-        None => Label { chain_id: expected, salt: RandomState::new().hash_one(expected) },
+        None => {
+            if has_log(dir)? {
+                set_aside(dir)?;
+            }
+            Label { chain_id: expected, salt: RandomState::new().hash_one(expected) }
+        }
     };
     if stored != label.encode() {
         let mut file = PacedFile::create(dir, LABEL, Closing::default())?;
@@ -102,4 +106,20 @@ fn ensure_label(dir: &Path, expected: Hash) -> Result<Label> {
         file.finish(&path)?;
     }
     Ok(label)
+}
+
+/// Without its label nothing in the folder can be read, so the validator starts as from an empty disk. The files are
+/// kept, in case they are another chain's or another version's.
+fn set_aside(dir: &Path) -> Result<()> {
+    let free = (1..).map(|number| dir.join(format!("unreadable-{number}"))).find(|path| !path.exists());
+    let aside = free.expect("only so many folders exist");
+    tracing::warn!(moved_to = %aside.display(), "the data folder cannot be read; the chain is fetched again");
+    fs::create_dir(&aside).context("create", &aside)?;
+    // The log goes last: for as long as it is here, a crash leads back to this place.
+    for name in [CHECKPOINTS, IDS, LOG] {
+        let part = dir.join(name);
+        fs::rename(&part, aside.join(name)).context("move", &part)?;
+        fs::create_dir(&part).context("create", &part)?;
+    }
+    sync_path(dir)
 }

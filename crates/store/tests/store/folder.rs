@@ -30,8 +30,17 @@ fn a_folder_has_one_user_and_one_chain() {
     drop(store);
     let other = TestChain::new(&[5]).chain;
     assert!(matches!(open(world.path(""), other, &world.accounts(), 0), Err(Error::OtherChain { .. })));
+}
+
+#[test]
+fn a_folder_whose_label_is_lost_is_set_aside_and_vouches_for_nothing() {
+    let world = World::new(1, 1);
+    world.checkpoint_at(1);
     fs::write(world.path("label"), []).unwrap();
-    assert!(matches!(world.try_open(), Err(Error::Unlabelled(_))));
+    let store = world.open();
+    assert_eq!(store.recovered.fence, None);
+    world.check(&store, 0);
+    assert!(world.path("unreadable-1/log").read_dir().unwrap().next().is_some());
 }
 
 #[test]
