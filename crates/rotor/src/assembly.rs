@@ -157,6 +157,23 @@ impl Assembler {
         Some((slice.first_piece_at, slice.signed.header.last))
     }
 
+    /// What the leader signed for the slices of `slot` that we have pieces of.
+    pub fn signed_slices(&self, slot: Slot) -> impl Iterator<Item = SignedSlice> {
+        self.slots
+            .get(&slot)
+            .into_iter()
+            .flat_map(|assembly| assembly.slices.values().map(|slice| slice.signed))
+    }
+
+    /// Compares a slice that a peer was sent with what we were sent. Nothing of it is kept.
+    pub fn compare(&mut self, signed: &SignedSlice, verifier: &dyn Verifier) -> Result<(), Refusal> {
+        let unsuspected = self.slots.get_mut(&signed.header.slot).filter(|assembly| !assembly.equivocated);
+        let Some(assembly) = unsuspected else { return Ok(()) };
+        assembly
+            .conflict_with(signed)
+            .map_or(Ok(()), |evidence| Err(assembly.accuse(signed, evidence, verifier)))
+    }
+
     /// When a piece that we needed last came for `slot`.
     pub fn latest_piece_at(&self, slot: Slot) -> Option<Time> {
         self.slots.get(&slot).map(|assembly| assembly.latest_piece_at)
@@ -197,6 +214,19 @@ impl Assembler {
 }
 
 impl Assembly {
+    fn conflict_with(&self, signed: &SignedSlice) -> Option<Evidence> {
+        // The highest slice is the only one that can be marked last, or lie beyond one that is.
+        let rivals =
+            self.slices.get(&signed.header.index).into_iter().chain(self.slices.values().next_back());
+        rivals.map(|held| Evidence::Slices([held.signed, *signed])).find(Evidence::conflicts)
+    }
+
+    /// Either the leader or the peer who sent `signed` is at fault.
+    fn accuse(&mut self, signed: &SignedSlice, evidence: Evidence, verifier: &dyn Verifier) -> Refusal {
+        self.equivocated = verifier.check_slice(signed);
+        if self.equivocated { Refusal::Equivocation(Box::new(evidence)) } else { Refusal::Forged }
+    }
+
     /// Makes sure that `signed` has the header that we keep at its index.
     fn admit(
         &mut self,
@@ -209,26 +239,13 @@ impl Assembly {
         if known.is_some_and(|known| known.header == signed.header) {
             return Ok(());
         }
-        // The highest slice is the only one that can be marked last, or lie beyond one that is.
-        let highest = self.slices.last_key_value().map(|(_, slice)| &slice.signed);
-        let conflict = known
-            .into_iter()
-            .chain(highest)
-            .map(|held| Evidence::Slices([*held, *signed]))
-            .find(Evidence::conflicts);
-        let acceptable = match conflict {
-            Some(_) => !self.equivocated,
-            None => self.bytes + shape.payload_bytes() <= MAX_SLOT_BYTES,
-        };
-        if !acceptable {
-            return Err(Refusal::Unwanted);
+        match self.conflict_with(signed) {
+            Some(evidence) if !self.equivocated => return Err(self.accuse(signed, evidence, verifier)),
+            None if self.bytes + shape.payload_bytes() <= MAX_SLOT_BYTES => {}
+            _ => return Err(Refusal::Unwanted),
         }
         if !verifier.check_slice(signed) {
             return Err(Refusal::Forged);
-        }
-        if let Some(evidence) = conflict {
-            self.equivocated = true;
-            return Err(Refusal::Equivocation(Box::new(evidence)));
         }
         self.bytes += shape.payload_bytes();
         self.slices.insert(signed.header.index, Slice::new(now, *signed, shape.total()));

@@ -20,8 +20,8 @@ pub use io::{Admission, Answer, Command, Event, Machine, PROOFS_PER_QUERY, Query
 pub use job::{Job, Lane, Outcome};
 pub use machine::{Setup, Validator};
 pub use message::{
-    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, Priority, TRANSFERS_PER_MESSAGE,
-    VOTES_PER_MESSAGE, Welcome,
+    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, Priority, SLICES_PER_MESSAGE,
+    TRANSFERS_PER_MESSAGE, VOTES_PER_MESSAGE, Welcome,
 };
 pub use note::{Counter, Note};
 pub use status::{Phase, Stall, Status};

@@ -239,6 +239,7 @@ impl Validator {
             Message::Welcome(welcome) => self.on_welcome(from, &welcome),
             Message::Relay { piece, ends_run } => self.on_relay(from, *piece, ends_run),
             Message::Piece(piece) | Message::RepairedPiece(piece) => drop(self.on_piece(from, &piece, false)),
+            Message::Slices(slices) => self.compare_slices(from, &slices),
             Message::Block(reply) => self.on_block_reply(from, reply),
             Message::Finality(finality) => self.on_finality(from, finality),
             Message::Forward { number, transfers } => self.on_forward(from, number, transfers),

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_chain::{Certificate, Claim, Finality, Height, SignedVote, Slot, Transfer, Vote};
+use tidewater_chain::{Certificate, Claim, Finality, Height, SignedSlice, SignedVote, Slot, Transfer, Vote};
 use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest};
 
 /// What a link can carry within an MTU of 1,500.
@@ -16,6 +16,8 @@ pub const CLAIMS_PER_MESSAGE: usize = 32;
 
 /// How many transfers fit a message.
 pub const TRANSFERS_PER_MESSAGE: usize = 8;
+/// How many signed slice headers fit a message.
+pub const SLICES_PER_MESSAGE: usize = 12;
 
 /// One datagram.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,6 +73,8 @@ pub enum Message {
     Hello(Hello),
     /// Answers a hello.
     Welcome(Box<Welcome>),
+    /// What a leader signed for the sender, for one who voted for another block to compare.
+    Slices(Vec<SignedSlice>),
 }
 
 /// Asks for the certificates that the sender lacks, and for the receiver's own votes.
@@ -144,7 +148,7 @@ impl Message {
             Self::Ping(_) | Self::Pong(_) | Self::Hello(_) | Self::Welcome(_) => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,
-            Self::RepairedPiece(_) | Self::Block(_) | Self::Finality(_) => Priority::Bulk,
+            Self::RepairedPiece(_) | Self::Slices(_) | Self::Block(_) | Self::Finality(_) => Priority::Bulk,
         }
     }
 }

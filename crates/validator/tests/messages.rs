@@ -12,8 +12,8 @@ use tidewater_chain::{
 };
 use tidewater_rotor::{BlockRequest, CodedSlice, Contents, MAX_NEEDED, PieceRequest, PieceSet};
 use tidewater_validator::{
-    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, TRANSFERS_PER_MESSAGE, VOTES_PER_MESSAGE,
-    Welcome,
+    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, SLICES_PER_MESSAGE, TRANSFERS_PER_MESSAGE,
+    VOTES_PER_MESSAGE, Welcome,
 };
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/messages.txt");
@@ -63,6 +63,7 @@ fn about_blocks(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)>
     let answer = |request: BlockRequest, place| Message::Block(request.answer(block).remove(place));
     vec![
         ("relay", Message::Relay { piece: piece.clone(), ends_run: true }),
+        ("slices", Message::Slices(vec![piece.slice; SLICES_PER_MESSAGE])),
         ("piece", Message::Piece(piece.clone())),
         ("want_pieces", Message::WantPieces(PieceRequest { slot: 7, slice: 2, held: PieceSet::default() })),
         ("repaired_piece", Message::RepairedPiece(piece)),

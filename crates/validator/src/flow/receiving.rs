@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidewater_chain::{Block, BlockId, Record, SLOTS_PER_WINDOW, SliceHeader, Slot, ValidatorId};
+use tidewater_chain::{
+    Block, BlockId, Record, SLOTS_PER_WINDOW, SignedSlice, SliceHeader, Slot, ValidatorId,
+};
 use tidewater_ledger::Ledger;
 use tidewater_rotor::{CodedSlice, Contents, Piece, Refusal};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
@@ -80,18 +82,34 @@ impl Validator {
                         self.effects.note(Note::Rebuilt(slot));
                     }
                 }
-                return accepted.forward;
+                accepted.forward
             }
-            Err(Refusal::Unwanted) => {}
-            Err(Refusal::Forged) => self.blame(from),
-            Err(Refusal::Equivocation(evidence)) => {
-                self.keep_evidence(*evidence);
-                if undecided && self.tuning.skip_on_equivocation {
-                    self.incoming.entry(slot).or_default().condemn();
-                }
+            Err(refusal) => {
+                self.on_refusal(from, refusal);
+                false
             }
         }
-        false
+    }
+
+    pub(crate) fn compare_slices(&mut self, from: ValidatorId, slices: &[SignedSlice]) {
+        if let Err(refusal) =
+            slices.iter().try_for_each(|slice| self.assembler.compare(slice, &*self.verifier))
+        {
+            self.on_refusal(from, refusal);
+        }
+    }
+
+    fn on_refusal(&mut self, from: ValidatorId, refusal: Refusal) {
+        match refusal {
+            Refusal::Unwanted => {}
+            Refusal::Forged => self.blame(from),
+            Refusal::Equivocation(evidence) => {
+                if evidence.slot() > self.ledger.tip().slot && self.tuning.skip_on_equivocation {
+                    self.incoming.entry(evidence.slot()).or_default().condemn();
+                }
+                self.keep_evidence(*evidence);
+            }
+        }
     }
 
     pub(crate) fn on_rebuilt(

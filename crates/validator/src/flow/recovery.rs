@@ -13,7 +13,7 @@ use tidewater_chain::{Certificate, Claim, SignedVote, Signers, Slot, ValidatorId
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::voting::bundle;
-use crate::message::{CLAIMS_PER_MESSAGE, VOTES_PER_MESSAGE};
+use crate::message::{CLAIMS_PER_MESSAGE, SLICES_PER_MESSAGE, VOTES_PER_MESSAGE};
 use crate::{Ask, Counter, Message, Phase, Recipients, Time, Validator};
 
 /// How many slots one [`Ask`] covers.
@@ -22,6 +22,9 @@ const ASK_SLOTS: u64 = 16;
 /// How many are asked at a time, of those whose vote is missing and of all.
 const MISSING_VOTERS_ASKED: usize = 12;
 const OTHERS_ASKED: usize = 2;
+
+/// How many voters for other blocks are shown our slices at a time.
+const RIVALS_SHOWN: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Recovery {
@@ -74,6 +77,7 @@ impl Validator {
                 Window::of(self.recovery.certified_below).first().max(self.votor.finalized().slot + 1);
             let slots = first..self.votor.ready_window().plus(SKIP_AHEAD_WINDOWS).last() + 1;
             self.broadcast_votes(&self.own_votes(slots, 2 * VOTES_PER_MESSAGE));
+            self.show_slices(self.recovery.certified_below);
         }
         self.presence.hear(now, self.me);
         if now >= self.recovery.next_ready {
@@ -82,8 +86,29 @@ impl Validator {
         }
     }
 
+<<<<<<< HEAD
     /// The current leader has built on a parent that is not ready here. This is the first slot that we lack a
     /// certificate for, between that parent and the window.
+=======
+    /// A leader can give each half of the network a block of its own, so that nobody sees it equivocate (white paper
+    /// Example 44). The stall would then have no evidence, so we show our slices to some who voted for another block.
+    fn show_slices(&mut self, slot: Slot) {
+        let ours = self.votor.first_vote(slot);
+        let votes = self.votor.first_round(slot).into_iter().map(|(vote, _)| vote);
+        let rivals = votes.filter(|&vote| matches!(vote, Vote::Notar(_)) && Some(vote) != ours);
+        let voters: Vec<_> =
+            rivals.flat_map(|vote| self.votor.voters(&vote).iter().collect::<Vec<_>>()).collect();
+        if !voters.is_empty() {
+            let slices: Vec<_> = self.assembler.signed_slices(slot).collect();
+            let messages =
+                slices.chunks(SLICES_PER_MESSAGE).map(|some| Message::Slices(some.to_vec())).collect();
+            let to = voters.choose_multiple(&mut self.rng, RIVALS_SHOWN).copied().collect();
+            self.effects.send_all(Recipients::Many(to), messages);
+        }
+    }
+
+    /// The slot of a parent that the current leader has built on, and for which we lack some certificate.
+>>>>>>> ac657c7 (Compare slices in a stall, so that a leader who split the network leaves evidence)
     fn unready_parent(&self) -> Option<Slot> {
         let window = self.votor.ready_window();
         let held = self.blocks.in_slot(window.first()).next().map(|block| block.header().parent);
