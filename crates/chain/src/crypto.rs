@@ -53,6 +53,11 @@ pub trait Verifier: Send + Sync {
     /// For each transfer, whether its sender signed it.
     fn check_transfers(&self, transfers: &[Transfer]) -> Vec<bool>;
 
+    /// Whether every transfer's sender signed it.
+    fn check_all_transfers(&self, transfers: &[Transfer]) -> bool {
+        !self.check_transfers(transfers).contains(&false)
+    }
+
     /// Whether `voter` signed `signed`.
     fn check_vote(&self, voter: ValidatorId, signed: &SignedVote) -> bool {
         let votes = Aggregate { signers: [voter].into_iter().collect(), signature: signed.signature };
@@ -101,15 +106,23 @@ impl Verifier for Chain {
     }
 
     fn check_transfers(&self, transfers: &[Transfer]) -> Vec<bool> {
-        let message = |transfer: &Transfer| Domain::Transfer.message(&self.id(), &transfer.payment);
-        let messages: Vec<_> = transfers.iter().map(message).collect();
-        let signed = transfers.iter().zip(&messages).map(|(transfer, message)| Signed {
-            key: &transfer.payment.sender.0,
-            message,
-            signature: &transfer.signature.0,
-        });
-        tidewater_ed25519::verify_each(&signed.collect::<Vec<_>>())
+        with_signed(&self.id(), transfers, tidewater_ed25519::verify_each)
     }
+
+    fn check_all_transfers(&self, transfers: &[Transfer]) -> bool {
+        with_signed(&self.id(), transfers, tidewater_ed25519::verify_all)
+    }
+}
+
+fn with_signed<T>(chain_id: &Hash, transfers: &[Transfer], verify: fn(&[Signed]) -> T) -> T {
+    let message = |transfer: &Transfer| Domain::Transfer.message(chain_id, &transfer.payment);
+    let messages: Vec<_> = transfers.iter().map(message).collect();
+    let signed = transfers.iter().zip(&messages).map(|(transfer, message)| Signed {
+        key: &transfer.payment.sender.0,
+        message,
+        signature: &transfer.signature.0,
+    });
+    verify(&signed.collect::<Vec<_>>())
 }
 
 pub(crate) fn parse_point(signature: &VoteSignature) -> Option<bls::Signature> {

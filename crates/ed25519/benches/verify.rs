@@ -7,7 +7,9 @@ use divan::{Bencher, black_box};
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
-use tidewater_ed25519::{Signed, SigningKey, backend, verify, verify_each, verify_each_portable};
+use tidewater_ed25519::{
+    Signed, SigningKey, backend, verify, verify_all_portable, verify_each, verify_each_portable,
+};
 
 const MESSAGE_BYTES: usize = 144;
 const STREAM_LEN: usize = 1800;
@@ -53,6 +55,11 @@ fn portable<const BATCH_LEN: usize>(bencher: Bencher, forged_percent: usize) {
 #[divan::bench(consts = BATCH_LENS, args = FORGED_PERCENTS, sample_count = 20)]
 fn fastest<const BATCH_LEN: usize>(bencher: Bencher, forged_percent: usize) {
     bench_stream(bencher, BATCH_LEN, forged_percent, verify_each);
+}
+
+#[divan::bench(consts = BATCH_LENS, sample_count = 20)]
+fn portable_all<const BATCH_LEN: usize>(bencher: Bencher) {
+    bench_stream(bencher, BATCH_LEN, 0, |batch| vec![verify_all_portable(batch)]);
 }
 
 #[divan::bench]

@@ -21,7 +21,7 @@ mod portable;
 mod signed;
 mod signing;
 
-pub use portable::verify_each as verify_each_portable;
+pub use portable::{verify_all as verify_all_portable, verify_each as verify_each_portable};
 pub use signed::{Signed, verify};
 pub use signing::SigningKey;
 
@@ -36,6 +36,15 @@ pub fn verify_each(batch: &[Signed]) -> Vec<bool> {
         return processor.verify_each(batch);
     }
     portable::verify_each(batch)
+}
+
+/// Whether [`verify`] accepts every signature. With no forgery to find, the portable code can check one large sum.
+pub fn verify_all(batch: &[Signed]) -> bool {
+    #[cfg(all(target_arch = "x86_64", tidewater_avx512))]
+    if let Some(processor) = avx512::Processor::detect() {
+        return !processor.verify_each(batch).contains(&false);
+    }
+    portable::verify_all(batch)
 }
 
 /// The code that [`verify_each`] runs here, for logs and reports: `avx512-ifma` or `portable`.

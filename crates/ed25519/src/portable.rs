@@ -32,6 +32,13 @@ pub fn verify_each(batch: &[Signed]) -> Vec<bool> {
     }
 }
 
+/// [`verify_all`](crate::verify_all) as a processor without AVX-512 runs it, for tests and benchmarks.
+pub fn verify_all(batch: &[Signed]) -> bool {
+    let terms: Option<Vec<_>> =
+        batch.iter().enumerate().map(|(index, signed)| Term::decode(index, signed)).collect();
+    terms.is_some_and(|terms| terms.is_empty() || weighted_sum(&terms).is_small_order())
+}
+
 /// Doubles while all is well; otherwise about half the distance between the forgeries seen so far.
 fn group_len(checked: usize, forged: usize) -> usize {
     ((FIRST_GROUP_LEN + checked) / (1 + 2 * forged)).clamp(1, MAX_GROUP_LEN)

@@ -7,7 +7,9 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use sha2::{Digest, Sha512};
-use tidewater_ed25519::{Signed, SigningKey, verify, verify_each, verify_each_portable};
+use tidewater_ed25519::{
+    Signed, SigningKey, verify, verify_all, verify_all_portable, verify_each, verify_each_portable,
+};
 
 #[derive(Clone, Debug)]
 struct Case {
@@ -60,6 +62,8 @@ fn assert_verdicts(cases: &[Case]) {
             assert_eq!(verdict, case.valid, "{path}, at {index} of {}: {case:02x?}", cases.len());
         }
     }
+    let all_valid = cases.iter().all(|case| case.valid);
+    assert_eq!([verify_all(&batch), verify_all_portable(&batch)], [all_valid; 2], "{cases:02x?}");
 }
 
 /// Checks the cases together, two at a time, and shuffled among honest neighbours.

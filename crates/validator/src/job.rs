@@ -90,7 +90,7 @@ impl Job {
     /// Does the work.
     pub fn run(self, verifier: &dyn Verifier) -> Outcome {
         let chain_id = verifier.chain().id();
-        let all_signed = |batch: &Batch| !verifier.check_transfers(batch.transfers()).contains(&false);
+        let all_signed = |batch: &Batch| verifier.check_all_transfers(batch.transfers());
         match self {
             Self::Votes(check) => Outcome::Votes(Box::new(check.run(verifier))),
             Self::Encode { slot, index, last, contents, signer } => {
