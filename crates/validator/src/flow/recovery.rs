@@ -86,10 +86,6 @@ impl Validator {
         }
     }
 
-<<<<<<< HEAD
-    /// The current leader has built on a parent that is not ready here. This is the first slot that we lack a
-    /// certificate for, between that parent and the window.
-=======
     /// A leader can give each half of the network a block of its own, so that nobody sees it equivocate (white paper
     /// Example 44). The stall would then have no evidence, so we show our slices to some who voted for another block.
     fn show_slices(&mut self, slot: Slot) {
@@ -107,8 +103,8 @@ impl Validator {
         }
     }
 
-    /// The slot of a parent that the current leader has built on, and for which we lack some certificate.
->>>>>>> ac657c7 (Compare slices in a stall, so that a leader who split the network leaves evidence)
+    /// The current leader has built on a parent that is not ready here. This is the first slot that we lack a
+    /// certificate for, between that parent and the window.
     fn unready_parent(&self) -> Option<Slot> {
         let window = self.votor.ready_window();
         let held = self.blocks.in_slot(window.first()).next().map(|block| block.header().parent);
