@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::{Html, IntoResponse, Response};
+use axum::response::{IntoResponse, Response};
 use tidewater_api::{Code, Health, Phase, Problem, Stall, Status, Tally, Validators};
 use tidewater_chain::{Chain, Genesis};
 use tidewater_validator::{self as validator, Validator};
@@ -13,10 +13,6 @@ use super::failure::{Reply, explain};
 
 /// A validator is near the tip within this many slots, both of the highest that it knows to be final and of time.
 const NEAR_TIP_SLOTS: u32 = 25;
-
-pub(super) async fn page() -> Html<&'static str> {
-    Html(include_str!("status.html"))
-}
 
 /// Whether to send clients here.
 ///

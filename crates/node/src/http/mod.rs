@@ -1,6 +1,7 @@
 //! The HTTP API. `docs/api.md` describes it for clients.
 
 mod blocks;
+mod dashboard;
 mod failure;
 mod info;
 mod lines;
@@ -81,7 +82,7 @@ fn router(node: Arc<Handle>, desk: Desk) -> Router {
     failure::describe(&mut description);
     let description = Bytes::from(description.to_json().expect("the description is JSON"));
     router
-        .route("/", get(info::page))
+        .merge(dashboard::routes())
         .route(
             "/openapi.json",
             get(async move || ([(CONTENT_TYPE, "application/json")], description.clone())),

@@ -1,0 +1,84 @@
+// Looks up a block, a slot, a transfer or an account. The query is the page's fragment, so it can be linked to.
+
+import { Problem, get } from "./api.js";
+import { STATES, stateOfProof } from "./history.js";
+import { byId, element, number } from "./page.js";
+
+const link = (text, href = `#${text}`) => element("a", { href }, text);
+const money = (amount) => number(BigInt(amount));
+const say = (words) => [element("p", {}, words)];
+
+function table(title, rows) {
+  const cells = Object.entries(rows).flatMap(([name, value]) => [element("dt", {}, name), element("dd", {}, value)]);
+  return [element("h2", {}, title), element("dl", {}, ...cells)];
+}
+
+function block(proof) {
+  const { height, slot, parent, transfers, root } = proof.header;
+  return table(`Block ${number(height)}`, {
+    Slot: number(slot),
+    Proof: STATES[stateOfProof(proof)],
+    Transfers: number(transfers),
+    Root: root,
+    Parent: height > 1 ? link(parent.hash, `#${height - 1}`) : "the genesis",
+    "In full": link("JSON", `v1/blocks/${height}`),
+  });
+}
+
+async function findSlot(slot) {
+  const { status, proof } = await get(`v1/slots/${slot}`);
+  if (status === "final") return block(proof);
+  if (status !== "skipped") return say(`Slot ${slot} is not decided yet.`);
+  const { height } = proof.header;
+  return table(`Slot ${slot} was skipped`, { "Passed over by": link(`block ${height}`) });
+}
+
+/** An id and an address look alike, so this asks for both. */
+async function findTransferOrAccount(hex) {
+  const [{ status, receipt }, account] = await Promise.all([get(`v1/transfers/${hex}`), get(`v1/accounts/${hex}`)]);
+  if (status === "pending") return table("Pending transfer", { Id: hex });
+  if (status === "final") {
+    const { sender, receiver, amount, reference } = receipt.transfer.payment;
+    return table("Final transfer", {
+      Id: hex,
+      Amount: money(amount),
+      From: link(sender),
+      To: link(receiver),
+      Reference: reference,
+      In: link(`block ${receipt.block.header.height}`),
+      Receipt: link("JSON", `v1/transfers/${hex}`),
+    });
+  }
+  const found = table("Account", { Address: hex, Balance: money(account.balance), "At height": number(account.height) });
+  const doubt = "If this is a transfer's id, it is in no final block here. It may be pending elsewhere, or have expired.";
+  return account.balance === "0" ? [...found, ...say(doubt)] : found;
+}
+
+async function find(query) {
+  if (/^[0-9a-f]{64}$/.test(query)) return findTransferOrAccount(query);
+  const [, kind, digits] = query.replaceAll(",", "").match(/^(slot|block|height)? *(\d{1,15})$/) ?? [];
+  if (!digits) return say("Give a block's height, “slot” and a number, or the 64 hex digits of a transfer's id or an address.");
+  return kind === "slot" ? findSlot(digits) : block((await get(`v1/blocks/${digits}?transfers=false`)).proof);
+}
+
+async function showAnswer() {
+  const fragment = location.hash;
+  const query = (byId("query").value = fragment.slice(1).replaceAll("%20", " "));
+  const failed = (error) => say(error instanceof Problem ? error.message : "The validator does not answer.");
+  const answer = query ? await find(query.toLowerCase()).catch(failed) : [];
+  if (fragment !== location.hash) return;
+  byId("answer").replaceChildren(...answer);
+  byId("found").hidden = !query;
+  byId("found").scrollIntoView({ block: "nearest" });
+}
+
+export function startLookup() {
+  byId("search").addEventListener("submit", (event) => {
+    event.preventDefault();
+    const before = location.hash;
+    location.hash = byId("query").value.trim();
+    if (location.hash === before) showAnswer();
+  });
+  addEventListener("hashchange", showAnswer);
+  showAnswer();
+}

@@ -1,0 +1,87 @@
+// Draws `/v1/status`: a verdict in words, the stake that is heard, and who is silent.
+
+import { byId, count, duration, element, fill, number, percent, write } from "./page.js";
+
+/** The area that the committee's marks may cover, in square pixels. */
+const MARKS_AREA = 40_000;
+
+export function showVerdict(tone, headline, ...reasons) {
+  byId("verdict").dataset.tone = tone;
+  write(byId("headline"), headline);
+  fill(byId("reasons"), reasons.filter(Boolean), () => element("p"), write);
+  document.title = `${headline} · Tidewater`;
+}
+
+/** `validators` is sorted by stake, largest first. */
+export function showStatus(status, validators) {
+  const heard = percent(status.heard_stake, status.total_stake);
+  showVerdict(...judge(status, heard));
+  write(byId("name"), status.name);
+  write(byId("chain"), `· chain ${status.chain_id.slice(0, 8)} · v${status.version}`);
+  write(byId("tip"), `Final to slot ${number(status.slot)}, height ${number(status.height)}.`);
+  write(byId("pending"), `${number(status.pending)} pending here`);
+  write(byId("heard"), `${heard}`);
+  byId("level").style.width = `${heard}%`;
+  byId("level").dataset.tone = heard >= 80 ? "good" : heard >= 60 ? "slow" : "bad";
+  showCommittee(status, validators);
+}
+
+function judge(status, heard) {
+  const hears = `It hears from ${heard}% of the stake`;
+  const quiet = `Nothing has become final here for ${duration(status.since_final_ms)}.`;
+  if (status.finalized_slot > status.slot && (status.phase === "catching_up" || !status.healthy)) {
+    const reached = `It has slot ${number(status.slot)} of ${number(status.finalized_slot)}`;
+    return ["slow", "Catching up", `${reached}, and is fetching the rest from its peers.`];
+  }
+  if (status.phase === "catching_up") {
+    const waits = "It waits for validators with over 60% of the stake to say how far the chain has come.";
+    return ["slow", "Catching up", waits, "If this lasts, check that they are running and that its UDP port is open."];
+  }
+  if (status.stall && heard < 60) {
+    const cause = `${hears}, and a block needs 60%: either it is cut off, or the silent validators are down.`;
+    return ["bad", "Stalled, or cut off", `${quiet} ${cause}`, ...explainStall(status)];
+  }
+  if (status.stall) return ["bad", "Stalled", `${quiet} ${hears}, but too few agree.`, ...explainStall(status)];
+  if (heard < 60) return ["bad", "Too little stake is heard", `${hears}, and a block needs 60%.`];
+  if (!status.healthy) return ["bad", "Not keeping up", `${quiet} Check its log, its disk and its network.`];
+  if (status.phase === "observing") {
+    const why = "After a start it sits out the slots that it may have voted in before. It serves clients meanwhile.";
+    return ["slow", "Not voting yet", why];
+  }
+  if (heard < 80) return ["slow", "Healthy, in two rounds", `${hears}. One round needs 80%; two rounds need 60%.`];
+  return ["good", "Healthy", `${hears}, enough for blocks to be final in one round.`];
+}
+
+function explainStall({ stall, total_stake }) {
+  const largest = stall.first_round.toSorted((a, b) => b.stake - a.stake).slice(0, 4);
+  const votes = largest.map(({ vote, stake }) => {
+    const choice = vote.notar ? `for block ${vote.notar.hash.slice(0, 8)}` : "to skip";
+    return `${percent(stake, total_stake)}% ${choice}`;
+  });
+  return [
+    `Slot ${number(stall.slot)} has no certificate. Its votes: ${votes.join(", ") || "none"}.`,
+    "Final blocks are safe, and the chain resumes by itself when enough stake votes.",
+  ];
+}
+
+function showCommittee(status, validators) {
+  const ids = new Set(status.silent);
+  const silent = validators.filter(({ id }) => ids.has(id));
+  const share = (stake) => `${percent(stake, status.total_stake, 2) || "<0.01"}%`;
+  write(byId("heard-count"), `${number(validators.length - silent.length)} of ${count(validators.length, "validator")}`);
+
+  const markPixels = Math.min(20, Math.floor(Math.sqrt(MARKS_AREA / validators.length)));
+  byId("committee").style.setProperty("--mark", `${markPixels}px`);
+  fill(byId("committee"), validators, () => element("i"), (mark, { id, stake, entry }) => {
+    mark.title ||= `${share(stake)} of the stake: #${id} ${entry.name}`;
+    mark.classList.toggle("silent", ids.has(id));
+  });
+
+  const stake = share(status.total_stake - status.heard_stake);
+  const summary = `${count(silent.length, "validator")} with ${stake} of the stake: down, cut off, or not voting yet.`;
+  write(byId("silence"), silent.length ? summary : "Nobody.");
+  const makeRow = () => element("li", {}, element("span", { className: "note" }), element("bdi"), element("span"));
+  fill(byId("silent"), silent, makeRow, (row, { id, stake, entry }) => {
+    [`#${id}`, entry.name, share(stake)].forEach((text, place) => write(row.children[place], text));
+  });
+}
