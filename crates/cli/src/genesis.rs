@@ -53,7 +53,8 @@ impl Assemble {
 
         let (id, Genesis { validators, accounts, .. }) = (chain.id(), chain.genesis());
         let words = format!(
-            "Wrote {} and {ACCOUNTS_FILE}: {} validators, {} accounts holding {}.\nChain id: {id}",
+            "Wrote {} and {ACCOUNTS_FILE}: {} validator(s), and {} account(s) holding {}.\nChain id: {id}\n\
+             Compare it with the other operators' before you run `tidewater init`.",
             path.display(),
             validators.len(),
             accounts.count,
@@ -131,5 +132,5 @@ fn parse_balance(line: &str) -> Result<Option<Allocation>> {
     let (address, amount) = line.split_once(',').context("expected ADDRESS,AMOUNT")?;
     let balance: std::num::NonZeroU64 =
         amount.trim().parse().context("expected a whole amount above zero")?;
-    Ok(Some(Allocation { address: address.trim().parse()?, balance: balance.get() }))
+    Ok(Some(Allocation { address: keys::parse_receiver(address.trim())?, balance: balance.get() }))
 }

@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde_json::json;
-use tidewater_chain::{AccountKey, Entry, LinkKey, ValidatorKeys};
+use tidewater_chain::{AccountKey, Address, Entry, LinkKey, ValidatorKeys};
 use tidewater_node::{read_seed, write_seed};
 
 use crate::output::{Output, print};
@@ -95,6 +96,15 @@ pub(crate) fn new_seed(path: &Path) -> Result<[u8; 32]> {
 
 pub(crate) fn account_key(path: &Path) -> Result<AccountKey> {
     Ok(AccountKey::from_seed(&read_seed(path)?))
+}
+
+/// The chain pays any 32 bytes, but nobody means to pay these.
+pub(crate) fn parse_receiver(text: &str) -> Result<Address> {
+    let address: Address = text.parse()?;
+    let point = CompressedEdwardsY(address.0).decompress();
+    let point = point.context("no key has this address, so the money would be lost; check it for a typo")?;
+    ensure!(!point.is_small_order(), "anyone can spend from this address; ask the receiver for its own");
+    Ok(address)
 }
 
 pub(crate) fn entry(seed: &[u8; 32], name: String, address: String) -> Entry {

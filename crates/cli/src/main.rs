@@ -6,6 +6,7 @@ mod genesis;
 mod keys;
 mod output;
 mod query;
+mod signals;
 mod status;
 mod transfer;
 mod validator;

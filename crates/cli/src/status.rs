@@ -1,17 +1,19 @@
 //! Says in words whether a validator is healthy, and if not, why.
 
+use std::cmp::Reverse;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
-use tidewater_api::{Phase, Status};
+use tidewater_api::{Phase, Stall, Status, Tally, Validators};
+use tidewater_chain::{Stake, Vote};
 use tidewater_client::{Endpoint, Fault};
 
 use crate::output::Output;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
-const SILENT_SHOWN: usize = 20;
+const ITEMS_SHOWN: usize = 8;
 
 /// Say whether a validator is healthy, and if not, why. The exit status is 0 only if it is
 #[derive(clap::Args)]
@@ -38,7 +40,10 @@ impl ShowStatus {
         };
         let mut lines = vec![if healthy { "Healthy." } else { "NOT healthy." }.to_owned()];
         lines.extend(findings.iter().cloned());
-        lines.extend(answer.as_ref().map(details));
+        if let Ok(status) = &answer {
+            let committee = tokio::time::timeout(TIMEOUT, validator.get("/v1/validators")).await;
+            lines.push(details(status, committee.ok().and_then(Result::ok).as_ref()));
+        }
         out.show(
             &lines.join("\n"),
             &json!({ "healthy": healthy, "findings": findings, "status": answer.ok() }),
@@ -52,65 +57,100 @@ fn is_healthy(status: &Status) -> bool {
 }
 
 fn heard_percent(status: &Status) -> u128 {
-    u128::from(status.heard_stake) * 100 / u128::from(status.total_stake.max(1))
+    percent(status.heard_stake, status)
+}
+
+fn percent(stake: Stake, status: &Status) -> u128 {
+    u128::from(stake) * 100 / u128::from(status.total_stake.max(1))
 }
 
 /// Whatever an operator should know, with what to do about it.
 fn findings(status: &Status) -> Vec<String> {
+    let Status { phase, slot, finalized_slot, .. } = *status;
+    // Until it has the chain, it can tell neither who votes nor whether the chain moves.
+    if phase == Phase::CatchingUp {
+        return vec![if finalized_slot > slot {
+            format!("It is catching up, and is at slot {slot} of {finalized_slot}. It needs only time.")
+        } else {
+            "It is catching up: it waits for validators with over 60% of the stake to say how far the chain has \
+             come. If this lasts, check that they are running, that they have the same chain id, and that its UDP \
+             port is open both ways. On a chain that has never run, each needs `tidewater init` first."
+                .to_owned()
+        }];
+    }
     let (heard, mut findings) = (heard_percent(status), Vec::new());
-    match status.phase {
-        Phase::CatchingUp if status.finalized_slot > status.slot => findings.push(format!(
-            "It is catching up, and is at slot {} of {}. It needs only time.",
-            status.slot, status.finalized_slot
-        )),
-        Phase::CatchingUp => findings.push(
-            "It is catching up: it waits for validators with over 60% of the stake to say how far the chain has come."
-                .to_owned(),
-        ),
-        Phase::Observing => findings.push(
+    if phase == Phase::Observing {
+        findings.push(
             "It serves clients but does not vote yet: after a start it sits out the slots that it may have voted in."
                 .to_owned(),
-        ),
-        Phase::Voting => {}
+        );
     }
     if heard < 60 {
         findings.push(format!(
-            "It hears from {heard}% of the stake, and a block needs 60%. Check that its UDP port is open both ways, \
-             and that the silent validators are running."
+            "It hears from {heard}% of the stake, and a block needs 60%. Either it is cut off, or the silent \
+             validators are not voting. Check that its UDP port is open both ways, and ask another validator."
         ));
     } else if heard < 80 {
         findings.push(format!("It hears from {heard}% of the stake. Under 80%, blocks take two rounds."));
     }
     if let Some(stall) = &status.stall {
         findings.push(format!(
-            "The chain is stalled at slot {}. Final blocks are safe, and it resumes by itself when enough stake votes.",
-            stall.slot
+            "It is stalled at slot {}, with {}. Final blocks are safe, and it resumes by itself when enough stake \
+             votes.",
+            stall.slot,
+            tally(stall, status)
         ));
-    } else if !status.healthy && status.phase != Phase::CatchingUp {
+    } else if !status.healthy {
         findings.push(format!(
-            "It is not keeping up: it is at slot {} of {}, and its last block came {} ms ago. Check its log, its \
-             disk and its network.",
-            status.slot, status.finalized_slot, status.since_final_ms
+            "It is not keeping up: it is at slot {slot} of {finalized_slot}. Check its log, its disk and its network."
         ));
     }
     findings
 }
 
-fn details(status: &Status) -> String {
-    let Status { validator, name, height, slot, since_final_ms, silent, pending, .. } = status;
-    let shown: Vec<_> = silent.iter().take(SILENT_SHOWN).map(ToString::to_string).collect();
-    let silent = match silent.len() {
-        0 => "nobody".to_owned(),
-        1..=SILENT_SHOWN => shown.join(", "),
-        count => format!("{} and {} more", shown.join(", "), count - SILENT_SHOWN),
+fn tally(stall: &Stall, status: &Status) -> String {
+    let votes = stall.first_round.iter().map(|&Tally { vote, stake }| match vote {
+        Vote::Notar(block) => format!("{}% for block {:.8}", percent(stake, status), block.hash.to_string()),
+        _ => format!("{}% to skip", percent(stake, status)),
+    });
+    list(votes, "no votes")
+}
+
+fn details(status: &Status, committee: Option<&Validators>) -> String {
+    let Status { validator, name, height, slot, since_final_ms, pending, .. } = status;
+    let members = committee.iter().flat_map(|committee| &committee.validators);
+    let mut silent: Vec<_> = members.filter(|member| status.silent.contains(&member.id)).collect();
+    silent.sort_by_key(|member| Reverse(member.stake));
+    // Strangers choose the names, so they are escaped for the terminal.
+    let silent =
+        silent.iter().map(|member| format!("{:?} ({}%)", member.entry.name, percent(member.stake, status)));
+    let silent = match committee {
+        Some(_) => list(silent, "nobody"),
+        None => list(status.silent.iter().map(ToString::to_string), "nobody"),
+    };
+    let last_final = match (height, status.phase) {
+        (0, _) => "nothing yet".to_owned(),
+        (_, Phase::CatchingUp) => format!("height {height}, slot {slot}"),
+        _ => format!("height {height}, slot {slot}, {:.1} s ago", *since_final_ms as f64 / 1000.),
     };
     [
         format!("  validator  {validator} ({name:?})"),
         format!("  chain      {}", status.chain_id),
-        format!("  final      height {height}, slot {slot}, {since_final_ms} ms ago"),
-        format!("  hears      {}% of the stake", heard_percent(status)),
+        format!("  final      {last_final}"),
+        format!("  hears      {}% of the stake voting", heard_percent(status)),
         format!("  silent     {silent}"),
         format!("  pending    {pending} transfers"),
     ]
     .join("\n")
+}
+
+/// The first few `items`, or `none`.
+fn list(items: impl ExactSizeIterator<Item = String>, none: &str) -> String {
+    let count = items.len();
+    let shown = items.take(ITEMS_SHOWN).collect::<Vec<_>>().join(", ");
+    match count {
+        0 => none.to_owned(),
+        1..=ITEMS_SHOWN => shown,
+        _ => format!("{shown} and {} more", count - ITEMS_SHOWN),
+    }
 }

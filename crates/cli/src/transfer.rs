@@ -6,14 +6,14 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use curve25519_dalek::edwards::CompressedEdwardsY;
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_chain::{Address, Chain, Receipt, Reference, Transfer, TransferId};
 use tidewater_client::{Client, Error, Timing};
 
 use crate::output::{Output, program, quote, spinner};
 use crate::query::Connection;
+use crate::signals::interruption;
 use crate::{files, keys, verify};
 
 /// Pay, wait for the receipt, check it and save it
@@ -26,7 +26,7 @@ pub(crate) struct Pay {
     #[arg(long, value_name = "FILE", env = "TIDEWATER_KEY")]
     key: PathBuf,
     /// The receiver
-    #[arg(long, value_name = "ADDRESS", value_parser = parse_receiver)]
+    #[arg(long, value_name = "ADDRESS", value_parser = keys::parse_receiver)]
     to: Address,
     /// How much, in the smallest unit
     #[arg(long, value_parser = parse_amount)]
@@ -107,7 +107,14 @@ impl Delivery {
     async fn deliver(&self, out: Output, client: &Client, transfer: &Transfer, saved: &Path) -> Result<()> {
         let path = self.receipt_path(client, transfer)?;
         let (spinner, started) = (spinner("Waiting for the receipt"), Instant::now());
-        let outcome = client.submit(transfer).await;
+        let outcome = tokio::select! {
+            // Whoever took an interruption for a cancellation would pay again.
+            () = interruption()? => bail!(Unfinished(format!(
+                "interrupted, but the transfer may still take effect, so do not pay again\nTo finish it: {}",
+                self.resume_command(saved, &path)
+            ))),
+            outcome = client.submit(transfer) => outcome,
+        };
         let took = started.elapsed();
         drop(spinner);
 
@@ -154,15 +161,6 @@ impl Delivery {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub(crate) struct Unfinished(String);
-
-/// The chain pays any 32 bytes, but nobody means to pay these.
-fn parse_receiver(text: &str) -> Result<Address> {
-    let address: Address = text.parse()?;
-    let point = CompressedEdwardsY(address.0).decompress();
-    let point = point.context("no key has this address, so the money would be lost; check it for a typo")?;
-    ensure!(!point.is_small_order(), "anyone can spend from this address; ask the receiver for its own");
-    Ok(address)
-}
 
 fn parse_amount(text: &str) -> Result<NonZeroU64> {
     text.parse().context("expected a whole number from 1 to 2^64 - 1")

@@ -26,4 +26,4 @@ pub use network::Network;
 pub use packet::{MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES};
 pub use queue::{Priority, Recipients};
 pub use stats::{DropReason, Stats, Traffic};
-pub use wire::{UdpWire, Wire};
+pub use wire::{RECEIVE_BUFFER_BYTES, UdpWire, Wire};

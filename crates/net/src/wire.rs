@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 
 /// Holds a whole block's pieces, should the receiving thread be kept off its core for a slot.
-const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
+pub const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
 /// Smaller, because a vote cannot overtake what the kernel already holds.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
 const SEND_PATIENCE_MS: u8 = 10;

@@ -53,8 +53,12 @@ impl Config {
     /// Reads a config file. Relative paths in it are taken from the file's own folder.
     pub fn load(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
-        let text = fs::read_to_string(path)
-            .with_context(|| format!("cannot read the config file {}; check the path", path.display()))?;
+        let text = fs::read_to_string(path).with_context(|| {
+            format!(
+                "cannot read the config file {}; check the path, or print one with `tidewater config`",
+                path.display()
+            )
+        })?;
         let mut config = Self::parse(&text)
             .with_context(|| format!("the config file {} has a mistake; correct it", path.display()))?;
         let folder = path.parent().unwrap_or(Path::new(""));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tidewater_chain::{KeySigner, Signer};
-use tidewater_net::{UdpWire, Wire};
+use tidewater_net::{RECEIVE_BUFFER_BYTES, UdpWire, Wire};
 use tidewater_store::Opened;
 use tidewater_validator::{Machine, Setup, Validator};
 use tokio::signal::unix::{SignalKind, signal};
@@ -39,6 +39,19 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     node.stop()
 }
 
+fn bind_wire(listen: SocketAddr) -> Result<UdpWire> {
+    let wire = UdpWire::bind(listen).context(
+        "cannot listen for other validators; stop whatever uses the port, or change `listen` in the config",
+    )?;
+    if let Ok(bytes @ ..RECEIVE_BUFFER_BYTES) = wire.receive_buffer_bytes() {
+        tracing::warn!(
+            bytes,
+            "the UDP buffer is small, so bursts will be lost; run `sysctl net.core.rmem_max={RECEIVE_BUFFER_BYTES}`"
+        );
+    }
+    Ok(wire)
+}
+
 /// A validator running in this process. Dropping it stops it.
 pub struct Node {
     // Fields drop in this order: clients are turned away before the machine stops.
@@ -53,9 +66,7 @@ impl Node {
         let identity = Identity::load(config)?;
         let listen = config.listen.map_or_else(|| identity.default_listen(), Ok)?;
         let listener = Listener::bind(config.api)?;
-        let mut wire: Arc<dyn Wire> = Arc::new(UdpWire::bind(listen).context(
-            "cannot listen for other validators; stop whatever uses the port, or change `listen` in the config",
-        )?);
+        let mut wire: Arc<dyn Wire> = Arc::new(bind_wire(listen)?);
         if let Some(wrap) = hooks.wire {
             wire = wrap(wire);
         }

@@ -12,11 +12,11 @@ use anyhow::{Context, Result, anyhow, bail};
 use clap::value_parser;
 use tidewater_chain::{Chain, MAX_VALIDATORS};
 use tidewater_client::{Client, Endpoint};
-use tokio::signal::unix::{SignalKind, signal};
 
 use self::children::{Children, obituary};
 use self::folder::Folder;
 use crate::output::{Output, note, program, progress, quote};
+use crate::signals::interruption;
 
 /// How long the validators have to become healthy.
 const START_LIMIT: Duration = Duration::from_secs(180);
@@ -45,14 +45,12 @@ pub(crate) struct Devnet {
 impl Devnet {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         // Listening first means that a signal cannot leave the folder half made.
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let interrupted = interruption()?;
         let folder = Folder::lock(self.dir, self.api_port)?;
         let chain = folder.open(self.validators)?;
         let mut children = Children::start(&folder, chain.committee(0).ids().end)?;
         let outcome = tokio::select! {
-            _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+            () = interrupted => Ok(()),
             failure = serve(out, &folder, chain, &mut children) => failure,
         };
         children.stop().await;

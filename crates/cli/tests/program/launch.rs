@@ -94,7 +94,12 @@ fn a_bad_launch_is_explained() {
     folder.write("altered.json", folder.read("bo.json").replace("127.0.0.1", "127.0.0.2"));
     folder.fails(&format!("{ASSEMBLE} ana.json=1 altered.json=1"), &["\"bo\" is not signed"]);
     let balances = folder.read("balances.csv");
-    for (text, word) in [(balances.repeat(2), "twice"), (balances + "nobody,5", "line 5")] {
+    let spendable_by_all = format!("{},5", "00".repeat(32));
+    for (text, word) in [
+        (spendable_by_all, "anyone can spend"),
+        (balances.repeat(2), "twice"),
+        (balances + "nobody,5", "line 5"),
+    ] {
         folder.write("balances.csv", text);
         folder.fails(&format!("{ASSEMBLE} ana.json=1"), &[word]);
     }

@@ -15,6 +15,7 @@ use tokio::sync::mpsc::{self, error::TrySendError};
 use super::disk::Task;
 use super::handle::{Handle, Notice};
 use super::inbox::Input;
+use super::vitals::{CHECK_INTERVAL, Vitals};
 use crate::hooks::WatchNotes;
 use crate::metrics::Stages;
 
@@ -58,6 +59,8 @@ impl Core {
 
     pub(super) fn run(mut self) -> Result<()> {
         let mut turn = Vec::new();
+        let mut vitals = Vitals::new(self.shared.chain.committee(0).total());
+        let mut check_at = CHECK_INTERVAL;
         loop {
             if self.machine.deadline() <= self.started.elapsed() {
                 self.handle(Event::Tick)?;
@@ -74,6 +77,11 @@ impl Core {
                 }
             }
             self.shared.metrics.turn.observe(began.elapsed().as_secs_f64());
+            let now = self.started.elapsed();
+            if now >= check_at {
+                vitals.check(now, &self.machine.validator().status(now));
+                check_at = now + CHECK_INTERVAL;
+            }
         }
     }
 

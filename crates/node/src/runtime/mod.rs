@@ -8,6 +8,7 @@ mod inbox;
 mod jobs;
 mod mailbox;
 mod reader;
+mod vitals;
 
 use std::sync::Arc;
 use std::thread::JoinHandle;

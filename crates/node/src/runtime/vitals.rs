@@ -1,0 +1,63 @@
+//! Tells the log when the validator is not finalizing, so that a quiet log means a healthy one.
+
+use std::time::Duration;
+
+use tidewater_chain::Stake;
+use tidewater_validator::{Phase, Status};
+
+/// How often the status is looked at. It is also how long a start may take without comment.
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Condition {
+    Waiting,
+    Fetching,
+    Stalled,
+    Moving,
+}
+
+pub(super) struct Vitals {
+    total_stake: Stake,
+    condition: Condition,
+    reported_at: Duration,
+}
+
+impl Vitals {
+    pub(super) fn new(total_stake: Stake) -> Self {
+        Self { total_stake, condition: Condition::Moving, reported_at: Duration::ZERO }
+    }
+
+    /// Logs each change of condition, and a bad one again from time to time.
+    pub(super) fn check(&mut self, now: Duration, status: &Status) {
+        let condition = match status.phase {
+            Phase::CatchingUp if status.finalized_slot > status.tip.slot => Condition::Fetching,
+            Phase::CatchingUp => Condition::Waiting,
+            _ if status.stall.is_some() => Condition::Stalled,
+            _ => Condition::Moving,
+        };
+        let before = std::mem::replace(&mut self.condition, condition);
+        if condition == before && now < self.reported_at + REPEAT_INTERVAL {
+            return;
+        }
+        self.reported_at = now;
+        let (height, slot, silent) = (status.tip.height, status.tip.slot, status.silent.len());
+        let heard_percent = (u128::from(status.heard_stake) * 100 / u128::from(self.total_stake)) as u64;
+        match condition {
+            Condition::Waiting => {
+                tracing::info!(height, "waiting for over 60% of the stake to say how far the chain has come");
+            }
+            Condition::Fetching => tracing::info!(slot, of = status.finalized_slot, "catching up"),
+            Condition::Stalled => {
+                tracing::warn!(
+                    height,
+                    heard_percent,
+                    silent,
+                    "no certificate forms; `tidewater status` says why"
+                );
+            }
+            Condition::Moving if before == Condition::Stalled => tracing::info!(height, "the stall is over"),
+            Condition::Moving => {}
+        }
+    }
+}

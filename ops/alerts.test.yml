@@ -1,0 +1,54 @@
+# Run with: promtool test rules ops/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy validator raises nothing, nor does its restart
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x9 0 1x20}
+      - {series: 'tidewater_height{job="tidewater",instance="a"}', values: 0+150x9 stale 1650+150x20}
+      - {series: 'tidewater_phase{instance="a",phase="voting"}', values: 1x9 stale 0 0 1x18}
+      - {series: 'tidewater_heard_stake{instance="a"}', values: 100x9 stale 0 0 100x18}
+      - {series: 'tidewater_total_stake{instance="a"}', values: 100x30}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: []}
+
+  - name: stake falls to 80%, then 75%, then 62%
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_phase{instance="a",phase="voting"}', values: 1x30}
+      - {series: 'tidewater_heard_stake{instance="a"}', values: 80x9 75x9 62x9}
+      - {series: 'tidewater_total_stake{instance="a"}', values: 100x30}
+    alert_rule_test:
+      - {alertname: TidewaterTwoRounds, eval_time: 9m, exp_alerts: []}
+      - alertname: TidewaterTwoRounds
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: a hears 75% of the stake. One round needs 80%.}
+      - {alertname: TidewaterNearStall, eval_time: 19m, exp_alerts: []}
+      - alertname: TidewaterNearStall
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: a hears 62% of the stake. The chain stops under 60%.}
+
+  - name: one is down, one stuck, one stalled, one has an old disk and one a slow disk
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 0+0x10}
+      - {series: 'up{job="tidewater",instance="b"}', values: 1x10}
+      - {series: 'tidewater_since_final_seconds{instance="c"}', values: 0+60x10}
+      - {series: 'tidewater_old_disk_total{instance="d"}', values: 1x10}
+      - {series: 'tidewater_sync_seconds_bucket{instance="e",le="0.1"}', values: 0+90x10}
+      - {series: 'tidewater_sync_seconds_bucket{instance="e",le="0.2"}', values: 0+100x10}
+      - {series: 'tidewater_sync_seconds_bucket{instance="e",le="+Inf"}', values: 0+100x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TidewaterDown",instance="a"}', value: 1}
+          - {labels: '{alertname="TidewaterStuck",instance="b"}', value: 1}
+          - {labels: '{alertname="TidewaterNotFinalizing",instance="c"}', value: 1}
+          - {labels: '{alertname="TidewaterOldDisk",instance="d"}', value: 1}
+          - {labels: '{alertname="TidewaterSlowDisk",instance="e"}', value: 1}

@@ -1,0 +1,89 @@
+# Prometheus alerts for validators that are scraped as the job "tidewater", every 15 s or more often.
+# docs/operating.md says what to do about each.
+groups:
+  - name: tidewater
+    rules:
+      - alert: TidewaterDown
+        expr: up{job="tidewater"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} does not answer. Read its log."}
+
+      # The status is left out of a scrape when the core does not answer, which would silence the rules below.
+      - alert: TidewaterStuck
+        expr: up{job="tidewater"} == 1 unless tidewater_height
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} serves HTTP, but its core is overloaded or stuck."}
+
+      - alert: TidewaterNotFinalizing
+        expr: tidewater_since_final_seconds > 10
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Nothing becomes final at {{ $labels.instance }}. It is cut off, or the chain has stalled."}
+
+      - alert: TidewaterNotVoting
+        expr: tidewater_phase{phase="voting"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not voted for five minutes."}
+
+      - alert: TidewaterNearStall
+        expr: tidewater_heard_stake / tidewater_total_stake < 0.67 and ignoring(phase) tidewater_phase{phase="voting"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} hears {{ $value | humanizePercentage }} of the stake. The chain stops under 60%."}
+
+      - alert: TidewaterTwoRounds
+        expr: tidewater_heard_stake / tidewater_total_stake < 0.8 and ignoring(phase) tidewater_phase{phase="voting"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} hears {{ $value | humanizePercentage }} of the stake. One round needs 80%."}
+
+      # These counters may rise before the first scrape, where `increase` cannot see it. So they alert until a restart.
+      - alert: TidewaterMisconduct
+        expr: tidewater_evidence_total > 0 or tidewater_culprits_total > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has caught a validator lying. Save /v1/evidence, and read its log."}
+
+      - alert: TidewaterOldDisk
+        expr: tidewater_old_disk_total > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} lacks a vote of its own. Its disk is old, or its key also runs elsewhere."}
+
+      - alert: TidewaterSlotsSkipped
+        expr: rate(tidewater_skipped_slots_total[10m]) / rate(tidewater_slot[10m]) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of slots are skipped."}
+
+      - alert: TidewaterSlowFinality
+        expr: histogram_quantile(0.99, rate(tidewater_submit_to_final_seconds_bucket[5m])) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of the transfers sent to {{ $labels.instance }} take more than 2 s."}
+
+      - alert: TidewaterBusy
+        expr: rate(tidewater_submit_answers_total{answer="busy"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is turning transfers away."}
+
+      - alert: TidewaterSlowDisk
+        expr: histogram_quantile(0.99, rate(tidewater_sync_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Syncs at {{ $labels.instance }} take over 100 ms, and every vote waits for one."}
+
+      - alert: TidewaterThreadSaturated
+        expr: rate(tidewater_thread_cpu_seconds_total{role=~"core|http|net-receive|net-send"}[5m]) > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.role }} thread of {{ $labels.instance }} has no time to spare."}
+
+      # This one needs node_exporter, and the data folder's mount point.
+      - alert: TidewaterDiskFilling
+        expr: predict_linear(node_filesystem_avail_bytes{mountpoint="/var/lib/tidewater"}[6h], 3 * 86400) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "At this rate the disk of {{ $labels.instance }} is full within three days."}
