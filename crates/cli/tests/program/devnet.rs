@@ -1,7 +1,8 @@
 //! A devnet's life, and a merchant's commands against it.
 
 use std::fs;
-use std::process::Command;
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -47,6 +48,17 @@ fn a_devnet_pays_carries_on_and_leaves_no_orphans() {
     assert_eq!(fetched["receipt"]["block"]["header"], first["receipt"]["block"]["header"]);
 }
 
+fn assert_interruption_is_explained(folder: &Folder) {
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let submit = format!("submit paid.pending.json --api {}", mute.local_addr().unwrap());
+    let waiting = folder.command(&submit).stderr(Stdio::piped()).spawn().unwrap();
+    let _request = mute.accept().unwrap();
+    signal(waiting.id().into(), Signal::INT);
+    let output = waiting.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(3));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("do not pay again"));
+}
+
 #[test]
 fn a_payment_outlasts_a_dead_validator_and_a_stall_and_is_made_once() {
     let (folder, port) = (Folder::new(), free_ports(4));
@@ -65,6 +77,7 @@ fn a_payment_outlasts_a_dead_validator_and_a_stall_and_is_made_once() {
     });
     assert_eq!(folder.run(&format!("{pay} --receipt paid.json --timeout 1")).status.code(), Some(3));
     folder.fails(&format!("{pay} --receipt paid.json"), &["unfinished", "submit paid.pending.json"]);
+    assert_interruption_is_explained(&folder);
 
     signal(pids(&ready)[3], Signal::CONT);
     let receipt =
