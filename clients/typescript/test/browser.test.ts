@@ -1,16 +1,14 @@
 // The same checks in headless Chromium, on the built modules as they are, from another origin than the validators'.
 
-import { execSync } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import type { RequestListener } from "node:http";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { chromium, type JSHandle } from "playwright-core";
+import type { JSHandle } from "playwright-core";
 import type { Suite } from "./expect.js";
-import { PACKAGE, readVectors, serve, startDevnet, TIMEOUT } from "./harness.js";
+import { newPage, PACKAGE, readVectors, serve, startDevnet, TIMEOUT } from "./harness.js";
 
 const PAGE = `<!doctype html><script type="importmap">{"imports": {"@noble/": "/node_modules/@noble/"}}</script>`;
-const OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"];
 
 const files: RequestListener = async (request, response) => {
   const { pathname } = new URL(request.url!, "http://localhost");
@@ -20,11 +18,7 @@ const files: RequestListener = async (request, response) => {
 };
 
 async function openPage(context: TestContext) {
-  const find = "command -v chromium || command -v chromium-browser || command -v google-chrome";
-  const executablePath = process.env.CHROMIUM ?? execSync(find, { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({ executablePath, args: OFFLINE });
-  context.after(() => browser.close());
-  const page = await browser.newPage();
+  const page = await newPage(context);
   await page.goto(await serve(context, files));
   return page;
 }

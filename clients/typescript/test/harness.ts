@@ -1,6 +1,6 @@
 // Starts what the checks need, and stops it when the test ends.
 
-import { spawn } from "node:child_process";
+import { execSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { createServer, type RequestListener } from "node:http";
@@ -9,6 +9,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import type { TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
+import { chromium, type Page } from "playwright-core";
 import { Chain } from "../src/index.js";
 import { liar } from "./liar.js";
 import type { Network, Signal } from "./live.js";
@@ -16,6 +17,7 @@ import type { Network, Signal } from "./live.js";
 export const PACKAGE = fileURLToPath(new URL("../..", import.meta.url));
 const PROJECT = join(PACKAGE, "../..");
 export const TIMEOUT = { timeout: 300_000 };
+const OFFLINE = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"];
 
 const readJson = async (path: string) => JSON.parse(await readFile(path, "utf8"));
 export const readVectors = () => readJson(join(PROJECT, "docs/vectors.json"));
@@ -27,7 +29,15 @@ export async function serve(test: TestContext, listener: RequestListener): Promi
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-export async function startDevnet(test: TestContext): Promise<{ network: Network; signal: Signal }> {
+export async function newPage(test: TestContext): Promise<Page> {
+  const find = "command -v chromium || command -v chromium-browser || command -v google-chrome";
+  const executablePath = process.env.CHROMIUM ?? execSync(find, { encoding: "utf8" }).trim();
+  const browser = await chromium.launch({ executablePath, args: OFFLINE });
+  test.after(() => browser.close());
+  return browser.newPage();
+}
+
+export async function startDevnet(test: TestContext): Promise<{ network: Network; signal: Signal; receipt: any }> {
   const devnet = spawn(join(PROJECT, "tools/scratch_devnet.py"), { stdio: ["pipe", "pipe", "inherit"] });
   const ended = once(devnet, "exit");
   test.after(async () => {
@@ -38,7 +48,7 @@ export async function startDevnet(test: TestContext): Promise<{ network: Network
     const { dir, apis, pids, receipt } = JSON.parse(line);
     const [genesis, key] = [await readJson(join(dir, "genesis.json")), await readFile(join(dir, "alice.key"), "utf8")];
     const network = { genesis, key, apis, liar: await serve(test, liar(new Chain(genesis), apis[1], receipt)) };
-    return { network, signal: async (validator, signal) => process.kill(pids[validator], signal) };
+    return { network, receipt, signal: async (validator, signal) => process.kill(pids[validator], signal) };
   }
   throw new Error("the devnet did not start");
 }

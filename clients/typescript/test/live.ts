@@ -21,7 +21,7 @@ export interface Network {
   liar: string;
 }
 
-export type Signal = (validator: number, signal: "SIGSTOP" | "SIGKILL") => Promise<unknown>;
+export type Signal = (validator: number, signal: "SIGSTOP" | "SIGCONT" | "SIGKILL") => Promise<unknown>;
 
 /** Each lie about a receipt, and the check that catches it. */
 const FORGERIES = {
