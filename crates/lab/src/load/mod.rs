@@ -1,6 +1,6 @@
 //! One host's share of the clients: open-loop load, reads and probes beside it, and the audit after it.
 //!
-//! Signing runs ahead of the schedule on threads of its own. One thread keeps the pace, and does nothing slow.
+//! Signing runs ahead of the schedule on threads of its own. A few keep the pace, and do nothing slow.
 //! Others move bytes, check receipts and write the record.
 
 mod audit;
@@ -14,7 +14,7 @@ mod stream;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{mem, thread};
 
@@ -38,10 +38,12 @@ pub const WARM_UP_US: Micros = 2 * SECOND;
 
 /// A transfer waits half of this on average before it is sent, and that counts against the chain.
 const TICK_US: Micros = 2 * MS;
-const SIGN_AHEAD_US: Micros = 500 * MS;
+const SIGN_AHEAD_US: Micros = SECOND;
 const SIGN_STEP_US: Micros = 25 * MS;
 /// About half of what a core can sign.
 const TRANSFERS_PER_SIGNER: f64 = 16_000.0;
+/// A tenth of a core, so that a burst of retries does not make it late.
+const TRANSFERS_PER_PACER: f64 = 32_000.0;
 const MAX_NETWORK_THREADS: usize = 4;
 const MAX_CHECKING_THREADS: usize = 16;
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
@@ -150,9 +152,11 @@ fn trade(context: &Arc<Context>, numbers: &[usize], runtimes: &Runtimes, out: &P
     let file = |number| EntryFile::create(&out.join(format!("client-{number}{TRANSFERS_SUFFIX}")));
     let files = numbers.iter().map(file).collect::<Result<Vec<_>>>()?;
     let share: f64 = numbers.iter().map(|number| plan.merchants[*number].share).sum();
-    let signers =
-        ((share * plan.scenario.peak_rate() / TRANSFERS_PER_SIGNER).ceil() as usize).min(merchants.len());
-    let (signing, stopped) = (&AtomicUsize::new(signers), &AtomicBool::new(false));
+    let threads = |each: f64| ((share * plan.scenario.peak_rate() / each) as usize + 1).min(merchants.len());
+    let (signers, pacers) = (threads(TRANSFERS_PER_SIGNER), threads(TRANSFERS_PER_PACER));
+    let mut dealt: Vec<_> = (0..pacers).map(|_| Vec::new()).collect();
+    shops.into_iter().enumerate().for_each(|(turn, shop)| dealt[turn % pacers].push(shop));
+    let (signing, pacing) = (&AtomicUsize::new(signers), &AtomicUsize::new(pacers));
     thread::scope(|scope| {
         let named = |name: &str| thread::Builder::new().name(name.to_owned());
         for turn in 0..signers {
@@ -162,11 +166,13 @@ fn trade(context: &Arc<Context>, numbers: &[usize], runtimes: &Runtimes, out: &P
                 signing.fetch_sub(1, Ordering::Release);
             })?;
         }
-        named("pacing").spawn_scoped(scope, move || {
-            pace(context, shops, runtimes, signing);
-            stopped.store(true, Ordering::Release);
-        })?;
-        let recorder = named("recording").spawn_scoped(scope, || record(&merchants, files, stopped))?;
+        for mine in dealt {
+            named("pacing").spawn_scoped(scope, move || {
+                pace(context, mine, runtimes, signing);
+                pacing.fetch_sub(1, Ordering::Release);
+            })?;
+        }
+        let recorder = named("recording").spawn_scoped(scope, || record(&merchants, files, pacing))?;
         recorder
             .join()
             .map_err(|_| anyhow!("the recorder panicked"))?
@@ -174,7 +180,13 @@ fn trade(context: &Arc<Context>, numbers: &[usize], runtimes: &Runtimes, out: &P
     })
 }
 
+/// A late generator voids the run, so its threads go before the validators', where we are allowed to ask for that.
+fn go_first() {
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -15);
+}
+
 fn sign(context: &Context, merchants: &[&(usize, SharedMerchant)]) {
+    go_first();
     let schedule = |(number, _): &&(usize, _)| Schedule::new(&context.plan, *number, context.start_us);
     let mut schedules: Vec<_> = merchants.iter().map(schedule).collect();
     let mut horizon_us = context.start_us;
@@ -190,8 +202,7 @@ fn sign(context: &Context, merchants: &[&(usize, SharedMerchant)]) {
 }
 
 fn pace(context: &Arc<Context>, mut shops: Vec<Shop>, runtimes: &Runtimes, signing: &AtomicUsize) {
-    // A late generator voids the run, so this thread goes first, where we are allowed to ask for that.
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -15);
+    go_first();
     loop {
         let tick_us = now_us();
         let signed = signing.load(Ordering::Acquire) == 0;
@@ -210,11 +221,11 @@ fn pace(context: &Arc<Context>, mut shops: Vec<Shop>, runtimes: &Runtimes, signi
 fn record(
     merchants: &[(usize, SharedMerchant)],
     mut files: Vec<EntryFile>,
-    stopped: &AtomicBool,
+    pacing: &AtomicUsize,
 ) -> Result<()> {
     let mut entries = Vec::new();
     loop {
-        let last = stopped.load(Ordering::Acquire);
+        let last = pacing.load(Ordering::Acquire) == 0;
         for ((_, merchant), file) in merchants.iter().zip(&mut files) {
             entries.clear();
             mem::swap(&mut merchant.lock().journal, &mut entries);
