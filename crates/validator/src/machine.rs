@@ -262,6 +262,7 @@ impl Validator {
         self.next_tick = self.now + self.timing.tick;
         self.presence.survey(self.now, self.chain.committee(self.ledger.tip().slot));
         self.advance_rejoin();
+        self.probe_network();
         self.watch_leaders();
         self.drain_votor();
         self.recover_votes();

@@ -70,6 +70,20 @@ impl Validator {
         self.leadership.wake();
     }
 
+    /// In a standstill, finds out when the network heals.
+    pub(crate) fn probe_network(&mut self) {
+        if !self.pacemaker.is_in_standstill(self.now) {
+            return;
+        }
+        if self.presence.start_probe(self.now) {
+            let ping = Message::Ping(self.now.as_micros() as u64);
+            self.effects.send_all(Recipients::Many(self.peers.clone()), vec![ping]);
+        }
+        let committee = self.committee();
+        let prompt = self.presence.prompt_stake(self.now, committee) + committee.stake(self.me);
+        self.pacemaker.on_probe(committee.reaches(prompt, 60));
+    }
+
     /// Raises Algorithm 1's Timeout when it is due, and skips the windows of absent leaders before it is.
     pub(crate) fn watch_leaders(&mut self) {
         let Some(voting_from) = self.voting_from.filter(|_| self.phase == Phase::Voting) else { return };

@@ -22,6 +22,8 @@ pub(crate) struct Pacemaker {
     spread: Duration,
     stretch: f64,
     finalized_at: Time,
+    /// Whether the network was healthy when last probed.
+    was_healthy: bool,
     /// The slot that we are waiting to vote in, since when, and since when we have been in its window.
     slot: Slot,
     slot_since: Time,
@@ -36,6 +38,7 @@ impl Pacemaker {
             spread,
             stretch: 1.0,
             finalized_at: zero,
+            was_healthy: false,
             slot: 0,
             slot_since: zero,
             window_since: zero,
@@ -71,8 +74,21 @@ impl Pacemaker {
         gone_quiet || now >= due + allow(late)
     }
 
+    /// Whether nothing has become final for so long that timeouts grow.
+    pub(crate) fn is_in_standstill(&self, now: Time) -> bool {
+        now >= self.finalized_at + self.timing.slot * STANDSTILL_SLOTS
+    }
+
+    /// A network that has just healed explains the standstill, and slots must take under two seconds again. If it was
+    /// healthy all along, something else is slow, and the timeouts go on growing.
+    pub(crate) fn on_probe(&mut self, healthy: bool) {
+        if !std::mem::replace(&mut self.was_healthy, healthy) && healthy {
+            self.stretch = 1.0;
+        }
+    }
+
     pub(crate) fn on_timeout(&mut self, now: Time) {
-        if now >= self.finalized_at + self.timing.slot * STANDSTILL_SLOTS {
+        if self.is_in_standstill(now) {
             self.stretch = (self.stretch * 1.05).min(MAX_STRETCH);
         }
     }

@@ -14,6 +14,8 @@ struct Peer {
     heard_at: Option<Time>,
     round_trip: Option<(Duration, Time)>,
     pinged_at: Option<Time>,
+    /// When a ping last came back as soon as it should on a healthy network.
+    prompt_at: Option<Time>,
 }
 
 /// Every voting validator is heard from in each slot: a vote, or a word that it is ready.
@@ -25,12 +27,20 @@ pub(crate) struct Presence {
     /// Since when 60% of the stake has been heard without a break.
     quorum_since: Option<Time>,
     surveyed_at: Time,
+    next_probe: Time,
 }
 
 impl Presence {
     pub(crate) fn new(validators: usize, silence: Duration) -> Self {
         let peers = vec![Peer::default(); validators];
-        Self { peers, silence, heard_stake: 0, quorum_since: None, surveyed_at: Time::ZERO }
+        Self {
+            peers,
+            silence,
+            heard_stake: 0,
+            quorum_since: None,
+            surveyed_at: Time::ZERO,
+            next_probe: Time::ZERO,
+        }
     }
 
     pub(crate) fn hear(&mut self, now: Time, peer: ValidatorId) {
@@ -74,8 +84,26 @@ impl Presence {
         due
     }
 
+    /// Whether to ping all peers now.
+    pub(crate) fn start_probe(&mut self, now: Time) -> bool {
+        let due = now >= self.next_probe;
+        if due {
+            self.next_probe = now + self.silence / 2;
+        }
+        due
+    }
+
+    /// The stake of the peers that have lately answered a ping promptly.
+    pub(crate) fn prompt_stake(&self, now: Time, committee: &Committee) -> Stake {
+        let is_prompt = |peer: &Peer| peer.prompt_at.is_some_and(|at| now < at + self.silence * 3 / 4);
+        (0..).zip(&self.peers).filter(|(_, peer)| is_prompt(peer)).map(|(id, _)| committee.stake(id)).sum()
+    }
+
     /// Keeps the shortest recent round trip, for a longer one has only met a queue.
     pub(crate) fn on_pong(&mut self, now: Time, peer: ValidatorId, sent_at: Time) {
+        if now <= sent_at.saturating_add(self.silence / 2) {
+            self.peers[usize::from(peer)].prompt_at = Some(now);
+        }
         let (kept, sample) = (&mut self.peers[usize::from(peer)].round_trip, now.saturating_sub(sent_at));
         if kept.is_none_or(|(best, at)| sample <= best || now >= at + ROUND_TRIP_LIFE) {
             *kept = Some((sample, now));
