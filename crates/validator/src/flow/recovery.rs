@@ -63,7 +63,9 @@ impl Validator {
             self.recovery.open.iter().find(|&(_, &at)| now >= at + timing.patience).map(|(&slot, _)| slot);
         let quiet = now >= self.recovery.progress_at + timing.slot + timing.patience;
         let unready = self.unready_parent();
-        if now >= self.recovery.next_ask && (overdue.is_some() || quiet || unready.is_some()) {
+        if now >= self.recovery.next_ask
+            && (overdue.is_some() || quiet || unready.is_some() || self.is_left_out())
+        {
             self.recovery.next_ask = now + timing.retry + timing.tick.mul_f32(self.rng.random());
             self.ask(overdue, unready);
         }
@@ -101,6 +103,14 @@ impl Validator {
             let to = voters.choose_multiple(&mut self.rng, RIVALS_SHOWN).copied().collect();
             self.effects.send_all(Recipients::Many(to), messages);
         }
+    }
+
+    /// Whether the others have skipped our window without us, and one of its certificates has passed us by. We have no
+    /// vote there to grow overdue, and if we lead next they are already waiting.
+    fn is_left_out(&self) -> bool {
+        let slot = self.recovery.certified_below;
+        self.votor.first_vote(slot).is_none()
+            && Window::of(slot).slots().any(|other| other != slot && self.votor.is_skip_certified(other))
     }
 
     /// The current leader has built on a parent that is not ready here. This is the first slot that we lack a
