@@ -26,6 +26,15 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
+fn validators_that_start_together_all_vote_at_once() {
+    for seed in 0..8 {
+        let (verdict, summary) = play(&Plan::calm(seed, vec![1; 8]), false);
+        assert_eq!(verdict, Ok(()));
+        assert!(!summary.paths.has("fenced"), "seed {seed}");
+    }
+}
+
+#[test]
 fn no_lie_breaks_a_promise() {
     for &lie in Lie::all() {
         let plan = led_by_liars(|seed| with_liars(seed, lie, &[10, 9], &[27, 27, 27]));
