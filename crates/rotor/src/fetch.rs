@@ -29,6 +29,11 @@ const SEGMENT_SLACK: Duration = Duration::from_millis(200);
 const MAX_CHASES: u8 = 2;
 const CHASE_SLACK: Duration = Duration::from_millis(50);
 
+/// How long a source that stalled goes to the back of the line, and how long other peers' headers are waited for before
+/// it is used all the same. Otherwise each near liar would cost a round trip and the slack, for every block anew.
+const DISFAVOUR: Duration = Duration::from_secs(30);
+const HEAD_START: Duration = Duration::from_millis(350);
+
 /// The longest round trip that a source is credited with.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 
@@ -91,14 +96,18 @@ pub struct Fetcher {
     chain_id: Hash,
     fetches: BTreeMap<BlockId, Fetch>,
     liars: Signers,
+    stallers: Stallers,
 }
+
+/// Sources that have lately been given up on, and when.
+type Stallers = BTreeMap<ValidatorId, Time>;
 
 type Requests = Vec<(ValidatorId, BlockRequest)>;
 
 impl Fetcher {
     /// A fetcher with nothing to do.
     pub fn new(chain_id: Hash) -> Self {
-        Self { chain_id, fetches: BTreeMap::new(), liars: Signers::default() }
+        Self { chain_id, fetches: BTreeMap::new(), liars: Signers::default(), stallers: Stallers::new() }
     }
 
     /// How many fetches are under way.
@@ -110,17 +119,18 @@ impl Fetcher {
     /// `peers` are asked as well as the likely ones, in case those have failed.
     pub fn poll(&mut self, now: Time, wants: &[Want], peers: &[ValidatorId], rng: &mut impl Rng) -> Requests {
         self.fetches.retain(|block, _| wants.iter().any(|want| want.block == *block));
+        self.stallers.retain(|_, at| now < *at + DISFAVOUR);
         let mut requests = Vec::new();
         let mut load = BTreeMap::<ValidatorId, usize>::new();
         for (&block, fetch) in &mut self.fetches {
-            fetch.chase(now, block, &mut requests);
+            fetch.chase(now, block, &mut self.stallers, &mut requests);
             fetch.under_way().for_each(|source| *load.entry(source).or_default() += 1);
         }
         for want in wants {
             let fetch = self.fetches.entry(want.block).or_default();
             fetch.search(now, want, peers, rng, &mut requests);
             if want.body {
-                fetch.assign(now, want, &mut load, &mut requests);
+                fetch.assign(now, want, &self.stallers, &mut load, &mut requests);
             }
         }
         requests.retain(|&(peer, _)| !self.liars.contains(peer));
@@ -232,7 +242,7 @@ impl Fetch {
 
     /// Asks again for what a late segment lacks if most of it came, and otherwise gives up on its source. A liar
     /// that drips can thus hold a segment for only three round trips.
-    fn chase(&mut self, now: Time, block: BlockId, requests: &mut Requests) {
+    fn chase(&mut self, now: Time, block: BlockId, stallers: &mut Stallers, requests: &mut Requests) {
         for (index, segment) in (0..).zip(&mut self.segments) {
             let Segment::Asked(asked) = segment else { continue };
             if now < asked.due {
@@ -244,6 +254,7 @@ impl Fetch {
                 requests.push((asked.source, BlockRequest::Segment { block, segment: index, chunks }));
             } else {
                 self.sources.remove(&asked.source);
+                stallers.insert(asked.source, now);
                 *segment = Segment::Unasked;
             }
         }
@@ -254,6 +265,7 @@ impl Fetch {
         &mut self,
         now: Time,
         want: &Want,
+        stallers: &Stallers,
         load: &mut BTreeMap<ValidatorId, usize>,
         requests: &mut Requests,
     ) {
@@ -261,7 +273,12 @@ impl Fetch {
         let share = self.segments.len().div_ceil(want.sources.max(1));
         let mut sources: Vec<_> =
             self.sources.iter().map(|(&source, &round_trip)| (round_trip, source)).collect();
-        sources.sort_unstable();
+        sources.sort_unstable_by_key(|&(round_trip, source)| {
+            (stallers.contains_key(&source), round_trip, source)
+        });
+        if self.asked.iter().any(|(peer, &at)| !stallers.contains_key(peer) && now < at + HEAD_START) {
+            sources.retain(|(_, source)| !stallers.contains_key(source));
+        }
         for (round_trip, source) in sources {
             let room = MAX_SEGMENTS.saturating_sub(load.values().sum());
             let busy = load.entry(source).or_default();
