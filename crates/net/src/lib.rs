@@ -11,6 +11,7 @@ mod config;
 mod endpoint;
 mod handshake;
 mod link;
+mod moderator;
 mod network;
 mod packet;
 mod queue;

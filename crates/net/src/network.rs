@@ -13,6 +13,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 
+use crate::moderator::Moderator;
 use crate::{
     Config, DropReason, Endpoint, MAX_MESSAGE_BYTES, Outbox, Priority, Recipients, Stats, Traffic, Wire,
     packet::OVERHEAD_BYTES,
@@ -123,6 +124,7 @@ impl Drop for Network {
 impl Shared {
     fn receive_until_stopped(&self, mut deliver: impl FnMut(Vec<(u16, Bytes)>)) {
         let (mut batch, mut outbox) = (Vec::new(), Outbox::new());
+        let mut moderator = Moderator::new(self.endpoint.config().peers.len());
         while !self.stopping.load(Ordering::Relaxed) {
             let (mut now, mut datagrams, mut bytes) = (None, 0, 0);
             let outcome = self.wire.receive(&mut |datagram| {
@@ -144,6 +146,8 @@ impl Shared {
             if outcome.is_err() {
                 self.count_drops(DropReason::SocketError, 1);
                 thread::sleep(PAUSE_AFTER_ERROR);
+            } else if let Some(pause) = now.and_then(|now| moderator.pause_after(now, datagrams)) {
+                thread::sleep(pause);
             }
         }
     }

@@ -20,7 +20,7 @@ pub const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
 const SEND_BUFFER_BYTES: usize = 2 << 20;
 const SEND_PATIENCE_MS: u8 = 10;
 /// How many runs one system call may return, and the longest that the kernel makes a run.
-const BATCH: usize = 16;
+pub(crate) const BATCH: usize = 16;
 const MAX_RUN_BYTES: usize = 64 << 10;
 
 /// Carries datagrams, promising nothing. Wrap one to delay, lose or cut off traffic.

@@ -17,8 +17,10 @@ use crate::fault::Fault;
 use crate::plan::Plan;
 use crate::seed;
 
-/// Departures are rounded to the nearest multiple of this, so that one wake-up serves many.
-const GRAIN_US: u64 = 400;
+/// Departures are rounded to the nearest multiple of a grain, so that one wake-up serves many. Hundreds of validators
+/// on one machine need a coarser one.
+const GRAIN_US_PER_VALIDATOR: u64 = 8;
+const GRAINS_US: (u64, u64) = (400, 4000);
 
 /// What the wires of the world will hold for one sender. Beyond it they drop, as a router would.
 const MAX_IN_FLIGHT_BYTES: usize = 256 << 20;
@@ -28,6 +30,7 @@ pub(super) struct Shaper {
     me: ValidatorId,
     started: Instant,
     jitter_ms: f64,
+    grain_us: u64,
     state: Mutex<State>,
     earlier_departure: Condvar,
 }
@@ -83,6 +86,7 @@ impl Shaper {
             me,
             started: Instant::now(),
             jitter_ms: if plan.is_shaped() { profile.jitter_ms } else { 0.0 },
+            grain_us: (GRAIN_US_PER_VALIDATOR * plan.roles.len() as u64).clamp(GRAINS_US.0, GRAINS_US.1),
             state: Mutex::new(state),
             earlier_departure: Condvar::new(),
         })
@@ -180,7 +184,8 @@ impl Wire for Shaped {
             drop(state);
             return self.socket.send(peer, address, &run, segment_bytes);
         }
-        let due_us = (shaper.elapsed_us() + delay_us + GRAIN_US / 2) / GRAIN_US * GRAIN_US;
+        let due_us =
+            (shaper.elapsed_us() + delay_us + shaper.grain_us / 2) / shaper.grain_us * shaper.grain_us;
         if state.in_flight.peek().is_none_or(|Reverse(next)| due_us < next.due_us) {
             shaper.earlier_departure.notify_one();
         }
