@@ -13,6 +13,11 @@ pub(crate) const MAX_PIECE_BYTES: usize = 1024;
 /// The widest slice: 128 pieces needed of 256 sent.
 pub const MAX_NEEDED: u8 = 128;
 
+/// The widest slice that has three pieces for each one needed.
+pub const MAX_NEEDED_TRIPLED: u8 = (MAX_PIECES / 3) as u8;
+
+const MAX_PIECES: usize = 256;
+
 /// A small slice is still cut this fine, and gets this many spare pieces, so that it has many relays and no few of
 /// them can lose it. The last slice of a block is often small, and the vote waits for it.
 const MIN_NEEDED: usize = 8;
@@ -43,10 +48,10 @@ impl Shape {
     }
 
     pub(crate) fn spare(self) -> usize {
-        self.needed.max(MIN_SPARE)
+        (2 * self.needed).clamp(MIN_SPARE, MAX_PIECES - self.needed)
     }
 
-    /// How many pieces are sent: Γ.
+    /// How many pieces there are: Γ.
     pub(crate) fn total(self) -> usize {
         self.needed + self.spare()
     }
@@ -103,6 +108,11 @@ impl CodedSlice {
     /// How many pieces there are.
     pub fn total(&self) -> usize {
         self.shape.total()
+    }
+
+    /// How many of them a leader sends unless it is in a hurry: about twice as many as are needed.
+    pub fn usual(&self) -> usize {
+        self.shape.needed + self.shape.needed.max(MIN_SPARE)
     }
 
     /// The piece at `index`, which must be below [`Self::total`].

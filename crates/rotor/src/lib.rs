@@ -21,7 +21,7 @@ mod segment;
 
 pub use assembly::{Accepted, Assembler, MAX_SLICES, Refusal};
 pub use budget::Budget;
-pub use code::{CodedSlice, MAX_NEEDED, Piece, Rebuild};
+pub use code::{CodedSlice, MAX_NEEDED, MAX_NEEDED_TRIPLED, Piece, Rebuild};
 pub use contents::Contents;
 pub use fetch::{Fetched, Fetcher, Want};
 pub use relays::{Relays, Seating};

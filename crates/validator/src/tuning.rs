@@ -15,6 +15,8 @@ pub struct Tuning {
     pub skip_on_equivocation: bool,
     /// How many pieces rebuild a full slice of ours, from 32 to 128.
     pub slice_pieces: u8,
+    /// Send the slices that close a block with three pieces for each one needed, instead of two.
+    pub hurry_close: bool,
     /// The most repair served to one peer, in MB/s.
     pub repair_peer_mb_per_s: u32,
     /// The most repair served to all peers together, in MB/s.
@@ -27,6 +29,7 @@ impl Default for Tuning {
             skip_ahead: true,
             skip_on_equivocation: true,
             slice_pieces: MAX_NEEDED,
+            hurry_close: true,
             repair_peer_mb_per_s: 24,
             repair_total_mb_per_s: 32,
         }

@@ -69,7 +69,7 @@ fn the_code_is_pinned() {
         [205, 20_000, 128 * 1024].map(root),
         [
             "3ba20094dacde2cccedcfb6012c13ed3b70b9a5cb7c18a2496407b31457ef6ae",
-            "dafea26810931c70783f6aa297e199cf23c6858c937c21ec22813517875ca7a4",
+            "feefa1759de499a807fc7fa3acc62e6d0b6441a4f8393a284b9afe9d2afda805",
             "50937d7df51d445943f7b02a4c1074859762e92737d8f285cae7d3d5a3d20753"
         ]
     );

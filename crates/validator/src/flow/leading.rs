@@ -1,6 +1,8 @@
 //! Leads our windows: chooses the parent, keeps the cadence, and deals out the pieces (white paper 2.7).
 
-use tidewater_chain::{BlockId, Record, Slot, TRANSFER_BYTES, Vote, Window};
+use std::collections::BTreeSet;
+
+use tidewater_chain::{BlockId, Record, SliceHeader, Slot, TRANSFER_BYTES, Vote, Window};
 use tidewater_rotor::{CodedSlice, Seating};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
@@ -19,13 +21,23 @@ pub(crate) struct Leadership {
     claimed: Option<(Window, u64)>,
     builder: Option<Builder>,
     seating: Option<Seating>,
+    /// The slices being coded of which all pieces are to be sent.
+    hurried: BTreeSet<(Slot, u8)>,
     /// Our last block's slot, and when it was due to close.
     cadence: Option<(Slot, Time)>,
 }
 
 impl Leadership {
     pub(crate) fn new(led: Slot) -> Self {
-        Self { due: None, begun: Window::of(led), claimed: None, builder: None, seating: None, cadence: None }
+        Self {
+            due: None,
+            begun: Window::of(led),
+            claimed: None,
+            builder: None,
+            seating: None,
+            hurried: BTreeSet::new(),
+            cadence: None,
+        }
     }
 
     /// Something has happened that may matter to a leader.
@@ -44,9 +56,13 @@ impl Validator {
         let ready = self.settle_parent(&mut builder);
         // Once another parent is ready, whatever goes into this block will most likely be thrown away.
         if ready || Window::of(builder.slot) > self.votor.ready_window() {
-            builder.fill(&mut self.intake.queue, &self.ledger);
+            builder.fill(self.now, &mut self.intake.queue, &self.ledger);
         }
-        if let Some(Cut { index, last, contents }) = builder.poll(self.now, ready, &mut self.effects) {
+        if let Some(Cut { index, last, hurried, contents }) = builder.poll(self.now, ready, &mut self.effects)
+        {
+            if hurried {
+                self.leadership.hurried.insert((builder.slot, index));
+            }
             self.outbox.see(builder.slot, contents.batch.ids());
             self.effects.run(Job::Encode {
                 slot: builder.slot,
@@ -119,7 +135,7 @@ impl Validator {
         let informed = self.committee().reaches(self.presence.heard_stake(), 60);
         let present = |relay| !informed || relay == self.me || self.presence.is_heard(self.now, relay);
         self.leadership.seating = Some(self.relays.seat(present, &mut self.rng));
-        Builder::new(slot, making, close_at, self.timing, self.tuning.slice_pieces)
+        Builder::new(slot, making, close_at, self.timing, &self.tuning)
     }
 
     /// Algorithm 3, lines 7 to 9. Says whether the block's parent is ready.
@@ -166,7 +182,10 @@ impl Validator {
     pub(crate) fn on_encoded(&mut self, coded: CodedSlice) {
         let Some(seating) = &self.leadership.seating else { return };
         let mut ours = Vec::new();
-        for (relay, pieces) in seating.deal(coded.total(), &mut self.rng) {
+        let SliceHeader { slot, index, .. } = coded.slice().header;
+        let count =
+            if self.leadership.hurried.remove(&(slot, index)) { coded.total() } else { coded.usual() };
+        for (relay, pieces) in seating.deal(count, &mut self.rng) {
             if relay == self.me {
                 ours.extend(pieces.map(|index| coded.piece(index)));
                 continue;

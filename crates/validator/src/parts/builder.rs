@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use tidewater_chain::{Batch, BlockId, MAX_BLOCK_TRANSFERS, Slot};
 use tidewater_ledger::{Ledger, Queue, Rejection};
-use tidewater_rotor::{Contents, MAX_NEEDED, MAX_SLICES};
+use tidewater_rotor::{Contents, MAX_NEEDED, MAX_NEEDED_TRIPLED, MAX_SLICES};
 
 use super::effects::Effects;
 use super::incoming::Making;
 use crate::Time;
-use crate::tuning::Timing;
+use crate::tuning::{Timing, Tuning};
 
 /// The narrowest slices with which a full block fits in the slice indexes left after a switch of parent.
 const MIN_SLICE_PIECES: u8 = 32;
@@ -21,11 +21,18 @@ const MAX_OPTIMISTIC_SLICES: u8 = 48;
 /// A backlog goes out at this many times the rate of full blocks, and not in one burst that would overflow sockets.
 const DRAIN_SPEEDUP: u32 = 3;
 
+/// A block's closing slices are sent with three pieces for each one needed, so that the nearest third of the relays
+/// suffices and not the nearest half. Earlier slices have a head start anyway. A block that is nearly full goes
+/// without, so that no block costs more upload than a full one.
+const CLOSING: Duration = Duration::from_millis(70);
+const MAX_TRIPLED_BLOCK_TRANSFERS: usize = MAX_BLOCK_TRANSFERS * 7 / 8;
+
 /// A slice, ready to be coded.
 #[derive(Debug)]
 pub(crate) struct Cut {
     pub(crate) index: u8,
     pub(crate) last: bool,
+    pub(crate) hurried: bool,
     pub(crate) contents: Contents,
 }
 
@@ -35,7 +42,10 @@ pub(crate) struct Builder {
     pub(crate) making: Making,
     pub(crate) close_at: Time,
     timing: Timing,
-    capacity: usize,
+    slice_pieces: u8,
+    /// Whether closing slices are to be hurried, and whether the one being filled is.
+    hurry_close: bool,
+    hurried: bool,
     unsent: Batch,
     start: u8,
     next: u8,
@@ -45,16 +55,16 @@ pub(crate) struct Builder {
 }
 
 impl Builder {
-    pub(crate) fn new(slot: Slot, making: Making, close_at: Time, timing: Timing, slice_pieces: u8) -> Self {
-        let capacity = Contents::capacity(slice_pieces.clamp(MIN_SLICE_PIECES, MAX_NEEDED));
-        let unsent = Batch::default();
+    pub(crate) fn new(slot: Slot, making: Making, close_at: Time, timing: Timing, tuning: &Tuning) -> Self {
         Self {
             slot,
             making,
             close_at,
             timing,
-            capacity,
-            unsent,
+            slice_pieces: tuning.slice_pieces.clamp(MIN_SLICE_PIECES, MAX_NEEDED),
+            hurry_close: tuning.hurry_close,
+            hurried: false,
+            unsent: Batch::default(),
             start: 0,
             next: 0,
             switched: false,
@@ -84,7 +94,9 @@ impl Builder {
 
     /// Executes transfers from the queue until the slice is full. Those that fail are dropped: whoever forwarded them
     /// keeps them until they are final or expired.
-    pub(crate) fn fill(&mut self, queue: &mut Queue, ledger: &Ledger) {
+    pub(crate) fn fill(&mut self, now: Time, queue: &mut Queue, ledger: &Ledger) {
+        let roomy = self.making.body().transfers().len() + queue.len() < MAX_TRIPLED_BLOCK_TRANSFERS;
+        self.hurried = self.hurry_close && roomy && now + CLOSING >= self.close_at;
         while !self.is_slice_full() && !self.is_block_full() {
             let Some((id, transfer)) = queue.pop() else { return };
             match ledger.apply(&mut self.making.draft, &id, &transfer.payment) {
@@ -102,7 +114,7 @@ impl Builder {
     pub(crate) fn deadline(&self, ready: bool) -> Option<Time> {
         let Some(cut_at) = self.cut_at else { return Some(Time::ZERO) };
         let limit = if ready { MAX_SLICES - 1 } else { MAX_OPTIMISTIC_SLICES };
-        let pace = self.timing.slot * self.capacity as u32 / (MAX_BLOCK_TRANSFERS as u32 * DRAIN_SPEEDUP);
+        let pace = self.timing.slot * self.capacity() as u32 / (MAX_BLOCK_TRANSFERS as u32 * DRAIN_SPEEDUP);
         let wait = if self.is_slice_full() { pace } else { self.timing.slice_interval };
         let slice = (self.next < limit).then_some(cut_at + wait);
         let close = ready.then_some(self.close_at + self.grace());
@@ -118,6 +130,7 @@ impl Builder {
         let cut = Cut {
             index: self.next,
             last,
+            hurried: self.hurried,
             contents: Contents { parent: self.parent(), start: self.start, batch },
         };
         (self.next, self.cut_at) = (self.next + 1, Some(now));
@@ -129,8 +142,16 @@ impl Builder {
         if self.is_slice_full() && !self.is_block_full() { self.timing.slot / 4 } else { Duration::ZERO }
     }
 
+    fn capacity(&self) -> usize {
+        Contents::capacity(if self.hurried {
+            self.slice_pieces.min(MAX_NEEDED_TRIPLED)
+        } else {
+            self.slice_pieces
+        })
+    }
+
     fn is_slice_full(&self) -> bool {
-        self.unsent.transfers().len() >= self.capacity
+        self.unsent.transfers().len() >= self.capacity()
     }
 
     fn is_block_full(&self) -> bool {
