@@ -8,6 +8,7 @@ use clap::{Parser, Subcommand};
 use tidewater_lab::fleet::{HostArgs, LoadArgs, MarkArgs, PlanArgs, ReportArgs, WaitArgs};
 use tidewater_lab::report::Report;
 use tidewater_lab::scenario::Flags;
+use tidewater_lab::sim::forecast;
 use tidewater_lab::{cluster, run};
 
 /// Measures Tidewater and tries to break it.
@@ -33,6 +34,13 @@ enum Command {
     },
     /// Runs the real validator code under simulated time, network and disks
     Sim(tidewater_lab::sim::Options),
+    /// Plays a scenario in simulated time, with limited links and measured processor costs: for large committees
+    Forecast {
+        #[command(flatten)]
+        flags: Flags,
+        #[command(flatten)]
+        options: forecast::Options,
+    },
     /// Decides every promise from a saved record
     Check {
         /// The record's folder
@@ -62,6 +70,11 @@ fn execute(command: Command) -> Result<bool> {
             return run::run(flags.scenario()?, &out, scratch.as_ref().unwrap_or(&out)).map(announce);
         }
         Command::Sim(options) => return Ok(tidewater_lab::sim::run(&options)),
+        Command::Forecast { flags, options } => {
+            let forecast = forecast::run(flags.scenario()?, &options)?;
+            println!("{forecast}");
+            return Ok(forecast.passed());
+        }
         Command::Check { dir } => return check(&dir),
         Command::Plan(args) => args.execute()?,
         Command::Host(args) => args.execute()?,

@@ -25,6 +25,6 @@ pub use config::{Config, MAX_PEERS, Peer, link_public_key};
 pub use endpoint::{Endpoint, Outbox};
 pub use network::Network;
 pub use packet::{MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES};
-pub use queue::{Priority, Recipients};
+pub use queue::{Payload, Priority, Recipients, Run, SendQueue};
 pub use stats::{DropReason, Stats, Traffic};
 pub use wire::{RECEIVE_BUFFER_BYTES, UdpWire, Wire};

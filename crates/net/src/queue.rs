@@ -58,43 +58,63 @@ impl Priority {
     }
 }
 
+/// What can be queued. The lab's forecasts queue messages that they never encode.
+pub trait Payload {
+    /// Its length, without the link's overhead.
+    fn bytes(&self) -> usize;
+}
+
+impl Payload for Bytes {
+    fn bytes(&self) -> usize {
+        self.len()
+    }
+}
+
 /// Messages for one peer that can leave in one send: all of one length, but for a shorter last one.
-pub(crate) struct Run {
-    pub(crate) to: u16,
+pub struct Run<M = Bytes> {
+    /// The peer.
+    pub to: u16,
     pub(crate) priority: Priority,
-    all: Arc<[Bytes]>,
+    all: Arc<[M]>,
     range: Range<usize>,
 }
 
-impl Run {
-    pub(crate) fn messages(&self) -> &[Bytes] {
+impl<M> Run<M> {
+    /// The messages.
+    pub fn messages(&self) -> &[M] {
         &self.all[self.range.clone()]
     }
 }
 
-struct Job {
+struct Job<M> {
     to: Recipients,
-    messages: Arc<[Bytes]>,
+    messages: Arc<[M]>,
     next_recipient: usize,
     next_message: usize,
 }
 
-#[derive(Default)]
-struct Lane {
-    jobs: VecDeque<Job>,
+struct Lane<M> {
+    jobs: VecDeque<Job<M>>,
     cost_bytes: usize,
 }
 
-#[derive(Default)]
-pub(crate) struct SendQueue {
-    lanes: [Lane; Priority::ALL.len()],
+/// One lane for each priority, each with a limit.
+pub struct SendQueue<M = Bytes> {
+    lanes: [Lane<M>; Priority::ALL.len()],
     /// When the bulk traffic sent so far would have left, at its average rate.
     bulk_drained_at: Duration,
 }
 
-impl SendQueue {
+impl<M> Default for SendQueue<M> {
+    fn default() -> Self {
+        let lanes = Priority::ALL.map(|_| Lane { jobs: VecDeque::new(), cost_bytes: 0 });
+        Self { lanes, bulk_drained_at: Duration::ZERO }
+    }
+}
+
+impl<M: Payload> SendQueue<M> {
     /// Takes all of the messages, or none if they do not fit.
-    pub(crate) fn try_push(&mut self, to: Recipients, priority: Priority, messages: Arc<[Bytes]>) -> bool {
+    pub fn try_push(&mut self, to: Recipients, priority: Priority, messages: Arc<[M]>) -> bool {
         let lane = &mut self.lanes[priority as usize];
         let cost = cost_bytes(&messages).saturating_mul(to.as_slice().len());
         let fits = cost <= priority.limit_bytes() - lane.cost_bytes;
@@ -105,29 +125,30 @@ impl SendQueue {
         fits
     }
 
-    pub(crate) fn pop(&mut self, now: Duration) -> Option<Run> {
+    /// What to send next.
+    pub fn pop(&mut self, now: Duration) -> Option<Run<M>> {
         self.pop_from(Priority::Urgent)
             .or_else(|| self.pop_from(Priority::Live))
             .or_else(|| self.pop_bulk(now))
     }
 
     /// When bulk traffic that [`Self::pop`] held back is worth waking for.
-    pub(crate) fn bulk_due(&self) -> Option<Duration> {
+    pub fn bulk_due(&self) -> Option<Duration> {
         (!self.lanes[Priority::Bulk as usize].jobs.is_empty()).then_some(self.bulk_drained_at)
     }
 
-    fn pop_bulk(&mut self, now: Duration) -> Option<Run> {
+    fn pop_bulk(&mut self, now: Duration) -> Option<Run<M>> {
         if self.bulk_drained_at >= now + BULK_BURST {
             return None;
         }
         let run = self.pop_from(Priority::Bulk)?;
-        let bytes: usize = run.messages().iter().map(|message| message.len() + OVERHEAD_BYTES).sum();
+        let bytes: usize = run.messages().iter().map(|message| message.bytes() + OVERHEAD_BYTES).sum();
         self.bulk_drained_at =
             self.bulk_drained_at.max(now) + Duration::from_nanos(bytes as u64 * BULK_NANOS_PER_BYTE);
         Some(run)
     }
 
-    fn pop_from(&mut self, priority: Priority) -> Option<Run> {
+    fn pop_from(&mut self, priority: Priority) -> Option<Run<M>> {
         let lane = &mut self.lanes[priority as usize];
         let job = lane.jobs.front_mut()?;
         let range = job.next_message..job.next_message + run_length(&job.messages[job.next_message..]);
@@ -143,15 +164,15 @@ impl SendQueue {
     }
 }
 
-fn cost_bytes(messages: &[Bytes]) -> usize {
-    messages.iter().map(|message| message.len() + BOOKKEEPING_BYTES).sum()
+fn cost_bytes(messages: &[impl Payload]) -> usize {
+    messages.iter().map(|message| message.bytes() + BOOKKEEPING_BYTES).sum()
 }
 
-fn run_length(messages: &[Bytes]) -> usize {
+fn run_length(messages: &[impl Payload]) -> usize {
     let messages = &messages[..messages.len().min(MAX_RUN)];
-    let length = messages[0].len();
-    let equal = messages.iter().take_while(|message| message.len() == length).count();
-    equal + usize::from(messages.get(equal).is_some_and(|last| last.len() < length))
+    let length = messages[0].bytes();
+    let equal = messages.iter().take_while(|message| message.bytes() == length).count();
+    equal + usize::from(messages.get(equal).is_some_and(|last| last.bytes() < length))
 }
 
 #[cfg(test)]

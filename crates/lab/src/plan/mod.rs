@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tidewater_chain::{
-    Chain, Entry, Genesis, LinkKey, Member, Parameters, Stake, ValidatorId, ValidatorKeys,
+    Accounts, Chain, Entry, Genesis, LinkKey, Member, Parameters, Stake, ValidatorId, ValidatorKeys,
 };
 use tidewater_node::Config;
 
@@ -86,15 +86,21 @@ impl Plan {
         let data = std::path::absolute(data)?;
         let wanted: Vec<_> = host.map_or(self.ids().collect(), |host| self.validators_on(host));
         wanted.par_iter().try_for_each(|id| self.write_config(*id, &data))?;
-        let Scenario { seed, accounts, slot_ms, relay_cap_percent, .. } = self.scenario;
-        let genesis = Genesis {
+        let Scenario { seed, accounts, .. } = self.scenario;
+        let chain = self.new_chain(accounts::write(&self.dir.join(ACCOUNTS_FILE), seed, accounts)?)?;
+        files::write_json(&self.dir.join(GENESIS_FILE), chain.genesis())?;
+        files::write_json(&self.dir.join(PLAN_FILE), self)
+    }
+
+    /// The plan's chain, which opens with `accounts`.
+    pub fn new_chain(&self, accounts: Accounts) -> Result<Chain> {
+        let Scenario { seed, slot_ms, relay_cap_percent, .. } = self.scenario;
+        Ok(Chain::reopen(Genesis {
             name: format!("lab-{seed}"),
             parameters: Parameters { slot_ms, relay_cap_percent },
             validators: self.ids().into_par_iter().map(|id| self.member(id)).collect(),
-            accounts: accounts::write(&self.dir.join(ACCOUNTS_FILE), seed, accounts)?,
-        };
-        files::write_json(&self.dir.join(GENESIS_FILE), Chain::reopen(genesis)?.genesis())?;
-        files::write_json(&self.dir.join(PLAN_FILE), self)
+            accounts,
+        })?)
     }
 
     fn member(&self, id: ValidatorId) -> Member {

@@ -3,12 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::Micros;
-
-/// Things due at the same time come in the order in which they were added.
+/// Things due at the same time come in the order in which they were added. Time may be in any unit.
 pub(super) struct Agenda<T> {
     /// When, in which turn, and where in `items`.
-    order: BinaryHeap<Reverse<(Micros, u32, u32)>>,
+    order: BinaryHeap<Reverse<(u64, u32, u32)>>,
     items: Vec<Option<T>>,
     vacant: Vec<u32>,
     turn: u32,
@@ -19,7 +17,7 @@ impl<T> Agenda<T> {
         Self { order: BinaryHeap::new(), items: Vec::new(), vacant: Vec::new(), turn: 0 }
     }
 
-    pub(super) fn add(&mut self, at: Micros, item: T) {
+    pub(super) fn add(&mut self, at: u64, item: T) {
         let place = self.vacant.pop().unwrap_or_else(|| {
             self.items.push(None);
             self.items.len() as u32 - 1
@@ -29,8 +27,13 @@ impl<T> Agenda<T> {
         self.order.push(Reverse((at, self.turn, place)));
     }
 
+    /// When the next item is due, or the end of time.
+    pub(super) fn next_at(&self) -> u64 {
+        self.order.peek().map_or(u64::MAX, |next| next.0.0)
+    }
+
     /// The next item, if it is due by `limit`.
-    pub(super) fn pop_by(&mut self, limit: Micros) -> Option<(Micros, T)> {
+    pub(super) fn pop_by(&mut self, limit: u64) -> Option<(u64, T)> {
         let &Reverse((at, _, place)) = self.order.peek().filter(|next| next.0.0 <= limit)?;
         self.order.pop();
         self.vacant.push(place);

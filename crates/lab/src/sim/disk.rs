@@ -8,6 +8,7 @@ use tidewater_chain::{
     Batch, Block, BlockId, Body, Certificate, Finality, Hash, Header, Height, PartId, Record, Recovered,
     SignedVote, Slot,
 };
+use tidewater_ledger::Ledger;
 use tidewater_validator::{Answer, PROOFS_PER_QUERY, Query};
 
 /// What can happen to a disk while its validator is down.
@@ -197,6 +198,14 @@ impl Disk {
         (self.parts, self.blocks, self.finals) = Default::default();
         std::mem::take(&mut self.log).into_iter().for_each(|entry| self.push(entry));
         self.synced = self.log.len();
+    }
+
+    /// Takes a ledger from genesis to the last final block.
+    pub(super) fn replay(&self, mut ledger: Ledger) -> Ledger {
+        for stored in &self.finals {
+            ledger.finalize(&stored.block).expect("the validator applied it before it wrote it");
+        }
+        ledger
     }
 
     pub(super) fn recover(&self) -> Recovered {

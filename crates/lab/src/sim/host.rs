@@ -81,11 +81,8 @@ impl Host {
         rng: &mut impl Rng,
     ) -> Recovered {
         let Cluster { chain, verifier, allocations, .. } = cluster;
-        let mut ledger =
-            Ledger::genesis(chain, allocations.clone(), rng.random()).expect("they are the chain's");
-        for stored in self.disk.finals() {
-            ledger.finalize(&stored.block).expect("the validator applied it before it wrote it");
-        }
+        let ledger = Ledger::genesis(chain, allocations.clone(), rng.random()).expect("they are the chain's");
+        let ledger = self.disk.replay(ledger);
         let (signer, recovered) = (cluster.signer(self.id), self.disk.recover());
         let validator = Validator::new(Setup {
             chain: chain.clone(),

@@ -10,6 +10,7 @@ mod crypto;
 mod disk;
 mod driver;
 mod faults;
+pub mod forecast;
 mod host;
 mod network;
 mod oracle;

@@ -62,6 +62,8 @@ impl Library {
         block: Option<Arc<Block>>,
     ) -> Vec<(ValidatorId, BlockRequest)> {
         if let Some(block) = block {
+            // One copy is enough.
+            self.recent.iter_mut().filter(|held| held.id() == id).for_each(|held| *held = block.clone());
             if self.loaded.len() >= MAX_LOADED {
                 let oldest = self.loaded.iter().min_by_key(|(_, (used_at, _))| *used_at).map(|(id, _)| *id);
                 self.loaded.retain(|id, _| Some(*id) != oldest);

@@ -1,0 +1,289 @@
+//! A simulated machine with the node's threads: the core, one for votes, some workers, the disk's, and the link's two.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use tidewater_chain::{Batch, Block, Record, ValidatorId};
+use tidewater_ledger::Ledger;
+use tidewater_validator::{
+    Admission, Answer, Command, Event, Job, Lane, Machine, Message, Priority, Query, Recipients, Setup, Time,
+    Validator,
+};
+
+use super::costs::{self, Meter};
+use super::diary::{Diary, Thread};
+use super::link::{Arrival, Link, Mail};
+use super::stage::Stage;
+use super::{BATCHES, MS, Nanos, SECOND, clients};
+use crate::sim::agenda::Agenda;
+use crate::sim::crypto::{StandInSigner, StandInVerifier};
+use crate::sim::disk::Disk;
+use crate::{liars, seed};
+
+const DEFAULT_WORKERS: usize = 4;
+const FIRST_STARTS_WITHIN: Nanos = 100 * MS;
+
+/// The load begins when every validator has this many final blocks.
+const WARM_UP_BLOCKS: usize = 2;
+
+/// What a kill takes with it. Each thread is known by when it is next free.
+struct Process {
+    machine: Box<dyn Machine>,
+    started_at: Nanos,
+    link: Link,
+    results: Agenda<Event>,
+    core: Nanos,
+    votes: Nanos,
+    workers: Vec<Nanos>,
+    reader: Nanos,
+    syncer: Nanos,
+}
+
+pub(super) struct Host<'a> {
+    id: ValidatorId,
+    stage: &'a Stage,
+    rng: ChaCha8Rng,
+    meter: Arc<Meter>,
+    disk: Disk,
+    process: Option<Process>,
+    /// When each transfer was scheduled, by when it is next tried.
+    orders: Agenda<Nanos>,
+    commands: Vec<Command>,
+    /// From each batch of hosts.
+    pub(super) inbound: Vec<Vec<Arrival>>,
+    pub(super) diary: Diary,
+    pub(super) violation: Option<String>,
+}
+
+impl<'a> Host<'a> {
+    pub(super) fn new(id: ValidatorId, stage: &'a Stage) -> Self {
+        let mut host = Self {
+            id,
+            stage,
+            rng: seed::rng(stage.plan.scenario.seed, "forecast", id.into()),
+            meter: Arc::new(Meter::new(StandInVerifier(stage.chain.clone()))),
+            disk: Disk::new(stage.chain.id()),
+            process: None,
+            orders: Agenda::new(),
+            commands: Vec::new(),
+            inbound: (0..BATCHES).map(|_| Vec::new()).collect(),
+            diary: Diary::default(),
+            violation: None,
+        };
+        let at = host.rng.random_range(0..FIRST_STARTS_WITHIN);
+        host.start(at);
+        host
+    }
+
+    pub(super) fn start(&mut self, now: Nanos) {
+        let Stage { chain, allocations, plan, .. } = self.stage;
+        let ledger = Ledger::genesis(chain, allocations.clone(), self.rng.random());
+        let signer = Arc::new(StandInSigner(self.id));
+        let validator = Validator::new(Setup {
+            chain: chain.clone(),
+            me: self.id,
+            signer: signer.clone(),
+            verifier: self.meter.clone(),
+            ledger: self.disk.replay(ledger.expect("they are the chain's")),
+            recovered: self.disk.recover(),
+            seed: self.rng.random(),
+            tuning: self.stage.tuning,
+        });
+        let machine = match plan.role(self.id).lie {
+            Some(lie) => liars::corrupt(
+                lie,
+                validator,
+                signer,
+                self.meter.clone(),
+                &self.stage.liars,
+                self.rng.random(),
+            ),
+            None => Box::new(validator),
+        };
+        self.process = Some(Process {
+            machine,
+            started_at: now,
+            link: Link::new(self.id, self.stage.link_mbit(self.id)),
+            results: Agenda::new(),
+            core: now,
+            votes: now,
+            workers: vec![now; plan.scenario.workers.unwrap_or(DEFAULT_WORKERS).max(1)],
+            reader: now,
+            syncer: now,
+        });
+    }
+
+    pub(super) fn kill(&mut self, now: Nanos) {
+        self.process = None;
+        self.diary.kills.push(now);
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        !self.stage.plan.is_honest(self.id) || self.disk.finals().len() >= WARM_UP_BLOCKS
+    }
+
+    pub(super) fn open_to_clients(&mut self, start: Nanos) {
+        if self.stage.steady.contains(&self.id) {
+            for at in clients::schedule(self.stage, start, &mut self.rng) {
+                self.orders.add(at + self.stage.wire(self.id, self.id), at);
+                self.diary.offered += 1;
+            }
+        }
+    }
+
+    pub(super) fn owes_answers(&self) -> bool {
+        self.diary.waits.len() < self.diary.offered
+    }
+
+    pub(super) fn run_until(&mut self, end: Nanos, mail: &mut Mail) {
+        let Some(mut process) = self.process.take() else {
+            return self.inbound.iter_mut().for_each(Vec::clear);
+        };
+        self.inbound
+            .iter_mut()
+            .for_each(|from| from.drain(..).for_each(|arrival| process.link.expect(arrival)));
+        loop {
+            let tick = process.started_at + process.machine.deadline().as_nanos() as Nanos;
+            let others =
+                process.results.next_at().min(self.orders.next_at()).min(process.link.next_arrival_at());
+            process.core = process.core.max(tick.min(others).min(end));
+            if process.core >= end {
+                break;
+            } else if tick <= process.core {
+                self.handle(&mut process, Event::Tick, mail);
+            } else if let Some((_, event)) = process.results.pop_by(process.core) {
+                self.handle(&mut process, event, mail);
+            } else if let Some((_, scheduled)) = self.orders.pop_by(process.core) {
+                self.submit(&mut process, scheduled, mail);
+            } else if let Some(arrival) = process.link.receive(&mut self.diary) {
+                self.receive(&mut process, &arrival, mail);
+            }
+        }
+        process.link.transmit_until(end, (self.stage, mail), &mut self.diary, &mut self.rng);
+        self.process = Some(process);
+    }
+
+    fn submit(&mut self, process: &mut Process, scheduled: Nanos, mail: &mut Mail) {
+        let height = process.machine.validator().ledger().tip().height;
+        let transfer = clients::transfer(self.stage, (self.id, scheduled), height, &mut self.rng);
+        let batch = Arc::new(Batch::new(&self.stage.chain.id(), vec![transfer]));
+        self.handle(process, Event::Submit { ticket: scheduled, batch }, mail);
+    }
+
+    fn receive(&mut self, process: &mut Process, &Arrival { from, ref run, .. }: &Arrival, mail: &mut Mail) {
+        let plan = &self.stage.plan;
+        let abroad = plan.role(from).region != plan.role(self.id).region;
+        for datagram in run.messages() {
+            if !(abroad && self.rng.random_bool(plan.scenario.profile.loss_percent / 100.0)) {
+                self.handle(process, Event::Message { from, message: datagram.message.clone() }, mail);
+            }
+        }
+    }
+
+    /// Its commands take effect when the core thread is done with the event.
+    fn handle(&mut self, process: &mut Process, event: Event, mail: &mut Mail) {
+        let (mut commands, mut cost) = (std::mem::take(&mut self.commands), costs::of_event(&event));
+        process.machine.handle(Time::from_nanos(process.core - process.started_at), event, &mut commands);
+        cost += self.meter.read();
+        for command in &commands {
+            if let Command::Write(record) = command {
+                cost += costs::of_record(record, |slot| self.stage.chain.leader(slot) == self.id);
+            }
+        }
+        self.diary.on_work(process.core, Thread::Core, cost);
+        process.core += cost;
+        commands.drain(..).for_each(|command| self.obey(process, command, mail));
+        self.commands = commands;
+    }
+
+    fn obey(&mut self, process: &mut Process, command: Command, mail: &mut Mail) {
+        let now = process.core;
+        match command {
+            Command::Send { to, priority, messages } => {
+                if let (&Recipients::One(peer), Priority::Bulk) = (&to, priority) {
+                    let bytes: usize = messages.iter().map(Message::size).sum();
+                    *self.diary.served.entry((now / SECOND, peer)).or_default() += bytes as u64;
+                }
+                process.link.transmit_until(now, (self.stage, mail), &mut self.diary, &mut self.rng);
+                self.diary.overflows += u64::from(!process.link.send(to, priority, messages));
+            }
+            Command::Run(job) => self.run(process, job),
+            Command::Write(record) => self.write(process, record),
+            Command::Sync(number) => {
+                // One that has not yet begun covers this one too.
+                if process.syncer <= now + costs::SYNC {
+                    process.syncer = process.syncer.max(now) + costs::SYNC;
+                }
+                process.results.add(process.syncer, Event::Synced(number));
+            }
+            Command::Load(query) => {
+                let answer = self.disk.answer(query);
+                process.reader = process.reader.max(now) + costs::of_read(&answer);
+                process.results.add(process.reader, Event::Loaded { query, answer });
+            }
+            Command::Admitted { ticket, verdicts } => match verdicts[..] {
+                [Admission::Busy { retry_after }] => {
+                    self.orders.add(now + retry_after.as_nanos() as Nanos, ticket)
+                }
+                [Admission::CatchingUp] => self.orders.add(now + SECOND, ticket),
+                _ => {}
+            },
+            Command::Final { block, .. } => self.announce(now, &block),
+            Command::Expired(_) => {}
+            Command::Note(note) => self.diary.on_note(now, note),
+        }
+    }
+
+    fn run(&mut self, process: &mut Process, job: Job) {
+        let (thread, free_at) = match job.lane() {
+            Lane::Votes => (Thread::Votes, &mut process.votes),
+            _ => (Thread::Workers, process.workers.iter_mut().min().expect("there is a worker")),
+        };
+        let outcome = match job {
+            Job::Encode { .. } | Job::Rebuild(_) => self.stage.workers.lock().run(job, &*self.meter, false),
+            _ => Ok(job.run(&*self.meter)),
+        };
+        let Ok(outcome) = outcome else {
+            return self.violation = Some("a slice is rebuilt in two ways".into());
+        };
+        let (begins_at, cost) = (process.core.max(*free_at), costs::of_job(&outcome, self.meter.read()));
+        self.diary.on_work(begins_at, thread, cost);
+        *free_at = begins_at + cost;
+        process.results.add(*free_at, Event::Done(outcome));
+    }
+
+    /// A full block takes 6 MB, so the disks hold only final ones, and all hold the same copy.
+    fn write(&mut self, process: &mut Process, record: Record) {
+        let record = match record {
+            Record::Part { .. } => return,
+            Record::Block { header, .. } => {
+                self.diary.slot(header.slot).held.get_or_insert(process.core);
+                return;
+            }
+            Record::Final { block, finality } => {
+                let block = self.stage.settle(&block).block.clone();
+                // The validator then keeps this copy in place of its own.
+                let (query, answer) = (Query::Block(block.id()), Answer::Block(block.clone()));
+                process.results.add(process.core, Event::Loaded { query, answer });
+                Record::Final { block, finality }
+            }
+            other => other,
+        };
+        if let Err(what) = self.disk.append(record) {
+            self.violation = Some(format!("validator {} writes {what}", self.id));
+        }
+    }
+
+    fn announce(&mut self, now: Nanos, block: &Arc<Block>) {
+        let settled = self.stage.settle(block);
+        if settled.block.id() != block.id() {
+            self.violation = Some(format!("both {:?} and {:?} are final", settled.block.id(), block.id()));
+        }
+        self.diary.on_final(now, block.id().slot);
+        let answered_at = now + self.stage.wire(self.id, self.id);
+        self.diary
+            .waits
+            .extend(settled.scheduled[usize::from(self.id)].iter().map(|&at| (at, answered_at - at)));
+    }
+}

@@ -1,0 +1,145 @@
+//! Plays a scenario on real validators in simulated time, with limited links and measured processor costs, so that one
+//! machine can tell how 1,200 would fare. `docs/lab.md` says what is modelled and what is not.
+//!
+//! Nothing reaches another host sooner than the shortest wire allows. So all hosts run side by side for that long, and
+//! then exchange what they sent. The outcome does not depend on the number of threads.
+
+mod clients;
+mod costs;
+mod diary;
+mod host;
+mod link;
+mod report;
+mod slots;
+mod stage;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail, ensure};
+use rayon::prelude::*;
+use tidewater_chain::SLOTS_PER_WINDOW;
+
+use self::host::Host;
+use self::link::Mail;
+pub use self::report::Forecast;
+use self::stage::Stage;
+use crate::fault::{Disk, Fault};
+use crate::plan::{self, Plan};
+use crate::scenario::Scenario;
+
+/// True time, or a length of it.
+type Nanos = u64;
+const MS: Nanos = 1_000_000;
+const SECOND: Nanos = 1_000 * MS;
+
+/// Hosts run in this many batches, each with mail of its own.
+const BATCHES: usize = 24;
+const LONGEST_START: Nanos = 60 * SECOND;
+
+/// What a scenario does not say.
+#[derive(Debug, Clone, clap::Args)]
+pub struct Options {
+    /// Each validator's link, in Mbit/s each way
+    #[arg(long, value_name = "MBIT", default_value_t = 1000)]
+    pub link_mbit: u32,
+    /// Gives a validator this much for each percent of the stake that it holds, if that is more
+    #[arg(long, value_name = "MBIT", default_value_t = 0)]
+    pub link_mbit_per_percent: u32,
+    /// Overrides the scenario's cap on a relay's share
+    #[arg(long, value_name = "P")]
+    pub relay_cap_percent: Option<u32>,
+    /// How many threads do the simulating [default: one on each core]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+}
+
+/// Plays `scenario`.
+pub fn run(mut scenario: Scenario, options: &Options) -> Result<Forecast> {
+    ensure!(options.link_mbit > 0, "--link-mbit must be at least 1");
+    scenario.relay_cap_percent = options.relay_cap_percent.or(scenario.relay_cap_percent);
+    let ports = (1..=scenario.validators as u16).collect();
+    let plan = Plan::new(scenario, vec![plan::Host::local()], ports, PathBuf::new())?;
+    let playable =
+        |fault: &Fault| matches!(fault, Fault::Kill { .. } | Fault::Restart { disk: Disk::Intact, .. });
+    ensure!(
+        plan.faults.iter().all(|timed| playable(&timed.fault)),
+        "a forecast's only faults are `kill`, and `restart` with an intact disk; use `run` for the others"
+    );
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(options.threads.map_or(0, usize::from));
+    threads.build()?.install(|| World::new(&Stage::new(plan, options)?).play())
+}
+
+fn nanos(seconds: f64) -> Nanos {
+    (seconds * SECOND as f64) as Nanos
+}
+
+struct World<'a> {
+    stage: &'a Stage,
+    now: Nanos,
+    hosts: Vec<Host<'a>>,
+    /// What each batch of hosts has sent.
+    mail: Vec<Mail>,
+}
+
+impl<'a> World<'a> {
+    fn new(stage: &'a Stage) -> Self {
+        let hosts: Vec<_> = stage.plan.ids().into_par_iter().map(|id| Host::new(id, stage)).collect();
+        let mail = (0..BATCHES).map(|_| hosts.iter().map(|_| Vec::new()).collect()).collect();
+        Self { stage, now: 0, hosts, mail }
+    }
+
+    fn play(mut self) -> Result<Forecast> {
+        let leaders = (0..8).map(|window| self.stage.chain.leader(1 + window * SLOTS_PER_WINDOW));
+        let name = |id| format!("{id}{}", if self.stage.plan.is_honest(id) { "" } else { " (lying)" });
+        eprintln!("the first leaders: {}", leaders.map(name).collect::<Vec<_>>().join(", "));
+        while !self.hosts.iter().all(Host::is_ready) {
+            ensure!(self.now < LONGEST_START, "some validators still have no final blocks after a minute");
+            self.step()?;
+        }
+        let (start, Plan { scenario, faults, .. }) = (self.now, &self.stage.plan);
+        self.hosts.iter_mut().for_each(|host| host.open_to_clients(start));
+        for timed in faults {
+            self.run_until(start + nanos(timed.at_s))?;
+            for &id in timed.fault.victims() {
+                self.hosts[usize::from(id)].kill(self.now);
+                if matches!(timed.fault, Fault::Restart { .. }) {
+                    self.hosts[usize::from(id)].start(self.now);
+                }
+            }
+        }
+        let end = start + nanos(scenario.load_seconds());
+        self.run_until(end)?;
+        while self.now < end + nanos(scenario.drain_seconds) && self.hosts.iter().any(Host::owes_answers) {
+            self.step()?;
+        }
+        let diaries: Vec<_> = self.hosts.into_par_iter().map(|host| host.diary).collect();
+        Ok(Forecast::new(self.stage, &diaries, start..self.now))
+    }
+
+    fn run_until(&mut self, end: Nanos) -> Result<()> {
+        while self.now < end {
+            self.step()?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self) -> Result<()> {
+        let (end, batch) = (self.now + self.stage.shortest_wire, self.hosts.len().div_ceil(BATCHES));
+        let batches = self.hosts.par_chunks_mut(batch).zip(&mut self.mail).with_max_len(1);
+        batches.for_each(|(hosts, mail)| hosts.iter_mut().for_each(|host| host.run_until(end, mail)));
+        for (batch, mail) in self.mail.iter_mut().enumerate() {
+            for (host, sent) in self.hosts.iter_mut().zip(mail) {
+                std::mem::swap(&mut host.inbound[batch], sent);
+            }
+        }
+        if let Some(violation) = self.hosts.iter_mut().find_map(|host| host.violation.take()) {
+            bail!("at {} ms: {violation}", end / MS);
+        }
+        if self.now / SECOND < end / SECOND {
+            eprintln!("{} s simulated, {} blocks final", end / SECOND, self.stage.height());
+        }
+        self.now = end;
+        Ok(())
+    }
+}

@@ -1,0 +1,140 @@
+//! How each slot went, over all the validators that are honest and never killed.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+
+use tidewater_chain::{Slot, TRANSFER_BYTES, ValidatorId, Window};
+
+use super::diary::{Diary, Milestones};
+use super::stage::Stage;
+use super::{MS, Nanos};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Leader {
+    Honest,
+    Absent,
+    Lying,
+}
+
+/// The median, the 99th percentile and the largest, in milliseconds.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Spread {
+    pub(super) p50: u64,
+    pub(super) p99: u64,
+    pub(super) max: u64,
+}
+
+impl Spread {
+    pub(super) fn of(times: impl Iterator<Item = Nanos>) -> Self {
+        let mut times: Vec<_> = times.collect();
+        times.sort_unstable();
+        let at = |percent: usize| {
+            times.get((times.len() * percent).div_ceil(100).max(1) - 1).map_or(0, |at| at / MS)
+        };
+        Self { p50: at(50), p99: at(99), max: at(100) }
+    }
+}
+
+impl fmt::Display for Spread {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{} / {} / {}", self.p50, self.p99, self.max))
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) struct Row {
+    pub(super) slot: Slot,
+    leader_id: ValidatorId,
+    pub(super) leader: Leader,
+    closed_ms: Option<u64>,
+    /// None if it was skipped.
+    pub(super) transfers: Option<u32>,
+    pub(super) leader_bytes: u64,
+    pub(super) one_round: bool,
+    /// From the block's closing.
+    pub(super) held: Spread,
+    pub(super) certified: Spread,
+    /// From when all earlier slots were certified, at the slowest validator.
+    pub(super) certified_after_start_ms: u64,
+    pub(super) decided_after_start_ms: u64,
+}
+
+/// The slots that began during `run`, as far as some validator has decided them. Whatever a validator has not reached
+/// by the end counts as reached then.
+pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<Row> {
+    let blocks: BTreeMap<_, _> =
+        stage.finals.read().iter().map(|it| (it.block.id().slot, it.block.header().transfers)).collect();
+    let at = |id: ValidatorId, slot| diaries[usize::from(id)].slots.get(&slot).copied().unwrap_or_default();
+    let (mut starts, mut rows) = (vec![0; stage.steady.len()], Vec::new());
+    for slot in 1..=blocks.keys().max().copied().unwrap_or(0) {
+        let seen: Vec<_> = stage.steady.iter().map(|&id| at(id, slot)).collect();
+        let leader_id = stage.chain.leader(slot);
+        let Milestones { closed, leader_bytes, .. } = at(leader_id, slot);
+        let since = |from: Nanos, to: Option<Nanos>| to.unwrap_or(run.end).saturating_sub(from);
+        let after_close = |when: fn(&Milestones) -> Option<Nanos>| {
+            Spread::of(seen.iter().filter_map(|it| Some(since(closed?, when(it)))))
+        };
+        let after_start = |when: fn(&Milestones) -> Option<Nanos>| {
+            Spread::of(seen.iter().zip(&starts).map(|(it, &start)| since(start, when(it)))).max
+        };
+        let start = starts.iter().copied().max().unwrap_or(0);
+        let present = diaries[usize::from(leader_id)].was_present(start);
+        let row = Row {
+            slot,
+            leader_id,
+            leader: match (stage.plan.is_honest(leader_id), present) {
+                (false, _) => Leader::Lying,
+                (true, false) => Leader::Absent,
+                (true, true) => Leader::Honest,
+            },
+            closed_ms: closed.map(|at| at / MS),
+            transfers: blocks.get(&slot).copied(),
+            leader_bytes,
+            one_round: seen.iter().filter(|it| it.one_round).count() * 2 > seen.len(),
+            held: if blocks.contains_key(&slot) { after_close(|it| it.held) } else { Spread::default() },
+            certified: after_close(|it| it.certified),
+            certified_after_start_ms: after_start(|it| it.certified),
+            decided_after_start_ms: after_start(|it| it.decided),
+        };
+        rows.extend((start >= run.start).then_some(row));
+        for (start, it) in starts.iter_mut().zip(&seen) {
+            *start = it.certified.unwrap_or(run.end).max(*start);
+        }
+    }
+    rows
+}
+
+/// How many honest leaders lost a slot, and the most in a row.
+pub(super) fn honest_leaders_skipped(rows: &[Row]) -> (usize, usize) {
+    let honest: Vec<_> = rows.iter().filter(|row| row.leader == Leader::Honest).collect();
+    let windows = honest.chunk_by(|a, b| Window::of(a.slot) == Window::of(b.slot));
+    let skipped: Vec<_> = windows.map(|rows| rows.iter().any(|row| row.transfers.is_none())).collect();
+    let runs: Vec<_> = skipped.split(|skipped| !skipped).map(<[bool]>::len).collect();
+    (runs.iter().sum(), runs.into_iter().max().unwrap_or(0))
+}
+
+impl Row {
+    pub(super) const HEADING: &str = "slot  leader       closed  transfers  rounds  upload   \
+        closed to held  closed to certified  start to certified, decided";
+
+    /// The leader's bytes on the wire, its relay duty aside, for each byte of its block.
+    pub(super) fn upload(&self) -> f64 {
+        self.leader_bytes as f64 / (self.transfers.unwrap_or(0).max(1) as usize * TRANSFER_BYTES) as f64
+    }
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (leader, closed) = (format!("{:?}", self.leader), self.closed_ms.map(|ms| ms.to_string()));
+        write!(f, "{:4}  {:4} {leader:6} {:>7}  ", self.slot, self.leader_id, closed.unwrap_or_default())?;
+        match self.transfers {
+            Some(transfers) => {
+                write!(f, "{transfers:9}  {:6}  {:6.2}", 2 - u8::from(self.one_round), self.upload())
+            }
+            None => write!(f, "{:>9}  {:14}", "skipped", ""),
+        }?;
+        let Self { held, certified, certified_after_start_ms, decided_after_start_ms, .. } = self;
+        write!(f, " {held:>16} {certified:>20} {certified_after_start_ms:19} {decided_after_start_ms:8}")
+    }
+}

@@ -1,0 +1,42 @@
+//! Small forecasts. They run in simulated time, so they give the same figures on any machine.
+
+use std::path::Path;
+
+use tidewater_lab::scenario::{Flags, Scenario};
+use tidewater_lab::sim::forecast::{self, Forecast, Options};
+
+fn scenario(name: &str) -> Scenario {
+    let scenario = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name));
+    Flags { scenario, validators: Some(20), ..Flags::default() }.scenario().unwrap()
+}
+
+fn play(scenario: Scenario, link_mbit: u32, threads: usize) -> anyhow::Result<Forecast> {
+    let threads = threads.try_into().ok();
+    forecast::run(
+        scenario,
+        &Options { link_mbit, link_mbit_per_percent: 0, relay_cap_percent: None, threads },
+    )
+}
+
+#[test]
+fn a_fifth_leaves_and_returns_alike_on_any_number_of_threads() {
+    let scenario = Scenario { rate: 200.0, ..scenario("forecast-leave-and-return.toml") };
+    let forecast = play(scenario.clone(), 1000, 1).unwrap();
+    assert!(forecast.passed(), "{forecast}");
+    assert_eq!(forecast, play(scenario, 1000, 3).unwrap());
+}
+
+#[test]
+fn links_that_are_too_thin_show() {
+    let scenario = Scenario { rate: 2000.0, seconds: 2.0, drain_seconds: 2.0, ..scenario("baseline.toml") };
+    let ample = play(scenario.clone(), 1000, 1).unwrap();
+    assert!(ample.passed() && (500..900).contains(&ample.p99_ms), "{ample}");
+    let thin = play(scenario, 5, 1).unwrap();
+    assert!(!thin.passed(), "{thin}");
+}
+
+#[test]
+fn a_fault_that_it_cannot_play_is_refused() {
+    let error = play(scenario("partitions.toml"), 1000, 1).unwrap_err();
+    assert!(error.to_string().contains("use `run`"), "{error}");
+}
