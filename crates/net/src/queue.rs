@@ -94,6 +94,9 @@ struct Job<M> {
 }
 
 struct Lane<M> {
+    /// Live messages for one peer: a leader's pieces for their relays, forwarded transfers and their answers. They go
+    /// first, for a single run to 1,200 peers holds a gigabit link for 28 ms.
+    direct: VecDeque<Job<M>>,
     jobs: VecDeque<Job<M>>,
     cost_bytes: usize,
 }
@@ -107,7 +110,8 @@ pub struct SendQueue<M = Bytes> {
 
 impl<M> Default for SendQueue<M> {
     fn default() -> Self {
-        let lanes = Priority::ALL.map(|_| Lane { jobs: VecDeque::new(), cost_bytes: 0 });
+        let lanes =
+            Priority::ALL.map(|_| Lane { direct: VecDeque::new(), jobs: VecDeque::new(), cost_bytes: 0 });
         Self { lanes, bulk_drained_at: Duration::ZERO }
     }
 }
@@ -120,7 +124,9 @@ impl<M: Payload> SendQueue<M> {
         let fits = cost <= priority.limit_bytes() - lane.cost_bytes;
         if fits && cost > 0 {
             lane.cost_bytes += cost;
-            lane.jobs.push_back(Job { to, messages, next_recipient: 0, next_message: 0 });
+            let is_direct = priority == Priority::Live && matches!(to, Recipients::One(_));
+            let jobs = if is_direct { &mut lane.direct } else { &mut lane.jobs };
+            jobs.push_back(Job { to, messages, next_recipient: 0, next_message: 0 });
         }
         fits
     }
@@ -150,14 +156,15 @@ impl<M: Payload> SendQueue<M> {
 
     fn pop_from(&mut self, priority: Priority) -> Option<Run<M>> {
         let lane = &mut self.lanes[priority as usize];
-        let job = lane.jobs.front_mut()?;
+        let jobs = if lane.direct.is_empty() { &mut lane.jobs } else { &mut lane.direct };
+        let job = jobs.front_mut()?;
         let range = job.next_message..job.next_message + run_length(&job.messages[job.next_message..]);
         job.next_message = range.end % job.messages.len();
         let run =
             Run { to: job.to.as_slice()[job.next_recipient], priority, all: job.messages.clone(), range };
         job.next_recipient += usize::from(job.next_message == 0);
         if job.next_recipient == job.to.as_slice().len() {
-            lane.jobs.pop_front();
+            jobs.pop_front();
         }
         lane.cost_bytes -= cost_bytes(run.messages());
         Some(run)
@@ -197,6 +204,16 @@ mod tests {
         assert_eq!(queue.pop(Duration::ZERO).unwrap().to, 3);
         queue.try_push(Recipients::One(7), Priority::Urgent, messages(&[150]));
         assert_eq!(drain(&mut queue, Duration::ZERO), [(7, 1), (1, 4), (2, 4), (9, 1)]);
+    }
+
+    #[test]
+    fn a_live_message_for_one_peer_overtakes_a_fan_out_but_not_a_vote() {
+        let mut queue = SendQueue::default();
+        queue.try_push(Recipients::Many([3, 1].into()), Priority::Live, messages(&[1400; 2]));
+        assert_eq!(queue.pop(Duration::ZERO).unwrap().to, 3);
+        queue.try_push(Recipients::One(7), Priority::Live, messages(&[1400]));
+        queue.try_push(Recipients::Many([4, 5].into()), Priority::Urgent, messages(&[150]));
+        assert_eq!(drain(&mut queue, Duration::ZERO), [(4, 1), (5, 1), (7, 1), (1, 2)]);
     }
 
     #[test]
