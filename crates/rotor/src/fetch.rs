@@ -34,6 +34,12 @@ const CHASE_SLACK: Duration = Duration::from_millis(50);
 const DISFAVOUR: Duration = Duration::from_secs(30);
 const HEAD_START: Duration = Duration::from_millis(350);
 
+/// A segment's chunks leave together. Once most have come, the rest are waited for only this long.
+const CHUNK_SLACK: Duration = Duration::from_millis(20);
+
+/// A source that has sent all but this many of the segments asked for together has probably missed those requests.
+const STRAGGLERS: usize = 2;
+
 /// The longest round trip that a source is credited with.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 
@@ -46,6 +52,8 @@ pub struct Want {
     pub body: bool,
     /// How many sources to look for. Many are faster; few spare the peers that must read it from disk.
     pub sources: usize,
+    /// How many peers to ask for each source that is lacking. The first to answer are the nearest.
+    pub candidates: usize,
     /// Peers that are likely to hold it.
     pub likely: Arc<[ValidatorId]>,
 }
@@ -158,7 +166,8 @@ impl Fetcher {
         if !asked.partial.is_complete() {
             // The round trip is over, however long the source made it seem.
             asked.round_trip = asked.round_trip.min(now - asked.at);
-            asked.due = asked.due.min(now + SEGMENT_SLACK);
+            let slack = if asked.partial.is_mostly_here() { CHUNK_SLACK } else { SEGMENT_SLACK };
+            asked.due = asked.due.min(now + slack);
             return None;
         }
         let Segment::Asked(asked) = std::mem::replace(place, Segment::Unasked) else { return None };
@@ -168,6 +177,7 @@ impl Fetcher {
             return Some(Fetched::Lie);
         };
         *place = Segment::Done(Arc::new(batch));
+        fetch.hurry_stragglers(now, from, asked.at);
         self.finish(block)
     }
 
@@ -204,6 +214,20 @@ impl Fetch {
         })
     }
 
+    /// Waits no longer for the last few segments that were asked of `source` at `at`, of which nothing much has come.
+    fn hurry_stragglers(&mut self, now: Time, source: ValidatorId, at: Time) {
+        let stragglers = self.segments.iter_mut().filter_map(|segment| match segment {
+            Segment::Asked(it) if (it.source, it.at) == (source, at) && !it.partial.is_mostly_here() => {
+                Some(it)
+            }
+            _ => None,
+        });
+        let stragglers: Vec<_> = stragglers.take(STRAGGLERS + 1).collect();
+        if stragglers.len() <= STRAGGLERS {
+            stragglers.into_iter().for_each(|asked| asked.due = asked.due.min(now + CHASE_SLACK));
+        }
+    }
+
     /// Frees at once all that was asked of a liar.
     fn disown(&mut self, liar: ValidatorId) {
         self.sources.remove(&liar);
@@ -230,7 +254,8 @@ impl Fetch {
         self.next_search = now + SEARCH_INTERVAL + SEARCH_INTERVAL.mul_f32(rng.random());
         let widen = if self.sources.is_empty() { self.searches.min(8) } else { 0 };
         self.searches += 1;
-        let likely = want.likely.choose_multiple(rng, enough - self.sources.len() + widen);
+        let likely =
+            want.likely.choose_multiple(rng, (enough - self.sources.len()) * want.candidates + widen);
         let others = peers.choose_multiple(rng, if want.likely.is_empty() { enough + widen } else { widen });
         for peer in likely.chain(others).copied().collect::<BTreeSet<_>>() {
             if !self.sources.contains_key(&peer) {
@@ -270,7 +295,10 @@ impl Fetch {
         requests: &mut Requests,
     ) {
         let Some(header) = self.header else { return };
-        let share = self.segments.len().div_ceil(want.sources.max(1));
+        // A third of those who certified the block may be liars, and a second helping costs another round trip.
+        let expected =
+            if want.likely.is_empty() { want.sources } else { want.sources.min(want.likely.len() * 2 / 3) };
+        let share = self.segments.len().div_ceil(expected.max(1));
         let mut sources: Vec<_> =
             self.sources.iter().map(|(&source, &round_trip)| (round_trip, source)).collect();
         sources.sort_unstable_by_key(|&(round_trip, source)| {

@@ -267,6 +267,7 @@ impl Validator {
         self.drain_votor();
         self.recover_votes();
         self.repair_pieces();
+        self.want_supported();
         self.fetch_blocks();
         self.search_proofs();
         self.chase_transfers();

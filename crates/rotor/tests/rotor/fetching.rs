@@ -44,7 +44,13 @@ fn block(transfers: usize) -> Block {
 }
 
 fn want(block: &Block, peers: usize) -> Want {
-    Want { block: block.id(), body: true, sources: 8, likely: (0..peers as ValidatorId).collect() }
+    Want {
+        block: block.id(),
+        body: true,
+        sources: 8,
+        candidates: 1,
+        likely: (0..peers as ValidatorId).collect(),
+    }
 }
 
 #[derive(Debug, Default)]
@@ -121,6 +127,20 @@ fn after_loss_little_more_than_what_is_missing_is_asked_for() {
     let reports: Vec<_> = (0..10).map(|seed| fetch(&block, &[Peer::Honest(100); 12], 0.03, seed)).collect();
     assert!(reports.iter().all(|report| report.took_ms <= 1500), "{reports:?}");
     assert!(reports.iter().map(Report::chunks).sum::<u32>() <= 10 * 1024 * 110 / 100, "{reports:?}");
+}
+
+#[test]
+fn a_few_sources_serve_a_full_block_in_one_round() {
+    let peers = [&[Peer::Silent; 2][..], &[Peer::Honest(300); 4]].concat();
+    assert_eq!(fetch(&block(MAX_BLOCK_TRANSFERS), &peers, 0.0, 1).took_ms, 600);
+}
+
+#[test]
+fn a_rare_loss_costs_little_more_than_a_round_trip() {
+    let block = block(32 * 256);
+    let reports: Vec<_> = (0..10).map(|seed| fetch(&block, &[Peer::Honest(100); 12], 0.001, seed)).collect();
+    assert!(reports.iter().any(|report| report.took_ms > 200), "nothing was lost");
+    assert!(reports.iter().all(|report| report.took_ms <= 360), "{reports:?}");
 }
 
 #[test]

@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
-use tidewater_chain::{Batch, Block, BlockId, Claim, Finality, Record, Signers, ValidatorId, Vote};
+use tidewater_chain::{
+    Batch, Block, BlockId, Claim, Finality, Record, SLOTS_PER_WINDOW, Signers, ValidatorId, Vote,
+};
 use tidewater_rotor::{BlockReply, Fetched, Want};
 
 use crate::parts::blocks::{Standing, Wanted};
@@ -22,6 +24,10 @@ const UNPROVEN_BLOCKS: usize = 8;
 const SOURCES_RECENT: usize = 8;
 const SOURCES_OLD: usize = 2;
 const RECENT_SLOTS: u64 = 6;
+
+/// Peers asked for each source of a recent block, so that the sources are near ones, and liars who keep silent cost
+/// no second search.
+const CANDIDATES_RECENT: usize = 6;
 
 /// The most damaged blocks being fetched again at a time.
 const MAX_DAMAGED: usize = 8;
@@ -51,6 +57,19 @@ impl Validator {
         }
     }
 
+    /// A block with notar votes from 40% of the stake is one that SafeToNotar will name (Definition 16). If it has been
+    /// kept from us, its certificate needs the farthest voters, and waiting for that would waste 100 ms.
+    pub(crate) fn want_supported(&mut self) {
+        let first = self.first_uncertified();
+        for slot in first..first + SLOTS_PER_WINDOW {
+            if let Some(&(Vote::Notar(block), stake)) = self.votor.first_round(slot).first()
+                && self.committee().reaches(stake, 40)
+            {
+                self.want_certified(Claim::Notar(block));
+            }
+        }
+    }
+
     pub(crate) fn on_damaged(&mut self, block: BlockId) {
         if self.damaged.len() < MAX_DAMAGED {
             self.damaged.insert(block);
@@ -60,8 +79,13 @@ impl Validator {
     pub(crate) fn fetch_blocks(&mut self) {
         let missing =
             self.next_to_fetch().into_iter().filter_map(|(block, wanted)| self.plan_fetch(block, wanted));
-        let damaged =
-            self.damaged.iter().map(|&block| Want { block, body: true, sources: 1, likely: Arc::new([]) });
+        let damaged = self.damaged.iter().map(|&block| Want {
+            block,
+            body: true,
+            sources: 1,
+            candidates: 1,
+            likely: Arc::new([]),
+        });
         let wants: Vec<_> = missing.chain(damaged).collect();
         for (peer, request) in self.fetcher.poll(self.now, &wants, &self.peers, &mut self.rng) {
             self.effects.send(peer, Message::WantBlock(request));
@@ -106,7 +130,9 @@ impl Validator {
             likely.retain(|&peer| voters.contains(peer));
         }
         let sources = if recent { SOURCES_RECENT } else { SOURCES_OLD };
-        Some(Want { block, body: !arrived || waited >= timing.standstill, sources, likely: likely.into() })
+        let body = !arrived || waited >= timing.standstill;
+        let candidates = if recent && body { CANDIDATES_RECENT } else { 1 };
+        Some(Want { block, body, sources, candidates, likely: likely.into() })
     }
 
     pub(crate) fn on_block_reply(&mut self, from: ValidatorId, reply: BlockReply) {
