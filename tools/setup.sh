@@ -92,6 +92,7 @@ need_test_tools() {
     need_node
     need_chromium
     need_promtool
+    have strace || apt_install strace
 }
 
 rust_version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)

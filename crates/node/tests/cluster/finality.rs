@@ -191,3 +191,24 @@ async fn all_restart_and_the_block_stream_has_no_gap() {
     }
     assert_eq!(transfers, [before, after]);
 }
+
+#[tokio::test]
+async fn a_skip_certificate_alone_decides_no_slot() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.stop(3);
+    let chain = cluster.test.chain.clone();
+    let mut slot = cluster.wait_for(0, |_| true).await.slot;
+    // Its windows get their skip certificates well before a final block passes over them.
+    let end = (slot..).filter(|&slot| chain.leader(slot) == 3).nth(11).unwrap();
+    while slot <= end {
+        for ahead in slot..slot + 12 {
+            match cluster.get(0, &format!("/v1/slots/{ahead}")).await.json() {
+                SlotStatus::Undecided { .. } => {}
+                SlotStatus::Final { proof, .. } | SlotStatus::Skipped { proof, .. } => {
+                    assert_eq!(proof.verify_slot(ahead, &*chain).err(), None, "slot {ahead}");
+                }
+            }
+        }
+        slot = cluster.wait_for(0, |status| status.finalized_slot >= slot).await.finalized_slot + 1;
+    }
+}

@@ -71,7 +71,11 @@ impl Cluster {
     }
 
     pub(crate) fn start(&mut self, id: usize) {
-        self.nodes[id] = Some(Node::start(&self.configs[id], Hooks::default()).unwrap());
+        self.start_with(id, Hooks::default());
+    }
+
+    pub(crate) fn start_with(&mut self, id: usize, hooks: Hooks) {
+        self.nodes[id] = Some(Node::start(&self.configs[id], hooks).unwrap());
     }
 
     pub(crate) fn stop(&mut self, id: usize) {
