@@ -5,9 +5,9 @@ use std::fs;
 
 use axum::body::Body;
 use futures_util::StreamExt;
-use tidewater_api::{Account, Code, FinalBlock, SlotStatus, StreamEvent, TransferStatus, write_line};
+use tidewater_api::{Account, Code, FinalBlock, Phase, SlotStatus, StreamEvent, TransferStatus, write_line};
 use tidewater_chain::testing::account_key;
-use tidewater_chain::{Address, Payment, Receipt, Signature, SlotOutcome, Transfer};
+use tidewater_chain::{Address, Payment, Receipt, Signature, SlotOutcome, Transfer, Window};
 
 use crate::harness::{Cluster, Reply};
 
@@ -211,4 +211,19 @@ async fn a_skip_certificate_alone_decides_no_slot() {
         }
         slot = cluster.wait_for(0, |status| status.finalized_slot >= slot).await.finalized_slot + 1;
     }
+}
+
+/// The model check shows that nine windows are needed, but it does not run the code that sets the fence.
+#[tokio::test]
+async fn a_validator_without_its_log_sits_out_nine_windows() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.stop(3);
+    std::fs::remove_dir_all(&cluster.configs[3].data_dir).unwrap();
+    let mut known_to_all = u64::MAX;
+    for id in 0..3 {
+        known_to_all = known_to_all.min(cluster.wait_for(id, |_| true).await.finalized_slot);
+    }
+    cluster.start(3);
+    let voting = cluster.wait_for(3, |status| status.phase == Phase::Voting).await;
+    assert!(Window::of(voting.slot) >= Window::of(known_to_all).plus(9), "{known_to_all}, {voting:?}");
 }
