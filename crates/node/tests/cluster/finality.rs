@@ -8,6 +8,8 @@ use futures_util::StreamExt;
 use tidewater_api::{Account, Code, FinalBlock, Phase, SlotStatus, StreamEvent, TransferStatus, write_line};
 use tidewater_chain::testing::account_key;
 use tidewater_chain::{Address, Payment, Receipt, Signature, SlotOutcome, Transfer, Window};
+use tidewater_node::Hooks;
+use tidewater_validator::Note;
 
 use crate::harness::{Cluster, Reply};
 
@@ -218,12 +220,19 @@ async fn a_skip_certificate_alone_decides_no_slot() {
 async fn a_validator_without_its_log_sits_out_nine_windows() {
     let mut cluster = Cluster::running(4).await;
     cluster.stop(3);
-    std::fs::remove_dir_all(&cluster.configs[3].data_dir).unwrap();
+    fs::remove_dir_all(&cluster.configs[3].data_dir).unwrap();
     let mut known_to_all = u64::MAX;
     for id in 0..3 {
         known_to_all = known_to_all.min(cluster.wait_for(id, |_| true).await.finalized_slot);
     }
-    cluster.start(3);
-    let voting = cluster.wait_for(3, |status| status.phase == Phase::Voting).await;
-    assert!(Window::of(voting.slot) >= Window::of(known_to_all).plus(9), "{known_to_all}, {voting:?}");
+    let (sender, mut votes) = tokio::sync::mpsc::unbounded_channel();
+    let watch = move |note: &Note| {
+        if let Note::Voted(vote) = note {
+            let _ = sender.send(*vote);
+        }
+    };
+    cluster.start_with(3, Hooks { notes: Some(Box::new(watch)), ..Hooks::default() });
+    cluster.wait_for(3, |status| status.phase == Phase::Voting).await;
+    let first = votes.recv().await.unwrap();
+    assert!(Window::of(first.slot()) >= Window::of(known_to_all).plus(9), "{first:?} after {known_to_all}");
 }
