@@ -22,7 +22,9 @@ const MAX_AUDITED: usize = 40;
 const CHANCES: usize = 3;
 const BALANCES_PER_VALIDATOR: usize = 24;
 const OLD_BLOCKS_PER_VALIDATOR: u64 = 8;
-const REQUESTS_AT_ONCE: usize = 16;
+/// Far validators take a third of a second to answer, and there are thousands of questions.
+const REQUESTS_AT_ONCE: usize = 8 * MAX_AUDITED;
+const BLOCKS_AT_ONCE: usize = 48;
 const BLOCK_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a validator gets to catch up, or to fetch a damaged block again, before its answer stands.
 const GRACE_US: Micros = 30 * SECOND;
@@ -128,7 +130,7 @@ async fn save_blocks(context: &Context, path: &Path, wanted: Vec<(Height, Vec<Va
         }
         None
     };
-    let mut blocks = stream::iter(wanted).map(fetch_one).buffered(REQUESTS_AT_ONCE);
+    let mut blocks = stream::iter(wanted).map(fetch_one).buffered(BLOCKS_AT_ONCE);
     while let Some(block) = blocks.next().await {
         block.iter().try_for_each(|block| file.append(&borsh::to_vec(block)?))?;
     }
