@@ -41,7 +41,7 @@ impl Validator {
             Admission::Busy { retry_after: self.timing.slot }
         } else {
             self.outbox.insert(*id, *transfer);
-            self.courier.push_new(self.now, *id);
+            self.courier.push_new(*id);
             Admission::Pending
         }
     }
@@ -78,7 +78,7 @@ impl Validator {
         }
         let (route, also) = self.routes();
         self.courier.aim(route.leader, self.outbox.usual_per_block());
-        let transfers = self.outbox.dispatch(self.now, route.window, &self.courier.take());
+        let transfers = self.outbox.dispatch(self.now, route.window, &self.courier.take(self.now));
         if let Some(also) = also {
             // The copy for the old leader is worth one try, so its answer is not waited for.
             self.forward(also.leader, &transfers, false);

@@ -13,8 +13,9 @@ use crate::Time;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::tuning::Timing;
 
-/// New transfers wait this long to share a datagram.
-const BUNDLE_WAIT: Duration = Duration::from_millis(1);
+/// A leader pays for a datagram, and for its answer, whether it holds one transfer or eight. So each validator leaves
+/// this gap, times the number of validators, before it sends one that is not full: 8,000 a second between them.
+const GAP_PER_VALIDATOR: Duration = Duration::from_micros(125);
 
 #[derive(Debug)]
 struct Datagram {
@@ -30,7 +31,9 @@ pub(crate) struct Courier {
     /// What may be unanswered at first: between all validators, two blocks.
     base_credit: usize,
     unsent: VecDeque<TransferId>,
-    unsent_since: Time,
+    /// The least time from a datagram to a next one that is not full, and when that is over.
+    gap: Duration,
+    gap_until: Time,
     next_number: u32,
     /// To any leader. Those to an earlier one are still sent again if they were lost, but use no credit.
     unanswered: BTreeMap<u32, (ValidatorId, Datagram)>,
@@ -49,7 +52,8 @@ impl Courier {
             timing,
             base_credit: (2 * MAX_BLOCK_TRANSFERS / validators).max(2 * TRANSFERS_PER_MESSAGE),
             unsent: VecDeque::new(),
-            unsent_since: Time::ZERO,
+            gap: (GAP_PER_VALIDATOR * validators as u32).min(timing.tick),
+            gap_until: Time::ZERO,
             next_number: first_number,
             unanswered: BTreeMap::new(),
             leader: None,
@@ -60,10 +64,7 @@ impl Courier {
         }
     }
 
-    pub(crate) fn push_new(&mut self, now: Time, id: TransferId) {
-        if self.unsent.is_empty() {
-            self.unsent_since = now;
-        }
+    pub(crate) fn push_new(&mut self, id: TransferId) {
         self.unsent.push_back(id);
     }
 
@@ -85,15 +86,19 @@ impl Courier {
 
     /// When there is next something to send.
     pub(crate) fn deadline(&self) -> Option<Time> {
-        let wait = if self.unsent.len() >= TRANSFERS_PER_MESSAGE { Duration::ZERO } else { BUNDLE_WAIT };
+        let due = if self.unsent.len() >= TRANSFERS_PER_MESSAGE { Time::ZERO } else { self.gap_until };
         let blocked = self.unsent.is_empty() || (self.leader.is_some() && self.in_flight >= self.credit);
-        (!blocked).then(|| (self.unsent_since + wait).max(self.paused_until))
+        (!blocked).then(|| due.max(self.paused_until))
     }
 
     /// As many as may be sent now.
-    pub(crate) fn take(&mut self) -> Vec<TransferId> {
-        let count = self.unsent.len().min(self.credit.saturating_sub(self.in_flight));
-        self.unsent.drain(..count).collect()
+    pub(crate) fn take(&mut self, now: Time) -> Vec<TransferId> {
+        let waiting = self.unsent.len();
+        let ripe = if now >= self.gap_until { waiting } else { waiting - waiting % TRANSFERS_PER_MESSAGE };
+        self.gap_until = now + self.gap;
+        // Credit may be overdrawn to fill a datagram, or each answer would set off one as empty as the last.
+        let room = self.credit.saturating_sub(self.in_flight).next_multiple_of(TRANSFERS_PER_MESSAGE);
+        self.unsent.drain(..ripe.min(room)).collect()
     }
 
     /// Numbers a datagram for `leader`, whose answer the wires would bring at `expected_at`.
