@@ -2,6 +2,7 @@
 
 use std::{
     io, mem,
+    num::NonZeroU32,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -92,6 +93,12 @@ impl Network {
         }
     }
 
+    /// Sends no faster than this from now on. A fan-out to a thousand peers otherwise leaves as fast as the processor
+    /// can write it, and overruns any slower queue on the way.
+    pub fn limit(&self, datagrams_per_s: NonZeroU32) {
+        self.shared.agenda.lock().queue.limit(datagrams_per_s);
+    }
+
     /// The counters as they stand. This visits every link: call it to report, not for each message.
     pub fn stats(&self) -> Stats {
         let mut stats = self.shared.stats.lock().clone();
@@ -180,7 +187,7 @@ impl Shared {
             if let Some(run) = agenda.queue.pop(now) {
                 return Some(Task::Send(run));
             }
-            match agenda.poll_at.into_iter().chain(agenda.queue.bulk_due()).min() {
+            match agenda.poll_at.into_iter().chain(agenda.queue.due()).min() {
                 Some(due) => _ = self.agenda_changed.wait_until(&mut agenda, self.started + due),
                 None => self.agenda_changed.wait(&mut agenda),
             }

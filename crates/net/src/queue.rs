@@ -1,6 +1,6 @@
 //! What waits to be sent, and what goes next.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+use std::{collections::VecDeque, num::NonZeroU32, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 
@@ -11,6 +11,8 @@ const MAX_RUN: usize = 32;
 /// Bulk sends about this much at once, and 370 Mbit/s on average.
 const BULK_BURST: Duration = Duration::from_millis(1);
 const BULK_NANOS_PER_BYTE: u64 = 22;
+/// Under a limit, the datagrams of this much time may leave at once.
+const LIMITED_BURST: Duration = Duration::from_millis(5);
 /// Roughly what a queued message costs beyond its bytes, so that tiny ones cannot exhaust memory.
 const BOOKKEEPING_BYTES: usize = 128;
 
@@ -106,17 +108,29 @@ pub struct SendQueue<M = Bytes> {
     lanes: [Lane<M>; Priority::ALL.len()],
     /// When the bulk traffic sent so far would have left, at its average rate.
     bulk_drained_at: Duration,
+    /// What each datagram takes under the limit, and when those sent so far would have left at that rate.
+    datagram_time: Duration,
+    drained_at: Duration,
 }
 
 impl<M> Default for SendQueue<M> {
     fn default() -> Self {
         let lanes =
             Priority::ALL.map(|_| Lane { direct: VecDeque::new(), jobs: VecDeque::new(), cost_bytes: 0 });
-        Self { lanes, bulk_drained_at: Duration::ZERO }
+        Self {
+            lanes,
+            bulk_drained_at: Duration::ZERO,
+            datagram_time: Duration::ZERO,
+            drained_at: Duration::ZERO,
+        }
     }
 }
 
 impl<M: Payload> SendQueue<M> {
+    pub(crate) fn limit(&mut self, datagrams_per_s: NonZeroU32) {
+        self.datagram_time = Duration::from_secs(1) / datagrams_per_s.get();
+    }
+
     /// Takes all of the messages, or none if they do not fit.
     pub fn try_push(&mut self, to: Recipients, priority: Priority, messages: Arc<[M]>) -> bool {
         let lane = &mut self.lanes[priority as usize];
@@ -133,14 +147,22 @@ impl<M: Payload> SendQueue<M> {
 
     /// What to send next.
     pub fn pop(&mut self, now: Duration) -> Option<Run<M>> {
-        self.pop_from(Priority::Urgent)
+        if self.drained_at >= now + LIMITED_BURST {
+            return None;
+        }
+        let run = self
+            .pop_from(Priority::Urgent)
             .or_else(|| self.pop_from(Priority::Live))
-            .or_else(|| self.pop_bulk(now))
+            .or_else(|| self.pop_bulk(now))?;
+        self.drained_at = self.drained_at.max(now) + self.datagram_time * run.range.len() as u32;
+        Some(run)
     }
 
-    /// When bulk traffic that [`Self::pop`] held back is worth waking for.
-    pub fn bulk_due(&self) -> Option<Duration> {
-        (!self.lanes[Priority::Bulk as usize].jobs.is_empty()).then_some(self.bulk_drained_at)
+    /// When what [`Self::pop`] held back is worth waking for.
+    pub fn due(&self) -> Option<Duration> {
+        let first = Priority::ALL.into_iter().find(|&lane| !self.lanes[lane as usize].jobs.is_empty())?;
+        let room_at = self.drained_at.saturating_sub(LIMITED_BURST / 2);
+        Some(if first == Priority::Bulk { room_at.max(self.bulk_drained_at) } else { room_at })
     }
 
     fn pop_bulk(&mut self, now: Duration) -> Option<Run<M>> {
@@ -244,9 +266,25 @@ mod tests {
         let mut queue = SendQueue::default();
         queue.try_push(Recipients::One(1), Priority::Bulk, messages(&[1420; 3 * MAX_RUN]));
         assert_eq!(drain(&mut queue, Duration::from_secs(1)), [(1, MAX_RUN)]);
-        let due = queue.bulk_due().unwrap();
+        let due = queue.due().unwrap();
         assert_eq!(drain(&mut queue, due), [(1, MAX_RUN)]);
         assert_eq!(drain(&mut queue, Duration::from_secs(9)), [(1, MAX_RUN)]);
-        assert_eq!(queue.bulk_due(), None);
+        assert_eq!(queue.due(), None);
+    }
+
+    #[test]
+    fn a_limit_spreads_a_fan_out_and_a_vote_still_goes_first() {
+        let mut queue = SendQueue::default();
+        queue.limit(NonZeroU32::new(40_000).unwrap());
+        queue.try_push(Recipients::Many((0..1200).collect()), Priority::Live, messages(&[1400; 2]));
+        assert_eq!(drain(&mut queue, Duration::ZERO).len(), 100);
+        queue.try_push(Recipients::One(7), Priority::Urgent, messages(&[150]));
+        let mut now = queue.due().unwrap();
+        assert_eq!(drain(&mut queue, now)[0], (7, 1));
+        while let Some(due) = queue.due() {
+            now = due;
+            assert!((1..=51).contains(&drain(&mut queue, now).len()));
+        }
+        assert!((55..=60).contains(&now.as_millis()));
     }
 }

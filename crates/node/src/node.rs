@@ -100,7 +100,19 @@ impl Node {
         };
 
         let (halt, workers, notes) = (Arc::default(), config.worker_count(), hooks.notes);
-        let parts = Parts { chain: chain.clone(), me, machine, log, archive, wire, links, workers, notes };
+        let datagrams_per_s = config.tuning.send_datagrams_per_s.try_into().ok();
+        let parts = Parts {
+            chain: chain.clone(),
+            me,
+            machine,
+            log,
+            archive,
+            wire,
+            links,
+            datagrams_per_s,
+            workers,
+            notes,
+        };
         let (runtime, notices) = Runtime::start(parts, &halt)?;
         let server = Server::start(listener, runtime.handle(), notices, &halt)?;
         let api = server.address();

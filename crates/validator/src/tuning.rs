@@ -21,6 +21,8 @@ pub struct Tuning {
     pub repair_peer_mb_per_s: u32,
     /// The most repair served to all peers together, in MB/s.
     pub repair_total_mb_per_s: u32,
+    /// The most datagrams sent a second, or 0 for no limit. For a host whose network drops bursts.
+    pub send_datagrams_per_s: u32,
 }
 
 impl Default for Tuning {
@@ -32,6 +34,7 @@ impl Default for Tuning {
             hurry_close: true,
             repair_peer_mb_per_s: 24,
             repair_total_mb_per_s: 32,
+            send_datagrams_per_s: 0,
         }
     }
 }

@@ -10,6 +10,7 @@ mod mailbox;
 mod reader;
 mod vitals;
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
@@ -43,6 +44,7 @@ pub(crate) struct Parts {
     pub(crate) archive: Archive,
     pub(crate) wire: Arc<dyn Wire>,
     pub(crate) links: tidewater_net::Config,
+    pub(crate) datagrams_per_s: Option<NonZeroU32>,
     pub(crate) workers: usize,
     pub(crate) notes: Option<WatchNotes>,
 }
@@ -55,13 +57,16 @@ pub(crate) struct Runtime {
 
 impl Runtime {
     pub(crate) fn start(parts: Parts, halt: &Arc<Halt>) -> Result<(Self, mpsc::Receiver<Notice>)> {
-        let Parts { chain, me, machine, log, archive, wire, links, workers, notes } = parts;
+        let Parts { chain, me, machine, log, archive, wire, links, datagrams_per_s, workers, notes } = parts;
         let metrics = Arc::new(Metrics::new());
         let inbox = Arc::new(Inbox::new(links.peers.len(), metrics.clone()));
         let network = Network::start(links, wire, {
             let inbox = inbox.clone();
             move |datagrams| inbox.deliver(datagrams)
         })?;
+        if let Some(limit) = datagrams_per_s {
+            network.limit(limit);
+        }
         let progress = Progress::new(archive.height());
         let (disk, jobs, reader) = (Disk::default(), Jobs::default(), Reader::default());
         let handle =

@@ -74,8 +74,7 @@ impl Link {
         let jitter = (stage.plan.scenario.profile.jitter_ms * MS as f64) as u32;
         while self.sending_until < end {
             let Some(run) = self.queue.pop(Duration::from_nanos(self.sending_until)) else {
-                self.sending_until =
-                    self.queue.bulk_due().map_or(end, |due| end.min(due.as_nanos() as Nanos));
+                self.sending_until = self.queue.due().map_or(end, |due| end.min(due.as_nanos() as Nanos));
                 continue;
             };
             let (to, bytes, cost) = (run.to, wire_bytes(&run), costs::of_run(run.messages().len()));
