@@ -116,8 +116,8 @@ api = "{api}"
 {workers}
 
 # These bear on speed, never on safety: whether to vote to skip a silent or an equivocating leader early, how many
-# pieces rebuild a slice (32 to 128), how much repair to serve to one peer and to all, and the most datagrams to send
-# a second (0 is no limit; set one if the host's network drops bursts).
+# pieces rebuild a slice (32 to 128), the most transfers in a block of ours, how much repair to serve to one peer and
+# to all, and the most datagrams to send a second (0 is no limit; set one if the host's network drops bursts).
 [tuning]
 {tuning}"#
         )

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewater_chain::MAX_BLOCK_TRANSFERS;
 use tidewater_rotor::MAX_NEEDED;
 
 /// Choices that each validator makes for itself. None of them bears on safety.
@@ -17,6 +18,9 @@ pub struct Tuning {
     pub slice_pieces: u8,
     /// Send the slices that close a block with three pieces for each one needed, instead of two.
     pub hurry_close: bool,
+    /// The most transfers in a block of ours. Where the validators' machines cannot carry full blocks, a backlog
+    /// otherwise makes blocks that come too late, are skipped, and add to the backlog.
+    pub block_transfers: usize,
     /// The most repair served to one peer, in MB/s.
     pub repair_peer_mb_per_s: u32,
     /// The most repair served to all peers together, in MB/s.
@@ -32,6 +36,7 @@ impl Default for Tuning {
             skip_on_equivocation: true,
             slice_pieces: MAX_NEEDED,
             hurry_close: true,
+            block_transfers: MAX_BLOCK_TRANSFERS,
             repair_peer_mb_per_s: 24,
             repair_total_mb_per_s: 32,
             send_datagrams_per_s: 0,

@@ -25,7 +25,7 @@ const DRAIN_SPEEDUP: u32 = 3;
 /// suffices and not the nearest half. Earlier slices have a head start anyway. A block that is nearly full goes
 /// without, so that no block costs more upload than a full one.
 const CLOSING: Duration = Duration::from_millis(70);
-const MAX_TRIPLED_BLOCK_TRANSFERS: usize = MAX_BLOCK_TRANSFERS * 7 / 8;
+const MAX_TRIPLED_EIGHTHS: usize = 7;
 
 /// A slice, ready to be coded.
 #[derive(Debug)]
@@ -43,6 +43,7 @@ pub(crate) struct Builder {
     pub(crate) close_at: Time,
     timing: Timing,
     slice_pieces: u8,
+    most_transfers: usize,
     /// Whether closing slices are to be hurried, and whether the one being filled is.
     hurry_close: bool,
     hurried: bool,
@@ -62,6 +63,7 @@ impl Builder {
             close_at,
             timing,
             slice_pieces: tuning.slice_pieces.clamp(MIN_SLICE_PIECES, MAX_NEEDED),
+            most_transfers: tuning.block_transfers.clamp(1, MAX_BLOCK_TRANSFERS),
             hurry_close: tuning.hurry_close,
             hurried: false,
             unsent: Batch::default(),
@@ -95,7 +97,8 @@ impl Builder {
     /// Executes transfers from the queue until the slice is full. Those that fail are dropped: whoever forwarded them
     /// keeps them until they are final or expired.
     pub(crate) fn fill(&mut self, now: Time, queue: &mut Queue, ledger: &Ledger) {
-        let roomy = self.making.body().transfers().len() + queue.len() < MAX_TRIPLED_BLOCK_TRANSFERS;
+        let roomy = self.making.body().transfers().len() + queue.len()
+            < self.most_transfers * MAX_TRIPLED_EIGHTHS / 8;
         self.hurried = self.hurry_close && roomy && now + CLOSING >= self.close_at;
         while !self.is_slice_full() && !self.is_block_full() {
             let Some((id, transfer)) = queue.pop() else { return };
@@ -114,7 +117,7 @@ impl Builder {
     pub(crate) fn deadline(&self, ready: bool) -> Option<Time> {
         let Some(cut_at) = self.cut_at else { return Some(Time::ZERO) };
         let limit = if ready { MAX_SLICES - 1 } else { MAX_OPTIMISTIC_SLICES };
-        let pace = self.timing.slot * self.capacity() as u32 / (MAX_BLOCK_TRANSFERS as u32 * DRAIN_SPEEDUP);
+        let pace = self.timing.slot * self.capacity() as u32 / (self.most_transfers as u32 * DRAIN_SPEEDUP);
         let wait = if self.is_slice_full() { pace } else { self.timing.slice_interval };
         let slice = (self.next < limit).then_some(cut_at + wait);
         let close = ready.then_some(self.close_at + self.grace());
@@ -155,6 +158,6 @@ impl Builder {
     }
 
     fn is_block_full(&self) -> bool {
-        self.making.body().transfers().len() + self.unsent.transfers().len() >= MAX_BLOCK_TRANSFERS
+        self.making.body().transfers().len() + self.unsent.transfers().len() >= self.most_transfers
     }
 }
