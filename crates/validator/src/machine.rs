@@ -60,7 +60,7 @@ pub struct Validator {
     pub(crate) verifier: Arc<dyn Verifier>,
     pub(crate) tuning: Tuning,
     pub(crate) timing: Timing,
-    /// Everyone else, by falling stake: the order in which a quorum is reached soonest.
+    /// Everyone else, in the order in which we send to them: see [`Self::order_peers`].
     pub(crate) peers: Arc<[ValidatorId]>,
     /// Peers that have sent a forged piece, transfer or proof.
     pub(crate) forgers: Signers,
@@ -115,8 +115,7 @@ impl Validator {
         let tip = ledger.tip().id(&chain.id());
         let committee = chain.committee(tip.slot);
         let (size, timing) = (committee.size(), Timing::new(chain.slot_time()));
-        let mut peers: Vec<_> = committee.ids().filter(|&id| id != me).collect();
-        peers.sort_by_key(|&id| std::cmp::Reverse(committee.stake(id)));
+        let peers: Vec<_> = committee.ids().filter(|&id| id != me).collect();
         let relays = Relays::new(committee, chain.genesis().parameters.relay_cap_percent);
         let bytes_per_s = |mb_per_s: u32| u64::from(mb_per_s) * 1_000_000;
         let mut validator = Self {
@@ -163,6 +162,7 @@ impl Validator {
             ledger,
             relays,
         };
+        validator.order_peers();
         validator.restore(recovered);
         validator
     }
@@ -263,6 +263,7 @@ impl Validator {
         self.presence.survey(self.now, self.chain.committee(self.ledger.tip().slot));
         self.advance_rejoin();
         self.probe_network();
+        self.measure_peers();
         self.watch_leaders();
         self.drain_votor();
         self.recover_votes();

@@ -4,6 +4,7 @@ pub(crate) mod committing;
 pub(crate) mod fetching;
 mod forwarding;
 pub(crate) mod leading;
+pub(crate) mod measuring;
 mod receiving;
 pub(crate) mod recovery;
 mod serving;

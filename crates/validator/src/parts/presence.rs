@@ -28,6 +28,7 @@ pub(crate) struct Presence {
     quorum_since: Option<Time>,
     surveyed_at: Time,
     next_probe: Time,
+    turns: usize,
 }
 
 impl Presence {
@@ -40,6 +41,7 @@ impl Presence {
             quorum_since: None,
             surveyed_at: Time::ZERO,
             next_probe: Time::ZERO,
+            turns: 0,
         }
     }
 
@@ -82,6 +84,12 @@ impl Presence {
             peer.pinged_at = Some(now);
         }
         due
+    }
+
+    /// Counts the turns in which peers are measured one by one.
+    pub(crate) fn next_turn(&mut self) -> usize {
+        self.turns += 1;
+        self.turns
     }
 
     /// Whether to ping all peers now.

@@ -1,0 +1,32 @@
+//! Measures the way to every peer, so that what goes to all leaves for the farthest first.
+//!
+//! Sending to 1,200 peers takes tens of milliseconds. A near peer has that time to spare, and a far one has not.
+
+use std::cmp::Reverse;
+
+use crate::{Message, Validator};
+
+/// The order is renewed each time that this many peers have had their turn.
+const TURNS_PER_ORDERING: usize = 64;
+
+impl Validator {
+    /// Pings one peer, in turn. To be called on every tick.
+    pub(crate) fn measure_peers(&mut self) {
+        let turn = self.presence.next_turn();
+        let peer = ((turn + usize::from(self.me)) % self.committee().size()) as _;
+        if peer != self.me && self.presence.start_ping(self.now, peer) {
+            self.effects.send(peer, Message::Ping(self.now.as_micros() as u64));
+        }
+        if turn.is_multiple_of(TURNS_PER_ORDERING) {
+            self.order_peers();
+        }
+    }
+
+    /// The farthest first, and among those about as far, by falling stake: so a quorum is reached soonest.
+    pub(crate) fn order_peers(&mut self) {
+        let distance = |peer| self.presence.one_way(peer).as_micros() / self.timing.tick.as_micros();
+        let mut peers = self.peers.to_vec();
+        peers.sort_by_cached_key(|&peer| Reverse((distance(peer), self.committee().stake(peer))));
+        self.peers = peers.into();
+    }
+}
