@@ -52,6 +52,7 @@ impl Slots {
 /// One unbroken stream of a validator's events.
 struct Watch {
     validator: ValidatorId,
+    start_us: Micros,
     end_us: Micros,
     /// When each slot first had a certificate that lets the chain move on.
     certified: BTreeMap<Slot, Micros>,
@@ -114,6 +115,11 @@ fn watches(history: &History) -> Vec<Watch> {
             Happening::Unwatch { validator } => {
                 ended.extend(open.remove(&validator).map(|watch| Watch { end_us: at_us, ..watch }));
             }
+            // After a power cut the stream hangs open, and may do so until the validator is voting again.
+            Happening::Fault(Fault::Kill { ref validators }) => {
+                let killed = validators.iter().filter_map(|validator| open.remove(validator));
+                ended.extend(killed.map(|watch| Watch { end_us: at_us, ..watch }));
+            }
             Happening::Event { validator, ref event } => {
                 if let (Some(watch), Ok(event)) = (open.get_mut(&validator), Event::deserialize(event)) {
                     watch.see(at_us, event);
@@ -130,8 +136,15 @@ fn watches(history: &History) -> Vec<Watch> {
 }
 
 impl Watch {
-    fn new(validator: ValidatorId, end_us: Micros) -> Self {
-        Self { validator, end_us, certified: BTreeMap::new(), one_round: BTreeSet::new(), finals: Vec::new() }
+    fn new(validator: ValidatorId, start_us: Micros) -> Self {
+        Self {
+            validator,
+            start_us,
+            end_us: start_us,
+            certified: BTreeMap::new(),
+            one_round: BTreeSet::new(),
+            finals: Vec::new(),
+        }
     }
 
     fn see(&mut self, at_us: Micros, event: Event) {
@@ -199,10 +212,12 @@ fn after_heals(history: &History, watches: &[Watch]) -> Option<Micros> {
     let waits = heals.flat_map(|heal_us| {
         let before = watches.iter().flat_map(|watch| &watch.finals).filter(|(at_us, _)| *at_us < heal_us);
         let height = before.map(|(_, header)| header.height).max().unwrap_or(0);
-        watches.iter().filter(move |watch| watch.end_us > heal_us).map(move |watch| {
-            let next = watch.finals.iter().find(|(_, header)| header.height > height);
-            next.map_or(watch.end_us, |(at_us, _)| *at_us) - heal_us
-        })
+        watches.iter().filter(move |watch| (watch.start_us..watch.end_us).contains(&heal_us)).map(
+            move |watch| {
+                let next = watch.finals.iter().find(|(_, header)| header.height > height);
+                next.map_or(watch.end_us, |(at_us, _)| *at_us) - heal_us
+            },
+        )
     });
     waits.max()
 }
