@@ -27,7 +27,9 @@ impl Validator {
     /// Slots are live from a little before the chain's head up to the last leader that could be building.
     pub(crate) fn move_live_slots(&mut self) {
         let (window, tip) = (self.votor.ready_window(), self.ledger.tip().slot);
-        let first = window.first().saturating_sub(2 * SLOTS_PER_WINDOW).max(tip.saturating_sub(1)).max(1);
+        // One certificate can carry the head past all the windows that were skipped ahead, and come before its block does.
+        let behind = (SKIP_AHEAD_WINDOWS + 2) * SLOTS_PER_WINDOW;
+        let first = window.first().saturating_sub(behind).max(tip.saturating_sub(1)).max(1);
         let last = if self.is_behind() { 0 } else { window.plus(SKIP_AHEAD_WINDOWS + 1).last() };
         self.assembler.set_live(first..=last);
         self.incoming.retain(|&slot, _| slot >= first && slot > tip);
