@@ -97,8 +97,10 @@ impl Builder {
     /// Executes transfers from the queue until the slice is full. Those that fail are dropped: whoever forwarded them
     /// keeps them until they are final or expired.
     pub(crate) fn fill(&mut self, now: Time, queue: &mut Queue, ledger: &Ledger) {
-        let roomy = self.making.body().transfers().len() + queue.len()
-            < self.most_transfers * MAX_TRIPLED_EIGHTHS / 8;
+        // Judged by the pace so far, for a block that will be full is not yet so when its closing slices begin.
+        let to_come = self.close_at.saturating_sub(now).div_duration_f32(self.timing.slot);
+        let limit = (self.most_transfers * MAX_TRIPLED_EIGHTHS / 8) as f32 * (1.0 - to_come);
+        let roomy = self.making.body().transfers().len() + queue.len() < limit as usize;
         self.hurried = self.hurry_close && roomy && now + CLOSING >= self.close_at;
         while !self.is_slice_full() && !self.is_block_full() {
             let Some((id, transfer)) = queue.pop() else { return };
