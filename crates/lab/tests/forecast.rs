@@ -20,7 +20,12 @@ fn play(scenario: Scenario, link_mbit: u32, threads: usize) -> anyhow::Result<Fo
 
 #[test]
 fn a_fifth_leaves_and_returns_alike_on_any_number_of_threads() {
-    let scenario = Scenario { rate: 200.0, ..scenario("forecast-leave-and-return.toml") };
+    let scenario = Scenario {
+        load: Vec::new(),
+        rate: 200.0,
+        seconds: 16.0,
+        ..scenario("forecast-leave-and-return.toml")
+    };
     let forecast = play(scenario.clone(), 1000, 1).unwrap();
     assert!(forecast.passed(), "{forecast}");
     assert_eq!(forecast, play(scenario, 1000, 3).unwrap());

@@ -84,6 +84,8 @@ pub(super) struct Diary {
     pub(super) seconds: Vec<Second>,
     pub(super) slots: BTreeMap<Slot, Milestones>,
     began_voting: Vec<Nanos>,
+    /// Its last start after a kill, and when it next ceased to be behind.
+    pub(super) restarted: Option<(Nanos, Option<Nanos>)>,
     pub(super) kills: Vec<Nanos>,
     pub(super) counters: BTreeMap<Counter, u64>,
     /// Bytes of repair, by the second in which they were granted and by peer.
@@ -130,7 +132,10 @@ impl Diary {
 
     pub(super) fn on_note(&mut self, now: Nanos, note: Note) {
         match note {
-            Note::Phase(Phase::Voting) => self.began_voting.push(now),
+            Note::Phase(phase) if phase != Phase::CatchingUp => {
+                self.began_voting.extend((phase == Phase::Voting).then_some(now));
+                self.restarted.iter_mut().for_each(|(_, done)| *done = done.or(Some(now)));
+            }
             Note::Closed(block) => self.slot(block.slot).closed = Some(now),
             Note::Certified(certificate) if !matches!(certificate.claim, Claim::Final(_)) => {
                 let milestones = self.slot(certificate.claim.slot());

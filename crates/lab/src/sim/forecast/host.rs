@@ -101,6 +101,7 @@ impl<'a> Host<'a> {
             ),
             None => Box::new(validator),
         };
+        self.diary.restarted = self.diary.kills.last().map(|_| (now, None));
         self.process = Some(Process {
             machine,
             started_at: now,

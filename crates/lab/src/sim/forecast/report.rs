@@ -45,6 +45,7 @@ impl Forecast {
         let unanswered = diaries.iter().map(|diary| diary.offered.abs_diff(diary.waits.len())).sum();
 
         let mut lines = [seconds(diaries), relays(stage, diaries), counts(diaries)].concat();
+        lines.extend(restarts(diaries));
         lines.push(format!("The load began at {} ms. Times are p50 / p99 / most, in ms.", run.start / MS));
         let mut from = run.start;
         for step in stage.plan.scenario.steps() {
@@ -138,6 +139,14 @@ fn relays(stage: &Stage, diaries: &[Diary]) -> Vec<String> {
         ))
     };
     RELAY_RANKS.into_iter().filter_map(line).collect()
+}
+
+fn restarts(diaries: &[Diary]) -> Option<String> {
+    let restarts: Vec<_> = diaries.iter().filter_map(|diary| diary.restarted).collect();
+    let times = || restarts.iter().filter_map(|&(at, caught_up)| Some(caught_up? - at));
+    let (count, spread) = (restarts.len(), Spread::of(times()));
+    (count > 0)
+        .then(|| format!("Of {count} that started again, {} caught up, in {spread} ms.", times().count()))
 }
 
 fn counts(diaries: &[Diary]) -> Vec<String> {
