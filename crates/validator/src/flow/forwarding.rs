@@ -115,10 +115,8 @@ impl Validator {
                 self.effects.send(leader, Message::Ping(self.now.as_micros() as u64));
             }
         }
-        if ![window, next, self.next_live_window(next)].into_iter().any(|it| self.route(it).leader == self.me)
-        {
-            self.intake.queue.clear();
-        }
+        let near = [window, next, self.next_live_window(next)];
+        self.intake.expect(near.into_iter().find(|&window| self.route(window).leader == self.me));
 
         let (route, _) = self.routes();
         self.courier.aim(route.leader, self.outbox.usual_per_block());

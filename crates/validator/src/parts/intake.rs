@@ -1,9 +1,10 @@
 //! Transfers that were forwarded to a leader, on their way through the signature check to its queue.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
-use tidewater_chain::{MAX_BLOCK_TRANSFERS, Transfer, ValidatorId};
+use foldhash::fast::FixedState;
+use tidewater_chain::{Hash, MAX_BLOCK_TRANSFERS, Transfer, ValidatorId, Window};
 use tidewater_ledger::Queue;
 
 use crate::Time;
@@ -14,7 +15,10 @@ const QUEUE_CAPACITY: usize = 4 * MAX_BLOCK_TRANSFERS;
 const CONGESTED: usize = MAX_BLOCK_TRANSFERS * 5 / 4;
 
 /// Once half of this many are unchecked, no peer gets more than a sixteenth of the room.
-const MAX_UNCHECKED: usize = 2 * MAX_BLOCK_TRANSFERS;
+const MAX_UNCHECKED: usize = 6 * MAX_BLOCK_TRANSFERS;
+
+/// The most transfers remembered in order to spot repeats.
+const MAX_REMEMBERED: usize = 10 * MAX_BLOCK_TRANSFERS;
 
 /// Signatures are checked eight at a time, and a job costs two wake-ups, so a few wait a moment for more.
 const JOB_TRANSFERS: std::ops::RangeInclusive<usize> = 64..=256;
@@ -25,6 +29,10 @@ pub(crate) struct Intake {
     pub(crate) queue: Queue,
     unchecked: VecDeque<(ValidatorId, Transfer)>,
     unchecked_from: Vec<usize>,
+    /// What we were sent for `window`, so that a repeat costs no second check. These are leaves and not ids, or a
+    /// forgery could shut out the real transfer.
+    taken: HashSet<Hash, FixedState>,
+    window: Window,
     waiting_since: Time,
     jobs: usize,
 }
@@ -35,13 +43,15 @@ impl Intake {
             queue: Queue::new(QUEUE_CAPACITY, seed),
             unchecked: VecDeque::new(),
             unchecked_from: vec![0; validators],
+            taken: HashSet::with_hasher(FixedState::with_seed(seed)),
+            window: Window::default(),
             waiting_since: Time::ZERO,
             jobs: 0,
         }
     }
 
     /// Says whether there was room.
-    pub(crate) fn take(&mut self, now: Time, from: ValidatorId, transfers: Vec<Transfer>) -> bool {
+    pub(crate) fn take(&mut self, now: Time, from: ValidatorId, mut transfers: Vec<Transfer>) -> bool {
         let (total, theirs) = (self.unchecked.len(), &mut self.unchecked_from[usize::from(from)]);
         if total >= MAX_UNCHECKED || (total >= MAX_UNCHECKED / 2 && *theirs >= MAX_UNCHECKED / 16) {
             return false;
@@ -49,9 +59,26 @@ impl Intake {
         if total == 0 {
             self.waiting_since = now;
         }
+        if self.taken.len() >= MAX_REMEMBERED {
+            self.taken.clear();
+        }
+        transfers.retain(|transfer| self.taken.insert(transfer.leaf()));
         *theirs += transfers.len();
         self.unchecked.extend(transfers.into_iter().map(|transfer| (from, transfer)));
         true
+    }
+
+    /// Says which window of ours is the next or the current one, if any is near. A transfer that was dropped in one may
+    /// succeed in another, and what is left over when none is near is being sent to other leaders.
+    pub(crate) fn expect(&mut self, window: Option<Window>) {
+        if window != Some(self.window) {
+            self.taken.clear();
+            self.taken.shrink_to(MAX_BLOCK_TRANSFERS);
+        }
+        match window {
+            Some(window) => self.window = window,
+            None => self.queue.clear(),
+        }
     }
 
     pub(crate) fn is_congested(&self) -> bool {
