@@ -1,5 +1,6 @@
 //! Takes clients' transfers to whoever will be building when they arrive, and again when they go missing.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -144,9 +145,11 @@ impl Validator {
                 || self.is_given_up(window)
                 || self.blocks.in_slot(window.last()).next().is_some()
         };
-        let missed = |window, sent_at| {
-            let overdue = self.now >= sent_at + self.timing.slot + self.timing.patience;
-            window != target && (overdue || *over.entry(window).or_insert_with(|| is_over(window)))
+        // What an earlier leader still has is left with it to the end, for the oldest are just what it is including.
+        let missed = |window: Window, sent_at| match window.cmp(&target) {
+            Ordering::Less => *over.entry(window).or_insert_with(|| is_over(window)),
+            Ordering::Equal => false,
+            Ordering::Greater => self.now >= sent_at + self.timing.patience,
         };
         self.outbox.missing(may_stand, missed)
     }

@@ -114,7 +114,7 @@ impl Validator {
         };
         self.leadership.begun = window;
         // After a skipped window the cadence is already lost, and those who are waiting want a block soon.
-        let cadence = self.closed_at(making.parent.slot).map_or(Time::ZERO, |at| at + self.timing.slot);
+        let cadence = self.next_close_after(making.parent.slot).unwrap_or(Time::ZERO);
         Some(self.begin_block(window.first(), making, cadence.max(self.now + self.timing.slot / 16)))
     }
 
@@ -165,6 +165,15 @@ impl Validator {
         let making =
             begin_on(block, &self.ledger, &self.blocks).filter(|_| slot < Window::of(slot).last())?;
         Some(self.begin_block(slot + 1, making, due + self.timing.slot))
+    }
+
+    /// When the block after that of `slot` is due to close. News of a close can be late but never early, so the best
+    /// witness of the cadence is whichever block of the window puts it soonest.
+    fn next_close_after(&self, slot: Slot) -> Option<Time> {
+        let implied =
+            |earlier| Some(self.closed_at(earlier)? + self.timing.slot * (slot - earlier + 1) as u32);
+        let soonest = (Window::of(slot).first()..=slot).filter_map(implied).min()?;
+        Some(soonest.max(implied(slot)? - self.timing.slot / 8))
     }
 
     /// When the block of `slot` closed, by our own clock: when its last slice was first heard of, less the way here.

@@ -18,7 +18,7 @@ const MIN_SLICE_PIECES: u8 = 32;
 /// The most slices sent while the parent is not ready.
 const MAX_OPTIMISTIC_SLICES: u8 = 48;
 
-/// A backlog goes out at this many times the rate of full blocks, and not in one burst that would overflow sockets.
+/// A backlog goes out at no more than this many times the rate of full blocks, and not in one burst that would overflow sockets.
 const DRAIN_SPEEDUP: u32 = 3;
 
 /// A block's closing slices are sent with three pieces for each one needed, so that the nearest third of the relays
@@ -119,8 +119,7 @@ impl Builder {
     pub(crate) fn deadline(&self, ready: bool) -> Option<Time> {
         let Some(cut_at) = self.cut_at else { return Some(Time::ZERO) };
         let limit = if ready { MAX_SLICES - 1 } else { MAX_OPTIMISTIC_SLICES };
-        let pace = self.timing.slot * self.capacity() as u32 / (self.most_transfers as u32 * DRAIN_SPEEDUP);
-        let wait = if self.is_slice_full() { pace } else { self.timing.slice_interval };
+        let wait = if self.is_slice_full() { self.pace(cut_at) } else { self.timing.slice_interval };
         let slice = (self.next < limit).then_some(cut_at + wait);
         let close = ready.then_some(self.close_at + self.grace());
         slice.into_iter().chain(close).min()
@@ -140,6 +139,16 @@ impl Builder {
         };
         (self.next, self.cut_at) = (self.next + 1, Some(now));
         Some(cut)
+    }
+
+    /// The time between full slices. A backlog is spread over what is left of the slot, which delays nobody, because
+    /// every validator checks it at the same time as it is sent.
+    fn pace(&self, cut_at: Time) -> Duration {
+        let fastest =
+            self.timing.slot * self.capacity() as u32 / (self.most_transfers as u32 * DRAIN_SPEEDUP);
+        let room = self.most_transfers.saturating_sub(self.making.body().transfers().len());
+        let time = self.close_at.saturating_sub(cut_at + CLOSING);
+        fastest.max(time / room.div_ceil(self.capacity()).max(1) as u32)
     }
 
     /// A block that began late stays open a little for its backlog, rather than leave it to wait a whole slot.

@@ -105,9 +105,14 @@ impl Courier {
     pub(crate) fn track(&mut self, leader: ValidatorId, ids: Vec<TransferId>, expected_at: Time) -> u32 {
         self.in_flight += if self.leader == Some(leader) { ids.len() } else { 0 };
         self.next_number = self.next_number.wrapping_add(1);
-        let lost_at = expected_at + self.timing.tick * 2 + self.slack;
+        let lost_at = expected_at + self.timing.tick * 2 + self.slack.max(self.drain_time());
         self.unanswered.insert(self.next_number, (leader, Datagram { ids, expected_at, lost_at }));
         self.next_number
+    }
+
+    /// How long the leader may take to get through what is in flight, if everyone has sent it as much as we have.
+    fn drain_time(&self) -> Duration {
+        self.timing.slot / 4 * self.in_flight.min(self.base_credit * 2) as u32 / self.base_credit as u32
     }
 
     /// Says whether this answers a datagram of ours.

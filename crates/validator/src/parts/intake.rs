@@ -22,6 +22,7 @@ const MAX_REMEMBERED: usize = 10 * MAX_BLOCK_TRANSFERS;
 
 /// Signatures are checked eight at a time, and a job costs two wake-ups, so a few wait a moment for more.
 const JOB_TRANSFERS: std::ops::RangeInclusive<usize> = 64..=256;
+const BACKLOG_JOB_TRANSFERS: usize = 1024;
 const JOB_WAIT: Duration = Duration::from_millis(1);
 const MAX_JOBS: usize = 3;
 
@@ -94,7 +95,11 @@ impl Intake {
     pub(crate) fn poll_job(&mut self, now: Time) -> Option<Vec<(ValidatorId, Transfer)>> {
         self.deadline().filter(|&due| now >= due)?;
         self.jobs += 1;
-        let job: Vec<_> = self.unchecked.drain(..self.unchecked.len().min(*JOB_TRANSFERS.end())).collect();
+        // Small jobs keep a slice from waiting behind them; a backlog needs large ones, which spend less time in queues.
+        let size = (self.unchecked.len() / 8)
+            .clamp(*JOB_TRANSFERS.end(), BACKLOG_JOB_TRANSFERS)
+            .min(self.unchecked.len());
+        let job: Vec<_> = self.unchecked.drain(..size).collect();
         job.iter().for_each(|&(from, _)| self.unchecked_from[usize::from(from)] -= 1);
         Some(job)
     }
