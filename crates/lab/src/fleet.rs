@@ -164,7 +164,7 @@ pub struct MarkArgs {
     /// When it happened, in Unix seconds [default: now]
     #[arg(long, value_name = "TIME")]
     at: Option<f64>,
-    /// The fault as a scenario spells it, such as '{ action = "kill", validators = { hosts = ["node7"] } }'
+    /// The fault as a scenario spells it, such as '{ action = "kill", validators = { hosts = ["fra-1"] } }'
     fault: String,
 }
 
