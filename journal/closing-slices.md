@@ -1,0 +1,29 @@
+# More pieces for a block's closing slices
+
+**The problem.** With everything else near the floor, distribution was the largest part of the wait that the wires did not
+fix: 100 to 113 ms. A validator needs half of a slice's pieces, so it waits for the *median* relay. With 40% of the stake in
+Frankfurt, even a Frankfurt block for a Frankfurt validator goes by way of Washington.
+
+**The floor model** (`tools/floor.py`, with `NEEDED` changed) says what other rates would give:
+
+| pieces needed | p50 | p99 | upload |
+|---|---|---|---|
+| a half | 450 ms | 730 ms | 2.85 times the block |
+| a third | 425 | 712 | 4.3 |
+| a quarter | 418 | 704 | 5.7 |
+
+A third for every slice breaks the bound of three times a block's bytes. But only the slices of the last 70 ms are waited
+for; earlier ones have that head start. So slices of up to 85 pieces are *coded* at a third, and the leader *sends* the
+last third only as the block closes. A block that is nearly full goes without, which keeps the bound.
+
+**Measured** alternately on a quiet machine (32 AMD cores without AVX-512, 16 validators, 20,000/s, 1 million accounts,
+20 s, five continents). 141cc44 is without, and 45f3eb3 with; `tuning.hurry_close = false` also turns it off.
+
+| seed | p50 without | with | p99 without | with | distribution without | with |
+|---|---|---|---|---|---|---|
+| 1 | 527 ms | 501 | 790 | 766 | 113 | 92 |
+| 2 | 513 | 499 | 777 | 779 | 107 | 91 |
+| 3 | 502 | 474 | 766 | 743 | 99 | 81 |
+
+It costs 10% more relay bytes at this load. Checking also fell, from 21 to 16 ms, because the closing slices are narrower.
+We kept it. Seed 2's p99 did not improve; we did not find out why.
