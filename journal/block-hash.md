@@ -13,7 +13,7 @@ they must never be proven to a merchant.
 | both roots in the header | one path | code it again to check the hash | the abandoned slices must be kept |
 | **a header with the root of the transfers** | one path of 15 hashes | read it | the abandoned slices are not in the block at all |
 
-**What it costs.** Each transfer is hashed into a leaf as well as an id: about 12 ms a full block, on the workers. And there
+**What it costs.** Each transfer is hashed into a leaf as well as an id. With parsing, the two take about 12 ms a full block. And there
 are two kinds of repair. A live slice is repaired by pieces, which the leader's signature vouches for. A block that votes
 have named is fetched by transfers, which its hash vouches for. The second turned out to be catching up as well, so
 there is no third.

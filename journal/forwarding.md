@@ -1,7 +1,7 @@
 # Getting a transfer to the leader
 
 **The problem.** A transfer that reaches a leader just after its last block has closed waits a round trip to be noticed,
-and then most of a slot. One window in 1.6 s and a way of up to 160 ms make that about 4% of transfers, which is all of p99.
+and then most of a slot. One window in 1.6 s and a way of up to 160 ms would make that roughly 4% of transfers, which is all of p99.
 
 **What we do.** The validator predicts when the window ends and sends to whoever will be building on arrival. Within 40 ms
 of the end it sends to both. With no faults, 5 of 960,000 transfers had to be sent to a further leader (16 validators,

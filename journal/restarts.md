@@ -5,7 +5,7 @@
 
 | option | why not |
 |---|---|
-| trust the log | An old disk makes an honest validator a liar. The planted bug `no-fence` shows it within a few hundred seeds. |
+| trust the log | An old disk makes an honest validator a liar. The simulator shows it with the planted bug `no-fence`. |
 | ask peers for one's votes, and adopt them | A vote that reached only liars, or is still in flight, is in no answer. |
 | wait for a block that holds a fresh nonce | Sound, and needs no bound. But nobody can restart when the chain is stalled, and it adds a kind of transaction. Not built. |
 | **a fence from the peers' certificates, and the log only in a stall** | Every restart costs about 13 s of not voting. |
