@@ -11,6 +11,9 @@ use crate::parts::builder::{Builder, Cut};
 use crate::parts::incoming::Making;
 use crate::{Counter, Job, Message, Note, Phase, Recipients, Time, Validator};
 
+/// While nothing is becoming final, our blocks are this many times smaller.
+const STALLED_BLOCK_DIVISOR: usize = 8;
+
 #[derive(Debug)]
 pub(crate) struct Leadership {
     /// When there may next be something to do.
@@ -135,7 +138,12 @@ impl Validator {
         let informed = self.committee().reaches(self.presence.heard_stake(), 60);
         let present = |relay| !informed || relay == self.me || self.presence.is_heard(self.now, relay);
         self.leadership.seating = Some(self.relays.seat(present, &mut self.rng));
-        Builder::new(slot, making, close_at, self.timing, &self.tuning)
+        // A stall leaves a backlog. If slow checking caused the stall, a full block would be late too, and so on for ever.
+        let mut tuning = self.tuning;
+        if self.now >= self.pacemaker.finalized_at() + self.timing.standstill * 2 {
+            tuning.block_transfers /= STALLED_BLOCK_DIVISOR;
+        }
+        Builder::new(slot, making, close_at, self.timing, &tuning)
     }
 
     /// Algorithm 3, lines 7 to 9. Says whether the block's parent is ready.
@@ -148,6 +156,8 @@ impl Validator {
             return false;
         };
         self.effects.count(Counter::ParentSwitches, 1);
+        builder.close_at =
+            builder.close_at.max(self.next_close_after(making.parent.slot).unwrap_or(Time::ZERO));
         builder.switch(making, &mut self.intake.queue);
         true
     }

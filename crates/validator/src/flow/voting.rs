@@ -5,6 +5,7 @@ use tidewater_chain::{Certificate, Evidence, Record, SignedVote, Slot, Validator
 use tidewater_votor::{Output, SKIP_AHEAD_WINDOWS};
 
 use crate::message::VOTES_PER_MESSAGE;
+use crate::parts::incoming::Incoming;
 use crate::{Counter, Job, Message, Note, Phase, Recipients, Validator};
 
 /// Definition 13 sends each new certificate to all, but nearly all have made their own by then. We pass it to a few,
@@ -93,10 +94,11 @@ impl Validator {
             window.slots().find(|&slot| slot >= open_from && self.votor.first_vote(slot).is_none())
         {
             self.pacemaker.wait_for(self.now, slot);
-            let hopeless = self.incoming.get(&slot).is_some_and(|incoming| incoming.is_hopeless(slot));
-            if hopeless
+            let incoming = self.incoming.get(&slot);
+            let checking = incoming.is_some_and(Incoming::is_being_checked);
+            if incoming.is_some_and(|incoming| incoming.is_hopeless(slot))
                 || self.is_led_by_absentee(window)
-                || self.pacemaker.has_expired(self.now, self.assembler.latest_slice(slot))
+                || self.pacemaker.has_expired(self.now, self.assembler.latest_slice(slot), checking)
             {
                 self.effects.count(Counter::Timeouts, 1);
                 self.pacemaker.on_timeout(self.now);

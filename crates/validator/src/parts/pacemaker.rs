@@ -61,12 +61,14 @@ impl Pacemaker {
     }
 
     /// Whether that slot has timed out. `latest_slice` is when its highest slice began, and whether that is the last.
-    pub(crate) fn has_expired(&self, now: Time, latest_slice: Option<(Time, bool)>) -> bool {
-        let Timing { slot: block_time, late, quiet, .. } = self.timing;
+    /// A closed block that we are still `checking` is late through our fault, and gets a little longer.
+    pub(crate) fn has_expired(&self, now: Time, latest_slice: Option<(Time, bool)>, checking: bool) -> bool {
+        let Timing { slot: block_time, late, quiet, patience, .. } = self.timing;
         let allow = |wait: Duration| wait.mul_f64(self.stretch) + self.spread;
         let blocks = (self.slot - Window::of(self.slot).first() + 1) as u32;
         let due = (self.window_since + block_time * blocks).min(self.slot_since + block_time);
         let gone_quiet = match latest_slice {
+            Some((_, true)) if checking => return now >= due + allow(late + patience),
             Some((_, true)) => false,
             Some((at, false)) => now >= at.max(self.slot_since) + allow(quiet),
             None => now >= self.slot_since + allow(quiet),
