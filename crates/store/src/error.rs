@@ -39,6 +39,20 @@ pub enum Error {
         /// The chain that was asked for.
         expected: Hash,
     },
+    /// The folder is laid out in another version of the format.
+    #[error(
+        "the data folder {} is in format {found}, but this program reads format {expected}; run the release that \
+         wrote it, or move the folder away and run the validator without init, and it will fetch the chain again",
+        dir.display()
+    )]
+    OtherVersion {
+        /// The folder.
+        dir: PathBuf,
+        /// The version that wrote it.
+        found: u64,
+        /// The version that this program reads.
+        expected: u64,
+    },
     /// [`crate::init`] found a log.
     #[error("the data folder {} already has a log, and needs no init; just run the validator", .0.display())]
     Exists(PathBuf),

@@ -17,26 +17,42 @@ pub(crate) const LOG: &str = "log";
 pub(crate) const IDS: &str = "ids";
 pub(crate) const CHECKPOINTS: &str = "checkpoints";
 
-/// Seeds the label's checksum, so a change of format shows as a label that cannot be read.
-pub(crate) const FORMAT_VERSION: u64 = 1;
+/// Goes up with every change to how the folder is laid out.
+const FORMAT_VERSION: u64 = 1;
+
+/// Seeds the label's checksum in every version.
+pub(crate) const LABEL_SEED: u64 = 1;
 
 /// Nothing can be read without the label, so it is there twice, each copy in a disk block of its own.
 const LABEL_COPY_BYTES: usize = 4096;
 
+/// The same in every version of the format, so that another version is never taken for damage.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Label {
     pub(crate) chain_id: Hash,
     /// Seeds every other checksum, and the keys of the id index.
     pub(crate) salt: u64,
+    version: u64,
 }
 
 impl Label {
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        bytes.chunks(LABEL_COPY_BYTES).find_map(|copy| unseal(FORMAT_VERSION, copy))
+        bytes.chunks(LABEL_COPY_BYTES).find_map(|copy| unseal(LABEL_SEED, copy))
     }
 
     fn encode(&self) -> Vec<u8> {
-        seal(FORMAT_VERSION, self, LABEL_COPY_BYTES).repeat(2)
+        seal(LABEL_SEED, self, LABEL_COPY_BYTES).repeat(2)
+    }
+
+    fn check(&self, dir: &Path, expected: Hash) -> Result<()> {
+        let dir = dir.to_owned();
+        if self.version != FORMAT_VERSION {
+            return Err(Error::OtherVersion { dir, found: self.version, expected: FORMAT_VERSION });
+        }
+        if self.chain_id != expected {
+            return Err(Error::OtherChain { dir, found: self.chain_id, expected });
+        }
+        Ok(())
     }
 }
 
@@ -62,11 +78,15 @@ impl Folder {
             Err(TryLockError::WouldBlock) => return Err(Error::InUse(dir.to_owned())),
             other => other.map_err(Into::into).context("lock", dir)?,
         }
+        let path = dir.join(LABEL);
+        let stored = if_present(fs::read(&path)).context("read", &path)?.unwrap_or_default();
+        // Before anything changes, for a folder that is refused must stay as it is.
+        Label::decode(&stored).map_or(Ok(()), |label| label.check(dir, chain_id))?;
         for part in [LOG, IDS, CHECKPOINTS].map(|name| dir.join(name)) {
             fs::create_dir_all(&part).context("create", &part)?;
             remove_drafts(&part)?;
         }
-        let folder = Self { dir: dir.to_owned(), label: ensure_label(dir, chain_id)?, lock };
+        let folder = Self { dir: dir.to_owned(), label: ensure_label(dir, &stored, chain_id)?, lock };
         if is_new {
             sync_path(&dir.join(".."))?;
         }
@@ -85,31 +105,27 @@ pub(crate) fn has_log(dir: &Path) -> Result<bool> {
     Ok(!list(&dir.join(LOG), |_| Some(()))?.is_empty())
 }
 
-fn ensure_label(dir: &Path, expected: Hash) -> Result<Label> {
-    let path = dir.join(LABEL);
-    let stored = if_present(fs::read(&path)).context("read", &path)?.unwrap_or_default();
-    let label = match Label::decode(&stored) {
-        Some(label) if label.chain_id == expected => label,
-        Some(label) => {
-            return Err(Error::OtherChain { dir: dir.to_owned(), found: label.chain_id, expected });
-        }
+/// Mends the `stored` label, or makes a new one if it cannot be read.
+fn ensure_label(dir: &Path, stored: &[u8], chain_id: Hash) -> Result<Label> {
+    let label = match Label::decode(stored) {
+        Some(label) => label,
         None => {
             if has_log(dir)? {
                 set_aside(dir)?;
             }
-            Label { chain_id: expected, salt: RandomState::new().hash_one(expected) }
+            Label { chain_id, salt: RandomState::new().hash_one(chain_id), version: FORMAT_VERSION }
         }
     };
     if stored != label.encode() {
         let mut file = PacedFile::create(dir, LABEL, Closing::default())?;
         file.append(&label.encode())?;
-        file.finish(&path)?;
+        file.finish(&dir.join(LABEL))?;
     }
     Ok(label)
 }
 
 /// Without its label nothing in the folder can be read, so the validator starts as from an empty disk. The files are
-/// kept, in case they are another chain's or another version's.
+/// kept, in case they are another chain's.
 fn set_aside(dir: &Path) -> Result<()> {
     let free = (1..).map(|number| dir.join(format!("unreadable-{number}"))).find(|path| !path.exists());
     let aside = free.expect("only so many folders exist");

@@ -2,7 +2,7 @@
 
 use crate::checkpoint::Checkpoint;
 use crate::entry::{Entry, decode_transfers};
-use crate::folder::{FORMAT_VERSION, Label};
+use crate::folder::{LABEL_SEED, Label};
 use crate::frame::Head;
 use crate::heights::Row;
 use crate::ids::{Name, Page};
@@ -13,7 +13,7 @@ use crate::segments::Position;
 ///
 /// A fuzzer would never guess a checksum, so each decoder also gets the bytes with the right one added.
 pub fn decode(bytes: &[u8]) -> usize {
-    const SEED: u64 = FORMAT_VERSION;
+    const SEED: u64 = LABEL_SEED;
     let accepted = |bytes: &[u8]| {
         [
             Label::decode(bytes).is_some(),

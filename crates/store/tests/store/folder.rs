@@ -6,7 +6,7 @@ use tidewater_chain::Record;
 use tidewater_chain::testing::TestChain;
 use tidewater_store::{Error, chain_id, init, open};
 
-use crate::world::{World, flip};
+use crate::world::{World, append, flip};
 
 #[test]
 fn only_init_makes_a_trusted_log() {
@@ -34,13 +34,41 @@ fn a_folder_has_one_user_and_one_chain() {
 
 #[test]
 fn a_folder_whose_label_is_lost_is_set_aside_and_vouches_for_nothing() {
+    let world = World::new(2, 1);
+    world.checkpoint_at(1);
+    append(&mut world.open(), &[Record::Vote(world.vote(2))]);
+    let before = world.open().recovered;
+    assert!(before.fence.is_some() && before.votes.contains(&world.vote(2)));
+    fs::write(world.path("label"), []).unwrap();
+    for _start in 0..2 {
+        let store = world.open();
+        assert_eq!(store.recovered.fence, None);
+        assert!(store.recovered.votes.is_empty());
+        world.check(&store, 0);
+    }
+    assert!(world.path("unreadable-1/log").read_dir().unwrap().next().is_some());
+    assert!(!world.path("unreadable-2").exists());
+}
+
+/// Spells out the label's layout, which no version may change.
+#[test]
+fn a_folder_of_another_version_is_refused_and_left_as_it_is() {
     let world = World::new(1, 1);
     world.checkpoint_at(1);
-    fs::write(world.path("label"), []).unwrap();
-    let store = world.open();
-    assert_eq!(store.recovered.fence, None);
-    world.check(&store, 0);
-    assert!(world.path("unreadable-1/log").read_dir().unwrap().next().is_some());
+    let ours = fs::read(world.path("label")).unwrap();
+    let mut copy = ours[..4088].to_vec();
+    copy[40..48].copy_from_slice(&99_u64.to_le_bytes());
+    copy.extend(xxhash_rust::xxh3::xxh3_64_with_seed(&copy, 1).to_le_bytes());
+    for label in [copy.repeat(2), [vec![0; 4096], copy].concat()] {
+        fs::write(world.path("label"), &label).unwrap();
+        let error = world.try_open().unwrap_err();
+        assert!(matches!(error, Error::OtherVersion { found: 99, .. }), "{error}");
+        assert!(error.to_string().contains("run the release that wrote it"), "{error}");
+        assert!(matches!(init(world.path(""), &world.test.chain), Err(Error::OtherVersion { .. })));
+        assert_eq!(fs::read(world.path("label")).unwrap(), label);
+    }
+    fs::write(world.path("label"), ours).unwrap();
+    world.check(&world.open(), 1);
 }
 
 #[test]
