@@ -56,3 +56,5 @@ well-signed transfer. But they also showed where the schema was loose when this 
 - The stream's body is called required, yet an empty one gets an empty 200.
 
 And by hand: the pattern of `amount` allows `007` and 2^64, which the server refuses.
+
+Since then the numbers are `uint64`, the body is optional, and the pattern refuses `007`. It still allows 2^64.

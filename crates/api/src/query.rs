@@ -11,7 +11,7 @@ pub struct Account {
     pub address: Address,
     /// What it holds. An account that has never been used holds 0.
     #[serde(with = "tidewater_chain::decimal")]
-    #[schema(value_type = String, pattern = "^[0-9]{1,20}$")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]{0,19})$")]
     pub balance: u64,
     /// The height of the final block after which that was so.
     pub height: u64,

@@ -120,7 +120,7 @@ pub struct Accounts {
     pub count: u64,
     /// Their sum, which no transfer changes. As it fits a `u64`, no balance can overflow.
     #[serde(with = "crate::decimal")]
-    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^[0-9]{1,20}$"))]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^(0|[1-9][0-9]{0,19})$"))]
     pub supply: u64,
     /// The SHA-256 of the accounts file.
     pub hash: Hash,

@@ -32,7 +32,7 @@ pub struct Payment {
     pub receiver: Address,
     /// How much, in the smallest unit.
     #[serde(with = "crate::decimal")]
-    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^[0-9]{1,20}$"))]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^(0|[1-9][0-9]{0,19})$"))]
     pub amount: u64,
     /// The sender's own label.
     pub reference: Reference,

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod dashboard;
+mod description;
 mod failure;
 mod info;
 mod lines;
@@ -80,7 +81,7 @@ fn router(node: Arc<Handle>, desk: Desk) -> Router {
         .merge(of_the_chain)
         .split_for_parts();
     failure::describe(&mut description);
-    let description = Bytes::from(description.to_json().expect("the description is JSON"));
+    let description = Bytes::from(description::to_json(&description));
     router
         .merge(dashboard::routes())
         .route(

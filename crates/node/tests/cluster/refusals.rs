@@ -84,6 +84,9 @@ async fn the_description_defines_all_that_it_refers_to() {
     for name in names {
         assert!(description["components"]["schemas"].get(name).is_some(), "{name} is not defined");
     }
+    assert!(text.contains(r#""uint64""#) && !text.contains(r#""int64""#) && !text.contains("schemas/u64"));
+    let stream = &description["paths"]["/v1/transfers/stream"]["post"]["requestBody"];
+    assert!(stream["required"] == false && stream["content"].is_object());
 }
 
 #[tokio::test]

@@ -1,0 +1,46 @@
+//! Corrects what `utoipa` cannot be told about the OpenAPI description.
+
+use serde_json::Value;
+use utoipa::openapi::OpenApi;
+
+/// An alias such as `Slot` becomes a schema with one of these names, which code generators would make a type of.
+const PRIMITIVES: [&str; 4] = ["u8", "u16", "u32", "u64"];
+
+pub(super) fn to_json(description: &OpenApi) -> String {
+    let mut root = serde_json::to_value(description).expect("the description is JSON");
+    for name in PRIMITIVES {
+        let schemas = root["components"]["schemas"].as_object_mut();
+        if let Some(Value::Object(primitive)) = schemas.and_then(|schemas| schemas.remove(name)) {
+            let reference = format!("#/components/schemas/{name}");
+            visit(&mut root, &|schema| {
+                if let Some(schema) = schema.as_object_mut()
+                    && schema.get("$ref").is_some_and(|target| *target == reference)
+                {
+                    schema.remove("$ref");
+                    schema.extend(primitive.clone());
+                }
+            });
+        }
+    }
+    visit(&mut root, &mark_unsigned);
+    root["paths"]["/v1/transfers/stream"]["post"]["requestBody"]["required"] = false.into();
+    root.to_string()
+}
+
+/// `int64` would promise a client that no number reaches 2^63.
+fn mark_unsigned(schema: &mut Value) {
+    if let Some(format @ ("int32" | "int64")) = schema["format"].as_str()
+        && schema["minimum"].as_f64().is_some_and(|minimum| minimum >= 0.0)
+    {
+        schema["format"] = format!("u{format}").into();
+    }
+}
+
+fn visit(value: &mut Value, change: &impl Fn(&mut Value)) {
+    change(value);
+    match value {
+        Value::Object(fields) => fields.values_mut().for_each(|field| visit(field, change)),
+        Value::Array(items) => items.iter_mut().for_each(|item| visit(item, change)),
+        _ => {}
+    }
+}
