@@ -95,7 +95,8 @@ pub enum Command {
         /// Why it is final.
         proof: Arc<FinalityProof>,
     },
-    /// These transfers were pending here, and can now never take effect.
+    /// These transfers were pending here, and can now never take effect. A host may ignore this: the node
+    /// works out expiry from the final blocks, and only the simulator's oracle reads it, to check the mempool.
     Expired(Vec<TransferId>),
     /// For metrics and traces.
     Note(Note),
