@@ -66,10 +66,11 @@ fn the_code_is_pinned() {
         CodedSlice::encode(SLOT, 0, false, payload, &leader()).slice().header.root.to_string()
     };
     assert_eq!(
-        [205, 20_000, 128 * 1024].map(root),
+        [205, 20_000, 100 * 1024, 128 * 1024].map(root),
         [
             "3ba20094dacde2cccedcfb6012c13ed3b70b9a5cb7c18a2496407b31457ef6ae",
             "feefa1759de499a807fc7fa3acc62e6d0b6441a4f8393a284b9afe9d2afda805",
+            "1b88574920aff60cb6b922efd14c130fe1903f1d60650a4bb33d4cd22403e0a5",
             "50937d7df51d445943f7b02a4c1074859762e92737d8f285cae7d3d5a3d20753"
         ]
     );

@@ -28,7 +28,8 @@ impl Peer {
         match (self, request, replies.last_mut()) {
             (Self::Silent, ..) | (Self::Teasing, BlockRequest::Segment { .. }, _) => replies.clear(),
             (Self::Dripping, ..) => {
-                replies.truncate(if replies.len() > 2 { replies.len().div_ceil(2) + 1 } else { 1 })
+                let all = replies.len();
+                replies.truncate(if all > 2 { (all.div_ceil(2) + 1).min(all - 1) } else { 1 })
             }
             (Self::Lying, _, Some(BlockReply::Chunk { transfers, .. })) => transfers[0].payment.amount ^= 1,
             _ => {}
