@@ -34,7 +34,8 @@ No seed broke a safety promise.
 - Seeds 656 and 1618: it wanted blocks from a leader that had logged its window and then crashed. Such a leader must not
   lead it again. That window is now excused.
 - Seed 8687: it held the chain to two seconds while `equivocating` liars were still sitting out a restart, so that only 74%
-  voted. That is Example 44's corner. Those liars now count as absent until they vote.
+  voted. That is Example 44's corner. Until they vote, those liars now count as absent in the windows that
+  a liar leads.
 - Seed 4625: a liar was shown its own double votes after a restart, took its disk for old, and never voted again. Liars now
   ignore that.
 

@@ -131,7 +131,10 @@ impl<'a> Oracle<'a> {
                 let verdict = self.ballots.cast(now, id, signed.vote, disk, self.memory.suspect_stake());
                 self.unless_excused(id, verdict)?;
             }
-            Entry::Leading(slot) => self.conduct.on_leading(id, *slot),
+            Entry::Leading(slot) => {
+                self.conduct.on_leading(id, *slot);
+                self.progress.on_leading(id, *slot);
+            }
             _ => {}
         }
         Ok(())

@@ -28,8 +28,8 @@ const FOOTPRINT_PER_SLOT: usize = 10;
 struct Runner {
     voting_since: Option<Micros>,
     height: Height,
-    /// The last window that an earlier life began to lead. It may have signed slices, so this one must not.
-    led: Window,
+    /// The last window that an earlier life was seen to claim. It may have signed slices, so this one must not.
+    led: Option<Window>,
     /// The first slot that it has no certificate for, since when, and the later ones that it has.
     frontier: Slot,
     frontier_since: Micros,
@@ -54,8 +54,13 @@ pub(super) struct Progress<'a> {
     runners: BTreeMap<ValidatorId, Runner>,
     /// Since when the conditions of promise 4 have held. Those that do not vote yet count as crashed.
     steady_since: Option<Micros>,
-    /// Liars that equivocate and do not vote yet. With the absent, they could take the chain into Example 44's corner.
+    /// Liars that equivocate and do not vote yet. With the absent, they could take a window that a liar leads into
+    /// Example 44's corner.
     idle_equivocators: Stake,
+    /// Since when all has been steady even if those count as crashed.
+    cornerless_since: Option<Micros>,
+    /// The last window that each validator has been seen to claim on its disk.
+    claimed: BTreeMap<ValidatorId, Window>,
     height_at_healing: Height,
     highest_certified: Slot,
     first_skip_at: BTreeMap<Window, Micros>,
@@ -63,13 +68,15 @@ pub(super) struct Progress<'a> {
 
 impl<'a> Progress<'a> {
     pub(super) fn new(plan: &'a Plan, chain: Arc<Chain>) -> Self {
-        let (runners, first_skip_at) = Default::default();
+        let (runners, claimed, first_skip_at) = Default::default();
         Self {
             plan,
             chain,
             runners,
             steady_since: None,
             idle_equivocators: 0,
+            cornerless_since: None,
+            claimed,
             height_at_healing: 0,
             highest_certified: 0,
             first_skip_at,
@@ -81,13 +88,17 @@ impl<'a> Progress<'a> {
         let mut runner = Runner {
             voting_since: None,
             height: 0,
-            led: Window::of(log.led),
+            led: self.claimed.get(&id).copied(),
             frontier: tip + 1,
             frontier_since: now,
             certified,
         };
         log.certificates.iter().for_each(|certificate| runner.pass(certificate.claim));
         self.runners.insert(id, runner);
+    }
+
+    pub(super) fn on_leading(&mut self, id: ValidatorId, slot: Slot) {
+        self.claimed.insert(id, Window::of(slot));
     }
 
     pub(super) fn on_crash(&mut self, id: ValidatorId) {
@@ -105,8 +116,10 @@ impl<'a> Progress<'a> {
         let voting =
             self.runners.iter().filter(|(_, runner)| runner.voting_since.is_some()).map(|(id, _)| id);
         let absent = self.plan.total() - self.plan.stake_of(voting.chain(&self.plan.byzantine));
-        let steady = now >= self.plan.heal_at && absent + self.idle_equivocators <= self.plan.most_absent();
-        self.steady_since = steady.then(|| self.steady_since.unwrap_or(now));
+        let holds = |absent| now >= self.plan.heal_at && absent <= self.plan.most_absent();
+        self.steady_since = holds(absent).then(|| self.steady_since.unwrap_or(now));
+        self.cornerless_since =
+            holds(absent + self.idle_equivocators).then(|| self.cornerless_since.unwrap_or(now));
     }
 
     /// Since when all has been steady, with `id` voting.
@@ -134,7 +147,11 @@ impl<'a> Progress<'a> {
 
     fn check_slot_time(&self, now: Micros, id: ValidatorId) -> Verdict {
         let Runner { frontier, frontier_since, .. } = self.runners[&id];
-        let waited = now.saturating_sub(self.steady_for(id).max(frontier_since));
+        let mut since = self.steady_for(id).max(frontier_since);
+        if self.plan.byzantine.contains(&self.chain.leader(frontier)) {
+            since = since.max(self.cornerless_since.unwrap_or(Micros::MAX));
+        }
+        let waited = now.saturating_sub(since);
         require!(
             waited <= SLOT_LIMIT,
             "two seconds",
@@ -160,7 +177,7 @@ impl<'a> Progress<'a> {
             let leader = self.chain.leader(slot);
             let doubted_at = self.first_skip_at.get(&Window::of(slot)).copied().unwrap_or(now);
             let excused = doubted_at <= self.steady_for(leader).saturating_add(SETTLING)
-                || self.runners[&leader].led >= Window::of(slot);
+                || self.runners[&leader].led == Some(Window::of(slot));
             require!(
                 excused,
                 "honest leaders",
@@ -195,8 +212,9 @@ impl<'a> Progress<'a> {
             }
             Some(_) => None,
         });
-        let Some(missing) = lagging.or(owed) else {
-            return Ok(self.steady_since.is_some_and(|since| now >= since + STEADY_RUN));
+        let unsteady = self.cornerless_since.is_none().then(|| "too much stake does not vote".to_owned());
+        let Some(missing) = lagging.or(owed).or(unsteady) else {
+            return Ok(self.cornerless_since.is_some_and(|since| now >= since + STEADY_RUN));
         };
         require!(now < self.plan.heal_at + PATIENCE, "live once healed", "{missing}");
         Ok(false)
