@@ -137,6 +137,7 @@ export function liveSuite({ genesis, key, apis, liar }: Network, signal: Signal)
       const waiting = watched(apis[victim]!);
       const pending = waiting.client.submit(second);
       equal((await watched(apis[victim]!, {}).client.submit(first)).transfer, first);
+      equal(waiting.failures, [], "the request is still open when its validator is killed");
       await signal(victim, "SIGKILL");
       equal([(await pending).transfer, waiting.failures.length > 0], [second, true]);
       equal("two_rounds" in (await honest.submit(await sign())).block.finality, true, "75% takes two rounds");
