@@ -69,6 +69,29 @@ With 19% telling the mix of lies, at 2,000/s: no violation, none unanswered, no 
 **Upload.** Leaders sent 2.6 to 2.9 times their blocks' bytes at high load, at every size (3.3 for small blocks with
 tripled closing slices). Among 60 validators each relay was within 2% of what its stake and the cap predict.
 
-## 1,200 validators
+## 1,200 validators on 242 machines of 4 cores
 
-The plan was two validators on each of 600 machines. The provider could not start that many.
+The plan was two validators on each of 600 machines. The provider could not start that many, so there were five to a
+machine, and time for one try at each run (`207aaa5`, 100,000 accounts). So that five would not overrun the send queue
+that they share, each was paced to 18,000 datagrams a second: a vote then takes 67 ms to leave for all. That figure was a
+guess, and was not tuned. Slices were of 64 pieces, closing slices were not tripled, and blocks were capped.
+
+| offered | p50 ms | p99 ms | cores a validator | median machine busy | datagrams a second, a machine, each way | close to one-round certificate, p50 ms |
+|---|---|---|---|---|---|---|
+| 100/s | 571 | 862 | 0.10 | 42% | 33,000 | 268 |
+| 2,000/s | 642 | 975 | 0.12 | 47% | 34,000 | 303 |
+| 4,000/s | 700 | 1,057 | 0.15 | 52% | 37,000 | 348 |
+| 6,000/s | 778 | 1,266 | 0.18 | 57% | 39,000 | 415 |
+| 8,000/s | 827 | 1,520 | 0.20 | 62% | 42,000 | 467 |
+| 10,000/s | 893 | 2,343 | 0.23 | 68% | 45,000 | 510 |
+
+**The target of 48,000/s with p99 within 900 ms was missed.** Only the first step was within that p99. All steps were
+carried: no violation, no skipped slot, none unanswered, a block every 404 ms, each with a one-round certificate. Nothing
+above 10,000/s was offered, and no full block was made at this size. The last step was near the cap of 11,000/s.
+
+What ran short was datagrams a second through a shared machine. Votes alone were 31,000 each way; such machines lose
+datagrams from about 45,000, and the send queues had begun to drop. The time went into distribution, which grew from
+98 ms to 309, while checking stayed near 10 ms. How much of that is our pacing and how much the tunnel, one run cannot say.
+
+Nearly idle, a validator took 0.10 core in all, against the 0.15 allowed for votes and certificates. That leaves out
+the tunnel. From a validator's own vote to the certificate took 170 to 185 ms at every step, with no trend to speak of.
