@@ -95,3 +95,22 @@ datagrams from about 45,000, and the send queues had begun to drop. The time wen
 
 Nearly idle, a validator took 0.10 core in all, against the 0.15 allowed for votes and certificates. That leaves out
 the tunnel. From a validator's own vote to the certificate took 170 to 185 ms at every step, with no trend to speak of.
+
+Leaders sent 2.8 times their blocks' bytes. The median relay sent what its stake and the cap predict, and 98 in 100 sent
+from 0.79 to 1.27 times that: in 70 s each is drawn only so often.
+
+**Faults,** at 1,500/s, in one run of 100 s. The checker found no violation, and all 149,872 transfers were final. A fault
+took up to 3.5 s to reach every machine. The record has it from when that began, and a heal from when it had ended, so
+the times after a heal may be up to 2.7 s too kind.
+
+| fault | what happened |
+|---|---|
+| power cut on 240 validators, a fifth, for 10 s | p99 1.6 s in the worst second, and 1.7 s around their return. Repair was 0.01% of live traffic while they were away, and 3% in the 15 s of their return |
+| Tokyo cut off for about 5 s | the rest went on; Tokyo's clients waited up to 5.7 s |
+| 47% against 53% for about 5 s | a new final block within 1.4 s of either heal, but transfers waited up to 11.6 s |
+| a fifth paused for 4 s | p99 2.0 s in the worst second |
+| power cut on all | back unaided; p99 9.2 s in the worst second |
+
+While the two-second promise applied, no slot took over 1.4 s. Of running honest leaders' slots 7.9% were skipped. That
+counts leaders who were cut off; whether any was skipped because of the catching up was not worked out. The forced
+repair storm was not run on real machines.
