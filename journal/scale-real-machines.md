@@ -114,3 +114,6 @@ the times after a heal may be up to 2.7 s too kind.
 While the two-second promise applied, no slot took over 1.4 s. Of running honest leaders' slots 7.9% were skipped. That
 counts leaders who were cut off; whether any was skipped because of the catching up was not worked out. The forced
 repair storm was not run on real machines.
+
+**Liars.** With 19% telling the mix of lies, at 1,500/s for 30 s: no violation, none unanswered, no honest slot skipped,
+and every slot final within 1.9 s. p50 was 739 ms, and p99 2,475.
