@@ -87,7 +87,7 @@ guess, and was not tuned. Slices were of 64 pieces, closing slices were not trip
 
 **The target of 48,000/s with p99 within 900 ms was missed.** Only the first step was within that p99. All steps were
 carried: no violation, no skipped slot, none unanswered, a block every 404 ms, each with a one-round certificate. Nothing
-above 10,000/s was offered, and no full block was made at this size. The last step was near the cap of 11,000/s.
+above 10,000/s was offered, so these blocks were not full. The last step was near the cap of 11,000/s.
 
 What ran short was datagrams a second through a shared machine. Votes alone were 31,000 each way; such machines lose
 datagrams from about 45,000, and the send queues had begun to drop. The time went into distribution, which grew from
@@ -117,3 +117,7 @@ repair storm was not run on real machines.
 
 **Liars.** With 19% telling the mix of lies, at 1,500/s for 30 s: no violation, none unanswered, no honest slot skipped,
 and every slot final within 1.9 s. p50 was 739 ms, and p99 2,475.
+
+**Full blocks,** but only with slots of 2,400 ms, so that these machines could carry them. At 10,300/s for 24 s, blocks of
+24,000 transfers were final in one round, under 0.4 s after their close at the median validator. No violation, and none
+unanswered. Leaders sent 2.86 times their blocks' bytes. The load began while a few validators, 1% of the stake, were not yet voting.
