@@ -103,3 +103,18 @@ counts. The cap never bears on safety. It is off by default.
 - That fix counted a segment's path as progress. The simulator then found liars that sent only paths, and kept a block
   from an honest leader until it was skipped. Only transfers count now.
 - A leader could sign one header twice. Pieces with the second signature were dropped, and there was no evidence.
+
+## Width, end to end
+
+On 207aaa5, with `tuning.slice_pieces`: 16 validators, five continents, 20,000/s for 15 s, 32 quiet AMD cores without AVX-512.
+Seeds 1, 2 and 3. The two narrow widths ran alternately, just after the widest.
+
+| pieces needed | p50 ms | p99 ms | checking ms | cores a validator |
+|---|---|---|---|---|
+| 32 | 451, 479, 449 | 734, 765, 728 | 10 to 11 | 0.99 to 1.01 |
+| 64 | 457, 485, 471 | 740, 770, 757 | 11 to 12 | 0.88 to 0.94 |
+| 128 | 466, 491, 476 | 743, 770, 763 | 15 to 16 | 0.82 to 0.85 |
+
+Narrow slices are 12 to 27 ms faster at p50, for less is left to check when the block closes. They cost a fifth more
+processor, and are far easier for silent relays to lose. We kept 128. The rate of the closing slices is
+[an entry of its own](closing-slices.md), and came after the figures in the sections above.
