@@ -77,6 +77,10 @@ impl Validator {
     }
 
     pub(crate) fn fetch_blocks(&mut self) {
+        // Its certificate may have come while we were too far behind to want it, and the next block needs it.
+        if let Some(&parent) = self.votor.ready_parents(self.votor.ready_window()).first() {
+            self.want_certified(Claim::NotarFallback(parent));
+        }
         let missing =
             self.next_to_fetch().into_iter().filter_map(|(block, wanted)| self.plan_fetch(block, wanted));
         let damaged = self.damaged.iter().map(|&block| Want {
