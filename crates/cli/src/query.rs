@@ -12,25 +12,32 @@ use crate::files::{self, GenesisFile};
 use crate::output::Output;
 use crate::transfer::{default_receipt_path, show_receipt};
 
-/// Which chain, and whom to ask.
+/// Whom to ask.
 #[derive(clap::Args)]
-pub(crate) struct Connection {
-    #[command(flatten)]
-    pub(crate) genesis: GenesisFile,
+pub(crate) struct Api {
     /// Validators to ask, nearest first, separated by commas. If one fails or lies, the next is asked
     #[arg(
-        long,
+        long = "api",
         value_name = "URL",
         env = "TIDEWATER_API",
         value_delimiter = ',',
         default_value = "127.0.0.1:8700"
     )]
-    pub(crate) api: Vec<Endpoint>,
+    pub(crate) endpoints: Vec<Endpoint>,
+}
+
+/// Which chain, and whom to ask.
+#[derive(clap::Args)]
+pub(crate) struct Connection {
+    #[command(flatten)]
+    pub(crate) genesis: GenesisFile,
+    #[command(flatten)]
+    pub(crate) api: Api,
 }
 
 impl Connection {
     pub(crate) fn client(&self) -> Result<Client> {
-        Ok(Client::new(Arc::new(files::read_chain(&self.genesis.path)?), self.api.clone()))
+        Ok(Client::new(Arc::new(files::read_chain(&self.genesis.path)?), self.api.endpoints.clone()))
     }
 }
 

@@ -8,31 +8,26 @@ use anyhow::Result;
 use serde_json::json;
 use tidewater_api::{Phase, Stall, Status, Tally, Validators};
 use tidewater_chain::{Stake, Vote};
-use tidewater_client::{Endpoint, Fault};
+use tidewater_client::Fault;
 
 use crate::output::Output;
+use crate::query::Api;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ITEMS_SHOWN: usize = 8;
 
 /// Say whether a validator is healthy, and if not, why. The exit status is 0 only if it is
 #[derive(clap::Args)]
+#[command(mut_arg("endpoints", |api| api.help("The validator. Of a list, the first is asked")))]
 #[command(after_help = "Example:\n  tidewater status --api 127.0.0.1:8700")]
 pub(crate) struct ShowStatus {
-    /// The validator. Of a list, the first is asked
-    #[arg(
-        long,
-        value_name = "URL",
-        env = "TIDEWATER_API",
-        value_delimiter = ',',
-        default_value = "127.0.0.1:8700"
-    )]
-    api: Vec<Endpoint>,
+    #[command(flatten)]
+    api: Api,
 }
 
 impl ShowStatus {
     pub(crate) async fn run(self, out: Output) -> Result<ExitCode> {
-        let validator = &self.api[0];
+        let validator = &self.api.endpoints[0];
         let answer = tokio::time::timeout(TIMEOUT, validator.status()).await.unwrap_or(Err(Fault::TimedOut));
         let (healthy, findings) = match &answer {
             Ok(status) => (is_healthy(status), findings(status)),

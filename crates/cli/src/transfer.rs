@@ -147,7 +147,7 @@ impl Delivery {
     }
 
     fn resume_command(&self, saved: &Path, receipt: &Path) -> String {
-        let api: Vec<_> = self.connection.api.iter().map(ToString::to_string).collect();
+        let api: Vec<_> = self.connection.api.endpoints.iter().map(ToString::to_string).collect();
         let [saved, receipt, genesis] = [saved, receipt, &self.connection.genesis.path].map(quote);
         format!(
             "{} submit {saved} --receipt {receipt} --genesis {genesis} --api {}",
