@@ -3,9 +3,7 @@
 use std::{io, net::SocketAddr};
 
 use curve25519_dalek::MontgomeryPoint;
-
-/// The most validators that one network may have.
-pub const MAX_PEERS: usize = 2048;
+use tidewater_chain::MAX_VALIDATORS;
 
 /// The X25519 public key that goes into genesis for this secret.
 pub fn link_public_key(secret: &[u8; 32]) -> [u8; 32] {
@@ -38,7 +36,9 @@ impl Config {
     pub(crate) fn check(&self) -> io::Result<()> {
         let (me, count) = (self.me, self.peers.len());
         let problem = match self.peers.get(usize::from(me)) {
-            _ if count > MAX_PEERS => format!("genesis lists {count} validators; the limit is {MAX_PEERS}"),
+            _ if count > MAX_VALIDATORS => {
+                format!("genesis lists {count} validators; the limit is {MAX_VALIDATORS}")
+            }
             None => format!("there is no validator {me}: genesis lists only {count}"),
             Some(peer) if peer.key != link_public_key(&self.secret) => {
                 format!("this link secret is not validator {me}'s: check the key file against genesis")

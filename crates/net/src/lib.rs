@@ -21,10 +21,11 @@ mod stats;
 mod timers;
 mod wire;
 
-pub use config::{Config, MAX_PEERS, Peer, link_public_key};
+pub use config::{Config, Peer, link_public_key};
 pub use endpoint::{Endpoint, Outbox};
 pub use network::Network;
-pub use packet::{MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES};
-pub use queue::{Payload, Priority, Recipients, Run, SendQueue};
+pub use packet::MAX_DATAGRAM_BYTES;
+pub use queue::{Payload, Run, SendQueue};
 pub use stats::{DropReason, Stats, Traffic};
+pub use tidewater_chain::{MAX_MESSAGE_BYTES, Priority, Recipients};
 pub use wire::{RECEIVE_BUFFER_BYTES, UdpWire, Wire};

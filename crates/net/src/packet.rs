@@ -1,7 +1,7 @@
 //! What all datagrams share: a kind, then the index of the validator that claims to have sent it.
 
-/// The longest message. With it, a datagram still fits an MTU of 1,500 over IPv6.
-pub const MAX_MESSAGE_BYTES: usize = 1420;
+use tidewater_chain::MAX_MESSAGE_BYTES;
+
 /// The longest UDP payload.
 pub const MAX_DATAGRAM_BYTES: usize = MAX_MESSAGE_BYTES + OVERHEAD_BYTES;
 

@@ -1,8 +1,9 @@
-//! What waits to be sent, and what goes next.
+//! What waits to be sent, and what goes next. Nothing goes while something of a higher priority waits.
 
 use std::{collections::VecDeque, num::NonZeroU32, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use tidewater_chain::{Priority, Recipients};
 
 use crate::packet::OVERHEAD_BYTES;
 
@@ -15,50 +16,8 @@ const BULK_NANOS_PER_BYTE: u64 = 22;
 const LIMITED_BURST: Duration = Duration::from_millis(5);
 /// Roughly what a queued message costs beyond its bytes, so that tiny ones cannot exhaust memory.
 const BOOKKEEPING_BYTES: usize = 128;
-
-/// Who a message is for. Our own index is passed over.
-#[derive(Clone, Debug)]
-pub enum Recipients {
-    /// One validator.
-    One(u16),
-    /// Several, served in the order given.
-    Many(Arc<[u16]>),
-}
-
-impl Recipients {
-    pub(crate) fn as_slice(&self) -> &[u16] {
-        match self {
-            Self::One(peer) => std::slice::from_ref(peer),
-            Self::Many(peers) => peers,
-        }
-    }
-}
-
-/// Nothing is sent while something of a higher priority waits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Priority {
-    /// Votes and certificates.
-    Urgent,
-    /// Pieces of the live block, and forwarded transfers.
-    Live,
-    /// Repair. It is paced.
-    Bulk,
-}
-
-impl Priority {
-    /// From the highest to the lowest.
-    pub const ALL: [Self; 3] = [Self::Urgent, Self::Live, Self::Bulk];
-
-    /// Its name as a metric's label.
-    pub fn label(self) -> &'static str {
-        ["urgent", "live", "bulk"][self as usize]
-    }
-
-    /// Counts every recipient's copy, so it bounds the wait as well as the memory.
-    fn limit_bytes(self) -> usize {
-        [32 << 20, 128 << 20, 32 << 20][self as usize]
-    }
-}
+/// For each priority. It counts every recipient's copy, so it bounds the wait as well as the memory.
+const LIMIT_BYTES: [usize; Priority::ALL.len()] = [32 << 20, 128 << 20, 32 << 20];
 
 /// What can be queued. The lab's forecasts queue messages that they never encode.
 pub trait Payload {
@@ -135,7 +94,7 @@ impl<M: Payload> SendQueue<M> {
     pub fn try_push(&mut self, to: Recipients, priority: Priority, messages: Arc<[M]>) -> bool {
         let lane = &mut self.lanes[priority as usize];
         let cost = cost_bytes(&messages).saturating_mul(to.as_slice().len());
-        let fits = cost <= priority.limit_bytes() - lane.cost_bytes;
+        let fits = cost <= LIMIT_BYTES[priority as usize] - lane.cost_bytes;
         if fits && cost > 0 {
             lane.cost_bytes += cost;
             let is_direct = priority == Priority::Live && matches!(to, Recipients::One(_));

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{
-    Batch, Block, BlockId, Finality, FinalityProof, Height, Record, TransferId, ValidatorId,
-};
+use tidewater_chain::{Batch, Block, BlockId, Finality, FinalityProof, Height, Record, ValidatorId};
 
-use crate::{Job, Message, Note, Outcome, Priority, Time, Validator};
+use crate::{Job, Message, Note, Outcome, Priority, Recipients, Time, Validator};
 
 /// The most blocks that one [`Query::Proofs`] covers.
 pub const PROOFS_PER_QUERY: usize = 48;
@@ -95,20 +93,8 @@ pub enum Command {
         /// Why it is final.
         proof: Arc<FinalityProof>,
     },
-    /// These transfers were pending here, and can now never take effect. A host may ignore this: the node
-    /// works out expiry from the final blocks, and only the simulator's oracle reads it, to check the mempool.
-    Expired(Vec<TransferId>),
     /// For metrics and traces.
     Note(Note),
-}
-
-/// Whom to send to.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Recipients {
-    /// One validator.
-    One(ValidatorId),
-    /// Several, the most urgent first.
-    Many(Arc<[ValidatorId]>),
 }
 
 /// A question for the archive of final blocks.
@@ -139,7 +125,7 @@ pub enum Answer {
 /// What became of a submitted transfer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Admission {
-    /// It will be forwarded until it is in a [`Command::Final`] or a [`Command::Expired`].
+    /// It will be forwarded until it is in a [`Command::Final`], or has expired.
     Pending,
     /// Its fate is sealed: if the chain up to `height` holds it, it is final, and if not it has expired for good.
     Settled {

@@ -16,14 +16,15 @@ mod parts;
 mod status;
 mod tuning;
 
-pub use io::{Admission, Answer, Command, Event, Machine, PROOFS_PER_QUERY, Query, Recipients};
+pub use io::{Admission, Answer, Command, Event, Machine, PROOFS_PER_QUERY, Query};
 pub use job::{Job, Lane, Outcome};
 pub use machine::{Setup, Validator};
 pub use message::{
-    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, Priority, SLICES_PER_MESSAGE,
-    TRANSFERS_PER_MESSAGE, VOTES_PER_MESSAGE, Welcome,
+    Ask, CLAIMS_PER_MESSAGE, Hello, Message, SLICES_PER_MESSAGE, TRANSFERS_PER_MESSAGE, VOTES_PER_MESSAGE,
+    Welcome,
 };
 pub use note::{Counter, Note};
 pub use status::{Phase, Stall, Status};
+pub use tidewater_chain::{MAX_MESSAGE_BYTES, Priority, Recipients};
 pub use tidewater_rotor::Time;
 pub use tuning::Tuning;

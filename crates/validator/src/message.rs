@@ -5,8 +5,7 @@ use bytes::Bytes;
 use tidewater_chain::{Certificate, Claim, Finality, Height, SignedSlice, SignedVote, Slot, Transfer, Vote};
 use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest};
 
-/// What a link can carry within an MTU of 1,500.
-pub const MAX_MESSAGE_BYTES: usize = 1420;
+use crate::{MAX_MESSAGE_BYTES, Priority};
 
 /// How many votes fit a message.
 pub const VOTES_PER_MESSAGE: usize = 10;
@@ -110,17 +109,6 @@ pub struct Welcome {
     pub certified: Slot,
     /// A vote of the asker's that its hello did not list.
     pub forgotten: Option<SignedVote>,
-}
-
-/// What may wait for what.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    /// Votes and certificates.
-    Urgent,
-    /// Live pieces and forwarded transfers.
-    Live,
-    /// Repair.
-    Bulk,
 }
 
 impl Message {

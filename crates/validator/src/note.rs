@@ -11,6 +11,8 @@ pub enum Note {
     Phase(Phase),
     /// These transfers reached this leader's queue. A sample: only ids whose first byte is below 4.
     Queued(Vec<TransferId>),
+    /// These transfers were pending here, and can now never take effect. Clients are told so from the archive.
+    Expired(Vec<TransferId>),
     /// This leader closed a block.
     Closed(BlockId),
     /// The slot's last slice has enough pieces.

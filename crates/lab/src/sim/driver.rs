@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rand::Rng;
 use tidewater_chain::ValidatorId;
-use tidewater_validator::{Command, Event, MAX_MESSAGE_BYTES, Message, Recipients};
+use tidewater_validator::{Command, Event, MAX_MESSAGE_BYTES, Message};
 
 use super::faults::HostId;
 use super::host::Input;
@@ -92,8 +92,7 @@ impl World<'_> {
         }
         let host = &mut self.hosts[index];
         match command {
-            Command::Send { to: Recipients::One(to), messages, .. } => self.send(index, &[to], messages)?,
-            Command::Send { to: Recipients::Many(to), messages, .. } => self.send(index, &to, messages)?,
+            Command::Send { to, messages, .. } => self.send(index, to.as_slice(), messages)?,
             Command::Run(job) => {
                 let outcome = self.workers.run(job, &*self.cluster.verifier, self.plan.real_decoding)?;
                 self.answer(index, Event::Done(outcome));

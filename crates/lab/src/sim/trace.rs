@@ -39,7 +39,7 @@ pub(super) fn command(command: &Command) -> Option<String> {
         Command::Write(Record::Vote(signed)) => format!("casts {:?}", signed.vote),
         Command::Write(record @ (Record::Leading(_) | Record::Fence(_))) => format!("writes {record:?}"),
         Command::Final { block, .. } => format!("FINAL {:?} at height {}", block.id(), block.header().height),
-        Command::Admitted { .. } | Command::Expired(_) => format!("{command:?}"),
+        Command::Admitted { .. } => format!("{command:?}"),
         Command::Note(Note::Certified(certificate)) => format!("certifies {:?}", certificate.claim),
         Command::Note(Note::Count(Counter::BlockBytes | Counter::LeaderBytes | Counter::RelayBytes, _)) => {
             return None;

@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use tidewater_api as api;
 use tidewater_chain::{Block, Finality, FinalityProof, Record};
-use tidewater_net as net;
-use tidewater_validator::{Answer, Command, Event, Machine, Message, Note, Phase, Priority, Recipients};
+use tidewater_validator::{Answer, Command, Event, Machine, Message, Note, Phase, Priority};
 use tokio::sync::mpsc::{self, error::TrySendError};
 
 use super::disk::Task;
@@ -104,7 +103,9 @@ impl Core {
 
     fn obey(&mut self, command: Command) -> Result<()> {
         match command {
-            Command::Send { to, priority, messages } => self.send(to, priority, &messages),
+            Command::Send { to, priority, messages } => {
+                self.shared.network.send(to, priority, messages.iter().map(Message::encode).collect());
+            }
             Command::Run(job) => self.shared.jobs.run(job),
             Command::Write(record) => self.write(record),
             Command::Sync(number) => self.disk_tasks.push(Task::Sync(number)),
@@ -116,24 +117,9 @@ impl Core {
             }
             Command::Admitted { ticket, verdicts } => self.notify(Notice::Admitted { ticket, verdicts })?,
             Command::Final { block, proof } => self.announce(block, proof)?,
-            // The desk sees every final block, and so knows for itself what has expired.
-            Command::Expired(_) => {}
             Command::Note(note) => self.note(note),
         }
         Ok(())
-    }
-
-    fn send(&self, to: Recipients, priority: Priority, messages: &[Message]) {
-        let to = match to {
-            Recipients::One(peer) => net::Recipients::One(peer),
-            Recipients::Many(peers) => net::Recipients::Many(peers),
-        };
-        let priority = match priority {
-            Priority::Urgent => net::Priority::Urgent,
-            Priority::Live => net::Priority::Live,
-            Priority::Bulk => net::Priority::Bulk,
-        };
-        self.shared.network.send(to, priority, messages.iter().map(Message::encode).collect());
     }
 
     fn write(&mut self, record: Record) {

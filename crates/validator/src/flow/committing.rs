@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{Block, BlockId, Finality, Height, Record};
 
-use crate::{Command, Validator};
+use crate::{Command, Note, Validator};
 
 /// How many committed blocks are remembered in case better certificates form for them.
 const UPGRADABLE_BLOCKS: usize = 32;
@@ -69,7 +69,7 @@ impl Validator {
         self.votor.on_block(block.id(), block.header().parent);
         let expired = self.outbox.on_final(&block);
         if !expired.is_empty() {
-            self.effects.push(Command::Expired(expired));
+            self.effects.note(Note::Expired(expired));
         }
         self.blocks.advance(block.id().slot);
         self.library.on_final(block);

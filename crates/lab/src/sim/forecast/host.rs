@@ -231,7 +231,6 @@ impl<'a> Host<'a> {
                 _ => {}
             },
             Command::Final { block, .. } => self.announce(now, &block),
-            Command::Expired(_) => {}
             Command::Note(note) => self.diary.on_note(now, note),
         }
     }

@@ -56,12 +56,8 @@ impl Link {
 
     /// Queues messages at the time that [`Self::transmit_until`] has reached, and says whether there was room.
     pub(super) fn send(&mut self, to: Recipients, priority: Priority, messages: Vec<Message>) -> bool {
-        let to = match to {
-            Recipients::One(peer) => net::Recipients::One(peer),
-            Recipients::Many(peers) => net::Recipients::Many(peers),
-        };
         let datagrams = messages.into_iter().map(|message| Datagram { bytes: message.size(), message });
-        self.queue.try_push(to, net::Priority::ALL[priority as usize], datagrams.collect())
+        self.queue.try_push(to, priority, datagrams.collect())
     }
 
     pub(super) fn transmit_until(

@@ -167,7 +167,7 @@ impl<'a> Oracle<'a> {
     pub(super) fn on_command(&mut self, now: Micros, id: ValidatorId, command: &Command) -> Verdict {
         match command {
             Command::Final { block, proof } => self.on_final(now, id, block, proof),
-            Command::Expired(ids) => ids.iter().try_for_each(|transfer| {
+            Command::Note(Note::Expired(ids)) => ids.iter().try_for_each(|transfer| {
                 let desk = &mut self.desks[usize::from(id)];
                 desk.pending.remove(transfer);
                 self.paths.reach("transfer: expired");

@@ -1,0 +1,48 @@
+//! The terms on which the protocol hands messages to the links. Neither of the two imports the other.
+
+use std::sync::Arc;
+
+use crate::ValidatorId;
+
+/// The longest message. With it, a datagram still fits an MTU of 1,500 over IPv6.
+pub const MAX_MESSAGE_BYTES: usize = 1420;
+
+/// Who a message is for. The sender itself is passed over.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Recipients {
+    /// One validator.
+    One(ValidatorId),
+    /// Several, served in the order given.
+    Many(Arc<[ValidatorId]>),
+}
+
+impl Recipients {
+    /// All of them, in order.
+    pub fn as_slice(&self) -> &[ValidatorId] {
+        match self {
+            Self::One(peer) => std::slice::from_ref(peer),
+            Self::Many(peers) => peers,
+        }
+    }
+}
+
+/// What may wait for what.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// Votes and certificates.
+    Urgent,
+    /// Pieces of the live block, and forwarded transfers.
+    Live,
+    /// Repair.
+    Bulk,
+}
+
+impl Priority {
+    /// From the highest to the lowest.
+    pub const ALL: [Self; 3] = [Self::Urgent, Self::Live, Self::Bulk];
+
+    /// Its name as a metric's label.
+    pub fn label(self) -> &'static str {
+        ["urgent", "live", "bulk"][self as usize]
+    }
+}
