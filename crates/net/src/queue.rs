@@ -119,7 +119,7 @@ impl<M: Payload> SendQueue<M> {
 
     /// When what [`Self::pop`] held back is worth waking for.
     pub fn due(&self) -> Option<Duration> {
-        let first = Priority::ALL.into_iter().find(|&lane| !self.lanes[lane as usize].jobs.is_empty())?;
+        let first = Priority::ALL.into_iter().find(|&lane| self.lanes[lane as usize].cost_bytes > 0)?;
         let room_at = self.drained_at.saturating_sub(LIMITED_BURST / 2);
         Some(if first == Priority::Bulk { room_at.max(self.bulk_drained_at) } else { room_at })
     }
@@ -245,5 +245,19 @@ mod tests {
             assert!((1..=51).contains(&drain(&mut queue, now).len()));
         }
         assert!((55..=60).contains(&now.as_millis()));
+    }
+
+    #[test]
+    fn what_a_limit_holds_back_for_one_peer_is_woken_for() {
+        let mut queue = SendQueue::default();
+        queue.limit(NonZeroU32::new(18_000).unwrap());
+        for relay in 0..256 {
+            queue.try_push(Recipients::One(relay), Priority::Live, messages(&[1400]));
+        }
+        let mut sent = drain(&mut queue, Duration::ZERO).len();
+        while let Some(due) = queue.due() {
+            sent += drain(&mut queue, due).len();
+        }
+        assert_eq!(sent, 256);
     }
 }
