@@ -29,7 +29,9 @@ pub fn write_seed(path: &Path, seed: &[u8; 32]) -> Result<()> {
     let write = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(path)?;
         writeln!(file, "{}", const_hex::encode(seed))?;
-        file.sync_all()
+        file.sync_all()?;
+        // Its name must be durable too, before anyone pays to its address.
+        File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
     };
     write().with_context(|| format!("cannot create the key file {}; choose another path", path.display()))
 }
