@@ -124,7 +124,7 @@ impl Delivery {
                 format!("the money HAS moved; get its receipt with `tidewater receipt {id}`")
             })?;
         }
-        let settled = matches!(outcome, Ok(_) | Err(Error::Expired(_) | Error::Invalid(_)));
+        let settled = matches!(outcome, Ok(_) | Err(Error::Expired(_)));
         if settled && saved == path.with_extension("pending.json") {
             // A file left behind is harmless: its transfer cannot take effect again.
             let _ = fs::remove_file(saved);
@@ -132,6 +132,10 @@ impl Delivery {
         match outcome {
             Ok(receipt) => show_receipt(out, client.chain(), &receipt, &path, Some(took)),
             Err(error) if settled => Err(error.into()),
+            // A good transfer looks like this against another chain's genesis, so its file must stay.
+            Err(error @ Error::Invalid(_)) => bail!(
+                "{error}\nNothing was sent now. If it was sent before, check --genesis and do not pay again"
+            ),
             Err(error) => {
                 let advice = format!(
                     "{error}\nTo try this same transfer again: {}",

@@ -60,7 +60,8 @@ pub enum Error {
     /// Each validator's address, and what went wrong there.
     #[error("no validator gave an answer:{}", list(.0))]
     Unanswered(Vec<(String, Fault)>),
-    /// No chain would take this transfer: its signature is wrong, or its amount is zero. It was not sent.
+    /// This chain would never take the transfer: its signature is wrong or another chain's, or its amount is zero.
+    /// It was not sent.
     #[error("{0}")]
     Invalid(Problem),
     /// The validators would not take the transfer. This is their word only, and whoever has seen the transfer can

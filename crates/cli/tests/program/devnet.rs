@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tidewater_chain::testing::TestChain;
 use tidewater_chain::{AccountKey, Payment, Reference};
 
 use crate::common::{Folder, eventually, free_ports, signal};
@@ -59,6 +60,13 @@ fn assert_interruption_is_explained(folder: &Folder) {
     assert!(String::from_utf8_lossy(&output.stderr).contains("do not pay again"));
 }
 
+fn assert_a_wrong_genesis_settles_nothing(folder: &Folder) {
+    folder.write("other.json", json!(TestChain::new(&[1]).chain.genesis()));
+    let output = folder.run("submit paid.pending.json --receipt paid.json --genesis other.json");
+    assert!(folder.path("paid.pending.json").exists(), "the only copy of a live transfer is gone");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("check --genesis"));
+}
+
 #[test]
 fn a_payment_outlasts_a_dead_validator_and_a_stall_and_is_made_once() {
     let (folder, port) = (Folder::new(), free_ports(4));
@@ -78,6 +86,7 @@ fn a_payment_outlasts_a_dead_validator_and_a_stall_and_is_made_once() {
     assert_eq!(folder.run(&format!("{pay} --receipt paid.json --timeout 1")).status.code(), Some(3));
     folder.fails(&format!("{pay} --receipt paid.json"), &["unfinished", "submit paid.pending.json"]);
     assert_interruption_is_explained(&folder);
+    assert_a_wrong_genesis_settles_nothing(&folder);
 
     signal(pids(&ready)[3], Signal::CONT);
     let receipt =
