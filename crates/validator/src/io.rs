@@ -1,9 +1,11 @@
 //! What goes into a validator, and what comes out.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_chain::{Batch, Block, BlockId, Finality, FinalityProof, Height, Record, ValidatorId};
+use tidewater_ledger::Rejection;
 
 use crate::{Job, Message, Note, Outcome, Priority, Recipients, Time, Validator};
 
@@ -95,7 +97,32 @@ pub enum Command {
     },
     /// For metrics and traces.
     Note(Note),
+    /// Stop, and tell the operator why. The validator does nothing after this.
+    Halt(Halt),
 }
+
+/// A block is proven final, and our ledger refuses it. Any further answer could be wrong.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Halt {
+    /// The block.
+    pub block: BlockId,
+    /// What the ledger has against it.
+    pub rejection: Rejection,
+}
+
+impl fmt::Display for Halt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { block: BlockId { slot, hash }, rejection } = self;
+        write!(
+            f,
+            "the final block {hash} of slot {slot} is invalid here: {rejection}. Either this validator's state is \
+             wrong, or far more than a fifth of the stake is lying. Keep the data folder as evidence, and start again \
+             with an empty one. If it stops at the same block, tell the other operators, and trust no later receipt"
+        )
+    }
+}
+
+impl std::error::Error for Halt {}
 
 /// A question for the archive of final blocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -16,7 +16,7 @@ mod parts;
 mod status;
 mod tuning;
 
-pub use io::{Admission, Answer, Command, Event, Machine, PROOFS_PER_QUERY, Query};
+pub use io::{Admission, Answer, Command, Event, Halt, Machine, PROOFS_PER_QUERY, Query};
 pub use job::{Job, Lane, Outcome};
 pub use machine::{Setup, Validator};
 pub use message::{

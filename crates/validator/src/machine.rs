@@ -95,6 +95,8 @@ pub struct Validator {
     // The final chain.
     pub(crate) ledger: Ledger,
     pub(crate) unapplied: Option<Unapplied>,
+    /// After a [`Command::Halt`], nothing more is done.
+    pub(crate) halted: bool,
     pub(crate) committed: VecDeque<Committed>,
     pub(crate) library: Library,
     pub(crate) budget: Budget,
@@ -136,6 +138,7 @@ impl Validator {
             proof_search: ProofSearch::default(),
             damaged: BTreeSet::new(),
             unapplied: None,
+            halted: false,
             committed: VecDeque::new(),
             library: Library::default(),
             budget: Budget::new(
@@ -268,7 +271,6 @@ impl Validator {
         self.drain_votor();
         self.recover_votes();
         self.repair_pieces();
-        self.want_supported();
         self.fetch_blocks();
         self.search_proofs();
         self.chase_transfers();
@@ -292,6 +294,9 @@ impl Machine for Validator {
     fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
         self.now = self.now.max(now);
         self.apply_committed();
+        if self.halted {
+            return self.effects.drain_into(out);
+        }
         match event {
             Event::Tick => {}
             Event::Message { from, message } if from != self.me && self.committee().stake(from) > 0 => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_chain::{BlockId, Certificate, Claim, Slot, Window};
+use tidewater_chain::{BlockId, Certificate, Chain, Claim, Slot, Window};
 
 use crate::SKIP_AHEAD_WINDOWS;
 use crate::certificates::SlotCertificates;
@@ -61,6 +61,20 @@ impl Pool {
 
     pub(crate) fn highest_certified(&self) -> Slot {
         self.certificates.keys().next_back().map_or(0, |&slot| slot).max(self.finalized.slot)
+    }
+
+    /// The blocks after `slot` that have a certificate, or the stake that `SafeToNotar` asks for.
+    pub(crate) fn blocks_after(&self, chain: &Chain, slot: Slot) -> impl Iterator<Item = BlockId> {
+        let certificates = self.certificates.range(slot + 1..).flat_map(|(_, held)| held.iter());
+        let certified = certificates.filter_map(|held| match held.claim {
+            Claim::FastFinal(block) | Claim::Notar(block) | Claim::NotarFallback(block) => Some(block),
+            Claim::Skip(_) | Claim::Final(_) => None,
+        });
+        let supported =
+            self.votes.range(slot.max(self.finalized.slot) + 1..).flat_map(move |(&slot, votes)| {
+                votes.contenders().filter(move |&block| votes.safe_to_notar(chain.committee(slot), block))
+            });
+        certified.chain(supported)
     }
 
     /// The lowest slot whose votes are kept. It never falls.

@@ -197,6 +197,12 @@ impl Votor {
         parents
     }
 
+    /// The blocks after `slot` that the chain may be built on: those with a certificate, and those with enough notar
+    /// votes for `SafeToNotar` (Definition 16). One may be named twice.
+    pub fn blocks_after(&self, slot: Slot) -> impl Iterator<Item = BlockId> {
+        self.pool.blocks_after(&self.chain, slot)
+    }
+
     /// Definition 15's `ParentReady`.
     pub fn is_parent_ready(&self, window: Window, parent: BlockId) -> bool {
         self.pool.parent_ready().is_ready(window, parent)

@@ -113,6 +113,9 @@ impl World<'_> {
                 let answer = host.disk.answer(query);
                 self.answer(index, Event::Loaded { query, answer });
             }
+            Command::Halt(halt) => {
+                return Err(Stop::Violation("money", format!("host {index} stops: {halt}")));
+            }
             _ if !host.honest => {}
             Command::Admitted { ticket, verdicts } => {
                 let batch = host.process.as_ref().and_then(|process| process.submitted.get(ticket as usize));

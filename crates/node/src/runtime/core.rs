@@ -118,6 +118,7 @@ impl Core {
             Command::Admitted { ticket, verdicts } => self.notify(Notice::Admitted { ticket, verdicts })?,
             Command::Final { block, proof } => self.announce(block, proof)?,
             Command::Note(note) => self.note(note),
+            Command::Halt(halt) => return Err(halt.into()),
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{Block, BlockId, Finality, Height, Record};
 
-use crate::{Command, Note, Validator};
+use crate::{Command, Halt, Note, Validator};
 
 /// How many committed blocks are remembered in case better certificates form for them.
 const UPGRADABLE_BLOCKS: usize = 32;
@@ -41,7 +41,7 @@ impl Validator {
                 }
                 self.effects.write(Record::Upgrade { height, finality });
             }
-            None => self.blocks.prove(self.now, block, finality),
+            None => self.blocks.prove(block, finality),
         }
     }
 
@@ -56,8 +56,8 @@ impl Validator {
     pub(crate) fn apply_committed(&mut self) {
         let Some(Unapplied { block, finality }) = self.unapplied.take() else { return };
         if let Err(rejection) = self.ledger.finalize(&block) {
-            // Over 40% of the stake voted for it, so either they lie or our own state is wrong. Answer nothing more.
-            panic!("the final block {:?} is invalid here: {rejection}", block.id());
+            self.halted = true;
+            return self.effects.push(Command::Halt(Halt { block: block.id(), rejection }));
         }
         if !matches!(finality, Some(Finality::OneRound(_))) {
             self.committed.truncate(UPGRADABLE_BLOCKS - 1);
@@ -73,12 +73,6 @@ impl Validator {
         }
         self.blocks.advance(block.id().slot);
         self.library.on_final(block);
-        // In case it was dropped while there were too many proofs to keep.
-        if let Some(finality) =
-            self.votor.finality().filter(|_| self.votor.finalized().slot > self.ledger.tip().slot)
-        {
-            self.prove(finality);
-        }
         self.move_live_slots();
         self.execute_waiting();
         self.leadership.wake();

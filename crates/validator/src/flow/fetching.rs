@@ -6,9 +6,7 @@
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
-use tidewater_chain::{
-    Batch, Block, BlockId, Claim, Finality, Record, SLOTS_PER_WINDOW, Signers, ValidatorId, Vote,
-};
+use tidewater_chain::{Batch, Block, BlockId, Finality, Record, Signers, ValidatorId, Vote};
 use tidewater_rotor::{BlockReply, Fetched, Want};
 
 use crate::parts::blocks::{Standing, Wanted};
@@ -41,33 +39,26 @@ pub(crate) struct ProofSearch {
 }
 
 impl Validator {
-    /// SafeToNotar needs to know the block's parent (Definition 16).
-    pub(crate) fn want_header(&mut self, block: BlockId) {
+    /// SafeToNotar needs to know the block's parent (Definition 16). If we do not, the header is being fetched.
+    pub(crate) fn supply_header(&mut self, block: BlockId) {
         if let Some(header) = self.blocks.header(block) {
             self.votor.on_header(block, header.parent);
         }
-        self.blocks.want(self.now, block);
     }
 
-    pub(crate) fn want_certified(&mut self, claim: Claim) {
-        if let Claim::Notar(block) | Claim::NotarFallback(block) = claim
-            && !self.is_behind()
+    /// The one place where blocks become wanted. It reads the pool afresh, so no order of events can make us miss one.
+    ///
+    /// A block is wanted before its certificate forms, for that needs the farthest voters and would waste 100 ms. A
+    /// validator that is far behind wants the final chain alone.
+    fn want_blocks(&mut self) {
+        if !self.blocks.has_certificates(self.votor.finalized())
+            && let Some(finality) = self.votor.finality()
         {
-            self.blocks.want(self.now, block);
+            // It was dropped while there were too many proofs to keep.
+            self.blocks.prove(self.votor.finalized(), finality);
         }
-    }
-
-    /// A block with notar votes from 40% of the stake is one that SafeToNotar will name (Definition 16). If it has been
-    /// kept from us, its certificate needs the farthest voters, and waiting for that would waste 100 ms.
-    pub(crate) fn want_supported(&mut self) {
-        let first = self.first_uncertified();
-        for slot in first..first + SLOTS_PER_WINDOW {
-            if let Some(&(Vote::Notar(block), stake)) = self.votor.first_round(slot).first()
-                && self.committee().reaches(stake, 40)
-            {
-                self.want_certified(Claim::Notar(block));
-            }
-        }
+        let named = (!self.is_behind()).then(|| self.votor.blocks_after(self.ledger.tip().slot));
+        self.blocks.want_only(self.now, named.into_iter().flatten());
     }
 
     pub(crate) fn on_damaged(&mut self, block: BlockId) {
@@ -77,10 +68,7 @@ impl Validator {
     }
 
     pub(crate) fn fetch_blocks(&mut self) {
-        // Its certificate may have come while we were too far behind to want it, and the next block needs it.
-        if let Some(&parent) = self.votor.ready_parents(self.votor.ready_window()).first() {
-            self.want_certified(Claim::NotarFallback(parent));
-        }
+        self.want_blocks();
         let missing =
             self.next_to_fetch().into_iter().filter_map(|(block, wanted)| self.plan_fetch(block, wanted));
         let damaged = self.damaged.iter().map(|&block| Want {
@@ -146,7 +134,7 @@ impl Validator {
             Some(Fetched::Header(header)) => {
                 let block = header.id(&self.chain.id());
                 self.votor.on_header(block, header.parent);
-                self.blocks.on_header(self.now, block, header);
+                self.blocks.on_header(block, header);
                 self.fetch_blocks();
             }
             Some(Fetched::Block(block, batches)) => self.on_fetched(block, batches),
@@ -165,10 +153,10 @@ impl Validator {
             return;
         }
         if self.blocks.is_proven(id) {
-            return self.blocks.hold(self.now, block, Standing::Final);
+            return self.blocks.hold(block, Standing::Final);
         }
         self.votor.on_header(id, header.parent);
-        self.blocks.hold(self.now, block, Standing::Checking(batches.len() + 1));
+        self.blocks.hold(block, Standing::Checking(batches.len() + 1));
         batches.into_iter().for_each(|batch| self.effects.run(Job::Signatures(id, batch)));
         self.on_signatures(id, true);
     }

@@ -146,7 +146,7 @@ impl Validator {
     pub(crate) fn on_made(&mut self, Made { block, draft, parts }: Made) {
         self.effects.write(Record::Block { header: *block.header(), parts });
         self.ledger.insert(draft, &block);
-        self.blocks.hold(self.now, block.clone(), Standing::Executed);
+        self.blocks.hold(block.clone(), Standing::Executed);
         self.on_executed(&block);
     }
 

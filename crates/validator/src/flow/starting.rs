@@ -27,11 +27,9 @@ impl Validator {
         }
         for block in recovered.blocks {
             self.votor.on_header(block.id(), block.header().parent);
-            self.blocks.hold(self.now, block, Standing::Signed);
+            self.blocks.hold(block, Standing::Signed);
         }
         self.execute_waiting();
-        // A certificate can reach the log before its block does, and the next leader may have to build on that.
-        recovered.certificates.iter().for_each(|certificate| self.want_certified(certificate.claim));
         self.move_live_slots();
     }
 

@@ -27,7 +27,7 @@ impl Validator {
                 Output::Check(check) => self.effects.run(Job::Votes(Box::new(check))),
                 Output::Certified(certificate) => self.on_certified(certificate.into_inner()),
                 Output::Finalized(finality) => self.on_finalized(finality),
-                Output::Fetch(block) => self.want_header(block),
+                Output::Fetch(block) => self.supply_header(block),
                 Output::Evidence(evidence) => self.keep_evidence(evidence),
                 Output::Culprit(culprit) => self.effects.note(Note::Culprit(culprit)),
             }
@@ -60,7 +60,6 @@ impl Validator {
     fn on_certified(&mut self, certificate: Certificate) {
         self.recovery.progress_at = self.now;
         self.check_log_against(&certificate);
-        self.want_certified(certificate.claim);
         // Logged ahead of the votes that it leads to: a restarting peer relies on our knowing how far we had come.
         self.effects.write(Record::Certificate(certificate.clone()));
         let certificate = Box::new(certificate);

@@ -1,6 +1,6 @@
 //! The blocks above the ledger's tip: those that we hold, those that we want, and those proven final.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewater_chain::{Block, BlockId, Finality, FinalityProof, Hash, Header, Slot};
@@ -81,13 +81,12 @@ impl Blocks {
         self.proven.contains_key(&block)
     }
 
-    pub(crate) fn hold(&mut self, now: Time, block: Arc<Block>, standing: Standing) {
-        let (id, header) = (block.id(), *block.header());
+    pub(crate) fn hold(&mut self, block: Arc<Block>, standing: Standing) {
+        let id = block.id();
         if id.slot > self.floor {
             self.held.insert(id, (block, standing));
-            if self.wanted.remove(&id).is_some() {
-                self.follow_parents(now, id, header);
-            }
+            self.wanted.remove(&id);
+            self.prove_ancestors(id);
         }
     }
 
@@ -95,26 +94,31 @@ impl Blocks {
         self.held.entry(block).and_modify(|(_, held)| *held = standing);
     }
 
-    /// Wants `block` and its ancestors, as far as we lack them.
-    pub(crate) fn want(&mut self, now: Time, block: BlockId) {
-        match self.header(block) {
-            Some(header) => self.follow_parents(now, block, header),
-            None if block.slot > self.floor => {
-                self.wanted.entry(block).or_insert(Wanted { since: now, header: None });
+    /// Wants the proven blocks, those `named`, and the ancestors of both, as far as we lack them. Forgets any others.
+    pub(crate) fn want_only(&mut self, now: Time, named: impl Iterator<Item = BlockId>) {
+        let mut needed = BTreeSet::new();
+        for block in self.proven.keys().copied().chain(named) {
+            let mut next = Some(block).filter(|block| block.slot > self.floor);
+            while let Some(block) = next.filter(|&block| needed.insert(block)) {
+                next = self.parent(block);
             }
-            None => {}
+        }
+        needed.retain(|block| !self.held.contains_key(block));
+        self.wanted.retain(|block, _| needed.contains(block));
+        for block in needed {
+            self.wanted.entry(block).or_insert(Wanted { since: now, header: None });
         }
     }
 
-    pub(crate) fn on_header(&mut self, now: Time, block: BlockId, header: Header) {
+    pub(crate) fn on_header(&mut self, block: BlockId, header: Header) {
         if let Some(wanted) = self.wanted.get_mut(&block) {
             wanted.header = Some(header);
-            self.follow_parents(now, block, header);
+            self.prove_ancestors(block);
         }
     }
 
     /// Takes verified certificates. A one-round certificate is never replaced.
-    pub(crate) fn prove(&mut self, now: Time, block: BlockId, finality: Finality) {
+    pub(crate) fn prove(&mut self, block: BlockId, finality: Finality) {
         let no_room =
             self.proven.len() >= MAX_PROVEN && self.proven.keys().nth(MAX_PROVEN / 2) < Some(&block);
         if block.slot <= self.floor || no_room {
@@ -124,19 +128,20 @@ impl Blocks {
         if !matches!(kept, Some(Finality::OneRound(_))) {
             *kept = Some(finality);
         }
-        self.want(now, block);
+        self.prove_ancestors(block);
     }
 
-    /// Definition 14: the ancestors of a final block are final. Those of a wanted block are wanted.
-    fn follow_parents(&mut self, now: Time, mut block: BlockId, mut header: Header) {
-        while self.floor < header.parent.slot && header.parent.slot < block.slot {
-            if self.is_proven(block) {
-                self.proven.entry(header.parent).or_default();
-            }
-            block = header.parent;
-            let Some(parent) = self.header(block) else { return self.want(now, block) };
-            header = parent;
+    /// Definition 14: the ancestors of a final block are final.
+    fn prove_ancestors(&mut self, mut block: BlockId) {
+        while let Some(parent) = self.parent(block).filter(|_| self.is_proven(block)) {
+            self.proven.entry(parent).or_default();
+            block = parent;
         }
+    }
+
+    /// The parent of `block`, if we know it and it is still of interest.
+    fn parent(&self, block: BlockId) -> Option<BlockId> {
+        Some(self.header(block)?.parent).filter(|parent| self.floor < parent.slot && parent.slot < block.slot)
     }
 
     /// The final child of `tip` with its proof, if we hold it.

@@ -231,6 +231,7 @@ impl<'a> Host<'a> {
                 _ => {}
             },
             Command::Final { block, .. } => self.announce(now, &block),
+            Command::Halt(halt) => self.violation = Some(format!("validator {} stops: {halt}", self.id)),
             Command::Note(note) => self.diary.on_note(now, note),
         }
     }
