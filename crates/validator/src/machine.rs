@@ -6,12 +6,14 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{
-    BlockId, Chain, Committee, Recovered, Signer, Signers, Slot, TransferId, ValidatorId, Verifier,
+    BlockId, Chain, Committee, Recovered, SignedVote, Signer, Signers, Slot, Stake, TransferId, ValidatorId,
+    Verifier,
 };
 use tidewater_ledger::Ledger;
 use tidewater_rotor::{Assembler, Budget, Fetcher, Piece, Relays};
 use tidewater_votor::Votor;
 
+use crate::flow::announcing::Heartbeat;
 use crate::flow::committing::{Committed, Unapplied};
 use crate::flow::fetching::ProofSearch;
 use crate::flow::leading::Leadership;
@@ -62,6 +64,7 @@ pub struct Validator {
     pub(crate) timing: Timing,
     /// Everyone else, in the order in which we send to them: see [`Self::order_peers`].
     pub(crate) peers: Arc<[ValidatorId]>,
+    pub(crate) nearest_peers: Arc<[ValidatorId]>,
     /// Peers that have sent a forged piece, transfer or proof.
     pub(crate) forgers: Signers,
     pub(crate) rng: ChaCha8Rng,
@@ -73,6 +76,9 @@ pub struct Validator {
     pub(crate) votor: Votor,
     pub(crate) pacemaker: Pacemaker,
     pub(crate) presence: Presence,
+    pub(crate) heartbeat: Heartbeat,
+    /// Our votes that only collectors have been sent, and when.
+    pub(crate) with_collectors: Vec<(Time, SignedVote)>,
     pub(crate) recovery: Recovery,
     /// Counts answers, not bytes.
     pub(crate) vote_budget: Budget,
@@ -124,6 +130,8 @@ impl Validator {
             votor: Votor::new(chain.clone(), me, signer.clone(), tip),
             pacemaker: Pacemaker::new(timing, timing.tick.mul_f32(rng.random())),
             presence: Presence::new(size, timing.silence),
+            heartbeat: Heartbeat::new(timing.silence),
+            with_collectors: Vec::new(),
             recovery: Recovery::default(),
             vote_budget: Budget::new(size, ANSWERS_PER_PEER_PER_S, ANSWERS_PER_PEER_PER_S * size as u64),
             rejoin: Some(Rejoin::new(me, size, timing, rng.random(), tip.slot, &recovered)),
@@ -151,6 +159,7 @@ impl Validator {
             intake: Intake::new(size, rng.random()),
             leadership: Leadership::new(recovered.led),
             peers: peers.into(),
+            nearest_peers: Arc::default(),
             forgers: Signers::default(),
             now: Time::ZERO,
             next_tick: Time::ZERO,
@@ -194,14 +203,15 @@ impl Validator {
     /// How the validator is doing.
     pub fn status(&self, now: Time) -> Status {
         let stalled = now >= self.recovery.progress_at + self.timing.standstill * 2;
-        let slot = self.first_uncertified();
+        let (slot, silent) = (self.first_uncertified(), self.silent(now, stalled));
+        let silent_stake: Stake = silent.iter().map(|&id| self.committee().stake(id)).sum();
         Status {
             phase: self.phase,
             tip: *self.ledger.tip(),
             finalized_slot: self.votor.finalized().slot,
             window: self.votor.ready_window(),
-            heard_stake: self.presence.heard_stake(),
-            silent: self.committee().ids().filter(|&id| !self.presence.is_heard(now, id)).collect(),
+            heard_stake: self.committee().total() - silent_stake,
+            silent,
             pending: self.outbox.len(),
             since_final: now.saturating_sub(self.pacemaker.finalized_at()),
             stall: stalled.then(|| Stall { slot, first_round: self.votor.first_round(slot) }),
@@ -229,6 +239,7 @@ impl Validator {
         match message {
             Message::Votes(votes) => self.on_votes(from, votes),
             Message::Ready => self.presence.hear(self.now, from),
+            Message::Returning(slot) => self.presence.on_returning(self.now, from, slot),
             Message::Certificate(certificate) => self.votor.on_certificate(from, *certificate),
             Message::Ask(ask) => self.answer_ask(from, &ask),
             Message::Hello(hello) => self.answer_hello(from, &hello),
@@ -270,6 +281,8 @@ impl Validator {
         self.watch_leaders();
         self.drain_votor();
         self.recover_votes();
+        self.bypass_collectors();
+        self.announce();
         self.repair_pieces();
         self.fetch_blocks();
         self.search_proofs();

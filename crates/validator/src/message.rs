@@ -74,6 +74,8 @@ pub enum Message {
     Welcome(Box<Welcome>),
     /// What a leader signed for the sender, for one who voted for another block to compare.
     Slices(Vec<SignedSlice>),
+    /// The sender has restarted, and will vote and lead again from this slot on.
+    Returning(Slot),
 }
 
 /// Asks for the certificates that the sender lacks, and for the receiver's own votes.
@@ -133,7 +135,8 @@ impl Message {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Votes(_) | Self::Ready | Self::Certificate(_) | Self::Ask(_) => Priority::Urgent,
-            Self::Ping(_) | Self::Pong(_) | Self::Hello(_) | Self::Welcome(_) => Priority::Urgent,
+            Self::Ping(_) | Self::Pong(_) => Priority::Urgent,
+            Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,
             Self::RepairedPiece(_) | Self::Slices(_) | Self::Block(_) | Self::Finality(_) => Priority::Bulk,

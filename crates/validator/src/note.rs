@@ -59,6 +59,7 @@ counters! {
     SkippedAhead "skipped_ahead" "Windows given up on early because their leader was silent.",
     Asks "asks" "Requests for lost votes and certificates.",
     Standstills "standstills" "Times that our votes were sent to all again.",
+    CollectorsBypassed "collectors_bypassed" "Votes sent to all because their collectors had made nothing of them in time.",
     ParentSwitches "parent_switches" "Blocks that we began on one parent and moved to another.",
     BlockBytes "block_bytes" "Bytes of transfers in the blocks that we led.",
     LeaderBytes "leader_bytes" "Bytes of pieces that we sent to relays as leader.",

@@ -14,6 +14,9 @@ pub struct Tuning {
     pub skip_ahead: bool,
     /// Vote to skip a slot as soon as its leader is seen to equivocate.
     pub skip_on_equivocation: bool,
+    /// Send routine votes only to the leaders of this many coming windows, who send the certificates to all. With 0, or
+    /// in a committee of up to twice this size, every vote goes to all. Validators that differ in it only lose time.
+    pub vote_collectors: u16,
     /// How many pieces rebuild a full slice of ours, from 32 to 128.
     pub slice_pieces: u8,
     /// Send the slices that close a block with three pieces for each one needed, instead of two.
@@ -34,6 +37,7 @@ impl Default for Tuning {
         Self {
             skip_ahead: true,
             skip_on_equivocation: true,
+            vote_collectors: 48,
             slice_pieces: MAX_NEEDED,
             hurry_close: true,
             block_transfers: MAX_BLOCK_TRANSFERS,
@@ -62,6 +66,8 @@ pub(crate) struct Timing {
     pub(crate) silence: Duration,
     /// The least time after which an answer that has not come is taken for lost.
     pub(crate) patience: Duration,
+    /// How long after one certificate the next is overdue: a slot, and `patience`.
+    pub(crate) overdue: Duration,
     /// The time between retries.
     pub(crate) retry: Duration,
     /// How long without a new certificate is a standstill.
@@ -79,6 +85,7 @@ impl Timing {
             slice_interval: unit * 110,
             silence: unit * 800,
             patience: unit * 260,
+            overdue: slot + unit * 260,
             retry: unit * 140,
             standstill: unit * 1100,
         }

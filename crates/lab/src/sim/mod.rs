@@ -43,7 +43,7 @@ const SECOND: Micros = 1_000 * MS;
 /// Which seeds to run.
 #[derive(Debug, Clone, clap::Args)]
 pub struct Options {
-    /// The seeds from FROM up to but not including TO
+    /// The seeds from FROM up to but not including TO. Those from 1000000 on send their votes through collectors
     #[arg(long, value_name = "FROM..TO", value_parser = parse_seeds)]
     pub seeds: Range<u64>,
     /// How many run at once [default: one on each core]

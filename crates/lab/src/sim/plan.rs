@@ -15,6 +15,10 @@ use crate::{seed, stake};
 
 pub(super) const MAX_VALIDATORS: usize = 24;
 
+/// Clusters this small never use the usual number of vote collectors. Seeds from here on have so few that they do, and
+/// so few that often all of them are dead or lying.
+pub(super) const FIRST_SEED_WITH_COLLECTORS: u64 = 1_000_000;
+
 /// Everything about a run that is drawn before it begins.
 #[derive(Debug, Clone)]
 pub(super) struct Plan {
@@ -78,6 +82,9 @@ impl Plan {
         plan.heal_at = rng.random_range(3 * SECOND..longest);
         plan.cast_roles(rng);
         plan.faults = faults::draw(&plan, rng);
+        if seed >= FIRST_SEED_WITH_COLLECTORS {
+            plan.tuning.vote_collectors = rng.random_range(1..=((plan.stakes.len() as u16 - 1) / 2).max(1));
+        }
         plan
     }
 

@@ -21,6 +21,14 @@ fn the_first_seeds_are_safe_and_live() {
 }
 
 #[test]
+fn seeds_with_collectors_pass_and_bypass_them() {
+    let first = plan::FIRST_SEED_WITH_COLLECTORS;
+    let summary = play_seeds(first..first + 24, 2, false);
+    assert_eq!(summary.failures, BTreeMap::new());
+    assert!(summary.paths.has("collectors_bypassed"));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(play_seeds(24..27, 1, false), play_seeds(24..27, 2, false));
 }

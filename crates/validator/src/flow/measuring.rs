@@ -4,6 +4,8 @@
 
 use std::cmp::Reverse;
 
+use rand::seq::SliceRandom;
+
 use crate::{Message, Validator};
 
 /// The order is renewed each time that this many peers have had their turn.
@@ -12,7 +14,7 @@ const TURNS_PER_ORDERING: usize = 64;
 impl Validator {
     /// Pings one peer, in turn. To be called on every tick.
     pub(crate) fn measure_peers(&mut self) {
-        let turn = self.presence.next_turn();
+        let turn = self.presence.turn();
         let peer = ((turn + usize::from(self.me)) % self.committee().size()) as _;
         if peer != self.me && self.presence.start_ping(self.now, peer) {
             self.effects.send(peer, Message::Ping(self.now.as_micros() as u64));
@@ -24,9 +26,14 @@ impl Validator {
 
     /// The farthest first, and among those about as far, by falling stake: so a quorum is reached soonest.
     pub(crate) fn order_peers(&mut self) {
-        let distance = |peer| self.presence.one_way(peer).as_micros() / self.timing.tick.as_micros();
+        let (presence, tick) = (&self.presence, self.timing.tick);
+        let distance = |peer| presence.one_way(peer).as_micros() / tick.as_micros();
         let mut peers = self.peers.to_vec();
         peers.sort_by_cached_key(|&peer| Reverse((distance(peer), self.committee().stake(peer))));
-        self.peers = peers.into();
+        self.peers = peers.as_slice().into();
+        // Shuffled, so that collectors who are near each other do not all begin with the same peers.
+        peers.shuffle(&mut self.rng);
+        peers.sort_by_cached_key(|&peer| distance(peer));
+        self.nearest_peers = peers.into();
     }
 }

@@ -1,5 +1,7 @@
 //! What a validator does, one activity to a module. Each is a set of methods on [`crate::Validator`].
 
+pub(crate) mod announcing;
+mod collecting;
 pub(crate) mod committing;
 pub(crate) mod fetching;
 mod forwarding;

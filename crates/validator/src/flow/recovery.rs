@@ -30,12 +30,11 @@ const RIVALS_SHOWN: usize = 4;
 pub(crate) struct Recovery {
     /// When the pool last got a certificate.
     pub(crate) progress_at: Time,
-    /// When to say that we are ready, if we have sent no vote by then.
-    pub(crate) next_ready: Time,
     /// The slots that we voted in and that are not settled, with the time of our last vote in each.
     open: BTreeMap<Slot, Time>,
-    /// All earlier slots are certified.
+    /// All earlier slots are certified, and since when.
     certified_below: Slot,
+    pub(crate) waiting_since: Time,
     next_ask: Time,
     next_resend: Time,
 }
@@ -54,14 +53,17 @@ impl Validator {
 
     pub(crate) fn recover_votes(&mut self) {
         let (now, timing) = (self.now, self.timing);
-        self.recovery.certified_below = self.first_uncertified();
+        let uncertified = self.first_uncertified();
+        if std::mem::replace(&mut self.recovery.certified_below, uncertified) != uncertified {
+            self.recovery.waiting_since = now;
+        }
         // Once the chain has left a window, its slots are made final by a later block and need no more votes.
         let settled_below = (self.votor.finalized().slot + 1).max(self.votor.ready_window().first() - 1);
         self.recovery.open.retain(|&slot, _| slot >= settled_below && !self.votor.is_skip_certified(slot));
 
         let overdue =
             self.recovery.open.iter().find(|&(_, &at)| now >= at + timing.patience).map(|(&slot, _)| slot);
-        let quiet = now >= self.recovery.progress_at + timing.slot + timing.patience;
+        let quiet = now >= self.recovery.progress_at + timing.overdue;
         let unready = self.unready_parent();
         if now >= self.recovery.next_ask
             && (overdue.is_some() || quiet || unready.is_some() || self.is_left_out())
@@ -80,11 +82,6 @@ impl Validator {
             let slots = first..self.votor.ready_window().plus(SKIP_AHEAD_WINDOWS).last() + 1;
             self.broadcast_votes(&self.own_votes(slots, 2 * VOTES_PER_MESSAGE));
             self.show_slices(self.recovery.certified_below);
-        }
-        self.presence.hear(now, self.me);
-        if now >= self.recovery.next_ready {
-            self.recovery.next_ready = now + timing.silence / 3;
-            self.effects.send_all(Recipients::Many(self.peers.clone()), vec![Message::Ready]);
         }
     }
 
@@ -139,6 +136,7 @@ impl Validator {
         let held = (from..from + ASK_SLOTS).flat_map(|slot| self.votor.certificates(slot));
         let held = held.map(|certificate| certificate.claim).take(CLAIMS_PER_MESSAGE).collect();
 
+        let overdue = overdue.filter(|&slot| self.gets_all_votes(slot));
         let missing = overdue.map_or_else(Vec::new, |slot| self.missing_voters(slot));
         let mut asked: Signers =
             missing.choose_multiple(&mut self.rng, MISSING_VOTERS_ASKED).copied().collect();

@@ -41,7 +41,7 @@ impl Validator {
         let Some(rejoin) = &mut self.rejoin else { return self.update_phase(Some(0)) };
         let committee = self.chain.committee(self.ledger.tip().slot);
         let (finalized, progress_at) = (self.votor.finalized().slot, self.recovery.progress_at);
-        let stalled = self.now >= progress_at + self.timing.slot + self.timing.patience;
+        let stalled = self.now >= progress_at + self.timing.overdue;
         if let Some((hello, to)) = rejoin.poll_hello(self.now, stalled) {
             self.effects.send_all(Recipients::Many(to.into()), vec![Message::Hello(hello)]);
         }

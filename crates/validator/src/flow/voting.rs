@@ -8,8 +8,8 @@ use crate::message::VOTES_PER_MESSAGE;
 use crate::parts::incoming::Incoming;
 use crate::{Counter, Job, Message, Note, Phase, Recipients, Validator};
 
-/// Definition 13 sends each new certificate to all, but nearly all have made their own by then. We pass it to a few,
-/// who do the same if it is news to them, and whoever is still without it asks.
+/// Definition 13 sends each new certificate to all, but nearly all have made their own or had a collector's. We pass
+/// it to a few, who do the same if it is news to them, and whoever is still without it asks.
 const GOSSIP_PEERS: usize = 3;
 
 impl Validator {
@@ -36,20 +36,13 @@ impl Validator {
 
     pub(crate) fn on_synced(&mut self, sync: u64) {
         let votes = self.effects.on_synced(sync);
-        self.broadcast_votes(&votes);
+        self.send_votes(&votes);
         for vote in votes {
             self.recovery.on_own_vote(self.now, vote.vote.slot());
             self.effects.note(Note::Voted(vote.vote));
             self.votor.on_vote(self.me, vote);
         }
         self.leadership.wake();
-    }
-
-    pub(crate) fn broadcast_votes(&mut self, votes: &[SignedVote]) {
-        if !votes.is_empty() {
-            self.recovery.next_ready = self.now + self.timing.silence * 9 / 16;
-            self.effects.send_all(Recipients::Many(self.peers.clone()), bundle(votes));
-        }
     }
 
     pub(crate) fn keep_evidence(&mut self, evidence: Evidence) {
@@ -62,9 +55,12 @@ impl Validator {
         self.check_log_against(&certificate);
         // Logged ahead of the votes that it leads to: a restarting peer relies on our knowing how far we had come.
         self.effects.write(Record::Certificate(certificate.clone()));
+        self.hear_signers(&certificate);
         let certificate = Box::new(certificate);
-        let some = self.peers.choose_multiple(&mut self.rng, GOSSIP_PEERS).copied().collect();
-        self.effects.send_all(Recipients::Many(some), vec![Message::Certificate(certificate.clone())]);
+        if !self.publish(&certificate) {
+            let some = self.peers.choose_multiple(&mut self.rng, GOSSIP_PEERS).copied().collect();
+            self.effects.send_all(Recipients::Many(some), vec![Message::Certificate(certificate.clone())]);
+        }
         self.effects.note(Note::Certified(certificate));
         self.move_live_slots();
         self.leadership.wake();
@@ -118,7 +114,9 @@ impl Validator {
 
     fn is_led_by_absentee(&self, window: Window) -> bool {
         let leader = self.chain.leader(window.first());
-        self.tuning.skip_ahead && leader != self.me && self.presence.is_absent(self.now, leader)
+        self.tuning.skip_ahead
+            && leader != self.me
+            && self.presence.is_absent(self.now, leader, window.first())
     }
 
     /// Whether we expect no block to stand in `slot`.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Committee, Stake, ValidatorId};
+use tidewater_chain::{Committee, Slot, Stake, ValidatorId};
 
 use crate::Time;
 
@@ -12,13 +12,15 @@ const ROUND_TRIP_LIFE: Duration = Duration::from_secs(30);
 #[derive(Debug, Clone, Copy, Default)]
 struct Peer {
     heard_at: Option<Time>,
+    /// From which slot it last said that it would be back, and when.
+    returning: Option<(Slot, Time)>,
     round_trip: Option<(Duration, Time)>,
     pinged_at: Option<Time>,
     /// When a ping last came back as soon as it should on a healthy network.
     prompt_at: Option<Time>,
 }
 
-/// Every voting validator is heard from in each slot: a vote, or a word that it is ready.
+/// A voting validator is heard from in each slot: a vote, a word that it is ready, or its place in a certificate.
 #[derive(Debug)]
 pub(crate) struct Presence {
     peers: Vec<Peer>,
@@ -28,7 +30,7 @@ pub(crate) struct Presence {
     quorum_since: Option<Time>,
     surveyed_at: Time,
     next_probe: Time,
-    turns: usize,
+    turn: usize,
 }
 
 impl Presence {
@@ -41,7 +43,7 @@ impl Presence {
             quorum_since: None,
             surveyed_at: Time::ZERO,
             next_probe: Time::ZERO,
-            turns: 0,
+            turn: 0,
         }
     }
 
@@ -50,7 +52,15 @@ impl Presence {
     }
 
     pub(crate) fn is_heard(&self, now: Time, peer: ValidatorId) -> bool {
-        self.peers[usize::from(peer)].heard_at.is_some_and(|at| now < at + self.silence)
+        self.is_heard_within(now, peer, self.silence)
+    }
+
+    pub(crate) fn is_heard_within(&self, now: Time, peer: ValidatorId, within: Duration) -> bool {
+        self.peers[usize::from(peer)].heard_at.is_some_and(|at| now < at + within)
+    }
+
+    pub(crate) fn on_returning(&mut self, now: Time, peer: ValidatorId, from: Slot) {
+        self.peers[usize::from(peer)].returning = Some((from, now));
     }
 
     /// Adds up the stake that is heard. To be called on every tick.
@@ -61,6 +71,7 @@ impl Presence {
         let unbroken_since = self.quorum_since.filter(|_| !was_paused).unwrap_or(now);
         self.quorum_since = committee.reaches(self.heard_stake, 60).then_some(unbroken_since);
         self.surveyed_at = now;
+        self.turn += 1;
     }
 
     pub(crate) fn heard_stake(&self) -> Stake {
@@ -69,10 +80,13 @@ impl Presence {
 
     /// Whether `peer` is silent and the fault is not ours: we have heard 60% of the stake for as long as we have not
     /// heard it. Otherwise the first moments after a partition heals would condemn the leaders who are far away.
-    pub(crate) fn is_absent(&self, now: Time, peer: ValidatorId) -> bool {
+    /// One that is on its way back is not absent from `slot` if it will be back by then.
+    pub(crate) fn is_absent(&self, now: Time, peer: ValidatorId, slot: Slot) -> bool {
+        let returning = self.peers[usize::from(peer)].returning;
+        let is_expected = returning.is_some_and(|(from, at)| from <= slot && now < at + self.silence);
         let watched =
             |since| self.surveyed_at >= since + self.silence && now <= self.surveyed_at + self.silence / 2;
-        self.quorum_since.is_some_and(watched) && !self.is_heard(now, peer)
+        self.quorum_since.is_some_and(watched) && !self.is_heard(now, peer) && !is_expected
     }
 
     /// Whether to ping `peer` now.
@@ -86,10 +100,9 @@ impl Presence {
         due
     }
 
-    /// Counts the turns in which peers are measured one by one.
-    pub(crate) fn next_turn(&mut self) -> usize {
-        self.turns += 1;
-        self.turns
+    /// Counts the ticks, for what is done to each peer in turn.
+    pub(crate) fn turn(&self) -> usize {
+        self.turn
     }
 
     /// Whether to ping all peers now.

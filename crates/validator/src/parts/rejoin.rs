@@ -89,6 +89,11 @@ impl Rejoin {
         self.bearings
     }
 
+    /// Whether a certificate in `slot` shows that the chain has moved since the peers answered.
+    pub(crate) fn is_news(&self, slot: Slot) -> bool {
+        self.bearings.is_some() && slot > self.certified
+    }
+
     pub(crate) fn log_fence(&self) -> Option<Slot> {
         self.log_fence
     }

@@ -34,7 +34,7 @@ impl Traffic {
 
     fn of(message: &Message) -> Self {
         match message {
-            Message::Votes(_) | Message::Ready => Self::Votes,
+            Message::Votes(_) | Message::Ready | Message::Returning(_) => Self::Votes,
             Message::Certificate(_) => Self::Certificates,
             Message::Relay { .. } => Self::Leader,
             Message::Piece(_) => Self::Relay,

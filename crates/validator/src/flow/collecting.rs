@@ -1,0 +1,104 @@
+//! Sends routine votes to a few collectors, who send the certificates to all. The white paper sends every vote to all,
+//! which among 1,200 validators is 6,000 datagrams a second each way.
+//!
+//! A slot's collectors are the leaders of its window and the next few dozen. So they are drawn by stake, and whoever is
+//! about to lead has been hearing from everyone. Nothing rests on them: a vote that has not done its work in time goes
+//! to all after all, and while the chain is late every vote does.
+
+use std::sync::Arc;
+
+use tidewater_chain::{Certificate, Claim, SignedVote, Signers, Slot, ValidatorId, Vote, Window};
+
+use super::voting::bundle;
+use crate::{Counter, Message, Phase, Recipients, Validator};
+
+impl Validator {
+    /// Whether the committee is large enough to gain from collectors.
+    pub(crate) fn has_collectors(&self) -> bool {
+        let collectors = usize::from(self.tuning.vote_collectors);
+        collectors > 0 && self.committee().size() > 2 * collectors
+    }
+
+    /// A late slot may need the fallback votes, and for those each validator must see the first round for itself
+    /// (Definition 16). Or its collectors may be gone.
+    pub(crate) fn relies_on_collectors(&self) -> bool {
+        self.has_collectors() && self.now < self.recovery.waiting_since + self.timing.overdue
+    }
+
+    /// Whether everyone's votes in `slot` should be reaching us.
+    pub(crate) fn gets_all_votes(&self, slot: Slot) -> bool {
+        !self.relies_on_collectors() || self.collects(slot)
+    }
+
+    /// Those who collect the votes of `slot`, without us.
+    pub(crate) fn collectors(&self, slot: Slot) -> Arc<[ValidatorId]> {
+        let collectors: Signers = self.coming_leaders(slot, self.tuning.vote_collectors.into()).collect();
+        self.peers.iter().copied().filter(|&peer| collectors.contains(peer)).collect()
+    }
+
+    fn collects(&self, slot: Slot) -> bool {
+        self.coming_leaders(slot, self.tuning.vote_collectors.into()).any(|leader| leader == self.me)
+    }
+
+    /// The leaders of so many windows, from that of `slot` on.
+    pub(crate) fn coming_leaders(&self, slot: Slot, windows: u64) -> impl Iterator<Item = ValidatorId> {
+        (0..windows).map(move |count| self.chain.leader(Window::of(slot).plus(count).first()))
+    }
+
+    /// Sends our votes, now that they are synced.
+    pub(crate) fn send_votes(&mut self, votes: &[SignedVote]) {
+        let is_routine = |signed: &SignedVote| matches!(signed.vote, Vote::Notar(_) | Vote::Final(_));
+        if !self.relies_on_collectors() || !votes.iter().all(is_routine) {
+            return self.broadcast_votes(votes);
+        }
+        for votes in votes.chunk_by(|a, b| Window::of(a.vote.slot()) == Window::of(b.vote.slot())) {
+            self.heartbeat.on_sent_to_collectors(self.now);
+            self.effects.send_all(Recipients::Many(self.collectors(votes[0].vote.slot())), bundle(votes));
+        }
+        self.with_collectors.extend(votes.iter().map(|&signed| (self.now, signed)));
+    }
+
+    pub(crate) fn broadcast_votes(&mut self, votes: &[SignedVote]) {
+        if !votes.is_empty() {
+            self.heartbeat.on_sent_to_all(self.now);
+            self.effects.send_all(Recipients::Many(self.peers.clone()), bundle(votes));
+        }
+    }
+
+    /// Sends to all the votes that the collectors have made nothing of. To be called on every tick.
+    pub(crate) fn bypass_collectors(&mut self) {
+        let mut sent = std::mem::take(&mut self.with_collectors);
+        sent.retain(|(_, signed)| !self.has_done_its_work(signed.vote));
+        let late = !self.relies_on_collectors();
+        let overdue = sent.extract_if(.., |(at, _)| late || self.now >= *at + self.timing.overdue);
+        let votes: Vec<_> = overdue.map(|(_, signed)| signed).collect();
+        self.with_collectors = sent;
+        self.effects.count(Counter::CollectorsBypassed, votes.len());
+        self.broadcast_votes(&votes);
+    }
+
+    /// A final slot is not enough for a notar vote, or collectors could keep back a one-round certificate.
+    fn has_done_its_work(&self, vote: Vote) -> bool {
+        match vote {
+            Vote::Notar(block) => {
+                self.votor.certificates(block.slot).any(|held| matches!(held.claim, Claim::FastFinal(_)))
+            }
+            _ => vote.slot() <= self.votor.finalized().slot,
+        }
+    }
+
+    /// Sends a certificate to all if we collect for its slot, and says whether we do. Those near us come first, for the
+    /// others have nearer collectors.
+    pub(crate) fn publish(&mut self, certificate: &Certificate) -> bool {
+        let is_routine = matches!(certificate.claim, Claim::FastFinal(_) | Claim::Notar(_) | Claim::Final(_));
+        let ours = is_routine
+            && self.has_collectors()
+            && self.phase != Phase::CatchingUp
+            && self.collects(certificate.claim.slot());
+        if ours {
+            let message = Message::Certificate(Box::new(certificate.clone()));
+            self.effects.send_all(Recipients::Many(self.nearest_peers.clone()), vec![message]);
+        }
+        ours
+    }
+}
