@@ -242,6 +242,7 @@ impl Validator {
             Message::Returning(slot) => self.presence.on_returning(self.now, from, slot),
             Message::Certificate(certificate) => self.votor.on_certificate(from, *certificate),
             Message::Ask(ask) => self.answer_ask(from, &ask),
+            Message::WantOneRound(slot) => self.answer_one_round(from, slot),
             Message::Hello(hello) => self.answer_hello(from, &hello),
             Message::Ping(sent_us) => self.effects.send(from, Message::Pong(sent_us)),
             Message::Pong(sent_us) => self.presence.on_pong(self.now, from, Time::from_micros(sent_us)),
@@ -282,6 +283,7 @@ impl Validator {
         self.drain_votor();
         self.recover_votes();
         self.bypass_collectors();
+        self.seek_one_round();
         self.announce();
         self.repair_pieces();
         self.fetch_blocks();

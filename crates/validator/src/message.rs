@@ -76,6 +76,8 @@ pub enum Message {
     Slices(Vec<SignedSlice>),
     /// The sender has restarted, and will vote and lead again from this slot on.
     Returning(Slot),
+    /// Asks for the one-round certificate of a recent slot, if it has one.
+    WantOneRound(Slot),
 }
 
 /// Asks for the certificates that the sender lacks, and for the receiver's own votes.
@@ -135,7 +137,7 @@ impl Message {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Votes(_) | Self::Ready | Self::Certificate(_) | Self::Ask(_) => Priority::Urgent,
-            Self::Ping(_) | Self::Pong(_) => Priority::Urgent,
+            Self::Ping(_) | Self::Pong(_) | Self::WantOneRound(_) => Priority::Urgent,
             Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,

@@ -80,9 +80,7 @@ impl Validator {
     /// A final slot is not enough for a notar vote, or collectors could keep back a one-round certificate.
     fn has_done_its_work(&self, vote: Vote) -> bool {
         match vote {
-            Vote::Notar(block) => {
-                self.votor.certificates(block.slot).any(|held| matches!(held.claim, Claim::FastFinal(_)))
-            }
+            Vote::Notar(block) => self.one_round_certificate(block.slot).is_some(),
             _ => vote.slot() <= self.votor.finalized().slot,
         }
     }

@@ -2,12 +2,17 @@
 
 use std::sync::Arc;
 
+use rand::seq::IndexedRandom;
 use tidewater_chain::{Block, BlockId, Finality, Height, Record};
 
-use crate::{Command, Halt, Note, Validator};
+use crate::{Command, Halt, Message, Note, Recipients, Time, Validator};
 
 /// How many committed blocks are remembered in case better certificates form for them.
 const UPGRADABLE_BLOCKS: usize = 32;
+
+/// How often we ask for a block's one-round certificate, and how many peers each time.
+const ONE_ROUND_ASKS: u8 = 5;
+const ONE_ROUND_PEERS: usize = 2;
 
 /// A block that has been announced final, and that the ledger takes next.
 #[derive(Debug)]
@@ -21,6 +26,9 @@ pub(crate) struct Unapplied {
 pub(crate) struct Committed {
     block: BlockId,
     height: Height,
+    /// When to ask whether others have one, and how many more times.
+    ask_at: Time,
+    asks_left: u8,
 }
 
 impl Validator {
@@ -45,6 +53,16 @@ impl Validator {
         }
     }
 
+    /// Others may have made a one-round certificate from votes that never reached us. To be called on every tick.
+    pub(crate) fn seek_one_round(&mut self) {
+        for committed in self.committed.iter_mut().filter(|it| it.asks_left > 0 && self.now >= it.ask_at) {
+            (committed.ask_at, committed.asks_left) =
+                (self.now + self.timing.patience, committed.asks_left - 1);
+            let some = self.peers.choose_multiple(&mut self.rng, ONE_ROUND_PEERS).copied().collect();
+            self.effects.send_all(Recipients::Many(some), vec![Message::WantOneRound(committed.block.slot)]);
+        }
+    }
+
     pub(crate) fn commit_next(&mut self) {
         if let Some((block, proof)) = self.blocks.next_final(&self.chain.id(), self.ledger.tip()) {
             let finality = proof.descendants.is_empty().then(|| proof.finality.clone());
@@ -61,7 +79,12 @@ impl Validator {
         }
         if !matches!(finality, Some(Finality::OneRound(_))) {
             self.committed.truncate(UPGRADABLE_BLOCKS - 1);
-            self.committed.push_front(Committed { block: block.id(), height: block.header().height });
+            self.committed.push_front(Committed {
+                block: block.id(),
+                height: block.header().height,
+                ask_at: self.now + self.timing.patience,
+                asks_left: ONE_ROUND_ASKS,
+            });
         }
         self.effects.write(Record::Final { block: block.clone(), finality });
         // Without a vote for this block we could not vote for the rest of its window (Algorithm 2, line 10). One that

@@ -63,7 +63,7 @@ impl Validator {
 
         let overdue =
             self.recovery.open.iter().find(|&(_, &at)| now >= at + timing.patience).map(|(&slot, _)| slot);
-        let quiet = now >= self.recovery.progress_at + timing.overdue;
+        let quiet = now >= self.recovery.waiting_since + timing.overdue;
         let unready = self.unready_parent();
         if now >= self.recovery.next_ask
             && (overdue.is_some() || quiet || unready.is_some() || self.is_left_out())
@@ -102,12 +102,13 @@ impl Validator {
         }
     }
 
-    /// Whether the others have skipped our window without us, and one of its certificates has passed us by. We have no
-    /// vote there to grow overdue, and if we lead next they are already waiting.
+    /// Whether the others are skipping our window without us, and a certificate may have passed us by. We have no vote
+    /// there to grow overdue, and if we lead next they are already waiting.
     fn is_left_out(&self) -> bool {
-        let slot = self.recovery.certified_below;
-        self.votor.first_vote(slot).is_none()
-            && Window::of(slot).slots().any(|other| other != slot && self.votor.is_skip_certified(other))
+        let (slot, committee) = (self.recovery.certified_below, self.committee());
+        let is_skipping = || committee.reaches(committee.stake_of(&self.votor.voters(&Vote::Skip(slot))), 40);
+        let has_skipped = |other| other != slot && self.votor.is_skip_certified(other);
+        self.votor.first_vote(slot).is_none() && (Window::of(slot).slots().any(has_skipped) || is_skipping())
     }
 
     /// The current leader has built on a parent that is not ready here. This is the first slot that we lack a
@@ -187,6 +188,18 @@ impl Validator {
         messages
             .extend(certificates.into_iter().map(|certificate| Message::Certificate(Box::new(certificate))));
         self.effects.send_all(Recipients::One(peer), messages);
+    }
+
+    pub(crate) fn answer_one_round(&mut self, peer: ValidatorId, slot: Slot) {
+        if let Some(certificate) = self.one_round_certificate(slot).cloned()
+            && self.may_inform(peer)
+        {
+            self.effects.send(peer, Message::Certificate(Box::new(certificate)));
+        }
+    }
+
+    pub(crate) fn one_round_certificate(&self, slot: Slot) -> Option<&Certificate> {
+        self.votor.certificates(slot).find(|held| matches!(held.claim, Claim::FastFinal(_)))
     }
 
     /// What proves our highest final block.
