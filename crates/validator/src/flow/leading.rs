@@ -43,6 +43,11 @@ impl Leadership {
         }
     }
 
+    /// The parent of the block that we are building, if that is in `slot`.
+    pub(crate) fn parent_in(&self, slot: Slot) -> Option<BlockId> {
+        self.builder.as_ref().filter(|builder| builder.slot == slot).map(Builder::parent)
+    }
+
     /// Something has happened that may matter to a leader.
     pub(crate) fn wake(&mut self) {
         self.due = Some(Time::ZERO);

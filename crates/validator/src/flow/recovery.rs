@@ -19,6 +19,9 @@ use crate::{Ask, Counter, Message, Phase, Recipients, Time, Validator};
 /// How many slots one [`Ask`] covers.
 const ASK_SLOTS: u64 = 16;
 
+/// How many more stretches of that length are asked for at once, by one who lacks a long run of certificates.
+const FURTHER_ASKS: usize = 4;
+
 /// How many are asked at a time, of those whose vote is missing and of all.
 const MISSING_VOTERS_ASKED: usize = 12;
 const OTHERS_ASKED: usize = 2;
@@ -66,7 +69,7 @@ impl Validator {
         let quiet = now >= self.recovery.waiting_since + timing.overdue;
         let unready = self.unready_parent();
         if now >= self.recovery.next_ask
-            && (overdue.is_some() || quiet || unready.is_some() || self.is_left_out())
+            && (overdue.is_some() || quiet || unready.is_some() || self.is_left_out() || self.is_trailing())
         {
             self.recovery.next_ask = now + timing.retry + timing.tick.mul_f32(self.rng.random());
             self.ask(overdue, unready);
@@ -111,12 +114,18 @@ impl Validator {
         self.votor.first_vote(slot).is_none() && (Window::of(slot).slots().any(has_skipped) || is_skipping())
     }
 
-    /// The current leader has built on a parent that is not ready here. This is the first slot that we lack a
+    /// Whether the chain has gone far past a slot that we have no certificate for, with nothing final to jump to.
+    fn is_trailing(&self) -> bool {
+        self.votor.highest_certified() >= self.recovery.certified_below + 2 * ASK_SLOTS
+    }
+
+    /// The current leader, who may be us, has built on a parent that is not ready here. This is the first slot that we lack a
     /// certificate for, between that parent and the window.
     fn unready_parent(&self) -> Option<Slot> {
         let window = self.votor.ready_window();
         let held = self.blocks.in_slot(window.first()).next().map(|block| block.header().parent);
-        let parent = held.or_else(|| self.incoming.get(&window.first())?.parent())?;
+        let arriving = || self.incoming.get(&window.first())?.parent();
+        let parent = held.or_else(arriving).or_else(|| self.leadership.parent_in(window.first()))?;
         if self.votor.first_vote(window.first()).is_some()
             || self.votor.is_parent_ready(window, parent)
             || parent.slot < self.votor.finalized().slot
@@ -134,19 +143,28 @@ impl Validator {
         let (finalized, uncertified) = (self.votor.finalized().slot, self.recovery.certified_below);
         let from =
             (Window::of(uncertified).first() - 1).min(unready_parent.unwrap_or(Slot::MAX)).max(finalized + 1);
-        let held = (from..from + ASK_SLOTS).flat_map(|slot| self.votor.certificates(slot));
-        let held = held.map(|certificate| certificate.claim).take(CLAIMS_PER_MESSAGE).collect();
-
         let overdue = overdue.filter(|&slot| self.gets_all_votes(slot));
         let missing = overdue.map_or_else(Vec::new, |slot| self.missing_voters(slot));
         let mut asked: Signers =
             missing.choose_multiple(&mut self.rng, MISSING_VOTERS_ASKED).copied().collect();
         asked.extend(self.peers.choose_multiple(&mut self.rng, OTHERS_ASKED).copied());
         self.effects.count(Counter::Asks, 1);
-        self.effects.send_all(
-            Recipients::Many(asked.iter().collect()),
-            vec![Message::Ask(Ask { finalized, from, held })],
-        );
+        self.effects.send_all(Recipients::Many(asked.iter().collect()), vec![self.ask_from(from)]);
+
+        if self.is_trailing() {
+            let further = (from..=self.votor.highest_certified()).step_by(ASK_SLOTS as usize).skip(1);
+            let heard = self.heard_peers();
+            for from in further.take(FURTHER_ASKS) {
+                let Some(&peer) = heard.choose(&mut self.rng) else { return };
+                self.effects.send(peer, self.ask_from(from));
+            }
+        }
+    }
+
+    fn ask_from(&self, from: Slot) -> Message {
+        let held = (from..from + ASK_SLOTS).flat_map(|slot| self.votor.certificates(slot));
+        let held = held.map(|certificate| certificate.claim).take(CLAIMS_PER_MESSAGE).collect();
+        Message::Ask(Ask { finalized: self.votor.finalized().slot, from, held })
     }
 
     /// The peers that are voting, and have not cast the like of our last vote in `slot`.
@@ -179,6 +197,11 @@ impl Validator {
             lacking.filter(|held| !ask.held.contains(&held.claim)).cloned().collect();
         if finalized > ask.finalized {
             certificates.extend(self.finality_certificates());
+        }
+        // So that the asker learns how much more it lacks.
+        let highest = self.votor.highest_certified();
+        if highest >= slots.end.saturating_add(ASK_SLOTS) && highest > finalized {
+            certificates.extend(self.votor.certificates(highest).next().cloned());
         }
         // A skip certificate does not end the need for a slot's votes: a later slot of its window may be waiting for a
         // notar-fallback certificate in it (Definition 16).

@@ -135,6 +135,7 @@ impl<'a> Oracle<'a> {
                 self.conduct.on_leading(id, *slot);
                 self.progress.on_leading(id, *slot);
             }
+            Entry::Fence(slot) => self.progress.on_fence(id, *slot),
             _ => {}
         }
         Ok(())

@@ -27,6 +27,9 @@ const FOOTPRINT_PER_SLOT: usize = 10;
 /// A running honest validator.
 struct Runner {
     voting_since: Option<Micros>,
+    /// Since when it has been caught up, and the slot that it then had to wait for before voting.
+    caught_up_since: Option<Micros>,
+    fence: Option<Slot>,
     height: Height,
     /// The last window that an earlier life was seen to claim. It may have signed slices, so this one must not.
     led: Option<Window>,
@@ -87,6 +90,8 @@ impl<'a> Progress<'a> {
         let certified = BTreeSet::new();
         let mut runner = Runner {
             voting_since: None,
+            caught_up_since: None,
+            fence: None,
             height: 0,
             led: self.claimed.get(&id).copied(),
             frontier: tip + 1,
@@ -101,14 +106,20 @@ impl<'a> Progress<'a> {
         self.claimed.insert(id, Window::of(slot));
     }
 
+    pub(super) fn on_fence(&mut self, id: ValidatorId, slot: Slot) {
+        self.runners.entry(id).and_modify(|runner| runner.fence = Some(slot));
+    }
+
     pub(super) fn on_crash(&mut self, id: ValidatorId) {
         self.runners.remove(&id);
     }
 
     pub(super) fn on_phase(&mut self, now: Micros, id: ValidatorId, phase: Phase) {
-        self.runners
-            .entry(id)
-            .and_modify(|runner| runner.voting_since = (phase == Phase::Voting).then_some(now));
+        if let Some(runner) = self.runners.get_mut(&id) {
+            runner.voting_since = (phase == Phase::Voting).then_some(now);
+            runner.caught_up_since =
+                (phase != Phase::CatchingUp).then(|| runner.caught_up_since.unwrap_or(now));
+        }
         self.survey(now);
     }
 
@@ -126,6 +137,16 @@ impl<'a> Progress<'a> {
     pub(super) fn steady_for(&self, id: ValidatorId) -> Micros {
         let voting_since = self.runners.get(&id).and_then(|runner| runner.voting_since);
         self.steady_since.zip(voting_since).map_or(Micros::MAX, |(steady, voting)| steady.max(voting))
+    }
+
+    /// Since when `id` has been owed its turn in `slot`. One that waits for its fence has had time to say that it will
+    /// be back.
+    fn owed_since(&self, id: ValidatorId, slot: Slot) -> Micros {
+        let fenced = self.runners.get(&id).filter(|runner| runner.fence.is_some_and(|fence| slot >= fence));
+        match self.steady_since.zip(fenced.and_then(|runner| runner.caught_up_since)) {
+            Some((steady, caught_up)) => steady.max(caught_up),
+            None => self.steady_for(id),
+        }
     }
 
     pub(super) fn on_vote(&mut self, now: Micros, vote: Vote) {
@@ -176,7 +197,7 @@ impl<'a> Progress<'a> {
         for slot in (header.parent.slot + 1..header.slot).filter(|_| is_news) {
             let leader = self.chain.leader(slot);
             let doubted_at = self.first_skip_at.get(&Window::of(slot)).copied().unwrap_or(now);
-            let excused = doubted_at <= self.steady_for(leader).saturating_add(SETTLING)
+            let excused = doubted_at <= self.owed_since(leader, slot).saturating_add(SETTLING)
                 || self.runners[&leader].led == Some(Window::of(slot));
             require!(
                 excused,
