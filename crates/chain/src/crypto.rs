@@ -63,6 +63,19 @@ pub trait Verifier: Send + Sync {
         let votes = Aggregate { signers: [voter].into_iter().collect(), signature: signed.signature };
         self.check_votes(&signed.vote, &votes)
     }
+
+    /// Up to `limit` voters whose signatures over `vote` are bad. It may miss some, such as two that cancel, so the
+    /// rest are not thereby good.
+    fn find_bad_votes(
+        &self,
+        vote: &Vote,
+        signatures: &[(ValidatorId, VoteSignature)],
+        limit: usize,
+    ) -> Vec<ValidatorId> {
+        let is_bad =
+            |&&(voter, signature): &&_| !self.check_vote(voter, &SignedVote { vote: *vote, signature });
+        signatures.iter().filter(is_bad).map(|&(voter, _)| voter).take(limit).collect()
+    }
 }
 
 /// Signs as one validator of one chain. [`KeySigner`] is the real thing.
@@ -94,6 +107,15 @@ impl Verifier for Chain {
         let (Some(keys), Some(signature)) = (keys, parse_point(&votes.signature)) else { return false };
         let message = Domain::Vote.message(&self.id(), vote);
         signature.fast_aggregate_verify(true, &message, VOTE_SUITE, &keys) == BLST_ERROR::BLST_SUCCESS
+    }
+
+    fn find_bad_votes(
+        &self,
+        vote: &Vote,
+        signatures: &[(ValidatorId, VoteSignature)],
+        limit: usize,
+    ) -> Vec<ValidatorId> {
+        crate::bad_votes::find(self, vote, signatures, limit)
     }
 
     fn check_slice(&self, slice: &SignedSlice) -> bool {

@@ -3,6 +3,7 @@
 //! Bytes that are hashed, signed, sent or stored are [Borsh](https://borsh.io): fields in order, integers
 //! little-endian. What clients see is JSON, with bytes in hex. `docs/formats.md` spells out both.
 
+mod bad_votes;
 mod block;
 mod certificate;
 mod committee;

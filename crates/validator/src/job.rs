@@ -13,7 +13,7 @@ use tidewater_votor::{Check, Checked};
 pub enum Lane {
     /// Votes and certificates, which must never wait behind a block.
     Votes,
-    /// Live blocks.
+    /// Live blocks, and the search for liars when many lie at once.
     Blocks,
     /// Catching up.
     Background,
@@ -79,6 +79,8 @@ impl Job {
     /// Which threads it belongs on.
     pub fn lane(&self) -> Lane {
         match self {
+            // There are several threads for blocks, and only one for votes.
+            Self::Votes(check) if check.is_search() => Lane::Blocks,
             Self::Votes(_) => Lane::Votes,
             Self::Encode { .. } | Self::Rebuild(_) | Self::Signatures(..) | Self::Forwarded(_) => {
                 Lane::Blocks

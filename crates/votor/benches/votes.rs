@@ -50,6 +50,7 @@ fn measure(name: &str, test: &TestChain, rounds: &[Round], lies: impl Fn(Slot, V
     let bad = signer.sign_vote(Vote::Skip(0)).signature;
     let mut votor = Votor::new(test.chain.clone(), VALIDATORS - 1, signer, test.chain.genesis_block());
     let (mut times, mut checking) = (Vec::new(), Duration::ZERO);
+    let mut longest = Duration::ZERO;
     for (slot, round) in (1..).zip(rounds) {
         let start = Instant::now();
         for &(voter, vote) in round {
@@ -60,6 +61,7 @@ fn measure(name: &str, test: &TestChain, rounds: &[Round], lies: impl Fn(Slot, V
                     let start = Instant::now();
                     let checked = check.run(&*test.chain);
                     checking += start.elapsed();
+                    longest = longest.max(start.elapsed());
                     votor.on_checked(checked);
                 }
             }
@@ -71,6 +73,7 @@ fn measure(name: &str, test: &TestChain, rounds: &[Round], lies: impl Fn(Slot, V
     let (mean, checking) = (times.iter().sum::<Duration>() / SLOTS as u32, checking / SLOTS as u32);
     let (median, worst) = (times[times.len() / 2], times[times.len() - 1]);
     println!(
-        "{name:24} a slot: mean {mean:.1?} ({checking:.1?} in checks), median {median:.1?}, worst {worst:.1?}"
+        "{name:24} a slot: mean {mean:.1?} ({checking:.1?} in checks), median {median:.1?}, worst {worst:.1?}; \
+         longest check {longest:.1?}"
     );
 }

@@ -46,7 +46,7 @@ pub(crate) fn check_votes(pool: &mut Pool, committee: &Committee, slot: Slot) ->
     let reached = within_reach(pool, committee, slot);
     let Some(votes) = pool.votes.get_mut(&slot) else { return Vec::new() };
     let needed = reached.into_iter().flat_map(|(claim, fallback)| [Some(claim.vote()), fallback]).flatten();
-    needed.filter_map(|vote| votes.begin_check(vote)).collect()
+    needed.flat_map(|vote| votes.begin_checks(committee, vote)).collect()
 }
 
 /// Certificates from peers, before they are verified.

@@ -6,13 +6,20 @@ use tidewater_chain::{
 
 type Signed = (ValidatorId, VoteSignature);
 
+/// A check stops at this many culprits, and leaves the rest to searches, so that it takes tens of milliseconds at most.
+const MAX_CULPRITS: usize = 16;
+
+/// The most signatures in one search. Even if a fifth are bad, it nearly always finds them all.
+const MAX_SUSPECTS: usize = 48;
+
 /// Signatures to be checked. Every one must be run, and its result handed to [`crate::Votor::on_checked`].
 #[derive(Debug, Clone)]
 pub struct Check(Task);
 
 #[derive(Debug, Clone)]
 enum Task {
-    Votes { vote: Vote, verified: Option<Aggregate>, unchecked: Vec<Signed> },
+    Votes { vote: Vote, verified: Vec<Aggregate>, unchecked: Vec<Signed> },
+    Search { vote: Vote, suspects: Vec<Signed> },
     Certificate { from: ValidatorId, certificate: Certificate },
     Conflict { voter: ValidatorId, votes: [SignedVote; 2] },
 }
@@ -23,12 +30,10 @@ pub struct Checked(pub(crate) Finding);
 
 #[derive(Debug, Clone)]
 pub(crate) enum Finding {
-    /// The sum of all good signatures over `vote` so far, and who sent bad ones.
-    Votes {
-        vote: Vote,
-        verified: Option<Aggregate>,
-        culprits: Vec<ValidatorId>,
-    },
+    /// What is `verified` is the sum of all good signatures over the vote so far.
+    Votes(Sifted),
+    /// What is `verified` is only this search's.
+    Search(Sifted),
     Certificate {
         from: ValidatorId,
         verified: Option<Verified<Certificate>>,
@@ -40,9 +45,23 @@ pub(crate) enum Finding {
     },
 }
 
+/// Signatures over one vote, sorted out.
+#[derive(Debug, Clone)]
+pub(crate) struct Sifted {
+    pub(crate) vote: Vote,
+    pub(crate) verified: Option<Aggregate>,
+    pub(crate) culprits: Vec<ValidatorId>,
+    /// Groups that need a search each.
+    pub(crate) suspects: Vec<Vec<ValidatorId>>,
+}
+
 impl Check {
-    pub(crate) fn votes(vote: Vote, verified: Option<Aggregate>, unchecked: Vec<Signed>) -> Self {
+    pub(crate) fn votes(vote: Vote, verified: Vec<Aggregate>, unchecked: Vec<Signed>) -> Self {
         Self(Task::Votes { vote, verified, unchecked })
+    }
+
+    pub(crate) fn search(vote: Vote, suspects: Vec<Signed>) -> Self {
+        Self(Task::Search { vote, suspects })
     }
 
     pub(crate) fn certificate(from: ValidatorId, certificate: Certificate) -> Self {
@@ -53,15 +72,20 @@ impl Check {
         Self(Task::Conflict { voter, votes })
     }
 
+    /// Whether it is one of many that look for liars. These may run side by side, and should not delay other checks.
+    pub fn is_search(&self) -> bool {
+        matches!(self.0, Task::Search { .. })
+    }
+
     /// Does the work: one or two pairings, unless somebody lied.
     pub fn run(self, verifier: &dyn Verifier) -> Checked {
         Checked(match self.0 {
-            Task::Votes { vote, verified, unchecked } => {
-                let mut sieve =
-                    Sieve { verifier, vote, good: Vec::from_iter(verified), culprits: Vec::new() };
-                sieve.sift(&unchecked, false);
-                Finding::Votes { vote, verified: join(verifier, sieve.good), culprits: sieve.culprits }
+            Task::Votes { vote, mut verified, unchecked } => {
+                let sifted = sift(verifier, vote, unchecked);
+                verified.extend(sifted.verified);
+                Finding::Votes(Sifted { verified: join(verifier, verified), ..sifted })
             }
+            Task::Search { vote, suspects } => Finding::Search(sift(verifier, vote, suspects)),
             Task::Certificate { from, certificate } => {
                 Finding::Certificate { from, verified: certificate.verify(verifier).ok() }
             }
@@ -73,40 +97,31 @@ impl Check {
     }
 }
 
-/// Splits signatures over one vote into groups that verify, and single signatures that do not.
-struct Sieve<'a> {
-    verifier: &'a dyn Verifier,
-    vote: Vote,
-    good: Vec<Aggregate>,
-    culprits: Vec<ValidatorId>,
+/// Verifies `signatures` as one sum, if need be without the culprits. What still fails is left as smaller groups.
+fn sift(verifier: &dyn Verifier, vote: Vote, mut signatures: Vec<Signed>) -> Sifted {
+    let (mut verified, mut culprits) = (verify(verifier, &vote, &signatures), Vec::new());
+    if verified.is_none() {
+        culprits = match signatures[..] {
+            [] => Vec::new(),
+            [(culprit, _)] => vec![culprit],
+            _ => verifier.find_bad_votes(&vote, &signatures, MAX_CULPRITS),
+        };
+        signatures.retain(|(voter, _)| !culprits.contains(voter));
+        // With no culprit it would only fail again: good keys may have cancelled.
+        if (1..MAX_CULPRITS).contains(&culprits.len()) {
+            verified = verify(verifier, &vote, &signatures);
+        }
+    }
+    let left = if verified.is_some() { &[] } else { &signatures[..] };
+    let groups = left.chunks(left.len().div_ceil(2).clamp(1, MAX_SUSPECTS));
+    let suspects = groups.map(|group| group.iter().map(|&(voter, _)| voter).collect()).collect();
+    Sifted { vote, verified, culprits, suspects }
 }
 
-impl Sieve<'_> {
-    /// Says whether `signatures` verified as one sum. If that is `expected_to_fail`, it bisects without trying.
-    fn sift(&mut self, signatures: &[Signed], expected_to_fail: bool) -> bool {
-        // Nobody is blamed by elimination: a sum of good signatures fails too, if their keys cancel.
-        let worth_trying = !expected_to_fail || signatures.len() == 1;
-        if worth_trying && let Some(group) = self.verify(signatures) {
-            self.good.push(group);
-            return true;
-        }
-        match signatures {
-            [] => {}
-            [(culprit, _)] => self.culprits.push(*culprit),
-            _ => {
-                let (left, right) = signatures.split_at(signatures.len() / 2);
-                let left_is_good = self.sift(left, false);
-                self.sift(right, left_is_good);
-            }
-        }
-        false
-    }
-
-    fn verify(&self, signatures: &[Signed]) -> Option<Aggregate> {
-        let (signers, signatures): (_, Vec<_>) = signatures.iter().copied().unzip();
-        let group = Aggregate { signers, signature: self.verifier.sum(&signatures)? };
-        self.verifier.check_votes(&self.vote, &group).then_some(group)
-    }
+fn verify(verifier: &dyn Verifier, vote: &Vote, signatures: &[Signed]) -> Option<Aggregate> {
+    let (signers, signatures): (_, Vec<_>) = signatures.iter().copied().unzip();
+    let group = Aggregate { signers, signature: verifier.sum(&signatures)? };
+    verifier.check_votes(vote, &group).then_some(group)
 }
 
 /// Adds up groups that verified. Their sum verifies too, unless their keys add up to the identity. Only validators

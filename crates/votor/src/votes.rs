@@ -9,10 +9,13 @@ use tidewater_chain::{
     Aggregate, BlockId, Certificate, Claim, Committee, SignedVote, Signers, Slot, Stake, ValidatorId, Vote,
 };
 
-use crate::check::Check;
+use crate::check::{Check, Sifted};
 
 /// Definition 12: the most notar-fallback votes kept of one voter.
 const MAX_NOTAR_FALLBACK_VOTES: usize = 3;
+
+/// How many searches for liars among one vote's signatures may run side by side.
+const MAX_SEARCHES: usize = 4;
 
 /// Everyone who cast one particular vote.
 #[derive(Debug, Clone, Default)]
@@ -25,6 +28,13 @@ struct Tally {
     unchecked_stake: Stake,
     /// The stake of the signatures that are out being checked.
     checking_stake: Option<Stake>,
+    /// Groups that a check could not sort out, waiting for a search each.
+    suspects: Vec<Vec<ValidatorId>>,
+    searches: usize,
+    /// What searches have verified, waiting for the next check to add it to `verified`.
+    cleared: Vec<Aggregate>,
+    /// The stake that is waiting for a search, in one, or cleared.
+    doubtful_stake: Stake,
     /// The sum of all that verified. It is never taken apart.
     verified: Option<Aggregate>,
     verified_stake: Stake,
@@ -108,7 +118,9 @@ impl SlotVotes {
 
     /// The stake whose signatures over `vote` are good, or may yet turn out so.
     pub(crate) fn usable(&self, vote: Vote) -> Stake {
-        let usable = |t: &Tally| t.verified_stake + t.checking_stake.unwrap_or(0) + t.unchecked_stake;
+        let usable = |t: &Tally| {
+            t.verified_stake + t.checking_stake.unwrap_or(0) + t.unchecked_stake + t.doubtful_stake
+        };
         self.tallies.get(&vote).map_or(0, usable)
     }
 
@@ -116,36 +128,65 @@ impl SlotVotes {
         self.tallies.get(&vote).is_some_and(|tally| tally.checking_stake.is_some())
     }
 
-    /// Hands out the unchecked signatures over `vote`, unless there are none or others are still out.
-    pub(crate) fn begin_check(&mut self, vote: Vote) -> Option<Check> {
-        let tally = self.tallies.get_mut(&vote)?;
-        if tally.checking_stake.is_some() || tally.unchecked.is_empty() {
-            return None;
-        }
-        tally.checking_stake = Some(std::mem::take(&mut tally.unchecked_stake));
-        let signatures = tally.unchecked.drain(..).filter_map(|voter| {
+    /// Hands out the unchecked signatures over `vote`, unless others are still out, and the next suspects.
+    pub(crate) fn begin_checks(&mut self, committee: &Committee, vote: Vote) -> Vec<Check> {
+        let Some(tally) = self.tallies.get_mut(&vote) else { return Vec::new() };
+        let signature = |voter: ValidatorId| {
             let signed = self.ballots[usize::from(voter)].iter().find(|signed| signed.vote == vote)?;
             Some((voter, signed.signature))
-        });
-        Some(Check::votes(vote, tally.verified.clone(), signatures.collect()))
+        };
+        let mut checks = Vec::new();
+        if tally.checking_stake.is_none() && !(tally.unchecked.is_empty() && tally.cleared.is_empty()) {
+            let cleared: Stake = tally.cleared.iter().map(|group| committee.stake_of(&group.signers)).sum();
+            tally.doubtful_stake -= cleared;
+            tally.checking_stake = Some(std::mem::take(&mut tally.unchecked_stake) + cleared);
+            let verified = tally.verified.iter().cloned().chain(tally.cleared.drain(..)).collect();
+            checks.push(Check::votes(
+                vote,
+                verified,
+                tally.unchecked.drain(..).filter_map(signature).collect(),
+            ));
+        }
+        while tally.searches < MAX_SEARCHES
+            && let Some(suspects) = tally.suspects.pop()
+        {
+            tally.searches += 1;
+            checks.push(Check::search(vote, suspects.into_iter().filter_map(signature).collect()));
+        }
+        checks
     }
 
-    /// Takes in the result of [`Self::begin_check`]: the sum of all good signatures so far.
-    pub(crate) fn end_check(&mut self, committee: &Committee, vote: Vote, verified: Option<Aggregate>) {
-        let Some(tally) = self.tallies.get_mut(&vote) else { return };
+    /// Takes in the result of a check.
+    pub(crate) fn end_check(&mut self, committee: &Committee, sifted: Sifted) {
+        let Some(tally) = self.tallies.get_mut(&sifted.vote) else { return };
         tally.checking_stake = None;
-        tally.verified_stake = verified.as_ref().map_or(0, |votes| committee.stake_of(&votes.signers));
-        tally.verified = verified;
+        tally.verified_stake = sifted.verified.as_ref().map_or(0, |votes| committee.stake_of(&votes.signers));
+        tally.verified = sifted.verified;
+        tally.doubtful_stake +=
+            sifted.suspects.iter().flatten().map(|&id| committee.stake(id)).sum::<Stake>();
+        tally.suspects.extend(sifted.suspects);
     }
 
-    /// Stops hoping for `culprit`'s unchecked signatures.
+    /// Takes in the result of a search.
+    pub(crate) fn end_search(&mut self, committee: &Committee, sifted: Sifted) {
+        let Some(tally) = self.tallies.get_mut(&sifted.vote) else { return };
+        tally.searches -= 1;
+        tally.cleared.extend(sifted.verified);
+        tally.doubtful_stake -= sifted.culprits.iter().map(|&id| committee.stake(id)).sum::<Stake>();
+        tally.suspects.extend(sifted.suspects);
+    }
+
+    /// Stops hoping for those of `culprit`'s signatures that are waiting to be looked at.
     pub(crate) fn distrust(&mut self, committee: &Committee, culprit: ValidatorId) {
+        let remove = |voters: &mut Vec<ValidatorId>| {
+            voters.iter().position(|&voter| voter == culprit).map(|index| voters.swap_remove(index)).is_some()
+        };
         for signed in self.ballots.get(usize::from(culprit)).into_iter().flatten() {
-            if let Some(tally) = self.tallies.get_mut(&signed.vote)
-                && let Some(index) = tally.unchecked.iter().position(|&voter| voter == culprit)
-            {
-                tally.unchecked.swap_remove(index);
+            let Some(tally) = self.tallies.get_mut(&signed.vote) else { continue };
+            if remove(&mut tally.unchecked) {
                 tally.unchecked_stake -= committee.stake(culprit);
+            } else if tally.suspects.iter_mut().any(remove) {
+                tally.doubtful_stake -= committee.stake(culprit);
             }
         }
     }

@@ -4,14 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    BlockId, Certificate, Chain, Claim, Finality, SignedVote, Signer, Signers, Slot, Stake, ValidatorId,
-    Verified, Vote, Window,
+    BlockId, Certificate, Chain, Claim, Committee, Finality, SignedVote, Signer, Signers, Slot, Stake,
+    ValidatorId, Verified, Vote, Window,
 };
 
 use crate::certifier::{self, Inbox};
-use crate::check::{Check, Checked, Finding};
+use crate::check::{Check, Checked, Finding, Sifted};
 use crate::pool::Pool;
 use crate::rules::{Action, Rules};
+use crate::votes::SlotVotes;
 use crate::{Output, SKIP_AHEAD_WINDOWS};
 
 /// The most parents that [`Votor::ready_parents`] returns.
@@ -140,13 +141,8 @@ impl Votor {
     /// The result of an [`Output::Check`].
     pub fn on_checked(&mut self, checked: Checked) {
         match checked.0 {
-            Finding::Votes { vote, verified, culprits } => {
-                if let Some(votes) = self.pool.votes.get_mut(&vote.slot()) {
-                    votes.end_check(self.chain.committee(vote.slot()), vote, verified);
-                }
-                self.blame(&culprits);
-                self.certify(vote.slot());
-            }
+            Finding::Votes(sifted) => self.on_sifted(sifted, SlotVotes::end_check),
+            Finding::Search(sifted) => self.on_sifted(sifted, SlotVotes::end_search),
             Finding::Certificate { from, verified } => {
                 self.inbox.end_check(from, verified.is_none());
                 if let Some(certificate) = verified {
@@ -288,6 +284,20 @@ impl Votor {
         {
             self.outputs.push_back(Output::Check(Check::conflict(voter, [earlier, signed])));
         }
+    }
+
+    fn on_sifted(&mut self, sifted: Sifted, take_in: fn(&mut SlotVotes, &Committee, Sifted)) {
+        let (slot, culprits) = (sifted.vote.slot(), sifted.culprits.clone());
+        if let Some(votes) = self.pool.votes.get_mut(&slot) {
+            let committee = self.chain.committee(slot);
+            // Some may have been caught by another check while this one ran.
+            let suspects = sifted.suspects.iter().flatten().copied();
+            let caught: Vec<_> = suspects.filter(|&suspect| self.culprits.contains(suspect)).collect();
+            take_in(votes, committee, sifted);
+            caught.into_iter().for_each(|culprit| votes.distrust(committee, culprit));
+        }
+        self.blame(&culprits);
+        self.certify(slot);
     }
 
     fn blame(&mut self, culprits: &[ValidatorId]) {

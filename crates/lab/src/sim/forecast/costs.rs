@@ -2,7 +2,9 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use tidewater_chain::{Aggregate, Chain, Record, SignedSlice, Transfer, Verifier, Vote, VoteSignature};
+use tidewater_chain::{
+    Aggregate, Chain, Record, SignedSlice, Transfer, ValidatorId, Verifier, Vote, VoteSignature,
+};
 use tidewater_rotor::BlockReply;
 use tidewater_validator::{Answer, Event, Message, Outcome};
 
@@ -17,6 +19,7 @@ const DATAGRAM: Nanos = 1_500;
 const VOTE: Nanos = 600;
 const PAIRING: Nanos = MS;
 const POINT: Nanos = 450;
+const PAIRINGS_PER_CULPRIT: Nanos = 4;
 
 /// `signature-verifier`: one alone, and up to eight together.
 const SIGNATURE: Nanos = 47_000;
@@ -134,6 +137,17 @@ impl Verifier for Meter {
 
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
         self.charge(PAIRING + POINT * votes.signers.iter().count() as Nanos).check_votes(vote, votes)
+    }
+
+    fn find_bad_votes(
+        &self,
+        vote: &Vote,
+        signatures: &[(ValidatorId, VoteSignature)],
+        limit: usize,
+    ) -> Vec<ValidatorId> {
+        let culprits = self.verifier.find_bad_votes(vote, signatures, limit);
+        self.charge(PAIRING * (1 + PAIRINGS_PER_CULPRIT * culprits.len() as Nanos));
+        culprits
     }
 
     fn check_slice(&self, slice: &SignedSlice) -> bool {
