@@ -39,17 +39,23 @@ The search only names culprits. What is left is verified as any sum is, so no ce
 A check also stops at 16 culprits now. The rest is cut into groups of 48, which run as jobs of their own, four at a time,
 on the threads for blocks. A liar caught by one job is taken out of every group that still waits, in any slot.
 
-The same benchmark, one thread, the same machine under a load of about 20. Mean, worst slot, and the longest single job:
+The same benchmark, on one thread of a quiet AMD EPYC. The two commits ran alternately, three times each, and this is the
+median run. Mean time for a slot, and the worst slot:
 
-| who lies | bisection | quotients alone | quotients and weights (chosen) |
+| who lies | bisection (3504033) | defects | its longest job |
 |---|---|---|---|
-@@TABLE@@
+| nobody | 6.2 ms, 8.1 ms | 6.2 ms, 7.6 ms | 4 ms |
+| all 228, always | 32 ms, 1.3 s | 22 ms, 0.8 s | 71 ms |
+| one more each slot | 24 ms, 43 ms | 16 ms, 26 ms | 21 ms |
+| two more each slot | 41 ms, 70 ms | 23 ms, 34 ms | 28 ms |
+| five more each slot | 75 ms, 113 ms | **37 ms**, 54 ms | 38 ms |
 
-"Quotients alone" is `MIN_GUESSED` set above the committee's size.
+The last row's means ranged from 35.0 to 36.9 ms. On the busy Xeon two runs gave 33.7 and 40.3. There, quotients without
+weights (`MIN_GUESSED` above the committee's size) gave 58 ms, and were as good when all 228 lied.
 
 **What the means hide.**
 
-- The first slot in which all 228 lie still costs 0.7 s of processor time: about three pairings a liar. We know no way
+- The first slot in which all 228 lie still costs 0.8 s of processor time: about three pairings a liar. We know no way
   to tell one bad signature in five from the rest for much less. The benchmark runs the searches one after another. A
   validator runs four at a time, which was not timed.
 - The benchmark's liars send a wrong point of the group. Liars that send malformed points, points outside the subgroup
