@@ -70,7 +70,7 @@ fn failure(
         let silent = silence(committee, who, percent, &mut rng);
         let seating = relays.seat(|_| true, &mut rng);
         let relayed: Vec<usize> = (0..MAX_BLOCK_TRANSFERS.div_ceil(Contents::capacity(needed)))
-            .map(|_| seating.deal(sent, &mut rng))
+            .map(|_| seating.deal(0..sent, &mut rng))
             .map(|hands| {
                 hands.iter().filter(|(id, _)| !silent[usize::from(*id)]).map(|(_, run)| run.len()).sum()
             })

@@ -13,6 +13,9 @@ use tidewater_chain::{Committee, Stake, ValidatorId};
 /// one. Longer runs are cheaper still, but a few silent relays then lose the slice: see `journal/slices.md`.
 const SEATS: usize = 128;
 
+/// The relays near a leader have at least one part in this many of all the weight, so that none is overloaded.
+const NEAR_PARTS: Stake = 20;
+
 /// The pieces of a full block.
 const FULL_BLOCK_PIECES: f64 = 7_680.0;
 
@@ -63,6 +66,20 @@ impl Relays {
         }
         Seating { line }
     }
+
+    /// Lines up only the relays nearest to the leader. `distance` is in coarse steps, and `None` for one that is absent.
+    pub fn seat_near(&self, distance: impl Fn(ValidatorId) -> Option<u32>, rng: &mut impl Rng) -> Seating {
+        let mut present: Vec<_> =
+            (0..).zip(&self.weights).filter_map(|(id, &weight)| Some((distance(id)?, weight))).collect();
+        present.sort_unstable();
+        let (enough, mut sum) = (self.weights.iter().sum::<Stake>() / NEAR_PARTS, 0);
+        let farthest = present.into_iter().find(|&(_, weight)| {
+            sum += weight;
+            sum >= enough
+        });
+        let radius = farthest.map_or(u32::MAX, |(steps, _)| steps);
+        self.seat(|id| distance(id).is_some_and(|steps| steps <= radius), rng)
+    }
 }
 
 /// Relays side by side on a line, each as wide as its weight.
@@ -73,23 +90,24 @@ pub struct Seating {
 }
 
 impl Seating {
-    /// Deals out a slice's `total` pieces in runs.
+    /// Deals out some of a slice's `pieces` in runs.
     ///
     /// The seats are evenly spaced along the line from a random offset, so each relay gets its exact share, rounded
     /// up or down. This is the partition sampling of Definition 46, with one draw for all the bins.
-    pub fn deal(&self, total: usize, rng: &mut impl Rng) -> Vec<(ValidatorId, Range<usize>)> {
+    pub fn deal(&self, pieces: Range<usize>, rng: &mut impl Rng) -> Vec<(ValidatorId, Range<usize>)> {
         let length = u128::from(self.line.last().expect("some relay is present").1);
-        let run = total.div_ceil(SEATS);
-        let seats = total.div_ceil(run);
+        let run = pieces.len().div_ceil(SEATS);
+        let seats = pieces.len().div_ceil(run);
         let offset = rng.random_range(0..length);
         let mut hands: Vec<(ValidatorId, Range<usize>)> = Vec::new();
         for seat in 0..seats {
             let point = ((seat as u128 * length + offset) / seats as u128) as Stake;
             let (relay, _) = self.line[self.line.partition_point(|&(_, end)| end <= point)];
-            let end = total.min((seat + 1) * run);
+            let start = pieces.start + seat * run;
+            let end = pieces.end.min(start + run);
             match hands.last_mut() {
-                Some((same, pieces)) if *same == relay => pieces.end = end,
-                _ => hands.push((relay, seat * run..end)),
+                Some((same, hand)) if *same == relay => hand.end = end,
+                _ => hands.push((relay, start..end)),
             }
         }
         hands

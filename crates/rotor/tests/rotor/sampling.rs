@@ -13,7 +13,7 @@ fn relays(stakes: &[Stake], cap_percent: Option<u32>) -> Relays {
 /// How many of a slice's pieces each of the first eight validators gets.
 fn deal(relays: &Relays, present: impl Fn(ValidatorId) -> bool, total: usize, seed: u64) -> [usize; 8] {
     let (mut rng, mut counts, mut next) = (rng(seed), [0; 8], 0);
-    for (relay, run) in relays.seat(present, &mut rng).deal(total, &mut rng) {
+    for (relay, run) in relays.seat(present, &mut rng).deal(0..total, &mut rng) {
         assert_eq!(std::mem::replace(&mut next, run.end), run.start, "each piece is sent once");
         counts[usize::from(relay)] += run.len();
     }
@@ -75,4 +75,19 @@ fn the_allowance_covers_a_full_block_with_two_fifths_absent_and_no_flood() {
         );
     }
     assert!(relays.allowance(5) < 100);
+}
+
+#[test]
+fn the_near_relays_are_the_nearest_that_have_a_twentieth_of_the_weight() {
+    let relays = relays(&[1, 2, 2, 10, 85], None);
+    let seated = |steps: [Option<u32>; 5]| {
+        let hands = relays.seat_near(|id| steps[usize::from(id)], &mut rng(1)).deal(0..128, &mut rng(2));
+        let mut ids: Vec<_> = hands.into_iter().map(|(id, _)| id).collect();
+        ids.sort_unstable();
+        ids
+    };
+    assert_eq!(seated([0, 0, 1, 2, 3].map(Some)), [0, 1, 2]);
+    assert_eq!(seated([0, 0, 1, 1, 3].map(Some)), [0, 1, 2, 3]);
+    assert_eq!(seated([Some(0), Some(0), None, Some(2), Some(3)]), [0, 1, 3]);
+    assert_eq!(seated([Some(0), None, None, None, None]), [0]);
 }

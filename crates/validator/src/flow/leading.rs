@@ -23,7 +23,8 @@ pub(crate) struct Leadership {
     /// The window that the log says we are about to lead, and the sync that makes it so.
     claimed: Option<(Window, u64)>,
     builder: Option<Builder>,
-    seating: Option<Seating>,
+    /// All relays, and those near us.
+    seating: Option<(Seating, Seating)>,
     /// The slices being coded of which all pieces are to be sent.
     hurried: BTreeSet<(Slot, u8)>,
     /// Our last block's slot, and when it was due to close.
@@ -142,7 +143,9 @@ impl Validator {
         // Having heard few, we may be the one who is cut off, and a block through few relays would overload them.
         let informed = self.committee().reaches(self.presence.heard_stake(), 60);
         let present = |relay| !informed || relay == self.me || self.presence.is_heard(self.now, relay);
-        self.leadership.seating = Some(self.relays.seat(present, &mut self.rng));
+        let steps = |relay| if relay == self.me { 0 } else { self.presence.steps_to(relay) };
+        let near = self.relays.seat_near(|relay| present(relay).then(|| steps(relay)), &mut self.rng);
+        self.leadership.seating = Some((self.relays.seat(present, &mut self.rng), near));
         // A stall leaves a backlog. If slow checking caused the stall, a full block would be late too, and so on for ever.
         let mut tuning = self.tuning;
         if self.now >= self.pacemaker.finalized_at() + self.timing.standstill * 2 {
@@ -204,12 +207,19 @@ impl Validator {
 
     /// Sends each piece of our slice once, to its relay. We relay our own share ourselves.
     pub(crate) fn on_encoded(&mut self, coded: CodedSlice) {
-        let Some(seating) = &self.leadership.seating else { return };
+        let Some((all, near)) = &self.leadership.seating else { return };
         let mut ours = Vec::new();
-        let SliceHeader { slot, index, .. } = coded.slice().header;
-        let count =
-            if self.leadership.hurried.remove(&(slot, index)) { coded.total() } else { coded.usual() };
-        for (relay, pieces) in seating.deal(count, &mut self.rng) {
+        let SliceHeader { slot, index, needed, .. } = coded.slice().header;
+        let hands = if self.leadership.hurried.remove(&(slot, index)) {
+            // Enough to rebuild it go through relays near us, which is hardly a detour on the way to anyone.
+            let at_large = coded.total() - usize::from(needed);
+            let mut hands = all.deal(0..at_large, &mut self.rng);
+            hands.extend(near.deal(at_large..coded.total(), &mut self.rng));
+            hands
+        } else {
+            all.deal(0..coded.usual(), &mut self.rng)
+        };
+        for (relay, pieces) in hands {
             if relay == self.me {
                 ours.extend(pieces.map(|index| coded.piece(index)));
                 continue;

@@ -26,8 +26,7 @@ impl Validator {
 
     /// The farthest first, and among those about as far, by falling stake: so a quorum is reached soonest.
     pub(crate) fn order_peers(&mut self) {
-        let (presence, tick) = (&self.presence, self.timing.tick);
-        let distance = |peer| presence.one_way(peer).as_micros() / tick.as_micros();
+        let distance = |peer| self.presence.steps_to(peer);
         let mut peers = self.peers.to_vec();
         peers.sort_by_cached_key(|&peer| Reverse((distance(peer), self.committee().stake(peer))));
         self.peers = peers.as_slice().into();

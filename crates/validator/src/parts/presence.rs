@@ -131,6 +131,11 @@ impl Presence {
         }
     }
 
+    /// How far `peer` is, in steps so coarse that those in one region are equally far.
+    pub(crate) fn steps_to(&self, peer: ValidatorId) -> u32 {
+        self.one_way(peer).div_duration_f32(self.silence / 40) as u32
+    }
+
     /// Half the round trip to `peer`. It is capped, because a peer can pretend to be far.
     pub(crate) fn one_way(&self, peer: ValidatorId) -> Duration {
         let measured = self.peers[usize::from(peer)].round_trip.map(|(round_trip, _)| round_trip / 2);
