@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{
-    BlockId, Chain, Committee, Recovered, SignedVote, Signer, Signers, Slot, Stake, TransferId, ValidatorId,
+    Block, BlockId, Chain, Committee, Recovered, SignedVote, Signer, Signers, Slot, Stake, TransferId, ValidatorId,
     Verifier,
 };
 use tidewater_ledger::Ledger;
@@ -187,6 +187,11 @@ impl Validator {
     /// The final state.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// A block above the ledger's tip, if it is here.
+    pub fn held_block(&self, block: BlockId) -> Option<&Arc<Block>> {
+        self.blocks.get(block).map(|(block, _)| block)
     }
 
     /// Whether a client's transfer is being looked after here.

@@ -81,6 +81,7 @@ impl Validator {
     pub(crate) fn on_loaded(&mut self, query: Query, answer: Answer) {
         match (query, answer) {
             (Query::Block(id), Answer::Block(block)) if block.id() == id => {
+                self.blocks.swap(&block);
                 let waiting = self.library.on_loaded(self.now, id, Some(block.clone()));
                 if let Some(&(cause, _)) = waiting.first() {
                     self.budget.charge(self.now, cause, block.body().ids().len() * READ_TRANSFER_COST_BYTES);

@@ -90,6 +90,11 @@ impl Blocks {
         }
     }
 
+    /// Keeps `block` in place of the copy that we hold, for one is enough.
+    pub(crate) fn swap(&mut self, block: &Arc<Block>) {
+        self.held.entry(block.id()).and_modify(|(held, _)| *held = block.clone());
+    }
+
     pub(crate) fn set_standing(&mut self, block: BlockId, standing: Standing) {
         self.held.entry(block).and_modify(|(_, held)| *held = standing);
     }

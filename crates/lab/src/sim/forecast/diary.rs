@@ -95,7 +95,7 @@ pub(super) struct Diary {
     pub(super) offered: usize,
     /// When each final transfer was scheduled, and how long it took.
     pub(super) waits: Vec<(Nanos, Nanos)>,
-    decided_below: Slot,
+    pub(super) decided_below: Slot,
 }
 
 impl Diary {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_chain::{Batch, Block, Record, ValidatorId};
+use tidewater_chain::{Batch, Block, Record, Slot, ValidatorId};
 use tidewater_ledger::Ledger;
 use tidewater_validator::{
     Admission, Answer, Command, Event, Job, Lane, Machine, Message, Priority, Query, Recipients, Setup, Time,
@@ -38,6 +38,14 @@ struct Process {
     workers: Vec<Nanos>,
     reader: Nanos,
     syncer: Nanos,
+}
+
+impl Process {
+    /// Has the validator keep this copy of a block in place of its own.
+    fn swap_in(&mut self, block: Arc<Block>) {
+        let (query, answer) = (Query::Block(block.id()), Answer::Block(block));
+        self.results.add(self.core, Event::Loaded { query, answer });
+    }
 }
 
 pub(super) struct Host<'a> {
@@ -120,8 +128,10 @@ impl<'a> Host<'a> {
         self.diary.kills.push(now);
     }
 
-    pub(super) fn is_ready(&self) -> bool {
-        !self.stage.plan.is_honest(self.id) || self.disk.finals().len() >= WARM_UP_BLOCKS
+    /// Whether it is warmed up, and has decided `slot`.
+    pub(super) fn is_ready(&self, slot: Slot) -> bool {
+        !self.stage.plan.is_honest(self.id)
+            || (self.disk.finals().len() >= WARM_UP_BLOCKS && slot < self.diary.decided_below)
     }
 
     pub(super) fn open_to_clients(&mut self, start: Nanos) {
@@ -254,19 +264,21 @@ impl<'a> Host<'a> {
         process.results.add(*free_at, Event::Done(outcome));
     }
 
-    /// A full block takes 6 MB, so the disks hold only final ones, and all hold the same copy.
+    /// A full block takes 6 MB, so the disks hold only final ones, and all hosts hold the same copy.
     fn write(&mut self, process: &mut Process, record: Record) {
         let record = match record {
             Record::Part { .. } => return,
             Record::Block { header, .. } => {
                 self.diary.slot(header.slot).held.get_or_insert(process.core);
+                let id = header.id(&self.stage.chain.id());
+                if let Some(block) = process.machine.validator().held_block(id) {
+                    process.swap_in(self.stage.share(block));
+                }
                 return;
             }
             Record::Final { block, finality } => {
                 let block = self.stage.settle(&block).block.clone();
-                // The validator then keeps this copy in place of its own.
-                let (query, answer) = (Query::Block(block.id()), Answer::Block(block.clone()));
-                process.results.add(process.core, Event::Loaded { query, answer });
+                process.swap_in(block.clone());
                 Record::Final { block, finality }
             }
             other => other,

@@ -12,6 +12,7 @@ mod link;
 mod report;
 mod slots;
 mod stage;
+mod storm;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -93,8 +94,10 @@ impl<'a> World<'a> {
         let leaders = (0..8).map(|window| self.stage.chain.leader(1 + window * SLOTS_PER_WINDOW));
         let name = |id| format!("{id}{}", if self.stage.plan.is_honest(id) { "" } else { " (lying)" });
         eprintln!("the first leaders: {}", leaders.map(name).collect::<Vec<_>>().join(", "));
-        while !self.hosts.iter().all(Host::is_ready) {
-            ensure!(self.now < LONGEST_START, "some validators still have no final blocks after a minute");
+        let cue = storm::cue(self.stage)?;
+        let patience = LONGEST_START + cue * self.stage.chain.slot_time().as_nanos() as Nanos;
+        while !self.hosts.iter().all(|host| host.is_ready(cue)) {
+            ensure!(self.now < patience, "some validators are a minute late with their first final blocks");
             self.step()?;
         }
         let (start, Plan { scenario, faults, .. }) = (self.now, &self.stage.plan);

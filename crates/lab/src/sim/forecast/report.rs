@@ -9,11 +9,11 @@ use tidewater_rotor::Relays;
 use super::diary::{Diary, Second, Thread, Traffic};
 use super::slots::{self, Row, Spread};
 use super::stage::Stage;
-use super::{MS, Nanos, SECOND, nanos};
+use super::{MS, Nanos, SECOND, nanos, storm};
 use crate::stake;
 
 /// The promise of two seconds.
-const LONGEST_SLOT_MS: u64 = 2_000;
+pub(super) const LONGEST_SLOT_MS: u64 = 2_000;
 
 /// The relays that are listed, by their rank in stake.
 const RELAY_RANKS: [usize; 4] = [1, 10, 100, 1000];
@@ -29,6 +29,8 @@ pub struct Forecast {
     pub honest_leaders_skipped_in_a_row: usize,
     /// The 99th percentile from a scheduled send to the answer, over the answered transfers.
     pub p99_ms: u64,
+    /// The limits that a forced repair storm missed.
+    pub storm_misses: Vec<String>,
     rows: Vec<Row>,
     /// The other tables and the summary.
     lines: Vec<String>,
@@ -60,7 +62,10 @@ impl Forecast {
         lines.push(format!(
             "Every slot was certified within {certified} ms, and decided within {decided} ms."
         ));
+        let storm_misses = storm::misses(stage, &rows, diaries);
+        lines.extend(storm_misses.iter().map(|miss| format!("MISSED: {miss}.")));
         Self {
+            storm_misses,
             unanswered,
             slot_certified_max_ms: certified,
             honest_leaders_skipped_in_a_row: in_a_row,
@@ -70,11 +75,13 @@ impl Forecast {
         }
     }
 
-    /// Whether every transfer was final, every slot certified in time, and no two honest leaders skipped in a row.
+    /// Whether every transfer was final, every slot certified in time, no two honest leaders skipped in a row, and a
+    /// forced storm within its limits.
     pub fn passed(&self) -> bool {
         self.unanswered == 0
             && self.slot_certified_max_ms <= LONGEST_SLOT_MS
             && self.honest_leaders_skipped_in_a_row < 2
+            && self.storm_misses.is_empty()
     }
 }
 
@@ -149,23 +156,32 @@ fn restarts(diaries: &[Diary]) -> Option<String> {
         .then(|| format!("Of {count} that started again, {} caught up, in {spread} ms.", times().count()))
 }
 
-fn counts(diaries: &[Diary]) -> Vec<String> {
-    let (mut counters, mut to_all) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
+/// The most bytes of repair that a validator served in one second: to one peer, and to all.
+pub(super) fn most_served(diaries: &[Diary]) -> (u64, u64) {
+    let mut to_all = BTreeMap::<_, u64>::new();
     for (id, diary) in diaries.iter().enumerate() {
-        diary.counters.iter().for_each(|(counter, count)| *counters.entry(*counter).or_default() += count);
         diary
             .served
             .iter()
             .for_each(|((second, _), bytes)| *to_all.entry((id, *second)).or_default() += bytes);
     }
-    let most_mb = |bytes: Option<&u64>| bytes.map_or(0.0, |&bytes| bytes as f64 / 1e6);
+    let to_one = diaries.iter().flat_map(|diary| diary.served.values().copied());
+    (to_one.max().unwrap_or(0), to_all.into_values().max().unwrap_or(0))
+}
+
+fn counts(diaries: &[Diary]) -> Vec<String> {
+    let mut counters = BTreeMap::<_, u64>::new();
+    for (counter, count) in diaries.iter().flat_map(|diary| &diary.counters) {
+        *counters.entry(*counter).or_default() += count;
+    }
+    let (to_one, to_all) = most_served(diaries);
     let counters: Vec<_> =
         counters.iter().map(|(counter, count)| format!("{} {count}", counter.name())).collect();
     vec![
         format!(
             "The most repair served in a second: {:.1} MB to one peer, {:.1} MB to all. Sends that found no room: {}.",
-            most_mb(diaries.iter().flat_map(|diary| diary.served.values()).max()),
-            most_mb(to_all.values().max()),
+            to_one as f64 / 1e6,
+            to_all as f64 / 1e6,
             diaries.iter().map(|diary| diary.overflows).sum::<u64>(),
         ),
         format!("Counted by all together: {}.", counters.join(", ")),

@@ -1,10 +1,11 @@
-//! What all hosts share: the plan, the chain, the coded slices, and one copy of each final block.
+//! What all hosts share: the plan, the chain, the coded slices, and one copy of each block.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, RwLock};
-use tidewater_chain::{Accounts, Address, Allocation, Block, Chain, ValidatorId};
+use tidewater_chain::{Accounts, Address, Allocation, Block, BlockId, Chain, ValidatorId};
 use tidewater_validator::Tuning;
 
 use super::{MS, Nanos, Options, clients};
@@ -35,6 +36,7 @@ pub(super) struct Stage {
     pub(super) steady: Vec<ValidatorId>,
     pub(super) shortest_wire: Nanos,
     pub(super) workers: Mutex<Workers>,
+    blocks: Mutex<BTreeMap<BlockId, Weak<Block>>>,
     /// From height 1.
     pub(super) finals: RwLock<Vec<Arc<Settled>>>,
 }
@@ -57,6 +59,7 @@ impl Stage {
             steady,
             shortest_wire: round_trips.map(|&ms| one_way(ms)).min().unwrap_or(LEAST_WIRE),
             workers: Mutex::default(),
+            blocks: Mutex::default(),
             finals: RwLock::default(),
             plan,
         })
@@ -73,6 +76,17 @@ impl Stage {
 
     pub(super) fn height(&self) -> usize {
         self.finals.read().len()
+    }
+
+    /// The copy of `block` that other hosts hold, if it is the same in every byte.
+    pub(super) fn share(&self, block: &Arc<Block>) -> Arc<Block> {
+        let mut blocks = self.blocks.lock();
+        let Some(shared) = blocks.get(&block.id()).and_then(Weak::upgrade) else {
+            blocks.insert(block.id(), Arc::downgrade(block));
+            return block.clone();
+        };
+        drop(blocks);
+        if shared == *block { shared } else { block.clone() }
     }
 
     /// The block that was first called final at the height of `block`, whose ancestors have all been here.
