@@ -2,7 +2,8 @@
 //!
 //! A fetch asks several peers for the header. Those that answer hold the block, and the nearest answer first. They
 //! become its sources, and each is kept busy with a few segments at a time, so fast sources end up doing most of the
-//! work. A source that stalls is dropped from the fetch, and one that lies is never asked again.
+//! work. A source that is busy is given a rest, one that stalls is dropped from the fetch, and one that lies is never
+//! asked again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -40,6 +41,9 @@ const CHUNK_SLACK: Duration = Duration::from_millis(20);
 /// A source that has sent all but this many of the segments asked for together has probably missed those requests.
 const STRAGGLERS: usize = 2;
 
+/// How long a source that has said that it is busy is asked for nothing. Its budget regains 20 segments in that time.
+const REST: Duration = Duration::from_millis(30);
+
 /// The longest round trip that a source is credited with.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 
@@ -54,7 +58,7 @@ pub struct Want {
     pub sources: usize,
     /// How many peers to ask for each source that is lacking. The first to answer are the nearest.
     pub candidates: usize,
-    /// Peers that are likely to hold it.
+    /// Peers that are likely to hold it, the nearest first.
     pub likely: Arc<[ValidatorId]>,
 }
 
@@ -86,14 +90,24 @@ struct Asked {
     chases: u8,
 }
 
+/// A peer that has sent the header. The best sort first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Source {
+    /// It has refused a segment since it last sent one, and so does not count towards the sources wanted. Otherwise near
+    /// liars could pass a segment round for ever.
+    refusing: bool,
+    round_trip: Duration,
+}
+
 #[derive(Debug, Default)]
 struct Fetch {
     header: Option<Header>,
     segments: Vec<Segment>,
     /// Peers asked for the header, and when first. Timing from a later asking would make a far peer seem near.
     asked: BTreeMap<ValidatorId, Time>,
-    /// Peers that answered, and how long they took.
-    sources: BTreeMap<ValidatorId, Duration>,
+    sources: BTreeMap<ValidatorId, Source>,
+    /// Peers that have been asked for being among the nearest.
+    neighbours: Signers,
     next_search: Time,
     searches: usize,
 }
@@ -105,6 +119,8 @@ pub struct Fetcher {
     fetches: BTreeMap<BlockId, Fetch>,
     liars: Signers,
     stallers: Stallers,
+    /// Sources that are busy, and until when.
+    resting: BTreeMap<ValidatorId, Time>,
 }
 
 /// Sources that have lately been given up on, and when.
@@ -115,7 +131,8 @@ type Requests = Vec<(ValidatorId, BlockRequest)>;
 impl Fetcher {
     /// A fetcher with nothing to do.
     pub fn new(chain_id: Hash) -> Self {
-        Self { chain_id, fetches: BTreeMap::new(), liars: Signers::default(), stallers: Stallers::new() }
+        let (fetches, stallers, resting) = Default::default();
+        Self { chain_id, fetches, liars: Signers::default(), stallers, resting }
     }
 
     /// How many fetches are under way.
@@ -134,11 +151,14 @@ impl Fetcher {
             fetch.chase(now, block, &mut self.stallers, &mut requests);
             fetch.under_way().for_each(|source| *load.entry(source).or_default() += 1);
         }
+        self.resting.retain(|_, until| now < *until);
         for want in wants {
             let fetch = self.fetches.entry(want.block).or_default();
             fetch.search(now, want, peers, rng, &mut requests);
             if want.body {
-                fetch.assign(now, want, &self.stallers, &mut load, &mut requests);
+                let sources = fetch.rank_sources(now, &self.stallers);
+                let awake = sources.into_iter().filter(|(peer, _)| !self.resting.contains_key(peer));
+                fetch.assign(now, want, awake, &mut load, &mut requests);
             }
         }
         requests.retain(|&(peer, _)| !self.liars.contains(peer));
@@ -149,9 +169,9 @@ impl Fetcher {
     pub fn on_reply(&mut self, now: Time, from: ValidatorId, reply: BlockReply) -> Option<Fetched> {
         let (block, segment) = match reply {
             BlockReply::Header(header) => return self.on_header(now, from, header),
-            BlockReply::Path { block, segment, .. } | BlockReply::Chunk { block, segment, .. } => {
-                (block, segment)
-            }
+            BlockReply::Path { block, segment, .. }
+            | BlockReply::Chunk { block, segment, .. }
+            | BlockReply::Busy { block, segment } => (block, segment),
         };
         let fetch = self.fetches.get_mut(&block)?;
         let place = fetch.segments.get_mut(usize::from(segment))?;
@@ -160,6 +180,15 @@ impl Fetcher {
             BlockReply::Path { path, .. } if asked.source == from => asked.partial.set_path(path),
             BlockReply::Chunk { chunk, transfers, .. } if asked.source == from => {
                 asked.partial.set_chunk(chunk, transfers);
+            }
+            // A late refusal is as bad as none.
+            BlockReply::Busy { .. }
+                if asked.source == from && now <= asked.at + asked.round_trip + CHASE_SLACK =>
+            {
+                *place = Segment::Unasked;
+                fetch.sources.entry(from).and_modify(|source| source.refusing = true);
+                self.resting.insert(from, now + REST);
+                return None;
             }
             _ => return None,
         }
@@ -177,6 +206,7 @@ impl Fetcher {
             return Some(Fetched::Lie);
         };
         *place = Segment::Done(Arc::new(batch));
+        fetch.sources.entry(from).and_modify(|source| source.refusing = false);
         fetch.hurry_stragglers(now, from, asked.at);
         self.finish(block)
     }
@@ -186,7 +216,7 @@ impl Fetcher {
         let fetch =
             self.fetches.get_mut(&block).filter(|_| header.transfers as usize <= MAX_BLOCK_TRANSFERS)?;
         let asked_at = fetch.asked.remove(&from).filter(|_| !self.liars.contains(from))?;
-        fetch.sources.insert(from, (now - asked_at).min(MAX_ROUND_TRIP));
+        fetch.sources.insert(from, Source { refusing: false, round_trip: (now - asked_at).min(MAX_ROUND_TRIP) });
         if fetch.header.replace(header).is_some() {
             return None;
         }
@@ -248,20 +278,22 @@ impl Fetch {
         requests: &mut Requests,
     ) {
         let enough = self.header.map_or(want.sources, |header| segment::count(&header).min(want.sources));
-        if now < self.next_search || self.sources.len() >= enough {
-            return;
+        let lacking = enough.saturating_sub(self.sources.values().filter(|source| !source.refusing).count());
+        // Half of the spare candidates are the nearest, as soon as they are known of. The rest are drawn at random,
+        // for a liar can pretend to be near.
+        let near = if lacking == 0 { 0 } else { want.sources * (want.candidates / 2) };
+        let mut chosen: BTreeSet<_> =
+            want.likely.iter().take(near).copied().filter(|&peer| self.neighbours.insert(peer)).collect();
+        if lacking > 0 && now >= self.next_search {
+            self.next_search = now + SEARCH_INTERVAL + SEARCH_INTERVAL.mul_f32(rng.random());
+            let widen = if self.sources.is_empty() { self.searches.min(8) } else { 0 };
+            self.searches += 1;
+            chosen.extend(want.likely.choose_multiple(rng, lacking * want.candidates.div_ceil(2) + widen));
+            chosen.extend(peers.choose_multiple(rng, if want.likely.is_empty() { enough + widen } else { widen }));
         }
-        self.next_search = now + SEARCH_INTERVAL + SEARCH_INTERVAL.mul_f32(rng.random());
-        let widen = if self.sources.is_empty() { self.searches.min(8) } else { 0 };
-        self.searches += 1;
-        let likely =
-            want.likely.choose_multiple(rng, (enough - self.sources.len()) * want.candidates + widen);
-        let others = peers.choose_multiple(rng, if want.likely.is_empty() { enough + widen } else { widen });
-        for peer in likely.chain(others).copied().collect::<BTreeSet<_>>() {
-            if !self.sources.contains_key(&peer) {
-                self.asked.entry(peer).or_insert(now);
-                requests.push((peer, BlockRequest::Header(want.block)));
-            }
+        for peer in chosen.into_iter().filter(|peer| !self.sources.contains_key(peer)) {
+            self.asked.entry(peer).or_insert(now);
+            requests.push((peer, BlockRequest::Header(want.block)));
         }
     }
 
@@ -285,12 +317,22 @@ impl Fetch {
         }
     }
 
-    /// Hands unasked segments to the sources that have room, the nearest first.
+    /// The sources to use, the best first.
+    fn rank_sources(&self, now: Time, stallers: &Stallers) -> Vec<(ValidatorId, Source)> {
+        let mut sources: Vec<_> = self.sources.iter().map(|(&peer, &source)| (peer, source)).collect();
+        sources.sort_unstable_by_key(|&(peer, source)| (stallers.contains_key(&peer), source, peer));
+        if self.asked.iter().any(|(peer, &at)| !stallers.contains_key(peer) && now < at + HEAD_START) {
+            sources.retain(|(peer, _)| !stallers.contains_key(peer));
+        }
+        sources
+    }
+
+    /// Hands unasked segments to the first of `sources` that have room.
     fn assign(
         &mut self,
         now: Time,
         want: &Want,
-        stallers: &Stallers,
+        sources: impl Iterator<Item = (ValidatorId, Source)>,
         load: &mut BTreeMap<ValidatorId, usize>,
         requests: &mut Requests,
     ) {
@@ -299,15 +341,7 @@ impl Fetch {
         let expected =
             if want.likely.is_empty() { want.sources } else { want.sources.min(want.likely.len() * 2 / 3) };
         let share = self.segments.len().div_ceil(expected.max(1));
-        let mut sources: Vec<_> =
-            self.sources.iter().map(|(&source, &round_trip)| (round_trip, source)).collect();
-        sources.sort_unstable_by_key(|&(round_trip, source)| {
-            (stallers.contains_key(&source), round_trip, source)
-        });
-        if self.asked.iter().any(|(peer, &at)| !stallers.contains_key(peer) && now < at + HEAD_START) {
-            sources.retain(|(_, source)| !stallers.contains_key(source));
-        }
-        for (round_trip, source) in sources {
+        for (source, Source { round_trip, .. }) in sources {
             let room = MAX_SEGMENTS.saturating_sub(load.values().sum());
             let busy = load.entry(source).or_default();
             let room = room

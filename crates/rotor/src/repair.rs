@@ -75,6 +75,13 @@ pub enum BlockReply {
         /// The transfers.
         transfers: Vec<Transfer>,
     },
+    /// The request for this segment was over the budget. Silence would be waited out, and then taken for a stall.
+    Busy {
+        /// The block.
+        block: BlockId,
+        /// The segment.
+        segment: u8,
+    },
 }
 
 impl BlockRequest {

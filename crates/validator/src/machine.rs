@@ -34,6 +34,9 @@ use crate::{Command, Event, Machine, Message, Note, Outcome, Phase, Stall, Statu
 /// How often one peer is answered about votes and certificates. A correct one asks less than ten times a second.
 const ANSWERS_PER_PEER_PER_S: u64 = 16;
 
+/// How often one peer is told that we are busy. A correct one asks for 32 segments, and then gives us a rest of 30 ms.
+const REFUSALS_PER_PEER_PER_S: u64 = 1_000;
+
 /// What a validator starts from.
 pub struct Setup {
     /// The chain.
@@ -106,6 +109,8 @@ pub struct Validator {
     pub(crate) committed: VecDeque<Committed>,
     pub(crate) library: Library,
     pub(crate) budget: Budget,
+    /// Counts the requests over that budget which are told so.
+    pub(crate) refusal_budget: Budget,
 
     // Transfers on their way into blocks.
     pub(crate) outbox: Outbox,
@@ -154,6 +159,7 @@ impl Validator {
                 bytes_per_s(tuning.repair_peer_mb_per_s),
                 bytes_per_s(tuning.repair_total_mb_per_s),
             ),
+            refusal_budget: Budget::new(size, REFUSALS_PER_PEER_PER_S, 4 * REFUSALS_PER_PEER_PER_S),
             outbox: Outbox::new(rng.random()),
             courier: Courier::new(size, timing, rng.random()),
             intake: Intake::new(size, rng.random()),

@@ -141,6 +141,7 @@ impl Message {
             Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,
+            Self::Block(BlockReply::Busy { .. }) => Priority::Live,
             Self::RepairedPiece(_) | Self::Slices(_) | Self::Block(_) | Self::Finality(_) => Priority::Bulk,
         }
     }

@@ -10,7 +10,7 @@ use tidewater_chain::{
     Aggregate, Batch, Block, Body, Certificate, Claim, Finality, Header, MAX_BLOCK_TRANSFERS, MAX_VALIDATORS,
     Signer, ValidatorId, Vote,
 };
-use tidewater_rotor::{BlockRequest, CodedSlice, Contents, MAX_NEEDED, PieceRequest, PieceSet};
+use tidewater_rotor::{BlockReply, BlockRequest, CodedSlice, Contents, MAX_NEEDED, PieceRequest, PieceSet};
 use tidewater_validator::{
     Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, SLICES_PER_MESSAGE, TRANSFERS_PER_MESSAGE,
     VOTES_PER_MESSAGE, Welcome,
@@ -74,6 +74,7 @@ fn about_blocks(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)>
         ("header", answer(header, 0)),
         ("path", answer(segment, 0)),
         ("chunk", answer(segment, 1)),
+        ("busy", Message::Block(BlockReply::Busy { block: block.id(), segment: 3 })),
         ("forward", Message::Forward { number: 9, transfers: transfers[..TRANSFERS_PER_MESSAGE].to_vec() }),
         ("taken", Message::Taken { number: 9, congested: true }),
     ]

@@ -18,6 +18,8 @@ enum Peer {
     Teasing,
     /// Sends just over half of the chunks asked for, and never the last.
     Dripping,
+    /// Says that it is too busy for any segment.
+    Refusing,
     /// Changes a transfer in each segment.
     Lying,
 }
@@ -27,6 +29,9 @@ impl Peer {
         let mut replies = request.answer(block);
         match (self, request, replies.last_mut()) {
             (Self::Silent, ..) | (Self::Teasing, BlockRequest::Segment { .. }, _) => replies.clear(),
+            (Self::Refusing, &BlockRequest::Segment { block, segment, .. }, _) => {
+                replies = vec![BlockReply::Busy { block, segment }];
+            }
             (Self::Dripping, ..) => {
                 let all = replies.len();
                 replies.truncate(if all > 2 { (all.div_ceil(2) + 1).min(all - 1) } else { 1 })
@@ -167,6 +172,26 @@ fn a_fetch_survives_silent_peers() {
 #[test]
 fn a_fetch_survives_dripping_peers() {
     among_honest(Peer::Dripping);
+}
+
+#[test]
+fn a_busy_source_is_not_waited_for() {
+    let (block, peers) = (block(16 * 256), [[Peer::Refusing; 4], [Peer::Honest(60); 4]].concat());
+    assert!(fetch(&block, &peers, 0.0, 1).took_ms <= 160);
+}
+
+#[test]
+fn near_peers_that_are_always_busy_cannot_hold_a_fetch() {
+    let (block, peers) = (block(16 * 256), [&[Peer::Refusing; 12][..], &[Peer::Honest(200); 12]].concat());
+    (0..10).for_each(|seed| assert!(fetch(&block, &peers, 0.0, seed).took_ms <= 1500));
+}
+
+#[test]
+fn the_nearest_likely_peers_are_always_asked_and_others_too() {
+    let wants = [Want { candidates: 6, ..want(&block(8), 1000) }];
+    let asked = Fetcher::new(TEST.chain.id()).poll(ms(0), &wants, &[], &mut rng(0));
+    assert_eq!(asked.iter().filter(|(peer, _)| *peer < 24).count(), 24);
+    assert!((40..=48).contains(&asked.len()));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Answers peers' requests for repair, within a budget.
 
 use tidewater_chain::{Block, Height, ValidatorId};
-use tidewater_rotor::{BlockRequest, PieceRequest};
+use tidewater_rotor::{BlockReply, BlockRequest, PieceRequest};
 
 use crate::parts::blocks::Standing;
 use crate::{Answer, Command, Counter, Message, Query, Recipients, Validator};
@@ -54,7 +54,7 @@ impl Validator {
 
     pub(crate) fn serve_block(&mut self, peer: ValidatorId, request: BlockRequest) {
         if !self.may_serve(peer) {
-            return;
+            return self.refuse(peer, request);
         }
         let id = request.block();
         let held = self.blocks.get(id).filter(|&(_, standing)| standing != Standing::Invalid);
@@ -64,6 +64,15 @@ impl Validator {
                 self.load(peer, Query::Block(id));
             }
             None => {}
+        }
+    }
+
+    fn refuse(&mut self, peer: ValidatorId, request: BlockRequest) {
+        if let BlockRequest::Segment { block, segment, .. } = request
+            && self.refusal_budget.allows(self.now, peer)
+        {
+            self.refusal_budget.charge(self.now, peer, 1);
+            self.effects.send(peer, Message::Block(BlockReply::Busy { block, segment }));
         }
     }
 
