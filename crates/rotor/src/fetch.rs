@@ -216,7 +216,9 @@ impl Fetcher {
         let fetch =
             self.fetches.get_mut(&block).filter(|_| header.transfers as usize <= MAX_BLOCK_TRANSFERS)?;
         let asked_at = fetch.asked.remove(&from).filter(|_| !self.liars.contains(from))?;
-        fetch.sources.insert(from, Source { refusing: false, round_trip: (now - asked_at).min(MAX_ROUND_TRIP) });
+        fetch
+            .sources
+            .insert(from, Source { refusing: false, round_trip: (now - asked_at).min(MAX_ROUND_TRIP) });
         if fetch.header.replace(header).is_some() {
             return None;
         }
@@ -289,7 +291,9 @@ impl Fetch {
             let widen = if self.sources.is_empty() { self.searches.min(8) } else { 0 };
             self.searches += 1;
             chosen.extend(want.likely.choose_multiple(rng, lacking * want.candidates.div_ceil(2) + widen));
-            chosen.extend(peers.choose_multiple(rng, if want.likely.is_empty() { enough + widen } else { widen }));
+            chosen.extend(
+                peers.choose_multiple(rng, if want.likely.is_empty() { enough + widen } else { widen }),
+            );
         }
         for peer in chosen.into_iter().filter(|peer| !self.sources.contains_key(peer)) {
             self.asked.entry(peer).or_insert(now);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{
-    Block, BlockId, Chain, Committee, Recovered, SignedVote, Signer, Signers, Slot, Stake, TransferId, ValidatorId,
-    Verifier,
+    Block, BlockId, Chain, Committee, Recovered, SignedVote, Signer, Signers, Slot, Stake, TransferId,
+    ValidatorId, Verifier,
 };
 use tidewater_ledger::Ledger;
 use tidewater_rotor::{Assembler, Budget, Fetcher, Piece, Relays};

@@ -117,7 +117,8 @@ impl Validator {
             .is_some_and(|it| it.has_all_slices() && !it.parent().is_some_and(is_other));
         let recent = block.slot + RECENT_SLOTS >= self.votor.finalized().slot;
         let voters = if recent { self.votor.voters(&Vote::Notar(block)) } else { Signers::default() };
-        let mut likely = self.heard_peers();
+        let mut likely = self.nearest_peers.to_vec();
+        likely.retain(|&peer| self.presence.is_heard(self.now, peer));
         if likely.iter().any(|&peer| voters.contains(peer)) {
             likely.retain(|&peer| voters.contains(peer));
         }

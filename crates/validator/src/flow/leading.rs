@@ -18,6 +18,8 @@ const STALLED_BLOCK_DIVISOR: usize = 8;
 pub(crate) struct Leadership {
     /// When there may next be something to do.
     pub(crate) due: Option<Time>,
+    /// No window's first block closes sooner.
+    pub(crate) earliest_close: Time,
     /// The last window that we have begun, in this life or an earlier one. None is begun twice.
     begun: Window,
     /// The window that the log says we are about to lead, and the sync that makes it so.
@@ -35,6 +37,7 @@ impl Leadership {
     pub(crate) fn new(led: Slot) -> Self {
         Self {
             due: None,
+            earliest_close: Time::ZERO,
             begun: Window::of(led),
             claimed: None,
             builder: None,
@@ -124,7 +127,8 @@ impl Validator {
         self.leadership.begun = window;
         // After a skipped window the cadence is already lost, and those who are waiting want a block soon.
         let cadence = self.next_close_after(making.parent.slot).unwrap_or(Time::ZERO);
-        Some(self.begin_block(window.first(), making, cadence.max(self.now + self.timing.slot / 16)))
+        let soonest = self.leadership.earliest_close.max(self.now + self.timing.slot / 16);
+        Some(self.begin_block(window.first(), making, cadence.max(soonest)))
     }
 
     fn on_ready_parent(&self, window: Window) -> Option<Making> {

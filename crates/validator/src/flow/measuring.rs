@@ -9,7 +9,9 @@ use rand::seq::SliceRandom;
 use crate::{Message, Validator};
 
 /// The order is renewed each time that this many peers have had their turn.
-const TURNS_PER_ORDERING: usize = 64;
+const TURNS_PER_ORDERING: usize = 16;
+
+const NEWCOMERS_PER_TURN: usize = 32;
 
 impl Validator {
     /// Pings one peer, in turn. To be called on every tick.
@@ -19,8 +21,21 @@ impl Validator {
         if peer != self.me && self.presence.start_ping(self.now, peer) {
             self.effects.send(peer, Message::Ping(self.now.as_micros() as u64));
         }
+        self.measure_newcomers(turn);
         if turn.is_multiple_of(TURNS_PER_ORDERING) {
             self.order_peers();
+        }
+    }
+
+    /// Pings some of the peers that are heard and have never been measured. In turn alone, 1,200 would take 24 s.
+    fn measure_newcomers(&mut self, turn: usize) {
+        let size = self.committee().size();
+        let first = turn * NEWCOMERS_PER_TURN + usize::from(self.me);
+        for peer in (first..first + NEWCOMERS_PER_TURN.min(size)).map(|place| (place % size) as _) {
+            let is_new = self.presence.is_heard(self.now, peer) && !self.presence.is_measured(peer);
+            if peer != self.me && is_new && self.presence.start_ping(self.now, peer) {
+                self.effects.send(peer, Message::Ping(self.now.as_micros() as u64));
+            }
         }
     }
 

@@ -89,6 +89,10 @@ impl Presence {
         self.quorum_since.is_some_and(watched) && !self.is_heard(now, peer) && !is_expected
     }
 
+    pub(crate) fn is_measured(&self, peer: ValidatorId) -> bool {
+        self.peers[usize::from(peer)].round_trip.is_some()
+    }
+
     /// Whether to ping `peer` now.
     pub(crate) fn start_ping(&mut self, now: Time, peer: ValidatorId) -> bool {
         let peer = &mut self.peers[usize::from(peer)];

@@ -95,6 +95,9 @@ impl<'a> World<'a> {
         let name = |id| format!("{id}{}", if self.stage.plan.is_honest(id) { "" } else { " (lying)" });
         eprintln!("the first leaders: {}", leaders.map(name).collect::<Vec<_>>().join(", "));
         let cue = storm::cue(self.stage)?;
+        if cue > 0 {
+            eprintln!("the load waits for slot {cue}, just before the storm");
+        }
         let patience = LONGEST_START + cue * self.stage.chain.slot_time().as_nanos() as Nanos;
         while !self.hosts.iter().all(|host| host.is_ready(cue)) {
             ensure!(self.now < patience, "some validators are a minute late with their first final blocks");
