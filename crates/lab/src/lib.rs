@@ -5,6 +5,7 @@ pub mod cluster;
 pub mod fault;
 mod files;
 pub mod fleet;
+pub mod flood;
 mod http;
 pub mod liars;
 pub mod load;

@@ -18,7 +18,7 @@ use crate::load::{Load, WARM_UP_US};
 use crate::plan::{FreePorts, Host, Plan};
 use crate::report::Report;
 use crate::scenario::Scenario;
-use crate::{files, record};
+use crate::{files, flood, record};
 
 const TEND_INTERVAL: Duration = Duration::from_millis(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -56,6 +56,7 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
 
     eprintln!("all are voting; offering load for {} s", plan.scenario.load_seconds());
     let start_us = now_us() + WARM_UP_US;
+    flood::begin(&plan, start_us)?;
     let offering = thread::spawn(move || load.offer(start_us));
     tend(
         &mut cluster,

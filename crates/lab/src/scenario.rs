@@ -9,6 +9,7 @@ use tidewater_chain::{MAX_VALIDATORS, MAX_VALIDITY_BLOCKS};
 
 use crate::fault::{Timed, Who};
 use crate::files::read_toml;
+use crate::flood::Flood;
 use crate::liars::Lie;
 use crate::profile::Profile;
 
@@ -44,6 +45,8 @@ pub struct Scenario {
     pub byzantine_percent: f64,
     /// How it lies.
     pub lie: Option<Lie>,
+    /// Who floods the validators.
+    pub floods: Vec<Flood>,
     /// The geography. Its `file` key names a profile that the other keys override.
     pub profile: Profile,
     /// Overrides of the validators' tuning.
@@ -77,6 +80,7 @@ impl Default for Scenario {
             crash_percent: 0.0,
             byzantine_percent: 0.0,
             lie: None,
+            floods: Vec::new(),
             profile: Profile::default(),
             tuning: toml::Table::new(),
             groups: Vec::new(),

@@ -11,7 +11,8 @@ use tidewater_node::{Config, Hooks};
 use super::shaping::Shaper;
 use super::trace;
 use crate::fault::Fault;
-use crate::liars;
+use crate::flood::{Flood, Flooder};
+use crate::liars::{self, Lie};
 use crate::plan::Plan;
 
 /// Runs validator `id` of the plan in `plan_dir`. Faults of its links arrive as lines on its standard input, and it
@@ -33,8 +34,10 @@ pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<
     if let Some(lie) = plan.role(id).lie {
         let accomplices: Vec<_> = plan.ids().filter(|id| !plan.is_honest(*id)).collect();
         let seed = plan.scenario.seed;
+        let floods = lie == Lie::Flood && plan.scenario.floods.contains(&Flood::Validator);
         hooks.machine = Some(Box::new(move |validator, signer, chain| {
-            liars::corrupt(lie, validator, signer, chain, &accomplices, seed)
+            let liar = liars::corrupt(lie, validator, signer.clone(), chain.clone(), &accomplices, seed);
+            if floods { Box::new(Flooder::new(liar, signer, &chain, &accomplices)) } else { liar }
         }));
     }
     thread::Builder::new().name("lab-orders".to_owned()).spawn(move || {

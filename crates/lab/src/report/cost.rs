@@ -11,6 +11,7 @@ use tidewater_chain::ValidatorId;
 use crate::clock::{Micros, SECOND};
 use crate::cluster::usage::{self, Sample};
 use crate::files;
+use crate::plan::Plan;
 use crate::record::INSIDE_DIR;
 
 type Named = BTreeMap<String, f64>;
@@ -20,6 +21,9 @@ pub(super) struct Cost {
     pub(super) cores_per_validator: Option<f64>,
     pub(super) cores_max: Option<f64>,
     pub(super) rss_mb_max: Option<f64>,
+    pub(super) honest_rss_mb_max: Option<f64>,
+    /// The most that an honest validator's mean memory rose from the load's middle third to its last.
+    pub(super) honest_rss_growth_mb: Option<f64>,
     /// Cores by the name of the thread, for the mean validator.
     pub(super) cores_by_thread: Named,
     /// How much each counter rose, over all validators.
@@ -50,7 +54,7 @@ pub(super) struct Moment {
     pub(super) bytes_per_s: Named,
 }
 
-pub(super) fn measure(dir: &Path, load: &Range<Micros>) -> Result<Cost> {
+pub(super) fn measure(plan: &Plan, dir: &Path, load: &Range<Micros>) -> Result<Cost> {
     let samples = read_samples(dir)?;
     let (mut spenders, mut moments, mut threads) = (BTreeMap::new(), BTreeMap::new(), Named::new());
     let during = |pair: &&[Sample]| {
@@ -84,15 +88,29 @@ pub(super) fn measure(dir: &Path, load: &Range<Micros>) -> Result<Cost> {
         moment.bytes_per_s.values_mut().for_each(|rate| *rate /= moment.samples);
         Moment { second, ..moment }
     };
+    let peak_mb = |sample: &Sample| sample.rss_mb.max(sample.peak_rss_mb);
+    let honest = || samples.chunk_by(|a, b| a.pid == b.pid).filter(|life| plan.is_honest(life[0].validator));
     Ok(Cost {
         cores_per_validator: (seconds > 0.0).then(|| busy_s / seconds),
         cores_max: by_validator.iter().map(|spender| spender.cores).reduce(f64::max),
-        rss_mb_max: samples.iter().map(|sample| sample.rss_mb.max(sample.peak_rss_mb)).reduce(f64::max),
+        rss_mb_max: samples.iter().map(peak_mb).reduce(f64::max),
+        honest_rss_mb_max: honest().flatten().map(peak_mb).reduce(f64::max),
+        honest_rss_growth_mb: honest().filter_map(|life| growth_mb(life, load)).reduce(f64::max),
         cores_by_thread: threads.into_iter().map(|(name, busy_s)| (name, busy_s / seconds)).collect(),
         counters,
         by_validator,
         usage: moments.into_iter().map(finish).collect(),
     })
+}
+
+/// The first third is left for buffers and caches to fill.
+fn growth_mb(life: &[Sample], load: &Range<Micros>) -> Option<f64> {
+    let third_us = (load.end - load.start) / 3;
+    let mean_mb = |from_us: Micros| {
+        let during = || life.iter().filter(|sample| (from_us..from_us + third_us).contains(&sample.at_us));
+        during().map(|sample| sample.rss_mb / during().count() as f64).reduce(|sum, part| sum + part)
+    };
+    Some(mean_mb(load.end - third_us)? - mean_mb(load.start + third_us)?)
 }
 
 /// By validator and time. One that did not answer is taken to have counted nothing until it next did.

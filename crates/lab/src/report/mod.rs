@@ -105,7 +105,7 @@ impl Report {
             split,
             split_transfers,
             seconds,
-            cost: cost::measure(dir, load)?,
+            cost: cost::measure(plan, dir, load)?,
         };
         report.unmet = unmet(&plan.scenario.expect, &serde_json::to_value(&report)?);
         files::write_json(&dir.join("report.json"), &report)?;

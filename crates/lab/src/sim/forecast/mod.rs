@@ -67,6 +67,7 @@ pub fn run(mut scenario: Scenario, options: &Options) -> Result<Forecast> {
         plan.faults.iter().all(|timed| playable(&timed.fault)),
         "a forecast's only faults are `kill`, and `restart` with an intact disk; use `run` for the others"
     );
+    ensure!(plan.scenario.floods.is_empty(), "a forecast plays no floods; use `run`");
     let threads = rayon::ThreadPoolBuilder::new().num_threads(options.threads.map_or(0, usize::from));
     threads.build()?.install(|| World::new(&Stage::new(plan, options)?).play())
 }
