@@ -18,8 +18,6 @@ const STALLED_BLOCK_DIVISOR: usize = 8;
 pub(crate) struct Leadership {
     /// When there may next be something to do.
     pub(crate) due: Option<Time>,
-    /// No window's first block closes sooner.
-    pub(crate) earliest_close: Time,
     /// The last window that we have begun, in this life or an earlier one. None is begun twice.
     begun: Window,
     /// The window that the log says we are about to lead, and the sync that makes it so.
@@ -31,19 +29,21 @@ pub(crate) struct Leadership {
     hurried: BTreeSet<(Slot, u8)>,
     /// Our last block's slot, and when it was due to close.
     cadence: Option<(Slot, Time)>,
+    /// No window's first block closes sooner.
+    pub(crate) earliest_close: Time,
 }
 
 impl Leadership {
     pub(crate) fn new(led: Slot) -> Self {
         Self {
             due: None,
-            earliest_close: Time::ZERO,
             begun: Window::of(led),
             claimed: None,
             builder: None,
             seating: None,
             hurried: BTreeSet::new(),
             cadence: None,
+            earliest_close: Time::ZERO,
         }
     }
 
