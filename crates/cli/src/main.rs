@@ -1,5 +1,6 @@
 //! The `tidewater` program.
 
+mod connection;
 mod devnet;
 mod files;
 mod genesis;

@@ -10,8 +10,8 @@ use tidewater_api::{Phase, Stall, Status, Tally, Validators};
 use tidewater_chain::{Stake, Vote};
 use tidewater_client::Fault;
 
+use crate::connection::Api;
 use crate::output::Output;
-use crate::query::Api;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ITEMS_SHOWN: usize = 8;
@@ -116,9 +116,9 @@ fn details(status: &Status, committee: Option<&Validators>) -> String {
     let members = committee.iter().flat_map(|committee| &committee.validators);
     let mut silent: Vec<_> = members.filter(|member| status.silent.contains(&member.id)).collect();
     silent.sort_by_key(|member| Reverse(member.stake));
+    let share = |stake| stake as f64 * 100. / status.total_stake as f64;
     // Strangers choose the names, so they are escaped for the terminal.
-    let silent =
-        silent.iter().map(|member| format!("{:?} ({}%)", member.entry.name, percent(member.stake, status)));
+    let silent = silent.iter().map(|member| format!("{:?} ({:.2}%)", member.entry.name, share(member.stake)));
     let silent = match committee {
         Some(_) => list(silent, "nobody"),
         None => list(status.silent.iter().map(ToString::to_string), "nobody"),

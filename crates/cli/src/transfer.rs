@@ -11,8 +11,8 @@ use serde_json::json;
 use tidewater_chain::{Address, Chain, Receipt, Reference, Transfer, TransferId};
 use tidewater_client::{Client, Error, Timing};
 
+use crate::connection::Connection;
 use crate::output::{Output, program, quote, spinner};
-use crate::query::Connection;
 use crate::signals::interruption;
 use crate::{files, keys, verify};
 
