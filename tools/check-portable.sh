@@ -1,15 +1,18 @@
 #!/usr/bin/env bash
 # Checks that one build uses AVX-512 where it exists, and runs on x86-64 processors without it.
-# Run it after changing the compiler, .cargo/rustc-wrapper or ed25519-simd. Needs binutils and qemu-user.
+# ./test runs it with --quick. Run it in full, which takes minutes, after changing the compiler, .cargo/rustc-wrapper or
+# ed25519-simd.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+source tools/setup.sh
+have readelf || apt_install binutils
+have qemu-x86_64 || apt_install qemu-user
 
-fail() {
-    echo "error: $1" >&2
-    exit 1
-}
+# The first processor has nothing past SSE3; the second has AVX2, which is slow to emulate.
+profiles=(dev release) processors=(qemu64 "max,-avx512f")
+[ "${1:-}" != --quick ] || profiles=(dev) processors=(qemu64)
 
-for profile in dev release; do
+for profile in "${profiles[@]}"; do
     libraries=$(cargo build -p tidewater-ed25519 --profile "$profile" --message-format json |
         grep -oE '[^"]*/lib(ed25519_simd|tidewater_ed25519_avx512)-[0-9a-f]+\.rlib') ||
         fail "the AVX-512 verifier was left out: unset RUSTC_WRAPPER"
@@ -19,8 +22,7 @@ for profile in dev release; do
         awk '$4 == "FUNC" && $5 != "LOCAL" && $6 != "HIDDEN" && $7 != "UND" && $8 !~ /^tidewater_ed25519_avx512::/')
     [ -z "$shared" ] || fail "other crates can reuse these AVX-512 functions: $shared"
 
-    # The first has nothing past SSE3; the second has AVX2.
-    for processor in qemu64 max,-avx512f; do
+    for processor in "${processors[@]}"; do
         CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_RUNNER="qemu-x86_64 -cpu $processor" \
             cargo test --quiet -p tidewater-ed25519 --profile "$profile" --tests
     done
