@@ -1,9 +1,5 @@
 //! Watches an account for deposits, and credits each exactly once. Kill it, or its validators, at any moment.
-//!
-//! ```text
-//! cargo run -p tidewater-client --example deposits -- \
-//!     devnet/genesis.json $(tidewater address devnet/bob.key) books.json 127.0.0.1:8700,127.0.0.1:8701
-//! ```
+//! `README.md`, beside this file, says how to run it.
 
 mod books;
 
