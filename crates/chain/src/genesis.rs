@@ -102,13 +102,18 @@ impl Entry {
     }
 }
 
-/// One opening balance. The accounts file is a run of these, 40 bytes each.
+/// One opening balance. The accounts file is a run of these.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Allocation {
     /// The account.
     pub address: Address,
     /// What it holds at genesis.
     pub balance: u64,
+}
+
+impl Allocation {
+    /// Its size in the accounts file.
+    pub const BYTES: usize = 40;
 }
 
 /// A commitment to the opening balances.

@@ -70,11 +70,6 @@ impl std::fmt::Display for Endpoint {
 }
 
 impl Endpoint {
-    /// The body of any route, such as `/metrics`.
-    pub async fn get_raw(&self, path: &str) -> Result<Bytes, Fault> {
-        collect(self.open(path, "*/*").await?).await
-    }
-
     /// Any route that answers with JSON.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Fault> {
         parse(self.open(path, JSON).await?).await

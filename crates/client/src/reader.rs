@@ -50,7 +50,7 @@ impl<T: DeserializeOwned> Lines<T> {
     }
 
     /// The next line as it came, without its newline, or `None` at the end.
-    pub async fn next_raw(&mut self) -> Result<Option<Bytes>, Fault> {
+    async fn next_raw(&mut self) -> Result<Option<Bytes>, Fault> {
         loop {
             let buffer = &mut self.reader.buffer;
             if let Some(offset) = memchr::memchr(b'\n', &buffer[self.searched..]) {

@@ -46,14 +46,4 @@ impl Submitter {
     pub async fn send_raw(&self, lines: Bytes) -> Result<(), StreamClosed> {
         self.0.send(lines).await.map_err(|_| StreamClosed)
     }
-
-    /// Like [`Self::send_raw`], but never waits, and needs no runtime. `false` means that the connection is backed
-    /// up and nothing was sent.
-    pub fn try_send_raw(&self, lines: Bytes) -> Result<bool, StreamClosed> {
-        match self.0.try_send(lines) {
-            Ok(()) => Ok(true),
-            Err(mpsc::error::TrySendError::Full(_)) => Ok(false),
-            Err(mpsc::error::TrySendError::Closed(_)) => Err(StreamClosed),
-        }
-    }
 }

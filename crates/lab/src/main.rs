@@ -11,9 +11,18 @@ use tidewater_lab::scenario::Flags;
 use tidewater_lab::sim::forecast;
 use tidewater_lab::{cluster, run};
 
+const EXAMPLES: &str = "\
+Examples:
+  tidewater-lab run --profile profiles/five-continents.toml --rate 5000 --crash-percent 20 --out out/crash
+  tidewater-lab run --scenario scenarios/disks.toml --out out/disks
+  tidewater-lab check out/disks
+  tidewater-lab sim --seeds 0..1000
+
+Exit status: 0 all held; 1 a promise or an expectation was broken; 2 the run could not be made.";
+
 /// Measures Tidewater and tries to break it.
 #[derive(Parser)]
-#[command(version)]
+#[command(version, after_help = EXAMPLES)]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -23,8 +23,6 @@ use crate::seal::encode;
 use crate::segments::Position;
 use crate::{Archive, Limits, Log, stagger, weight};
 
-const ALLOCATION_BYTES: u64 = 40;
-
 /// A store, and the state that it held.
 #[derive(Debug)]
 pub struct Opened {
@@ -155,14 +153,15 @@ fn genesis_ledger(chain: &Chain, path: &Path, seed: u64) -> Result<Ledger> {
     let unfit = |reason| Error::Accounts { path: path.to_owned(), reason };
     let file = File::open(path).context("open the accounts file", path)?;
     let (bytes, count) = (file.metadata().context("read", path)?.len(), chain.genesis().accounts.count);
-    if count.checked_mul(ALLOCATION_BYTES) != Some(bytes) {
+    if count.checked_mul(Allocation::BYTES as u64) != Some(bytes) {
         return Err(unfit(format!(
-            "it has {bytes} bytes, not {ALLOCATION_BYTES} for each of {count} accounts"
+            "it has {bytes} bytes, not {} for each of {count} accounts",
+            Allocation::BYTES
         )));
     }
     let (mut file, mut outcome) = (BufReader::with_capacity(1 << 16, file), Ok(()));
     let allocations = (0..count).map_while(|_| {
-        let mut bytes = [0; ALLOCATION_BYTES as usize];
+        let mut bytes = [0; Allocation::BYTES];
         outcome = file.read_exact(&mut bytes);
         outcome.as_ref().ok().and(Allocation::try_from_slice(&bytes).ok())
     });

@@ -9,7 +9,7 @@ use tidewater_ledger::Rejection;
 
 use crate::{Job, Message, Note, Outcome, Priority, Recipients, Time, Validator};
 
-/// The most blocks that one [`Query::Proofs`] covers.
+/// The most proofs that answer one [`Query::Proofs`].
 pub const PROOFS_PER_QUERY: usize = 48;
 
 /// What a node drives. [`Validator`] is the honest one; the lab's liars wrap it.

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use tidewater_chain::{Block, Header, Height, Record, Recovered, Slot, ValidatorId};
 use tidewater_ledger::Ledger;
 use tidewater_validator::{
-    Answer, Command, Event, MAX_MESSAGE_BYTES, Machine, Message, Note, Query, Recipients, Setup, Time,
-    Tuning, Validator,
+    Answer, Command, Event, MAX_MESSAGE_BYTES, Machine, Message, Note, Query, Setup, Time, Tuning, Validator,
 };
 
 use super::stamps::{Checker, LIAR, Stamp, TEST};
@@ -89,8 +88,7 @@ impl Cluster {
 
     fn obey(&mut self, id: ValidatorId, command: Command) {
         match command {
-            Command::Send { to: Recipients::One(to), messages, .. } => self.send(id, &[to], &messages),
-            Command::Send { to: Recipients::Many(to), messages, .. } => self.send(id, &to, &messages),
+            Command::Send { to, messages, .. } => self.send(id, to.as_slice(), &messages),
             Command::Run(job) => self.post(id, Event::Done(job.run(&Checker))),
             Command::Sync(number) => self.post(id, Event::Synced(number)),
             Command::Load(query) => {

@@ -14,7 +14,7 @@ mod voter;
 use std::sync::Arc;
 
 use tidewater_chain::{Signer, Slot, ValidatorId, Verifier};
-use tidewater_validator::{Command, Event, Job, Machine, Message, Recipients, Time, Validator};
+use tidewater_validator::{Command, Event, Job, Machine, Message, Time, Validator};
 
 use leader::Leader;
 pub use lie::Lie;
@@ -54,7 +54,7 @@ impl Machine for Liar {
         self.validator.handle(now, event, &mut commands);
         for command in commands.drain(..) {
             match command {
-                Command::Send { to, messages, .. } => self.rewrite(&to, messages, out),
+                Command::Send { to, messages, .. } => self.rewrite(to.as_slice(), messages, out),
                 other => {
                     self.watch(now, &other, out);
                     out.push(other);
@@ -118,11 +118,7 @@ impl Liar {
         }
     }
 
-    fn rewrite(&mut self, to: &Recipients, messages: Vec<Message>, out: &mut Vec<Command>) {
-        let to = match to {
-            Recipients::One(peer) => std::slice::from_ref(peer),
-            Recipients::Many(peers) => peers,
-        };
+    fn rewrite(&mut self, to: &[ValidatorId], messages: Vec<Message>, out: &mut Vec<Command>) {
         let (mut to_all, mut to_some, mut favoured_in) = (Vec::new(), Vec::new(), 0);
         for message in messages {
             match self.judge(to, message, out) {

@@ -15,8 +15,6 @@ pub const BALANCE: u64 = 10_000_000_000;
 /// How many accounts beyond the load's are kept for probes that overspend.
 pub const SPARE: u64 = 256;
 
-const ALLOCATION_BYTES: usize = 40;
-
 /// The key of an account.
 pub fn key(seed: u64, number: u64) -> AccountKey {
     AccountKey::from_seed(&seed::secret(seed, "account", number))
@@ -26,7 +24,7 @@ pub fn key(seed: u64, number: u64) -> AccountKey {
 pub(super) fn write(path: &Path, seed: u64, count: u64) -> Result<Accounts> {
     let allocate = |number| Allocation { address: key(seed, number).address(), balance: BALANCE };
     let allocations: Vec<_> = (0..count + SPARE).into_par_iter().map(allocate).collect();
-    let mut bytes = Vec::with_capacity(allocations.len() * ALLOCATION_BYTES);
+    let mut bytes = Vec::with_capacity(allocations.len() * Allocation::BYTES);
     allocations.iter().try_for_each(|allocation| borsh::to_writer(&mut bytes, allocation))?;
     files::write(path, bytes)?;
     Ok(Accounts::of(allocations)?)
@@ -35,5 +33,5 @@ pub(super) fn write(path: &Path, seed: u64, count: u64) -> Result<Accounts> {
 /// The addresses in an accounts file, by number.
 pub fn addresses(path: &Path) -> Result<Vec<Address>> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(bytes.chunks_exact(ALLOCATION_BYTES).filter_map(<[u8]>::first_chunk).copied().map(Address).collect())
+    Ok(bytes.chunks_exact(Allocation::BYTES).filter_map(<[u8]>::first_chunk).copied().map(Address).collect())
 }
