@@ -1,23 +1,20 @@
 //! One validator's API, route by route.
 
-use std::convert::Infallible;
 use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, CONTENT_TYPE};
 use hyper::{Request, Uri};
-use hyper_util::client::legacy::{Client, connect::HttpConnector};
-use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::de::DeserializeOwned;
 use tidewater_api::{
     Account, BINARY, Event, EvidenceList, FinalBlock, NDJSON, SlotStatus, Status, StreamEvent, TransferStatus,
 };
 use tidewater_chain::{Address, Height, Slot, Transfer, TransferId};
 
+use crate::transport::{self, Outgoing, Pool};
 use crate::{Fault, Frames, Lines, Submitter};
 
 const JSON: &str = "application/json";
@@ -25,23 +22,18 @@ const JSON: &str = "application/json";
 /// The longest answer that is not a stream: a full block as JSON, with room to spare.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 
-/// A connection is dropped when idle for this long, before the validator would close it under a request.
-const IDLE_CONNECTION: Duration = Duration::from_secs(60);
-
-pub(crate) type Outgoing = BoxBody<Bytes, Infallible>;
-
 /// Text that is not the address of an API.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is not a validator's address; write it as http://HOST:PORT or HOST:PORT")]
+#[error("{0:?} is not a validator's address; write it as HOST:PORT, http://HOST:PORT or https://HOST")]
 pub struct BadUrl(String);
 
-/// One validator's API, parsed from `http://HOST:PORT` or `HOST:PORT`. Clones share connections.
+/// One validator's API, parsed from `HOST:PORT` or an `http` or `https` URL. Clones share connections.
 ///
 /// It returns what the validator said, **unchecked**, and sets no deadlines. [`crate::Client`] does both.
 #[derive(Debug, Clone)]
 pub struct Endpoint {
     url: String,
-    http: Client<HttpConnector, Outgoing>,
+    http: Pool,
 }
 
 impl FromStr for Endpoint {
@@ -50,16 +42,11 @@ impl FromStr for Endpoint {
     fn from_str(text: &str) -> Result<Self, BadUrl> {
         let scheme = if text.contains("://") { "" } else { "http://" };
         let url = format!("{scheme}{}", text.trim_end_matches('/'));
-        if !url.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("http") && uri.query().is_none()) {
-            return Err(BadUrl(text.to_owned()));
+        let uri = url.parse::<Uri>().ok().filter(|uri| uri.query().is_none());
+        match uri.as_ref().and_then(Uri::scheme_str) {
+            Some(scheme @ ("http" | "https")) => Ok(Self { http: transport::pool(scheme == "https"), url }),
+            _ => Err(BadUrl(text.to_owned())),
         }
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        let http = Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(IDLE_CONNECTION)
-            .build(connector);
-        Ok(Self { url, http })
     }
 }
 

@@ -35,6 +35,7 @@ mod reader;
 mod receipts;
 mod stream;
 mod submit;
+mod transport;
 mod verifier;
 
 pub use blocks::{Blocks, ProvenBlock};

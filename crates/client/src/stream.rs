@@ -9,7 +9,7 @@ use hyper::body::Frame;
 use tidewater_chain::Transfer;
 use tokio::sync::mpsc;
 
-use crate::endpoint::Outgoing;
+use crate::transport::Outgoing;
 
 /// How many writes may wait for the socket.
 const QUEUED_WRITES: usize = 4096;

@@ -4,3 +4,4 @@ mod common;
 mod devnet;
 mod launch;
 mod library;
+mod tls;
