@@ -36,7 +36,10 @@ pub(crate) fn pool(tls: bool) -> Pool {
         .build((tcp, trust).into())
 }
 
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but transfers are public and proofs are checked")]
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but transfers are public and proofs are checked"
+)]
 fn trusting(roots: RootCertStore) -> Arc<ClientConfig> {
     let builder = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
     let builder = builder.with_safe_default_protocol_versions().expect("ring supports the default versions");
