@@ -21,4 +21,17 @@ at 5,000 transfers a second received 509 bytes of UDP payload for each final tra
 transfers included. The machine was overloaded in that run. An idle chain of three grew by about 1.2 KB a slot, over
 five slots.
 
-The systemd unit passes `systemd-analyze`, but has not been run under systemd.
+## A second try, from a fresh clone
+
+| what we saw | what changed |
+|---|---|
+| `submit` with another chain's genesis called the signature wrong, and deleted the unfinished transfer's file. The transfer could still take effect. | The file stays, and the error says to check `--genesis` and not to pay again (f3bed14). |
+| The guide advises a proxy with TLS, and the program refused `https://`. | The Rust client speaks TLS. A test pays through a proxy, and is refused a wrong certificate and a wrong name. |
+| Among 1,200 validators, `status` gave every silent one 0% of the stake. | Two decimals. |
+| Under systemd the validator warned of a small UDP buffer. The steps for a service did not raise it. | They do. |
+
+The systemd unit ran under systemd 252, booted in a container (`systemd-nspawn`) with a network of its own. We pasted the
+guide's steps, for one validator of two. It ran as its own user, with the system call filter on and no capabilities, and
+resolved the other's name. It made a payment final, was restarted 5 s after a SIGKILL, made another, and stopped with
+status 0. Not tried: a boot with the unit enabled, the wait for `network-online.target` (the container had no network to
+wait for), the guide's two `sysctl` lines, and whether `MemorySwapMax` takes effect.

@@ -78,6 +78,7 @@ flag that does this. If a compiler drops it, the build stops; `RUSTC_WRAPPER=env
   `S` reduced instead of refused.
 - `tools/check-portable.sh` checks that the two crates export no function but the entry. It then runs the
   tests under QEMU, without AVX and with AVX2, in both profiles. It fails without the visibility flag.
+  That takes 7 minutes of processor time, so `./test` runs one profile without AVX, which takes 23 s.
 - Once, by hand: the tests passed under Valgrind, which has no AVX-512, and with fat LTO under QEMU.
 - Not tested: a build for aarch64. We checked only that Cargo leaves both crates out there.
 
