@@ -12,6 +12,25 @@ use tidewater_validator::Tuning;
 const DEFAULT_WORKERS: usize = 4;
 const MAX_WORKERS: usize = 256;
 
+/// What the config file says above each key of [`Tuning`].
+const TUNING_COMMENTS: &[(&str, &str)] = &[
+    ("skip_ahead", "Vote to skip a silent leader's window before it comes up."),
+    ("skip_on_equivocation", "Vote to skip a slot as soon as its leader is seen to sign two blocks."),
+    (
+        "vote_collectors",
+        "Among over twice this many validators, send routine votes only to this many. 0 is to all.",
+    ),
+    ("slice_pieces", "How many pieces rebuild a full slice of ours, from 32 to 128."),
+    ("hurry_close", "Send more spare pieces of the slices that close a block."),
+    (
+        "block_transfers",
+        "The most transfers in a block of ours. Lower it if the others cannot carry full blocks.",
+    ),
+    ("repair_peer_mb_per_s", "The most repair to serve to one peer."),
+    ("repair_total_mb_per_s", "The most repair to serve to all peers together."),
+    ("send_datagrams_per_s", "0 is no limit. Set one if the host's network drops bursts."),
+];
+
 /// How to run one validator. [`Config::render`] explains each setting.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -92,7 +111,7 @@ impl Config {
         let listen =
             self.listen.map_or("# listen = \"0.0.0.0:8600\"".into(), |at| format!("listen = \"{at}\""));
         let workers = self.workers.map_or("# workers = 4".into(), |count| format!("workers = {count}"));
-        let (api, tuning) = (self.api, toml::to_string(&self.tuning).expect("tuning is a flat table"));
+        let (api, tuning) = (self.api, render_tuning(&self.tuning));
         format!(
             r#"# A Tidewater validator. Relative paths are taken from this file's folder.
 
@@ -115,13 +134,19 @@ api = "{api}"
 # Threads that decode blocks and check their signatures. By default: one a core, up to four.
 {workers}
 
-# These bear on speed, never on safety: whether to vote to skip a silent or an equivocating leader early, how many
-# pieces rebuild a slice (32 to 128), the most transfers in a block of ours, how much repair to serve to one peer and
-# to all, and the most datagrams to send a second (0 is no limit; set one if the host's network drops bursts).
+# These bear on speed, never on safety. The defaults suit most.
 [tuning]
 {tuning}"#
         )
     }
+}
+
+fn render_tuning(tuning: &Tuning) -> String {
+    let explain = |setting: &str| {
+        let comment = TUNING_COMMENTS.iter().find(|(key, _)| setting.split(' ').next() == Some(key));
+        format!("{}{setting}\n", comment.map_or_else(String::new, |(_, text)| format!("# {text}\n")))
+    };
+    toml::to_string(tuning).expect("tuning is a flat table").lines().map(explain).collect()
 }
 
 #[cfg(test)]
@@ -151,6 +176,16 @@ mod tests {
         for (text, named) in [("wrokers = 2", "wrokers"), ("workers = 0", "workers"), ("api = \"x\"", "api")]
         {
             assert!(Config::parse(text).unwrap_err().to_string().contains(named), "{text}");
+        }
+    }
+
+    #[test]
+    fn every_key_of_the_tuning_is_explained() {
+        let table = toml::Table::try_from(Tuning::default()).unwrap();
+        let text = Config::default().render();
+        for key in table.keys() {
+            let above = text.split_once(&format!("\n{key} = ")).unwrap().0.lines().last().unwrap();
+            assert!(above.starts_with("# "), "add {key} to TUNING_COMMENTS");
         }
     }
 }
