@@ -12,8 +12,7 @@ use std::ops::Range;
 
 use blst::{MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine, min_sig as bls};
 
-use crate::crypto::parse_point;
-use crate::keys::VOTE_SUITE;
+use crate::keys::{VOTE_SUITE, parse_point};
 use crate::{Chain, Domain, ValidatorId, Vote, VoteSignature};
 
 /// A guess costs two pairings, so it is not worth making where halving takes three.

@@ -3,7 +3,7 @@
 use blst::{BLST_ERROR, min_sig as bls};
 use tidewater_ed25519::Signed;
 
-use crate::keys::VOTE_SUITE;
+use crate::keys::{VOTE_SUITE, parse_point};
 use crate::{
     Aggregate, Chain, Domain, Hash, Signature, SignedSlice, SignedVote, SliceHeader, Transfer, ValidatorId,
     ValidatorKeys, Vote, VoteSignature,
@@ -145,10 +145,6 @@ fn with_signed<T>(chain_id: &Hash, transfers: &[Transfer], verify: fn(&[Signed])
         signature: &transfer.signature.0,
     });
     verify(&signed.collect::<Vec<_>>())
-}
-
-pub(crate) fn parse_point(signature: &VoteSignature) -> Option<bls::Signature> {
-    bls::Signature::deserialize(&signature.0).ok()
 }
 
 /// Signs with a validator's secret keys.

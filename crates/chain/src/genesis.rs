@@ -8,8 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::crypto::parse_point;
-use crate::keys::POSSESSION_SUITE;
+use crate::keys::{POSSESSION_SUITE, parse_point};
 use crate::{
     Address, BlockId, Committee, Domain, Hash, Header, LinkKey, MAX_VALIDATORS, Slot, Stake, ValidatorId,
     ValidatorKeys, VoteKey, VoteSignature,

@@ -31,6 +31,10 @@ hex_bytes!(
     LinkKey, 32, "a link key"
 );
 
+pub(crate) fn parse_point(signature: &VoteSignature) -> Option<bls::Signature> {
+    bls::Signature::deserialize(&signature.0).ok()
+}
+
 /// The secret that spends from an account.
 #[derive(Clone)]
 pub struct AccountKey(SigningKey);

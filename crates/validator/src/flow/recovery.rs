@@ -119,8 +119,8 @@ impl Validator {
         self.votor.highest_certified() >= self.recovery.certified_below + 2 * ASK_SLOTS
     }
 
-    /// The current leader, who may be us, has built on a parent that is not ready here. This is the first slot that we lack a
-    /// certificate for, between that parent and the window.
+    /// The current leader, who may be us, has built on a parent that is not ready here. This is the first slot that we
+    /// lack a certificate for, between that parent and the window.
     fn unready_parent(&self) -> Option<Slot> {
         let window = self.votor.ready_window();
         let held = self.blocks.in_slot(window.first()).next().map(|block| block.header().parent);

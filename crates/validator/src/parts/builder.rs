@@ -18,12 +18,13 @@ const MIN_SLICE_PIECES: u8 = 32;
 /// The most slices sent while the parent is not ready.
 const MAX_OPTIMISTIC_SLICES: u8 = 48;
 
-/// A backlog goes out at no more than this many times the rate of full blocks, and not in one burst that would overflow sockets.
+/// A backlog goes out at no more than this many times the rate of full blocks, and not in one burst that would overflow
+/// sockets.
 const DRAIN_SPEEDUP: u32 = 3;
 
-/// A block's closing slices are sent with three pieces for each one needed, the extra third through relays near
-/// the leader, so that they travel almost directly. Earlier slices have a head start anyway. A block that is nearly full goes
-/// without, so that no block costs more upload than a full one.
+/// A block's closing slices are sent with three pieces for each one needed, the extra third through relays near the
+/// leader, so that they travel almost directly. Earlier slices have a head start anyway. A block that is nearly full
+/// goes without, so that no block costs more upload than a full one.
 const CLOSING: Duration = Duration::from_millis(70);
 const MAX_TRIPLED_EIGHTHS: usize = 7;
 
