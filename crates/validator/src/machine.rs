@@ -106,6 +106,7 @@ pub struct Validator {
     pub(crate) unapplied: Option<Unapplied>,
     /// After a [`Command::Halt`], nothing more is done.
     pub(crate) halted: bool,
+    pub(crate) struck: Signers,
     pub(crate) committed: VecDeque<Committed>,
     pub(crate) library: Library,
     pub(crate) budget: Budget,
@@ -152,6 +153,7 @@ impl Validator {
             damaged: BTreeSet::new(),
             unapplied: None,
             halted: false,
+            struck: Signers::default(),
             committed: VecDeque::new(),
             library: Library::default(),
             budget: Budget::new(
