@@ -165,6 +165,11 @@ impl Assembler {
             .flat_map(|assembly| assembly.slices.values().map(|slice| slice.signed))
     }
 
+    /// Whether some slice of `slot` has brought no piece at all, though a later one has.
+    pub fn has_gap(&self, slot: Slot) -> bool {
+        (0..).zip(self.signed_slices(slot)).any(|(index, slice)| slice.header.index != index)
+    }
+
     /// Compares a slice that a peer was sent with what we were sent. Nothing of it is kept.
     pub fn compare(&mut self, signed: &SignedSlice, verifier: &dyn Verifier) -> Result<(), Refusal> {
         let unsuspected = self.slots.get_mut(&signed.header.slot).filter(|assembly| !assembly.equivocated);

@@ -28,9 +28,3 @@ pub use status::{Phase, Stall, Status};
 pub use tidewater_chain::{MAX_MESSAGE_BYTES, Priority, Recipients};
 pub use tidewater_rotor::Time;
 pub use tuning::Tuning;
-
-pub(crate) fn x(bit: u32) -> bool {
-    static X: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |x| x.parse().unwrap()));
-    *X & bit != 0
-}

@@ -106,7 +106,6 @@ pub struct Validator {
     pub(crate) unapplied: Option<Unapplied>,
     /// After a [`Command::Halt`], nothing more is done.
     pub(crate) halted: bool,
-    pub(crate) struck: Signers,
     pub(crate) committed: VecDeque<Committed>,
     pub(crate) library: Library,
     pub(crate) budget: Budget,
@@ -153,7 +152,6 @@ impl Validator {
             damaged: BTreeSet::new(),
             unapplied: None,
             halted: false,
-            struck: Signers::default(),
             committed: VecDeque::new(),
             library: Library::default(),
             budget: Budget::new(

@@ -94,12 +94,6 @@ impl Validator {
         if !expired.is_empty() {
             self.effects.note(Note::Expired(expired));
         }
-        for slot in block.header().parent.slot + 1..block.id().slot {
-            let l = self.chain.leader(slot);
-            if self.presence.is_heard(self.now, l) {
-                self.struck.insert(l);
-            }
-        }
         self.blocks.advance(block.id().slot);
         self.library.on_final(block);
         self.move_live_slots();

@@ -63,9 +63,6 @@ impl Validator {
         if self.is_given_up(window) {
             return (next, None);
         }
-        if self.falters(window) {
-            return (next, Some(current));
-        }
         let ends_from = |slot| Some(self.closed_at(slot)? + self.timing.slot * (window.last() - slot) as u32);
         let Some(ends_at) = window.slots().rev().find_map(ends_from) else { return (current, None) };
         let (arrival, doubt) = (self.now + self.one_way(current.leader), self.timing.tick * 2);
@@ -142,18 +139,10 @@ impl Validator {
     fn missing_transfers(&self, target: Window) -> Vec<TransferId> {
         let (tip, current) = (self.ledger.tip().slot, self.votor.ready_window());
         let (mut standing, mut over) = (BTreeMap::new(), BTreeMap::new());
-        let may_stand = |slot| {
-            *standing.entry(slot).or_insert_with(|| {
-                slot > tip
-                    && !self.is_doubtful(slot)
-                    && !(crate::x(8) && !self.votor.is_certified(slot) && self.is_given_up(Window::of(slot)))
-                    && !(self.falters(Window::of(slot)) && slot >= self.pacemaker.slot)
-            })
-        };
+        let may_stand = |slot| *standing.entry(slot).or_insert_with(|| slot > tip && !self.is_doubtful(slot));
         let is_over = |window: Window| {
             window < current
                 || self.is_given_up(window)
-                || self.falters(window)
                 || self.blocks.in_slot(window.last()).next().is_some()
         };
         // What an earlier leader still has is left with it to the end, for the oldest are just what it is including.

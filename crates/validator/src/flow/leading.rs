@@ -155,9 +155,7 @@ impl Validator {
         if self.now >= self.pacemaker.finalized_at() + self.timing.standstill * 2 {
             tuning.block_transfers /= STALLED_BLOCK_DIVISOR;
         }
-        let mut b = Builder::new(slot, making, close_at, self.timing, &tuning);
-        b.began = self.now;
-        b
+        Builder::new(slot, making, close_at, self.timing, &tuning)
     }
 
     /// Algorithm 3, lines 7 to 9. Says whether the block's parent is ready.
@@ -178,8 +176,6 @@ impl Validator {
 
     /// Seals a block, and begins the next if the window has one (lines 14 to 16).
     fn close(&mut self, builder: Builder) -> Option<Builder> {
-        let after_gap =
-            builder.close_at < builder.began + self.timing.slot / 8 && Window::starts_at(builder.slot);
         let (slot, made) = (builder.slot, builder.making.seal(&self.chain.id(), builder.slot));
         let block = made.block.id();
         self.effects.note(Note::Closed(block));
@@ -190,15 +186,7 @@ impl Validator {
         self.leadership.cadence = Some((slot, due));
         let making =
             begin_on(block, &self.ledger, &self.blocks).filter(|_| slot < Window::of(slot).last())?;
-        Some(self.begin_block(
-            slot + 1,
-            making,
-            if crate::x(4) && after_gap {
-                self.now + self.timing.slot * 3 / 8
-            } else {
-                due + self.timing.slot
-            },
-        ))
+        Some(self.begin_block(slot + 1, making, due + self.timing.slot))
     }
 
     /// When the block after that of `slot` is due to close. News of a close can be late but never early, so the best

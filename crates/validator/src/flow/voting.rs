@@ -113,37 +113,19 @@ impl Validator {
         }
     }
 
+    /// Whether to follow those who have given up on `slot`. While a fifth is down, its skip certificate needs us too.
+    ///
+    /// Over 40% leave too few to notarize a block. Over 20% include an honest validator, and that is enough if we have
+    /// seen for ourselves that the leader left a slice out.
     fn is_abandoned(&self, slot: Slot) -> bool {
-        let skip = self.votor.first_round(slot).into_iter().find(|&(vote, _)| vote == Vote::Skip(slot));
-        let exceeds = |percent| skip.is_some_and(|(_, stake)| self.committee().exceeds(stake, percent));
-        let has_gap =
-            || (0..).zip(self.assembler.signed_slices(slot)).any(|(index, it)| it.header.index != index);
-        let since = self
-            .assembler
-            .latest_slice(slot)
-            .map_or(self.pacemaker.slot_since, |(at, _)| at.max(self.pacemaker.slot_since));
-        (crate::x(1) && exceeds(40))
-            || (crate::x(2) && exceeds(20) && has_gap())
-            || (crate::x(64)
-                && self.struck.contains(self.chain.leader(slot))
-                && self.now >= since + self.timing.quiet * 2 / 3)
-    }
-
-    pub(crate) fn falters(&self, window: Window) -> bool {
-        let slot = self.pacemaker.slot;
-        let latest = self.assembler.latest_slice(slot);
-        let since = latest.map_or(self.pacemaker.slot_since, |(at, _)| at.max(self.pacemaker.slot_since));
-        crate::x(16)
-            && Window::of(slot) == window
-            && self.votor.first_vote(slot).is_none()
-            && self.now >= since + self.timing.patience
+        let skips = self.votor.first_round(slot).into_iter().find(|&(vote, _)| vote == Vote::Skip(slot));
+        skips.is_some_and(|(_, stake)| {
+            self.committee().exceeds(stake, if self.assembler.has_gap(slot) { 20 } else { 40 })
+        })
     }
 
     fn is_led_by_absentee(&self, window: Window) -> bool {
         let leader = self.chain.leader(window.first());
-        if crate::x(32) && self.struck.contains(leader) {
-            return true;
-        }
         self.tuning.skip_ahead
             && leader != self.me
             && self.presence.is_absent(self.now, leader, window.first())

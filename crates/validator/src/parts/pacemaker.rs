@@ -25,8 +25,8 @@ pub(crate) struct Pacemaker {
     /// Whether the network was healthy when last probed.
     was_healthy: bool,
     /// The slot that we are waiting to vote in, since when, and since when we have been in its window.
-    pub(crate) slot: Slot,
-    pub(crate) slot_since: Time,
+    slot: Slot,
+    slot_since: Time,
     window_since: Time,
 }
 
