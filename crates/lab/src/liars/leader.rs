@@ -142,10 +142,7 @@ struct Post<'a> {
 impl Post<'_> {
     /// Honest relays forward to all, so everyone learns of the two versions. Sent directly, each side sees only its own.
     fn two_ways(&mut self, first: Vec<Piece>, second: Vec<Vec<Piece>>, plot: &mut Plot) {
-        if plot.lie == Lie::SplitByRelays
-            || (!matches!(plot.lie, Lie::Example44 | Lie::Fork | Lie::SplitDirectly)
-                && plot.rng.random_ratio(1, 4))
-        {
+        if !matches!(plot.lie, Lie::Example44 | Lie::Fork) && plot.rng.random_ratio(1, 4) {
             return std::iter::once(first).chain(second).for_each(|pieces| self.by_relays(pieces, plot));
         }
         let (some, others) = self.sides(plot);

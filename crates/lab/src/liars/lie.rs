@@ -81,10 +81,6 @@ pub enum Lie {
     /// Keeps its blocks from 39% of the stake, with its accomplices as the only relays. They are certified all the
     /// same, so all of those validators must fetch them at once.
     RepairStorm,
-    /// Equivocates as leader, sending each version directly to one side, and casts no vote.
-    SplitDirectly,
-    /// The same, but hands both versions to relays.
-    SplitByRelays,
 }
 
 /// The jobs in which a validator can lie. It tells at most one lie in each at a time.
@@ -110,7 +106,7 @@ impl Lie {
     /// Whether it can both equivocate as leader and keep its first-round votes from some. Together with crashes,
     /// that can stall the chain.
     pub fn can_stall(self) -> bool {
-        matches!(self, Self::Mix | Self::Fork | Self::Example44 | Self::SplitDirectly | Self::SplitByRelays)
+        matches!(self, Self::Mix | Self::Fork | Self::Example44)
     }
 
     /// The single lies that it is made of.
@@ -128,9 +124,6 @@ impl Lie {
                 Self::WithholdRepair,
             ],
             Self::Fork => vec![Self::EquivocateFlag, Self::EchoVotes],
-            Self::SplitDirectly | Self::SplitByRelays => {
-                vec![Self::Equivocate, Self::EquivocateLast, Self::EquivocateFlag, Self::WithholdVotes]
-            }
             single => vec![single],
         }
     }

@@ -94,35 +94,3 @@ fn example_44_stalls_safely_says_why_and_ends_when_stake_returns() {
     }
     assert_eq!(world.run_until(Micros::MAX), Ok(()));
 }
-
-/// Whether the chain stalls in the second window, which a liar leads, with 61% of the stake voting.
-fn stalls(seed: u64, lie: Lie, skip_on_equivocation: bool) -> bool {
-    use rand::Rng;
-    let rng = &mut crate::seed::rng(seed, "stakes", 0);
-    let weights: Vec<f64> = (0..rng.random_range(6..=16)).map(|_| rng.random_range(1.0..3.0)).collect();
-    let honest = [vec![200], crate::stake::apportion(610, &weights)].concat();
-    let mut plan = led_by_liars(|attempt| Plan {
-        faults: vec![(0, Fault::Crash { host: 1, after_commands: 0 })],
-        heal_at: 60 * SECOND,
-        ..with_liars(seed * 1000 + attempt, lie, &[190], &honest)
-    });
-    plan.tuning.skip_on_equivocation = skip_on_equivocation;
-    let cluster = Cluster::new(&plan);
-    let mut world = World::new(&plan, &cluster, false);
-    assert_eq!(world.run_until(10 * SECOND), Ok(()));
-    let host = &world.hosts[2];
-    host.validator().unwrap().status(host.clock(world.now)).stall.is_some_and(|it| (5..=8).contains(&it.slot))
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn count_the_stalls_of_example_44() {
-    use rayon::prelude::*;
-    for lie in [Lie::Example44, Lie::SplitDirectly, Lie::SplitByRelays] {
-        let outcomes: Vec<_> =
-            (0..1000).into_par_iter().map(|seed| [false, true].map(|on| stalls(seed, lie, on))).collect();
-        let count = |outcome| outcomes.iter().filter(|&&it| it == outcome).count();
-        let (both, off, on) = (count([true, true]), count([true, false]), count([false, true]));
-        println!("{lie}: {both} stall either way, {off} only without skipping, {on} only with it");
-    }
-}
