@@ -17,8 +17,8 @@ use crate::segment::{self, Partial};
 use crate::{BlockReply, BlockRequest, Time};
 
 /// Segments of 41 KB under way, from one peer and from all. 50 MB/s across 200 ms takes 250.
-const MAX_SEGMENTS_PER_PEER: usize = 32;
-const MAX_SEGMENTS: usize = 384;
+const MAX_SEGMENTS_PER_PEER: usize = 64;
+const MAX_SEGMENTS: usize = 480;
 
 /// How often a fetch that lacks sources asks further peers.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(150);

@@ -34,8 +34,9 @@ use crate::{Command, Event, Machine, Message, Note, Outcome, Phase, Stall, Statu
 /// How often one peer is answered about votes and certificates. A correct one asks less than ten times a second.
 const ANSWERS_PER_PEER_PER_S: u64 = 16;
 
-/// How often one peer is told that we are busy. A correct one asks for 32 segments, and then gives us a rest of 30 ms.
-const REFUSALS_PER_PEER_PER_S: u64 = 1_000;
+/// How often one peer gets a pong or is told that we are busy. These go ahead of blocks, so a flood of them would stop
+/// us leading and relaying. All peers together get four times as many, and a few more for each.
+const WORDS_PER_PEER_PER_S: u64 = 1_000;
 
 /// What a validator starts from.
 pub struct Setup {
@@ -109,8 +110,8 @@ pub struct Validator {
     pub(crate) committed: VecDeque<Committed>,
     pub(crate) library: Library,
     pub(crate) budget: Budget,
-    /// Counts the requests over that budget which are told so.
-    pub(crate) refusal_budget: Budget,
+    /// Counts pongs and refusals.
+    pub(crate) word_budget: Budget,
 
     // Transfers on their way into blocks.
     pub(crate) outbox: Outbox,
@@ -159,7 +160,7 @@ impl Validator {
                 bytes_per_s(tuning.repair_peer_mb_per_s),
                 bytes_per_s(tuning.repair_total_mb_per_s),
             ),
-            refusal_budget: Budget::new(size, REFUSALS_PER_PEER_PER_S, 4 * REFUSALS_PER_PEER_PER_S),
+            word_budget: Budget::new(size, WORDS_PER_PEER_PER_S, 4 * WORDS_PER_PEER_PER_S + 8 * size as u64),
             outbox: Outbox::new(rng.random()),
             courier: Courier::new(size, timing, rng.random()),
             intake: Intake::new(size, rng.random()),
@@ -255,7 +256,7 @@ impl Validator {
             Message::Ask(ask) => self.answer_ask(from, &ask),
             Message::WantOneRound(slot) => self.answer_one_round(from, slot),
             Message::Hello(hello) => self.answer_hello(from, &hello),
-            Message::Ping(sent_us) => self.effects.send(from, Message::Pong(sent_us)),
+            Message::Ping(sent_us) => self.reply_briefly(from, Message::Pong(sent_us)),
             Message::Pong(sent_us) => self.presence.on_pong(self.now, from, Time::from_micros(sent_us)),
             Message::Taken { number, congested } => self.on_taken(from, number, congested),
             Message::WantPieces(request) => self.serve_pieces(from, &request),

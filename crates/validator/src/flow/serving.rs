@@ -68,11 +68,15 @@ impl Validator {
     }
 
     fn refuse(&mut self, peer: ValidatorId, request: BlockRequest) {
-        if let BlockRequest::Segment { block, segment, .. } = request
-            && self.refusal_budget.allows(self.now, peer)
-        {
-            self.refusal_budget.charge(self.now, peer, 1);
-            self.effects.send(peer, Message::Block(BlockReply::Busy { block, segment }));
+        if let BlockRequest::Segment { block, segment, .. } = request {
+            self.reply_briefly(peer, Message::Block(BlockReply::Busy { block, segment }));
+        }
+    }
+
+    pub(crate) fn reply_briefly(&mut self, peer: ValidatorId, message: Message) {
+        if self.word_budget.allows(self.now, peer) {
+            self.word_budget.charge(self.now, peer, 1);
+            self.effects.send(peer, message);
         }
     }
 
