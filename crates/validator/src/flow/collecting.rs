@@ -70,11 +70,28 @@ impl Validator {
         let mut sent = std::mem::take(&mut self.with_collectors);
         sent.retain(|(_, signed)| !self.has_done_its_work(signed.vote));
         let late = !self.relies_on_collectors();
-        let overdue = sent.extract_if(.., |(at, _)| late || self.now >= *at + self.timing.overdue);
+        let overdue = sent.extract_if(.., |(at, signed)| {
+            late || self.now >= *at + self.timing.overdue || self.is_contested(signed.vote.slot())
+        });
         let votes: Vec<_> = overdue.map(|(_, signed)| signed).collect();
         self.with_collectors = sent;
         self.effects.count(Counter::CollectorsBypassed, votes.len());
         self.broadcast_votes(&votes);
+    }
+
+    /// Whether `slot` is likely to need the fallback votes. A collector sees the first round split, by more than liars
+    /// could make up. The others notice when a third of the collectors have therefore sent their own votes to all.
+    fn is_contested(&self, slot: Slot) -> bool {
+        if self.votor.is_certified(slot) {
+            return false;
+        }
+        if self.collects(slot) {
+            let dissent = self.votor.first_round(slot).iter().skip(1).map(|&(_, stake)| stake).sum();
+            return self.committee().reaches(dissent, 20);
+        }
+        let seats = self.coming_leaders(slot, self.tuning.vote_collectors.into());
+        let alarmed = seats.filter(|&collector| !self.votor.votes_of(collector, slot).is_empty());
+        alarmed.count() * 3 > self.tuning.vote_collectors.into()
     }
 
     /// A final slot is not enough for a notar vote, or collectors could keep back a one-round certificate.
