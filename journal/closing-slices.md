@@ -27,3 +27,27 @@ last third only as the block closes. A block that is nearly full goes without, w
 
 It costs 10% more relay bytes at this load. Checking also fell, from 21 to 16 ms, because the closing slices are narrower.
 We kept it. Seed 2's p99 did not improve; we did not find out why.
+
+## The extra third, through near relays
+
+At 1,200 validators, blocks of one leader in Tokyo reached the median validator in 115 ms or in 148, by the luck of the draw.
+But a relay next to the leader is no detour on the way to anyone. The floor model, with the extra third dealt in the
+leader's region:
+
+| | p50 | p99 | p99 with 20% down |
+|---|---|---|---|
+| a third needed, all relays by stake | 427 ms | 716 | 817 |
+| the extra third near the leader | 411 | 692 | 760 |
+
+It costs no more bytes. The first two thirds are dealt as before, so a region of liars takes away only the gain. The near
+relays are the nearest that have a twentieth of the weight between them, so that none is overloaded.
+
+Measured as above, 1ac42b6 without and 9e519b4 with:
+
+| seed | p50 without | with | p99 without | with |
+|---|---|---|---|---|
+| 1 | 521 ms | 500 | 793 | 769 |
+| 2 | 503 | 476 | 784 | 752 |
+| 3 | 476 | 464 | 747 | 737 |
+
+We kept it. A relay's upload now follows its stake only over many leaders. Full blocks have no extra third, and gain nothing.

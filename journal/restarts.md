@@ -25,5 +25,9 @@ claims two slots, and counts once our own verified pool has reached them. A liar
 - Validators that start together raced: the first 60% resumed, and the rest saw a moving chain and sat out nine windows.
   The decision now latches, and a validator greets one that has just started (2b38792).
 - A lost label made the validator refuse to start. That is safe, but a damaged disk is meant to cost only time (9ee5105).
+- A validator is silent until its fence, and others skip a silent leader's window three ahead. So one that led just after its
+  fence lost that window. The simulator had excused every skip until 2 s after a leader's first vote, and only a real run showed
+  it. The oracle now counts from when the leader had caught up: 18 seeds of 2,000 failed, and none once it announced its
+  return (805de11). We had meant it to say "ready" early, but then a window just before the fence would wait for a timeout.
 
 **Left open.** Peers could also say how far they have voted, which would usually shorten the fence to five or six windows.

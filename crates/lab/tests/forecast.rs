@@ -31,6 +31,18 @@ fn a_fifth_leaves_and_returns_alike_on_any_number_of_threads() {
     assert_eq!(forecast, play(scenario, 1000, 3).unwrap());
 }
 
+/// Most of these validators are heard only through certificates, which is never so in the simulator's small clusters.
+#[test]
+fn with_collectors_dead_leaders_are_skipped_ahead_and_no_vote_goes_to_all() {
+    let mut scenario = scenario("baseline.toml");
+    (scenario.validators, scenario.rate, scenario.seconds) = (100, 50.0, 15.0);
+    (scenario.crash_percent, scenario.drain_seconds) = (15.0, 3.0);
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.passed() && forecast.honest_leaders_skipped_in_a_row == 0, "{forecast}");
+    let counted = |counter| forecast.to_string().contains(counter);
+    assert!(counted("skipped_ahead") && !counted("collectors_bypassed"), "{forecast}");
+}
+
 #[test]
 fn links_that_are_too_thin_show() {
     let scenario = Scenario { rate: 2000.0, seconds: 2.0, drain_seconds: 2.0, ..scenario("baseline.toml") };
