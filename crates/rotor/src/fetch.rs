@@ -23,6 +23,10 @@ const MAX_SEGMENTS: usize = 480;
 /// How often a fetch that lacks sources asks further peers.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(150);
 
+/// Of this many peers drawn at random, the one with a part in the fewest fetches is asked. So a fast peer, whose fetches
+/// end soon, gets more blocks.
+const DRAWS: usize = 8;
+
 /// What a source is given for a segment, beyond its round trip.
 const SEGMENT_SLACK: Duration = Duration::from_millis(200);
 
@@ -147,14 +151,16 @@ impl Fetcher {
         self.stallers.retain(|_, at| now < *at + DISFAVOUR);
         let mut requests = Vec::new();
         let mut load = BTreeMap::<ValidatorId, usize>::new();
+        let mut duties = BTreeMap::<ValidatorId, usize>::new();
         for (&block, fetch) in &mut self.fetches {
+            fetch.involved().for_each(|peer| *duties.entry(peer).or_default() += 1);
             fetch.chase(now, block, &mut self.stallers, &mut requests);
             fetch.under_way().for_each(|source| *load.entry(source).or_default() += 1);
         }
         self.resting.retain(|_, until| now < *until);
         for want in wants {
             let fetch = self.fetches.entry(want.block).or_default();
-            fetch.search(now, want, peers, rng, &mut requests);
+            fetch.search(now, want, peers, &mut duties, rng, &mut requests);
             if want.body {
                 let sources = fetch.rank_sources(now, &self.stallers);
                 let awake = sources.into_iter().filter(|(peer, _)| !self.resting.contains_key(peer));
@@ -239,6 +245,10 @@ impl Fetcher {
 }
 
 impl Fetch {
+    fn involved(&self) -> impl Iterator<Item = ValidatorId> {
+        self.sources.keys().chain(self.asked.keys()).copied()
+    }
+
     fn under_way(&self) -> impl Iterator<Item = ValidatorId> {
         self.segments.iter().filter_map(|segment| match segment {
             Segment::Asked(asked) => Some(asked.source),
@@ -276,6 +286,7 @@ impl Fetch {
         now: Time,
         want: &Want,
         peers: &[ValidatorId],
+        duties: &mut BTreeMap<ValidatorId, usize>,
         rng: &mut impl Rng,
         requests: &mut Requests,
     ) {
@@ -290,7 +301,14 @@ impl Fetch {
             self.next_search = now + SEARCH_INTERVAL + SEARCH_INTERVAL.mul_f32(rng.random());
             let widen = if self.sources.is_empty() { self.searches.min(8) } else { 0 };
             self.searches += 1;
-            chosen.extend(want.likely.choose_multiple(rng, lacking * want.candidates.div_ceil(2) + widen));
+            let count = lacking * want.candidates.div_ceil(2) + widen;
+            let mut drawn: Vec<_> = want.likely.choose_multiple(rng, count * DRAWS).copied().collect();
+            drawn.sort_by_cached_key(|peer| {
+                (self.involved().any(|other| other == *peer), duties.get(peer).copied())
+            });
+            drawn.truncate(count);
+            drawn.iter().for_each(|&peer| *duties.entry(peer).or_default() += 1);
+            chosen.extend(drawn);
             chosen.extend(
                 peers.choose_multiple(rng, if want.likely.is_empty() { enough + widen } else { widen }),
             );

@@ -20,7 +20,7 @@ const UNPROVEN_BLOCKS: usize = 8;
 
 /// A recent block is in every peer's memory and is wanted at once. An old one must be read by each source.
 const SOURCES_RECENT: usize = 8;
-const SOURCES_OLD: usize = 2;
+const SOURCES_OLD: usize = 1;
 const RECENT_SLOTS: u64 = 6;
 
 /// Peers asked for each source of a recent block, so that the sources are near ones, and liars who keep silent cost
@@ -118,7 +118,7 @@ impl Validator {
         let recent = block.slot + RECENT_SLOTS >= self.votor.finalized().slot;
         let voters = if recent { self.votor.voters(&Vote::Notar(block)) } else { Signers::default() };
         let mut likely = self.nearest_peers.to_vec();
-        likely.retain(|&peer| self.presence.is_heard(self.now, peer));
+        likely.retain(|&peer| self.presence.is_heard(self.now, peer) && !self.forgers.contains(peer));
         if likely.iter().any(|&peer| voters.contains(peer)) {
             likely.retain(|&peer| voters.contains(peer));
         }
