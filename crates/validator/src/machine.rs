@@ -259,6 +259,7 @@ impl Validator {
             Message::Ping(sent_us) => self.reply_briefly(from, Message::Pong(sent_us)),
             Message::Pong(sent_us) => self.presence.on_pong(self.now, from, Time::from_micros(sent_us)),
             Message::Taken { number, congested } => self.on_taken(from, number, congested),
+            Message::Echo { slot, slice } => self.leadership.echoes.hear(from, slot, slice),
             Message::WantPieces(request) => self.serve_pieces(from, &request),
             Message::WantBlock(request) => self.serve_block(from, request),
             Message::WantFinality(height) => self.serve_finality(from, height),
@@ -297,6 +298,7 @@ impl Validator {
         self.bypass_collectors();
         self.seek_one_round();
         self.announce();
+        self.repeat_lost_slices();
         self.repair_pieces();
         self.fetch_blocks();
         self.search_proofs();

@@ -78,6 +78,13 @@ pub enum Message {
     Returning(Slot),
     /// Asks for the one-round certificate of a recent slot, if it has one.
     WantOneRound(Slot),
+    /// From a relay to a leader: the pieces of this slice have come.
+    Echo {
+        /// The slice's slot.
+        slot: Slot,
+        /// Its place in the slot.
+        slice: u8,
+    },
 }
 
 /// Asks for the certificates that the sender lacks, and for the receiver's own votes.
@@ -137,7 +144,7 @@ impl Message {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Votes(_) | Self::Ready | Self::Certificate(_) | Self::Ask(_) => Priority::Urgent,
-            Self::Ping(_) | Self::Pong(_) | Self::WantOneRound(_) => Priority::Urgent,
+            Self::Ping(_) | Self::Pong(_) | Self::Echo { .. } | Self::WantOneRound(_) => Priority::Urgent,
             Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,

@@ -17,6 +17,8 @@ pub enum Note {
     Closed(BlockId),
     /// The slot's last slice has enough pieces.
     Rebuilt(Slot),
+    /// The block has been fetched by its hash.
+    Fetched(BlockId),
     /// The block is checked and executed.
     Executed(BlockId),
     /// Our vote is synced, and on its way.
@@ -63,6 +65,7 @@ counters! {
     ParentSwitches "parent_switches" "Blocks that we began on one parent and moved to another.",
     BlockBytes "block_bytes" "Bytes of transfers in the blocks that we led.",
     LeaderBytes "leader_bytes" "Bytes of pieces that we sent to relays as leader.",
+    SlicesRepeated "slices_repeated" "Slices of ours that we dealt again, because too few relays had them.",
     RelayBytes "relay_bytes" "Bytes of pieces that we sent to all as relay.",
     RepairBytes "repair_bytes" "Bytes that we served in repairs.",
     RepairsRefused "repairs_refused" "Repair requests dropped for being over budget.",

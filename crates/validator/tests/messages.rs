@@ -40,6 +40,7 @@ fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> 
         ("votes", Message::Votes(vec![vote; VOTES_PER_MESSAGE])),
         ("ready", Message::Ready),
         ("want_one_round", Message::WantOneRound(35)),
+        ("echo", Message::Echo { slot: 37, slice: 3 }),
         ("returning", Message::Returning(36)),
         ("certificate", Message::Certificate(Box::new(certificate(Claim::NotarFallback(block))))),
         ("ask", Message::Ask(Ask { finalized: 5, from: 6, held })),

@@ -10,7 +10,7 @@ use tidewater_chain::{Batch, Block, BlockId, Finality, Record, Signers, Validato
 use tidewater_rotor::{BlockReply, Fetched, Want};
 
 use crate::parts::blocks::{Standing, Wanted};
-use crate::{Counter, Job, Message, PROOFS_PER_QUERY, Time, Validator};
+use crate::{Counter, Job, Message, Note, PROOFS_PER_QUERY, Time, Validator};
 
 /// How many final blocks are fetched at once, and how far above the last executed one.
 const FETCH_BLOCKS: usize = 24;
@@ -148,6 +148,7 @@ impl Validator {
             return;
         }
         self.effects.count(Counter::BlocksFetched, 1);
+        self.effects.note(Note::Fetched(id));
         let parts = batches.iter().filter_map(|batch| self.effects.write_part(id.slot, batch)).collect();
         self.effects.write(Record::Block { header, parts });
         if id.slot <= self.ledger.tip().slot {

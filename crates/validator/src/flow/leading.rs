@@ -2,17 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_chain::{BlockId, Record, SliceHeader, Slot, TRANSFER_BYTES, Vote, Window};
-use tidewater_rotor::{CodedSlice, Seating};
+use tidewater_chain::{BlockId, Record, SliceHeader, Slot, TRANSFER_BYTES, ValidatorId, Vote, Window};
+use tidewater_rotor::{CodedSlice, Piece, Seating};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::receiving::begin_on;
 use crate::parts::builder::{Builder, Cut};
+use crate::parts::echoes::{Echoes, is_echoed};
 use crate::parts::incoming::Making;
 use crate::{Counter, Job, Message, Note, Phase, Recipients, Time, Validator};
 
 /// While nothing is becoming final, our blocks are this many times smaller.
 const STALLED_BLOCK_DIVISOR: usize = 8;
+
+/// A leader with less than this share of the relaying leaves it to others, who hardly notice. It would double the
+/// leader's upload, for a relay sends each piece to all.
+const NEGLIGIBLE_SHARE: f64 = 0.01;
 
 #[derive(Debug)]
 pub(crate) struct Leadership {
@@ -25,6 +30,7 @@ pub(crate) struct Leadership {
     builder: Option<Builder>,
     /// All relays, and those near us.
     seating: Option<(Seating, Seating)>,
+    pub(crate) echoes: Echoes,
     /// The slices being coded of which all pieces are to be sent.
     hurried: BTreeSet<(Slot, u8)>,
     /// Our last block's slot, and when it was due to close.
@@ -41,6 +47,7 @@ impl Leadership {
             claimed: None,
             builder: None,
             seating: None,
+            echoes: Echoes::default(),
             hurried: BTreeSet::new(),
             cadence: None,
             earliest_close: Time::ZERO,
@@ -146,7 +153,10 @@ impl Validator {
     fn begin_block(&mut self, slot: Slot, making: Making, close_at: Time) -> Builder {
         // Having heard few, we may be the one who is cut off, and a block through few relays would overload them.
         let informed = self.committee().reaches(self.presence.heard_stake(), 60);
-        let present = |relay| !informed || relay == self.me || self.presence.is_heard(self.now, relay);
+        let is_spared = self.relays.share(self.me) < NEGLIGIBLE_SHARE && !self.heard_peers().is_empty();
+        let present = |relay| {
+            if relay == self.me { !is_spared } else { !informed || self.presence.is_heard(self.now, relay) }
+        };
         let steps = |relay| if relay == self.me { 0 } else { self.presence.steps_to(relay) };
         let near = self.relays.seat_near(|relay| present(relay).then(|| steps(relay)), &mut self.rng);
         self.leadership.seating = Some((self.relays.seat(present, &mut self.rng), near));
@@ -209,14 +219,33 @@ impl Validator {
         }
     }
 
-    /// Sends each piece of our slice once, to its relay. We relay our own share ourselves.
     pub(crate) fn on_encoded(&mut self, coded: CodedSlice) {
-        let Some((all, near)) = &self.leadership.seating else { return };
-        let mut ours = Vec::new();
-        let SliceHeader { slot, index, needed, .. } = coded.slice().header;
-        let hands = if self.leadership.hurried.remove(&(slot, index)) {
+        let SliceHeader { slot, index, .. } = coded.slice().header;
+        let hurried = self.leadership.hurried.remove(&(slot, index));
+        let (ours, witnesses) = self.deal(&coded, hurried);
+        if !ours.is_empty() {
+            self.relay(ours);
+        }
+        self.leadership.echoes.expect(coded.clone(), witnesses);
+        self.assembler.keep(self.now, coded);
+    }
+
+    /// Deals again, to other relays, the slices that did not reach theirs. Our own share is left out, for no
+    /// validator relays a piece twice. To be called on every tick.
+    pub(crate) fn repeat_lost_slices(&mut self) {
+        for coded in self.leadership.echoes.take_lost(self.now) {
+            self.effects.count(Counter::SlicesRepeated, 1);
+            self.deal(&coded, false);
+        }
+    }
+
+    /// Sends each piece of our slice to its relay. Returns our own share, and who will echo the slice by when.
+    fn deal(&mut self, coded: &CodedSlice, hurried: bool) -> (Vec<Piece>, Vec<(ValidatorId, Time)>) {
+        let Some((all, near)) = &self.leadership.seating else { return Default::default() };
+        let (mut ours, mut witnesses) = (Vec::new(), Vec::new());
+        let hands = if hurried {
             // Enough to rebuild it go through relays near us, which is hardly a detour on the way to anyone.
-            let at_large = coded.total() - usize::from(needed);
+            let at_large = coded.total() - usize::from(coded.slice().header.needed);
             let mut hands = all.deal(0..at_large, &mut self.rng);
             hands.extend(near.deal(at_large..coded.total(), &mut self.rng));
             hands
@@ -228,6 +257,11 @@ impl Validator {
                 ours.extend(pieces.map(|index| coded.piece(index)));
                 continue;
             }
+            if is_echoed(&coded.slice().header, pieces.clone()) {
+                witnesses.extend(
+                    self.presence.round_trip(relay).map(|it| (relay, self.now + it + self.timing.tick * 3)),
+                );
+            }
             let end = pieces.end;
             let message =
                 |index| Message::Relay { piece: Box::new(coded.piece(index)), ends_run: index + 1 == end };
@@ -235,9 +269,6 @@ impl Validator {
             self.effects.count(Counter::LeaderBytes, messages.iter().map(Message::size).sum());
             self.effects.send_all(Recipients::One(relay), messages);
         }
-        if !ours.is_empty() {
-            self.relay(ours);
-        }
-        self.assembler.keep(self.now, coded);
+        (ours, witnesses)
     }
 }

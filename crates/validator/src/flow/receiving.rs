@@ -13,6 +13,7 @@ use tidewater_rotor::{CodedSlice, Contents, Piece, Refusal};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::parts::blocks::{Blocks, Standing};
+use crate::parts::echoes::is_echoed;
 use crate::parts::incoming::{Made, Making};
 use crate::{Counter, Job, Message, Note, Recipients, Time, Validator};
 
@@ -38,6 +39,10 @@ impl Validator {
     pub(crate) fn on_relay(&mut self, from: ValidatorId, piece: Piece, ends_run: bool) {
         let from_leader = from == self.chain.leader(piece.slice.header.slot);
         if self.on_piece(from, &piece, from_leader) {
+            let (header, index) = (&piece.slice.header, usize::from(piece.index));
+            if is_echoed(header, index..index + 1) {
+                self.effects.send(from, Message::Echo { slot: header.slot, slice: header.index });
+            }
             let (_, run) = self.relaying.get_or_insert_with(|| (self.now, Vec::new()));
             run.push(piece);
         }

@@ -3,6 +3,7 @@
 pub(crate) mod blocks;
 pub(crate) mod builder;
 pub(crate) mod courier;
+pub(crate) mod echoes;
 pub(crate) mod effects;
 pub(crate) mod incoming;
 pub(crate) mod intake;

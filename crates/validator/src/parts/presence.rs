@@ -140,6 +140,11 @@ impl Presence {
         self.one_way(peer).div_duration_f32(self.silence / 40) as u32
     }
 
+    /// The round trip to `peer`, if it has been measured. It is capped as [`Self::one_way`] is.
+    pub(crate) fn round_trip(&self, peer: ValidatorId) -> Option<Duration> {
+        self.peers[usize::from(peer)].round_trip.map(|_| self.one_way(peer) * 2)
+    }
+
     /// Half the round trip to `peer`. It is capped, because a peer can pretend to be far.
     pub(crate) fn one_way(&self, peer: ValidatorId) -> Duration {
         let measured = self.peers[usize::from(peer)].round_trip.map(|(round_trip, _)| round_trip / 2);
