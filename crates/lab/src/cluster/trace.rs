@@ -28,6 +28,8 @@ pub enum Mark {
     Closed(BlockId),
     /// It had enough pieces of a block's last slice.
     Rebuilt(Slot),
+    /// It had fetched a block by its hash.
+    Fetched(BlockId),
     /// It had checked a block.
     Executed(BlockId),
     /// Its notar vote was synced and sent.
@@ -77,6 +79,7 @@ fn mark(note: &Note) -> Option<Mark> {
         Note::Queued(ids) => Mark::Queued(ids.iter().filter_map(tag).collect()),
         Note::Closed(block) => Mark::Closed(*block),
         Note::Rebuilt(slot) => Mark::Rebuilt(*slot),
+        Note::Fetched(block) => Mark::Fetched(*block),
         Note::Executed(block) => Mark::Executed(*block),
         Note::Voted(Vote::Notar(block)) => Mark::Voted(*block),
         Note::Certified(certificate) => Mark::Certified(certificate.claim),

@@ -21,7 +21,7 @@ use crate::plan::Plan;
 /// How the name of a host's file of samples ends.
 pub const SUFFIX: &str = ".usage";
 
-/// Each validator is sampled every second, or more rarely where there are so many that sampling would be a load.
+/// Each validator is sampled every second, or more rarely where a host has so many that sampling would be a load.
 const PERIOD_PER_VALIDATOR_US: Micros = 10_000;
 const PERIOD_US: std::ops::RangeInclusive<Micros> = 1_000_000..=5_000_000;
 const SCRAPE_PATIENCE: Duration = Duration::from_millis(900);
@@ -57,8 +57,9 @@ impl Sampler {
         let pids = Arc::default();
         let file = files::append(&inside.join(format!("{host}{SUFFIX}")))?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let validators = plan.validators_on(plan.host(host)?).len();
         let period_us =
-            (plan.roles.len() as u64 * PERIOD_PER_VALIDATOR_US).clamp(*PERIOD_US.start(), *PERIOD_US.end());
+            (validators as u64 * PERIOD_PER_VALIDATOR_US).clamp(*PERIOD_US.start(), *PERIOD_US.end());
         let work = sample_while_wanted(Api::new(plan)?, Arc::downgrade(&pids), period_us, file);
         thread::Builder::new().name("usage".to_owned()).spawn(move || runtime.block_on(work))?;
         Ok(Self(pids))

@@ -14,7 +14,9 @@ use crate::files;
 use crate::plan::Plan;
 use crate::record::INSIDE_DIR;
 
-type Named = BTreeMap<String, f64>;
+pub(super) const MBIT_PER_BYTE: f64 = 8e-6;
+
+pub(super) type Named = BTreeMap<String, f64>;
 
 #[derive(Serialize)]
 pub(super) struct Cost {
@@ -52,6 +54,39 @@ pub(super) struct Moment {
     pub(super) rss_mb_max: f64,
     /// How fast the mean validator's counters of bytes rose.
     pub(super) bytes_per_s: Named,
+    /// The most repair that any one validator served.
+    pub(super) repair_mb_per_s_max: f64,
+}
+
+/// The mean validator over some seconds.
+#[derive(Serialize)]
+pub(super) struct Mean {
+    pub(super) cores: f64,
+    pub(super) rss_mb: f64,
+    pub(super) sent_mbit_per_s: f64,
+    /// Votes, certificates and pings.
+    pub(super) urgent_mbit_per_s: f64,
+}
+
+impl Cost {
+    pub(super) fn during(&self, seconds: &Range<u64>) -> Option<Mean> {
+        let moments: Vec<_> = self.usage.iter().filter(|moment| seconds.contains(&moment.second)).collect();
+        let mean = |value: &dyn Fn(&Moment) -> f64| {
+            moments.iter().copied().map(value).sum::<f64>() / moments.len() as f64
+        };
+        let mbit_per_s = |counter| mean(&|moment| total(&moment.bytes_per_s, counter)) * MBIT_PER_BYTE;
+        (!moments.is_empty()).then(|| Mean {
+            cores: mean(&|moment| moment.cores_mean),
+            rss_mb: mean(&|moment| moment.rss_mb_mean),
+            sent_mbit_per_s: mbit_per_s("net_sent_bytes"),
+            urgent_mbit_per_s: mbit_per_s("net_sent_bytes{priority=urgent}"),
+        })
+    }
+}
+
+/// The sum of the counters whose names begin with `prefix`.
+pub(super) fn total(counters: &Named, prefix: &str) -> f64 {
+    counters.iter().filter(|(name, _)| name.starts_with(prefix)).fold(0.0, |sum, (_, value)| sum + value)
 }
 
 pub(super) fn measure(plan: &Plan, dir: &Path, load: &Range<Micros>) -> Result<Cost> {
@@ -75,6 +110,9 @@ pub(super) fn measure(plan: &Plan, dir: &Path, load: &Range<Micros>) -> Result<C
         (moment.samples, moment.rss_mb_max) = (moment.samples + 1.0, moment.rss_mb_max.max(after.rss_mb));
         moment.cores_mean += (busy_s / seconds - moment.cores_mean) / moment.samples;
         moment.rss_mb_mean += (after.rss_mb - moment.rss_mb_mean) / moment.samples;
+        let served =
+            counted.clone().find(|(name, _)| *name == "repair_bytes").map_or(0.0, |(_, bytes)| bytes);
+        moment.repair_mb_per_s_max = moment.repair_mb_per_s_max.max(served / seconds / 1e6);
         add(&mut moment.bytes_per_s, counted.filter(|(name, _)| name.contains("bytes")), 1.0 / seconds);
     }
     let by_validator: Vec<_> = spenders.into_values().collect();

@@ -112,6 +112,21 @@ impl History {
         excused
     }
 
+    /// Whether a partition kept the validator from 60% of the stake at any time in `during`.
+    pub(super) fn was_cut_off(&self, plan: &Plan, id: ValidatorId, during: &Range<Micros>) -> bool {
+        let is_small = |side: &Vec<ValidatorId>| plan.stake_of(side.iter().copied()) * 5 < TOTAL_STAKE * 3;
+        let state = |(at_us, fault): (_, &Fault)| match fault {
+            Fault::Partition { sides, .. } => {
+                Some((at_us, sides.iter().any(|side| side.contains(&id) && is_small(side))))
+            }
+            Fault::Heal => Some((at_us, false)),
+            _ => None,
+        };
+        spans(self.faults().filter_map(state))
+            .iter()
+            .any(|cut| cut.start <= during.end && during.start < cut.end)
+    }
+
     /// Whether the validator was running and voting throughout.
     pub(super) fn was_up(&self, id: ValidatorId, during: &Range<Micros>) -> bool {
         self.outages[usize::from(id)]

@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 
 use super::Report;
+use super::blocks::Journey;
 use super::chart::{Chart, Series, colour, escape, legend};
-use super::cost::{Moment, Spender};
+use super::cost::{MBIT_PER_BYTE, Moment, Spender, total};
 use super::latency::{Second, Spans};
 use super::split::Stage;
 use super::summary::figure;
+use super::upload::repair_percent;
 use crate::plan::Plan;
 
 const RUN_TIME: &str = "seconds from the start of the load";
-const MBIT_PER_BYTE: f64 = 8e-6;
 
 /// `faults` are seconds from the start of the load, with words for each.
 pub(super) fn render(
@@ -26,6 +27,9 @@ pub(super) fn render(
     };
     let by_moment = |name: &str, value: &dyn Fn(&Moment) -> f64| {
         series(name, report.cost.usage.iter().map(|moment| (moment.second as f64, Some(value(moment)))))
+    };
+    let by_block = |name: &str, value: fn(&Journey) -> Option<f64>| {
+        series(name, report.spread.by_block.iter().map(|block| (block.closed_s, value(block))))
     };
     let latency = vec![by_second("p50", |second| second.p50_ms), by_second("p99", |second| second.p99_ms)];
     let flows = [
@@ -69,6 +73,28 @@ pub(super) fn render(
             over_time("Mbit/s", counters.into_iter().map(rate).collect()),
         ),
         section("Upload by stake", "What each validator sent to the others.", upload(report, plan)),
+        section(
+            "Distribution",
+            "From a final block's close until honest validators held all of it.",
+            over_time(
+                "ms",
+                vec![by_block("median", |it| it.held_p50_ms), by_block("last", |it| it.held_max_ms)],
+            ),
+        ),
+        section(
+            "Votes",
+            "From a validator's own vote until it held the block as final.",
+            over_time("ms", vec![by_block("median", |it| it.voting_p50_ms)]),
+        ),
+        section(
+            "Repair",
+            "All validators' repair, against the pieces that they relayed. Then the most that one of them served.",
+            over_time(
+                "percent",
+                vec![by_moment("repair", &|at| repair_percent(&at.bytes_per_s).unwrap_or(0.0))],
+            ) + &over_time("MB/s", vec![by_moment("busiest", &|at| at.repair_mb_per_s_max)]),
+        ),
+        section("Skipped leaders", "Honest ones that were running and voting.", skipped(report)),
     ];
     let headlines = report.headlines().map(|(topic, line)| vec![topic.to_owned(), escape(&line)]);
     let failures: String = report.failures().map(|text| format!("<li>{}", escape(&text))).collect();
@@ -154,20 +180,39 @@ fn promises(report: &Report) -> String {
     table("words", &[], rows)
 }
 
+fn skipped(report: &Report) -> String {
+    let rows = report.skips.skipped_leaders.iter().map(|it| {
+        let cut_off = if it.cut_off { "yes" } else { "no" };
+        vec![
+            format!("{:.1}", it.second),
+            it.first_slot.to_string(),
+            it.slots.to_string(),
+            it.leader.to_string(),
+            cut_off.into(),
+        ]
+    });
+    table("figures", &["last final block before, s", "first slot", "slots", "leader", "cut off"], rows)
+}
+
 fn upload(report: &Report, plan: &Plan) -> String {
     let mut spenders: Vec<_> = report.cost.by_validator.iter().collect();
     spenders.sort_by_key(|spender| std::cmp::Reverse(plan.role(spender.validator).stake));
     let line = |name, prefix: &str| {
-        let mbit_per_s = |spender: &&Spender| {
-            let counters = spender.counters.iter().filter(|(counter, _)| counter.starts_with(prefix));
-            Some(counters.map(|(_, bytes)| bytes).sum::<f64>() * MBIT_PER_BYTE / spender.seconds)
-        };
+        let mbit_per_s =
+            |spender: &&Spender| Some(total(&spender.counters, prefix) * MBIT_PER_BYTE / spender.seconds);
         series(name, (1..).map(f64::from).zip(spenders.iter().map(mbit_per_s)))
+    };
+    let predicted = |spender: &&Spender| {
+        Some(report.upload.predicted_relay_bytes_per_s[usize::from(spender.validator)] * MBIT_PER_BYTE)
     };
     let series = vec![
         line("all", "net_sent_bytes"),
         line("as relay", "relay_bytes"),
         line("as leader", "leader_bytes"),
+        series(
+            "as relay, predicted by stake and cap",
+            (1..).map(f64::from).zip(spenders.iter().map(predicted)),
+        ),
     ];
     Chart {
         x_label: "validators, from the largest stake to the smallest",

@@ -1,18 +1,22 @@
 //! From a record to `report.json`, `report.html` and a verdict.
 
+mod blocks;
 mod chart;
 mod cost;
 mod history;
 mod html;
 mod latency;
+mod skips;
 mod slots;
 mod split;
 mod summary;
+mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::Result;
+use rayon::prelude::*;
 use serde::Serialize;
 use serde_json::Value;
 
@@ -50,6 +54,12 @@ pub struct Report {
     client_counts: BTreeMap<String, u64>,
     #[serde(flatten)]
     slots: slots::Slots,
+    #[serde(flatten)]
+    skips: skips::Skips,
+    #[serde(flatten)]
+    spread: blocks::Spread,
+    #[serde(flatten)]
+    upload: upload::Upload,
     split: Vec<split::Stage>,
     split_transfers: u64,
     seconds: Vec<Second>,
@@ -65,6 +75,8 @@ struct StepReport {
     final_per_s: Option<f64>,
     #[serde(flatten)]
     latency: Latency,
+    #[serde(flatten)]
+    cost: Option<cost::Mean>,
 }
 
 impl Report {
@@ -81,8 +93,10 @@ impl Report {
             regions.map(|(name, place)| (name, traffic.waits(|offer| offer.region == place))).collect();
         let killed = history.faults().filter(|(_, fault)| matches!(fault, Fault::Kill { .. }));
         let killed: BTreeSet<_> = killed.flat_map(|(_, fault)| fault.victims()).collect();
-        let slots = slots::measure(plan, &chain, &history);
-        let (split, split_transfers) = split::measure(&chain, &history.traces, &traffic.traced);
+        let slots = slots::measure(plan, &history);
+        let times: Vec<_> = history.traces.par_iter().map(|trace| split::Times::new(trace)).collect();
+        let cost = cost::measure(plan, dir, load)?;
+        let (split, split_transfers) = split::measure(&chain, &times, &traffic.traced);
         let (seconds, checked) = (traffic.seconds(load.start), tidewater_checker::check(dir)?);
         let mut report = Self {
             seed: plan.scenario.seed,
@@ -99,13 +113,16 @@ impl Report {
             backlog: traffic.backlog(load.start, &seconds),
             unmet: Vec::new(),
             by_region: regions.iter().map(|(name, waits)| ((*name).clone(), waits.into())).collect(),
-            by_step: steps(plan, &slots, &traffic, load.start),
+            by_step: steps(plan, &slots, &traffic, &cost, load.start),
             client_counts: traffic.counts.clone(),
+            skips: skips::measure(plan, &chain, &history, &slots.finals),
+            spread: blocks::measure(plan, &chain, &history, &times, &slots.finals),
+            upload: upload::measure(&chain, &cost),
             slots,
             split,
             split_transfers,
             seconds,
-            cost: cost::measure(plan, dir, load)?,
+            cost,
         };
         report.unmet = unmet(&plan.scenario.expect, &serde_json::to_value(&report)?);
         files::write_json(&dir.join("report.json"), &report)?;
@@ -129,13 +146,27 @@ fn final_per_s(traffic: &Traffic, start_us: Micros, end_us: Micros) -> Option<f6
     (!steady.is_empty()).then(|| receipts as f64 * SECOND as f64 / (steady.end - steady.start) as f64)
 }
 
-fn steps(plan: &Plan, slots: &slots::Slots, traffic: &Traffic, mut end_us: Micros) -> Vec<StepReport> {
+fn steps(
+    plan: &Plan,
+    slots: &slots::Slots,
+    traffic: &Traffic,
+    cost: &cost::Cost,
+    start_us: Micros,
+) -> Vec<StepReport> {
+    let mut end_us = start_us;
     let measure = |Step { seconds, rate }| {
         let span = end_us..end_us + from_seconds(seconds);
         end_us = span.end;
         let latency = Latency::from(&traffic.waits(|offer| span.contains(&offer.scheduled_us)));
         let final_per_s_min = slots.slowest_per_s(&(span.start + RAMP_US..span.end));
-        StepReport { rate, final_per_s_min, final_per_s: final_per_s(traffic, span.start, span.end), latency }
+        let cost = cost.during(&((span.start - start_us) / SECOND + 2..(span.end - start_us) / SECOND + 1));
+        StepReport {
+            rate,
+            final_per_s_min,
+            final_per_s: final_per_s(traffic, span.start, span.end),
+            latency,
+            cost,
+        }
     };
     plan.scenario.steps().into_iter().map(measure).collect()
 }

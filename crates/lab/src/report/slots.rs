@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewater_api::Event;
-use tidewater_chain::{Chain, Claim, Header, Height, Slot, ValidatorId};
+use tidewater_chain::{Claim, Header, Height, Slot, ValidatorId};
 
 use super::history::History;
 use super::latency::Spans;
@@ -23,7 +23,6 @@ pub(super) struct Slots {
     pub(super) block_interval_mean_ms: Option<f64>,
     pub(super) block_interval_max_ms: Option<f64>,
     pub(super) one_round_percent: Option<f64>,
-    pub(super) honest_slots_skipped_percent: Option<f64>,
     pub(super) slot_certified_max_ms: Option<f64>,
     pub(super) slot_final_max_ms: Option<f64>,
     pub(super) slots_timed: u64,
@@ -32,7 +31,7 @@ pub(super) struct Slots {
     pub(super) finality_after_heal_ms: Option<f64>,
     /// The blocks that became final during the load, and when.
     #[serde(skip)]
-    finals: Vec<(Micros, Header)>,
+    pub(super) finals: Vec<(Micros, Header)>,
 }
 
 impl Slots {
@@ -60,7 +59,7 @@ struct Watch {
     finals: Vec<(Micros, Header)>,
 }
 
-pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
+pub(super) fn measure(plan: &Plan, history: &History) -> Slots {
     let watches = watches(history);
     let mut blocks = BTreeMap::<Height, (Micros, Header)>::new();
     for &(at_us, header) in watches.iter().flat_map(|watch| &watch.finals) {
@@ -73,14 +72,6 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
     let intervals = Spans::new(steps().map(|pair| pair[1].0.saturating_sub(pair[0].0)).collect());
     let one_round =
         blocks.iter().filter(|(_, header)| watches.iter().any(|w| w.one_round.contains(&header.slot)));
-    let (mut led, mut skipped) = (0, 0);
-    for pair in steps() {
-        let [(from_us, parent), (to_us, child)] = [pair[0], pair[1]];
-        let sound = |leader| plan.is_honest(leader) && history.was_up(leader, &(from_us..to_us));
-        for slot in (parent.slot + 1..=child.slot).filter(|slot| sound(chain.leader(*slot))) {
-            (led, skipped) = (led + 1, skipped + u64::from(slot != child.slot));
-        }
-    }
     let [certified, finalized] = slowest_views(plan, history, &watches);
     let late = finalized.count() - finalized.count_within(PROMISED_US);
     Slots {
@@ -89,7 +80,6 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
         block_interval_mean_ms: intervals.mean_ms(),
         block_interval_max_ms: intervals.percentile_ms(100.0),
         one_round_percent: percent(one_round.count() as u64, blocks.len() as u64),
-        honest_slots_skipped_percent: percent(skipped, led),
         slot_certified_max_ms: certified.percentile_ms(100.0),
         slot_final_max_ms: finalized.percentile_ms(100.0),
         slots_timed: finalized.count(),
@@ -100,7 +90,7 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History) -> Slots {
     }
 }
 
-fn percent(part: u64, whole: u64) -> Option<f64> {
+pub(super) fn percent(part: u64, whole: u64) -> Option<f64> {
     (whole > 0).then(|| part as f64 * 100.0 / whole as f64)
 }
 

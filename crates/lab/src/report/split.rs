@@ -25,18 +25,20 @@ pub(super) struct Stage {
 
 /// When things happened at one validator.
 #[derive(Default)]
-struct Times {
+pub(super) struct Times {
     queued: HashMap<u64, Micros>,
-    closed: HashMap<BlockId, Micros>,
+    pub(super) closed: HashMap<BlockId, Micros>,
     rebuilt: HashMap<Slot, Micros>,
     executed: HashMap<BlockId, Micros>,
-    voted: HashMap<BlockId, Micros>,
+    /// When it had all of a block, from its pieces or by its hash.
+    pub(super) held: HashMap<BlockId, Micros>,
+    pub(super) voted: HashMap<BlockId, Micros>,
     /// When certificates first made that slot or a later one final.
     finalized: BTreeMap<Slot, Micros>,
 }
 
 impl Times {
-    fn new(trace: &[(Micros, Mark)]) -> Self {
+    pub(super) fn new(trace: &[(Micros, Mark)]) -> Self {
         let (mut times, mut halves) = (Self::default(), HashMap::<Slot, [bool; 2]>::new());
         for &(at_us, ref mark) in trace {
             match *mark {
@@ -45,7 +47,11 @@ impl Times {
                 }
                 Mark::Closed(block) => _ = times.closed.entry(block).or_insert(at_us),
                 Mark::Rebuilt(slot) => _ = times.rebuilt.entry(slot).or_insert(at_us),
-                Mark::Executed(block) => _ = times.executed.entry(block).or_insert(at_us),
+                Mark::Fetched(block) => _ = times.held.entry(block).or_insert(at_us),
+                Mark::Executed(block) => {
+                    times.held.entry(block).or_insert(at_us);
+                    times.executed.entry(block).or_insert(at_us);
+                }
                 Mark::Voted(block) => _ = times.voted.entry(block).or_insert(at_us),
                 Mark::Certified(claim) => {
                     let held = halves.entry(claim.slot()).or_default();
@@ -60,6 +66,10 @@ impl Times {
         }
         times
     }
+
+    pub(super) fn final_at(&self, slot: Slot) -> Option<Micros> {
+        self.finalized.range(slot..).next().map(|(_, at_us)| *at_us)
+    }
 }
 
 /// A stage that this validator went without, or that was overtaken by the next, took no time.
@@ -72,7 +82,7 @@ fn stages(transfer: &Traced, leader: &Times, home: &Times) -> Option<[Micros; 7]
         home.rebuilt.get(&block.slot).copied().or(executed),
         executed,
         home.voted.get(&block).copied(),
-        home.finalized.range(block.slot..).next().map(|(_, at_us)| *at_us),
+        home.final_at(block.slot),
         Some(transfer.receipt_us),
     ];
     let mut reached = transfer.scheduled_us;
@@ -83,8 +93,7 @@ fn stages(transfer: &Traced, leader: &Times, home: &Times) -> Option<[Micros; 7]
 }
 
 /// The split, and how many transfers it rests on.
-pub(super) fn measure(chain: &Chain, traces: &[Vec<(Micros, Mark)>], traced: &[Traced]) -> (Vec<Stage>, u64) {
-    let times: Vec<_> = traces.par_iter().map(|trace| Times::new(trace)).collect();
+pub(super) fn measure(chain: &Chain, times: &[Times], traced: &[Traced]) -> (Vec<Stage>, u64) {
     let split = |transfer: &Traced| {
         let leader = times.get(usize::from(chain.leader(transfer.block.slot)))?;
         stages(transfer, leader, times.get(usize::from(transfer.validator))?)

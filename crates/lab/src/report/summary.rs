@@ -14,7 +14,7 @@ pub(super) fn figure(value: Option<f64>, decimals: usize) -> String {
 
 impl Report {
     /// The main figures, a topic a line.
-    pub(super) fn headlines(&self) -> [(&'static str, String); 6] {
+    pub(super) fn headlines(&self) -> [(&'static str, String); 9] {
         let (all, slots, cost) = (&self.all, &self.slots, &self.cost);
         let (ms, tenths) = (|value| figure(value, 0), |value| figure(value, 1));
         let cluster = format!(
@@ -39,12 +39,18 @@ impl Report {
             tenths(self.send_lag_p99_ms)
         );
         let blocks = format!(
-            "{}, every {} ms, {}% in one round, largest {}; {}% of honest slots skipped",
+            "{}, every {} ms, {}% in one round, largest {}",
             slots.blocks,
             tenths(slots.block_interval_mean_ms),
             tenths(slots.one_round_percent),
-            slots.largest_block,
-            tenths(slots.honest_slots_skipped_percent)
+            slots.largest_block
+        );
+        let skips = &self.skips;
+        let skipped = format!(
+            "{}% of honest slots, and {}% without those of leaders who were cut off; at most {} such leaders in a row",
+            tenths(skips.honest_slots_skipped_percent),
+            tenths(skips.connected_slots_skipped_percent),
+            skips.connected_leaders_skipped_in_a_row
         );
         let healed = slots.finality_after_heal_ms.map(|ms| format!("; final {ms:.0} ms after a heal"));
         let timing = format!(
@@ -66,7 +72,10 @@ impl Report {
             ("load", load),
             ("latency", latency),
             ("blocks", blocks),
+            ("skipped", skipped),
             ("slots", timing),
+            ("spread", self.spread.to_string()),
+            ("upload", self.upload.to_string()),
             ("cost", spent),
         ]
     }
@@ -100,9 +109,14 @@ impl Display for Report {
             let [mean, least, p50, p99] =
                 [step.final_per_s, step.final_per_s_min, step.latency.p50_ms, step.latency.p99_ms]
                     .map(|value| figure(value, 0));
+            let cost = step
+                .cost
+                .as_ref()
+                .map(|it| format!("; {:.2} cores, {:.0} Mbit/s", it.cores, it.sent_mbit_per_s));
+            let cost = cost.unwrap_or_default();
             writeln!(
                 f,
-                "step     {}/s: final {mean}/s (least {least}), p50 {p50} ms, p99 {p99} ms",
+                "step     {}/s: final {mean}/s (least {least}), p50 {p50} ms, p99 {p99} ms{cost}",
                 step.rate
             )?;
         }

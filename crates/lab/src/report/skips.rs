@@ -1,0 +1,102 @@
+//! Which honest leaders were skipped, and whether they had been cut off.
+
+use serde::Serialize;
+use tidewater_chain::{Chain, Header, Slot, ValidatorId, Window};
+
+use super::history::History;
+use super::slots::percent;
+use crate::clock::{Micros, to_seconds};
+use crate::plan::Plan;
+
+#[derive(Serialize)]
+pub(super) struct Skips {
+    pub(super) honest_slots_skipped_percent: Option<f64>,
+    pub(super) connected_slots_skipped_percent: Option<f64>,
+    pub(super) connected_leaders_skipped_in_a_row: usize,
+    pub(super) skipped_leaders: Vec<Skipped>,
+}
+
+/// A window of which some slots were skipped.
+#[derive(Serialize)]
+pub(super) struct Skipped {
+    /// When the last block before them became final.
+    pub(super) second: f64,
+    pub(super) first_slot: Slot,
+    pub(super) slots: usize,
+    pub(super) leader: ValidatorId,
+    pub(super) cut_off: bool,
+}
+
+/// A slot whose leader was honest, running and voting.
+struct Turn {
+    slot: Slot,
+    since_us: Micros,
+    skipped: bool,
+    cut_off: bool,
+}
+
+/// `finals` are the final blocks in order, each with the time that it was first seen.
+pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History, finals: &[(Micros, Header)]) -> Skips {
+    let mut turns = Vec::new();
+    for pair in finals.windows(2).filter(|pair| pair[0].1.height + 1 == pair[1].1.height) {
+        let [(since_us, parent), (to_us, child)] = [pair[0], pair[1]];
+        for slot in parent.slot + 1..=child.slot {
+            let (leader, during) = (chain.leader(slot), since_us..to_us);
+            if plan.is_honest(leader) && history.was_up(leader, &during) {
+                let cut_off = history.was_cut_off(plan, leader, &during);
+                turns.push(Turn { slot, since_us, skipped: slot != child.slot, cut_off });
+            }
+        }
+    }
+    let describe = |window: &[Turn]| {
+        let first = window.iter().find(|turn| turn.skipped)?;
+        Some(Skipped {
+            second: to_seconds(first.since_us - history.load.start),
+            first_slot: first.slot,
+            slots: window.iter().filter(|turn| turn.skipped).count(),
+            leader: chain.leader(first.slot),
+            cut_off: first.cut_off,
+        })
+    };
+    let skipped_leaders = windows(&turns).filter_map(describe).collect();
+    let honest_slots_skipped_percent = skipped_percent(&turns);
+    turns.retain(|turn| !turn.cut_off);
+    Skips {
+        honest_slots_skipped_percent,
+        connected_slots_skipped_percent: skipped_percent(&turns),
+        connected_leaders_skipped_in_a_row: longest_run(&turns),
+        skipped_leaders,
+    }
+}
+
+fn windows(turns: &[Turn]) -> impl Iterator<Item = &[Turn]> {
+    turns.chunk_by(|a, b| Window::of(a.slot) == Window::of(b.slot))
+}
+
+fn skipped_percent(turns: &[Turn]) -> Option<f64> {
+    percent(turns.iter().filter(|turn| turn.skipped).count() as u64, turns.len() as u64)
+}
+
+/// The most leaders in a row that each lost a slot. Dead and lying leaders between them do not break the row.
+fn longest_run(turns: &[Turn]) -> usize {
+    let lost: Vec<_> = windows(turns).map(|window| window.iter().any(|turn| turn.skipped)).collect();
+    lost.split(|lost| !lost).map(<[_]>::len).max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_is_broken_only_by_an_honest_leader_who_lost_nothing() {
+        let turns = |skipped: &[Slot]| -> Vec<_> {
+            let honest = (1..=20).filter(|slot| !(9..=12).contains(slot));
+            honest
+                .map(|slot| Turn { slot, since_us: 0, skipped: skipped.contains(&slot), cut_off: false })
+                .collect()
+        };
+        assert_eq!(longest_run(&turns(&[])), 0);
+        assert_eq!(longest_run(&turns(&[1, 2, 3, 4, 13])), 1);
+        assert_eq!(longest_run(&turns(&[8, 13, 14])), 2);
+    }
+}
