@@ -50,7 +50,7 @@ pub(super) async fn serve(node: Arc<Handle>, mut arrivals: mpsc::Receiver<Vec<Wa
 fn check(node: &Handle, waiters: Vec<Waiter>) -> (Batch, Vec<Waiter>) {
     let transfers: Vec<_> = waiters.iter().map(|waiter| waiter.transfer).collect();
     let (mut batch, mut signed) = (Batch::default(), Vec::with_capacity(waiters.len()));
-    for (waiter, is_signed) in waiters.into_iter().zip(node.chain.check_transfers(&transfers)) {
+    for (waiter, is_signed) in waiters.into_iter().zip(node.verifier.check_transfers(&transfers)) {
         if is_signed {
             batch.push(waiter.id, waiter.transfer);
             signed.push(waiter);

@@ -16,6 +16,7 @@ use super::disk::Disk;
 use super::inbox::{Inbox, Input};
 use super::jobs::Jobs;
 use super::reader::{Reader, report_failure};
+use super::verifier::RememberingVerifier;
 use crate::metrics::{Gauges, Metrics};
 
 /// How long a client waits for the core or the disk before it is told to come back.
@@ -50,6 +51,7 @@ impl Progress {
 
 pub(crate) struct Handle {
     pub(crate) chain: Arc<Chain>,
+    pub(crate) verifier: RememberingVerifier,
     pub(crate) me: ValidatorId,
     pub(crate) metrics: Arc<Metrics>,
     pub(super) archive: Archive,

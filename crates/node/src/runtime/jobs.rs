@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::Result;
-use tidewater_chain::Chain;
+use tidewater_chain::Verifier;
 use tidewater_validator::{Event, Job, Lane};
 
 use super::inbox::Inbox;
@@ -50,9 +50,9 @@ impl Pool {
         self.ranks.put(|ranks| ranks[rank].push_back(job));
     }
 
-    pub(super) fn serve(&self, chain: &Chain, inbox: &Inbox) -> Result<()> {
+    pub(super) fn serve(&self, verifier: &dyn Verifier, inbox: &Inbox) -> Result<()> {
         while let Some(job) = self.ranks.take(|ranks| ranks.iter_mut().find_map(VecDeque::pop_front)) {
-            let outcome = job.run(chain);
+            let outcome = job.run(verifier);
             self.backlog.fetch_sub(1, Relaxed);
             inbox.report(Event::Done(outcome));
         }

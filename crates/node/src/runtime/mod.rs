@@ -8,6 +8,7 @@ mod inbox;
 mod jobs;
 mod mailbox;
 mod reader;
+mod verifier;
 mod vitals;
 
 use std::num::NonZeroU32;
@@ -28,6 +29,7 @@ pub(crate) use self::handle::{Handle, Notice, RETRY_AFTER};
 use self::inbox::Inbox;
 use self::jobs::Jobs;
 use self::reader::Reader;
+use self::verifier::RememberingVerifier;
 use crate::halt::Halt;
 use crate::hooks::WatchNotes;
 use crate::metrics::Metrics;
@@ -69,8 +71,20 @@ impl Runtime {
         }
         let progress = Progress::new(archive.height());
         let (disk, jobs, reader) = (Disk::default(), Jobs::default(), Reader::default());
-        let handle =
-            Arc::new(Handle { chain, me, archive, metrics, network, progress, inbox, disk, jobs, reader });
+        let verifier = RememberingVerifier::new(chain.clone());
+        let handle = Arc::new(Handle {
+            chain,
+            verifier,
+            me,
+            archive,
+            metrics,
+            network,
+            progress,
+            inbox,
+            disk,
+            jobs,
+            reader,
+        });
 
         let (notify, notices) = mpsc::channel(MAX_NOTICES);
         let core = Core::new(machine, handle.clone(), notify, notes);
@@ -78,9 +92,9 @@ impl Runtime {
         runtime
             .spawn(halt, "disk", |it| it.disk.serve(log, &it.inbox, &it.progress.archived, &it.metrics))?;
         runtime.spawn(halt, "reader", |it| it.reader.serve(&it.archive, &it.inbox))?;
-        runtime.spawn(halt, "votes", |it| it.jobs.votes.serve(&it.chain, &it.inbox))?;
+        runtime.spawn(halt, "votes", |it| it.jobs.votes.serve(&it.verifier, &it.inbox))?;
         for _ in 0..workers {
-            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&it.chain, &it.inbox))?;
+            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&it.verifier, &it.inbox))?;
         }
         runtime.spawn(halt, "core", |_| core.run())?;
         Ok((runtime, notices))
