@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Outcome, Tickets, Waiter};
+use super::{BusyAt, Outcome, Tickets, Waiter};
 use crate::runtime::Handle;
 
 /// About a millisecond of checking, which is how long a receipt may wait for this thread.
@@ -19,7 +19,16 @@ pub(crate) const MAX_BATCH: usize = 128;
 /// of the last batch share one check, one wake-up of the core and one datagram.
 const MIN_GAP: Duration = Duration::from_millis(2);
 
-pub(super) async fn serve(node: Arc<Handle>, mut arrivals: mpsc::Receiver<Vec<Waiter>>, tickets: Tickets) {
+/// For a while after a transfer was called busy, the rest queue for blocks anyway, and the processor is what is scarce.
+const BUSY_GAP: Duration = Duration::from_millis(10);
+const BUSY_FOR: Duration = Duration::from_millis(500);
+
+pub(super) async fn serve(
+    node: Arc<Handle>,
+    mut arrivals: mpsc::Receiver<Vec<Waiter>>,
+    tickets: Tickets,
+    busy_at: BusyAt,
+) {
     let mut next_batch = Instant::now();
     for ticket in 0.. {
         let Some(mut waiters) = arrivals.recv().await else { return };
@@ -32,7 +41,8 @@ pub(super) async fn serve(node: Arc<Handle>, mut arrivals: mpsc::Receiver<Vec<Wa
             waiters.extend(more);
         }
         if waiters.len() < MAX_BATCH {
-            next_batch = Instant::now() + MIN_GAP;
+            let is_busy = busy_at.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
+            next_batch = Instant::now() + if is_busy { BUSY_GAP } else { MIN_GAP };
         }
         let (batch, signed) = check(&node, waiters);
         if !signed.is_empty() {

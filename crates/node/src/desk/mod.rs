@@ -12,6 +12,7 @@ mod waiting;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -29,6 +30,9 @@ const MAX_UNCHECKED_GROUPS: usize = 1024;
 /// The batches that the machine has yet to judge, by ticket.
 type Tickets = Arc<Mutex<HashMap<u64, Vec<Waiter>>>>;
 
+/// When the machine last called a transfer busy.
+type BusyAt = Arc<Mutex<Option<Instant>>>;
+
 pub(crate) struct Desk {
     unchecked: mpsc::Sender<Vec<Waiter>>,
     seats: Limit,
@@ -38,9 +42,9 @@ impl Desk {
     /// Starts the desk's two tasks on the current runtime.
     pub(crate) fn open(node: &Arc<Handle>, notices: mpsc::Receiver<Notice>) -> Self {
         let (unchecked, arrivals) = mpsc::channel(MAX_UNCHECKED_GROUPS);
-        let tickets = Tickets::default();
-        tokio::spawn(intake::serve(node.clone(), arrivals, tickets.clone()));
-        tokio::spawn(waiting::serve(node.clone(), notices, tickets));
+        let (tickets, busy_at) = (Tickets::default(), BusyAt::default());
+        tokio::spawn(intake::serve(node.clone(), arrivals, tickets.clone(), busy_at.clone()));
+        tokio::spawn(waiting::serve(node.clone(), notices, tickets, busy_at));
         Self { unchecked, seats: Limit::new(MAX_WAITERS) }
     }
 

@@ -13,7 +13,7 @@ use tokio::task::yield_now;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::settle::settle;
-use super::{Outcome, Placed, Tickets, Waiter};
+use super::{BusyAt, Outcome, Placed, Tickets, Waiter};
 use crate::runtime::{Handle, Notice};
 
 /// Clients that have left are forgotten at every block, and this often in a stall.
@@ -26,7 +26,12 @@ struct Waiting {
     height: Height,
 }
 
-pub(super) async fn serve(node: Arc<Handle>, mut notices: mpsc::Receiver<Notice>, tickets: Tickets) {
+pub(super) async fn serve(
+    node: Arc<Handle>,
+    mut notices: mpsc::Receiver<Notice>,
+    tickets: Tickets,
+    busy_at: BusyAt,
+) {
     let mut waiting = Waiting { node, pending: HashMap::default(), height: 0 };
     let mut sweeps = interval(SWEEP_INTERVAL);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -35,6 +40,9 @@ pub(super) async fn serve(node: Arc<Handle>, mut notices: mpsc::Receiver<Notice>
             notice = notices.recv() => match notice {
                 Some(Notice::Admitted { ticket, verdicts }) => {
                     let waiters = tickets.lock().remove(&ticket).unwrap_or_default();
+                    if verdicts.iter().any(|verdict| matches!(verdict, Admission::Busy { .. })) {
+                        *busy_at.lock() = Some(Instant::now());
+                    }
                     waiting.admit(waiters, verdicts);
                 }
                 Some(Notice::Final { block, proof, at }) => {
