@@ -11,6 +11,10 @@ use tidewater_lab::scenario::Flags;
 use tidewater_lab::sim::forecast;
 use tidewater_lab::{cluster, run};
 
+/// Most of what a validator allocates is freed by another thread, which the C library does slowly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const EXAMPLES: &str = "\
 Examples:
   tidewater-lab run --profile profiles/five-continents.toml --rate 5000 --crash-percent 20 --out out/crash
