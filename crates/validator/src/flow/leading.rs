@@ -171,11 +171,15 @@ impl Validator {
     /// Algorithm 3, lines 7 to 9. Says whether the block's parent is ready.
     fn settle_parent(&mut self, builder: &mut Builder) -> bool {
         let window = Window::of(builder.slot);
-        if builder.slot != window.first() || self.votor.is_parent_ready(window, builder.parent()) {
+        let ready = self.votor.is_parent_ready(window, builder.parent());
+        // Slices sent during a stall were missed by just those who have come back to end it. A switch, even to the same
+        // parent, spares them the repair.
+        let stale = self.now >= builder.close_at + self.timing.standstill;
+        if builder.slot != window.first() || (ready && !stale) {
             return true;
         }
         let Some(making) = builder.may_switch().then(|| self.on_ready_parent(window)).flatten() else {
-            return false;
+            return ready;
         };
         self.effects.count(Counter::ParentSwitches, 1);
         builder.close_at =
