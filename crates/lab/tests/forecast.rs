@@ -14,7 +14,7 @@ fn play(scenario: Scenario, link_mbit: u32, threads: usize) -> anyhow::Result<Fo
     let threads = threads.try_into().ok();
     forecast::run(
         scenario,
-        &Options { link_mbit, link_mbit_per_percent: 0, relay_cap_percent: None, threads },
+        &Options { link_mbit, link_mbit_per_percent: 0, slowdown: 1, relay_cap_percent: None, threads },
     )
 }
 

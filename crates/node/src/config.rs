@@ -24,7 +24,7 @@ const TUNING_COMMENTS: &[(&str, &str)] = &[
     ("hurry_close", "Send more spare pieces of the slices that close a block."),
     (
         "block_transfers",
-        "The most transfers in a block of ours. Lower it if the others cannot carry full blocks.",
+        "The most transfers in a block of ours. It holds fewer while recent blocks have been late.",
     ),
     ("repair_peer_mb_per_s", "The most repair to serve to one peer."),
     ("repair_total_mb_per_s", "The most repair to serve to all peers together."),

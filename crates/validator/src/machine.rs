@@ -18,6 +18,7 @@ use crate::flow::committing::{Committed, Unapplied};
 use crate::flow::fetching::ProofSearch;
 use crate::flow::leading::Leadership;
 use crate::flow::recovery::Recovery;
+use crate::flow::throttling::Gauged;
 use crate::parts::blocks::Blocks;
 use crate::parts::courier::Courier;
 use crate::parts::effects::Effects;
@@ -28,6 +29,7 @@ use crate::parts::outbox::Outbox;
 use crate::parts::pacemaker::Pacemaker;
 use crate::parts::presence::Presence;
 use crate::parts::rejoin::Rejoin;
+use crate::parts::throttle::Throttle;
 use crate::tuning::Timing;
 use crate::{Command, Event, Machine, Message, Note, Outcome, Phase, Stall, Status, Time, Tuning};
 
@@ -119,6 +121,8 @@ pub struct Validator {
     pub(crate) intake: Intake,
     pub(crate) relays: Relays,
     pub(crate) leadership: Leadership,
+    pub(crate) throttle: Throttle,
+    pub(crate) gauged: Gauged,
 }
 
 impl Validator {
@@ -165,6 +169,8 @@ impl Validator {
             courier: Courier::new(size, timing, rng.random()),
             intake: Intake::new(size, rng.random()),
             leadership: Leadership::new(recovered.led),
+            throttle: Throttle::new(timing),
+            gauged: Gauged::default(),
             peers: peers.into(),
             nearest_peers: Arc::default(),
             forgers: Signers::default(),

@@ -21,8 +21,7 @@ pub struct Tuning {
     pub slice_pieces: u8,
     /// Send the slices that close a block with three pieces for each one needed, instead of two.
     pub hurry_close: bool,
-    /// The most transfers in a block of ours. Where the validators' machines cannot carry full blocks, a backlog
-    /// otherwise makes blocks that come too late, are skipped, and add to the backlog.
+    /// The most transfers in a block of ours. It holds fewer while recent blocks have been late.
     pub block_transfers: usize,
     /// The most repair served to one peer, in MB/s.
     pub repair_peer_mb_per_s: u32,
@@ -58,6 +57,8 @@ pub(crate) struct Timing {
     pub(crate) tick: Duration,
     /// Δ_timeout: how late a block may be.
     pub(crate) late: Duration,
+    /// How long after closing a block may be certified, before it is taken for a sign of overload.
+    pub(crate) lag: Duration,
     /// How long a leader may go without starting a slice.
     pub(crate) quiet: Duration,
     /// How often a leader sends a slice when it has none to fill.
@@ -81,6 +82,7 @@ impl Timing {
             slot,
             tick: unit * 20,
             late: unit * 600,
+            lag: unit * 450,
             quiet: unit * 480,
             slice_interval: unit * 110,
             silence: unit * 800,

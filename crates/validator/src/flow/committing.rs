@@ -33,6 +33,7 @@ pub(crate) struct Committed {
 
 impl Validator {
     pub(crate) fn on_finalized(&mut self, finality: Finality) {
+        self.gauge_stall();
         self.pacemaker.on_finalized(self.now);
         self.prove(finality);
         self.move_live_slots();

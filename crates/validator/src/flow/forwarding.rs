@@ -160,7 +160,10 @@ impl Validator {
         let leading_soon =
             (0..=SKIP_AHEAD_WINDOWS + 2).any(|count| self.route(current.plus(count)).leader == self.me);
         if leading_soon && self.intake.take(self.now, from, transfers) {
-            self.effects.send(from, Message::Taken { number, congested: self.intake.is_congested() });
+            self.effects.send(
+                from,
+                Message::Taken { number, congested: self.intake.is_congested(self.block_limit()) },
+            );
         }
     }
 
@@ -188,7 +191,7 @@ impl Validator {
         for (id, transfer) in transfers {
             self.intake.queue.push(id, transfer);
         }
-        if self.intake.is_congested() {
+        if self.intake.is_congested(self.block_limit()) {
             self.outbox.on_congestion(self.now + self.timing.slot * 4);
         }
         self.leadership.wake();

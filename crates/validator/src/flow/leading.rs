@@ -10,10 +10,7 @@ use super::receiving::begin_on;
 use crate::parts::builder::{Builder, Cut};
 use crate::parts::echoes::{Echoes, is_echoed};
 use crate::parts::incoming::Making;
-use crate::{Counter, Job, Message, Note, Phase, Recipients, Time, Validator};
-
-/// While nothing is becoming final, our blocks are this many times smaller.
-const STALLED_BLOCK_DIVISOR: usize = 8;
+use crate::{Counter, Job, Message, Note, Phase, Recipients, Time, Tuning, Validator};
 
 /// A leader with less than this share of the relaying leaves it to others, who hardly notice. It would double the
 /// leader's upload, for a relay sends each piece to all.
@@ -160,11 +157,8 @@ impl Validator {
         let steps = |relay| if relay == self.me { 0 } else { self.presence.steps_to(relay) };
         let near = self.relays.seat_near(|relay| present(relay).then(|| steps(relay)), &mut self.rng);
         self.leadership.seating = Some((self.relays.seat(present, &mut self.rng), near));
-        // A stall leaves a backlog. If slow checking caused the stall, a full block would be late too, and so on for ever.
-        let mut tuning = self.tuning;
-        if self.now >= self.pacemaker.finalized_at() + self.timing.standstill * 2 {
-            tuning.block_transfers /= STALLED_BLOCK_DIVISOR;
-        }
+        let tuning = Tuning { block_transfers: self.block_limit(), ..self.tuning };
+        self.effects.count(Counter::BlocksThrottled, usize::from(tuning != self.tuning));
         Builder::new(slot, making, close_at, self.timing, &tuning)
     }
 

@@ -11,4 +11,5 @@ mod receiving;
 pub(crate) mod recovery;
 mod serving;
 mod starting;
+pub(crate) mod throttling;
 mod voting;

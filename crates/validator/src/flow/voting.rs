@@ -53,6 +53,7 @@ impl Validator {
     fn on_certified(&mut self, certificate: Certificate) {
         self.recovery.progress_at = self.now;
         self.check_log_against(&certificate);
+        self.gauge_slot(certificate.claim);
         // Logged ahead of the votes that it leads to: a restarting peer relies on our knowing how far we had come.
         self.effects.write(Record::Certificate(certificate.clone()));
         self.hear_signers(&certificate);

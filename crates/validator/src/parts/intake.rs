@@ -82,8 +82,9 @@ impl Intake {
         }
     }
 
-    pub(crate) fn is_congested(&self) -> bool {
-        self.queue.len() + self.unchecked.len() >= CONGESTED
+    /// What waits at the end of our window was checked in vain, so with smaller blocks less may wait.
+    pub(crate) fn is_congested(&self, block_transfers: usize) -> bool {
+        self.queue.len() + self.unchecked.len() >= CONGESTED.min(2 * block_transfers)
     }
 
     /// When the next job can start, if there is one.

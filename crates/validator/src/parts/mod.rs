@@ -12,3 +12,4 @@ pub(crate) mod outbox;
 pub(crate) mod pacemaker;
 pub(crate) mod presence;
 pub(crate) mod rejoin;
+pub(crate) mod throttle;

@@ -259,6 +259,7 @@ impl<'a> Host<'a> {
             return self.violation = Some("a slice is rebuilt in two ways".into());
         };
         let (begins_at, cost) = (process.core.max(*free_at), costs::of_job(&outcome, self.meter.read()));
+        let cost = if thread == Thread::Workers { cost * self.stage.options.slowdown } else { cost };
         self.diary.on_work(begins_at, thread, cost);
         *free_at = begins_at + cost;
         process.results.add(*free_at, Event::Done(outcome));

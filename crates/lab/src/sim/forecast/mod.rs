@@ -47,6 +47,9 @@ pub struct Options {
     /// Gives a validator this much for each percent of the stake that it holds, if that is more
     #[arg(long, value_name = "MBIT", default_value_t = 0)]
     pub link_mbit_per_percent: u32,
+    /// Makes the workers, who check signatures and code slices, take this many times as long
+    #[arg(long, value_name = "TIMES", default_value_t = 1)]
+    pub slowdown: u64,
     /// Overrides the scenario's cap on a relay's share
     #[arg(long, value_name = "P")]
     pub relay_cap_percent: Option<u32>,

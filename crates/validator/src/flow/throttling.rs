@@ -1,0 +1,76 @@
+//! Tells the throttle how each block fared, and asks it how large ours may be.
+
+use tidewater_chain::{Claim, Slot, TRANSFER_BYTES, Window};
+
+use crate::{Time, Validator};
+
+/// The last slot that was judged.
+#[derive(Debug, Default)]
+pub(crate) struct Gauged {
+    slot: Slot,
+    /// When the last block that was certified should have closed.
+    due: Time,
+}
+
+impl Validator {
+    /// The most transfers in a block that we begin now.
+    pub(crate) fn block_limit(&self) -> usize {
+        let found = if self.is_stalled() { self.throttle.limit_after_stall() } else { self.throttle.limit() };
+        found.min(self.tuning.block_transfers)
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.now >= self.pacemaker.finalized_at() + self.timing.standstill * 2
+    }
+
+    /// To be called as a block becomes final. The wait for a chain's first block leaves no backlog.
+    pub(crate) fn gauge_stall(&mut self) {
+        if self.is_stalled() && self.ledger.tip().height > 0 {
+            self.throttle.on_stall_over();
+        }
+    }
+
+    /// Judges a slot by its first certificate, unless its leader went quiet or broke the rules.
+    pub(crate) fn gauge_slot(&mut self, claim: Claim) {
+        let slot = claim.slot();
+        if slot <= self.gauged.slot {
+            return;
+        }
+        let Some((heard_at, closed)) = self.assembler.latest_slice(slot) else { return };
+        let transfers = self.transfers_announced(slot);
+        match claim {
+            Claim::FastFinal(_) | Claim::Notar(_) | Claim::NotarFallback(_) => {
+                let Some(due) = self.due_to_close(slot) else { return };
+                self.gauged = Gauged { slot, due };
+                self.throttle.on_certified(transfers, self.now.saturating_sub(due));
+            }
+            Claim::Skip(_) => {
+                self.gauged.slot = Window::of(slot).last();
+                let invalid = self.incoming.get(&slot).is_some_and(|it| it.is_hopeless(slot));
+                if !invalid && (closed || self.now < heard_at + self.timing.quiet) {
+                    self.throttle.on_skipped(transfers);
+                }
+            }
+            Claim::Final(_) => {}
+        }
+    }
+
+    /// A queue on the leader's own link makes a block seem to close late and be certified soon. So it counts as closed
+    /// no later than the cadence and ParentReady allowed.
+    fn due_to_close(&self, slot: Slot) -> Option<Time> {
+        let (closed_at, cadence) = (self.closed_at(slot), self.gauged.due + self.timing.slot);
+        let latest = if Window::starts_at(slot) {
+            let ready_at = self.pacemaker.waiting_since(Window::of(slot));
+            ready_at.map(|at| cadence.max(at + self.timing.slot / 4))
+        } else {
+            (self.gauged.slot + 1 == slot).then_some(cadence)
+        };
+        closed_at.into_iter().chain(latest).min()
+    }
+
+    /// About how many transfers the slices of `slot` hold, whether or not we have rebuilt them.
+    fn transfers_announced(&self, slot: Slot) -> usize {
+        let headers = self.assembler.signed_slices(slot).map(|slice| slice.header);
+        headers.map(|it| usize::from(it.needed) * usize::from(it.piece_bytes) / TRANSFER_BYTES).sum()
+    }
+}
