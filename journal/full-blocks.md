@@ -1,0 +1,61 @@
+# What a full block costs
+
+**The problem.** With 66,000 transfers/s offered, each of 16 validators used 1.40 cores. The aim is 1.25.
+
+**Where it went.** `perf`, on a shared, busy 32-core Xeon with AVX-512. The machine had no room for the real case, so 16
+validators ran with 1,200 ms slots and 22,000/s offered: the same full blocks, a third as often. Cores a validator, times
+three. That overstates the kernel, since wake-ups do not thin out with the blocks.
+
+| | before | after |
+|---|---:|---:|
+| transfers' signatures | 0.89 | 0.79 |
+| the kernel, mostly wake-ups | 0.23 | 0.18 |
+| the allocator | 0.07 | 0.05 |
+| SHA-256 | 0.06 | 0.07 |
+| copies | 0.04 | 0.04 |
+| all else: the ledger, coding, links, JSON | 0.28 | 0.28 |
+
+One profile each, so the small rows are noise. Even on an idle machine, one check of each of 60,000 signatures is 0.6
+cores. The lab's own shaping of links runs in each validator's process and is counted too, at about 0.05.
+
+## What was changed
+
+- **A signature is checked once.** It was checked at the API, again for each retry after "busy", again by each leader that
+  it was forwarded to, and again in the block. Now a validator remembers the Merkle leaf of each transfer that passed at
+  its API or as leader. The leaf covers all 160 bytes, so only the very same bytes are excused. The table is keyed by the
+  start of the signature, so the transfers never seen before cost no hashing. With five validators at the full rate, where
+  each sees more of the transfers early, signatures fell from 1.02 cores to 0.79.
+- **The API gathers for 10 ms, not 2, while it is answering "busy".** Transfers then queue for seconds anyway. Batches fill
+  the verifier's eight lanes, and wake the core less often. This was not measured by itself.
+- **mimalloc.** Alone, on a quiet AMD EPYC without AVX-512, at 1,000 ms slots and 29,000/s offered: 0.94, 0.95 and 0.96 cores without it, and 0.93, 0.94 and
+  0.94 with it, alternately. It costs 12% more memory at load, and 6 MB when idle. It is a close call.
+
+Together, in cores a validator, before (4be5e8c or a little earlier) and after (69c47b0):
+
+| case | before | after |
+|---|---|---|
+| the busy Xeon, 1,200 ms slots, 22,000/s offered, 42 s | 0.55, 0.58 | 0.49 |
+
+## What failed
+
+- **mimalloc as it comes** asks for huge pages. In this virtual machine a fresh page is slow to touch, and in one profile a fifth of the
+  processor went to clearing them. In both runs validators stalled, honest slots were skipped, and slots took over 2 s. The
+  machine was busy, but the C library's allocator never did that there. The feature `no_thp` cured it.
+- **A wrong guess.** The first profile put 9% in the kernel's allocation of pages, most of it for the log's cache, and we
+  planned to drop synced pages. In the next runs it was 0.3%. The virtual machine had been touching its memory for the
+  first time.
+- **Compiler flags for the verifier.** Three tunings, `target-cpu`, more inlining and two schedulers all gave 9.3 to 9.6 µs a
+  signature at best, as the default does.
+- **Keeping decoded keys** was not built. The library reports a gain of 10% on a hit, and the 4,096 busiest senders send a
+  ninth of the transfers.
+
+## Heavy senders wait
+
+In a long overload, the busiest senders' transfers can wait until they expire. That is the fair queue at work. There are no
+fees, so senders take turns, and the whole shortfall falls on those who send most. At 66,000/s offered and 60,000 taken,
+an equal share works out at 0.43 transfers a second. About 9,600 of the million senders offer more, and the busiest offers
+105. Everyone else can be served in full. That is arithmetic, not a measurement. "Expired" is definitive, so the sender can safely sign again.
+
+It would be kinder to say "busy" at once than "expired" a minute later. But a fixed limit on one sender's pending
+transfers would also throttle an exchange whose one account is the only load, so there is none. A validator only keeps
+the last quarter of its room for light senders.
