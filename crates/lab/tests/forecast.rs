@@ -53,6 +53,26 @@ fn links_that_are_too_thin_show() {
 }
 
 #[test]
+fn slices_that_only_wait_for_a_busy_link_do_not_bury_it() {
+    let scenario = Scenario { rate: 5000.0, seconds: 10.0, ..scenario("baseline.toml") };
+    let forecast = play(scenario, 28, 1).unwrap();
+    assert!(forecast.passed() && forecast.p99_ms < 2000, "{forecast}");
+}
+
+#[test]
+fn leaders_make_smaller_blocks_for_slow_machines_and_only_for_those() {
+    for (slowdown, throttled) in [(1, false), (50, true)] {
+        let scenario = Scenario { validators: 8, rate: 10_000.0, seconds: 5.0, ..scenario("baseline.toml") };
+        let threads = 1.try_into().ok();
+        let options =
+            Options { link_mbit: 1000, link_mbit_per_percent: 0, slowdown, relay_cap_percent: None, threads };
+        let forecast = forecast::run(scenario, &options).unwrap();
+        assert!(forecast.passed(), "{forecast}");
+        assert_eq!(forecast.to_string().contains("blocks_throttled"), throttled, "{forecast}");
+    }
+}
+
+#[test]
 fn a_fault_that_it_cannot_play_is_refused() {
     let error = play(scenario("partitions.toml"), 1000, 1).unwrap_err();
     assert!(error.to_string().contains("use `run`"), "{error}");

@@ -265,7 +265,7 @@ impl Validator {
             Message::Ping(sent_us) => self.reply_briefly(from, Message::Pong(sent_us)),
             Message::Pong(sent_us) => self.presence.on_pong(self.now, from, Time::from_micros(sent_us)),
             Message::Taken { number, congested } => self.on_taken(from, number, congested),
-            Message::Echo { slot, slice } => self.leadership.echoes.hear(from, slot, slice),
+            Message::Echo { slot, slice } => self.leadership.echoes.hear(self.now, from, slot, slice),
             Message::WantPieces(request) => self.serve_pieces(from, &request),
             Message::WantBlock(request) => self.serve_block(from, request),
             Message::WantFinality(height) => self.serve_finality(from, height),

@@ -3,9 +3,12 @@
 //! A slice leaves in one burst, so a full queue on the leader's side loses most of it at once. No peer can repair that,
 //! and the whole window would be skipped. So some thirty relays of each slice tell the leader that they have it, and a
 //! slice that too few of them have had is dealt again.
+//!
+//! A slice that only waits in a queue must not be, or the queue would grow. So the wait follows how late echoes have been.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use tidewater_chain::{SliceHeader, Slot, ValidatorId};
 use tidewater_rotor::CodedSlice;
@@ -20,6 +23,10 @@ const LEAST_MISSING: usize = 5;
 
 /// Bounds what lying relays, or a machine that is merely slow, can add to a block's upload.
 const MAX_REPEATS_PER_SLOT: u8 = 8;
+
+/// How many echoes' lateness is remembered, and for how long a late one is listened for.
+const LATENESS_SAMPLES: usize = 32;
+const LONGEST_LATENESS: Duration = Duration::from_secs(1);
 
 /// Whether the relay of these `pieces` of a slice is to tell the leader that it has them.
 pub(crate) fn is_echoed(header: &SliceHeader, mut pieces: Range<usize>) -> bool {
@@ -36,7 +43,9 @@ struct Witness {
 
 #[derive(Debug, Default)]
 pub(crate) struct Echoes {
-    slices: BTreeMap<(Slot, u8), (CodedSlice, Vec<Witness>)>,
+    /// Each slice, until it has been given up for lost, and its witnesses.
+    slices: BTreeMap<(Slot, u8), (Option<CodedSlice>, Vec<Witness>)>,
+    lateness: VecDeque<Duration>,
     /// The slot of the latest repeat, and how many it has had.
     repeats: (Slot, u8),
 }
@@ -46,28 +55,39 @@ impl Echoes {
     pub(crate) fn expect(&mut self, coded: CodedSlice, relays: Vec<(ValidatorId, Time)>) {
         let SliceHeader { slot, index, .. } = coded.slice().header;
         let witnesses = relays.into_iter().map(|(relay, due)| Witness { relay, due, heard: false });
-        self.slices.insert((slot, index), (coded, witnesses.collect()));
+        self.slices.insert((slot, index), (Some(coded), witnesses.collect()));
     }
 
-    pub(crate) fn hear(&mut self, from: ValidatorId, slot: Slot, slice: u8) {
-        if let Some((_, witnesses)) = self.slices.get_mut(&(slot, slice)) {
-            witnesses
-                .iter_mut()
-                .filter(|witness| witness.relay == from)
-                .for_each(|witness| witness.heard = true);
+    pub(crate) fn hear(&mut self, now: Time, from: ValidatorId, slot: Slot, slice: u8) {
+        let Some((_, witnesses)) = self.slices.get_mut(&(slot, slice)) else { return };
+        for witness in witnesses.iter_mut().filter(|witness| witness.relay == from && !witness.heard) {
+            witness.heard = true;
+            self.lateness.truncate(LATENESS_SAMPLES - 1);
+            self.lateness.push_front(now.saturating_sub(witness.due));
         }
+    }
+
+    /// How much longer to wait. It is nothing unless a third of the echoes are late, which is more than liars can make.
+    fn slack(&self) -> Duration {
+        let mut lateness = Vec::from(self.lateness.clone());
+        lateness.sort_unstable();
+        lateness.get(lateness.len() * 2 / 3).map_or(Duration::ZERO, |&late| late * 3)
     }
 
     /// The slices to deal again. Each is given up for lost at most once.
     pub(crate) fn take_lost(&mut self, now: Time) -> Vec<CodedSlice> {
-        let lost = self.slices.extract_if(.., |_, (_, witnesses)| is_lost(now, witnesses));
+        let reckoned = now.saturating_sub(self.slack());
+        let overdue = self.slices.iter_mut().filter(|(_, (_, witnesses))| is_lost(reckoned, witnesses));
+        let lost = overdue.filter_map(|(&slice, (coded, _))| Some((slice, coded.take()?)));
         let repeats = &mut self.repeats;
         let affordable = lost.filter(|&((slot, _), _)| {
             *repeats = if slot > repeats.0 { (slot, 1) } else { (repeats.0, repeats.1.saturating_add(1)) };
             repeats.1 <= MAX_REPEATS_PER_SLOT
         });
-        let lost = affordable.map(|(_, (coded, _))| coded).collect();
-        self.slices.retain(|_, (_, witnesses)| witnesses.iter().any(|witness| now < witness.due));
+        let lost = affordable.map(|(_, coded)| coded).collect();
+        self.slices.retain(|_, (_, witnesses)| {
+            witnesses.iter().any(|it| !it.heard && now < it.due + LONGEST_LATENESS)
+        });
         lost
     }
 }
@@ -81,6 +101,15 @@ fn is_lost(now: Time, witnesses: &[Witness]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn late_echoes_lengthen_the_wait_unless_they_are_a_fifth() {
+        let slack = |late: usize| {
+            let lateness = (0..30).map(|index| Duration::from_millis(if index < late { 50 } else { 0 }));
+            Echoes { lateness: lateness.collect(), ..Echoes::default() }.slack()
+        };
+        assert_eq!([slack(6), slack(15)], [Duration::ZERO, Duration::from_millis(150)]);
+    }
 
     #[test]
     fn near_relays_decide_early_and_a_silent_fifth_decides_nothing() {
