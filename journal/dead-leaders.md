@@ -36,5 +36,17 @@ into the range where the chain stalls. Same commit and machine; 2,000/s, 19% equ
 | 2 | 1,840 | 1,393 | 1,222 | 857 |
 | 3 | 997 | 935 | 541 | 541 |
 
-Skipping was better in each, so it stays. These liars still cast their votes, so neither version could stall. Whether
-skipping makes the stall of Example 44 rarer or commoner, we have not measured.
+Skipping was better in each, so it stays. These liars still cast their votes, so neither version could stall.
+
+**Does it make the stall of Example 44 rarer?** Counted in the simulator (1a812a5), on the same 1,000 seeds each way. A liar with
+19% leads the second window, equivocates, and casts no vote. 20% is down, and 6 to 16 honest validators share the rest.
+
+| the two versions go | stalls, voting for the first block | stalls, skipping |
+|---|---|---|
+| through the relays | 338 | **0** |
+| straight to two sides of random size | 425 | 426 |
+| straight to two even sides | 881 | 881 |
+
+Through relays everyone sees both versions, and skipping removes the stall. Sent straight, nobody sees both before voting,
+and it changes nothing. It tipped one split in 3,000 into a stall. So it stays on. It stops a leader that is run twice by
+mistake, and not one that means to stall the chain.

@@ -46,8 +46,7 @@ seconds) and then full blocks at 60,000/s for 8 s (p99 809 ms).
 12,000/s. At 16,000/s the median machine was 86% busy. A late block is skipped, its transfers make the next one larger,
 and that is later still. Throughput fell to 5,800/s, and the checker found slots of up to 5 s and unanswered transfers.
 No safety promise broke. `block_transfers` now lets operators cap their blocks at what the machines carry. Leaders
-that find this limit for themselves would be better. That was not built: a liar can have its own large block skipped,
-and would then throttle everyone.
+have since learned to [find this limit for themselves](overload.md).
 
 **The lab.** The audit asked 16 questions at a time, which took over a minute at these distances. After a power cut a
 watched stream stays open for 15 s, and the report took that for a slot of 9.6 s. It also charged streams with heals
