@@ -14,7 +14,7 @@ stake, or 1 Gbit/s if that is more.
 ## Making it fit
 
 A full block is 6 MB at each validator, and each keeps six: 44 GB for those alone. So the forecast hands every validator
-one shared copy as soon as a block is final, and decodes each slice once. Ledgers are not shared. They hold 1,000
+one shared copy as soon as it holds a block (at first, only once that was final), and decodes each slice once. Ledgers are not shared. They hold 1,000
 accounts. Hosts run side by side for 5 ms, the shortest wire, and then swap their mail. A run of 7 simulated seconds
 with four of them heavy takes 600 s of processor time and up to 39 GB, on a shared 32-core Xeon.
 
@@ -59,8 +59,8 @@ Between the first two rows, closing slices were also tripled and forwards bundle
 4. **Full blocks had a tripled slice,** since they were not yet nearly full when their closing began. That made 3.01
    times their bytes. It is now judged by the pace so far (`7a86083`).
 
-Not changed: in a common start, those who finish their greetings late sit out nine windows, 14 s. Under steep stake that
-was once 123 validators.
+In a common start, those who finished their greetings late sat out nine windows, 14 s. Under steep stake that was once
+123 validators. That was left at first, and turned out to be [one cause of the slow storm](repair.md).
 
 ## A fifth leaves and returns
 
@@ -89,9 +89,5 @@ validator holds it: the worst of the four blocks. Capped links.
 | standard, up to 24,000 | 857 ms | **1,092 ms** | 1,293 ms | 3.3 / 16.0 MB | not skipped |
 | steep, **400 validators**, up to 24,000 | **1,353 ms** | **1,535 ms** | **2,397 ms** | 5.3 / 18.8 MB | not skipped |
 
-The budgets are 24 and 32 MB/s. The aim of one second is **not quite met**. Under standard stake one fetch of 1,952
-missed it: a Sydney validator found no source in Sydney, and lost a chunk from Washington. The next slowest took 873 ms.
-
-Under steep stake it is missed clearly, and we have not found out why. A guess: the small regions have few holders, and
-their budgets refuse. With 1,200 validators that run ran out of its 40 GB twice: no storm block was final in its first 0.7 s,
-and blocks are shared only once they are.
+The budgets are 24 and 32 MB/s. These runs missed the aim of one second. With 1,200 validators the steep one ran out of its
+40 GB twice. [repair.md](repair.md) has the causes, and the runs that meet it.

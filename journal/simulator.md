@@ -72,7 +72,7 @@ get there. The [model check](model-check.md) is what shows that eight windows ar
 - Several liars that stall a fetch in turn, each for the first time in 30 s, could still cost a starved leader its window.
 - On real processes (10 validators, five continents, 20,000 transfers/s, 19% `repair-storm`, seed 3, c683ac0) one honest
   window was skipped, in both of two runs. The simulator's blocks are too small to show it. The likely cause is that a far
-  leader needs three round trips for a large parent. With `mix`, none was skipped. No run had a violation.
+  leader needs three round trips for a large parent. With `mix`, none was skipped. No run had a violation. It has [passed since](repair.md).
 
 ## 100,000 seeds
 

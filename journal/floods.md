@@ -1,0 +1,41 @@
+# Memory under floods, and in a long stall
+
+Every queue had a limit, and the simulator counts the validator's entries. But no real process had been measured under a flood.
+
+`scenarios/floods.toml` and `long-stall.toml` bound two figures of the honest validators: the most memory (1,000 MB), and how
+far the mean rose from the middle third of the run to the last (30 MB). Both were set before the first run.
+
+| run, 7 validators | machine | most | rise | else |
+|---|---|---|---|---|
+| a stall of 176 s, with 450,000 transfers offered | shared Xeon | 268 MB | 11 MB | all final after the heal; final again in 900 ms |
+| the same, with the new allocator (`0efbb7f`) | shared Xeon | 235 | 11 | the same; 1,194 ms |
+| all floods, 90 s (`e3e191e`) | shared Xeon, overloaded | 167 | 17 | all final, but **38% of honest slots skipped, and the victim broke the two seconds ten times** |
+| all floods (`815943f`) | quiet AMD | 107 | 5 | no violation, none skipped; p50 728 ms, **p99 19 s** |
+| all floods (`0efbb7f`) | quiet AMD | 167 | 11 | the same; p99 17 s in the victim's region, and 1.4 to 2.2 s elsewhere |
+| all floods, with the pool's limit on far slots taken out | shared Xeon, overloaded | 324 | **78** | so the check can fail |
+
+Each honest validator got about 300,000 messages a second from the two flooders. The stranger sent 70 MB/s on the AMD, and 170
+on the Xeon, whose loopback is faster.
+
+**Memory holds. Time does not always.** Shorter runs on the Xeon took the floods apart:
+
+| flood | honest slots skipped | p99 |
+|---|---|---|
+| client | none | 714 ms |
+| validators | none | 2,108 ms, for the flooders lead too, and their blocks never leave |
+| stranger | none | 1,104 ms |
+| stranger and validators | 29% | 4,126 ms |
+
+The last two together fill the victim's one receiving thread, at about 650,000 datagrams a second. The kernel then drops votes
+and pieces with the rest, and the victim's windows are skipped. [docs/links.md](../docs/links.md) does not promise to survive
+that, and it is **not fixed**: `floods.toml` fails on a machine where the floods outrun that thread. A fix would give
+the addresses in genesis a socket of their own. Until then, filter by source address in front of the validator.
+
+On the AMD the client's flood filled the victim's HTTP thread, which shares its time among connections. The victim's region
+has only one other validator, a flooder. We take that to be why its clients waited so long. [docs/node.md](../docs/node.md) advises a
+proxy that limits each address.
+
+**Fixed.** Every ping got a pong, and pongs go ahead of blocks. A validator that pinged fast enough could have kept its victim
+from leading or relaying. Pongs now have a budget (`815943f`).
+
+**A mistake.** The first flooder began at its start, drowned its own greetings, and never came to vote.
