@@ -47,9 +47,12 @@ two honest blocks undo it. No such liar has been run on a chain.
 - [Echoes](lost-slices.md) took a queued slice for a lost one, and doubled the upload of a leader whose link was already full.
   In `forecast`, 20 validators at 5,000/s on 28 Mbit/s had a p99 of 985 ms before echoes, and 9,753 with them. The wait now
   follows how late echoes are (1eba2d7), which gave 1,050. That was not tried on real machines.
+- Smaller blocks did nothing about forwarded transfers. Each new leader was sent two full blocks' worth at once, and all of it
+  again when its answers were late. In that forecast on 18, 21 and 24 Mbit/s, four seeds each, 8 runs of 12 collapsed for good,
+  with some two million transfers sent again. The forwarders' credit now follows the limit too. Then at most 143,000 were, and
+  one run left 6% unanswered.
 
 ## Where it ends
 
-Smaller blocks do nothing about the transfers that are forwarded, and sent again when their answers are late. Where those
-alone can fill a leader's link, `forecast` still collapses: the case above does on 24 Mbit/s, with one seed of two. It did not before
-echoes. Nor does a block shrink below 1,000 transfers, so the machines must carry 2,500 a second.
+On those thin links honest leaders still lost up to 20 windows in a run. And no limit is below 1,000 transfers, so the machines must
+carry 2,500 a second.

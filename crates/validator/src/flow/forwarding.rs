@@ -78,7 +78,7 @@ impl Validator {
             return;
         }
         let (route, also) = self.routes();
-        self.courier.aim(route.leader, self.outbox.usual_per_block());
+        self.courier.aim(route.leader, self.outbox.usual_per_block(), self.throttle.limit());
         let transfers = self.outbox.dispatch(self.now, route.window, &self.courier.take(self.now));
         if let Some(also) = also {
             // The copy for the old leader is worth one try, so its answer is not waited for.
@@ -120,7 +120,7 @@ impl Validator {
         self.intake.expect(near.into_iter().find(|&window| self.route(window).leader == self.me));
 
         let (route, _) = self.routes();
-        self.courier.aim(route.leader, self.outbox.usual_per_block());
+        self.courier.aim(route.leader, self.outbox.usual_per_block(), self.throttle.limit());
         let mut lost = self.courier.take_lost(self.now);
         lost.retain(|id| !self.outbox.is_seen(id));
         self.effects.count(Counter::ForwardsLost, lost.len());
