@@ -165,9 +165,10 @@ impl Assembler {
             .flat_map(|assembly| assembly.slices.values().map(|slice| slice.signed))
     }
 
-    /// Whether some slice of `slot` has brought no piece at all, though a later one has.
-    pub fn has_gap(&self, slot: Slot) -> bool {
-        (0..).zip(self.signed_slices(slot)).any(|(index, slice)| slice.header.index != index)
+    /// Whether some slice of `slot` has brought no piece at all, though a later one had by the time `since`.
+    pub fn has_gap(&self, slot: Slot, since: Time) -> bool {
+        let slices = self.slots.get(&slot).into_iter().flat_map(|assembly| &assembly.slices);
+        (0..).zip(slices).any(|(place, (&index, slice))| index != place && slice.first_piece_at <= since)
     }
 
     /// Compares a slice that a peer was sent with what we were sent. Nothing of it is kept.

@@ -121,7 +121,9 @@ impl Validator {
     fn is_abandoned(&self, slot: Slot) -> bool {
         let skips = self.votor.first_round(slot).into_iter().find(|&(vote, _)| vote == Vote::Skip(slot));
         skips.is_some_and(|(_, stake)| {
-            self.committee().exceeds(stake, if self.assembler.has_gap(slot) { 20 } else { 40 })
+            // Slices take different ways, so a gap that has only just opened proves nothing.
+            let has_gap = self.assembler.has_gap(slot, self.now.saturating_sub(self.timing.retry));
+            self.committee().exceeds(stake, if has_gap { 20 } else { 40 })
         })
     }
 
