@@ -35,6 +35,9 @@ Together, in cores a validator, before (4be5e8c or a little earlier) and after (
 | case | before | after |
 |---|---|---|
 | the busy Xeon, 1,200 ms slots, 22,000/s offered, 42 s | 0.55, 0.58 | 0.49 |
+| the quiet EPYC, 1,000 ms slots, 29,000/s offered, 24 s, alternately | 1.13, 1.03, 1.03 | 0.96, 0.91, 0.95 |
+
+That is 13% and 8% less. The aim needs 11%. Only `scenarios/bench-full-blocks.toml` on an idle machine can decide it.
 
 ## What failed
 
