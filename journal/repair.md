@@ -19,16 +19,16 @@ The restored test failed, and more than the easy one: besides slow fetches, the 
 
 From a block's closing until the slowest honest validator holds it; and from a slot's start until it is decided. In ms.
 
-| | before | after (`aee2445`) |
+| | before | after (`200b0cc`) |
 |---|---|---|
-| standard stake, 1,200 | 861; 1,072 (`3504033`; it was 1,092 on `294ee38`) | 759; 908 |
-| steep, 1,200 | **1,265**; 1,362; **two honest leaders skipped** (`a94e242`, before collectors) | 537; 806 |
-| steep, 400 | **1,406**; **2,376** (`3504033`) | 451; 804 |
+| standard stake, 1,200 | 861; 1,072 (`3504033`; it was 1,092 on `294ee38`) | 877; 962 |
+| steep, 1,200 | **1,265**; 1,362; **two honest leaders skipped** (`a94e242`, before collectors) | 523; 802 |
+| steep, 400 | **1,406**; **2,376** (`3504033`) | 501; 804 |
 
 Votes began to go through collectors between the two columns. The 97 who sat out the start of the steep run were just coming
 back at its storm. The two skipped leaders were probably among them, and a return is now announced in advance.
 
-There were three causes. The last column is the run of 400 with only that fix taken out again.
+There were three causes. The last column is the run of 400 on `aee2445` (451; 804) with only that fix taken out again.
 
 | cause | fix | without it |
 |---|---|---|
@@ -40,9 +40,12 @@ Our earlier guess, that small regions' budgets refuse, was the least of the thre
 
 **What remains.** The storm leaves 61% voting. If another 1% is away for any reason, its blocks get only fallback certificates,
 and its first slot is decided by the next honest block, about 2.4 s after its start. Liars who withhold their final votes can do
-the same. That is the second reading of [the two-second promise](../docs/promises.md). The liar also loses some blocks: in the
-steep runs on `aee2445`, one and two of its four were skipped, after the full one. Just after the fixes all four had stood, with
-worst fetches of 535 and 456 ms.
+the same. That is the second reading of [the two-second promise](../docs/promises.md).
+
+**A gap that was none.** On `bcf8df0` the standard run failed for want of a storm: the liar's window was skipped before its first full
+block. Validators had begun to [follow a fifth's skip votes](withholding.md) when a slice was left out, and some took a slice that had merely been
+overtaken for that. A gap now counts once it has lasted 140 ms (`200b0cc`). Against withholding leaders that costs little: a mean p99 of
+1,781 ms over 40 seeds, for 1,773.
 
 **Real processes.** 10 validators, 20,000/s for 60 s, 19% `repair-storm`, seed 3, on a quiet 32-thread AMD. On `c683ac0` this had
 skipped an honest window. On `3504033` it skipped none: p99 1,626 ms, every slot final within 1,454 ms. On `0efbb7f`, none: 1,572 and
