@@ -17,7 +17,7 @@ far the mean rose from the middle third of the run to the last (30 MB). Both wer
 Each honest validator got about 300,000 messages a second from the two flooders. The stranger sent 70 MB/s on the AMD, and 170
 on the Xeon, whose loopback is faster.
 
-**Memory holds. Time does not always.** Shorter runs on the Xeon took the floods apart:
+**Memory held. Time did not always.** Shorter runs on the Xeon took the floods apart:
 
 | flood | honest slots skipped | p99 |
 |---|---|---|
@@ -26,10 +26,18 @@ on the Xeon, whose loopback is faster.
 | stranger | none | 1,104 ms |
 | stranger and validators | 29% | 4,126 ms |
 
-The last two together fill the victim's one receiving thread, at about 650,000 datagrams a second. The kernel then drops votes
-and pieces with the rest, and the victim's windows are skipped. [docs/links.md](../docs/links.md) does not promise to survive
-that, and it is **not fixed**: `floods.toml` fails on a machine where the floods outrun that thread. A fix would give
-the addresses in genesis a socket of their own. Until then, filter by source address in front of the validator.
+The last two together fill the victim's one receiving thread, at about 650,000 datagrams a second. The kernel then dropped votes
+and pieces with the rest, and the victim's windows were skipped.
+
+**The fix: more sockets on the one port,** opened only once a flood is seen, so that each flood overflows a buffer of its own.
+
+| all floods, 90 s, on the otherwise idle Xeon | honest slots skipped | p99 | |
+|---|---|---|---|
+| a connected socket for each loud sender | 42% | 7,886 ms | failed: the stranger changes its port every 64 datagrams |
+| and one more, to which the kernel steers every address that is not in genesis | none | 2,140 ms | passed |
+
+A connected socket for every validator would need no steering, but older kernels search such sockets one by one. Steering
+needs Linux and IPv4. A flood that forges the addresses of many validators still shares their socket.
 
 On the AMD the client's flood filled the victim's HTTP thread, which shares its time among connections. The victim's region
 has only one other validator, a flooder. We take that to be why its clients waited so long. [docs/node.md](../docs/node.md) advises a

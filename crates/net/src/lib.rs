@@ -17,7 +17,10 @@ mod packet;
 mod queue;
 mod replay;
 mod session;
+mod sidings;
 mod stats;
+#[cfg(target_os = "linux")]
+mod steering;
 mod timers;
 mod wire;
 

@@ -14,6 +14,8 @@ use nix::{
 use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 
+use crate::sidings::Sidings;
+
 /// Holds a whole block's pieces, should the receiving thread be kept off its core for a slot.
 pub const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
 /// Smaller, because a vote cannot overtake what the kernel already holds.
@@ -40,7 +42,8 @@ pub trait Wire: Send + Sync {
 pub struct UdpWire {
     socket: UdpSocket,
     state: UdpSocketState,
-    buffers: Mutex<Vec<u8>>,
+    /// The receiving thread's buffers, and its other sockets.
+    receiving: Mutex<(Vec<u8>, Sidings)>,
     /// Becomes readable when `open` is dropped.
     closed: PipeReader,
     open: Mutex<Option<PipeWriter>>,
@@ -54,8 +57,13 @@ impl UdpWire {
         enlarge_buffers(&socket);
         let state = UdpSocketState::new((&socket).into())?;
         let (closed, open) = io::pipe()?;
-        let buffers = Mutex::new(vec![0; BATCH * MAX_RUN_BYTES]);
-        Ok(Self { socket, state, buffers, closed, open: Mutex::new(Some(open)) })
+        let receiving = Mutex::new((vec![0; BATCH * MAX_RUN_BYTES], Sidings::default()));
+        Ok(Self { socket, state, receiving, closed, open: Mutex::new(Some(open)) })
+    }
+
+    /// Names the validators' addresses, so that in a flood their datagrams can be kept apart from strangers'.
+    pub fn prefer(&self, addresses: Vec<SocketAddr>) {
+        self.receiving.lock().1.known = addresses;
     }
 
     /// The address that was bound, with the port filled in.
@@ -78,16 +86,23 @@ impl UdpWire {
         let attempt = || self.state.try_send((&self.socket).into(), &transmit);
         match attempt() {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                self.wait(PollFlags::POLLOUT, SEND_PATIENCE_MS.into())?;
+                self.wait([&self.socket], PollFlags::POLLOUT, SEND_PATIENCE_MS.into())?;
                 attempt()
             }
             outcome => outcome,
         }
     }
 
-    fn wait(&self, until: PollFlags, timeout: PollTimeout) -> io::Result<()> {
-        let socket = PollFd::new(self.socket.as_fd(), until);
-        match poll(&mut [socket, PollFd::new(self.closed.as_fd(), PollFlags::POLLIN)], timeout) {
+    fn wait<'a>(
+        &self,
+        sockets: impl IntoIterator<Item = &'a UdpSocket>,
+        until: PollFlags,
+        timeout: PollTimeout,
+    ) -> io::Result<()> {
+        let sockets = sockets.into_iter().map(|socket| PollFd::new(socket.as_fd(), until));
+        let mut watched: Vec<_> = sockets.collect();
+        watched.push(PollFd::new(self.closed.as_fd(), PollFlags::POLLIN));
+        match poll(&mut watched, timeout) {
             Ok(_) | Err(Errno::EINTR) => Ok(()),
             Err(error) => Err(error.into()),
         }
@@ -108,8 +123,8 @@ impl Wire for UdpWire {
     }
 
     fn receive(&self, each: &mut dyn FnMut(&[u8])) -> io::Result<()> {
-        self.wait(PollFlags::POLLIN, PollTimeout::NONE)?;
-        let mut buffers = self.buffers.lock();
+        let (buffers, sidings) = &mut *self.receiving.lock();
+        self.wait(sidings.sockets().chain([&self.socket]), PollFlags::POLLIN, PollTimeout::NONE)?;
         let mut slices: Vec<_> = buffers.chunks_mut(MAX_RUN_BYTES).map(IoSliceMut::new).collect();
         let mut metas = [RecvMeta::default(); BATCH];
         let count = match self.state.recv((&self.socket).into(), &mut slices, &mut metas) {
@@ -117,8 +132,16 @@ impl Wire for UdpWire {
             outcome => outcome?,
         };
         for (run, meta) in slices.iter().zip(&metas).take(count) {
-            run[..meta.len].chunks(meta.stride.max(1)).for_each(&mut *each);
+            let datagrams = run[..meta.len].chunks(meta.stride.max(1));
+            if count == BATCH {
+                sidings.on_backlog(&self.socket, meta.addr, datagrams.len().max(1));
+            }
+            datagrams.for_each(&mut *each);
         }
+        if count < BATCH {
+            sidings.on_main_emptied();
+        }
+        sidings.receive(&mut buffers[..MAX_RUN_BYTES], each);
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tidewater_chain::{KeySigner, Signer};
-use tidewater_net::{RECEIVE_BUFFER_BYTES, UdpWire, Wire};
+use tidewater_net::{Peer, RECEIVE_BUFFER_BYTES, UdpWire, Wire};
 use tidewater_store::Opened;
 use tidewater_validator::{Machine, Setup, Validator};
 use tokio::signal::unix::{SignalKind, signal};
@@ -39,7 +39,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     node.stop()
 }
 
-fn bind_wire(listen: SocketAddr) -> Result<UdpWire> {
+fn bind_wire(listen: SocketAddr, peers: &[Peer]) -> Result<UdpWire> {
     let wire = UdpWire::bind(listen).context(
         "cannot listen for other validators; stop whatever uses the port, or change `listen` in the config",
     )?;
@@ -49,6 +49,7 @@ fn bind_wire(listen: SocketAddr) -> Result<UdpWire> {
             "the UDP buffer is small, so bursts will be lost; run `sysctl net.core.rmem_max={RECEIVE_BUFFER_BYTES}`"
         );
     }
+    wire.prefer(peers.iter().map(|peer| peer.address).collect());
     Ok(wire)
 }
 
@@ -66,12 +67,12 @@ impl Node {
         let identity = Identity::load(config)?;
         let listen = config.listen.map_or_else(|| identity.default_listen(), Ok)?;
         let listener = Listener::bind(config.api)?;
-        let mut wire: Arc<dyn Wire> = Arc::new(bind_wire(listen)?);
+        let links = identity.links(listen);
+        let mut wire: Arc<dyn Wire> = Arc::new(bind_wire(listen, &links.peers)?);
         if let Some(wrap) = hooks.wire {
             wire = wrap(wire);
         }
 
-        let links = identity.links(listen);
         let Identity { chain, me, keys } = identity;
         let Opened { log, archive, ledger, recovered } =
             tidewater_store::open(&config.data_dir, chain.clone(), &config.accounts, rand::random())?;
