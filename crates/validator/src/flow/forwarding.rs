@@ -26,6 +26,7 @@ impl Validator {
     fn admit(&mut self, id: &TransferId, transfer: &Transfer) -> Admission {
         let (payment, height) = (&transfer.payment, self.ledger.tip().height);
         let owed = || self.outbox.promised_by(&payment.sender) + u128::from(payment.amount);
+        let equal_share = || (self.block_limit() / self.committee().size()).max(TRANSFERS_PER_MESSAGE);
         if self.phase == Phase::CatchingUp {
             Admission::CatchingUp
         } else if payment.amount == 0 {
@@ -38,7 +39,7 @@ impl Validator {
             Admission::Pending
         } else if owed() > self.ledger.balance(&payment.sender).into() {
             Admission::InsufficientFunds
-        } else if !self.outbox.has_room(self.now, &payment.sender) {
+        } else if !self.outbox.has_room(self.now, &payment.sender, equal_share()) {
             Admission::Busy { retry_after: self.timing.slot }
         } else {
             self.outbox.insert(*id, *transfer);

@@ -10,11 +10,12 @@ use crate::Time;
 
 const MAX_PENDING: usize = 8 * MAX_BLOCK_TRANSFERS;
 
-/// While leaders are congested, we hold only this many times what a block has lately taken from us. Every validator
-/// does so, which keeps the whole chain's backlog at that many blocks, however many validators there are.
-const BACKLOG_BLOCKS: usize = 3;
+/// While leaders are congested, we hold only this many times what a block has lately taken from us, and this many times
+/// an equal share of a block. Every validator does so, which bounds the whole chain's backlog however many there are.
+/// Without the equal share, one whose transfers wait a little longer than the others' would get less and less in.
+const USUAL_BLOCKS: usize = 2;
+const EQUAL_BLOCKS: usize = 2;
 const THROUGHPUT_BLOCKS: usize = 6;
-const MIN_ROOM: usize = 16;
 
 /// The last quarter of the room is for senders with fewer pending transfers than this.
 const LIGHT_SENDER: usize = 4;
@@ -62,9 +63,10 @@ impl Outbox {
         self.senders.get(sender).map_or(0, |&(_, amount)| amount)
     }
 
-    pub(crate) fn has_room(&self, now: Time, sender: &Address) -> bool {
+    /// `equal_share` is a block's transfers, divided among all validators.
+    pub(crate) fn has_room(&self, now: Time, sender: &Address, equal_share: usize) -> bool {
         let room = match now < self.congested_until {
-            true => self.usual_per_block() * BACKLOG_BLOCKS + MIN_ROOM,
+            true => self.usual_per_block() * USUAL_BLOCKS + equal_share * EQUAL_BLOCKS,
             false => 3 * MAX_BLOCK_TRANSFERS,
         };
         let waiting = self.pending.len() - self.seen;
