@@ -56,14 +56,14 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
 
     eprintln!("all are voting; offering load for {} s", plan.scenario.load_seconds());
     let start_us = now_us() + WARM_UP_US;
-    flood::begin(&plan, start_us)?;
+    let floods = flood::begin(&plan, start_us)?;
     let offering = thread::spawn(move || load.offer(start_us));
-    tend(
-        &mut cluster,
-        Some(start_us),
-        |_| Ok(offering.is_finished() || interrupted.load(Ordering::Relaxed)),
-    )?;
+    tend(&mut cluster, Some(start_us), |_| {
+        Ok((offering.is_finished() && floods.iter().all(JoinHandle::is_finished))
+            || interrupted.load(Ordering::Relaxed))
+    })?;
     outcome(offering)?;
+    floods.into_iter().try_for_each(outcome)?;
     drop(cluster);
     files::remove(&scratch.path().join("data"))?;
     eprintln!("checking the record");

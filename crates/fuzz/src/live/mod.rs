@@ -12,7 +12,7 @@ use tidewater_chain::{
     Batch, Block, BlockId, Body, Hash, Header, Payment, Reference, Signature, Signer, Slot, Transfer,
     Verifier, Vote,
 };
-use tidewater_rotor::{BlockRequest, CodedSlice, Contents, PieceRequest};
+use tidewater_rotor::{BlockReply, BlockRequest, CodedSlice, Contents, PieceRequest};
 use tidewater_validator::{Ask, Event, Hello, Message, Time, Welcome};
 
 use self::cluster::Cluster;
@@ -65,7 +65,7 @@ impl Liar<'_> {
             4 => return self.submit(),
             5..=7 => vec![Message::Votes(vec![Stamp(LIAR).sign_vote(self.vote())])],
             8..=10 => self.slice(),
-            11..=12 => vec![self.request()],
+            11..=12 => self.requests(),
             13 => self.answer(),
             _ => self.script.recent(&self.cluster.overheard, 256).cloned().into_iter().collect(),
         };
@@ -168,9 +168,10 @@ impl Liar<'_> {
             .collect()
     }
 
-    fn request(&mut self) -> Message {
+    /// One request, and with it the notices that are no more than a slot.
+    fn requests(&mut self) -> Vec<Message> {
         let (slot, small) = (self.slot(), self.script.near(0));
-        match self.script.below(9) {
+        let request = match self.script.below(9) {
             0 => Message::Ask(Ask { finalized: self.slot(), from: slot, held: Vec::new() }),
             1 => Message::WantPieces(PieceRequest { slot, slice: small as u8, held: Default::default() }),
             2 => Message::WantBlock(BlockRequest::Header(self.block_id())),
@@ -184,7 +185,9 @@ impl Liar<'_> {
             6 => Message::Taken { number: small as u32, congested: self.script.flag() },
             7 => Message::Pong(small),
             _ => Message::Hello(Hello { nonce: 0, from: slot, votes: vec![self.vote()] }),
-        }
+        };
+        let echo = Message::Echo { slot, slice: small as u8 };
+        vec![request, Message::Returning(slot), Message::WantOneRound(slot), echo]
     }
 
     /// Answers one of the last hellos or requests for a block.
@@ -200,7 +203,12 @@ impl Liar<'_> {
             Some(Message::WantBlock(request)) => {
                 let mut blocks = self.blocks.iter().chain(self.cluster.chain.values().map(|block| &**block));
                 let block = blocks.find(|block| block.id() == request.block());
-                block.into_iter().flat_map(|block| request.answer(block)).map(Message::Block).collect()
+                let busy = || vec![BlockReply::Busy { block: request.block(), segment: 0 }];
+                block
+                    .map_or_else(busy, |block| request.answer(block))
+                    .into_iter()
+                    .map(Message::Block)
+                    .collect()
             }
             _ => Vec::new(),
         }

@@ -5,7 +5,7 @@ mod client;
 mod stranger;
 mod validator;
 
-use std::thread;
+use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -27,23 +27,24 @@ pub enum Flood {
 }
 
 /// Floods from outside the committee for as long as the load lasts. Each has a thread, which ends by itself.
-pub(crate) fn begin(plan: &Plan, start_us: Micros) -> Result<()> {
+pub(crate) fn begin(plan: &Plan, start_us: Micros) -> Result<Vec<JoinHandle<Result<()>>>> {
+    let mut threads = Vec::new();
     let end_us = start_us + from_seconds(plan.scenario.load_seconds());
     for &flood in plan.scenario.floods.iter().filter(|&&flood| flood != Flood::Validator) {
         let victim =
             plan.ids().find(|&id| plan.is_honest(id)).context("a flood needs an honest validator")?;
         let (address, chain) = (plan.address(victim).parse()?, plan.chain()?);
-        thread::Builder::new().name("flood".to_owned()).spawn(move || {
+        let thread = thread::Builder::new().name("flood".to_owned()).spawn(move || {
             thread::sleep(until(start_us));
             let sent = match flood {
                 Flood::Stranger => stranger::flood(address, chain.committee(0).size() as u16, end_us),
                 _ => client::flood(address, chain.id(), end_us),
             };
-            match sent {
-                Ok(bytes) => eprintln!("the {flood:?} flood sent {} MB", bytes / 1_000_000),
-                Err(error) => eprintln!("the {flood:?} flood failed: {error}"),
-            }
+            let bytes = sent.with_context(|| format!("the {flood:?} flood failed"))?;
+            eprintln!("the {flood:?} flood sent {} MB", bytes / 1_000_000);
+            Ok(())
         })?;
+        threads.push(thread);
     }
-    Ok(())
+    Ok(threads)
 }
