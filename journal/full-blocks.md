@@ -54,11 +54,31 @@ That is 13% and 8% less. The aim needs 11%. Only `scenarios/bench-full-blocks.to
 
 ## Heavy senders wait
 
-In a long overload, the busiest senders' transfers can wait until they expire. That is the fair queue at work. There are no
+In a long overload, the busiest senders' transfers could wait until they expired. That is the fair queue at work. There are no
 fees, so senders take turns, and the whole shortfall falls on those who send most. At 66,000/s offered and 60,000 taken,
 an equal share works out at 0.43 transfers a second. About 9,600 of the million senders offer more, and the busiest offers
 105. Everyone else can be served in full. That is arithmetic, not a measurement. "Expired" is definitive, so the sender can safely sign again.
 
-It would be kinder to say "busy" at once than "expired" a minute later. But a fixed limit on one sender's pending
-transfers would also throttle an exchange whose one account is the only load, so there is none. A validator only keeps
-the last quarter of its room for light senders.
+We first left it so. But then the surge failed its own limits on two seeds of three (81b4696: 156 and 10 transfers expired),
+where the baseline had passed. And the busiest sender is likely to be an exchange. So one place in eight now goes to the
+longest queue. A spammer can take that eighth and no more. The seed that had lost 156 then lost none.
+
+A fixed limit on one sender's pending transfers would say "busy" at once, and not "expired" a minute later. But it would also
+throttle an exchange whose one account is the only load, so there is none.
+
+## Some validators' clients waited too
+
+The first runs on the quiet Xeon (77304df, 66,000/s) failed: 900 to 2,100 transfers had no answer 30 s after the load had
+ended, and the baseline had none. Nearly all were in one region, whose clients were still working off a backlog of their own
+while blocks were a fifth full.
+
+A congested validator held three times what blocks had lately taken from it. That rule feeds on itself: one whose transfers wait
+longer than three blocks gets less room, and so less into the next block. We take the baseline to have been saved by its
+1.6 million lost forwards, which shuffled the queue. Now half of the room is an equal share.
+
+| seed 1 | p50 | p99 | without a receipt | of those, without any answer |
+|---|---|---|---|---|
+| room by recent throughput alone | 941 ms | 35.5 s | 12,933 | 921 |
+| with an equal share | 1,341 ms | 26.9 s | 556 | 0 |
+
+The median pays, for the backlog is now four blocks and not three.

@@ -62,6 +62,15 @@ impl Queue {
         taken
     }
 
+    /// Takes the oldest transfer of the sender that has the most waiting, out of turn. If none has two, it is as
+    /// [`Self::pop`].
+    pub fn pop_heaviest(&mut self) -> Option<(TransferId, Transfer)> {
+        match self.heavy.last() {
+            Some(&(_, sender)) => self.take(sender, VecDeque::pop_front),
+            None => self.pop(),
+        }
+    }
+
     /// Whether the transfer is queued.
     pub fn contains(&self, id: &TransferId) -> bool {
         self.ids.contains(id)

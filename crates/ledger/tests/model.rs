@@ -239,6 +239,16 @@ proptest! {
     }
 }
 
+#[test]
+fn the_heaviest_sender_can_be_served_out_of_turn_and_keeps_its_turn() {
+    let mut queue = Queue::new(8, 1);
+    let waiting =
+        [(1, 1), (2, 2), (2, 3), (2, 4), (3, 5)].map(|(sender, amount)| transfer(sender, 0, amount, 1));
+    waiting.iter().for_each(|&it| assert!(queue.push(it.id(&Hash::ZERO), it)));
+    let amounts = std::iter::from_fn(|| queue.pop_heaviest()).map(|(_, it)| it.payment.amount);
+    assert_eq!(amounts.collect::<Vec<_>>(), [2, 3, 1, 4, 5]);
+}
+
 fn model_push(lanes: &mut Vec<Vec<Transfer>>, capacity: usize, new: Transfer) -> bool {
     if lanes.concat().contains(&new) {
         return true;

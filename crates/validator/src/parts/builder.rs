@@ -28,6 +28,10 @@ const DRAIN_SPEEDUP: u32 = 3;
 const CLOSING: Duration = Duration::from_millis(70);
 const MAX_TRIPLED_EIGHTHS: usize = 7;
 
+/// Senders take turns, but one place in so many goes to whoever has the most waiting. In a long overload an exchange
+/// would otherwise get a transfer a second, like anyone else, and the rest of its own would expire.
+const HEAVY_EVERY: usize = 8;
+
 /// A slice, ready to be coded.
 #[derive(Debug)]
 pub(crate) struct Cut {
@@ -104,7 +108,9 @@ impl Builder {
         let roomy = self.making.body().transfers().len() + queue.len() < limit as usize;
         self.hurried = self.hurry_close && roomy && now + CLOSING >= self.close_at;
         while !self.is_slice_full() && !self.is_block_full() {
-            let Some((id, transfer)) = queue.pop() else { return };
+            let place = self.making.body().transfers().len() + self.unsent.transfers().len() + 1;
+            let next = if place.is_multiple_of(HEAVY_EVERY) { queue.pop_heaviest() } else { queue.pop() };
+            let Some((id, transfer)) = next else { return };
             match ledger.apply(&mut self.making.draft, &id, &transfer.payment) {
                 Ok(()) => self.unsent.push(id, transfer),
                 Err(Rejection::Stale) => {
