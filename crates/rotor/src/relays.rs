@@ -90,6 +90,13 @@ pub struct Seating {
 }
 
 impl Seating {
+    /// How many extra pieces these relays can be given at once. In a large committee each piece is a long burst, and a
+    /// few relays next to the leader would overflow the queues that its own slices pass through. So it is one for
+    /// every two relays.
+    pub fn room(&self, validators: usize) -> usize {
+        if validators > SEATS { self.line.len() / 2 } else { usize::MAX }
+    }
+
     /// Deals out some of a slice's `pieces` in runs.
     ///
     /// The seats are evenly spaced along the line from a random offset, so each relay gets its exact share, rounded

@@ -27,6 +27,8 @@ pub(crate) struct Leadership {
     builder: Option<Builder>,
     /// All relays, and those near us.
     seating: Option<(Seating, Seating)>,
+    /// How many more of this block's pieces the near relays may be given.
+    near_room: usize,
     pub(crate) echoes: Echoes,
     /// The slices being coded of which all pieces are to be sent.
     hurried: BTreeSet<(Slot, u8)>,
@@ -44,6 +46,7 @@ impl Leadership {
             claimed: None,
             builder: None,
             seating: None,
+            near_room: 0,
             echoes: Echoes::default(),
             hurried: BTreeSet::new(),
             cadence: None,
@@ -156,6 +159,7 @@ impl Validator {
         };
         let steps = |relay| if relay == self.me { 0 } else { self.presence.steps_to(relay) };
         let near = self.relays.seat_near(|relay| present(relay).then(|| steps(relay)), &mut self.rng);
+        self.leadership.near_room = near.room(self.committee().size());
         self.leadership.seating = Some((self.relays.seat(present, &mut self.rng), near));
         let tuning = Tuning { block_transfers: self.block_limit(), ..self.tuning };
         self.effects.count(Counter::BlocksThrottled, usize::from(tuning != self.tuning));
@@ -233,7 +237,8 @@ impl Validator {
     pub(crate) fn repeat_lost_slices(&mut self) {
         for coded in self.leadership.echoes.take_lost(self.now) {
             self.effects.count(Counter::SlicesRepeated, 1);
-            self.deal(&coded, false);
+            let (_, witnesses) = self.deal(&coded, false);
+            self.leadership.echoes.expect(coded, witnesses);
         }
     }
 
@@ -241,9 +246,11 @@ impl Validator {
     fn deal(&mut self, coded: &CodedSlice, hurried: bool) -> (Vec<Piece>, Vec<(ValidatorId, Time)>) {
         let Some((all, near)) = &self.leadership.seating else { return Default::default() };
         let (mut ours, mut witnesses) = (Vec::new(), Vec::new());
-        let hands = if hurried {
+        let needed = usize::from(coded.slice().header.needed);
+        let hands = if hurried && self.leadership.near_room >= needed {
+            self.leadership.near_room -= needed;
             // Enough to rebuild it go through relays near us, which is hardly a detour on the way to anyone.
-            let at_large = coded.total() - usize::from(coded.slice().header.needed);
+            let at_large = coded.total() - needed;
             let mut hands = all.deal(0..at_large, &mut self.rng);
             hands.extend(near.deal(at_large..coded.total(), &mut self.rng));
             hands

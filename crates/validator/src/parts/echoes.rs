@@ -74,7 +74,7 @@ impl Echoes {
         lateness.get(lateness.len() * 2 / 3).map_or(Duration::ZERO, |&late| late * 3)
     }
 
-    /// The slices to deal again. Each is given up for lost at most once.
+    /// The slices to deal again. Each is given up for lost once for each time that it was expected.
     pub(crate) fn take_lost(&mut self, now: Time) -> Vec<CodedSlice> {
         let reckoned = now.saturating_sub(self.slack());
         let overdue = self.slices.iter_mut().filter(|(_, (_, witnesses))| is_lost(reckoned, witnesses));
