@@ -7,7 +7,7 @@
 //! A slice that only waits in a queue must not be, or the queue would grow. So the wait follows how late echoes have been.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use tidewater_chain::{SliceHeader, Slot, ValidatorId};
@@ -34,6 +34,9 @@ pub(crate) fn is_echoed(header: &SliceHeader, mut pieces: Range<usize>) -> bool 
     pieces.any(|index| index.is_multiple_of(stride))
 }
 
+/// A slot, a slice of it, and how often that slice had been dealt before.
+type Dealing = (Slot, u8, u8);
+
 #[derive(Debug)]
 struct Witness {
     relay: ValidatorId,
@@ -43,8 +46,9 @@ struct Witness {
 
 #[derive(Debug, Default)]
 pub(crate) struct Echoes {
-    /// Each slice, until it has been given up for lost, and its witnesses.
-    slices: BTreeMap<(Slot, u8), (Option<CodedSlice>, Vec<Witness>)>,
+    /// Each dealing of each slice: the slice, until it has been given up for lost, and its witnesses. Those of an
+    /// earlier dealing are still listened for, since it is their lateness that shows a busy link.
+    slices: BTreeMap<Dealing, (Option<CodedSlice>, Vec<Witness>)>,
     lateness: VecDeque<Duration>,
     /// The slot of the latest repeat, and how many it has had.
     repeats: (Slot, u8),
@@ -55,12 +59,15 @@ impl Echoes {
     pub(crate) fn expect(&mut self, coded: CodedSlice, relays: Vec<(ValidatorId, Time)>) {
         let SliceHeader { slot, index, .. } = coded.slice().header;
         let witnesses = relays.into_iter().map(|(relay, due)| Witness { relay, due, heard: false });
-        self.slices.insert((slot, index), (Some(coded), witnesses.collect()));
+        let earlier = self.slices.range(dealings(slot, index)).next_back();
+        let dealing = earlier.map_or(0, |(&(.., dealing), _)| dealing.saturating_add(1));
+        self.slices.insert((slot, index, dealing), (Some(coded), witnesses.collect()));
     }
 
     pub(crate) fn hear(&mut self, now: Time, from: ValidatorId, slot: Slot, slice: u8) {
-        let Some((_, witnesses)) = self.slices.get_mut(&(slot, slice)) else { return };
-        for witness in witnesses.iter_mut().filter(|witness| witness.relay == from && !witness.heard) {
+        let witnesses =
+            self.slices.range_mut(dealings(slot, slice)).flat_map(|(_, (_, witnesses))| witnesses);
+        for witness in witnesses.filter(|witness| witness.relay == from && !witness.heard) {
             witness.heard = true;
             self.lateness.truncate(LATENESS_SAMPLES - 1);
             self.lateness.push_front(now.saturating_sub(witness.due));
@@ -80,7 +87,7 @@ impl Echoes {
         let overdue = self.slices.iter_mut().filter(|(_, (_, witnesses))| is_lost(reckoned, witnesses));
         let lost = overdue.filter_map(|(&slice, (coded, _))| Some((slice, coded.take()?)));
         let repeats = &mut self.repeats;
-        let affordable = lost.filter(|&((slot, _), _)| {
+        let affordable = lost.filter(|&((slot, ..), _)| {
             *repeats = if slot > repeats.0 { (slot, 1) } else { (repeats.0, repeats.1.saturating_add(1)) };
             repeats.1 <= MAX_REPEATS_PER_SLOT
         });
@@ -90,6 +97,10 @@ impl Echoes {
         });
         lost
     }
+}
+
+fn dealings(slot: Slot, slice: u8) -> RangeInclusive<Dealing> {
+    (slot, slice, 0)..=(slot, slice, u8::MAX)
 }
 
 fn is_lost(now: Time, witnesses: &[Witness]) -> bool {
