@@ -48,3 +48,5 @@ sent up to 3.4 times their blocks' bytes. That is why a slot has at most eight.
 
 The first version let the leader relay its own share of a repeated slice again. The simulator's rule that nobody relays a
 piece twice failed 960 of 2,500 seeds, and the code was changed.
+
+At first a slice was dealt again only once. Among 1,200 validators [that was not enough](scale-real-machines.md#faults-at-1200-the-two-second-promise-broke).

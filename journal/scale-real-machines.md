@@ -1,5 +1,7 @@
 # Real machines
 
+There were two attempts. [The second](#the-second-attempt) has the current figures.
+
 ## What ran
 
 Rented virtual machines (AMD EPYC with AVX-512), in five sites. Between them: the standard profile's round trips, up to
@@ -120,3 +122,103 @@ and every slot final within 1.9 s. p50 was 739 ms, and p99 2,475.
 **Full blocks,** but only with slots of 2,400 ms, so that these machines could carry them. At 10,300/s for 24 s, blocks of
 24,000 transfers were final in one round, under 0.4 s after their close at the median validator. No violation, and none
 unanswered. Leaders sent 2.86 times their blocks' bytes. The load began while a few validators, 1% of the stake, were not yet voting.
+
+## The second attempt
+
+Machines of 5 cores, in the same sites with the same conditions; 100,000 accounts; 865 core-hours in all. Since the first
+attempt, votes had moved to [collectors](vote-collectors.md), leaders had learnt to size their blocks, and a bug in pacing had been
+found: a leader's own pieces could wait for the next send. Every paced run above had that bug. Blocks were no longer capped.
+Each figure is from one run unless it says otherwise, and a step lasted 7 to 20 s. The checker read every record. The records
+themselves were too large to keep. No safety promise broke in any run.
+
+### On 51 machines
+
+**The pacing had been far too slow.** A test program sent fan-outs to 1,200 addresses, as a relay does. Unpaced, 99% of a
+run of two pieces had arrived within 20 ms, and about 0.5% was lost. At 40,000 a second it took 57 ms (on six machines), and at the 18,000 of the
+first attempt it would take 133. Runs of four saved a fifth of the processor, but lost 5%. So the large runs were paced to 100,000.
+
+**What breaks first is the leader's own machine.** Its send queue overflows, and takes a whole slice. That led to
+[echoes](lost-slices.md), and to fewer checking threads on a shared machine.
+
+**Collectors against all-to-all,** on 360 validators at 12,000/s, three runs each, alternately (`e3e191e` with echoes):
+
+| | p50 ms | p99 ms | votes, certificates and pings a second, a validator | median machine busy |
+|---|---|---|---|---|
+| collectors | 533, 535, 534 | 812, 811, 806 | 715 | 52% |
+| all-to-all | 529, 541, 554 | 807, 822, 837 | 1,900 | 57% |
+
+At this size it hardly matters. Three rehearsals were spoiled by our own haste: two were stopped before the audit, which the checker
+said (one is the third with collectors), and in one, two regions' clients started too late, which it did not say.
+
+### How many validators carry 48,000/s
+
+`9b72861`, closing slices not tripled, two checking threads. [BENCHMARKS.md](../BENCHMARKS.md#on-real-machines) has the table.
+With a machine each, 80 validators held 48,000/s and then full blocks, with p99 786 ms. With two to a machine, 480 held 48,000/s
+for 20 s with p50 629 ms and p99 927, and gave out at 60,000/s. With three, 240 carried it with p99 1,517. So what counts is how many share
+a machine, more than how many there are.
+
+### 1,200 validators on 249 machines
+
+Five to a machine, with one checking thread each. The plan was to grow to 400 machines, but starting one costs as much as holding
+all the others for over 2 s, and the rest of the budget went to the failures below instead. Three to a machine had already missed the target at 240.
+A few machines, never the same for long, lacked links to many others. They were left in.
+
+| offered | p50 / p99 ms | paced to 50,000, closing slices not tripled | all-to-all votes | cores a validator | datagrams a second, a machine |
+|---|---|---|---|---|---|
+| 100/s | 498 / 777 | 543 / 817 | 542 / 875 | 0.07 | 6,400 |
+| 6,000/s | 539 / 835 | 560 / 844 | 602 / 955 | 0.16 | 15,800 |
+| 12,000/s | 582 / 852 | 623 / 911 | 722 / 1,141 | 0.23 | 25,900 |
+| 18,000/s | 646 / 957 | 673 / 1,048 | not held | 0.31 | 34,300 |
+
+**The target of 48,000/s was missed again. The highest load within p50 600 and p99 900 was 12,000/s,** where the first attempt had 100/s.
+A longer run without tripled closing slices had p99 877 at 12,000/s, 915 at 15,000, 954 at 18,000 and 1,523 at 24,000. At 30,000/s it
+collapsed, with slots of 3 s and unanswered transfers, although leaders now shrink their blocks. Full blocks were not reached at 1,200.
+
+What ran out was still datagrams through a shared machine, and now they are pieces. At 24,000/s the median machine sent 40,000 a second
+and was 71% busy, two fifths of that in its network. The mean one dropped 1,100 a second from its send queue, and the slowest had no processor left.
+
+- **Votes.** Nearly idle, a validator took 0.07 core in all, and 0.14 with all-to-all votes, leaving out the tunnel. Votes, certificates and pings were 1.1 Mbit/s against
+  7.5. From a vote to finality took 131 ms early in the run and 150 ms at its highest load. In the steady runs with liars it rose by 5 to 7 ms.
+- **Leaders** sent 2.9 times their blocks' bytes without tripled closing slices, and 3.2 with them, for these blocks were small. For blocks at or near full, among 80
+  and 480 validators, it was 2.7 and 2.9.
+- **Relays.** The median one sent what its stake and the cap predict. In the longest run, 98 in 100 sent from 0.79 to 1.19 times that.
+
+### Faults at 1,200: the two-second promise broke
+
+| run | `9b72861` | again, with `8978bd2` |
+|---|---|---|
+| a fifth of the stake away for 15 s, at 12,000/s | **one slot took 3.1 s**; p99 4,188 | no violation; p99 1,083; every slot final within 754 ms |
+| power cuts, partitions and a pause, at 6,000/s | **one slot took 2.3 s** | **one slot took 2.3 s** |
+| 19% telling the mix of lies, at 6,000/s | no violation; p50 592, p99 2,192; no honest slot skipped | not run |
+| the forced repair storm, at 18,000/s | **slots of up to 3.8 s, and 107 unanswered** | **slots of up to 2.5 s** |
+| the same storm at 6,000/s | not run | no violation; p99 1,568; no honest slot skipped |
+
+Every slot was certified within 1.6 s. What came late was the irrevocable outcome, which for a skipped slot waits for the next final block.
+
+**The first failure** began two seconds before anyone was killed. A leader's machine dropped 22,000 datagrams, and the block's last slice with them, although
+the leader repeated four slices. The next leader's machine dropped 29,000. A little later a relay on the machine of a leader in São Paulo was given over ten times
+its usual share, because closing slices go through the few relays near the leader. So a repeated slice is now watched like any other, and near relays get a bounded share.
+The second run passed. That is one run of a failure that comes by chance, so it does not show that the failure is gone. The change also failed the
+test of a busy link, because it forgot the first dealing's late echoes. `7dfe655` mends that, and has not run on real machines.
+
+Repair was at most 0.12% of live traffic while the fifth was away, and 11% in the 16 s of its return. The second report counts three honest leaders in a row as skipped. All three
+were among those returning. Their windows had been skipped ahead 1.5 s before they voted again, and no time was lost.
+
+**The second failure is not fixed.** Both times it began within a second of the heal of the 47% against 53% partition. In the second run, whose traces were read, the backlog
+reached three leaders in turn, whose machines each dropped over 15,000 datagrams in two seconds. One lost its last slot, and the next lost three. Blocks
+that start small after a stall might cure it. The first attempt, at a quarter of the load and with capped blocks, did not show it.
+
+| fault | p99 in the worst second: first run, second run |
+|---|---|
+| power cut on a fifth, for 10 s | 1.3 s, 1.4 s; their return was hardly seen |
+| Tokyo cut off for 5 to 7 s | 6.8 s, 4.9 s |
+| 47% against 53% for 5 to 7 s | 9.9 s, 12.0 s |
+| a fifth paused for up to 4 s | 1.5 s, 2.1 s |
+| power cut on all | 14.2 s, 10.5 s; back unaided |
+
+All 599,617 transfers were final both times. Faults are marked as before, so times after a heal may be up to 2.5 s too kind. In the second run 8.7% of honest slots were
+skipped. Leaders who were cut off had 14 of those 18 slots, and the other four were the failure. In the first, one more leader lost its window as Tokyo came back. The fifth's return cost none.
+
+**The storm at 18,000/s is not fixed either.** That load leaves these machines no room, and the storm tipped them over: a fifth of honest slots were skipped. At 6,000/s,
+twelve blocks of 1,500 to 4,100 transfers were kept from 39% of the stake. Every honest validator held each within 833 ms, and the busiest served 4.8 MB/s of its
+budget of 32. That lighter run does not replace the one that failed, and no full block was stormed on real machines.
