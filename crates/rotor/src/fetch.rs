@@ -112,6 +112,8 @@ struct Fetch {
     sources: BTreeMap<ValidatorId, Source>,
     /// Peers that have been asked for being among the nearest.
     neighbours: Signers,
+    /// Peers whose first answer was too slow to believe.
+    retimed: Signers,
     next_search: Time,
     searches: usize,
 }
@@ -222,9 +224,11 @@ impl Fetcher {
         let fetch =
             self.fetches.get_mut(&block).filter(|_| header.transfers as usize <= MAX_BLOCK_TRANSFERS)?;
         let asked_at = fetch.asked.remove(&from).filter(|_| !self.liars.contains(from))?;
-        fetch
-            .sources
-            .insert(from, Source { refusing: false, round_trip: (now - asked_at).min(MAX_ROUND_TRIP) });
+        // After a partition every answer seems slow, that of a peer who has since died too. So it is timed once more.
+        let round_trip = (now - asked_at).min(MAX_ROUND_TRIP);
+        if round_trip < MAX_ROUND_TRIP || !fetch.retimed.insert(from) {
+            fetch.sources.insert(from, Source { refusing: false, round_trip });
+        }
         if fetch.header.replace(header).is_some() {
             return None;
         }

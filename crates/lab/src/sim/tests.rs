@@ -21,6 +21,13 @@ fn the_first_seeds_are_safe_and_live() {
 }
 
 #[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [320, 31_975, 51_508, 1_001_163, 1_001_751, 1_009_184, 1_025_428] {
+        assert_eq!(play_seed(seed, false).failures, BTreeMap::new(), "seed {seed}");
+    }
+}
+
+#[test]
 fn seeds_with_collectors_pass_and_bypass_them() {
     let first = plan::FIRST_SEED_WITH_COLLECTORS;
     let summary = play_seeds(first..first + 24, 2, false);

@@ -1,7 +1,9 @@
 //! Feeds Votor, makes its votes durable before they leave, and decides when to give up on a leader.
 
+use std::ops::Range;
+
 use rand::seq::IndexedRandom;
-use tidewater_chain::{Certificate, Evidence, Record, SignedVote, Slot, ValidatorId, Vote, Window};
+use tidewater_chain::{Certificate, Claim, Evidence, Record, SignedVote, Slot, ValidatorId, Vote, Window};
 use tidewater_votor::{Output, SKIP_AHEAD_WINDOWS};
 
 use crate::message::VOTES_PER_MESSAGE;
@@ -11,6 +13,9 @@ use crate::{Counter, Job, Message, Note, Phase, Recipients, Validator};
 /// Definition 13 sends each new certificate to all, but nearly all have made their own or had a collector's. We pass
 /// it to a few, who do the same if it is news to them, and whoever is still without it asks.
 const GOSSIP_PEERS: usize = 3;
+
+/// How far back the pool takes votes while nothing is final.
+const PASSED_SLOTS: usize = 64;
 
 impl Validator {
     pub(crate) fn on_votes(&mut self, from: ValidatorId, votes: Vec<SignedVote>) {
@@ -102,6 +107,7 @@ impl Validator {
                 self.votor.on_timeout(slot);
             }
         }
+        self.time_out_passed_slots(open_from..window.first());
         // Only as far as the next leader that is present: those after it have time to come back.
         for ahead in (1..=SKIP_AHEAD_WINDOWS).map(|count| window.plus(count)) {
             if self.is_given_up(ahead) {
@@ -111,6 +117,21 @@ impl Validator {
             }
             self.effects.count(Counter::SkippedAhead, 1);
             self.votor.skip_ahead(ahead);
+        }
+    }
+
+    /// Definition 17 also times out the slots that the chain has passed without us. We do so only in a stall, where it
+    /// can matter: if all who hold a block with a notar-fallback certificate have died, no leader can build on it, and
+    /// the way round is a skip certificate that may need our vote.
+    fn time_out_passed_slots(&mut self, passed: Range<Slot>) {
+        if self.now < self.pacemaker.finalized_at() + self.timing.standstill {
+            return;
+        }
+        for slot in passed.rev().take(PASSED_SLOTS) {
+            let is_fallback = |held: &Certificate| matches!(held.claim, Claim::NotarFallback(_));
+            if self.votor.first_vote(slot).is_none() && self.votor.certificates(slot).all(is_fallback) {
+                self.votor.on_timeout(slot);
+            }
         }
     }
 
