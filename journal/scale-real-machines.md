@@ -202,7 +202,8 @@ The second run passed. That is one run of a failure that comes by chance, so it 
 test of a busy link, because it forgot the first dealing's late echoes. `7dfe655` mends that, and has not run on real machines.
 
 Repair was at most 0.12% of live traffic while the fifth was away, and 11% in the 16 s of its return. The second report counts three honest leaders in a row as skipped. All three
-were among those returning. Their windows had been skipped ahead 1.5 s before they voted again, and no time was lost.
+were among those returning. Their windows had been skipped ahead 1.5 s before they voted again, and no time was lost. They probably lay before
+their leaders' fences, but the traces could not say. Now they can, and the report counts a returning leader's slots from its fence on.
 
 **The second failure is not fixed.** Both times it began within a second of the heal of the 47% against 53% partition. In the second run, whose traces were read, the backlog
 reached three leaders in turn, whose machines each dropped over 15,000 datagrams in two seconds. One lost its last slot, and the next lost three. Blocks

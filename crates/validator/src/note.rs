@@ -9,6 +9,8 @@ use crate::Phase;
 pub enum Note {
     /// The validator has entered this phase.
     Phase(Phase),
+    /// It has waited for its fence, and votes and leads from this slot on.
+    Fenced(Slot),
     /// These transfers reached this leader's queue. A sample: only ids whose first byte is below 4.
     Queued(Vec<TransferId>),
     /// These transfers were pending here, and can now never take effect. Clients are told so from the archive.

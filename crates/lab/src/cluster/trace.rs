@@ -22,6 +22,8 @@ const MAX_WAITING_MARKS: usize = 1 << 16;
 pub enum Mark {
     /// It began to vote after a start.
     Voting,
+    /// It did so only from this slot on.
+    Fenced(Slot),
     /// These transfers, named by [`tag`], reached its queue as leader.
     Queued(Vec<u64>),
     /// It closed its block.
@@ -76,6 +78,7 @@ pub(super) fn writer(inside: &Path, id: ValidatorId) -> Result<impl FnMut(&Note)
 fn mark(note: &Note) -> Option<Mark> {
     Some(match note {
         Note::Phase(Phase::Voting) => Mark::Voting,
+        Note::Fenced(slot) => Mark::Fenced(*slot),
         Note::Queued(ids) => Mark::Queued(ids.iter().filter_map(tag).collect()),
         Note::Closed(block) => Mark::Closed(*block),
         Note::Rebuilt(slot) => Mark::Rebuilt(*slot),

@@ -1,11 +1,14 @@
 //! Which honest leaders were skipped, and whether they had been cut off.
 
+use std::ops::Range;
+
 use serde::Serialize;
 use tidewater_chain::{Chain, Header, Slot, ValidatorId, Window};
 
 use super::history::History;
 use super::slots::percent;
 use crate::clock::{Micros, to_seconds};
+use crate::cluster::trace::Mark;
 use crate::plan::Plan;
 
 #[derive(Serialize)]
@@ -42,7 +45,7 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History, finals: &[(
         let [(since_us, parent), (to_us, child)] = [pair[0], pair[1]];
         for slot in parent.slot + 1..=child.slot {
             let (leader, during) = (chain.leader(slot), since_us..to_us);
-            if plan.is_honest(leader) && history.was_up(leader, &during) {
+            if plan.is_honest(leader) && could_lead(history, leader, slot, &during) {
                 let cut_off = history.was_cut_off(plan, leader, &during);
                 turns.push(Turn { slot, since_us, skipped: slot != child.slot, cut_off });
             }
@@ -67,6 +70,17 @@ pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History, finals: &[(
         connected_leaders_skipped_in_a_row: longest_run(&turns),
         skipped_leaders,
     }
+}
+
+/// A leader that has restarted may lead from its fence on, and not before. The clock cannot tell which slots those are:
+/// the certificate that ends its wait also opens every window that was skipped ahead.
+fn could_lead(history: &History, leader: ValidatorId, slot: Slot, during: &Range<Micros>) -> bool {
+    let fence = history.traces[usize::from(leader)].iter().rev().find_map(|(at_us, mark)| match mark {
+        Mark::Fenced(fence) if *at_us <= during.end => Some((*at_us, *fence)),
+        _ => None,
+    });
+    let (fenced_us, fence) = fence.unwrap_or_default();
+    slot >= fence && history.was_up(leader, &(during.start.max(fenced_us)..during.end))
 }
 
 fn windows(turns: &[Turn]) -> impl Iterator<Item = &[Turn]> {

@@ -61,7 +61,7 @@ impl Times {
                         times.finalized.insert(claim.slot(), at_us);
                     }
                 }
-                Mark::Voting => {}
+                Mark::Voting | Mark::Fenced(_) => {}
             }
         }
         times

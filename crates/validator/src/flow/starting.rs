@@ -54,6 +54,7 @@ impl Validator {
         if self.votor.ready_window().first() >= bearings.fence {
             self.effects.write(Record::Fence(bearings.fence));
             self.start_voting(bearings.fence, Counter::Fenced);
+            self.effects.note(Note::Fenced(bearings.fence));
         } else if let Some(fence) = log_fence.filter(|_| needed) {
             // Peers keep no votes in final slots, so there they could not have shown us any.
             self.start_voting(fence.max(finalized + 1), Counter::ResumedFromLog);
