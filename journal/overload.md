@@ -56,3 +56,8 @@ two honest blocks undo it. No such liar has been run on a chain.
 
 On those thin links honest leaders still lost up to 20 windows in a run. And no limit is below 1,000 transfers, so the machines must
 carry 2,500 a second.
+
+**It takes wires that have just become slow for overload.** `bad-links` adds 300 ms to the links of 30% of the stake, and then loses
+datagrams. Blocks are late whatever their size, and the throttle needs 64 blocks to learn that. At only 5,000/s it cut 61 blocks,
+and p99 was 8.2 s where it had been 2.2 (one run each). That is not fixed. A higher floor would cure it, and bring back slots over
+two seconds on slow machines. The thing to try is to stop shrinking when a smaller block was no sooner.
