@@ -39,7 +39,7 @@ and pieces with the rest, and the victim's windows were skipped.
 A connected socket for every validator would need no steering, but older kernels search such sockets one by one. Steering
 needs Linux and IPv4. A flood that forges the addresses of many validators still shares their socket.
 
-It is still so with the sidings: on the AMD the victim's region had a p99 of 18 s. There the client's flood filled the victim's HTTP thread, which shares its time among connections. The victim's region
+It is still so with the sidings: on the AMD the victim's region had a p99 of 20 s in one run, and 31 in another. There the client's flood filled the victim's HTTP thread, which shares its time among connections. The victim's region
 has only one other validator, a flooder. We take that to be why its clients waited so long. [docs/node.md](../docs/node.md) advises a
 proxy that limits each address.
 

@@ -59,5 +59,5 @@ carry 2,500 a second.
 
 **It takes wires that have just become slow for overload.** `bad-links` adds 300 ms to the links of 30% of the stake, and then loses
 datagrams. Blocks are late whatever their size, and the throttle needs 64 blocks to learn that. At only 5,000/s it cut 61 blocks,
-and p99 was 8.2 s where it had been 2.2 (one run each). That is not fixed. A higher floor would cure it, and bring back slots over
+and p99 was 8.2 s where it had been 2.2. A later run cut 74, and had a p99 of 2.3 s. So it costs only sometimes. That is not fixed. A higher floor would cure it, and bring back slots over
 two seconds on slow machines. The thing to try is to stop shrinking when a smaller block was no sooner.
