@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use socket2::{Domain, SockRef, Socket, Type};
 
 const MAX_LOUD: usize = 16;
+pub(crate) const MAX_SIDINGS: usize = MAX_LOUD + 1;
 const SIDING_BUFFER_BYTES: usize = 4 << 20;
 
 /// How many datagrams are read from a siding in its turn. A loud sender's is closed once no turn has been full for a while.

@@ -1,6 +1,7 @@
 //! The raw datagram socket.
 
 use std::{
+    array::from_fn,
     io::{self, IoSliceMut, PipeReader, PipeWriter},
     net::{SocketAddr, UdpSocket},
     os::fd::AsFd,
@@ -14,7 +15,7 @@ use nix::{
 use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 
-use crate::sidings::Sidings;
+use crate::sidings::{MAX_SIDINGS, Sidings};
 
 /// Holds a whole block's pieces, should the receiving thread be kept off its core for a slot.
 pub const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
@@ -24,6 +25,8 @@ const SEND_PATIENCE_MS: u8 = 10;
 /// How many runs one system call may return, and the longest that the kernel makes a run.
 pub(crate) const BATCH: usize = 16;
 const MAX_RUN_BYTES: usize = 64 << 10;
+/// The sidings, the main socket, and the pipe that says when we close.
+const MAX_WATCHED: usize = MAX_SIDINGS + 2;
 
 /// Carries datagrams, promising nothing. Wrap one to delay, lose or cut off traffic.
 pub trait Wire: Send + Sync {
@@ -43,7 +46,7 @@ pub struct UdpWire {
     socket: UdpSocket,
     state: UdpSocketState,
     /// The receiving thread's buffers, and its other sockets.
-    receiving: Mutex<(Vec<u8>, Sidings)>,
+    receiving: Mutex<([Vec<u8>; BATCH], Sidings)>,
     /// Becomes readable when `open` is dropped.
     closed: PipeReader,
     open: Mutex<Option<PipeWriter>>,
@@ -57,7 +60,7 @@ impl UdpWire {
         enlarge_buffers(&socket);
         let state = UdpSocketState::new((&socket).into())?;
         let (closed, open) = io::pipe()?;
-        let receiving = Mutex::new((vec![0; BATCH * MAX_RUN_BYTES], Sidings::default()));
+        let receiving = Mutex::new((from_fn(|_| vec![0; MAX_RUN_BYTES]), Sidings::default()));
         Ok(Self { socket, state, receiving, closed, open: Mutex::new(Some(open)) })
     }
 
@@ -99,10 +102,14 @@ impl UdpWire {
         until: PollFlags,
         timeout: PollTimeout,
     ) -> io::Result<()> {
-        let sockets = sockets.into_iter().map(|socket| PollFd::new(socket.as_fd(), until));
-        let mut watched: Vec<_> = sockets.collect();
-        watched.push(PollFd::new(self.closed.as_fd(), PollFlags::POLLIN));
-        match poll(&mut watched, timeout) {
+        // The pipe comes first, and fills the places that no socket takes.
+        let mut watched: [_; MAX_WATCHED] = from_fn(|_| PollFd::new(self.closed.as_fd(), PollFlags::POLLIN));
+        let mut count = 1;
+        for (place, socket) in watched[1..].iter_mut().zip(sockets) {
+            *place = PollFd::new(socket.as_fd(), until);
+            count += 1;
+        }
+        match poll(&mut watched[..count], timeout) {
             Ok(_) | Err(Errno::EINTR) => Ok(()),
             Err(error) => Err(error.into()),
         }
@@ -125,7 +132,7 @@ impl Wire for UdpWire {
     fn receive(&self, each: &mut dyn FnMut(&[u8])) -> io::Result<()> {
         let (buffers, sidings) = &mut *self.receiving.lock();
         self.wait(sidings.sockets().chain([&self.socket]), PollFlags::POLLIN, PollTimeout::NONE)?;
-        let mut slices: Vec<_> = buffers.chunks_mut(MAX_RUN_BYTES).map(IoSliceMut::new).collect();
+        let mut slices = buffers.each_mut().map(|buffer| IoSliceMut::new(buffer));
         let mut metas = [RecvMeta::default(); BATCH];
         let count = match self.state.recv((&self.socket).into(), &mut slices, &mut metas) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
@@ -141,7 +148,7 @@ impl Wire for UdpWire {
         if count < BATCH {
             sidings.on_main_emptied();
         }
-        sidings.receive(&mut buffers[..MAX_RUN_BYTES], each);
+        sidings.receive(&mut buffers[0], each);
         Ok(())
     }
 
