@@ -101,6 +101,29 @@ fn longest_run(turns: &[Turn]) -> usize {
 mod tests {
     use super::*;
 
+    /// Validator 0 is killed at 100. Its fence is slot 41, and it votes again at 200.
+    fn history(outages: &[(Micros, Micros)]) -> History {
+        let trace = vec![(0, Mark::Voting), (200, Mark::Voting), (200, Mark::Fenced(41))];
+        let outages = outages.iter().map(|&(from, to)| from..to).collect();
+        History { lines: Vec::new(), traces: vec![trace], load: 0..1000, outages: vec![outages] }
+    }
+
+    #[test]
+    fn a_leader_that_has_restarted_could_lead_from_its_fence_on() {
+        let history = history(&[(100, 200)]);
+        let could = |slot, during| could_lead(&history, 0, slot, &during);
+        assert!(could(5, 10..50), "a fence to come excuses nothing");
+        assert!(!could(9, 90..110) && !could(41, 150..190), "it was down");
+        assert!(!could(40, 190..210) && !could(40, 201..210), "the slot is before its fence");
+        assert!(could(41, 190..210), "it was back in time, though the last block is older");
+        assert!(could(45, 300..400));
+    }
+
+    #[test]
+    fn a_leader_that_is_down_again_could_not_lead_beyond_its_fence() {
+        assert!(!could_lead(&history(&[(100, 200), (205, 300)]), 0, 41, &(190..210)));
+    }
+
     #[test]
     fn a_row_is_broken_only_by_an_honest_leader_who_lost_nothing() {
         let turns = |skipped: &[Slot]| -> Vec<_> {
