@@ -79,8 +79,9 @@ impl Rules {
         std::mem::take(&mut self.actions)
     }
 
-    pub(crate) fn forget_below(&mut self, floor: Slot) {
-        self.slots = self.slots.split_off(&floor);
+    /// Forgets the slots in which we will never vote again.
+    pub(crate) fn forget(&mut self, pool: &Pool) {
+        self.slots.retain(|&slot, _| pool.keeps(slot));
     }
 
     /// Records a vote as cast, and says whether it is new.
@@ -224,7 +225,7 @@ impl Rules {
     }
 
     fn may_vote(&self, pool: &Pool, slot: Slot) -> bool {
-        slot > self.tip_slot && slot >= pool.vote_floor() && self.vote_from.is_some_and(|first| slot >= first)
+        slot > self.tip_slot && pool.keeps(slot) && self.vote_from.is_some_and(|first| slot >= first)
     }
 
     fn cast(&mut self, pool: &Pool, vote: Vote) {

@@ -112,7 +112,7 @@ impl SlotVotes {
         committee.reaches(self.claimed(Vote::Skip(slot)) + self.notar_sum - self.notar_max, 40)
     }
 
-    fn claimed(&self, vote: Vote) -> Stake {
+    pub(crate) fn claimed(&self, vote: Vote) -> Stake {
         self.tallies.get(&vote).map_or(0, |tally| tally.claimed)
     }
 

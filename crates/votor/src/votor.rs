@@ -60,12 +60,11 @@ impl Votor {
                 self.store(certificate.clone());
             }
         }
-        let floor = self.pool.vote_floor();
-        let votes = || votes.iter().filter(|signed| signed.vote.slot() >= floor);
-        for signed in votes() {
+        let votes: Vec<_> = votes.iter().filter(|signed| self.pool.keeps(signed.vote.slot())).collect();
+        for signed in &votes {
             self.rules.remember(signed.vote);
         }
-        for &signed in votes() {
+        for &signed in votes {
             self.count(self.me, signed);
         }
         self.apply_rules_everywhere();
@@ -98,6 +97,14 @@ impl Votor {
         if self.pool.is_open(slot) && Window::of(slot) <= self.ready_window() {
             self.rules.on_timeout(slot);
             self.apply_rules(Window::of(slot));
+        }
+    }
+
+    /// Definition 17 also times out the slots that the chain has passed without us. That can matter only for the
+    /// [`Self::obstacle`], whose skip certificate may need our vote. The owner calls this while nothing becomes final.
+    pub fn time_out_obstacle(&mut self) {
+        if let Some(slot) = self.obstacle().filter(|&slot| self.first_vote(slot).is_none()) {
+            self.on_timeout(slot);
         }
     }
 
@@ -193,6 +200,12 @@ impl Votor {
         parents
     }
 
+    /// The slot that the chain must skip if all of [`Self::ready_parents`] are lost. There is none if the earliest is
+    /// notarized, for then enough validators hold it.
+    pub fn obstacle(&self) -> Option<Slot> {
+        self.pool.obstacle()
+    }
+
     /// The blocks after `slot` that the chain may be built on: those with a certificate, and those with enough notar
     /// votes for `SafeToNotar` (Definition 16). One may be named twice.
     pub fn blocks_after(&self, slot: Slot) -> impl Iterator<Item = BlockId> {
@@ -253,6 +266,11 @@ impl Votor {
         voters
     }
 
+    /// The stake that has voted to skip `slot` in the first round.
+    pub fn skip_stake(&self, slot: Slot) -> Stake {
+        self.pool.votes.get(&slot).map_or(0, |votes| votes.claimed(Vote::Skip(slot)))
+    }
+
     /// The stake behind each first-round vote of `slot`, the largest first.
     pub fn first_round(&self, slot: Slot) -> Vec<(Vote, Stake)> {
         let mut tally: Vec<_> =
@@ -269,7 +287,7 @@ impl Votor {
 
     fn count(&mut self, voter: ValidatorId, signed: SignedVote) {
         let slot = signed.vote.slot();
-        if slot >= self.pool.vote_floor()
+        if self.pool.keeps(slot)
             && self.pool.votes.entry(slot).or_default().insert(self.chain.committee(slot), voter, signed)
         {
             self.certify(slot);
@@ -334,7 +352,7 @@ impl Votor {
     fn store(&mut self, certificate: Certificate) {
         let claim = certificate.claim;
         self.pool.insert(certificate);
-        self.rules.forget_below(self.pool.vote_floor());
+        self.rules.forget(&self.pool);
         // The pool wants nothing in a final slot but the one-round certificate, so any finality here is news.
         let finality = self.pool.certificates(claim.slot()).and_then(|held| held.finality());
         self.outputs.extend(finality.map(Output::Finalized));

@@ -89,6 +89,7 @@ impl<R: Rng> Script<'_, R> {
             reorder_percent: pick(self.rng, &[0, 0, 5, 30, 100]),
             longest_delay: pick(self.rng, &[20, 200, 700, 3000]) * MS,
             slow_links_percent: pick(self.rng, &[0, 0, 30, 100]),
+            censored: None,
         };
         self.faults.push((at, Fault::Weather(weather)));
     }

@@ -20,6 +20,8 @@ pub(super) struct Weather {
     /// the votes to a few, say, leads to states that even loss hardly ever does.
     pub(super) spared_kinds: u8,
     pub(super) spared_hosts: u64,
+    /// Datagrams that never reach a host, for a test that aims at one state.
+    pub(super) censored: Option<fn(HostId, &Message) -> bool>,
 }
 
 fn kind(message: &Message) -> u8 {
@@ -65,7 +67,11 @@ impl Network {
 
     /// Whether a datagram arrives with its run, and after what further delay it, or a copy, arrives alone.
     pub(super) fn fate(&self, to: HostId, message: &Message, rng: &mut impl Rng) -> (bool, Option<Micros>) {
-        if self.weather.spared_kinds >> kind(message) & 1 == 1 || self.weather.spared_hosts >> to & 1 == 1 {
+        if self.weather.censored.is_some_and(|is_censored| is_censored(to, message)) {
+            (false, None)
+        } else if self.weather.spared_kinds >> kind(message) & 1 == 1
+            || self.weather.spared_hosts >> to & 1 == 1
+        {
             (true, None)
         } else if happens(self.weather.loss_percent, rng) {
             (false, None)

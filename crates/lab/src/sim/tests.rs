@@ -1,6 +1,9 @@
 use tidewater_chain::{Stake, Vote};
+use tidewater_rotor::BlockReply;
+use tidewater_validator::Message;
 
 use super::faults::Fault;
+use super::network::Weather;
 use super::*;
 use crate::liars::Lie;
 
@@ -100,4 +103,51 @@ fn example_44_stalls_safely_says_why_and_ends_when_stake_returns() {
         assert!(matches!(stall.first_round[..], [(Vote::Notar(_), 31), (Vote::Notar(_), 30)]), "{stall:?}");
     }
     assert_eq!(world.run_until(Micros::MAX), Ok(()));
+}
+
+/// Validator 0 is the only holder of its blocks in slots 9 to 12. They get notar-fallback certificates, and it dies at
+/// the healing. The skip certificates round them need validator 1, which is cut off until then.
+fn with_lost_blocks(seed: u64, heal_at: Micros) -> Plan {
+    let censored = |to, message: &Message| match message {
+        Message::Votes(votes) => to == 0 && votes.iter().any(|signed| (9..=12).contains(&signed.vote.slot())),
+        Message::Block(reply) => !matches!(reply, BlockReply::Header(_)),
+        Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) => true,
+        _ => false,
+    };
+    let faults = vec![
+        (0, Fault::Weather(Weather { censored: Some(censored), ..Weather::default() })),
+        (SECOND, Fault::Partition(vec![0b10, !0, 0b10, 0b10, 0b10])),
+        (heal_at, Fault::Crash { host: 0, after_commands: 0 }),
+    ];
+    Plan {
+        faults,
+        heal_at,
+        doomed: vec![0],
+        transfers_per_s: 20,
+        ..Plan::calm(seed, vec![20, 25, 19, 18, 18])
+    }
+}
+
+fn assert_lost_blocks_are_passed(heal_at: Micros, reached: Range<u64>) {
+    let leads = |plan: &Plan| {
+        [1, 5, 9].map(|slot| Cluster::new(plan).chain.leader(slot) == 0) == [false, false, true]
+    };
+    for plan in (0..).map(|seed| with_lost_blocks(seed, heal_at)).filter(leads).take(4) {
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        assert_eq!(world.run_until(heal_at), Ok(()));
+        let status = world.hosts[2].validator().unwrap().status(world.hosts[2].clock(world.now));
+        assert!(status.finalized_slot == 0 && reached.contains(&status.window.first()), "{status:?}");
+        assert_eq!(world.run_until(Micros::MAX), Ok(()), "seed {}", plan.seed);
+    }
+}
+
+#[test]
+fn the_chain_goes_round_lost_blocks_just_behind_it() {
+    assert_lost_blocks_are_passed(5 * SECOND, 17..64);
+}
+
+#[test]
+fn the_chain_goes_round_lost_blocks_that_it_has_left_far_behind() {
+    assert_lost_blocks_are_passed(60 * SECOND, 128..u64::MAX);
 }

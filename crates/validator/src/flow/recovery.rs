@@ -1,8 +1,9 @@
 //! Recovers lost votes and certificates in about a round trip, where the white paper waits ten seconds (3.3).
 //!
-//! With 39% of the stake silent, every remaining vote is needed. A validator that has waited too long asks the voters
-//! that it has not heard from in that round, and a few others who may have the certificate. If nothing has been
-//! certified for a second, it also sends its own votes to all again.
+//! With 39% of the stake silent, every remaining vote is needed. So on every tick a validator works out what its pool
+//! [lacks](Lack), and when that should have come. For what is overdue it asks the voters that it has not heard from, and
+//! a few others who may have the certificate. If nothing has been certified for a second, it also sends its own votes to
+//! all again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -48,6 +49,16 @@ impl Recovery {
     }
 }
 
+/// A certificate that the pool lacks.
+struct Lack {
+    /// The first slot whose votes or certificates would help.
+    slot: Slot,
+    /// When we should have it.
+    due: Time,
+    /// The vote that we await from others, if we could make the certificate ourselves.
+    awaited: Option<Vote>,
+}
+
 impl Validator {
     pub(crate) fn first_uncertified(&self) -> Slot {
         let from = self.recovery.certified_below.max(self.votor.finalized().slot + 1);
@@ -64,15 +75,8 @@ impl Validator {
         let settled_below = (self.votor.finalized().slot + 1).max(self.votor.ready_window().first() - 1);
         self.recovery.open.retain(|&slot, _| slot >= settled_below && !self.votor.is_skip_certified(slot));
 
-        let overdue =
-            self.recovery.open.iter().find(|&(_, &at)| now >= at + timing.patience).map(|(&slot, _)| slot);
-        let quiet = now >= self.recovery.waiting_since + timing.overdue;
-        let unready = self.unready_parent();
-        if now >= self.recovery.next_ask
-            && (overdue.is_some() || quiet || unready.is_some() || self.is_left_out() || self.is_trailing())
-        {
-            self.recovery.next_ask = now + timing.retry + timing.tick.mul_f32(self.rng.random());
-            self.ask(overdue, unready);
+        if now >= self.recovery.next_ask {
+            self.ask_for_overdue();
         }
         if self.phase != Phase::Voting {
             return;
@@ -105,11 +109,34 @@ impl Validator {
         }
     }
 
+    /// The certificate that our earliest unanswered vote should have led to.
+    fn lack_of_outcome(&self) -> Option<Lack> {
+        let mut open = self.recovery.open.iter().map(|(&slot, &at)| (slot, at + self.timing.patience));
+        let (slot, due) = open.find(|&(_, due)| self.now >= due)?;
+        let ours = self.votor.votes_of(self.me, slot).into_iter().map(|signed| signed.vote).max();
+        Some(Lack { slot, due, awaited: ours.filter(|_| self.gets_all_votes(slot)) })
+    }
+
+    /// The chain's next certificate. It is due at once if others seem to have it.
+    fn lack_of_progress(&self) -> Lack {
+        let is_overtaken = self.is_left_out() || self.is_trailing();
+        let due = if is_overtaken { self.now } else { self.recovery.waiting_since + self.timing.overdue };
+        Lack { slot: self.recovery.certified_below, due, awaited: None }
+    }
+
+    /// The skip certificate that leads round a block which may be lost, once a whole window has failed to build on it.
+    fn lack_of_way_round(&self) -> Option<Lack> {
+        let obstacle = self.votor.obstacle()?;
+        let window = Window::of(obstacle);
+        let lack = Lack { slot: window.first(), due: self.stalled_at(), awaited: Some(Vote::Skip(obstacle)) };
+        (window.plus(1) < self.votor.ready_window()).then_some(lack)
+    }
+
     /// Whether the others are skipping our window without us, and a certificate may have passed us by. We have no vote
     /// there to grow overdue, and if we lead next they are already waiting.
     fn is_left_out(&self) -> bool {
-        let (slot, committee) = (self.recovery.certified_below, self.committee());
-        let is_skipping = || committee.reaches(committee.stake_of(&self.votor.voters(&Vote::Skip(slot))), 40);
+        let slot = self.recovery.certified_below;
+        let is_skipping = || self.committee().reaches(self.votor.skip_stake(slot), 40);
         let has_skipped = |other| other != slot && self.votor.is_skip_certified(other);
         self.votor.first_vote(slot).is_none() && (Window::of(slot).slots().any(has_skipped) || is_skipping())
     }
@@ -119,9 +146,9 @@ impl Validator {
         self.votor.highest_certified() >= self.recovery.certified_below + 2 * ASK_SLOTS
     }
 
-    /// The current leader, who may be us, has built on a parent that is not ready here. This is the first slot that we
-    /// lack a certificate for, between that parent and the window.
-    fn unready_parent(&self) -> Option<Slot> {
+    /// The current leader, who may be us, has built on a parent that is not ready here. This is the first certificate
+    /// that we lack between that parent and the window.
+    fn lack_of_parent(&self) -> Option<Lack> {
         let window = self.votor.ready_window();
         let held = self.blocks.in_slot(window.first()).next().map(|block| block.header().parent);
         let arriving = || self.incoming.get(&window.first())?.parent();
@@ -136,28 +163,47 @@ impl Validator {
             parent == self.votor.finalized() || !self.votor.wants(&Claim::NotarFallback(parent));
         let unskipped =
             (parent.slot..window.first()).skip(1).find(|&slot| !self.votor.is_skip_certified(slot));
-        if is_certified { unskipped } else { Some(parent.slot) }
+        let slot = if is_certified { unskipped? } else { parent.slot };
+        Some(Lack { slot, due: self.now, awaited: None })
     }
 
-    fn ask(&mut self, overdue: Option<Slot>, unready_parent: Option<Slot>) {
-        let (finalized, uncertified) = (self.votor.finalized().slot, self.recovery.certified_below);
-        let from =
-            (Window::of(uncertified).first() - 1).min(unready_parent.unwrap_or(Slot::MAX)).max(finalized + 1);
-        let overdue = overdue.filter(|&slot| self.gets_all_votes(slot));
-        let missing = overdue.map_or_else(Vec::new, |slot| self.missing_voters(slot));
-        let mut asked: Signers =
-            missing.choose_multiple(&mut self.rng, MISSING_VOTERS_ASKED).copied().collect();
-        asked.extend(self.peers.choose_multiple(&mut self.rng, OTHERS_ASKED).copied());
-        self.effects.count(Counter::Asks, 1);
-        self.effects.send_all(Recipients::Many(asked.iter().collect()), vec![self.ask_from(from)]);
-
+    fn ask_for_overdue(&mut self) {
+        let lacks = [
+            self.lack_of_outcome(),
+            Some(self.lack_of_progress()),
+            self.lack_of_parent(),
+            self.lack_of_way_round(),
+        ];
+        // Most lacks are covered by one question about the window in play and the slot before it.
+        let in_play = Window::of(self.recovery.certified_below).first() - 1;
+        let unfinal = self.votor.finalized().slot + 1;
+        let mut asks = BTreeMap::<Slot, Signers>::new();
+        for Lack { slot, awaited, .. } in lacks.into_iter().flatten().filter(|lack| self.now >= lack.due) {
+            let missing = awaited.map_or_else(Vec::new, |vote| self.missing_voters(vote));
+            let some = missing.choose_multiple(&mut self.rng, MISSING_VOTERS_ASKED).copied();
+            asks.entry(slot.min(in_play).max(unfinal)).or_default().extend(some);
+        }
+        if asks.is_empty() {
+            return;
+        }
+        self.recovery.next_ask = self.now + self.timing.retry + self.timing.tick.mul_f32(self.rng.random());
+        for (from, mut asked) in asks {
+            asked.extend(self.peers.choose_multiple(&mut self.rng, OTHERS_ASKED).copied());
+            self.effects.count(Counter::Asks, 1);
+            self.effects.send_all(Recipients::Many(asked.iter().collect()), vec![self.ask_from(from)]);
+        }
         if self.is_trailing() {
-            let further = (from..=self.votor.highest_certified()).step_by(ASK_SLOTS as usize).skip(1);
-            let heard = self.heard_peers();
-            for from in further.take(FURTHER_ASKS) {
-                let Some(&peer) = heard.choose(&mut self.rng) else { return };
-                self.effects.send(peer, self.ask_from(from));
-            }
+            self.ask_beyond(in_play.max(unfinal));
+        }
+    }
+
+    /// Asks one peer each for the stretches after the one that begins at `from`.
+    fn ask_beyond(&mut self, from: Slot) {
+        let further = (from..=self.votor.highest_certified()).step_by(ASK_SLOTS as usize).skip(1);
+        let heard = self.heard_peers();
+        for from in further.take(FURTHER_ASKS) {
+            let Some(&peer) = heard.choose(&mut self.rng) else { return };
+            self.effects.send(peer, self.ask_from(from));
         }
     }
 
@@ -167,13 +213,12 @@ impl Validator {
         Message::Ask(Ask { finalized: self.votor.finalized().slot, from, held })
     }
 
-    /// The peers that are voting, and have not cast the like of our last vote in `slot`.
-    fn missing_voters(&self, slot: Slot) -> Vec<ValidatorId> {
-        let ours = self.votor.votes_of(self.me, slot).into_iter().map(|signed| signed.vote).max();
-        let alike = match ours {
-            Some(Vote::NotarFallback(block)) => vec![Vote::Notar(block), Vote::NotarFallback(block)],
-            Some(Vote::Skip(_) | Vote::SkipFallback(_)) => vec![Vote::Skip(slot), Vote::SkipFallback(slot)],
-            vote => vote.into_iter().collect(),
+    /// The peers that are voting, and have not cast the like of `vote`.
+    fn missing_voters(&self, vote: Vote) -> Vec<ValidatorId> {
+        let alike = match vote {
+            Vote::NotarFallback(block) => vec![Vote::Notar(block), vote],
+            Vote::Skip(slot) | Vote::SkipFallback(slot) => vec![Vote::Skip(slot), Vote::SkipFallback(slot)],
+            Vote::Notar(_) | Vote::Final(_) => vec![vote],
         };
         let voters: Vec<_> = alike.iter().map(|vote| self.votor.voters(vote)).collect();
         let mut missing = self.heard_peers();

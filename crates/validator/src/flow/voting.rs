@@ -1,21 +1,16 @@
 //! Feeds Votor, makes its votes durable before they leave, and decides when to give up on a leader.
 
-use std::ops::Range;
-
 use rand::seq::IndexedRandom;
-use tidewater_chain::{Certificate, Claim, Evidence, Record, SignedVote, Slot, ValidatorId, Vote, Window};
+use tidewater_chain::{Certificate, Evidence, Record, SignedVote, Slot, ValidatorId, Vote, Window};
 use tidewater_votor::{Output, SKIP_AHEAD_WINDOWS};
 
 use crate::message::VOTES_PER_MESSAGE;
 use crate::parts::incoming::Incoming;
-use crate::{Counter, Job, Message, Note, Phase, Recipients, Validator};
+use crate::{Counter, Job, Message, Note, Phase, Recipients, Time, Validator};
 
 /// Definition 13 sends each new certificate to all, but nearly all have made their own or had a collector's. We pass
 /// it to a few, who do the same if it is news to them, and whoever is still without it asks.
 const GOSSIP_PEERS: usize = 3;
-
-/// How far back the pool takes votes while nothing is final.
-const PASSED_SLOTS: usize = 64;
 
 impl Validator {
     pub(crate) fn on_votes(&mut self, from: ValidatorId, votes: Vec<SignedVote>) {
@@ -107,7 +102,9 @@ impl Validator {
                 self.votor.on_timeout(slot);
             }
         }
-        self.time_out_passed_slots(open_from..window.first());
+        if self.now >= self.stalled_at() {
+            self.votor.time_out_obstacle();
+        }
         // Only as far as the next leader that is present: those after it have time to come back.
         for ahead in (1..=SKIP_AHEAD_WINDOWS).map(|count| window.plus(count)) {
             if self.is_given_up(ahead) {
@@ -120,19 +117,9 @@ impl Validator {
         }
     }
 
-    /// Definition 17 also times out the slots that the chain has passed without us. We do so only in a stall, where it
-    /// can matter: if all who hold a block with a notar-fallback certificate have died, no leader can build on it, and
-    /// the way round is a skip certificate that may need our vote.
-    fn time_out_passed_slots(&mut self, passed: Range<Slot>) {
-        if self.now < self.pacemaker.finalized_at() + self.timing.standstill {
-            return;
-        }
-        for slot in passed.rev().take(PASSED_SLOTS) {
-            let is_fallback = |held: &Certificate| matches!(held.claim, Claim::NotarFallback(_));
-            if self.votor.first_vote(slot).is_none() && self.votor.certificates(slot).all(is_fallback) {
-                self.votor.on_timeout(slot);
-            }
-        }
+    /// When the chain counts as stalled, unless a block becomes final first.
+    pub(crate) fn stalled_at(&self) -> Time {
+        self.pacemaker.finalized_at() + self.timing.standstill
     }
 
     /// Whether to follow those who have given up on `slot`. While a fifth is down, its skip certificate needs us too.
@@ -140,12 +127,10 @@ impl Validator {
     /// Over 40% leave too few to notarize a block. Over 20% include an honest validator, and that is enough if we have
     /// seen for ourselves that the leader left a slice out.
     fn is_abandoned(&self, slot: Slot) -> bool {
-        let skips = self.votor.first_round(slot).into_iter().find(|&(vote, _)| vote == Vote::Skip(slot));
-        skips.is_some_and(|(_, stake)| {
-            // Slices take different ways, so a gap that has only just opened proves nothing.
-            let has_gap = self.assembler.has_gap(slot, self.now.saturating_sub(self.timing.retry));
-            self.committee().exceeds(stake, if has_gap { 20 } else { 40 })
-        })
+        // Slices take different ways, so a gap that has only just opened proves nothing.
+        let has_gap = || self.assembler.has_gap(slot, self.now.saturating_sub(self.timing.retry));
+        let exceeds = |percent| self.committee().exceeds(self.votor.skip_stake(slot), percent);
+        exceeds(40) || (exceeds(20) && has_gap())
     }
 
     fn is_led_by_absentee(&self, window: Window) -> bool {
