@@ -22,7 +22,8 @@ Examples:
   tidewater-lab check out/disks
   tidewater-lab sim --seeds 0..1000
 
-Exit status: 0 all held; 1 a promise or an expectation was broken; 2 the run could not be made.";
+Exit status: 0 all held; 1 a promise or an expectation was broken, or a host left no record;\n\
+2 the run could not be made.";
 
 /// Measures Tidewater and tries to break it.
 #[derive(Parser)]

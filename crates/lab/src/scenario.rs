@@ -156,6 +156,11 @@ impl Scenario {
         self.steps().iter().map(|step| step.rate).fold(0.0, f64::max)
     }
 
+    /// How many transfers the load offers, on average.
+    pub fn transfers(&self) -> f64 {
+        self.steps().iter().map(|step| step.rate * step.seconds).sum()
+    }
+
     /// How long the load lasts.
     pub fn load_seconds(&self) -> f64 {
         self.steps().iter().map(|step| step.seconds).sum()

@@ -7,9 +7,10 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidewater_lab::clock::{SECOND, now_us};
 use tidewater_lab::plan::FreePorts;
+use tidewater_lab::record::client_path;
 
 /// Two regions, 200 ms apart. A sixth of the stake is killed.
 const SCENARIO: &str = "
@@ -131,4 +132,18 @@ fn two_hosts_plan_alike_and_their_records_merge() {
     lab("report --plan plan2 --out merged out2 out3 marks".to_owned()).status();
     let report = sound_report(&dir.path().join("merged"));
     assert!(["east", "west"].iter().all(|region| report["by_region"][region]["offered"].as_u64() > Some(40)));
+    assert_eq!(report["absent"], json!([]));
+
+    let absent = |out: &str, parts: &str| {
+        assert_eq!(lab(format!("report --plan plan2 --out {out} {parts}")).status(), Some(1));
+        let report = fs::read(dir.path().join(out).join("report.json")).unwrap();
+        serde_json::from_slice::<Value>(&report).unwrap()["absent"].to_string()
+    };
+    let without_west = absent("without-west", "out2");
+    for command in ["host", "load"] {
+        assert!(without_west.contains(&format!("127.0.0.3 left no record of `tidewater-lab {command}`")));
+    }
+    assert!(!without_west.contains("127.0.0.2"), "{without_west}");
+    (0..6).for_each(|number| _ = fs::remove_file(client_path(&dir.path().join("out3"), number)));
+    assert!(absent("idle-west", "out2 out3").contains("127.0.0.3 offered no load"));
 }

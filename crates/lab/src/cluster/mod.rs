@@ -23,7 +23,7 @@ pub use self::child::run_validator;
 use self::usage::Sampler;
 use crate::fault::{Disk, Fault};
 use crate::plan::Plan;
-use crate::record::{Happening, INSIDE_DIR, Log};
+use crate::record::{Happening, INSIDE_DIR, Log, host_log};
 use crate::{files, seed};
 
 /// Dropping it kills the processes. They also die with the thread that started them.
@@ -56,7 +56,7 @@ impl Cluster {
             members: plan.validators_on(host).into_iter().map(member).collect::<Result<_>>()?,
             link_faults: Vec::new(),
             sampler: Sampler::start(plan.clone(), &inside, address)?,
-            log: Log::open(out, &format!("{address}-host"))?,
+            log: Log::open(out, &host_log(address))?,
             inside,
             plan,
         })

@@ -31,7 +31,7 @@ use crate::clock::{MS, Micros, SECOND, from_seconds, now_us, until};
 use crate::fault::Fault;
 use crate::http::Api;
 use crate::plan::Plan;
-use crate::record::{EntryFile, Happening, Log, TRANSFERS_SUFFIX};
+use crate::record::{EntryFile, Happening, Log, client_path, load_log};
 
 /// How long before the load its streams are opened.
 pub const WARM_UP_US: Micros = 2 * SECOND;
@@ -66,8 +66,8 @@ impl Load {
         let merchants: Vec<_> =
             (0..plan.merchants.len()).filter(|n| plan.merchants[*n].host == host).collect();
         let share: f64 = merchants.iter().map(|number| plan.merchants[*number].share).sum();
-        let total: f64 = plan.scenario.steps().iter().map(|step| step.rate * step.seconds).sum();
-        let population = Population::new(&plan, plan.chain()?.id(), (share * total) as u64)?;
+        let population =
+            Population::new(&plan, plan.chain()?.id(), (share * plan.scenario.transfers()) as u64)?;
         Ok(Self { plan, host, out: out.to_owned(), merchants, population })
     }
 
@@ -79,7 +79,7 @@ impl Load {
         let context = Arc::new(Context {
             chain: plan.chain()?,
             api: Api::new(plan.clone())?,
-            log: Log::open(&out, &format!("{}-load", plan.hosts[host].address))?,
+            log: Log::open(&out, &load_log(&plan.hosts[host].address))?,
             end_us: start_us + from_seconds(plan.scenario.load_seconds()),
             restarted: Mutex::new(restarts.flat_map(|timed| timed.fault.victims()).copied().collect()),
             height: 0.into(),
@@ -149,7 +149,7 @@ fn trade(context: &Arc<Context>, numbers: &[usize], runtimes: &Runtimes, out: &P
     let shops: Vec<_> = numbers.iter().map(|number| Shop::new(context, *number)).collect();
     let merchants: Vec<_> =
         numbers.iter().copied().zip(shops.iter().map(|shop| shop.merchant.clone())).collect();
-    let file = |number| EntryFile::create(&out.join(format!("client-{number}{TRANSFERS_SUFFIX}")));
+    let file = |number: &usize| EntryFile::create(&client_path(out, *number));
     let files = numbers.iter().map(file).collect::<Result<Vec<_>>>()?;
     let share: f64 = numbers.iter().map(|number| plan.merchants[*number].share).sum();
     let threads = |each: f64| ((share * plan.scenario.peak_rate() / each) as usize + 1).min(merchants.len());

@@ -4,7 +4,7 @@ mod entry;
 mod log;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -19,6 +19,21 @@ pub const RUN_FILE: &str = "run.json";
 
 /// The folder, beside the record, for what validators and their hosts say of themselves.
 pub const INSIDE_DIR: &str = "inside";
+
+/// The name of the log that a host keeps about its validators.
+pub fn host_log(address: &str) -> String {
+    format!("{address}-host")
+}
+
+/// The name of the log that a host keeps while it offers load.
+pub fn load_log(address: &str) -> String {
+    format!("{address}-load")
+}
+
+/// The file of all that a client sent and got back.
+pub fn client_path(dir: &Path, number: usize) -> PathBuf {
+    dir.join(format!("client-{number}{TRANSFERS_SUFFIX}"))
+}
 
 /// Writes the part of the record that the plan gives.
 pub fn describe(plan: &Plan, dir: &Path) -> Result<()> {

@@ -1,5 +1,6 @@
 //! From a record to `report.json`, `report.html` and a verdict.
 
+mod absent;
 mod blocks;
 mod chart;
 mod cost;
@@ -45,6 +46,7 @@ pub struct Report {
     final_per_s: Option<f64>,
     send_lag_p99_ms: Option<f64>,
     void: bool,
+    absent: Vec<String>,
     violations: Vec<String>,
     unmet: Vec<String>,
     promises: Vec<tidewater_checker::Promise>,
@@ -108,6 +110,7 @@ impl Report {
             final_per_s: final_per_s(&traffic, load.start, load.end),
             send_lag_p99_ms,
             void: send_lag_p99_ms.is_some_and(|lag_ms| lag_ms > MAX_SEND_LAG_MS),
+            absent: absent::find(plan, dir)?,
             violations: checked.violations,
             promises: checked.promises,
             backlog: traffic.backlog(load.start, &seconds),
@@ -133,7 +136,7 @@ impl Report {
         Ok(report)
     }
 
-    /// Whether nothing was violated and the scenario's expectations were met.
+    /// Whether every host did its part, nothing was violated, and the scenario's expectations were met.
     pub fn passed(&self) -> bool {
         self.failures().next().is_none()
     }

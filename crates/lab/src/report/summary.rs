@@ -82,8 +82,9 @@ impl Report {
 
     /// All that makes the run a failure.
     pub(super) fn failures(&self) -> impl Iterator<Item = String> {
+        let absent = self.absent.iter().map(|text| format!("absent: {text}"));
         let violations = self.violations.iter().map(|text| format!("violation: {text}"));
-        violations.chain(self.unmet.iter().map(|text| format!("unmet: {text}")))
+        absent.chain(violations).chain(self.unmet.iter().map(|text| format!("unmet: {text}")))
     }
 
     pub(super) fn verdict(&self) -> String {
