@@ -18,7 +18,11 @@ impl Limit {
         Self { taken: Arc::default(), seats }
     }
 
+    pub(crate) fn taken(&self) -> usize {
+        Arc::strong_count(&self.taken) - 1
+    }
+
     pub(crate) fn take(&self) -> Option<Seat> {
-        (Arc::strong_count(&self.taken) <= self.seats).then(|| Seat { _taken: self.taken.clone() })
+        (self.taken() < self.seats).then(|| Seat { _taken: self.taken.clone() })
     }
 }

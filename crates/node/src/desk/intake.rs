@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use tidewater_api::Code;
 use tidewater_chain::{Batch, Verifier};
-use tokio::sync::mpsc;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
-use super::{BusyAt, Outcome, Tickets, Waiter};
+use super::{BusyAt, Outcome, Tickets, Turns, Waiter};
 use crate::runtime::Handle;
 
 /// About a millisecond of checking, which is how long a receipt may wait for this thread.
@@ -23,23 +22,14 @@ const MIN_GAP: Duration = Duration::from_millis(2);
 const BUSY_GAP: Duration = Duration::from_millis(10);
 const BUSY_FOR: Duration = Duration::from_millis(500);
 
-pub(super) async fn serve(
-    node: Arc<Handle>,
-    mut arrivals: mpsc::Receiver<Vec<Waiter>>,
-    tickets: Tickets,
-    busy_at: BusyAt,
-) {
+pub(super) async fn serve(node: Arc<Handle>, turns: Arc<Turns>, tickets: Tickets, busy_at: BusyAt) {
     let mut next_batch = Instant::now();
     for ticket in 0.. {
-        let Some(mut waiters) = arrivals.recv().await else { return };
+        turns.wanted().await;
         if Instant::now() < next_batch {
             sleep_until(next_batch).await;
         }
-        while waiters.len() < MAX_BATCH
-            && let Ok(more) = arrivals.try_recv()
-        {
-            waiters.extend(more);
-        }
+        let waiters = turns.next_batch();
         if waiters.len() < MAX_BATCH {
             let is_busy = busy_at.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
             next_batch = Instant::now() + if is_busy { BUSY_GAP } else { MIN_GAP };

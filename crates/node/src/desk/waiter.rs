@@ -7,7 +7,7 @@ use tidewater_api::Code;
 use tidewater_chain::{Block, FinalityProof, Hash, Receipt, Signature, Transfer, TransferId};
 use tokio::sync::mpsc;
 
-use crate::limit::Seat;
+use super::Seat;
 
 pub(crate) struct Waiter {
     pub(crate) id: TransferId,
@@ -38,6 +38,14 @@ pub(crate) enum Outcome {
 impl Outcome {
     pub(crate) fn rejected(code: Code) -> Self {
         Self::Rejected { code, retry_after: code.is_transient().then_some(crate::runtime::RETRY_AFTER) }
+    }
+
+    fn is_clients_fault(&self) -> bool {
+        match self {
+            Self::Pending | Self::Final(_) => false,
+            Self::Expired => true,
+            Self::Rejected { code, .. } => !matches!(code, Code::Busy | Code::CatchingUp | Code::Unavailable),
+        }
     }
 
     /// Its label in the metrics.
@@ -79,11 +87,16 @@ impl Placed {
 impl Waiter {
     /// Gives the last answer. The client may have left.
     pub(super) fn answer(self, outcome: Outcome) {
+        if outcome.is_clients_fault() {
+            self.seat.standing.lower();
+        }
         let _ =
             self.client.send(Answer { id: Some(self.id), line: self.line, outcome, seat: Some(self.seat) });
     }
 
-    pub(super) fn tell_pending(&self) {
+    /// The machine has taken the transfer.
+    pub(super) fn admit(&self) {
+        self.seat.standing.raise();
         if self.line.is_none() {
             let _ = self.client.send(Answer {
                 id: Some(self.id),

@@ -64,7 +64,7 @@ impl Waiting {
         for (waiter, verdict) in waiters.into_iter().zip(verdicts) {
             match verdict {
                 Admission::Pending => {
-                    waiter.tell_pending();
+                    waiter.admit();
                     self.pending.entry(waiter.id).or_insert_with(|| Vec::with_capacity(1)).push(waiter);
                 }
                 Admission::Settled { height } => settled.entry(height).or_default().push(waiter),

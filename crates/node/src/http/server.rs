@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::Router;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -17,7 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio_io_timeout::TimeoutStream;
 
-use crate::desk::Desk;
+use crate::desk::{Caller, Desk};
 use crate::halt::Halt;
 use crate::limit::Limit;
 use crate::runtime::{Handle, Notice, RETRY_AFTER};
@@ -130,11 +131,16 @@ async fn converse(socket: TcpStream, router: Router) {
     let _ = socket.set_nodelay(true);
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
+    let (router, caller) = (TowerToHyperService::new(router), Arc::<Caller>::default());
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(caller.clone());
+        router.call(request)
+    });
     let _ = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(Box::pin(socket)), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(Box::pin(socket)), service)
         .await;
 }
 

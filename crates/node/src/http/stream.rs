@@ -4,6 +4,7 @@ use std::iter;
 use std::sync::Arc;
 use std::time::Instant;
 
+use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::response::Response;
@@ -18,7 +19,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 use super::failure::Reply;
 use super::lines::{Line, Lines};
 use super::{Api, Shared, streaming};
-use crate::desk::{Answer, MAX_BATCH, Outcome, Placed, Waiter};
+use crate::desk::{Answer, Caller, MAX_BATCH, Outcome, Placed, Waiter};
 
 /// With this many transfers unanswered, or their answers unread, a stream's input waits.
 const CREDIT: usize = 65_536;
@@ -34,10 +35,14 @@ const CHUNK_BYTES: usize = 48 << 10;
 #[utoipa::path(post, path = "/v1/transfers/stream", tag = "transfers",
     request_body(content = Transfer, content_type = NDJSON),
     responses((status = 200, description = "One event a line", body = StreamEvent, content_type = NDJSON)))]
-pub(super) async fn submit_many(State(api): Shared, body: Body) -> Reply<Response> {
+pub(super) async fn submit_many(
+    State(api): Shared,
+    Extension(caller): Extension<Arc<Caller>>,
+    body: Body,
+) -> Reply<Response> {
     let seat = api.stream_seat()?;
     let (credit, (client, answers)) = (Arc::new(Semaphore::new(CREDIT)), mpsc::unbounded_channel());
-    let input = Input { api: api.clone(), credit: credit.clone(), client };
+    let input = Input { api: api.clone(), caller, credit: credit.clone(), client };
     // A task of its own keeps reading while a client that is still sending reads nothing.
     tokio::spawn(async move {
         tokio::select! {
@@ -56,6 +61,7 @@ pub(super) async fn submit_many(State(api): Shared, body: Body) -> Reply<Respons
 
 struct Input {
     api: Arc<Api>,
+    caller: Arc<Caller>,
     credit: Arc<Semaphore>,
     client: mpsc::UnboundedSender<Answer>,
 }
@@ -78,7 +84,7 @@ impl Input {
         for (line, parsed) in lines {
             let id = parsed.ok().map(|transfer| transfer.id(&self.api.node.chain.id()));
             let (line, client) = (Some(line), self.client.clone());
-            match (id.zip(parsed.ok()), self.api.desk.seat()) {
+            match (id.zip(parsed.ok()), self.api.desk.seat(&self.caller)) {
                 (Some((id, transfer)), Some(seat)) => {
                     waiters.push(Waiter { id, transfer, line, arrived, client, seat })
                 }
@@ -93,7 +99,7 @@ impl Input {
             credit.forget();
         }
         if !waiters.is_empty() {
-            self.api.desk.submit(waiters).await;
+            self.api.desk.submit(&self.caller, waiters).await;
         }
     }
 }

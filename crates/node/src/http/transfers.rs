@@ -1,12 +1,13 @@
 //! Submitting one transfer, and asking after one.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use tidewater_api::{Code, Problem, SubmitQuery, TransferStatus};
 use tidewater_chain::{Hash, Transfer};
 use tokio::sync::mpsc;
@@ -14,7 +15,7 @@ use tokio::time::{timeout, timeout_at};
 
 use super::failure::{Reply, explain};
 use super::{Api, Shared};
-use crate::desk::{self, Outcome, Waiter};
+use crate::desk::{self, Caller, Outcome, Waiter};
 
 /// How long the client may take over its body, and the validator over its first answer.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -28,6 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
         (status = 202, description = "Still pending when the wait ended", body = TransferStatus)))]
 pub(super) async fn submit(
     State(api): Shared,
+    Extension(caller): Extension<Arc<Caller>>,
     Query(query): Query<SubmitQuery>,
     request: Request,
 ) -> Reply<Response> {
@@ -39,7 +41,8 @@ pub(super) async fn submit(
     let transfer: Transfer =
         serde_json::from_slice(&body).map_err(|error| explain(Code::Malformed, error))?;
     let id = transfer.id(&api.node.chain.id());
-    let outcome = wait(&api, id, transfer, query.wait()).await.unwrap_or(Outcome::rejected(Code::Busy));
+    let outcome =
+        wait(&api, &caller, id, transfer, query.wait()).await.unwrap_or(Outcome::rejected(Code::Busy));
     api.node.metrics.count_answers(outcome.name(), 1);
     match outcome {
         Outcome::Pending => Ok((StatusCode::ACCEPTED, Json(TransferStatus::Pending { id })).into_response()),
@@ -59,11 +62,17 @@ pub(super) async fn submit(
 }
 
 /// The last thing heard of `transfer` within `patience`, or `None` if the validator is too busy to say anything.
-async fn wait(api: &Api, id: Hash, transfer: Transfer, patience: Duration) -> Option<Outcome> {
+async fn wait(
+    api: &Api,
+    caller: &Arc<Caller>,
+    id: Hash,
+    transfer: Transfer,
+    patience: Duration,
+) -> Option<Outcome> {
     let (arrived, (client, mut answers)) = (Instant::now(), mpsc::unbounded_channel());
-    let waiter = Waiter { id, transfer, line: None, arrived, client, seat: api.desk.seat()? };
+    let waiter = Waiter { id, transfer, line: None, arrived, client, seat: api.desk.seat(caller)? };
     let verdict = timeout(PATIENCE, async {
-        api.desk.submit(vec![waiter]).await;
+        api.desk.submit(caller, vec![waiter]).await;
         answers.recv().await
     });
     match verdict.await.ok()??.outcome {

@@ -1,0 +1,179 @@
+//! Whose transfer is checked next. One thread checks them all, and one client can send more than it can check.
+//!
+//! This is stride scheduling. Connections take turns, one transfer a turn, and the better a connection's
+//! [`Standing`], the sooner its next turn comes. Nobody waits while the thread has nothing else to check.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+
+use super::standing::Standing;
+use super::{MAX_BATCH, Waiter};
+
+/// With this many transfers unchecked, a connection's input waits.
+const MAX_UNCHECKED: usize = 4 * MAX_BATCH;
+
+/// One connection, as the desk knows it.
+pub(crate) struct Caller {
+    pub(super) standing: Arc<Standing>,
+    unchecked: Mutex<VecDeque<Waiter>>,
+    room: Semaphore,
+}
+
+impl Default for Caller {
+    fn default() -> Self {
+        Self { standing: Arc::default(), unchecked: Mutex::default(), room: Semaphore::new(MAX_UNCHECKED) }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Turns {
+    order: Mutex<Order>,
+    joined: Notify,
+}
+
+/// Exactly the callers that have transfers unchecked.
+#[derive(Default)]
+struct Order {
+    /// By when their turn is due, and then by who asked first.
+    callers: BTreeMap<(u64, u64), Arc<Caller>>,
+    /// When the last turn was due.
+    now: u64,
+    asked: u64,
+}
+
+impl Order {
+    fn enter(&mut self, caller: Arc<Caller>) {
+        self.asked += 1;
+        self.callers.insert((self.now + u64::from(caller.standing.stride()), self.asked), caller);
+    }
+}
+
+impl Turns {
+    /// Queues up to [`MAX_BATCH`] transfers behind `caller`'s others, once it has room for them.
+    pub(super) async fn join(&self, caller: &Arc<Caller>, waiters: Vec<Waiter>) {
+        let Ok(room) = caller.room.acquire_many(waiters.len() as u32).await else { return };
+        room.forget();
+        let (mut order, mut unchecked) = (self.order.lock(), caller.unchecked.lock());
+        if unchecked.is_empty() && !waiters.is_empty() {
+            order.enter(caller.clone());
+        }
+        unchecked.extend(waiters);
+        self.joined.notify_one();
+    }
+
+    /// Waits until somebody wants a turn.
+    pub(super) async fn wanted(&self) {
+        while self.order.lock().callers.is_empty() {
+            self.joined.notified().await;
+        }
+    }
+
+    /// The transfers of the next turns, up to [`MAX_BATCH`].
+    pub(super) fn next_batch(&self) -> Vec<Waiter> {
+        let (mut order, mut batch) = (self.order.lock(), Vec::new());
+        while batch.len() < MAX_BATCH
+            && let Some(((due, _), caller)) = order.callers.pop_first()
+        {
+            order.now = due;
+            let mut unchecked = caller.unchecked.lock();
+            let before = unchecked.len();
+            // Those of a client that has left are dropped, or it could fill the desk by coming and going.
+            batch.extend(std::iter::from_fn(|| unchecked.pop_front()).find(|next| !next.client.is_closed()));
+            caller.room.add_permits(before - unchecked.len());
+            if unchecked.is_empty() {
+                // An idle connection holds no memory.
+                unchecked.shrink_to_fit();
+            } else {
+                order.enter(caller.clone());
+            }
+        }
+        batch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use futures_util::FutureExt;
+    use tidewater_api::Code;
+    use tidewater_chain::testing::TestChain;
+    use tidewater_chain::{Hash, Transfer};
+    use tokio::sync::mpsc;
+
+    use super::*;
+    use crate::desk::standing::{LONGEST_STRIDE, Seats};
+    use crate::desk::{Answer, Outcome};
+
+    struct Client {
+        caller: Arc<Caller>,
+        transfer: Transfer,
+        answers: (mpsc::UnboundedSender<Answer>, mpsc::UnboundedReceiver<Answer>),
+    }
+
+    impl Client {
+        fn several(count: usize) -> Vec<Self> {
+            let transfer = TestChain::new(&[1]).transfer(0, 1, 5, 0, 9);
+            let client = |_| Self { caller: Arc::default(), transfer, answers: mpsc::unbounded_channel() };
+            (0..count).map(client).collect()
+        }
+
+        /// Says whether there was room.
+        fn send(&self, turns: &Turns, count: usize) -> bool {
+            let waiter = |line| Waiter {
+                id: Hash::ZERO,
+                transfer: self.transfer,
+                line: Some(line),
+                arrived: Instant::now(),
+                client: self.answers.0.clone(),
+                seat: Seats::new().take(&self.caller.standing).unwrap(),
+            };
+            turns.join(&self.caller, (0..count as u64).map(waiter).collect()).now_or_never().is_some()
+        }
+
+        fn sent(&self, waiter: &Waiter) -> bool {
+            waiter.client.same_channel(&self.answers.0)
+        }
+    }
+
+    #[test]
+    fn a_newcomer_waits_one_round_and_a_merchant_not_even_that() {
+        let (turns, clients) = (Turns::default(), Client::several(2 * MAX_BATCH));
+        let (merchant, flooders) = clients.split_first().unwrap();
+        assert!(flooders.iter().all(|flooder| flooder.send(&turns, MAX_BATCH)));
+        // Judges a batch, and counts the merchant's part of it.
+        let serve = || {
+            let (good, bad): (Vec<_>, _) = turns.next_batch().into_iter().partition(|w| merchant.sent(w));
+            good.iter().for_each(Waiter::admit);
+            bad.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::InsufficientFunds)));
+            good.len()
+        };
+        merchant.send(&turns, 1);
+        assert_eq!([serve(), serve()], [0, 1]);
+        merchant.send(&turns, MAX_BATCH);
+        assert_eq!((0..12).map(|_| serve()).sum::<usize>(), MAX_BATCH);
+        assert!(flooders.iter().all(|flooder| flooder.caller.standing.stride() == LONGEST_STRIDE));
+    }
+
+    #[test]
+    fn one_in_the_worst_standing_is_served_in_full_when_alone() {
+        let (turns, client) = (Turns::default(), Client::several(1).remove(0));
+        while client.send(&turns, MAX_BATCH) {}
+        for _ in 0..MAX_UNCHECKED / MAX_BATCH {
+            assert!(turns.next_batch().iter().map(|waiter| waiter.line.unwrap()).eq(0..MAX_BATCH as u64));
+        }
+        assert!(turns.wanted().now_or_never().is_none() && client.send(&turns, MAX_BATCH));
+    }
+
+    #[test]
+    fn nothing_is_checked_for_a_client_that_has_left() {
+        let (turns, mut client) = (Turns::default(), Client::several(1).remove(0));
+        while client.send(&turns, MAX_BATCH) {}
+        client.answers.1.close();
+        assert!(turns.next_batch().is_empty());
+        assert_eq!(client.caller.room.available_permits(), MAX_UNCHECKED);
+    }
+}
