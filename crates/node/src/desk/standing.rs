@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use crate::limit::{self, Limit};
 
 /// While checks are scarce, a connection in good standing gets this many for each that one in the worst gets.
-pub(super) const LONGEST_STRIDE: u32 = 256;
+const LONGEST_STRIDE: u32 = 256;
 
 /// Transfers that have no answer yet, or whose answer the client has not read: about 200 MB at worst.
 const MAX_SEATS: usize = 262_144;
@@ -28,6 +28,11 @@ impl Standing {
     /// How far apart its turns are.
     pub(super) fn stride(&self) -> u32 {
         self.stride.load(Relaxed)
+    }
+
+    /// Whether nothing speaks for it: it is new, or its last transfers were checked in vain.
+    pub(super) fn is_worst(&self) -> bool {
+        self.stride() == LONGEST_STRIDE
     }
 
     /// One of its transfers was admitted.
@@ -57,7 +62,7 @@ impl Seats {
 
     /// Without the rule for the upper half, four streams that never read their refusals would take every seat.
     pub(super) fn take(&self, standing: &Arc<Standing>) -> Option<Seat> {
-        let is_greedy = standing.stride() == LONGEST_STRIDE && Arc::strong_count(standing) > MODEST_SEATS;
+        let is_greedy = standing.is_worst() && Arc::strong_count(standing) > MODEST_SEATS;
         if is_greedy && self.0.taken() >= MAX_SEATS / 2 {
             return None;
         }

@@ -105,7 +105,7 @@ mod tests {
     use tokio::sync::mpsc;
 
     use super::*;
-    use crate::desk::standing::{LONGEST_STRIDE, Seats};
+    use crate::desk::standing::Seats;
     use crate::desk::{Answer, Outcome};
 
     struct Client {
@@ -155,7 +155,7 @@ mod tests {
         assert_eq!([serve(), serve()], [0, 1]);
         merchant.send(&turns, MAX_BATCH);
         assert_eq!((0..12).map(|_| serve()).sum::<usize>(), MAX_BATCH);
-        assert!(flooders.iter().all(|flooder| flooder.caller.standing.stride() == LONGEST_STRIDE));
+        assert!(flooders.iter().all(|flooder| flooder.caller.standing.is_worst()));
     }
 
     #[test]
