@@ -24,10 +24,10 @@ const TUNING_COMMENTS: &[(&str, &str)] = &[
     ("hurry_close", "Send more spare pieces of the slices that close a block."),
     (
         "block_transfers",
-        "The most transfers in a block of ours. It holds fewer while recent blocks have been late.",
+        "The most transfers in a block of ours, from 1 to 24000. It holds fewer while recent blocks have been late.",
     ),
-    ("repair_peer_mb_per_s", "The most repair to serve to one peer."),
-    ("repair_total_mb_per_s", "The most repair to serve to all peers together."),
+    ("repair_peer_mb_per_s", "The most repair to serve to one peer, from 1 up."),
+    ("repair_total_mb_per_s", "The most repair to serve to all peers together, from 1 up."),
     ("send_datagrams_per_s", "0 is no limit. Set one if the host's network drops bursts."),
 ];
 
@@ -177,6 +177,24 @@ mod tests {
         {
             assert!(Config::parse(text).unwrap_err().to_string().contains(named), "{text}");
         }
+    }
+
+    #[test]
+    fn tuning_out_of_range_is_refused() {
+        let parse = |setting| Config::parse(&format!("[tuning]\n{setting}"));
+        for (setting, allowed) in [
+            ("slice_pieces = 31", "from 32 to 128"),
+            ("slice_pieces = 300", "from 32 to 128"),
+            ("block_transfers = 0", "from 1 to 24000"),
+            ("block_transfers = 24001", "from 1 to 24000"),
+            ("repair_peer_mb_per_s = 0", "from 1 to"),
+            ("repair_total_mb_per_s = -1", "from 1 to"),
+        ] {
+            let error = parse(setting).unwrap_err().to_string();
+            assert!(error.contains(setting) && error.contains(allowed), "{error}");
+        }
+        let tuning = parse("slice_pieces = 32\nblock_transfers = 1").unwrap().tuning;
+        assert_eq!(tuning, Tuning { slice_pieces: 32, block_transfers: 1, ..Tuning::default() });
     }
 
     #[test]

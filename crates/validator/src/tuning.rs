@@ -1,12 +1,19 @@
 //! What an operator may tune, and the waits that follow from the slot time.
 
+use std::fmt::Display;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 use tidewater_chain::MAX_BLOCK_TRANSFERS;
 use tidewater_rotor::MAX_NEEDED;
 
-/// Choices that each validator makes for itself. None of them bears on safety.
+/// The fewest pieces that may rebuild a full slice.
+pub(crate) const MIN_SLICE_PIECES: u8 = 32;
+
+/// Choices that each validator makes for itself. None of them bears on safety. A value out of its range is refused
+/// when it is read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -18,14 +25,18 @@ pub struct Tuning {
     /// in a committee of up to twice this size, every vote goes to all. Validators that differ in it only lose time.
     pub vote_collectors: u16,
     /// How many pieces rebuild a full slice of ours, from 32 to 128.
+    #[serde(deserialize_with = "slice_pieces")]
     pub slice_pieces: u8,
     /// Send the slices that close a block with three pieces for each one needed, instead of two.
     pub hurry_close: bool,
     /// The most transfers in a block of ours. It holds fewer while recent blocks have been late.
+    #[serde(deserialize_with = "block_transfers")]
     pub block_transfers: usize,
     /// The most repair served to one peer, in MB/s.
+    #[serde(deserialize_with = "mb_per_s")]
     pub repair_peer_mb_per_s: u32,
     /// The most repair served to all peers together, in MB/s.
+    #[serde(deserialize_with = "mb_per_s")]
     pub repair_total_mb_per_s: u32,
     /// The most datagrams sent a second, or 0 for no limit. For a host whose network drops bursts.
     pub send_datagrams_per_s: u32,
@@ -45,6 +56,31 @@ impl Default for Tuning {
             send_datagrams_per_s: 0,
         }
     }
+}
+
+fn slice_pieces<'de, D: Deserializer<'de>>(input: D) -> Result<u8, D::Error> {
+    within(MIN_SLICE_PIECES..=MAX_NEEDED, input)
+}
+
+fn block_transfers<'de, D: Deserializer<'de>>(input: D) -> Result<usize, D::Error> {
+    within(1..=MAX_BLOCK_TRANSFERS, input)
+}
+
+/// A validator that served no repair would keep its peers from catching up.
+fn mb_per_s<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::Error> {
+    within(1..=u32::MAX, input)
+}
+
+fn within<'de, T, D>(allowed: RangeInclusive<T>, input: D) -> Result<T, D::Error>
+where
+    T: TryFrom<i64> + PartialOrd + Display,
+    D: Deserializer<'de>,
+{
+    let (given, least, most) = (i64::deserialize(input)?, allowed.start(), allowed.end());
+    let value = T::try_from(given).ok().filter(|value| allowed.contains(value));
+    value.ok_or_else(|| {
+        D::Error::custom(format!("{given} is out of range; it must be from {least} to {most}"))
+    })
 }
 
 /// The protocol's waits. They are sized for round trips of up to about 320 ms. A chain with slots longer than 400 ms is
