@@ -20,6 +20,11 @@ impl Output {
         if self.json { print(&data.to_string()) } else { print(words) }
     }
 
+    /// Says why the result is slow to come.
+    pub(crate) fn waiting(self, text: &str) {
+        note(&if self.json { json!({ "waiting": text }).to_string() } else { text.to_owned() });
+    }
+
     pub(crate) fn error(self, error: &anyhow::Error) {
         let text = format!("{error:#}");
         note(&if self.json { json!({ "error": text }).to_string() } else { format!("error: {text}") });

@@ -16,6 +16,8 @@ use crate::output::{Output, program, quote, spinner};
 use crate::signals::interruption;
 use crate::{files, keys, verify};
 
+const CATCH_UP_POLL: Duration = Duration::from_millis(250);
+
 /// Pay, wait for the receipt, check it and save it
 #[derive(clap::Args)]
 #[command(
@@ -42,7 +44,8 @@ impl Pay {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (key, client) = (keys::account_key(&self.key)?, self.delivery.client()?);
         let reference = self.reference.unwrap_or_else(|| Reference(rand::random()));
-        let transfer = client.sign(&key, self.to, self.amount.get(), reference).await?;
+        let sign = async || client.sign(&key, self.to, self.amount.get(), reference).await;
+        let transfer = once_caught_up(out, self.delivery.patience(client.chain()), sign).await?;
         let receipt = self.delivery.receipt_path(&client, &transfer)?;
         let pending = receipt.with_extension("pending.json");
         ensure!(
@@ -53,6 +56,27 @@ impl Pay {
         files::create_json(&pending, &transfer)?;
         self.delivery.deliver(out, &client, &transfer, &pending).await
     }
+}
+
+/// Signing needs the chain's height, which a validator that is catching up cannot give.
+async fn once_caught_up(
+    out: Output,
+    patience: Duration,
+    sign: impl AsyncFn() -> Result<Transfer, Error>,
+) -> Result<Transfer> {
+    let (started, mut signed) = (Instant::now(), sign().await);
+    let is_early = |signed: &Result<_, Error>| signed.as_ref().is_err_and(Error::is_catching_up);
+    if is_early(&signed) {
+        let seconds = patience.as_secs();
+        out.waiting(&format!(
+            "Waiting up to {seconds} s for a validator to catch up. Nothing is sent until then."
+        ));
+    }
+    while is_early(&signed) && started.elapsed() < patience {
+        tokio::time::sleep(CATCH_UP_POLL).await;
+        signed = sign().await;
+    }
+    signed.context("nothing was sent")
 }
 
 /// Send a saved, signed transfer, and wait for its receipt. Sending one twice pays once
@@ -77,7 +101,7 @@ struct Delivery {
     /// Where to save the receipt [default: receipt-ID.json]
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
-    /// How long to keep trying [default: long enough for the transfer to expire]
+    /// How long to wait for a validator to catch up, and then for an outcome [default: long enough for the transfer to expire]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
     #[command(flatten)]
@@ -87,9 +111,12 @@ struct Delivery {
 impl Delivery {
     fn client(&self) -> Result<Client> {
         let client = self.connection.client()?;
-        let timing = Timing::of(client.chain());
-        let submit = self.timeout.map_or(timing.submit, |seconds| Duration::from_secs(seconds.into()));
-        Ok(client.with_timing(Timing { submit, ..timing }))
+        let timing = Timing { submit: self.patience(client.chain()), ..Timing::of(client.chain()) };
+        Ok(client.with_timing(timing))
+    }
+
+    fn patience(&self, chain: &Chain) -> Duration {
+        self.timeout.map_or(Timing::of(chain).submit, |seconds| Duration::from_secs(seconds.into()))
     }
 
     fn receipt_path(&self, client: &Client, transfer: &Transfer) -> Result<PathBuf> {

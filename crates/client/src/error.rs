@@ -84,6 +84,14 @@ pub enum Error {
     },
 }
 
+impl Error {
+    /// Whether no validator answered, and at least one because it is catching up. Asking again later should help.
+    pub fn is_catching_up(&self) -> bool {
+        let is_behind = |(_, fault): &(String, Fault)| fault.code() == Some(Code::CatchingUp);
+        matches!(self, Self::Unanswered(faults) if faults.iter().any(is_behind))
+    }
+}
+
 fn list(faults: &[(String, Fault)]) -> String {
     faults.iter().fold(String::new(), |mut text, (url, fault)| {
         let _ = write!(text, "\n  {url}: {fault}");

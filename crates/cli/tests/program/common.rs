@@ -40,6 +40,12 @@ impl Folder {
         self.command(arguments).output().unwrap()
     }
 
+    /// Starts a command, with its stderr going to the file `log`.
+    pub(crate) fn spawn(&self, arguments: &str, log: &str) -> Process {
+        let log = fs::File::create(self.path(log)).unwrap();
+        Process(self.command(arguments).stdout(Stdio::null()).stderr(log).spawn().unwrap())
+    }
+
     /// What a command that must succeed prints.
     #[track_caller]
     pub(crate) fn ok(&self, arguments: &str) -> String {

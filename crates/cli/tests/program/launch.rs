@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{Evidence, Signer, Vote};
 
-use crate::common::{Folder, Process, eventually, free_ports};
+use crate::common::{Folder, eventually, free_ports};
 
 const ASSEMBLE: &str = "genesis --name harbour --balances balances.csv";
 
@@ -44,14 +44,7 @@ fn strangers_assemble_the_same_genesis_and_run_it() {
     }
     let validators = ["ana", "bo"].map(|name| {
         folder.ok(&format!("init --config {name}.toml"));
-        let log = fs::File::create(folder.path(&format!("{name}.log"))).unwrap();
-        Process(
-            folder
-                .command(&format!("run --config {name}.toml --log-format json"))
-                .stderr(log)
-                .spawn()
-                .unwrap(),
-        )
+        folder.spawn(&format!("run --config {name}.toml --log-format json"), &format!("{name}.log"))
     });
     let api = format!("--api 127.0.0.1:{port}");
     eventually("health", || folder.run(&format!("status {api}")).status.success());
@@ -70,6 +63,28 @@ fn strangers_assemble_the_same_genesis_and_run_it() {
     assert!(folder.read("ana.log").lines().all(|line| serde_json::from_str::<Value>(line).is_ok()));
     assert_eq!(folder.json("verify paid.json")["payment"]["amount"], "500");
     folder.fails("verify paid.json --genesis other/genesis.json", &["NOT valid", "another chain"]);
+}
+
+#[test]
+fn a_transfer_waits_for_a_validator_to_catch_up() {
+    let port = free_ports(2);
+    let folder = prepare(port);
+    folder.ok(&format!("{ASSEMBLE} ana.json=1 bo.json=1"));
+    let start = |name: &str| {
+        folder.ok(&format!("init --config {name}.toml"));
+        folder.spawn(&format!("run --config {name}.toml"), &format!("{name}.log"))
+    };
+    let _alone = start("ana");
+    eventually("a start", || folder.read("ana.log").contains("started"));
+    let bob = folder.ok("address bob.key");
+    let pay = format!("transfer --key alice.key --to {bob} --amount 5 --api 127.0.0.1:{port}");
+    folder.fails(&format!("{pay} --timeout 1"), &["Waiting up to 1 s", "nothing was sent", "catching up"]);
+
+    let mut paying = folder.spawn(&format!("{pay} --receipt paid.json"), "pay.log");
+    eventually("a word", || folder.read("pay.log").contains("catch up"));
+    let _second = start("bo");
+    assert!(paying.0.wait().unwrap().success(), "{}", folder.read("pay.log"));
+    assert_eq!(folder.json("verify paid.json")["payment"]["amount"], "5");
 }
 
 #[test]
