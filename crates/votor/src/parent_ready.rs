@@ -78,8 +78,7 @@ impl ParentReady {
         }
     }
 
-    /// The last slot before `window` that has no skip certificate.
-    pub(crate) fn lowest_parent_slot(&self, window: Window) -> Slot {
+    fn lowest_parent_slot(&self, window: Window) -> Slot {
         let previous = window.first().saturating_sub(1);
         self.run_at(previous).map_or(previous, |(first, _)| first.saturating_sub(1))
     }

@@ -13,13 +13,10 @@ use crate::votes::SlotVotes;
 /// certificate.
 const SLOTS_KEPT_BELOW_FINAL: u64 = 16;
 
-/// How far below the ready window all votes are kept while nothing finalizes. Further back only those of unsettled
-/// windows are, for the chain may still need a skip certificate there (see [`Pool::obstacle`]).
+/// How far below the ready window votes are kept while nothing finalizes. The certificates that got us past those
+/// slots get every other validator past them too. Nor does the chain ever need another certificate there, to go round a
+/// block that is lost: 40% of the stake holds every certified block, or lies (see `Rules::will_last`).
 const SLOTS_KEPT_BELOW_READY: u64 = 64;
-
-/// How many slots of such windows keep their votes. Beyond that the oldest are given up, which stalls the chain only if
-/// every block that it has left unskipped since is lost as well.
-const MAX_UNSETTLED_SLOTS: usize = 128;
 
 /// How far beyond the highest certified slot votes are taken: as far as a correct validator votes, and as far
 /// again for one that is ahead of us.
@@ -31,8 +28,6 @@ pub(crate) struct Pool {
     certificates: BTreeMap<Slot, SlotCertificates>,
     parent_ready: ParentReady,
     finalized: BlockId,
-    /// Earlier slots have had to make room.
-    evicted_below: Slot,
 }
 
 impl Pool {
@@ -42,7 +37,6 @@ impl Pool {
             certificates: BTreeMap::new(),
             parent_ready: ParentReady::new(tip),
             finalized: tip,
-            evicted_below: 0,
         }
     }
 
@@ -84,32 +78,10 @@ impl Pool {
         certified.chain(supported)
     }
 
-    /// The last slot before the ready window that has no skip certificate, unless its block is notarized.
-    ///
-    /// Every ready parent is in that slot or after it. A block with only a notar-fallback certificate may be held by as
-    /// little as 20% of the stake. If they die, nobody can build on it, and the only way round is to skip its slot too.
-    pub(crate) fn obstacle(&self) -> Option<Slot> {
-        let slot = self.parent_ready.lowest_parent_slot(self.parent_ready.highest());
-        (!self.is_settled(slot)).then_some(slot)
-    }
-
-    /// Whether the chain can always get past `slot`: it is skipped, or 60% of the stake holds its block.
-    fn is_settled(&self, slot: Slot) -> bool {
-        let is_enough =
-            |held: &SlotCertificates| held.proves(Claim::Skip(slot)) || held.notarized().is_some();
-        slot <= self.finalized.slot || self.certificates(slot).is_some_and(is_enough)
-    }
-
-    /// Whether the votes of `slot` are kept, ours among them. Once they are not, they never are again.
-    ///
-    /// A window is kept whole, because its later slots depend on the earlier ones (Definition 16).
-    pub(crate) fn keeps(&self, slot: Slot) -> bool {
-        slot >= self.certificate_floor().max(self.evicted_below).max(1)
-            && (slot >= self.recent_floor() || !Window::of(slot).slots().all(|slot| self.is_settled(slot)))
-    }
-
-    fn recent_floor(&self) -> Slot {
-        self.parent_ready.highest().first().saturating_sub(SLOTS_KEPT_BELOW_READY)
+    /// The lowest slot whose votes are kept. It never falls.
+    pub(crate) fn vote_floor(&self) -> Slot {
+        let behind_ready = self.parent_ready.highest().first().saturating_sub(SLOTS_KEPT_BELOW_READY);
+        self.certificate_floor().max(behind_ready).max(1)
     }
 
     fn certificate_floor(&self) -> Slot {
@@ -119,9 +91,7 @@ impl Pool {
     /// Whether votes and blocks of `slot` are taken.
     pub(crate) fn is_open(&self, slot: Slot) -> bool {
         let horizon = Window::of(self.highest_certified()).plus(HORIZON_WINDOWS).last();
-        // Otherwise a liar could fill a long gap in our certificates with votes, and crowd out those that matter.
-        let is_wanted = || self.obstacle().is_some_and(|obstacle| Window::of(obstacle) == Window::of(slot));
-        slot <= horizon && self.keeps(slot) && (slot >= self.recent_floor() || is_wanted())
+        (self.vote_floor()..=horizon).contains(&slot)
     }
 
     /// Whether a certificate for `claim` would add anything.
@@ -156,16 +126,6 @@ impl Pool {
             self.parent_ready.forget_below(self.certificate_floor());
             self.certificates = self.certificates.split_off(&self.certificate_floor());
         }
-        self.forget_votes();
-    }
-
-    fn forget_votes(&mut self) {
-        let mut votes = std::mem::take(&mut self.votes);
-        votes.retain(|&slot, _| self.keeps(slot));
-        if let Some((&slot, _)) = votes.range(..self.recent_floor()).nth_back(MAX_UNSETTLED_SLOTS) {
-            self.evicted_below = slot + 1;
-            votes = votes.split_off(&self.evicted_below);
-        }
-        self.votes = votes;
+        self.votes = self.votes.split_off(&self.vote_floor());
     }
 }

@@ -6,10 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_chain::{BlockId, Chain, Slot, Vote, Window};
+use tidewater_chain::{BlockId, Chain, Committee, Slot, Vote, Window};
 
 use crate::pool::Pool;
-use crate::votes::is_first_round;
+use crate::votes::{SlotVotes, is_first_round};
 
 /// How many blocks of a slot are remembered, besides those with real support.
 const MAX_BLOCKS_PER_SLOT: usize = 16;
@@ -28,6 +28,8 @@ struct SlotState {
     /// `pendingBlocks`: valid blocks in the order that they came, until we have voted.
     pending: Vec<BlockId>,
     parents: BTreeMap<BlockId, BlockId>,
+    /// The valid blocks that are in our log.
+    held: BTreeSet<BlockId>,
     fetched: BTreeSet<BlockId>,
     timed_out: bool,
 }
@@ -79,9 +81,8 @@ impl Rules {
         std::mem::take(&mut self.actions)
     }
 
-    /// Forgets the slots in which we will never vote again.
-    pub(crate) fn forget(&mut self, pool: &Pool) {
-        self.slots.retain(|&slot, _| pool.keeps(slot));
+    pub(crate) fn forget_below(&mut self, floor: Slot) {
+        self.slots = self.slots.split_off(&floor);
     }
 
     /// Records a vote as cast, and says whether it is new.
@@ -106,10 +107,7 @@ impl Rules {
     pub(crate) fn on_block(&mut self, pool: &Pool, block: BlockId, parent: BlockId) {
         self.on_header(pool, block, parent);
         let state = self.slots.entry(block.slot).or_default();
-        if state.first_vote().is_none()
-            && state.parents.contains_key(&block)
-            && !state.pending.contains(&block)
-        {
+        if state.parents.contains_key(&block) && state.held.insert(block) && state.first_vote().is_none() {
             state.pending.push(block);
         }
     }
@@ -193,13 +191,25 @@ impl Rules {
         }
         let committee = chain.committee(slot);
         for block in votes.contenders().filter(|&block| ours != Vote::Notar(block)) {
-            if votes.safe_to_notar(committee, block) && self.has_certified_parent(pool, block) {
+            if votes.safe_to_notar(committee, block)
+                && self.has_certified_parent(pool, block)
+                && self.will_last(committee, votes, block)
+            {
                 self.fall_back(pool, Vote::NotarFallback(block));
             }
         }
         if ours != Vote::Skip(slot) && votes.safe_to_skip(committee, slot) {
             self.fall_back(pool, Vote::SkipFallback(slot));
         }
+    }
+
+    /// Our addition to `SafeToNotar`, which lets 20% of the stake vouch for a block. Were they to die, no leader could
+    /// build on it, and a skip certificate to go round it might need validators that can no longer vote in its slot.
+    ///
+    /// So we vote for a block that we lack only once 40% have. They hold it or lie, and that is more than may fail.
+    fn will_last(&self, committee: &Committee, votes: &SlotVotes, block: BlockId) -> bool {
+        let is_held = self.slots.get(&block.slot).is_some_and(|state| state.held.contains(&block));
+        is_held || committee.reaches(votes.support(block), 40)
     }
 
     /// Definition 16: in a window's later slots, `SafeToNotar` waits for the block and its parent's certificate.
@@ -225,7 +235,7 @@ impl Rules {
     }
 
     fn may_vote(&self, pool: &Pool, slot: Slot) -> bool {
-        slot > self.tip_slot && pool.keeps(slot) && self.vote_from.is_some_and(|first| slot >= first)
+        slot > self.tip_slot && slot >= pool.vote_floor() && self.vote_from.is_some_and(|first| slot >= first)
     }
 
     fn cast(&mut self, pool: &Pool, vote: Vote) {

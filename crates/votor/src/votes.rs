@@ -74,11 +74,10 @@ impl SlotVotes {
             self.notar_sum += stake;
             self.notar_max = self.notar_max.max(tally.claimed);
         }
-        if let Vote::Notar(block) | Vote::NotarFallback(block) = signed.vote {
-            let support = self.claimed(Vote::Notar(block)) + self.claimed(Vote::NotarFallback(block));
-            if committee.reaches(support, 20) {
-                self.contenders.insert(block);
-            }
+        if let Vote::Notar(block) | Vote::NotarFallback(block) = signed.vote
+            && committee.reaches(self.support(block), 20)
+        {
+            self.contenders.insert(block);
         }
         true
     }
@@ -99,6 +98,11 @@ impl SlotVotes {
     pub(crate) fn first_round(&self) -> impl Iterator<Item = (Vote, Stake)> {
         let first_round = self.tallies.iter().filter(|(vote, _)| is_first_round(**vote));
         first_round.map(|(vote, tally)| (*vote, tally.claimed))
+    }
+
+    /// The stake that has voted for `block`, in either way.
+    pub(crate) fn support(&self, block: BlockId) -> Stake {
+        self.claimed(Vote::Notar(block)) + self.claimed(Vote::NotarFallback(block))
     }
 
     /// Definition 16: the stake condition of `SafeToNotar`.

@@ -60,11 +60,12 @@ impl Votor {
                 self.store(certificate.clone());
             }
         }
-        let votes: Vec<_> = votes.iter().filter(|signed| self.pool.keeps(signed.vote.slot())).collect();
-        for signed in &votes {
+        let floor = self.pool.vote_floor();
+        let votes = || votes.iter().filter(|signed| signed.vote.slot() >= floor);
+        for signed in votes() {
             self.rules.remember(signed.vote);
         }
-        for &signed in votes {
+        for &signed in votes() {
             self.count(self.me, signed);
         }
         self.apply_rules_everywhere();
@@ -84,7 +85,7 @@ impl Votor {
         }
     }
 
-    /// Only `block`'s parent link is known, which is enough for `SafeToNotar`.
+    /// Only `block`'s parent link is known. That is enough for `SafeToNotar` if 40% of the stake has voted for it.
     pub fn on_header(&mut self, block: BlockId, parent: BlockId) {
         if self.pool.is_open(block.slot) {
             self.rules.on_header(&self.pool, block, parent);
@@ -97,14 +98,6 @@ impl Votor {
         if self.pool.is_open(slot) && Window::of(slot) <= self.ready_window() {
             self.rules.on_timeout(slot);
             self.apply_rules(Window::of(slot));
-        }
-    }
-
-    /// Definition 17 also times out the slots that the chain has passed without us. That can matter only for the
-    /// [`Self::obstacle`], whose skip certificate may need our vote. The owner calls this while nothing becomes final.
-    pub fn time_out_obstacle(&mut self) {
-        if let Some(slot) = self.obstacle().filter(|&slot| self.first_vote(slot).is_none()) {
-            self.on_timeout(slot);
         }
     }
 
@@ -200,12 +193,6 @@ impl Votor {
         parents
     }
 
-    /// The slot that the chain must skip if all of [`Self::ready_parents`] are lost. There is none if the earliest is
-    /// notarized, for then enough validators hold it.
-    pub fn obstacle(&self) -> Option<Slot> {
-        self.pool.obstacle()
-    }
-
     /// The blocks after `slot` that the chain may be built on: those with a certificate, and those with enough notar
     /// votes for `SafeToNotar` (Definition 16). One may be named twice.
     pub fn blocks_after(&self, slot: Slot) -> impl Iterator<Item = BlockId> {
@@ -287,7 +274,7 @@ impl Votor {
 
     fn count(&mut self, voter: ValidatorId, signed: SignedVote) {
         let slot = signed.vote.slot();
-        if self.pool.keeps(slot)
+        if slot >= self.pool.vote_floor()
             && self.pool.votes.entry(slot).or_default().insert(self.chain.committee(slot), voter, signed)
         {
             self.certify(slot);
@@ -352,7 +339,7 @@ impl Votor {
     fn store(&mut self, certificate: Certificate) {
         let claim = certificate.claim;
         self.pool.insert(certificate);
-        self.rules.forget(&self.pool);
+        self.rules.forget_below(self.pool.vote_floor());
         // The pool wants nothing in a final slot but the one-round certificate, so any finality here is news.
         let finality = self.pool.certificates(claim.slot()).and_then(|held| held.finality());
         self.outputs.extend(finality.map(Output::Finalized));

@@ -105,49 +105,47 @@ fn example_44_stalls_safely_says_why_and_ends_when_stake_returns() {
     assert_eq!(world.run_until(Micros::MAX), Ok(()));
 }
 
-/// Validator 0 is the only holder of its blocks in slots 9 to 12. They get notar-fallback certificates, and it dies at
-/// the healing. The skip certificates round them need validator 1, which is cut off until then.
-fn with_lost_blocks(seed: u64, heal_at: Micros) -> Plan {
+/// Validator 0 is the only holder of its blocks in slots 9 to 12, never hears the others' votes there, and dies at the
+/// healing. A skip certificate there needs validator 1, which is `away`. Were the blocks certified, the chain would skip
+/// on, and find no way back.
+fn assert_lost_blocks_are_passed(away: &[(Micros, Fault)], heal_at: Micros) {
     let censored = |to, message: &Message| match message {
         Message::Votes(votes) => to == 0 && votes.iter().any(|signed| (9..=12).contains(&signed.vote.slot())),
         Message::Block(reply) => !matches!(reply, BlockReply::Header(_)),
         Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) => true,
         _ => false,
     };
-    let faults = vec![
-        (0, Fault::Weather(Weather { censored: Some(censored), ..Weather::default() })),
-        (SECOND, Fault::Partition(vec![0b10, !0, 0b10, 0b10, 0b10])),
-        (heal_at, Fault::Crash { host: 0, after_commands: 0 }),
-    ];
-    Plan {
-        faults,
+    let weather = (0, Fault::Weather(Weather { censored: Some(censored), ..Weather::default() }));
+    let faults = [&[weather, (heal_at, Fault::Crash { host: 0, after_commands: 0 })], away].concat();
+    let plan = |seed| Plan {
+        faults: faults.clone(),
         heal_at,
         doomed: vec![0],
         transfers_per_s: 20,
         ..Plan::calm(seed, vec![20, 25, 19, 18, 18])
-    }
-}
-
-fn assert_lost_blocks_are_passed(heal_at: Micros, reached: Range<u64>) {
+    };
     let leads = |plan: &Plan| {
         [1, 5, 9].map(|slot| Cluster::new(plan).chain.leader(slot) == 0) == [false, false, true]
     };
-    for plan in (0..).map(|seed| with_lost_blocks(seed, heal_at)).filter(leads).take(4) {
+    for plan in (0..).map(plan).filter(leads).take(4) {
         let cluster = Cluster::new(&plan);
         let mut world = World::new(&plan, &cluster, false);
         assert_eq!(world.run_until(heal_at), Ok(()));
         let status = world.hosts[2].validator().unwrap().status(world.hosts[2].clock(world.now));
-        assert!(status.finalized_slot == 0 && reached.contains(&status.window.first()), "{status:?}");
+        assert!(status.finalized_slot == 0 && status.window.first() >= 9, "{status:?}");
         assert_eq!(world.run_until(Micros::MAX), Ok(()), "seed {}", plan.seed);
     }
 }
 
 #[test]
-fn the_chain_goes_round_lost_blocks_just_behind_it() {
-    assert_lost_blocks_are_passed(5 * SECOND, 17..64);
+fn lost_blocks_are_passed_however_long_a_needed_voter_was_cut_off() {
+    let cut_off = [(SECOND, Fault::Partition(vec![0b10, !0, 0b10, 0b10, 0b10]))];
+    assert_lost_blocks_are_passed(&cut_off, 5 * SECOND);
+    assert_lost_blocks_are_passed(&cut_off, 60 * SECOND);
 }
 
 #[test]
-fn the_chain_goes_round_lost_blocks_that_it_has_left_far_behind() {
-    assert_lost_blocks_are_passed(60 * SECOND, 128..u64::MAX);
+fn lost_blocks_are_passed_though_a_needed_voter_has_restarted() {
+    let (crash, restart) = (Fault::Crash { host: 1, after_commands: 0 }, Fault::Restart(1, None));
+    assert_lost_blocks_are_passed(&[(SECOND, crash), (4 * SECOND, restart)], 30 * SECOND);
 }

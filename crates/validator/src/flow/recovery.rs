@@ -124,14 +124,6 @@ impl Validator {
         Lack { slot: self.recovery.certified_below, due, awaited: None }
     }
 
-    /// The skip certificate that leads round a block which may be lost, once a whole window has failed to build on it.
-    fn lack_of_way_round(&self) -> Option<Lack> {
-        let obstacle = self.votor.obstacle()?;
-        let window = Window::of(obstacle);
-        let lack = Lack { slot: window.first(), due: self.stalled_at(), awaited: Some(Vote::Skip(obstacle)) };
-        (window.plus(1) < self.votor.ready_window()).then_some(lack)
-    }
-
     /// Whether the others are skipping our window without us, and a certificate may have passed us by. We have no vote
     /// there to grow overdue, and if we lead next they are already waiting.
     fn is_left_out(&self) -> bool {
@@ -168,32 +160,23 @@ impl Validator {
     }
 
     fn ask_for_overdue(&mut self) {
-        let lacks = [
-            self.lack_of_outcome(),
-            Some(self.lack_of_progress()),
-            self.lack_of_parent(),
-            self.lack_of_way_round(),
-        ];
-        // Most lacks are covered by one question about the window in play and the slot before it.
+        let lacks = [self.lack_of_outcome(), Some(self.lack_of_progress()), self.lack_of_parent()];
+        let overdue = || lacks.iter().flatten().filter(|lack| self.now >= lack.due);
+        let Some(earliest) = overdue().map(|lack| lack.slot).min() else { return };
+        // One question covers them all, and the window in play with the slot before it.
         let in_play = Window::of(self.recovery.certified_below).first() - 1;
-        let unfinal = self.votor.finalized().slot + 1;
-        let mut asks = BTreeMap::<Slot, Signers>::new();
-        for Lack { slot, awaited, .. } in lacks.into_iter().flatten().filter(|lack| self.now >= lack.due) {
-            let missing = awaited.map_or_else(Vec::new, |vote| self.missing_voters(vote));
-            let some = missing.choose_multiple(&mut self.rng, MISSING_VOTERS_ASKED).copied();
-            asks.entry(slot.min(in_play).max(unfinal)).or_default().extend(some);
-        }
-        if asks.is_empty() {
-            return;
-        }
+        let from = earliest.min(in_play).max(self.votor.finalized().slot + 1);
+        let missing: Vec<_> =
+            overdue().filter_map(|lack| lack.awaited).flat_map(|vote| self.missing_voters(vote)).collect();
+
         self.recovery.next_ask = self.now + self.timing.retry + self.timing.tick.mul_f32(self.rng.random());
-        for (from, mut asked) in asks {
-            asked.extend(self.peers.choose_multiple(&mut self.rng, OTHERS_ASKED).copied());
-            self.effects.count(Counter::Asks, 1);
-            self.effects.send_all(Recipients::Many(asked.iter().collect()), vec![self.ask_from(from)]);
-        }
+        let mut asked: Signers =
+            missing.choose_multiple(&mut self.rng, MISSING_VOTERS_ASKED).copied().collect();
+        asked.extend(self.peers.choose_multiple(&mut self.rng, OTHERS_ASKED).copied());
+        self.effects.count(Counter::Asks, 1);
+        self.effects.send_all(Recipients::Many(asked.iter().collect()), vec![self.ask_from(from)]);
         if self.is_trailing() {
-            self.ask_beyond(in_play.max(unfinal));
+            self.ask_beyond(from);
         }
     }
 

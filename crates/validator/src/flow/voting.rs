@@ -6,7 +6,7 @@ use tidewater_votor::{Output, SKIP_AHEAD_WINDOWS};
 
 use crate::message::VOTES_PER_MESSAGE;
 use crate::parts::incoming::Incoming;
-use crate::{Counter, Job, Message, Note, Phase, Recipients, Time, Validator};
+use crate::{Counter, Job, Message, Note, Phase, Recipients, Validator};
 
 /// Definition 13 sends each new certificate to all, but nearly all have made their own or had a collector's. We pass
 /// it to a few, who do the same if it is news to them, and whoever is still without it asks.
@@ -102,9 +102,6 @@ impl Validator {
                 self.votor.on_timeout(slot);
             }
         }
-        if self.now >= self.stalled_at() {
-            self.votor.time_out_obstacle();
-        }
         // Only as far as the next leader that is present: those after it have time to come back.
         for ahead in (1..=SKIP_AHEAD_WINDOWS).map(|count| window.plus(count)) {
             if self.is_given_up(ahead) {
@@ -115,11 +112,6 @@ impl Validator {
             self.effects.count(Counter::SkippedAhead, 1);
             self.votor.skip_ahead(ahead);
         }
-    }
-
-    /// When the chain counts as stalled, unless a block becomes final first.
-    pub(crate) fn stalled_at(&self) -> Time {
-        self.pacemaker.finalized_at() + self.timing.standstill
     }
 
     /// Whether to follow those who have given up on `slot`. While a fifth is down, its skip certificate needs us too.

@@ -173,7 +173,17 @@ fn after_first_round(world: &World, node: usize, scope: &Scope, view: &State, ea
         // With the headers at hand, votes come out in another order than when they must be fetched.
         let mut informed = votor.clone();
         world.blocks.iter().for_each(|&(block, parent)| informed.on_header(block, parent));
-        next | after_any_of(world, votor, &offers) | after_any_of(world, informed, &offers)
+        // One that holds a block falls back to it sooner. Before its first vote, getting a block is a step of its own.
+        let has_voted = votor.first_vote(scope.slot).is_some();
+        let blocks: Vec<_> =
+            world.blocks.iter().filter(|(block, _)| has_voted && block.slot == scope.slot).collect();
+        let holders = blocks.chunks(1).chain([&blocks[..]]).map(|held| {
+            let mut holder = votor.clone();
+            held.iter().for_each(|&&(block, parent)| holder.on_block(block, parent));
+            holder
+        });
+        let starts = holders.chain([votor.clone(), informed]);
+        starts.fold(next, |next, start| next | after_any_of(world, start, &offers))
     })
 }
 

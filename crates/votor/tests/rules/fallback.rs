@@ -1,6 +1,6 @@
 //! `SafeToNotar` and `SafeToSkip` (Definition 16).
 
-use tidewater_chain::{Claim, Vote, Window};
+use tidewater_chain::{BlockId, Claim, Vote, Window};
 use tidewater_votor::Output;
 
 use crate::harness::{Node, block};
@@ -21,7 +21,7 @@ fn safe_to_notar_in_a_later_slot_fires_on_whichever_condition_comes_last() {
         |node| node.timeout(2),
         |node| node.hear(1..=2, Vote::Notar(block(2, 1))),
         |node| node.hear(3..=6, Vote::Skip(2)),
-        |node| node.with(|votor| votor.on_header(block(2, 1), block(1, 1))),
+        |node| node.block(block(2, 1), block(1, 1)),
         |node| node.certify([Claim::Notar(block(1, 1))]),
     ];
     for last in 0..conditions.len() {
@@ -31,6 +31,29 @@ fn safe_to_notar_in_a_later_slot_fires_on_whichever_condition_comes_last() {
             conditions[(last + step) % conditions.len()](&mut node);
         }
         assert!(node.has_cast(Vote::NotarFallback(block(2, 1))), "it missed {last}");
+    }
+}
+
+#[test]
+fn a_block_that_we_lack_gets_our_fallback_vote_only_after_two_fifths_have_voted_for_it() {
+    let (first, second) = (block(1, 1), block(2, 1));
+    let endings: [fn(&mut Node, BlockId, BlockId); 3] = [
+        |node, block, parent| node.block(block, parent),
+        |node, block, _| node.hear(7..=7, Vote::Notar(block)),
+        |node, block, _| node.hear(4..=4, Vote::NotarFallback(block)),
+    ];
+    for ending in endings {
+        let mut node = Node::new();
+        node.timeout(1);
+        for (block, parent) in [(first, node.genesis), (second, first)] {
+            node.with(|votor| votor.on_header(block, parent));
+            node.hear(1..=3, Vote::Notar(block));
+            node.hear(4..=6, Vote::Skip(block.slot));
+            assert!(!node.has_cast(Vote::NotarFallback(block)));
+            ending(&mut node, block, parent);
+            assert!(node.has_cast(Vote::NotarFallback(block)));
+            node.certify([Claim::NotarFallback(block)]);
+        }
     }
 }
 

@@ -1,7 +1,6 @@
 //! What is refused, and what is forgotten.
 
 use tidewater_chain::{Claim, Slot, Vote, Window};
-use tidewater_votor::Votor;
 
 use crate::harness::{Node, block};
 
@@ -66,61 +65,4 @@ fn a_forgotten_slot_is_never_voted_in_again() {
     node.with(|votor| votor.skip_ahead(Window(1)));
     node.block(block(1, 2), node.genesis);
     assert_eq!(node.cast(), [Vote::Notar(block(1, 1))]);
-}
-
-/// Slot 1 has a block with only a notar-fallback certificate, and the chain has skipped 999 slots since.
-fn leave_slot_1_far_behind(node: &mut Node) {
-    node.certify([Claim::NotarFallback(block(1, 1))]);
-    node.certify((2..=1000).map(Claim::Skip));
-    assert_eq!(node.votor.obstacle(), Some(1));
-}
-
-#[test]
-fn a_block_that_may_be_lost_can_be_skipped_however_far_back() {
-    let mut node = Node::new();
-    node.hear(1..=3, Vote::Skip(1));
-    leave_slot_1_far_behind(&mut node);
-    node.hear(4..=5, Vote::Skip(1));
-    node.with(Votor::time_out_obstacle);
-    assert_eq!(node.votor.obstacle(), None);
-    assert!(node.votor.is_parent_ready(Window::of(1001), node.genesis));
-    assert_eq!(node.votor.first_round(1), [], "a settled window is forgotten");
-}
-
-#[test]
-fn our_vote_in_an_unsettled_slot_binds_us_however_far_back() {
-    let mut node = Node::new();
-    node.blocks(1..=1);
-    leave_slot_1_far_behind(&mut node);
-    node.with(Votor::time_out_obstacle);
-    node.timeout(1);
-    assert_eq!(node.cast(), [Vote::Notar(block(1, 1))]);
-
-    let mut restarted = Node::new();
-    let certificates: Vec<_> = (1..=1000).flat_map(|slot| node.votor.certificates(slot)).cloned().collect();
-    restarted.with(|votor| votor.restore(&node.votor.votes_of(0, 1), &certificates));
-    restarted.with(Votor::time_out_obstacle);
-    assert_eq!((restarted.votor.obstacle(), restarted.cast()), (Some(1), vec![]));
-}
-
-#[test]
-fn unsettled_slots_have_a_limit_and_are_not_voted_in_beyond_it() {
-    let mut node = Node::new();
-    node.blocks(1..=1);
-    for slot in 1..=1000 {
-        node.hear(1..=1, Vote::Final(slot));
-        node.certify([Claim::NotarFallback(block(slot, 1))]);
-    }
-    assert_eq!((1..=1000).filter(|&slot| !node.votor.votes_of(1, slot).is_empty()).count(), 64 + 128);
-    node.certify((2..=1000).map(Claim::Skip));
-    node.with(Votor::time_out_obstacle);
-    assert_eq!((node.votor.obstacle(), node.cast()), (Some(1), vec![Vote::Notar(block(1, 1))]));
-}
-
-#[test]
-fn a_gap_in_our_certificates_cannot_be_filled_with_votes() {
-    let mut node = Node::new();
-    node.certify([Claim::Notar(block(1000, 1))]);
-    node.hear(1..=1, Vote::Skip(500));
-    assert_eq!(node.votor.votes_of(1, 500), []);
 }
