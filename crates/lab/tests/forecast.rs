@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use tidewater_lab::scenario::{Flags, Scenario};
+use tidewater_lab::scenario::{Flags, Scenario, Step};
 use tidewater_lab::sim::forecast::{self, Forecast, Options};
 
 fn scenario(name: &str) -> Scenario {
@@ -12,10 +12,7 @@ fn scenario(name: &str) -> Scenario {
 
 fn play(scenario: Scenario, link_mbit: u32, threads: usize) -> anyhow::Result<Forecast> {
     let threads = threads.try_into().ok();
-    forecast::run(
-        scenario,
-        &Options { link_mbit, link_mbit_per_percent: 0, slowdown: 1, relay_cap_percent: None, threads },
-    )
+    forecast::run(scenario, &Options { link_mbit, threads, ..Options::default() })
 }
 
 #[test]
@@ -64,8 +61,7 @@ fn leaders_make_smaller_blocks_for_slow_machines_and_only_for_those() {
     for (slowdown, throttled) in [(1, false), (50, true)] {
         let scenario = Scenario { validators: 8, rate: 10_000.0, seconds: 5.0, ..scenario("baseline.toml") };
         let threads = 1.try_into().ok();
-        let options =
-            Options { link_mbit: 1000, link_mbit_per_percent: 0, slowdown, relay_cap_percent: None, threads };
+        let options = Options { slowdown, threads, ..Options::default() };
         let forecast = forecast::run(scenario, &options).unwrap();
         assert!(forecast.passed(), "{forecast}");
         assert_eq!(forecast.to_string().contains("blocks_throttled"), throttled, "{forecast}");
@@ -76,4 +72,25 @@ fn leaders_make_smaller_blocks_for_slow_machines_and_only_for_those() {
 fn a_fault_that_it_cannot_play_is_refused() {
     let error = play(scenario("partitions.toml"), 1000, 1).unwrap_err();
     assert!(error.to_string().contains("use `run`"), "{error}");
+}
+
+#[test]
+fn a_partition_stops_the_chain_and_is_not_counted_against_it() {
+    let load = vec![Step { seconds: 10.0, rate: 200.0 }];
+    let forecast = play(Scenario { load, ..scenario("forecast-shared-heal.toml") }, 1000, 1).unwrap();
+    assert!(forecast.passed() && forecast.slot_decided_max_ms <= 2000, "{forecast}");
+    assert!(forecast.p99_ms > 6500, "{forecast}");
+}
+
+#[test]
+fn machines_that_are_too_slow_drop_datagrams() {
+    for (rate, drops) in [(100_000, false), (1_000, true)] {
+        let scenario =
+            Scenario { rate: 2000.0, seconds: 2.0, drain_seconds: 1.0, ..scenario("baseline.toml") };
+        let (per_machine, threads) = (5.try_into().unwrap(), 1.try_into().ok());
+        let options =
+            Options { per_machine, machine_datagrams_per_s: Some(rate), threads, ..Options::default() };
+        let forecast = forecast::run(scenario, &options).unwrap();
+        assert_eq!(forecast.to_string().contains("Machines dropped"), drops, "{forecast}");
+    }
 }

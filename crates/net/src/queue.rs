@@ -86,7 +86,8 @@ impl<M> Default for SendQueue<M> {
 }
 
 impl<M: Payload> SendQueue<M> {
-    pub(crate) fn limit(&mut self, datagrams_per_s: NonZeroU32) {
+    /// Sends no faster than this from now on.
+    pub fn limit(&mut self, datagrams_per_s: NonZeroU32) {
         self.datagram_time = Duration::from_secs(1) / datagrams_per_s.get();
     }
 

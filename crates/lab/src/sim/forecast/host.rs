@@ -13,7 +13,7 @@ use tidewater_validator::{
 
 use super::costs::{self, Meter};
 use super::diary::{Diary, Thread};
-use super::link::{Arrival, Link, Mail};
+use super::link::{Arrival, Departure, Link};
 use super::stage::Stage;
 use super::{BATCHES, MS, Nanos, SECOND, clients};
 use crate::sim::agenda::Agenda;
@@ -113,7 +113,7 @@ impl<'a> Host<'a> {
         self.process = Some(Process {
             machine,
             started_at: now,
-            link: Link::new(self.id, self.stage.link_mbit(self.id)),
+            link: Link::new(self.id, self.stage.link_mbit(self.id), &self.stage.tuning),
             results: Agenda::new(),
             core: now,
             votes: now,
@@ -147,7 +147,7 @@ impl<'a> Host<'a> {
         self.diary.waits.len() < self.diary.offered
     }
 
-    pub(super) fn run_until(&mut self, end: Nanos, mail: &mut Mail) {
+    pub(super) fn run_until(&mut self, end: Nanos, out: &mut Vec<Departure>) {
         let Some(mut process) = self.process.take() else {
             return self.inbound.iter_mut().for_each(Vec::clear);
         };
@@ -162,38 +162,43 @@ impl<'a> Host<'a> {
             if process.core >= end {
                 break;
             } else if tick <= process.core {
-                self.handle(&mut process, Event::Tick, mail);
+                self.handle(&mut process, Event::Tick, out);
             } else if let Some((_, event)) = process.results.pop_by(process.core) {
-                self.handle(&mut process, event, mail);
+                self.handle(&mut process, event, out);
             } else if let Some((_, scheduled)) = self.orders.pop_by(process.core) {
-                self.submit(&mut process, scheduled, mail);
+                self.submit(&mut process, scheduled, out);
             } else if let Some(arrival) = process.link.receive(&mut self.diary) {
-                self.receive(&mut process, &arrival, mail);
+                self.receive(&mut process, &arrival, out);
             }
         }
-        process.link.transmit_until(end, (self.stage, mail), &mut self.diary, &mut self.rng);
+        process.link.transmit_until(end, (self.stage, out), &mut self.diary, &mut self.rng);
         self.process = Some(process);
     }
 
-    fn submit(&mut self, process: &mut Process, scheduled: Nanos, mail: &mut Mail) {
+    fn submit(&mut self, process: &mut Process, scheduled: Nanos, out: &mut Vec<Departure>) {
         let height = process.machine.validator().ledger().tip().height;
         let transfer = clients::transfer(self.stage, (self.id, scheduled), height, &mut self.rng);
         let batch = Arc::new(Batch::new(&self.stage.chain.id(), vec![transfer]));
-        self.handle(process, Event::Submit { ticket: scheduled, batch }, mail);
+        self.handle(process, Event::Submit { ticket: scheduled, batch }, out);
     }
 
-    fn receive(&mut self, process: &mut Process, &Arrival { from, ref run, .. }: &Arrival, mail: &mut Mail) {
+    fn receive(
+        &mut self,
+        process: &mut Process,
+        &Arrival { from, ref run, .. }: &Arrival,
+        out: &mut Vec<Departure>,
+    ) {
         let plan = &self.stage.plan;
         let abroad = plan.role(from).region != plan.role(self.id).region;
         for datagram in run.messages() {
             if !(abroad && self.rng.random_bool(plan.scenario.profile.loss_percent / 100.0)) {
-                self.handle(process, Event::Message { from, message: datagram.message.clone() }, mail);
+                self.handle(process, Event::Message { from, message: datagram.message.clone() }, out);
             }
         }
     }
 
     /// Its commands take effect when the core thread is done with the event.
-    fn handle(&mut self, process: &mut Process, event: Event, mail: &mut Mail) {
+    fn handle(&mut self, process: &mut Process, event: Event, out: &mut Vec<Departure>) {
         let (mut commands, mut cost) = (std::mem::take(&mut self.commands), costs::of_event(&event));
         process.machine.handle(Time::from_nanos(process.core - process.started_at), event, &mut commands);
         cost += self.meter.read();
@@ -204,11 +209,11 @@ impl<'a> Host<'a> {
         }
         self.diary.on_work(process.core, Thread::Core, cost);
         process.core += cost;
-        commands.drain(..).for_each(|command| self.obey(process, command, mail));
+        commands.drain(..).for_each(|command| self.obey(process, command, out));
         self.commands = commands;
     }
 
-    fn obey(&mut self, process: &mut Process, command: Command, mail: &mut Mail) {
+    fn obey(&mut self, process: &mut Process, command: Command, out: &mut Vec<Departure>) {
         let now = process.core;
         match command {
             Command::Send { to, priority, messages } => {
@@ -216,7 +221,7 @@ impl<'a> Host<'a> {
                     let bytes: usize = messages.iter().map(Message::size).sum();
                     *self.diary.served.entry((now / SECOND, peer)).or_default() += bytes as u64;
                 }
-                process.link.transmit_until(now, (self.stage, mail), &mut self.diary, &mut self.rng);
+                process.link.transmit_until(now, (self.stage, out), &mut self.diary, &mut self.rng);
                 self.diary.overflows += u64::from(!process.link.send(to, priority, messages));
             }
             Command::Run(job) => self.run(process, job),

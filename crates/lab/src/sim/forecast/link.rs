@@ -1,11 +1,12 @@
 //! A host's link: the node's own send queue, drained as fast as the wire and one sending thread allow.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use rand::Rng;
 use tidewater_chain::ValidatorId;
 use tidewater_net::{self as net, Payload, Run, SendQueue};
-use tidewater_validator::{Message, Priority, Recipients};
+use tidewater_validator::{Message, Priority, Recipients, Tuning};
 
 use super::diary::{Diary, Thread};
 use super::stage::Stage;
@@ -27,9 +28,15 @@ impl Payload for Datagram {
 }
 
 pub(super) struct Arrival {
-    at: Nanos,
+    pub(super) at: Nanos,
     pub(super) from: ValidatorId,
     pub(super) run: Run<Datagram>,
+}
+
+/// A run as it leaves its host, and how it would arrive if nothing were in its way.
+pub(super) struct Departure {
+    pub(super) at: Nanos,
+    pub(super) arrival: Arrival,
 }
 
 /// What is on its way to each host.
@@ -49,8 +56,11 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub(super) fn new(me: ValidatorId, mbit: u64) -> Self {
-        let (queue, arrivals) = (SendQueue::default(), Agenda::new());
+    pub(super) fn new(me: ValidatorId, mbit: u64, tuning: &Tuning) -> Self {
+        let (mut queue, arrivals) = (SendQueue::default(), Agenda::new());
+        if let Some(limit) = NonZeroU32::new(tuning.send_datagrams_per_s) {
+            queue.limit(limit);
+        }
         Self { me, mbit, queue, sending_until: 0, arrivals, receiving_until: 0 }
     }
 
@@ -63,7 +73,7 @@ impl Link {
     pub(super) fn transmit_until(
         &mut self,
         end: Nanos,
-        (stage, mail): (&Stage, &mut Mail),
+        (stage, out): (&Stage, &mut Vec<Departure>),
         diary: &mut Diary,
         rng: &mut impl Rng,
     ) {
@@ -80,7 +90,7 @@ impl Link {
                 self.sending_until += cost.max(bytes * 8_000 / self.mbit);
                 let at =
                     self.sending_until + stage.wire(self.me, to) + Nanos::from(rng.random_range(0..=jitter));
-                mail[usize::from(to)].push(Arrival { at, from: self.me, run });
+                out.push(Departure { at: self.sending_until, arrival: Arrival { at, from: self.me, run } });
             }
         }
     }

@@ -13,6 +13,7 @@ mod report;
 mod slots;
 mod stage;
 mod storm;
+mod uplink;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -25,6 +26,7 @@ use self::host::Host;
 use self::link::Mail;
 pub use self::report::Forecast;
 use self::stage::Stage;
+use self::uplink::{Sides, Uplink};
 use crate::fault::{Disk, Fault};
 use crate::plan::{self, Plan};
 use crate::scenario::Scenario;
@@ -36,17 +38,24 @@ const SECOND: Nanos = 1_000 * MS;
 
 /// Hosts run in this many batches, each with mail of its own.
 const BATCHES: usize = 24;
+const LINK_MBIT: u32 = 1000;
 const LONGEST_START: Nanos = 60 * SECOND;
 
 /// What a scenario does not say.
 #[derive(Debug, Clone, clap::Args)]
 pub struct Options {
     /// Each validator's link, in Mbit/s each way
-    #[arg(long, value_name = "MBIT", default_value_t = 1000)]
+    #[arg(long, value_name = "MBIT", default_value_t = LINK_MBIT)]
     pub link_mbit: u32,
     /// Gives a validator this much for each percent of the stake that it holds, if that is more
     #[arg(long, value_name = "MBIT", default_value_t = 0)]
     pub link_mbit_per_percent: u32,
+    /// Puts this many validators on each machine
+    #[arg(long, value_name = "COUNT", default_value_t = NonZeroUsize::MIN)]
+    pub per_machine: NonZeroUsize,
+    /// How many datagrams a machine can send in a second. It queues 2,000, and drops the rest [default: no limit]
+    #[arg(long, value_name = "RATE")]
+    pub machine_datagrams_per_s: Option<u64>,
     /// Makes the workers, who check signatures and code slices, take this many times as long
     #[arg(long, value_name = "TIMES", default_value_t = 1)]
     pub slowdown: u64,
@@ -58,21 +67,53 @@ pub struct Options {
     pub threads: Option<NonZeroUsize>,
 }
 
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            link_mbit: LINK_MBIT,
+            link_mbit_per_percent: 0,
+            per_machine: NonZeroUsize::MIN,
+            machine_datagrams_per_s: None,
+            slowdown: 1,
+            relay_cap_percent: None,
+            threads: None,
+        }
+    }
+}
+
 /// Plays `scenario`.
 pub fn run(mut scenario: Scenario, options: &Options) -> Result<Forecast> {
     ensure!(options.link_mbit > 0, "--link-mbit must be at least 1");
     scenario.relay_cap_percent = options.relay_cap_percent.or(scenario.relay_cap_percent);
     let ports = (1..=scenario.validators as u16).collect();
-    let plan = Plan::new(scenario, vec![plan::Host::local()], ports, PathBuf::new())?;
-    let playable =
-        |fault: &Fault| matches!(fault, Fault::Kill { .. } | Fault::Restart { disk: Disk::Intact, .. });
+    let mut plan = Plan::new(scenario, vec![plan::Host::local()], ports, PathBuf::new())?;
+    if options.per_machine.get() > 1 {
+        name_machines(&mut plan, options.per_machine.get());
+    }
+    let playable = |fault: &Fault| {
+        matches!(
+            fault,
+            Fault::Kill { .. }
+                | Fault::Restart { disk: Disk::Intact, .. }
+                | Fault::Partition { one_way: false, .. }
+                | Fault::Heal
+        )
+    };
     ensure!(
         plan.faults.iter().all(|timed| playable(&timed.fault)),
-        "a forecast's only faults are `kill`, and `restart` with an intact disk; use `run` for the others"
+        "a forecast's only faults are `kill`, `restart` with an intact disk, a two-way `partition` and `heal`; \
+         use `run` for the others"
     );
     ensure!(plan.scenario.floods.is_empty(), "a forecast plays no floods; use `run`");
     let threads = rayon::ThreadPoolBuilder::new().num_threads(options.threads.map_or(0, usize::from));
     threads.build()?.install(|| World::new(&Stage::new(plan, options)?).play())
+}
+
+/// Lets validators see from the genesis which of them share a machine.
+fn name_machines(plan: &mut Plan, per_machine: usize) {
+    let machine = |number| plan::Host { address: format!("machine-{number}"), ..plan::Host::local() };
+    plan.hosts = (0..plan.roles.len().div_ceil(per_machine)).map(machine).collect();
+    plan.placement = (0..plan.roles.len()).map(|id| id / per_machine).collect();
 }
 
 fn nanos(seconds: f64) -> Nanos {
@@ -83,6 +124,9 @@ struct World<'a> {
     stage: &'a Stage,
     now: Nanos,
     hosts: Vec<Host<'a>>,
+    /// One for each machine. Hosts with neighbouring numbers share one.
+    uplinks: Vec<Uplink>,
+    sides: Sides,
     /// What each batch of hosts has sent.
     mail: Vec<Mail>,
 }
@@ -91,7 +135,9 @@ impl<'a> World<'a> {
     fn new(stage: &'a Stage) -> Self {
         let hosts: Vec<_> = stage.plan.ids().into_par_iter().map(|id| Host::new(id, stage)).collect();
         let mail = (0..BATCHES).map(|_| hosts.iter().map(|_| Vec::new()).collect()).collect();
-        Self { stage, now: 0, hosts, mail }
+        let machines = hosts.chunks(stage.options.per_machine.get());
+        let uplinks = machines.map(|_| Uplink::new(stage.options.machine_datagrams_per_s)).collect();
+        Self { stage, now: 0, hosts, uplinks, sides: Sides::default(), mail }
     }
 
     fn play(mut self) -> Result<Forecast> {
@@ -111,20 +157,30 @@ impl<'a> World<'a> {
         self.hosts.iter_mut().for_each(|host| host.open_to_clients(start));
         for timed in faults {
             self.run_until(start + nanos(timed.at_s))?;
-            for &id in timed.fault.victims() {
-                self.hosts[usize::from(id)].kill(self.now);
-                if matches!(timed.fault, Fault::Restart { .. }) {
-                    self.hosts[usize::from(id)].start(self.now);
-                }
-            }
+            self.inflict(&timed.fault);
         }
         let end = start + nanos(scenario.load_seconds());
         self.run_until(end)?;
         while self.now < end + nanos(scenario.drain_seconds) && self.hosts.iter().any(Host::owes_answers) {
             self.step()?;
         }
+        let dropped = self.uplinks.iter().map(|uplink| uplink.dropped).sum();
         let diaries: Vec<_> = self.hosts.into_par_iter().map(|host| host.diary).collect();
-        Ok(Forecast::new(self.stage, &diaries, start..self.now))
+        Ok(Forecast::new(self.stage, &diaries, start..self.now, dropped))
+    }
+
+    fn inflict(&mut self, fault: &Fault) {
+        match fault {
+            Fault::Partition { sides, .. } => self.sides = Sides::new(self.hosts.len(), sides),
+            Fault::Heal => self.sides = Sides::default(),
+            _ => {}
+        }
+        for &id in fault.victims() {
+            self.hosts[usize::from(id)].kill(self.now);
+            if matches!(fault, Fault::Restart { .. }) {
+                self.hosts[usize::from(id)].start(self.now);
+            }
+        }
     }
 
     fn run_until(&mut self, end: Nanos) -> Result<()> {
@@ -135,9 +191,16 @@ impl<'a> World<'a> {
     }
 
     fn step(&mut self) -> Result<()> {
-        let (end, batch) = (self.now + self.stage.shortest_wire, self.hosts.len().div_ceil(BATCHES));
-        let batches = self.hosts.par_chunks_mut(batch).zip(&mut self.mail).with_max_len(1);
-        batches.for_each(|(hosts, mail)| hosts.iter_mut().for_each(|host| host.run_until(end, mail)));
+        let (end, per_machine) = (self.now + self.stage.shortest_wire, self.stage.options.per_machine.get());
+        let machines = self.uplinks.len().div_ceil(BATCHES);
+        let batches =
+            self.hosts.par_chunks_mut(machines * per_machine).zip(self.uplinks.par_chunks_mut(machines));
+        batches.zip(&mut self.mail).with_max_len(1).for_each(|((hosts, uplinks), mail)| {
+            for (hosts, uplink) in hosts.chunks_mut(per_machine).zip(uplinks) {
+                hosts.iter_mut().for_each(|host| host.run_until(end, &mut uplink.departures));
+                uplink.pass_on(&self.sides, mail);
+            }
+        });
         for (batch, mail) in self.mail.iter_mut().enumerate() {
             for (host, sent) in self.hosts.iter_mut().zip(mail) {
                 std::mem::swap(&mut host.inbound[batch], sent);

@@ -25,6 +25,8 @@ pub struct Forecast {
     pub unanswered: usize,
     /// The longest from a slot's start to a certificate, at any steady validator.
     pub slot_certified_max_ms: u64,
+    /// The same, to its irrevocable outcome.
+    pub slot_decided_max_ms: u64,
     /// The most honest leaders in a row that lost a slot.
     pub honest_leaders_skipped_in_a_row: usize,
     /// The 99th percentile from a scheduled send to the answer, over the answered transfers.
@@ -37,7 +39,7 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    pub(super) fn new(stage: &Stage, diaries: &[Diary], run: Range<Nanos>) -> Self {
+    pub(super) fn new(stage: &Stage, diaries: &[Diary], run: Range<Nanos>, dropped: u64) -> Self {
         let rows = slots::rows(stage, diaries, &run);
         let waits = || diaries.iter().flat_map(|diary| diary.waits.iter().copied());
         let worst = |of: fn(&Row) -> u64| rows.iter().map(of).max().unwrap_or(0);
@@ -47,6 +49,9 @@ impl Forecast {
         let unanswered = diaries.iter().map(|diary| diary.offered.abs_diff(diary.waits.len())).sum();
 
         let mut lines = [seconds(diaries), relays(stage, diaries), counts(diaries)].concat();
+        lines.extend(
+            (dropped > 0).then(|| format!("Machines dropped {dropped} datagrams from their queues.")),
+        );
         lines.extend(restarts(diaries));
         lines.push(format!("The load began at {} ms. Times are p50 / p99 / most, in ms.", run.start / MS));
         let mut from = run.start;
@@ -68,6 +73,7 @@ impl Forecast {
             storm_misses,
             unanswered,
             slot_certified_max_ms: certified,
+            slot_decided_max_ms: decided,
             honest_leaders_skipped_in_a_row: in_a_row,
             p99_ms: Spread::of(waits().map(|(_, wait)| wait)).p99,
             rows,

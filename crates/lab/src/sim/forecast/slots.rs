@@ -8,7 +8,7 @@ use tidewater_chain::{Slot, TRANSFER_BYTES, ValidatorId, Window};
 
 use super::diary::{Diary, Milestones};
 use super::stage::Stage;
-use super::{MS, Nanos};
+use super::{MS, Nanos, SECOND, uplink};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Leader {
@@ -66,7 +66,14 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
     let blocks: BTreeMap<_, _> =
         stage.finals.read().iter().map(|it| (it.block.id().slot, it.block.header().transfers)).collect();
     let at = |id: ValidatorId, slot| diaries[usize::from(id)].slots.get(&slot).copied().unwrap_or_default();
-    let (mut starts, mut rows) = (vec![0; stage.steady.len()], Vec::new());
+    // No time is promised while the network is split.
+    let splits = uplink::splits(&stage.plan.faults, run.start);
+    let while_whole = |from: Nanos, to: Option<Nanos>| {
+        let to = to.unwrap_or(run.end);
+        let healed = splits.iter().filter(|split| split.start <= to).map(|split| split.end);
+        to.saturating_sub(healed.fold(from, Nanos::max))
+    };
+    let (mut starts, mut window_start, mut rows) = (vec![0; stage.steady.len()], 0, Vec::new());
     for slot in 1..=blocks.keys().max().copied().unwrap_or(0) {
         let seen: Vec<_> = stage.steady.iter().map(|&id| at(id, slot)).collect();
         let leader_id = stage.chain.leader(slot);
@@ -76,10 +83,12 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
             Spread::of(seen.iter().filter_map(|it| Some(since(closed?, when(it)))))
         };
         let after_start = |when: fn(&Milestones) -> Option<Nanos>| {
-            Spread::of(seen.iter().zip(&starts).map(|(it, &start)| since(start, when(it)))).max
+            Spread::of(seen.iter().zip(&starts).map(|(it, &start)| while_whole(start, when(it)))).max
         };
         let start = starts.iter().copied().max().unwrap_or(0);
-        let present = diaries[usize::from(leader_id)].was_present(start);
+        window_start = if Window::starts_at(slot) { start } else { window_start };
+        let present = diaries[usize::from(leader_id)].was_present(start)
+            && !splits.iter().any(|split| split.start <= start + SECOND && window_start < split.end);
         let row = Row {
             slot,
             leader_id,
