@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_chain::{Evidence, SignedSlice, Slot, Verifier, merkle};
+use tidewater_chain::{Evidence, SignedSlice, SliceHeader, Slot, Verifier, merkle};
 
 use crate::code::{Checked, Shape};
 use crate::paths::Paths;
@@ -165,6 +165,12 @@ impl Assembler {
             .flat_map(|assembly| assembly.slices.values().map(|slice| slice.signed))
     }
 
+    /// The headers of the slices of `slot` that were first heard of at `since` or later.
+    pub fn slices_since(&self, slot: Slot, since: Time) -> impl Iterator<Item = SliceHeader> {
+        let slices = self.slots.get(&slot).into_iter().flat_map(|assembly| assembly.slices.values());
+        slices.filter(move |slice| slice.first_piece_at >= since).map(|slice| slice.signed.header)
+    }
+
     /// Whether some slice of `slot` has brought no piece at all, though a later one had by the time `since`.
     pub fn has_gap(&self, slot: Slot, since: Time) -> bool {
         let slices = self.slots.get(&slot).into_iter().flat_map(|assembly| &assembly.slices);
@@ -208,14 +214,29 @@ impl Assembler {
         requests
     }
 
-    /// The pieces that answer `request`, if we have rebuilt that slice.
+    /// The pieces that answer `request`. Of a slice that we cannot rebuild either, those that we have: where relays'
+    /// datagrams are lost, each validator lacks different ones.
     pub fn answer(&self, request: &PieceRequest) -> Vec<Piece> {
         let slice = self.slots.get(&request.slot).and_then(|assembly| assembly.slices.get(&request.slice));
-        let Some(Slice { stage: Stage::Rebuilt(coded), signed, .. }) = slice else { return Vec::new() };
+        let Some(Slice { stage, signed, paths, .. }) = slice else { return Vec::new() };
         let short = usize::from(signed.header.needed).saturating_sub(request.held.count());
         let count = if short == 0 { 0 } else { short + 2 + short / PIECES_PER_SPARE };
-        let lacking = (0..coded.total()).filter(|&index| !request.held.contains(index as u8));
-        lacking.take(count).map(|index| coded.piece(index)).collect()
+        match stage {
+            Stage::Rebuilt(coded) => {
+                let lacking = (0..coded.total()).filter(|&index| !request.held.contains(index as u8));
+                lacking.take(count).map(|index| coded.piece(index)).collect()
+            }
+            Stage::Collecting(pieces) => {
+                let piece = |Checked { index, data, .. }: &Checked| Piece {
+                    slice: *signed,
+                    index: *index,
+                    path: paths.of(usize::from(*index)),
+                    data: data.clone(),
+                };
+                pieces.iter().filter(|it| !request.held.contains(it.index)).take(count).map(piece).collect()
+            }
+            Stage::Collected => Vec::new(),
+        }
     }
 }
 

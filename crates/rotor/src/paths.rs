@@ -43,4 +43,10 @@ impl Paths {
         }
         proven
     }
+
+    /// The path of a leaf that has passed [`Self::check`].
+    pub(crate) fn of(&self, index: usize) -> Vec<Hash> {
+        let place = self.nodes.len() / 2 + index;
+        (0..merkle::depth(self.leaves)).filter_map(|level| self.nodes[(place >> level) ^ 1]).collect()
+    }
 }

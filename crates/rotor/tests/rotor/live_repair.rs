@@ -54,8 +54,11 @@ fn a_false_answer_is_refused_and_the_request_stands() {
 }
 
 #[test]
-fn a_slice_that_has_not_been_rebuilt_is_not_served() {
-    let mut receiver = Receiver::new();
-    receiver.take_all(&pieces(&slice(0, false, 200))[..7]);
-    assert!(receiver.0.answer(&PieceRequest { slot: SLOT, slice: 0, held: Default::default() }).is_empty());
+fn two_who_each_lack_pieces_can_rebuild_a_slice_between_them() {
+    let (coded, mut asker, mut peer) = (slice(0, false, 128 * 1024), Receiver::new(), Receiver::new());
+    asker.take_all(&pieces(&coded)[..100]);
+    peer.take_all(&pieces(&coded)[60..180]);
+    let answer = peer.0.answer(&overdue(&asker, 100, 0)[0]);
+    assert_eq!(answer, pieces(&coded)[100..131]);
+    assert_eq!(asker.take_all(&answer).unwrap().run().unwrap().payload(), coded.payload());
 }

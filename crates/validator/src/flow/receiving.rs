@@ -24,6 +24,9 @@ const MAX_RUN: usize = 16;
 /// The most requests for pieces at a time. Beyond that, fetching the block by its hash is the better way.
 const MAX_PIECE_REQUESTS: usize = 32;
 
+/// A request goes to the nearest of so many peers drawn at random. The very nearest have lost the same pieces as we have.
+const PEERS_DRAWN: usize = 3;
+
 impl Validator {
     /// Slots are live from a little before the chain's head up to the last leader that could be building.
     pub(crate) fn move_live_slots(&mut self) {
@@ -212,7 +215,8 @@ impl Validator {
         self.effects.count(Counter::PieceRequests, requests.len());
         let peers = self.heard_peers();
         for request in requests {
-            if let Some(&peer) = peers.choose(&mut self.rng) {
+            let drawn = peers.choose_multiple(&mut self.rng, PEERS_DRAWN).copied();
+            if let Some(peer) = drawn.min_by_key(|&peer| self.presence.steps_to(peer)) {
                 self.effects.send(peer, Message::WantPieces(request));
             }
         }
