@@ -2,6 +2,7 @@
 
 use tidewater_chain::{Claim, Slot, TRANSFER_BYTES, Window};
 
+use crate::parts::throttle::Size;
 use crate::{Time, Validator};
 
 /// The last slot that was judged.
@@ -15,7 +16,7 @@ pub(crate) struct Gauged {
 impl Validator {
     /// The most transfers in a block that we begin now.
     pub(crate) fn block_limit(&self) -> usize {
-        let found = if self.is_stalled() { self.throttle.limit_after_stall() } else { self.throttle.limit() };
+        let found = if self.is_stalled() { self.throttle.limit_for_backlog() } else { self.throttle.limit() };
         found.min(self.tuning.block_transfers)
     }
 
@@ -26,32 +27,47 @@ impl Validator {
     /// To be called as a block becomes final. The wait for a chain's first block leaves no backlog.
     pub(crate) fn gauge_stall(&mut self) {
         if self.is_stalled() && self.ledger.tip().height > 0 {
-            self.throttle.on_stall_over();
+            self.throttle.on_backlog();
         }
     }
 
-    /// Judges a slot by its first certificate, unless its leader went quiet or broke the rules.
+    /// Judges a slot by its first certificate.
     pub(crate) fn gauge_slot(&mut self, claim: Claim) {
-        let slot = claim.slot();
-        if slot <= self.gauged.slot {
+        match claim {
+            _ if claim.slot() <= self.gauged.slot => {}
+            Claim::FastFinal(block) | Claim::Notar(block) | Claim::NotarFallback(block) => {
+                self.gauge_block(block.slot)
+            }
+            Claim::Skip(slot) => self.gauge_skip(slot),
+            Claim::Final(_) => {}
+        }
+    }
+
+    fn gauge_block(&mut self, slot: Slot) {
+        let Some(((heard_at, _), due)) = self.assembler.latest_slice(slot).zip(self.due_to_close(slot))
+        else {
             return;
+        };
+        self.gauged = Gauged { slot, due };
+        // A window's first block may have been streaming for seconds while it waited for its parent.
+        let slot_began = heard_at.saturating_sub(self.timing.slot * 5 / 4);
+        let size = Size {
+            all: self.transfers_announced(slot, Time::ZERO),
+            in_its_slot: self.transfers_announced(slot, slot_began),
+        };
+        self.throttle.on_certified(size, self.now.saturating_sub(due));
+    }
+
+    /// The block's size is not blamed if its leader went quiet or broke the rules.
+    fn gauge_skip(&mut self, slot: Slot) {
+        if self.presence.is_heard_within(self.now, self.chain.leader(slot), self.timing.quiet) {
+            self.throttle.on_live_leader_skipped();
         }
         let Some((heard_at, closed)) = self.assembler.latest_slice(slot) else { return };
-        let transfers = self.transfers_announced(slot);
-        match claim {
-            Claim::FastFinal(_) | Claim::Notar(_) | Claim::NotarFallback(_) => {
-                let Some(due) = self.due_to_close(slot) else { return };
-                self.gauged = Gauged { slot, due };
-                self.throttle.on_certified(transfers, self.now.saturating_sub(due));
-            }
-            Claim::Skip(_) => {
-                self.gauged.slot = Window::of(slot).last();
-                let invalid = self.incoming.get(&slot).is_some_and(|it| it.is_hopeless(slot));
-                if !invalid && (closed || self.now < heard_at + self.timing.quiet) {
-                    self.throttle.on_skipped(transfers);
-                }
-            }
-            Claim::Final(_) => {}
+        self.gauged.slot = Window::of(slot).last();
+        let invalid = self.incoming.get(&slot).is_some_and(|it| it.is_hopeless(slot));
+        if !invalid && (closed || self.now < heard_at + self.timing.quiet) {
+            self.throttle.on_skipped(self.transfers_announced(slot, Time::ZERO));
         }
     }
 
@@ -68,9 +84,9 @@ impl Validator {
         closed_at.into_iter().chain(latest).min()
     }
 
-    /// About how many transfers the slices of `slot` hold, whether or not we have rebuilt them.
-    fn transfers_announced(&self, slot: Slot) -> usize {
-        let headers = self.assembler.signed_slices(slot).map(|slice| slice.header);
+    /// About how many transfers have come in the slices of `slot` from `since` on, whether or not we have rebuilt them.
+    fn transfers_announced(&self, slot: Slot, since: Time) -> usize {
+        let headers = self.assembler.slices_since(slot, since);
         headers.map(|it| usize::from(it.needed) * usize::from(it.piece_bytes) / TRANSFER_BYTES).sum()
     }
 }

@@ -19,8 +19,9 @@ const MIN_SLICE_PIECES: u8 = 32;
 const MAX_OPTIMISTIC_SLICES: u8 = 48;
 
 /// A backlog goes out at no more than this many times the rate of full blocks, and not in one burst that would overflow
-/// sockets.
-const DRAIN_SPEEDUP: u32 = 3;
+/// sockets. A lower limit on blocks says what the machines carry in a slot, and they cannot carry it much faster.
+const DRAIN_SPEEDUP: f64 = 3.0;
+const LIMITED_DRAIN_SPEEDUP: f64 = 1.125;
 
 /// A block's closing slices are sent with three pieces for each one needed, the extra third through relays near the
 /// leader, so that they travel almost directly. Earlier slices have a head start anyway. A block that is nearly full
@@ -151,8 +152,10 @@ impl Builder {
     /// The time between full slices. A backlog is spread over what is left of the slot, which delays nobody, because
     /// every validator checks it at the same time as it is sent.
     fn pace(&self, cut_at: Time) -> Duration {
+        let speedup =
+            if self.most_transfers < MAX_BLOCK_TRANSFERS { LIMITED_DRAIN_SPEEDUP } else { DRAIN_SPEEDUP };
         let fastest =
-            self.timing.slot * self.capacity() as u32 / (self.most_transfers as u32 * DRAIN_SPEEDUP);
+            (self.timing.slot * self.capacity() as u32 / self.most_transfers as u32).div_f64(speedup);
         let room = self.most_transfers.saturating_sub(self.making.body().transfers().len());
         let time = self.close_at.saturating_sub(cut_at + CLOSING);
         fastest.max(time / room.div_ceil(self.capacity()).max(1) as u32)

@@ -5,6 +5,9 @@
 //!
 //! A liar can make its own blocks late. So the limit stays above what has lately been carried on time, which only a run
 //! of late blocks wears down, and each honest block that is on time raises it again.
+//!
+//! Machines that drop what they cannot send give no warning: one block is on time, and one a third larger is lost. So the
+//! limit returns quickly to a size that has been proven, and goes beyond it in small steps.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,10 +17,21 @@ use tidewater_chain::MAX_BLOCK_TRANSFERS;
 use crate::tuning::Timing;
 
 const LEAST_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 24;
-const LEAST_AFTER_STALL: usize = MAX_BLOCK_TRANSFERS / 8;
+const LEAST_FOR_BACKLOG: usize = MAX_BLOCK_TRANSFERS / 6;
+
+/// How much of the usual growth is dared beyond the proven size.
+const UNPROVEN_GROWTH: f32 = 0.3;
 
 /// How many blocks' lags are remembered.
 const HISTORY_BLOCKS: usize = 64;
+
+/// A block's transfers.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Size {
+    pub(crate) all: usize,
+    /// Those that came within about a slot's time of its end. Only they show what can be carried.
+    pub(crate) in_its_slot: usize,
+}
 
 #[derive(Debug)]
 pub(crate) struct Throttle {
@@ -25,13 +39,23 @@ pub(crate) struct Throttle {
     limit: usize,
     /// How many transfers a block has lately held and been on time.
     carried: usize,
+    /// The most that one has, however long ago. It falls a little with each run of late blocks.
+    proven: usize,
+    in_late_run: bool,
     /// The latest blocks' times from closing to a certificate. The least is taken for what the wires cost.
     lags: VecDeque<Duration>,
 }
 
 impl Throttle {
     pub(crate) fn new(timing: Timing) -> Self {
-        Self { timing, limit: MAX_BLOCK_TRANSFERS, carried: 0, lags: VecDeque::new() }
+        Self {
+            timing,
+            limit: MAX_BLOCK_TRANSFERS,
+            carried: 0,
+            proven: 0,
+            in_late_run: false,
+            lags: VecDeque::new(),
+        }
     }
 
     /// The most transfers that a block should hold now.
@@ -39,26 +63,32 @@ impl Throttle {
         self.limit
     }
 
-    /// A stall leaves a backlog, and no news of how much of it can be carried at once.
-    pub(crate) fn limit_after_stall(&self) -> usize {
-        self.limit.min((self.carried * 2).max(LEAST_AFTER_STALL))
+    /// A backlog comes all at once, and with no news of how much of it can be carried.
+    pub(crate) fn limit_for_backlog(&self) -> usize {
+        self.limit.min(self.proven.max(LEAST_FOR_BACKLOG))
     }
 
-    pub(crate) fn on_stall_over(&mut self) {
-        self.limit = self.limit_after_stall();
+    pub(crate) fn on_backlog(&mut self) {
+        self.limit = self.limit_for_backlog();
+    }
+
+    /// The machines may have been at their limit, and now have its window's transfers to carry as well.
+    pub(crate) fn on_live_leader_skipped(&mut self) {
+        if self.carried > LEAST_TRANSFERS {
+            self.on_backlog();
+        }
     }
 
     /// A block was certified `lag` after it closed. The more time it had to spare, the larger the next may be.
-    pub(crate) fn on_certified(&mut self, transfers: usize, lag: Duration) {
+    pub(crate) fn on_certified(&mut self, size: Size, lag: Duration) {
         self.lags.truncate(HISTORY_BLOCKS - 1);
         self.lags.push_front(lag);
         let wires = self.lags.iter().copied().fold(lag, Duration::min);
         let allowed = self.timing.lag.max(wires + self.timing.lag * 2 / 3);
-        let Some(spare) = allowed.checked_sub(lag) else { return self.on_late(transfers, transfers * 3 / 4) };
-        self.carried = transfers.max(self.carried * 7 / 8);
-        let grown = transfers as f32 * (1.0 + spare.div_duration_f32(self.timing.lag * 8 / 9));
-        // Small blocks say little about large ones, and only let old trouble be forgotten.
-        self.set_limit((grown as usize).max(self.limit + self.limit / 32));
+        match allowed.checked_sub(lag) {
+            Some(spare) => self.on_prompt(size.in_its_slot, spare.div_duration_f32(self.timing.lag * 8 / 9)),
+            None => self.on_late(size.all, size.all * 3 / 4),
+        }
     }
 
     /// A block was skipped while its leader was still at work on it.
@@ -66,11 +96,24 @@ impl Throttle {
         self.on_late(transfers, transfers / 2);
     }
 
+    fn on_prompt(&mut self, transfers: usize, growth: f32) {
+        self.carried = transfers.max(self.carried * 7 / 8);
+        (self.proven, self.in_late_run) = (self.proven.max(transfers), false);
+        let grown = |growth: f32| (transfers as f32 * (1.0 + growth)) as usize;
+        let earned = grown(growth).min(self.proven).max(grown(growth * UNPROVEN_GROWTH));
+        // Small blocks say little about large ones, and only let old trouble be forgotten.
+        let forgotten = self.limit / if transfers < self.limit / 2 { 32 } else { 128 };
+        self.set_limit(earned.max(self.limit + forgotten));
+    }
+
     /// Its size is to blame only if it was larger than is known to be carried, or as large as was allowed.
     fn on_late(&mut self, transfers: usize, smaller: usize) {
         self.carried = self.carried * 17 / 20;
         if transfers > (self.carried * 5 / 4).min(self.limit * 9 / 10).max(LEAST_TRANSFERS) {
             self.set_limit(self.limit.min(smaller.max(self.carried)));
+            if !std::mem::replace(&mut self.in_late_run, true) {
+                self.proven = self.proven * 7 / 8;
+            }
         }
     }
 
@@ -86,9 +129,13 @@ mod tests {
     const PROMPT: Duration = Duration::from_millis(200);
     const LATE: Duration = Duration::from_millis(900);
 
+    fn of(transfers: usize) -> Size {
+        Size { all: transfers, in_its_slot: transfers }
+    }
+
     fn carrying(transfers: usize) -> Throttle {
         let mut throttle = Throttle::new(Timing::new(Duration::from_millis(400)));
-        throttle.on_certified(transfers, PROMPT);
+        throttle.on_certified(of(transfers), PROMPT);
         throttle
     }
 
@@ -96,7 +143,7 @@ mod tests {
     fn blocks_to_recover(mut throttle: Throttle) -> usize {
         let recovered = |_: &usize| {
             let limit = throttle.limit();
-            throttle.on_certified(limit, PROMPT);
+            throttle.on_certified(of(limit), PROMPT);
             limit == MAX_BLOCK_TRANSFERS
         };
         (0..100).find(recovered).unwrap()
@@ -115,7 +162,7 @@ mod tests {
     fn a_late_block_of_the_usual_size_or_a_tiny_one_changes_nothing() {
         for (usual, late) in [(8_000, 8_000), (10, 900)] {
             let mut throttle = carrying(usual);
-            throttle.on_certified(late, LATE);
+            throttle.on_certified(of(late), LATE);
             assert_eq!(throttle.limit(), MAX_BLOCK_TRANSFERS);
         }
     }
@@ -126,7 +173,7 @@ mod tests {
         let pairs = || sizes().flat_map(|first| sizes().map(move |second| [first, second]));
         for window in pairs().flat_map(|first| pairs().map(move |second| [first, second].concat())) {
             let mut throttle = carrying(MAX_BLOCK_TRANSFERS);
-            window.iter().for_each(|&transfers| throttle.on_certified(transfers, LATE));
+            window.iter().for_each(|&transfers| throttle.on_certified(of(transfers), LATE));
             assert!(throttle.limit() >= MAX_BLOCK_TRANSFERS / 2, "{window:?}");
             assert!(blocks_to_recover(throttle) <= 2, "{window:?}");
         }
@@ -135,15 +182,33 @@ mod tests {
     #[test]
     fn long_wires_are_not_taken_for_overload() {
         let mut throttle = carrying(MAX_BLOCK_TRANSFERS);
-        (0..HISTORY_BLOCKS + 10).for_each(|_| throttle.on_certified(throttle.limit(), LATE));
+        (0..HISTORY_BLOCKS + 10).for_each(|_| throttle.on_certified(of(throttle.limit()), LATE));
         assert_eq!(throttle.limit(), MAX_BLOCK_TRANSFERS);
     }
 
     #[test]
-    fn after_a_stall_blocks_begin_at_twice_what_was_carried() {
-        let mut throttle = carrying(2_000);
-        throttle.on_stall_over();
-        assert_eq!(throttle.limit(), 4_000);
-        assert!(blocks_to_recover(throttle) <= 4);
+    fn a_backlog_begins_at_the_proven_size_and_grows_by_under_a_quarter() {
+        let mut throttle = carrying(9_000);
+        (0..100).for_each(|_| throttle.on_certified(of(2_000), PROMPT));
+        throttle.on_backlog();
+        assert_eq!(throttle.limit(), 9_000);
+        throttle.on_certified(of(9_000), PROMPT);
+        assert!((10_000..11_250).contains(&throttle.limit()));
+    }
+
+    #[test]
+    fn a_block_that_streamed_through_a_stall_proves_nothing() {
+        let mut throttle = carrying(2_400);
+        throttle.on_certified(Size { all: 20_000, in_its_slot: 800 }, PROMPT);
+        assert_eq!(throttle.limit_for_backlog(), LEAST_FOR_BACKLOG);
+    }
+
+    #[test]
+    fn a_skip_on_an_idle_chain_does_not_hold_back_a_later_surge() {
+        for (usual, limit) in [(100, MAX_BLOCK_TRANSFERS), (8_000, 8_000)] {
+            let mut throttle = carrying(usual);
+            throttle.on_live_leader_skipped();
+            assert_eq!(throttle.limit(), limit);
+        }
     }
 }
