@@ -21,7 +21,10 @@ use crate::flow::recovery::Recovery;
 use crate::flow::throttling::Gauged;
 use crate::parts::blocks::Blocks;
 use crate::parts::courier::Courier;
+use crate::parts::dealer::Dealer;
+use crate::parts::echoes::Echoes;
 use crate::parts::effects::Effects;
+use crate::parts::household::household;
 use crate::parts::incoming::Incoming;
 use crate::parts::intake::Intake;
 use crate::parts::library::Library;
@@ -120,6 +123,9 @@ pub struct Validator {
     pub(crate) courier: Courier,
     pub(crate) intake: Intake,
     pub(crate) relays: Relays,
+    pub(crate) household: Signers,
+    pub(crate) dealer: Dealer,
+    pub(crate) echoes: Echoes,
     pub(crate) leadership: Leadership,
     pub(crate) throttle: Throttle,
     pub(crate) gauged: Gauged,
@@ -135,6 +141,8 @@ impl Validator {
         let (size, timing) = (committee.size(), Timing::new(chain.slot_time()));
         let peers: Vec<_> = committee.ids().filter(|&id| id != me).collect();
         let relays = Relays::new(committee, chain.genesis().parameters.relay_cap_percent);
+        let addresses: Vec<_> =
+            chain.genesis().validators.iter().map(|it| it.entry.address.as_str()).collect();
         let bytes_per_s = |mb_per_s: u32| u64::from(mb_per_s) * 1_000_000;
         let mut validator = Self {
             votor: Votor::new(chain.clone(), me, signer.clone(), tip),
@@ -168,6 +176,9 @@ impl Validator {
             outbox: Outbox::new(rng.random()),
             courier: Courier::new(size, timing, rng.random()),
             intake: Intake::new(size, rng.random()),
+            household: household(me, &addresses, |id| relays.share(id)),
+            dealer: Dealer::new(size),
+            echoes: Echoes::default(),
             leadership: Leadership::new(recovered.led),
             throttle: Throttle::new(timing),
             gauged: Gauged::default(),
@@ -262,10 +273,10 @@ impl Validator {
             Message::Ask(ask) => self.answer_ask(from, &ask),
             Message::WantOneRound(slot) => self.answer_one_round(from, slot),
             Message::Hello(hello) => self.answer_hello(from, &hello),
-            Message::Ping(sent_us) => self.reply_briefly(from, Message::Pong(sent_us)),
+            Message::Ping(sent_us) => self.answer_ping(from, sent_us),
             Message::Pong(sent_us) => self.presence.on_pong(self.now, from, Time::from_micros(sent_us)),
             Message::Taken { number, congested } => self.on_taken(from, number, congested),
-            Message::Echo { slot, slice } => self.leadership.echoes.hear(self.now, from, slot, slice),
+            Message::Echo { slot, slice } => self.echoes.hear(self.now, from, slot, slice),
             Message::WantPieces(request) => self.serve_pieces(from, &request),
             Message::WantBlock(request) => self.serve_block(from, request),
             Message::WantFinality(height) => self.serve_finality(from, height),
@@ -298,6 +309,7 @@ impl Validator {
         self.advance_rejoin();
         self.probe_network();
         self.measure_peers();
+        self.hail_leaders();
         self.watch_leaders();
         self.drain_votor();
         self.recover_votes();
@@ -315,6 +327,7 @@ impl Validator {
 
     /// The work that cannot wait for a tick.
     fn settle(&mut self) {
+        self.flush_dealt();
         self.flush_relayed();
         self.flush_outbox();
         self.check_forwarded();
@@ -358,6 +371,7 @@ impl Machine for Validator {
             self.relay_deadline(),
             self.courier.deadline(),
             self.intake.deadline(),
+            self.dealer.deadline(),
             self.leadership.due,
         ];
         timers.into_iter().flatten().fold(self.next_tick, Time::min)

@@ -16,6 +16,9 @@ const ANNOUNCED_WINDOWS: u64 = 3 * (SKIP_AHEAD_WINDOWS + 1);
 /// Where votes go to collectors, each peer still gets a word from us once in so many ticks, for its operator to see.
 const ROLL_CALL_TICKS: u32 = 256;
 
+/// A coming leader whose word is overdue is pinged once in so many ticks.
+const HAIL_TICKS: usize = 3;
+
 /// When to say that we are ready, if no vote has said it by then.
 #[derive(Debug)]
 pub(crate) struct Heartbeat {
@@ -32,8 +35,9 @@ impl Heartbeat {
         Self { after_vote, after_word, to_all_at: Time::ZERO, to_collectors_at: Time::ZERO }
     }
 
-    pub(crate) fn on_sent_to_all(&mut self, now: Time) {
-        self.to_all_at = now + self.after_vote;
+    /// One who `is_watched` is hailed by all if its next word is at all late.
+    pub(crate) fn on_sent_to_all(&mut self, now: Time, is_watched: bool) {
+        self.to_all_at = now + if is_watched { self.after_word } else { self.after_vote };
         self.on_sent_to_collectors(now);
     }
 
@@ -82,6 +86,37 @@ impl Validator {
             self.heartbeat.to_all_at = self.now + self.heartbeat.after_word;
             self.effects.send_all(Recipients::Many(self.peers.clone()), vec![Message::Returning(fence)]);
         }
+    }
+
+    /// Pings the coming leaders whose last word is overdue. To be called on every tick.
+    ///
+    /// A busy machine can lose three words running to a good part of the stake, and a vote to skip cannot be taken back.
+    pub(crate) fn hail_leaders(&mut self) {
+        if !self.relies_on_collectors() || !self.presence.turn().is_multiple_of(HAIL_TICKS) {
+            return;
+        }
+        let is_overdue = |&leader: &ValidatorId| {
+            let heard_within = |time| self.presence.is_heard_within(self.now, leader, time);
+            heard_within(self.timing.silence)
+                && !heard_within(self.heartbeat.after_word + self.timing.tick * 2)
+        };
+        let coming = self.coming_leaders(self.votor.ready_window().first(), SKIP_AHEAD_WINDOWS + 1);
+        for leader in coming.filter(is_overdue).collect::<Vec<_>>() {
+            self.effects.send(leader, Message::Ping(self.now.as_micros() as u64));
+        }
+    }
+
+    /// A pong does not say that we are voting, so a coming leader adds the word that does.
+    pub(crate) fn answer_ping(&mut self, peer: ValidatorId, sent_us: u64) {
+        self.reply_briefly(peer, Message::Pong(sent_us));
+        if self.phase == Phase::Voting && self.is_watched() {
+            self.reply_briefly(peer, Message::Ready);
+        }
+    }
+
+    /// Whether all are listening for our words, where most validators are heard only by collectors.
+    pub(crate) fn is_watched(&self) -> bool {
+        self.has_collectors() && self.leads_soon(self.votor.ready_window().first())
     }
 
     fn leads_soon(&self, from: Slot) -> bool {

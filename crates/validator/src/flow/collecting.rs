@@ -12,6 +12,10 @@ use tidewater_chain::{Certificate, Claim, SignedVote, Signers, Slot, ValidatorId
 use super::voting::bundle;
 use crate::{Counter, Message, Phase, Recipients, Validator};
 
+/// A notar vote whose slot became final without a one-round certificate goes again to the leaders of so many windows.
+/// It takes one correct validator among them to make that certificate.
+const SECOND_COLLECTORS: u64 = 96;
+
 impl Validator {
     /// Whether the committee is large enough to gain from collectors.
     pub(crate) fn has_collectors(&self) -> bool {
@@ -32,8 +36,12 @@ impl Validator {
 
     /// Those who collect the votes of `slot`, without us.
     pub(crate) fn collectors(&self, slot: Slot) -> Arc<[ValidatorId]> {
-        let collectors: Signers = self.coming_leaders(slot, self.tuning.vote_collectors.into()).collect();
-        self.peers.iter().copied().filter(|&peer| collectors.contains(peer)).collect()
+        self.leaders_among_peers(slot, self.tuning.vote_collectors.into())
+    }
+
+    fn leaders_among_peers(&self, slot: Slot, windows: u64) -> Arc<[ValidatorId]> {
+        let leaders: Signers = self.coming_leaders(slot, windows).collect();
+        self.peers.iter().copied().filter(|&peer| leaders.contains(peer)).collect()
     }
 
     fn collects(&self, slot: Slot) -> bool {
@@ -60,7 +68,7 @@ impl Validator {
 
     pub(crate) fn broadcast_votes(&mut self, votes: &[SignedVote]) {
         if !votes.is_empty() {
-            self.heartbeat.on_sent_to_all(self.now);
+            self.heartbeat.on_sent_to_all(self.now, self.is_watched());
             self.effects.send_all(Recipients::Many(self.peers.clone()), bundle(votes));
         }
     }
@@ -73,7 +81,15 @@ impl Validator {
         let overdue = sent.extract_if(.., |(at, signed)| {
             late || self.now >= *at + self.timing.overdue || self.is_contested(signed.vote.slot())
         });
-        let votes: Vec<_> = overdue.map(|(_, signed)| signed).collect();
+        let is_large = self.committee().size() as u64 > 2 * SECOND_COLLECTORS;
+        // Two rounds are often a sign of full queues, which a vote from all to all in each slot would keep full.
+        let (settled, votes): (Vec<_>, Vec<_>) = overdue
+            .map(|(_, signed)| signed)
+            .partition(|signed| is_large && signed.vote.slot() <= self.votor.finalized().slot);
+        for signed in settled {
+            let to = self.leaders_among_peers(signed.vote.slot(), SECOND_COLLECTORS);
+            self.effects.send_all(Recipients::Many(to), bundle(&[signed]));
+        }
         self.with_collectors = sent;
         self.effects.count(Counter::CollectorsBypassed, votes.len());
         self.broadcast_votes(&votes);
@@ -102,13 +118,14 @@ impl Validator {
         }
     }
 
-    /// Sends a certificate to all if we collect for its slot, and says whether we do. Those near us come first, for the
-    /// others have nearer collectors.
+    /// Sends a certificate to all if we collect for its slot and our machine is not leading, and says whether we did.
+    /// Those near us come first, for the others have nearer collectors.
     pub(crate) fn publish(&mut self, certificate: &Certificate) -> bool {
         let is_routine = matches!(certificate.claim, Claim::FastFinal(_) | Claim::Notar(_) | Claim::Final(_));
         let ours = is_routine
             && self.has_collectors()
             && self.phase != Phase::CatchingUp
+            && !self.household.contains(self.chain.leader(self.votor.ready_window().first()))
             && self.collects(certificate.claim.slot());
         if ours {
             let message = Message::Certificate(Box::new(certificate.clone()));

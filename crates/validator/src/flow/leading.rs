@@ -1,20 +1,15 @@
-//! Leads our windows: chooses the parent, keeps the cadence, and deals out the pieces (white paper 2.7).
+//! Leads our windows: chooses the parent, cuts the slices, and keeps the cadence (white paper 2.7).
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use tidewater_chain::{BlockId, Record, SliceHeader, Slot, TRANSFER_BYTES, ValidatorId, Vote, Window};
-use tidewater_rotor::{CodedSlice, Piece, Seating};
+use tidewater_chain::{BlockId, Record, Slot, TRANSFER_BYTES, Vote, Window};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::receiving::begin_on;
 use crate::parts::builder::{Builder, Cut};
-use crate::parts::echoes::{Echoes, is_echoed};
+use crate::parts::dealer::Manner;
 use crate::parts::incoming::Making;
-use crate::{Counter, Job, Message, Note, Phase, Recipients, Time, Tuning, Validator};
-
-/// A leader with less than this share of the relaying leaves it to others, who hardly notice. It would double the
-/// leader's upload, for a relay sends each piece to all.
-const NEGLIGIBLE_SHARE: f64 = 0.01;
+use crate::{Counter, Job, Note, Phase, Time, Tuning, Validator};
 
 #[derive(Debug)]
 pub(crate) struct Leadership {
@@ -25,13 +20,7 @@ pub(crate) struct Leadership {
     /// The window that the log says we are about to lead, and the sync that makes it so.
     claimed: Option<(Window, u64)>,
     builder: Option<Builder>,
-    /// All relays, and those near us.
-    seating: Option<(Seating, Seating)>,
-    /// How many more of this block's pieces the near relays may be given.
-    near_room: usize,
-    pub(crate) echoes: Echoes,
-    /// The slices being coded of which all pieces are to be sent.
-    hurried: BTreeSet<(Slot, u8)>,
+    pub(crate) being_coded: BTreeMap<(Slot, u8), Manner>,
     /// Our last block's slot, and when it was due to close.
     cadence: Option<(Slot, Time)>,
     /// No window's first block closes sooner.
@@ -45,10 +34,7 @@ impl Leadership {
             begun: Window::of(led),
             claimed: None,
             builder: None,
-            seating: None,
-            near_room: 0,
-            echoes: Echoes::default(),
-            hurried: BTreeSet::new(),
+            being_coded: BTreeMap::new(),
             cadence: None,
             earliest_close: Time::ZERO,
         }
@@ -79,9 +65,8 @@ impl Validator {
         }
         if let Some(Cut { index, last, hurried, contents }) = builder.poll(self.now, ready, &mut self.effects)
         {
-            if hurried {
-                self.leadership.hurried.insert((builder.slot, index));
-            }
+            let gone_by = if last { self.now } else { builder.close_at };
+            self.leadership.being_coded.insert((builder.slot, index), Manner { hurried, gone_by });
             self.outbox.see(builder.slot, contents.batch.ids());
             self.effects.run(Job::Encode {
                 slot: builder.slot,
@@ -151,16 +136,7 @@ impl Validator {
     }
 
     fn begin_block(&mut self, slot: Slot, making: Making, close_at: Time) -> Builder {
-        // Having heard few, we may be the one who is cut off, and a block through few relays would overload them.
-        let informed = self.committee().reaches(self.presence.heard_stake(), 60);
-        let is_spared = self.relays.share(self.me) < NEGLIGIBLE_SHARE && !self.heard_peers().is_empty();
-        let present = |relay| {
-            if relay == self.me { !is_spared } else { !informed || self.presence.is_heard(self.now, relay) }
-        };
-        let steps = |relay| if relay == self.me { 0 } else { self.presence.steps_to(relay) };
-        let near = self.relays.seat_near(|relay| present(relay).then(|| steps(relay)), &mut self.rng);
-        self.leadership.near_room = near.room(self.committee().size());
-        self.leadership.seating = Some((self.relays.seat(present, &mut self.rng), near));
+        self.seat_relays();
         let tuning = Tuning { block_transfers: self.block_limit(), ..self.tuning };
         self.effects.count(Counter::BlocksThrottled, usize::from(tuning != self.tuning));
         Builder::new(slot, making, close_at, self.timing, &tuning)
@@ -219,61 +195,5 @@ impl Validator {
                 Some(heard_at.saturating_sub(self.one_way(self.chain.leader(slot))))
             }
         }
-    }
-
-    pub(crate) fn on_encoded(&mut self, coded: CodedSlice) {
-        let SliceHeader { slot, index, .. } = coded.slice().header;
-        let hurried = self.leadership.hurried.remove(&(slot, index));
-        let (ours, witnesses) = self.deal(&coded, hurried);
-        if !ours.is_empty() {
-            self.relay(ours);
-        }
-        self.leadership.echoes.expect(coded.clone(), witnesses);
-        self.assembler.keep(self.now, coded);
-    }
-
-    /// Deals again, to other relays, the slices that did not reach theirs. Our own share is left out, for no
-    /// validator relays a piece twice. To be called on every tick.
-    pub(crate) fn repeat_lost_slices(&mut self) {
-        for coded in self.leadership.echoes.take_lost(self.now) {
-            self.effects.count(Counter::SlicesRepeated, 1);
-            let (_, witnesses) = self.deal(&coded, false);
-            self.leadership.echoes.expect(coded, witnesses);
-        }
-    }
-
-    /// Sends each piece of our slice to its relay. Returns our own share, and who will echo the slice by when.
-    fn deal(&mut self, coded: &CodedSlice, hurried: bool) -> (Vec<Piece>, Vec<(ValidatorId, Time)>) {
-        let Some((all, near)) = &self.leadership.seating else { return Default::default() };
-        let (mut ours, mut witnesses) = (Vec::new(), Vec::new());
-        let needed = usize::from(coded.slice().header.needed);
-        let hands = if hurried && self.leadership.near_room >= needed {
-            self.leadership.near_room -= needed;
-            // Enough to rebuild it go through relays near us, which is hardly a detour on the way to anyone.
-            let at_large = coded.total() - needed;
-            let mut hands = all.deal(0..at_large, &mut self.rng);
-            hands.extend(near.deal(at_large..coded.total(), &mut self.rng));
-            hands
-        } else {
-            all.deal(0..coded.usual(), &mut self.rng)
-        };
-        for (relay, pieces) in hands {
-            if relay == self.me {
-                ours.extend(pieces.map(|index| coded.piece(index)));
-                continue;
-            }
-            if is_echoed(&coded.slice().header, pieces.clone()) {
-                witnesses.extend(
-                    self.presence.round_trip(relay).map(|it| (relay, self.now + it + self.timing.tick * 3)),
-                );
-            }
-            let end = pieces.end;
-            let message =
-                |index| Message::Relay { piece: Box::new(coded.piece(index)), ends_run: index + 1 == end };
-            let messages: Vec<_> = pieces.map(message).collect();
-            self.effects.count(Counter::LeaderBytes, messages.iter().map(Message::size).sum());
-            self.effects.send_all(Recipients::One(relay), messages);
-        }
-        (ours, witnesses)
     }
 }

@@ -3,6 +3,7 @@
 pub(crate) mod announcing;
 mod collecting;
 pub(crate) mod committing;
+mod dealing;
 pub(crate) mod fetching;
 mod forwarding;
 pub(crate) mod leading;

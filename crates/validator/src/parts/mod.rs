@@ -3,8 +3,10 @@
 pub(crate) mod blocks;
 pub(crate) mod builder;
 pub(crate) mod courier;
+pub(crate) mod dealer;
 pub(crate) mod echoes;
 pub(crate) mod effects;
+pub(crate) mod household;
 pub(crate) mod incoming;
 pub(crate) mod intake;
 pub(crate) mod library;
