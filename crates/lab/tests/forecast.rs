@@ -41,6 +41,15 @@ fn with_collectors_dead_leaders_are_skipped_ahead_and_no_vote_goes_to_all() {
 }
 
 #[test]
+fn a_coming_leader_whose_words_are_lost_is_hailed_and_not_skipped_ahead() {
+    let mut scenario = scenario("baseline.toml");
+    (scenario.validators, scenario.rate, scenario.seconds) = (100, 50.0, 15.0);
+    scenario.profile.loss_percent = 25.0;
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.passed() && !forecast.to_string().contains("skipped_ahead"), "{forecast}");
+}
+
+#[test]
 fn links_that_are_too_thin_show() {
     let scenario = Scenario { rate: 2000.0, seconds: 2.0, drain_seconds: 2.0, ..scenario("baseline.toml") };
     let ample = play(scenario.clone(), 1000, 1).unwrap();
