@@ -93,9 +93,9 @@ fn a_partition_stops_the_chain_and_is_not_counted_against_it() {
 
 #[test]
 fn machines_that_are_too_slow_drop_datagrams() {
-    for (rate, drops) in [(100_000, false), (1_000, true)] {
+    for (rate, drops) in [(100_000, false), (4_000, true)] {
         let scenario =
-            Scenario { rate: 2000.0, seconds: 2.0, drain_seconds: 1.0, ..scenario("baseline.toml") };
+            Scenario { rate: 5000.0, seconds: 2.0, drain_seconds: 1.0, ..scenario("baseline.toml") };
         let (per_machine, threads) = (5.try_into().unwrap(), 1.try_into().ok());
         let options =
             Options { per_machine, machine_datagrams_per_s: Some(rate), threads, ..Options::default() };
