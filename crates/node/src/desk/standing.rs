@@ -35,7 +35,7 @@ impl Standing {
         self.stride() == LONGEST_STRIDE
     }
 
-    /// One of its transfers was admitted.
+    /// One of its transfers was fit to be admitted.
     pub(super) fn raise(&self) {
         self.stride.store((self.stride() / 2).max(1), Relaxed);
     }

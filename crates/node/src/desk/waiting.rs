@@ -73,6 +73,8 @@ impl Waiting {
                 Admission::InsufficientFunds => waiter.answer(Outcome::rejected(Code::InsufficientFunds)),
                 Admission::CatchingUp => waiter.answer(Outcome::rejected(Code::CatchingUp)),
                 Admission::Busy { retry_after } => {
+                    // Only a transfer that is signed and funded is told this.
+                    waiter.seat.standing.raise();
                     waiter.answer(Outcome::Rejected { code: Code::Busy, retry_after: Some(retry_after) });
                 }
             }
