@@ -53,15 +53,31 @@ impl Assemble {
 
         let (id, Genesis { validators, accounts, .. }) = (chain.id(), chain.genesis());
         let words = format!(
-            "Wrote {} and {ACCOUNTS_FILE}: {} validator(s), and {} account(s) holding {}.\nChain id: {id}\n\
+            "Wrote {} and {}: {}, and {} holding {}.\n{}Chain id: {id}\n\
              Compare it with the other operators' before you run `tidewater init`.",
             path.display(),
-            validators.len(),
-            accounts.count,
-            accounts.supply
+            path.with_file_name(ACCOUNTS_FILE).display(),
+            counted(validators.len() as u64, "validator"),
+            counted(accounts.count, "account"),
+            accounts.supply,
+            warn_of_large_stake(validators).unwrap_or_default()
         );
         out.show(&words, &json!({ "chain_id": id, "validators": validators.len(), "accounts": accounts }))
     }
+}
+
+fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// A line about the largest validator, if the promises would not survive its lying. Stakes cannot change later.
+fn warn_of_large_stake(validators: &[Member]) -> Option<String> {
+    let total: u128 = validators.iter().map(|member| u128::from(member.stake)).sum();
+    let largest = validators.iter().max_by_key(|member| member.stake)?;
+    let (name, percent) = (&largest.entry.name, u128::from(largest.stake) * 100 / total.max(1));
+    (percent >= 20).then(|| {
+        format!("Note: {name:?} has {percent}% of the stake. Receipts are safe only while under 20% lies.\n")
+    })
 }
 
 /// Checks a genesis, and writes it to `path` with the accounts file beside it.

@@ -118,7 +118,10 @@ fn details(status: &Status, committee: Option<&Validators>) -> String {
     silent.sort_by_key(|member| Reverse(member.stake));
     let share = |stake| stake as f64 * 100. / status.total_stake as f64;
     // Strangers choose the names, so they are escaped for the terminal.
-    let silent = silent.iter().map(|member| format!("{:?} ({:.2}%)", member.entry.name, share(member.stake)));
+    let silent = silent.iter().map(|member| {
+        let own = if member.id == *validator { ", this one" } else { "" };
+        format!("{:?} ({:.2}%{own})", member.entry.name, share(member.stake))
+    });
     let silent = match committee {
         Some(_) => list(silent, "nobody"),
         None => list(status.silent.iter().map(ToString::to_string), "nobody"),
@@ -132,7 +135,7 @@ fn details(status: &Status, committee: Option<&Validators>) -> String {
         format!("  validator  {validator} ({name:?})"),
         format!("  chain      {}", status.chain_id),
         format!("  final      {last_final}"),
-        format!("  hears      {}% of the stake voting", heard_percent(status)),
+        format!("  hears      votes from {}% of the stake", heard_percent(status)),
         format!("  silent     {silent}"),
         format!("  pending    {pending} transfers"),
     ]

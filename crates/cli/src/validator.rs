@@ -30,7 +30,8 @@ impl Init {
         tidewater_node::init(&config)?;
         drop(spinner);
         let folder = config.data_dir.display().to_string();
-        let words = format!("Created {folder}. Start the validator with `tidewater run`.");
+        let words =
+            format!("Created the log in the folder {folder}. Start the validator with `tidewater run`.");
         out.show(&words, &json!({ "data_dir": folder }))
     }
 }

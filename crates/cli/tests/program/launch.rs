@@ -37,7 +37,9 @@ fn prepare(port: u16) -> Folder {
 fn strangers_assemble_the_same_genesis_and_run_it() {
     let port = free_ports(2);
     let folder = prepare(port);
-    folder.ok(&format!("{ASSEMBLE} ana.json=60 bo.json=40"));
+    assert!(
+        folder.ok(&format!("{ASSEMBLE} ana.json=60 bo.json=40")).contains("\"ana\" has 60% of the stake")
+    );
     folder.ok("genesis --name harbour --balances reversed.csv --out copy bo.json=40 ana.json=60");
     for file in ["genesis.json", "accounts.bin"] {
         assert_eq!(fs::read(folder.path(file)).unwrap(), fs::read(folder.path("copy").join(file)).unwrap());
