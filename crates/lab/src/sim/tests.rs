@@ -149,3 +149,19 @@ fn lost_blocks_are_passed_though_a_needed_voter_has_restarted() {
     let (crash, restart) = (Fault::Crash { host: 1, after_commands: 0 }, Fault::Restart(1, None));
     assert_lost_blocks_are_passed(&[(SECOND, crash), (4 * SECOND, restart)], 30 * SECOND);
 }
+
+/// Drawn seeds seldom fetch a block with transfers from a liar. Here validator 2 gets no piece, and must fetch them all.
+#[test]
+fn blocks_that_liars_falsify_are_not_taken() {
+    let censored =
+        |to, message: &Message| to == 2 && matches!(message, Message::Piece(_) | Message::RepairedPiece(_));
+    let faults = vec![(0, Fault::Weather(Weather { censored: Some(censored), ..Weather::default() }))];
+    let mut paths = Paths::default();
+    for seed in 0..8 {
+        let plan = with_liars(seed, Lie::FalseRepair, &[5, 5], &[10, 40, 40]);
+        let (verdict, summary) = play(&Plan { faults: faults.clone(), transfers_per_s: 20, ..plan }, false);
+        assert_eq!(verdict, Ok(()), "seed {seed}");
+        paths.add(&summary.paths);
+    }
+    assert!(paths.has("blocks_fetched") && paths.has("liar: blamed"));
+}
