@@ -20,8 +20,10 @@ fn ids_are_found_while_runs_are_written_and_merged() {
             );
         }
         assert_eq!(store.archive.locate(&Hash::of(&[&height.to_le_bytes()])).unwrap(), None);
-        // Lets each run be written before the next is due, so that there are about 30.
-        eventually(|| height % 4 != 0 || world.files_in("ids").iter().any(|run| ends_at(run, height)));
+        // Lets each run be written before the next is due, so that there are about 30. A run that fell due while
+        // the last one's thread was still ending is begun only by a later flush.
+        let is_written = || world.files_in("ids").iter().any(|run| ends_at(run, height));
+        eventually(|| store.log.flush().is_ok() && (height % 4 != 0 || is_written()));
     }
     eventually(|| store.log.flush().is_ok() && world.files_in("ids").len() < 16);
     drop(store);
