@@ -95,6 +95,9 @@ pub struct Validator {
     pub(crate) rejoin: Option<Rejoin>,
     pub(crate) voting_from: Option<Slot>,
     pub(crate) phase: Phase,
+    /// Clients are not answered until the final chain has reached this slot, once it is known.
+    pub(crate) last_receipt: Option<Slot>,
+    pub(crate) serving: bool,
 
     // Blocks on their way in.
     pub(crate) assembler: Assembler,
@@ -155,6 +158,8 @@ impl Validator {
             rejoin: Some(Rejoin::new(me, size, timing, rng.random(), tip.slot, &recovered)),
             voting_from: None,
             phase: Phase::CatchingUp,
+            last_receipt: None,
+            serving: false,
             assembler: Assembler::new(relays.allowance(me)),
             incoming: BTreeMap::new(),
             relaying: None,
@@ -235,7 +240,7 @@ impl Validator {
         let (slot, silent) = (self.first_uncertified(), self.silent(now, stalled));
         let silent_stake: Stake = silent.iter().map(|&id| self.committee().stake(id)).sum();
         Status {
-            phase: self.phase,
+            phase: if self.serving { self.phase } else { Phase::CatchingUp },
             tip: *self.ledger.tip(),
             finalized_slot: self.votor.finalized().slot,
             window: self.votor.ready_window(),

@@ -118,6 +118,8 @@ pub struct Welcome {
     pub finalized: Slot,
     /// The highest slot with any certificate.
     pub certified: Slot,
+    /// The highest slot in which the sender has cast a notar vote, if it is not yet final. This one is not proven.
+    pub voted: Slot,
     /// A vote of the asker's that its hello did not list.
     pub forgotten: Option<SignedVote>,
 }

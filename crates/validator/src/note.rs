@@ -9,6 +9,8 @@ use crate::Phase;
 pub enum Note {
     /// The validator has entered this phase.
     Phase(Phase),
+    /// Whether clients may be answered from now on.
+    Serving(bool),
     /// It has waited for its fence, and votes and leads from this slot on.
     Fenced(Slot),
     /// These transfers reached this leader's queue. A sample: only ids whose first byte is below 4.

@@ -18,7 +18,7 @@ pub enum Phase {
 /// A snapshot for operators.
 #[derive(Debug, Clone)]
 pub struct Status {
-    /// Its phase.
+    /// Its phase as clients see it: until it serves them it is catching up, even if it already votes.
     pub phase: Phase,
     /// The last final block that it has applied.
     pub tip: Header,

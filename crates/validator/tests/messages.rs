@@ -51,7 +51,13 @@ fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> 
         ("hello", Message::Hello(Hello { nonce, from: 6, votes })),
         (
             "welcome",
-            Message::Welcome(Box::new(Welcome { nonce, finalized: 5, certified: 6, forgotten: Some(vote) })),
+            Message::Welcome(Box::new(Welcome {
+                nonce,
+                finalized: 5,
+                certified: 6,
+                voted: 7,
+                forgotten: Some(vote),
+            })),
         ),
     ]
 }

@@ -198,7 +198,13 @@ impl Liar<'_> {
         match self.script.recent(&asked, 4).copied().cloned() {
             Some(Message::Hello(Hello { nonce, .. })) => {
                 let (finalized, certified) = (self.slot(), self.slot());
-                vec![Message::Welcome(Box::new(Welcome { nonce, finalized, certified, forgotten: None }))]
+                vec![Message::Welcome(Box::new(Welcome {
+                    nonce,
+                    finalized,
+                    certified,
+                    voted: certified,
+                    forgotten: None,
+                }))]
             }
             Some(Message::WantBlock(request)) => {
                 let mut blocks = self.blocks.iter().chain(self.cluster.chain.values().map(|block| &**block));

@@ -77,6 +77,7 @@ impl Flooder {
                 nonce: rng.random(),
                 finalized: slot,
                 certified: slot,
+                voted: u64::MAX,
                 forgotten: None,
             })),
             Message::Ping(rng.random()),

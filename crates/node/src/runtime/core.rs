@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use tidewater_api as api;
 use tidewater_chain::{Block, Finality, FinalityProof, Record};
-use tidewater_validator::{Answer, Command, Event, Machine, Message, Note, Phase, Priority};
+use tidewater_validator::{Answer, Command, Event, Machine, Message, Note, Priority};
 use tokio::sync::mpsc::{self, error::TrySendError};
 
 use super::disk::Task;
@@ -154,8 +154,8 @@ impl Core {
         match note {
             Note::Phase(phase) => {
                 tracing::info!(?phase, height = self.shared.height(), "entered a new phase");
-                self.shared.progress.caught_up.store(phase != Phase::CatchingUp, SeqCst);
             }
+            Note::Serving(serving) => self.shared.progress.caught_up.store(serving, SeqCst),
             Note::Certified(certificate) => {
                 self.publish(api::Event::Certificate { certificate: *certificate })
             }

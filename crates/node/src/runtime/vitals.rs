@@ -45,7 +45,10 @@ impl Vitals {
         let heard_percent = (u128::from(status.heard_stake) * 100 / u128::from(self.total_stake)) as u64;
         match condition {
             Condition::Waiting => {
-                tracing::info!(height, "waiting for over 60% of the stake to say how far the chain has come");
+                tracing::info!(
+                    height,
+                    "waiting for over 60% of the stake to say how far the chain has come, and for its next blocks"
+                );
             }
             Condition::Fetching => tracing::info!(slot, of = status.finalized_slot, "catching up"),
             Condition::Stalled => {

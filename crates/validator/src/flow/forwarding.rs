@@ -8,7 +8,7 @@ use tidewater_chain::{Batch, MAX_VALIDITY_BLOCKS, Transfer, TransferId, Validato
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::message::TRANSFERS_PER_MESSAGE;
-use crate::{Admission, Command, Counter, Job, Message, Note, Phase, Recipients, Validator};
+use crate::{Admission, Command, Counter, Job, Message, Note, Recipients, Validator};
 
 /// A leader to forward to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,7 +27,7 @@ impl Validator {
         let (payment, height) = (&transfer.payment, self.ledger.tip().height);
         let owed = || self.outbox.promised_by(&payment.sender) + u128::from(payment.amount);
         let equal_share = || (self.block_limit() / self.committee().size()).max(TRANSFERS_PER_MESSAGE);
-        if self.phase == Phase::CatchingUp {
+        if !self.serving {
             Admission::CatchingUp
         } else if payment.amount == 0 {
             Admission::ZeroAmount

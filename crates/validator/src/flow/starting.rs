@@ -1,6 +1,6 @@
 //! From a start to a first vote, and helping others with theirs. [`crate::parts::rejoin`] makes the decisions.
 
-use tidewater_chain::{Certificate, Finality, Record, Recovered, Slot, ValidatorId, Verified, Window};
+use tidewater_chain::{Certificate, Finality, Record, Recovered, Slot, ValidatorId, Verified, Vote, Window};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::parts::blocks::Standing;
@@ -48,6 +48,7 @@ impl Validator {
         rejoin.tally(self.now, committee, (finalized, self.votor.highest_certified()));
         let needed = rejoin.is_needed(self.now, committee, progress_at, self.presence.heard_stake());
         let (bearings, log_fence) = (rejoin.bearings(), rejoin.log_fence());
+        self.last_receipt = self.last_receipt.or(rejoin.last_receipt());
 
         self.update_phase(bearings.map(|bearings| bearings.finalized));
         let Some(bearings) = bearings.filter(|_| self.phase == Phase::Observing) else { return };
@@ -88,13 +89,19 @@ impl Validator {
         if std::mem::replace(&mut self.phase, phase) != phase {
             self.effects.note(Note::Phase(phase));
         }
+        // A receipt does not wait for a sync, so after a power cut nobody may know that its block was final. We may have
+        // to vote for it to be so again, but must not answer from before it.
+        let serving = caught_up && self.last_receipt.is_some_and(|slot| tip >= slot);
+        if std::mem::replace(&mut self.serving, serving) != serving {
+            self.effects.note(Note::Serving(serving));
+        }
     }
 
     pub(crate) fn on_welcome(&mut self, from: ValidatorId, welcome: &Welcome) {
         let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| rejoin.nonce() == welcome.nonce) else {
             return;
         };
-        rejoin.on_answer(from, welcome.finalized, welcome.certified);
+        rejoin.on_answer(from, welcome);
         match welcome.forgotten.filter(|signed| rejoin.has_forgotten(&signed.vote)) {
             Some(signed) if self.verifier.check_vote(self.me, &signed) => self.distrust_log(),
             Some(_) => self.blame(from),
@@ -119,6 +126,11 @@ impl Validator {
         if let Some(rejoin) = &mut self.rejoin {
             rejoin.distrust_log();
         }
+    }
+
+    fn latest_notar_vote(&self) -> Slot {
+        let mut open = self.votor.finalized().slot + 1..=self.votor.ready_window().last();
+        open.rfind(|&slot| matches!(self.votor.first_vote(slot), Some(Vote::Notar(_)))).unwrap_or(0)
     }
 
     pub(crate) fn answer_hello(&mut self, peer: ValidatorId, hello: &Hello) {
@@ -148,6 +160,7 @@ impl Validator {
             nonce: hello.nonce,
             finalized,
             certified,
+            voted: self.latest_notar_vote(),
             forgotten,
         })));
         messages.extend(self.rejoin.as_ref().and_then(|rejoin| rejoin.greet(peer)).map(Message::Hello));

@@ -5,15 +5,12 @@ use std::time::Duration;
 
 use tidewater_chain::{Batch, BlockId, MAX_BLOCK_TRANSFERS, Slot};
 use tidewater_ledger::{Ledger, Queue, Rejection};
-use tidewater_rotor::{Contents, MAX_NEEDED, MAX_NEEDED_TRIPLED, MAX_SLICES};
+use tidewater_rotor::{Contents, MAX_NEEDED_TRIPLED, MAX_SLICES};
 
 use super::effects::Effects;
 use super::incoming::Making;
 use crate::Time;
 use crate::tuning::{Timing, Tuning};
-
-/// The narrowest slices with which a full block fits in the slice indexes left after a switch of parent.
-const MIN_SLICE_PIECES: u8 = 32;
 
 /// The most slices sent while the parent is not ready.
 const MAX_OPTIMISTIC_SLICES: u8 = 48;
@@ -68,8 +65,8 @@ impl Builder {
             making,
             close_at,
             timing,
-            slice_pieces: tuning.slice_pieces.clamp(MIN_SLICE_PIECES, MAX_NEEDED),
-            most_transfers: tuning.block_transfers.clamp(1, MAX_BLOCK_TRANSFERS),
+            slice_pieces: tuning.slice_pieces,
+            most_transfers: tuning.block_transfers,
             hurry_close: tuning.hurry_close,
             hurried: false,
             unsent: Batch::default(),

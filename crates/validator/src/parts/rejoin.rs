@@ -11,7 +11,7 @@ use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::message::CLAIMS_PER_MESSAGE;
 use crate::tuning::Timing;
-use crate::{Hello, Time};
+use crate::{Hello, Time, Welcome};
 
 /// What a peer's latest answer claimed.
 #[derive(Debug, Clone, Copy, Default)]
@@ -44,6 +44,8 @@ pub(crate) struct Rejoin {
     /// The highest claims among the answers that have counted.
     finalized: Slot,
     certified: Slot,
+    /// The highest notar vote that any answer has claimed, or that our log has.
+    voted: Slot,
     quorum_at: Option<Time>,
     bearings: Option<Bearings>,
     next_hello: Time,
@@ -60,6 +62,7 @@ impl Rejoin {
         tip: Slot,
         log: &Recovered,
     ) -> Self {
+        let notar_votes = log.votes.iter().filter(|signed| matches!(signed.vote, Vote::Notar(_)));
         Self {
             me,
             timing,
@@ -74,6 +77,7 @@ impl Rejoin {
                 .iter()
                 .map(|certificate| certificate.claim.slot())
                 .fold(tip, Slot::max),
+            voted: notar_votes.map(|signed| signed.vote.slot()).fold(0, Slot::max),
             quorum_at: None,
             bearings: None,
             next_hello: Time::ZERO,
@@ -125,7 +129,9 @@ impl Rejoin {
         Hello { nonce: self.nonce, from, votes }
     }
 
-    pub(crate) fn on_answer(&mut self, peer: ValidatorId, finalized: Slot, certified: Slot) {
+    pub(crate) fn on_answer(&mut self, peer: ValidatorId, welcome: &Welcome) {
+        let Welcome { finalized, certified, voted, .. } = *welcome;
+        self.voted = self.voted.max(voted);
         // Keeping the earlier claim lets its proof catch up, however fast the chain moves.
         let kept = &mut self.peers[usize::from(peer)].unproven;
         *kept = Some(kept.map_or((finalized, certified), |kept| kept.min((finalized, certified))));
@@ -166,6 +172,12 @@ impl Rejoin {
         let fence = Window::of(self.certified).plus(2 * SKIP_AHEAD_WINDOWS + 3).first();
         self.bearings =
             Some(Bearings { fence: fence.max(self.log_fence.unwrap_or(0)), finalized: self.finalized });
+    }
+
+    /// Our earlier self cannot have given a receipt for a block after this slot. One of that block's voters has answered,
+    /// and had logged a certificate for the slot before its window, which bounds what a liar can claim.
+    pub(crate) fn last_receipt(&self) -> Option<Slot> {
+        self.bearings.map(|_| self.voted.min(Window::of(self.certified + 1).last()).max(self.finalized))
     }
 
     /// Whether the chain has shown that it cannot move without us, to a validator that is in touch with it.

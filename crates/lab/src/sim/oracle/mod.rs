@@ -53,6 +53,8 @@ struct Desk {
     height: Height,
     /// How far it must catch up before it answers.
     floor: Height,
+    /// The highest final block that an earlier life announced.
+    announced_before: Height,
     /// Taken in, and sure to be paid for.
     pending: BTreeSet<TransferId>,
 }
@@ -111,7 +113,9 @@ impl<'a> Oracle<'a> {
             stake > self.plan.under(40)
         });
         let floor = floor.map_or(0, |(height, _)| *height);
-        self.desks[usize::from(id)] = Desk { height: tip.height, floor, pending: BTreeSet::new() };
+        let desk = &mut self.desks[usize::from(id)];
+        let announced_before = desk.announced_before.max(desk.height);
+        *desk = Desk { height: tip.height, floor, announced_before, pending: BTreeSet::new() };
         self.conduct.on_start(id, recovered.led);
         self.memory.on_start(id, mishap, tip.slot, recovered, self.ballots.cast_by(id));
         self.progress.on_start(now, id, tip.slot, recovered);
@@ -243,6 +247,8 @@ impl<'a> Oracle<'a> {
         for ((transfer_id, transfer), &verdict) in batch.iter().zip(verdicts) {
             if verdict != Admission::CatchingUp {
                 self.check_caught_up(id, "answers")?;
+                let verdict = self.check_not_trailing(id);
+                self.unless_outnumbered(verdict)?;
             }
             let desk = &mut self.desks[usize::from(id)];
             self.history.check_admission(transfer_id, verdict, desk.height)?;
@@ -261,6 +267,16 @@ impl<'a> Oracle<'a> {
             height >= floor,
             "catches up first",
             "{id} {act} at height {height}, but started after {floor}"
+        );
+        Ok(())
+    }
+
+    fn check_not_trailing(&self, id: ValidatorId) -> Verdict {
+        let Desk { height, announced_before, .. } = self.desks[usize::from(id)];
+        require!(
+            height >= announced_before,
+            "no answer trails a receipt",
+            "{id} answers at height {height}, but announced {announced_before} before it restarted"
         );
         Ok(())
     }
