@@ -69,7 +69,8 @@ fn findings(status: &Status) -> Vec<String> {
         } else {
             "It is catching up: it waits for validators with over 60% of the stake to say how far the chain has \
              come, and then for the next few blocks. If this lasts, check that they are running and not stalled, that \
-             they have the same chain id, and that its UDP port is open both ways. On a chain that has never run, each needs `tidewater init` first."
+             they have the same chain id, and that its UDP port is open both ways. On a chain that has never run, \
+             each needs `tidewater init` first."
                 .to_owned()
         }];
     }

@@ -2,8 +2,8 @@
 //! which among 1,200 validators is 6,000 datagrams a second each way.
 //!
 //! A slot's collectors are the leaders of its window and the next few dozen. So they are drawn by stake, and whoever is
-//! about to lead has been hearing from everyone. Nothing rests on them: a vote that has not done its work in time goes
-//! to all after all, and while the chain is late every vote does.
+//! about to lead has been hearing from everyone. Finality does not rest on them: a vote whose slot is not final in time
+//! goes to all after all, and while the chain is late every vote does.
 
 use std::sync::Arc;
 
@@ -73,7 +73,7 @@ impl Validator {
         }
     }
 
-    /// Sends to all the votes that the collectors have made nothing of. To be called on every tick.
+    /// Sends again, and more widely, the votes that the collectors have made nothing of. To be called on every tick.
     pub(crate) fn bypass_collectors(&mut self) {
         let mut sent = std::mem::take(&mut self.with_collectors);
         sent.retain(|(_, signed)| !self.has_done_its_work(signed.vote));
