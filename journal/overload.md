@@ -54,6 +54,8 @@ two honest blocks undo it. No such liar has been run on a chain.
 
 ## Where it ends
 
+Among 1,200 validators this was not enough. [What was added](shared-machines.md) changed how the limit grows, and how a backlog is met.
+
 On those thin links honest leaders still lost up to 20 windows in a run. And no limit is below 1,000 transfers, so the machines must
 carry 2,500 a second.
 

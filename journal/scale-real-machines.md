@@ -1,6 +1,6 @@
 # Real machines
 
-There were two attempts. [The second](#the-second-attempt) has the current figures.
+There were two attempts. [The second](#the-second-attempt) has the current figures. A third [brought none](#the-third-attempt).
 
 ## What ran
 
@@ -205,7 +205,7 @@ Repair was at most 0.12% of live traffic while the fifth was away, and 11% in th
 were among those returning. Their windows had been skipped ahead 1.5 s before they voted again, and no time was lost. They probably lay before
 their leaders' fences, but the traces could not say. Now they can, and the report counts a returning leader's slots from its fence on.
 
-**The second failure is not fixed.** Both times it began within a second of the heal of the 47% against 53% partition. In the second run, whose traces were read, the backlog
+**The second failure was not fixed then** ([what came later](shared-machines.md)). Both times it began within a second of the heal of the 47% against 53% partition. In the second run, whose traces were read, the backlog
 reached three leaders in turn, whose machines each dropped over 15,000 datagrams in two seconds. One lost its last slot, and the next lost three. Blocks
 that start small after a stall might cure it. The first attempt, at a quarter of the load and with capped blocks, did not show it.
 
@@ -220,6 +220,17 @@ that start small after a stall might cure it. The first attempt, at a quarter of
 All 599,617 transfers were final both times. Faults are marked as before, so times after a heal may be up to 2.5 s too kind. In the second run 8.7% of honest slots were
 skipped. Leaders who were cut off had 14 of those 18 slots, and the other four were the failure. In the first, one more leader lost its window as Tokyo came back. The fifth's return cost none.
 
-**The storm at 18,000/s is not fixed either.** That load leaves these machines no room, and the storm tipped them over: a fifth of honest slots were skipped. At 6,000/s,
+**Nor was the storm at 18,000/s.** That load leaves these machines no room, and the storm tipped them over: a fifth of honest slots were skipped. At 6,000/s,
 twelve blocks of 1,500 to 4,100 transfers were kept from 39% of the stake. Every honest validator held each within 833 ms, and the busiest served 4.8 MB/s of its
 budget of 32. That lighter run does not replace the one that failed, and no full block was stormed on real machines.
+
+## The third attempt
+
+Two rehearsals on 8 machines found, and then did not find, [stale answers after a power cut](receipts-and-power-cuts.md).
+
+The faults and the storm were then to be repeated among 1,200 validators on 242 machines, with [the fixes](shared-machines.md). The machines took nine
+minutes to start, where we had planned on three and a half, and that used up what could be spent on them. No validator was started. With their
+set-up and release it cost 234 core-hours, and measured nothing. **So the last word from 1,200 real validators is still the failures above.**
+
+To repeat: `reports/1200-faults-again` and `reports/1200-storm-again` have the scenarios. Allow 450 core-hours, of which half may go before
+the first command runs.

@@ -59,3 +59,6 @@ and because the restart rule leans on peers that hold a validator's votes.
 - The new seeds also found three older faults, which all-to-all votes had made rare: a leader that missed one skip
   certificate did not ask for it (1001751), a long run of missing certificates came at only 75 slots a second (1006632,
   1007157), and a leader that could not get its only ready parent did not ask whether there was another (320).
+
+Later, a notar vote in a slot that is already final [stopped going to all](shared-machines.md) in large committees. Among 300 simulated
+validators with 25% crashed, 10,979 votes had gone to all in 30 s, and then none did. p99 was 1,074 ms and 1,031; with 35% crashed, 1,104 and 1,127.

@@ -1,0 +1,60 @@
+# Machines that drop bursts
+
+**The problem.** Among 1,200 validators, five to a machine, [the two-second promise broke](scale-real-machines.md#faults-at-1200-the-two-second-promise-broke)
+after a partition and in a repair storm. Leaders' machines dropped their slices. No smaller run had shown it, and neither had the forecast, whose
+links never drop anything.
+
+**Everything below is simulated.** None of it has run among 1,200 validators on real machines.
+
+## First, a bug
+
+The traces of the real run showed the failing leader building blocks of 4,042, 4,042 and then 24,000 transfers. The limit after a stall had
+never taken hold. That leader's first block had streamed for six seconds while it waited for its parent, and was then certified promptly. The
+throttle counted all of its slices as carried in one slot. Our guess had been that the limit was too generous.
+
+## A model
+
+`forecast --per-machine 5 --machine-datagrams-per-s 60000` gives each five validators one queue of 2,000 datagrams. The queue is the real machines'. The
+rate was a first guess, which we kept because the old code then behaved much as it really had: p99 of 779, 883 and 1,136 ms at 6,000, 12,000 and 18,000
+a second, where the machines gave 835, 852 and 957, and a collapse at 24,000 where theirs came at 30,000. Both failures appeared at the first try.
+
+The model drops far more at light load than the machines did, and it has no contention for their processors. Every validator has clients.
+
+## What it showed
+
+| what happened | what we did |
+|---|---|
+| A slice left in 3 ms, so a queue that was full for that long took it whole. And its 128 relays all began their fan-outs together. | Among over 128 validators a slice leaves in eight parts over 48 ms, or over what is left until its block closes. |
+| The leader's machine was always the first to overflow. It also relayed, and sent each certificate to 1,200 peers. | Validators at the leader's address do neither while it leads. |
+| A third of the validators voted to skip a live leader ahead of time, having lost three of its words in a row. | A coming leader whose word is overdue is pinged, and answers. |
+| After a two-round block every notar vote went from all to all, which caused more two-round blocks. | In a final slot it goes to 96 leaders. |
+| When relays lost 45%, few could rebuild a slice, and only those few would serve it. | A peer serves the pieces that it has, and nearer peers are asked. |
+| A backlog left at three times the rate of the limit, and the limit then grew by half at a step. | It leaves at the limit's own rate. The limit restarts from the largest size ever on time, also after a live leader is skipped, and passes that slowly. |
+
+The steps were tried cumulatively, and most were not measured alone. Two were. At 20,000/s, without the spreading two honest leaders were skipped, and with it
+none (before the other changes to sending). Without the restart after a skipped leader, the two storms below had slots of 5,010 and 3,300 ms.
+
+## Before and after
+
+1,200 validators, `a98750e` against `85f9ed0`, with the same leaders. One run each: a forecast repeats itself exactly.
+
+| | | honest leaders skipped | slowest outcome | unanswered | p50 / p99 ms |
+|---|---|---|---|---|---|
+| `forecast-shared-heal` | before | 1 | 2,118 ms | 0 | 2,008 / 10,120 |
+| | after | 0 | 890 | 0 | 1,060 / 9,469 |
+| `forecast-shared-storm`, seed 1 | before | 5 | 3,594 | 114,411 | 5,030 / 14,368 |
+| | after | 0 | **2,014** | 0 | 1,136 / 3,492 |
+| the same, seed 2 | before | 6 | 4,423 | 115,180 | 6,303 / 17,026 |
+| | after | 0 | 1,891 | 0 | 1,433 / 6,041 |
+| five steps from 6,000 to 30,000/s; the last one's times | before | 5 | 5,657 | 138,424 | 4,512 / 6,851 |
+| | after | 0 | **2,908** | 0 | 972 / 2,120 |
+
+STORMNOTE
+
+## What lost
+
+LOSER
+
+## What it costs
+
+COSTS
