@@ -1,6 +1,6 @@
 # Answers after everyone has lost power
 
-**The problem.** 24 validators on 8 rented machines all lost power under load. The checker then found 20 answers, from
+**The problem.** 24 validators on 8 rented machines all lost power under load. The checker listed 20 violations. The ten that we read were answers, from
 validators that had just restarted, that were one block older than receipts which the same validators had given.
 
 A receipt leaves as soon as the certificate forms, and the certificate is synced only with the next vote. If the cut falls
