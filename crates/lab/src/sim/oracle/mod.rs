@@ -55,6 +55,7 @@ struct Desk {
     floor: Height,
     /// The highest final block that an earlier life announced.
     announced_before: Height,
+    serving: bool,
     /// Taken in, and sure to be paid for.
     pending: BTreeSet<TransferId>,
 }
@@ -115,7 +116,8 @@ impl<'a> Oracle<'a> {
         let floor = floor.map_or(0, |(height, _)| *height);
         let desk = &mut self.desks[usize::from(id)];
         let announced_before = desk.announced_before.max(desk.height);
-        *desk = Desk { height: tip.height, floor, announced_before, pending: BTreeSet::new() };
+        *desk =
+            Desk { height: tip.height, floor, announced_before, serving: false, pending: BTreeSet::new() };
         self.conduct.on_start(id, recovered.led);
         self.memory.on_start(id, mishap, tip.slot, recovered, self.ballots.cast_by(id));
         self.progress.on_start(now, id, tip.slot, recovered);
@@ -186,6 +188,7 @@ impl<'a> Oracle<'a> {
     fn on_note(&mut self, now: Micros, id: ValidatorId, note: &Note) -> Verdict {
         match note {
             Note::Phase(phase) => self.progress.on_phase(now, id, *phase),
+            Note::Serving(serving) => self.desks[usize::from(id)].serving = *serving,
             Note::Certified(certificate) => {
                 self.ballots.check_certificate(certificate)?;
                 let verdict = self.ballots.on_certified(certificate.claim, &mut self.paths);
@@ -293,10 +296,14 @@ impl<'a> Oracle<'a> {
             self.progress.check_bounded(validator)?;
         }
         let owed = |&(validator, disk): &(&Validator, &Disk)| {
-            let (id, pending) = (validator.id(), &self.desks[usize::from(validator.id())].pending);
+            let id = validator.id();
+            let Desk { pending, serving, .. } = &self.desks[usize::from(id)];
+            let closed = (!serving).then(|| format!("{id} serves no client"));
             let transfer =
-                pending.first().map(|transfer| format!("{id} still has transfer {transfer} pending"));
-            transfer.or_else(|| disk.rotten.first().map(|block| format!("{id} has not mended {block:?}")))
+                || pending.first().map(|transfer| format!("{id} still has transfer {transfer} pending"));
+            closed
+                .or_else(transfer)
+                .or_else(|| disk.rotten.first().map(|block| format!("{id} has not mended {block:?}")))
         };
         if !self.progress.review(now, idle_liars, running.iter().find_map(owed))? {
             return Ok(false);
