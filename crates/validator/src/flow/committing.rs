@@ -1,18 +1,20 @@
 //! From finality to receipts, the ledger and the log, one block at a time and in order.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use tidewater_chain::{Block, BlockId, Finality, Height, Record};
+use tidewater_chain::{Block, BlockId, Finality, Height, Record, Signers, ValidatorId};
 
 use crate::{Command, Halt, Message, Note, Recipients, Time, Validator};
 
 /// How many committed blocks are remembered in case better certificates form for them.
 const UPGRADABLE_BLOCKS: usize = 32;
 
-/// How often we ask for a block's one-round certificate, and how many peers each time.
-const ONE_ROUND_ASKS: u8 = 5;
-const ONE_ROUND_PEERS: usize = 2;
+/// How often we ask for a block's one-round certificate, and how many peers each time. Few may have it, so nobody is
+/// asked twice while there are others.
+const ONE_ROUND_ASKS: usize = 5;
+const ONE_ROUND_PEERS: usize = 3;
 
 /// A block that has been announced final, and that the ledger takes next.
 #[derive(Debug)]
@@ -26,9 +28,9 @@ pub(crate) struct Unapplied {
 pub(crate) struct Committed {
     block: BlockId,
     height: Height,
-    /// When to ask whether others have one, and how many more times.
+    /// When to ask whether others have one, and whom, in order.
     ask_at: Time,
-    asks_left: u8,
+    to_ask: Vec<ValidatorId>,
 }
 
 impl Validator {
@@ -56,11 +58,14 @@ impl Validator {
 
     /// Others may have made a one-round certificate from votes that never reached us. To be called on every tick.
     pub(crate) fn seek_one_round(&mut self) {
-        for committed in self.committed.iter_mut().filter(|it| it.asks_left > 0 && self.now >= it.ask_at) {
-            (committed.ask_at, committed.asks_left) =
-                (self.now + self.timing.patience, committed.asks_left - 1);
-            let some = self.peers.choose_multiple(&mut self.rng, ONE_ROUND_PEERS).copied().collect();
-            self.effects.send_all(Recipients::Many(some), vec![Message::WantOneRound(committed.block.slot)]);
+        for committed in self.committed.iter_mut().filter(|it| !it.to_ask.is_empty() && self.now >= it.ask_at)
+        {
+            committed.ask_at = self.now + self.timing.patience;
+            let some: Signers = committed.to_ask.drain(..ONE_ROUND_PEERS).collect();
+            self.effects.send_all(
+                Recipients::Many(some.iter().collect()),
+                vec![Message::WantOneRound(committed.block.slot)],
+            );
         }
     }
 
@@ -79,12 +84,16 @@ impl Validator {
             return self.effects.push(Command::Halt(Halt { block: block.id(), rejection }));
         }
         if !matches!(finality, Some(Finality::OneRound(_))) {
+            // After two rounds the certificate may be on its way. If a descendant has overtaken it, it is not.
+            let wait = if finality.is_some() { self.timing.patience } else { Duration::ZERO };
+            let count = ONE_ROUND_ASKS * ONE_ROUND_PEERS;
+            let drawn: Vec<_> = self.peers.choose_multiple(&mut self.rng, count).copied().collect();
             self.committed.truncate(UPGRADABLE_BLOCKS - 1);
             self.committed.push_front(Committed {
                 block: block.id(),
                 height: block.header().height,
-                ask_at: self.now + self.timing.patience,
-                asks_left: ONE_ROUND_ASKS,
+                ask_at: self.now + wait,
+                to_ask: drawn.into_iter().cycle().take(count).collect(),
             });
         }
         self.effects.write(Record::Final { block: block.clone(), finality });

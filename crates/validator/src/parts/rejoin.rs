@@ -175,9 +175,10 @@ impl Rejoin {
     }
 
     /// Our earlier self cannot have given a receipt for a block after this slot. One of that block's voters has answered,
-    /// and had logged a certificate for the slot before its window, which bounds what a liar can claim.
+    /// and had logged a certificate for the slot before its window, which bounds what a liar can claim. The certificates
+    /// count too, in case too many of the voters have lost their disks.
     pub(crate) fn last_receipt(&self) -> Option<Slot> {
-        self.bearings.map(|_| self.voted.min(Window::of(self.certified + 1).last()).max(self.finalized))
+        self.bearings.map(|_| self.voted.min(Window::of(self.certified + 1).last()).max(self.certified))
     }
 
     /// Whether the chain has shown that it cannot move without us, to a validator that is in touch with it.

@@ -204,6 +204,15 @@ mod tests {
     }
 
     #[test]
+    fn after_a_stall_full_blocks_return_at_once_if_proven_and_otherwise_within_nine() {
+        for (usual, blocks) in [(MAX_BLOCK_TRANSFERS, 0), (2_000, 9)] {
+            let mut throttle = carrying(usual);
+            throttle.on_backlog();
+            assert_eq!(blocks_to_recover(throttle), blocks);
+        }
+    }
+
+    #[test]
     fn a_skip_on_an_idle_chain_does_not_hold_back_a_later_surge() {
         for (usual, limit) in [(100, MAX_BLOCK_TRANSFERS), (8_000, 8_000)] {
             let mut throttle = carrying(usual);
