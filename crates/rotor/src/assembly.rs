@@ -54,8 +54,6 @@ struct Slice {
     paths: Paths,
     held: PieceSet,
     forwarded: PieceSet,
-    /// Also those that came too late to be needed, which are not checked.
-    arrived: PieceSet,
     stage: Stage,
     first_piece_at: Time,
 }
@@ -112,7 +110,6 @@ impl Assembler {
         let assembly = self.slots.entry(header.slot).or_default();
         assembly.admit(now, &piece.slice, shape, verifier)?;
         let slice = assembly.slices.get_mut(&header.index).expect("it was just admitted");
-        slice.arrived.insert(piece.index);
 
         let forward =
             to_relay && !slice.forwarded.contains(piece.index) && assembly.forwarded < self.relay_allowance;
@@ -166,17 +163,6 @@ impl Assembler {
             .get(&slot)
             .into_iter()
             .flat_map(|assembly| assembly.slices.values().map(|slice| slice.signed))
-    }
-
-    /// The part of the pieces that has not come, of the slices of `slot` that were first heard of by `until`.
-    pub fn loss(&self, slot: Slot, until: Time) -> f32 {
-        let slices = self.slots.get(&slot).into_iter().flat_map(|assembly| assembly.slices.values());
-        let (lost, sent) =
-            slices.filter(|slice| slice.first_piece_at <= until).fold((0, 0), |(lost, sent), slice| {
-                let usual = 2 * usize::from(slice.signed.header.needed);
-                (lost + usual.saturating_sub(slice.arrived.count()), sent + usual)
-            });
-        lost as f32 / sent.max(1) as f32
     }
 
     /// The headers of the slices of `slot` that were first heard of at `since` or later.
@@ -302,7 +288,6 @@ impl Slice {
             paths: Paths::new(signed.header.root, pieces),
             held: none,
             forwarded: none,
-            arrived: none,
             stage: Stage::Collecting(Vec::new()),
             first_piece_at: now,
         }

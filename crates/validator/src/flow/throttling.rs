@@ -55,9 +55,6 @@ impl Validator {
             all: self.transfers_announced(slot, Time::ZERO),
             in_its_slot: self.transfers_announced(slot, slot_began),
         };
-        // Pieces are lost well before blocks are late. Lying relays can lose up to a quarter.
-        self.throttle.strained =
-            self.assembler.loss(slot, self.now.saturating_sub(self.timing.patience)) > 0.25;
         self.throttle.on_certified(size, self.now.saturating_sub(due));
     }
 

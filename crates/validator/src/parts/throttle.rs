@@ -42,8 +42,6 @@ pub(crate) struct Throttle {
     /// The most that one has, however long ago. It falls a little with each run of late blocks.
     proven: usize,
     in_late_run: bool,
-    /// Whether the block being judged lost so many pieces that a larger one is not to be tried.
-    pub(crate) strained: bool,
     /// The latest blocks' times from closing to a certificate. The least is taken for what the wires cost.
     lags: VecDeque<Duration>,
 }
@@ -56,7 +54,6 @@ impl Throttle {
             carried: 0,
             proven: 0,
             in_late_run: false,
-            strained: false,
             lags: VecDeque::new(),
         }
     }
@@ -101,9 +98,6 @@ impl Throttle {
 
     fn on_prompt(&mut self, transfers: usize, growth: f32) {
         self.carried = transfers.max(self.carried * 7 / 8);
-        if self.strained {
-            return;
-        }
         (self.proven, self.in_late_run) = (self.proven.max(transfers), false);
         let grown = |growth: f32| (transfers as f32 * (1.0 + growth)) as usize;
         let earned = grown(growth).min(self.proven).max(grown(growth * UNPROVEN_GROWTH));
