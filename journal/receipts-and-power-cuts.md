@@ -24,3 +24,6 @@ could, but its oracle did not ask. Once it did, one seed in 2,000 failed.
 during a stall serves nobody until the stall ends.
 
 With it, 20,000 seeds passed, and so did the same cut on 8 machines, once. That one run proves little, since the cut must fall in the gap.
+
+The audit then failed seed 50021. There 35% of the stake had lost its disk, which is more than the argument allows, but a peer had shown a certificate for the
+slot in question. Now the highest certified slot must be decided too. With that much stake forgetful, other such cases surely remain.

@@ -70,3 +70,12 @@ limits it now is the number of peers times 18 MB/s, and soon the core thread, wh
 So a small committee catches up more slowly. On real processes (the AMD, no AVX-512, `815943f`) with only 8 validators, five
 of them honest peers, it was 148 blocks in 13.2 s: 4.5 times. With all 10 that machine was overloaded, and the run void
 (144 blocks in 12.3 s, `0efbb7f`). So the gain is so far only simulated.
+
+## Not fixed: near liars take turns
+
+`tidewater-lab sim --seeds 109803..109804` fails "honest leaders" on 781643d. It was the only failure in seeds 100,000 to 130,000. The next leader is 235 ms from
+every honest holder, there and back, and near two liars. Their storm keeps its parent from it. Both liars answer first with the header, and each then sits on the block's one
+segment for about 350 ms. The leader's window is skipped. No safety promise is touched.
+
+By the trace, going to an honest source after the first liar would still be too late, or nearly. What should cure it is to ask two sources at once
+for the block that we must build on. A segment has one source at a time, so that is a change to the fetcher, which has not been made.
