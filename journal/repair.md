@@ -77,5 +77,5 @@ of them honest peers, it was 148 blocks in 13.2 s: 4.5 times. With all 10 that m
 every honest holder, there and back, and near two liars. Their storm keeps its parent from it. Both liars answer first with the header, and each then sits on the block's one
 segment for about 350 ms. The leader's window is skipped. No safety promise is touched.
 
-By the trace, going to an honest source after the first liar would still be too late, or nearly. What should cure it is to ask two sources at once
+By the trace, going to an honest source after the first liar would still be too late, or nearly. What should cure it is to ask a source drawn at random as well as the nearest,
 for the block that we must build on. A segment has one source at a time, so that is a change to the fetcher, which has not been made.

@@ -16,6 +16,7 @@ and takes what came as one batch. The lab's shaper releases datagrams on a coars
 | 300 | the same | 45f3eb3 | collapsed | | 0.10 |
 | 300 | Xeon, with other work on a few cores | 207aaa5 | 1,070 | 5,056 | 0.07 |
 | 300 | Xeon, quiet | 1cb9262 | 592 | 914 | 0.09 |
+| 300 | Xeon, quiet, with vote collectors | 6a09e91 | 538 | 849 | 0.08 |
 
 Each is one run. So 300 fit only with AVX-512 and the whole machine, and with nothing to spare. Voting takes 164 ms and not 100,
 which we put down to 300 validators checking the same certificate at the same moment.

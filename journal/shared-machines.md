@@ -49,12 +49,34 @@ none (before the other changes to sending). Without the restart after a skipped 
 | five steps from 6,000 to 30,000/s; the last one's times | before | 5 | 5,657 | 138,424 | 4,512 / 6,851 |
 | | after | 0 | **2,908** | 0 | 972 / 2,120 |
 
-STORMNOTE
+The storm's slot of 2,014 ms was a liar's own, which the promise allows and the forecast's limit does not. Some withheld blocks also took over the
+second that a storm is allowed: 1,745 ms at worst in the audit's run. The slot of 2,908 ms is a miss outright. A load that is past the machines' limit,
+and comes with no stall or skip to warn of it, still makes the slowest validators late.
 
 ## What lost
 
-LOSER
+**Lost pieces as a warning** (56867d5, on top of 781643d). Loss rises long before blocks are late, so blocks stopped growing while a quarter of their pieces were missing.
+The two storms' slowest outcomes were 1,906 and 1,801 ms, a tenth of a second better, and their p99 was 4,639 and 6,509, which is worse. But lying relays can lose
+nearly a quarter themselves, and so hold the limit down. At a third, which they cannot reach, the warning comes with the lateness. We removed it. A first version
+also *lowered* the limit, and took the chain's start for overload.
+
+**A quarter more than the proven size** for a backlog. The storms' p99 was better (2,677 and 3,857 ms against 3,501 and 5,994), but one slot took 2,192, and it gave nothing back on
+healthy machines. That was a constant, and was not committed.
 
 ## What it costs
 
-COSTS
+On machines with room to spare the caution is wasted, and liars can set it off. 16 real validators on the Xeon, alternately, seeds 1 to 3. "Before" is 34ddb38 and "after" 6a09e91,
+which also has changes to the API's intake and to voting:
+
+| | before | after |
+|---|---|---|
+| 48,000/s, p99 ms | 741, 750, 744 | 742, 747, 743 |
+| the same, 20% crash | 804, 1,359, 800 | 801, 1,165, 801 |
+| 20,000/s, 19% lying and 20% crashed, p99 | 1,625, 2,358, 1,482 | **2,447, 2,827**, 1,489 |
+| the same, p50 | 536, 621, 509 | 592, 632, 530 |
+| the surge's slowest ten blocks, a second | 57,019, 57,580, 57,502 | 55,996, 56,595, **53,740** |
+
+So p99 among liars is up to half worse, and we took that for the sake of the promise. Forecasts of six seeds for each kind of liar put it at 14%. Why the surge is slower was not found out.
+A sign that machines have room, which liars cannot fake, would let us drop the caution. The links' own sequence numbers might give one.
+
+Among 1,200 simulated validators on ample links (`forecast-steps`, 48,000/s), p50 went from 504 ms to 511, and p99 from 781 to 784.
