@@ -25,7 +25,7 @@ fn the_first_seeds_are_safe_and_live() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [320, 31_975, 51_508, 1_001_163, 1_001_751, 1_009_184, 1_025_428] {
+    for seed in [320, 31_975, 50_021, 51_508, 1_001_163, 1_001_751, 1_009_184, 1_025_428, 1_038_040] {
         assert_eq!(play_seed(seed, false).failures, BTreeMap::new(), "seed {seed}");
     }
 }
@@ -164,4 +164,23 @@ fn blocks_that_liars_falsify_are_not_taken() {
         paths.add(&summary.paths);
     }
     assert!(paths.has("blocks_fetched") && paths.has("liar: blamed"));
+}
+
+/// With one of four away, blocks take two rounds, and the last certificate may be on nobody's disk. Votes are then held
+/// back for a while, or it would form again before any client had asked.
+#[test]
+fn after_a_power_cut_on_all_no_answer_trails_a_receipt() {
+    for step in 0..24 {
+        let (cut_at, hosts) = (3 * SECOND + step * SECOND / 20, 0..3);
+        let (back_at, heal_at) = (cut_at + SECOND / 10, cut_at + 2 * SECOND);
+        let no_votes =
+            Weather { censored: Some(|_, it| matches!(it, Message::Votes(_))), ..Weather::default() };
+        let mut faults =
+            vec![(SECOND, Fault::Crash { host: 3, after_commands: 0 }), (cut_at, Fault::Weather(no_votes))];
+        faults.extend(hosts.clone().map(|host| (cut_at, Fault::Crash { host, after_commands: 0 })));
+        faults.extend(hosts.map(|host| (back_at, Fault::Restart(host, None))));
+        faults.push((heal_at, Fault::Restart(3, None)));
+        let plan = Plan { faults, heal_at, transfers_per_s: 100, ..Plan::calm(step, vec![1; 4]) };
+        assert_eq!(play(&plan, false).0, Ok(()), "cut at {cut_at}");
+    }
 }
