@@ -73,7 +73,7 @@ of them honest peers, it was 148 blocks in 13.2 s: 4.5 times. With all 10 that m
 
 ## Not fixed: near liars take turns
 
-`tidewater-lab sim --seeds 109803..109804` fails "honest leaders" on 781643d. It was the only failure in seeds 100,000 to 130,000. The next leader is 235 ms from
+`tidewater-lab sim --seeds 109803..109804` fails "honest leaders" on 781643d. It was the only failure in seeds 100,000 to 130,000, and the audit's seed 73910 fails in the same way. The next leader is 235 ms from
 every honest holder, there and back, and near two liars. Their storm keeps its parent from it. Both liars answer first with the header, and each then sits on the block's one
 segment for about 350 ms. The leader's window is skipped. No safety promise is touched.
 

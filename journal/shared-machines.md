@@ -27,7 +27,7 @@ The model drops far more at light load than the machines did, and it has no cont
 | A slice left in 3 ms, so a queue that was full for that long took it whole. And its 128 relays all began their fan-outs together. | Among over 128 validators a slice leaves in eight parts over 48 ms, or over what is left until its block closes. |
 | The leader's machine was always the first to overflow. It also relayed, and sent each certificate to 1,200 peers. | Validators at the leader's address do neither while it leads. |
 | A third of the validators voted to skip a live leader ahead of time, having lost three of its words in a row. | A coming leader whose word is overdue is pinged, and answers. |
-| After a two-round block every notar vote went from all to all, which caused more two-round blocks. | In a final slot it goes to 96 leaders. |
+| After a two-round block every notar vote went from all to all, which caused more two-round blocks. | In a final slot it goes to 96 leaders first. |
 | When relays lost 45%, few could rebuild a slice, and only those few would serve it. | A peer serves the pieces that it has, and nearer peers are asked. |
 | A backlog left at three times the rate of the limit, and the limit then grew by half at a step. | It leaves at the limit's own rate. The limit restarts from the largest size ever on time, also after a live leader is skipped, and passes that slowly. |
 
@@ -52,6 +52,9 @@ none (before the other changes to sending). Without the restart after a skipped 
 The storm's slot of 2,014 ms was a liar's own, which the promise allows and the forecast's limit does not. Some withheld blocks also took over the
 second that a storm is allowed: 1,745 ms at worst in the audit's run. The slot of 2,908 ms is a miss outright. A load that is past the machines' limit,
 and comes with no stall or skip to warn of it, still makes the slowest validators late.
+
+A late notar vote [now goes to all in the end](vote-collectors.md), which in 85f9ed0 it did not. With that, the heal's slowest outcome was 960 ms, and the storms' 2,139 (the same
+liar's slot) and 1,667. No honest leader was skipped, and nothing was unanswered.
 
 ## What lost
 

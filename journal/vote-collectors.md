@@ -62,6 +62,8 @@ and because the restart rule leans on peers that hold a validator's votes.
 
 Later, a notar vote in a slot that is already final [stopped going to all](shared-machines.md) in large committees. Among 300 simulated
 validators with 25% crashed, 10,979 votes had gone to all in 30 s, and then none did. p99 was 1,074 ms and 1,031; with 35% crashed, 1,104 and 1,127.
+That made the promise of one round rest on 96 leaders, who are known in advance. The audit pointed it out. So the vote goes to all after all if they make nothing of it,
+and with a quarter crashed that saving is gone again.
 
 Simulator seed 1038040 left one validator without a one-round certificate for a second. Gossip missed it, it twice drew the same two useless peers to ask, and when a descendant
 made the block final it waited again before asking. It now asks at once in that case, and three other peers each time. The seed takes another path since, so its passing proves nothing.

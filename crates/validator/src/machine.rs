@@ -88,6 +88,7 @@ pub struct Validator {
     pub(crate) heartbeat: Heartbeat,
     /// Our votes that only collectors have been sent, and when.
     pub(crate) with_collectors: Vec<(Time, SignedVote)>,
+    pub(crate) with_second_collectors: Vec<(Time, SignedVote)>,
     pub(crate) recovery: Recovery,
     /// Counts answers, not bytes.
     pub(crate) vote_budget: Budget,
@@ -153,6 +154,7 @@ impl Validator {
             presence: Presence::new(size, timing.silence),
             heartbeat: Heartbeat::new(timing.silence),
             with_collectors: Vec::new(),
+            with_second_collectors: Vec::new(),
             recovery: Recovery::default(),
             vote_budget: Budget::new(size, ANSWERS_PER_PEER_PER_S, ANSWERS_PER_PEER_PER_S * size as u64),
             rejoin: Some(Rejoin::new(me, size, timing, rng.random(), tip.slot, &recovered)),

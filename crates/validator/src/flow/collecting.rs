@@ -2,8 +2,8 @@
 //! which among 1,200 validators is 6,000 datagrams a second each way.
 //!
 //! A slot's collectors are the leaders of its window and the next few dozen. So they are drawn by stake, and whoever is
-//! about to lead has been hearing from everyone. Finality does not rest on them: a vote whose slot is not final in time
-//! goes to all after all, and while the chain is late every vote does.
+//! about to lead has been hearing from everyone. Nothing rests on them: a vote that has not done its work in time goes
+//! to all after all, and while the chain is late every vote does.
 
 use std::sync::Arc;
 
@@ -12,8 +12,8 @@ use tidewater_chain::{Certificate, Claim, SignedVote, Signers, Slot, ValidatorId
 use super::voting::bundle;
 use crate::{Counter, Message, Phase, Recipients, Validator};
 
-/// A notar vote whose slot became final without a one-round certificate goes again to the leaders of so many windows.
-/// It takes one correct validator among them to make that certificate.
+/// A notar vote whose slot became final without a one-round certificate goes to the leaders of so many windows,
+/// before it too goes to all.
 const SECOND_COLLECTORS: u64 = 96;
 
 impl Validator {
@@ -83,14 +83,19 @@ impl Validator {
         });
         let is_large = self.committee().size() as u64 > 2 * SECOND_COLLECTORS;
         // Two rounds are often a sign of full queues, which a vote from all to all in each slot would keep full.
-        let (settled, votes): (Vec<_>, Vec<_>) = overdue
+        let (settled, mut votes): (Vec<_>, Vec<_>) = overdue
             .map(|(_, signed)| signed)
             .partition(|signed| is_large && signed.vote.slot() <= self.votor.finalized().slot);
+        let mut again = std::mem::take(&mut self.with_second_collectors);
+        again.retain(|(_, signed)| !self.has_done_its_work(signed.vote));
+        let in_vain = again.extract_if(.., |(at, _)| self.now >= *at + self.timing.overdue);
+        votes.extend(in_vain.map(|(_, signed)| signed));
         for signed in settled {
+            again.push((self.now, signed));
             let to = self.leaders_among_peers(signed.vote.slot(), SECOND_COLLECTORS);
             self.effects.send_all(Recipients::Many(to), bundle(&[signed]));
         }
-        self.with_collectors = sent;
+        (self.with_collectors, self.with_second_collectors) = (sent, again);
         self.effects.count(Counter::CollectorsBypassed, votes.len());
         self.broadcast_votes(&votes);
     }
