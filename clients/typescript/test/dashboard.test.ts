@@ -114,7 +114,13 @@ test("the dashboard", TIMEOUT, async (context) => {
       await signal(0, "SIGCONT");
       await see(page, "#headline", "in two rounds");
       const { slot } = await get("/v1/status");
-      await see(page, `#slots [data-slot="${slot + 2}"]:is([data-state=two], [data-state=skipped])`);
+      // Just after a stall, a block may well become final only through a later one.
+      const cell = `#slots [data-slot="${slot + 2}"]`;
+      await see(page, `${cell}:is([data-state=two], [data-state=later], [data-state=skipped])`);
+      const { status, proof } = await get(`/v1/slots/${slot + 2}`);
+      const expected = status === "final" ? (proof.descendants.length ? "later" : "two") : status;
+      assert.equal(await page.getAttribute(cell, "data-state"), expected);
+      await see(page, `${cell}[data-state=two], ${cell} ~ [data-state=two]`);
     }),
   );
 });
