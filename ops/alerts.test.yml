@@ -8,6 +8,7 @@ tests:
       - {series: 'up{job="tidewater",instance="a"}', values: 1x9 0 1x20}
       - {series: 'tidewater_height{job="tidewater",instance="a"}', values: 0+150x9 stale 1650+150x20}
       - {series: 'tidewater_phase{instance="a",phase="voting"}', values: 1x9 stale 0 0 1x18}
+      - {series: 'tidewater_serving{instance="a"}', values: 1x9 stale 0 1x19}
       - {series: 'tidewater_heard_stake{instance="a"}', values: 100x9 stale 0 0 100x18}
       - {series: 'tidewater_total_stake{instance="a"}', values: 100x30}
     promql_expr_test:
@@ -33,7 +34,7 @@ tests:
           - exp_labels: {instance: a, severity: critical}
             exp_annotations: {summary: a hears 62% of the stake. The chain stops under 60%.}
 
-  - name: one is down, one stuck, one stalled, one has an old disk and one a slow disk
+  - name: one is down, one stuck, one stalled, one has an old disk, one a slow disk, and one only votes
     interval: 1m
     input_series:
       - {series: 'up{job="tidewater",instance="a"}', values: 0+0x10}
@@ -43,6 +44,8 @@ tests:
       - {series: 'tidewater_sync_seconds_bucket{instance="e",le="0.1"}', values: 0+90x10}
       - {series: 'tidewater_sync_seconds_bucket{instance="e",le="0.2"}', values: 0+100x10}
       - {series: 'tidewater_sync_seconds_bucket{instance="e",le="+Inf"}', values: 0+100x10}
+      - {series: 'tidewater_phase{instance="f",phase="voting"}', values: 1x10}
+      - {series: 'tidewater_serving{instance="f"}', values: 0x10}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -52,3 +55,4 @@ tests:
           - {labels: '{alertname="TidewaterNotFinalizing",instance="c"}', value: 1}
           - {labels: '{alertname="TidewaterOldDisk",instance="d"}', value: 1}
           - {labels: '{alertname="TidewaterSlowDisk",instance="e"}', value: 1}
+          - {labels: '{alertname="TidewaterNotServing",instance="f"}', value: 1}

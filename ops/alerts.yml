@@ -28,6 +28,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has not voted for five minutes."}
 
+      - alert: TidewaterNotServing
+        expr: tidewater_serving == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has answered no client for five minutes."}
+
       - alert: TidewaterNearStall
         expr: tidewater_heard_stake / tidewater_total_stake < 0.67 and ignoring(phase) tidewater_phase{phase="voting"} == 1
         for: 1m

@@ -74,7 +74,7 @@ test("the dashboard", TIMEOUT, async (context) => {
       const name = (id: number) => `<img src=x id=planted>\u202e${"W".repeat(30)}${id}`;
       const validators = Array.from({ length: 1200 }, (_, id) => ({ id, stake: 1, entry: { name: name(id) } }));
       const silent = validators.slice(0, 481).map(({ id }) => id);
-      const behind = { phase: "catching_up", slot: 10, finalized_slot: 5000, name: name(0) };
+      const behind = { phase: "catching_up", serving: false, slot: 10, finalized_slot: 5000, name: name(0) };
       const status = { ...(await get("/v1/status")), ...behind, silent, heard_stake: 719, total_stake: 1200 };
       await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
       await page.route("**/v1/validators", (route) => route.fulfill({ json: { validators } }));
@@ -87,6 +87,16 @@ test("the dashboard", TIMEOUT, async (context) => {
       assert.equal(await page.locator("#committee .silent").count(), 481);
       const size = await page.$eval("html", ({ scrollWidth, scrollHeight }) => ({ scrollWidth, scrollHeight }));
       assert.ok(size.scrollWidth <= 340 && size.scrollHeight < 2500, JSON.stringify(size));
+    }),
+  );
+
+  await context.test("tells a validator that votes from one that serves", (context) =>
+    watch(context, api, async (page) => {
+      const early = { phase: "voting", serving: false, healthy: false, slot: 10, finalized_slot: 10 };
+      const status = { ...(await get("/v1/status")), ...early };
+      await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+      await page.goto(api);
+      await see(page, "#verdict", /Not serving yet/);
     }),
   );
 

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 pub enum Phase {
     /// It is finding out how far the chain has come, or fetching it. It answers no question about the chain.
     CatchingUp,
-    /// It has the chain and serves clients, but sits out the windows that its earlier self might have reached.
+    /// It has the chain, but sits out the windows that its earlier self might have reached.
     Observing,
     /// It votes and leads.
     Voting,
@@ -36,8 +36,10 @@ pub struct Status {
     pub validator: u16,
     /// Its name there.
     pub name: String,
-    /// Its phase.
+    /// Its part in the voting.
     pub phase: Phase,
+    /// Whether it answers questions about the chain, and takes transfers. After a start it may vote before it does.
+    pub serving: bool,
     /// Whether `/health` answers 200.
     pub healthy: bool,
     /// The height of its last final block.

@@ -2,12 +2,14 @@
 
 use crate::record::{Action, Answer, Disk, Line, Record};
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Life {
-    Voting,
+    Dead,
     /// Started again, and not yet seen to vote.
     Returning,
-    Dead,
+    /// Seen to vote, but not yet to serve as well.
+    Voting,
+    Back,
 }
 
 #[derive(Clone, Copy)]
@@ -26,7 +28,11 @@ impl Member {
     }
 
     pub(crate) fn is_voting(&self) -> bool {
-        self.life == Life::Voting && !self.paused
+        matches!(self.life, Life::Voting | Life::Back) && !self.paused
+    }
+
+    pub(crate) fn is_back(&self) -> bool {
+        self.life == Life::Back && !self.paused
     }
 
     fn is_able(&self) -> bool {
@@ -73,13 +79,17 @@ impl Period {
             Line::Fault(Action::Heal) => (self.partitioned, self.disturbed) = (false, false),
             Line::Request(request) => {
                 let member = &mut self.members[request.validator];
-                let votes =
-                    matches!(&request.answer, Answer::Progress(progress) if progress.phase == "voting");
+                let life = match &request.answer {
+                    Answer::Progress(progress) if progress.phase != "voting" => return false,
+                    Answer::Progress(progress) if progress.is_serving() => Life::Back,
+                    Answer::Progress(_) => Life::Voting,
+                    _ => return false,
+                };
                 let fresh = member.restart.is_some_and(|(restart_us, _)| restart_us <= request.sent_us);
-                if !(votes && fresh && member.life == Life::Returning) {
+                if !fresh || life <= member.life || member.life == Life::Dead {
                     return false;
                 }
-                (member.life, member.remembers) = (Life::Voting, true);
+                (member.life, member.remembers) = (life, true);
             }
             _ => return false,
         }
@@ -111,7 +121,7 @@ pub(crate) struct Timeline {
 
 impl Timeline {
     pub(crate) fn new(record: &Record) -> Timeline {
-        let member = Member { life: Life::Voting, paused: false, remembers: true, restart: None };
+        let member = Member { life: Life::Back, paused: false, remembers: true, restart: None };
         let mut now = Period { members: vec![member; record.committee.stakes.len()], ..Period::default() };
         let mut periods = vec![now.weighed(0, record)];
         for (at_us, line) in &record.log.lines {
@@ -140,7 +150,11 @@ impl Timeline {
         &self.periods[self.position(at_us)]
     }
 
+    pub(crate) fn during(&self, from_us: u64, to_us: u64) -> &[Period] {
+        &self.periods[self.position(from_us)..=self.position(to_us.max(from_us))]
+    }
+
     pub(crate) fn throughout(&self, from_us: u64, to_us: u64, holds: impl Fn(&Period) -> bool) -> bool {
-        self.periods[self.position(from_us)..=self.position(to_us.max(from_us))].iter().all(holds)
+        self.during(from_us, to_us).iter().all(holds)
     }
 }

@@ -61,24 +61,29 @@ fn percent(stake: Stake, status: &Status) -> u128 {
 
 /// Whatever an operator should know, with what to do about it.
 fn findings(status: &Status) -> Vec<String> {
-    let Status { phase, slot, finalized_slot, .. } = *status;
+    let Status { phase, serving, slot, finalized_slot, .. } = *status;
     // Until it has the chain, it can tell neither who votes nor whether the chain moves.
     if phase == Phase::CatchingUp {
         return vec![if finalized_slot > slot {
             format!("It is catching up, and is at slot {slot} of {finalized_slot}. It needs only time.")
         } else {
             "It is catching up: it waits for validators with over 60% of the stake to say how far the chain has \
-             come, and then for the next few blocks. If this lasts, check that they are running and not stalled, that \
-             they have the same chain id, and that its UDP port is open both ways. On a chain that has never run, \
-             each needs `tidewater init` first."
+             come. If this lasts, check that they are running, that they have the same chain id, and that its UDP \
+             port is open both ways. On a chain that has never run, each needs `tidewater init` first."
                 .to_owned()
         }];
     }
     let (heard, mut findings) = (heard_percent(status), Vec::new());
+    if !serving {
+        findings.push(
+            "It serves no client yet: after a start it waits until the blocks in play are decided, for it may have \
+             given receipts for them."
+                .to_owned(),
+        );
+    }
     if phase == Phase::Observing {
         findings.push(
-            "It serves clients but does not vote yet: after a start it sits out the slots that it may have voted in."
-                .to_owned(),
+            "It does not vote yet: after a start it sits out the slots that it may have voted in.".to_owned(),
         );
     }
     if heard < 60 {
@@ -96,7 +101,7 @@ fn findings(status: &Status) -> Vec<String> {
             stall.slot,
             tally(stall, status)
         ));
-    } else if !status.healthy {
+    } else if serving && !status.healthy {
         findings.push(format!(
             "It is not keeping up: it is at slot {slot} of {finalized_slot}. Check its log, its disk and its network."
         ));
@@ -127,9 +132,9 @@ fn details(status: &Status, committee: Option<&Validators>) -> String {
         Some(_) => list(silent, "nobody"),
         None => list(status.silent.iter().map(ToString::to_string), "nobody"),
     };
-    let last_final = match (height, status.phase) {
+    let last_final = match (height, status.serving) {
         (0, _) => "nothing yet".to_owned(),
-        (_, Phase::CatchingUp) => format!("height {height}, slot {slot}"),
+        (_, false) => format!("height {height}, slot {slot}"),
         _ => format!("height {height}, slot {slot}, {:.1} s ago", *since_final_ms as f64 / 1000.),
     };
     [

@@ -140,13 +140,13 @@ impl Client {
         Ok(*receipt)
     }
 
-    /// The status of a validator that claims to be on this chain and to have caught up with it.
+    /// The status of a validator that claims to be on this chain and to answer for it.
     async fn serving(&self, validator: &Endpoint) -> Result<Status, Fault> {
         let status = validator.status().await?;
         if status.chain_id != self.chain().id() {
             return Err(Fault::OtherChain(status.chain_id));
         }
-        if status.phase == tidewater_api::Phase::CatchingUp {
+        if !status.serving {
             return Err(Fault::Refused(tidewater_api::Code::CatchingUp.into()));
         }
         Ok(status)

@@ -8,13 +8,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use reqwest::RequestBuilder;
-use tidewater_api::Status;
+use tidewater_api::{Phase, Status};
 use tidewater_chain::ValidatorId;
 
 use crate::plan::Plan;
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 const STATUS_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A stream from a machine that has lost power hangs open, and would hide the first slots after its return.
+const EVENTS_KEEPALIVE: Duration = Duration::from_secs(1);
 
 /// No line of the API's streams comes near this.
 const MAX_LINE_BYTES: usize = 16 << 20;
@@ -23,13 +26,15 @@ const MAX_LINE_BYTES: usize = 16 << 20;
 #[derive(Clone)]
 pub(crate) struct Api {
     client: reqwest::Client,
+    watcher: reqwest::Client,
     plan: Arc<Plan>,
 }
 
 impl Api {
     pub(crate) fn new(plan: Arc<Plan>) -> Result<Self> {
-        let client = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_PATIENCE).build()?;
-        Ok(Self { client, plan })
+        let builder = || reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_PATIENCE);
+        let watcher = builder().tcp_keepalive(EVENTS_KEEPALIVE).tcp_keepalive_interval(EVENTS_KEEPALIVE);
+        Ok(Self { client: builder().build()?, watcher: watcher.build()?, plan })
     }
 
     pub(crate) fn get(&self, validator: ValidatorId, path: &str) -> RequestBuilder {
@@ -40,6 +45,10 @@ impl Api {
         self.client.post(self.url(validator, path))
     }
 
+    pub(crate) fn events(&self, validator: ValidatorId) -> RequestBuilder {
+        self.watcher.get(self.url(validator, "/v1/events"))
+    }
+
     /// A validator's status, if it answers.
     pub(crate) async fn status(&self, validator: ValidatorId) -> Option<Status> {
         self.get(validator, "/v1/status").timeout(STATUS_PATIENCE).send().await.ok()?.json().await.ok()
@@ -48,6 +57,11 @@ impl Api {
     fn url(&self, validator: ValidatorId, path: &str) -> String {
         format!("http://{}{path}", self.plan.address(validator))
     }
+}
+
+/// Whether a validator both votes and serves. After a start, either may come first.
+pub(crate) fn is_back(status: &Status) -> bool {
+    status.phase == Phase::Voting && status.serving
 }
 
 /// Cuts a stream's chunks into lines.

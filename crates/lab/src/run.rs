@@ -9,11 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use tidewater_api::Phase;
 
 use crate::clock::{Micros, SECOND, from_seconds, now_us};
 use crate::cluster::Cluster;
-use crate::http::Api;
+use crate::http::{Api, is_back};
 use crate::load::{Load, WARM_UP_US};
 use crate::plan::{FreePorts, Host, Plan};
 use crate::report::Report;
@@ -122,7 +121,7 @@ fn last_lines(log: &Path) -> String {
     lines[lines.len().saturating_sub(5)..].join("\n")
 }
 
-/// Waits until all `validators` of the plan say that they vote.
+/// Waits until all `validators` of the plan say that they vote and serve.
 pub fn wait_until_voting(plan: Arc<Plan>) -> Result<()> {
     let deadline_us =
         now_us() + LAUNCH_PATIENCE_US + LAUNCH_PATIENCE_PER_VALIDATOR_US * plan.roles.len() as u64;
@@ -136,8 +135,7 @@ pub fn wait_until_voting(plan: Arc<Plan>) -> Result<()> {
             waiting[0]
         );
         thread::sleep(POLL_INTERVAL);
-        let not_yet =
-            async |id| api.status(id).await.is_none_or(|status| status.phase != Phase::Voting).then_some(id);
+        let not_yet = async |id| api.status(id).await.is_none_or(|status| !is_back(&status)).then_some(id);
         let polls = stream::iter(waiting).map(not_yet).buffered(POLLS_AT_ONCE);
         waiting = runtime.block_on(polls.filter_map(async |id| id).collect());
     }

@@ -242,7 +242,8 @@ impl Validator {
         let (slot, silent) = (self.first_uncertified(), self.silent(now, stalled));
         let silent_stake: Stake = silent.iter().map(|&id| self.committee().stake(id)).sum();
         Status {
-            phase: if self.serving { self.phase } else { Phase::CatchingUp },
+            phase: self.phase,
+            serving: self.serving,
             tip: *self.ledger.tip(),
             finalized_slot: self.votor.finalized().slot,
             window: self.votor.ready_window(),

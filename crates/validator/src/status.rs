@@ -9,7 +9,7 @@ use tidewater_chain::{Header, Slot, Stake, ValidatorId, Vote, Window};
 pub enum Phase {
     /// It does not yet know the chain, and neither votes nor answers.
     CatchingUp,
-    /// It has the chain and serves clients, but sits out the windows that its earlier self might have voted in.
+    /// It has the chain, but sits out the windows that its earlier self might have voted in.
     Observing,
     /// It takes full part.
     Voting,
@@ -18,8 +18,11 @@ pub enum Phase {
 /// A snapshot for operators.
 #[derive(Debug, Clone)]
 pub struct Status {
-    /// Its phase as clients see it: until it serves them it is catching up, even if it already votes.
+    /// Its phase.
     pub phase: Phase,
+    /// Whether it answers clients. Once it has caught up, it still waits for any block that it may have given a receipt
+    /// for. It may vote meanwhile.
+    pub serving: bool,
     /// The last final block that it has applied.
     pub tip: Header,
     /// The highest slot that it knows to be final.

@@ -74,7 +74,7 @@ fn check_refusals(case: &Case) {
             && timeline
                 .throughout(since_us, request.at_us, |now| now.members[request.validator].is_running());
         let could_fetch = timeline.throughout(since_us, request.at_us, |now| now.live)
-            || member(since_us).is_voting() && !timeline.at(since_us).disturbed;
+            || member(since_us).is_back() && !timeline.at(since_us).disturbed;
         if settled && could_fetch && height <= seen.height_at(since_us) && !request.answer.is_problem("busy")
         {
             findings.violate(Rule::Rebuildable, format!("{request}, did not serve that final block"));

@@ -111,7 +111,7 @@ fn height_shown(case: &Case, request: &Request) -> Option<u64> {
     let below = |height: u64| height.saturating_sub(1);
     match &request.answer {
         Answer::Balance(balance) => Some(balance.height),
-        Answer::Progress(progress) if request.path == "/health" || progress.phase != "catching_up" => {
+        Answer::Progress(progress) if request.path == "/health" || progress.is_serving() => {
             Some(progress.height)
         }
         Answer::NotFinal => {

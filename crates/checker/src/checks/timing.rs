@@ -8,14 +8,15 @@ use super::Case;
 use crate::format::{Claim, Vote};
 use crate::record::{Answer, Event, Line, Stall};
 use crate::report::Rule;
+use crate::timeline::Period;
 use crate::witness::Source;
 
-/// One unbroken event stream of one honest validator.
+/// The events of one honest validator, over all its lives. What a break in its stream hid counts as having come only
+/// with the next final block.
 #[derive(Default)]
 pub(super) struct Session {
     validator: usize,
     from_us: u64,
-    to_us: u64,
     /// When each slot got a certificate that lets the chain move on.
     certified_us: BTreeMap<u64, u64>,
     /// Each new highest final slot, with its time.
@@ -52,38 +53,42 @@ impl Session {
         self.finals.get(self.finals.partition_point(|(decided, _)| *decided < slot)).copied()
     }
 
+    fn is_promised(&self, now: &Period) -> bool {
+        now.calm && now.members[self.validator].is_voting()
+    }
+
+    /// The start and length of a wait, and of what was left of it each time that the promise came to apply again.
+    fn waits_us(&self, case: &Case, from_us: u64, done_us: Option<u64>) -> Vec<(u64, u64)> {
+        let during = case.timeline.during(from_us, done_us.unwrap_or(case.timeline.end_us));
+        let resumed =
+            during.windows(2).filter(|pair| !self.is_promised(&pair[0])).map(|pair| pair[1].from_us);
+        let timed = |from_us| Some((from_us, self.wait_us(case, from_us, done_us)?));
+        resumed.chain([from_us]).filter_map(timed).collect()
+    }
+
     /// How long it took from `from_us` until `done_us`, if the promise applied for that long or for all of its limit.
     fn wait_us(&self, case: &Case, from_us: u64, done_us: Option<u64>) -> Option<u64> {
         let timeline = case.timeline;
-        let wait_us = done_us.unwrap_or(self.to_us).saturating_sub(from_us);
+        let wait_us = done_us.unwrap_or(timeline.end_us).saturating_sub(from_us);
         let until_us = from_us + wait_us.min(timeline.limit_us);
         let watched = self.from_us.max(timeline.start_us) <= from_us
             && (done_us.is_some() || wait_us > timeline.limit_us);
-        let applied =
-            timeline.throughout(from_us, until_us, |now| now.calm && now.members[self.validator].is_voting());
+        let applied = timeline.throughout(from_us, until_us, |now| self.is_promised(now));
         (watched && applied).then_some(wait_us)
     }
 }
 
-/// Verifies every event, and cuts the events into sessions.
+/// Verifies every event, and sorts the events by validator.
 pub(super) fn sessions(case: &Case) -> Vec<Session> {
     let Case { record, timeline, .. } = case;
     let valid: Vec<bool> =
         record.log.lines.par_iter().map(|(at_us, line)| verify_event(case, *at_us, line)).collect();
-    let (mut open, mut closed) = (BTreeMap::<usize, Session>::new(), Vec::new());
+    let mut open = BTreeMap::<usize, Session>::new();
     let lines = record.log.lines.iter().zip(valid).take_while(|((at_us, _), _)| *at_us <= timeline.end_us);
     for (&(at_us, ref line), valid) in lines {
         match *line {
             Line::Watch { validator } if record.is_honest(validator) => {
-                open.entry(validator).or_insert(Session {
-                    validator,
-                    from_us: at_us,
-                    to_us: timeline.end_us,
-                    ..Session::default()
-                });
-            }
-            Line::Unwatch { validator } => {
-                closed.extend(open.remove(&validator).map(|session| Session { to_us: at_us, ..session }));
+                open.entry(validator).or_insert(Session { validator, from_us: at_us, ..Session::default() });
             }
             Line::Event { validator, ref event } if valid => match (open.get_mut(&validator), &**event) {
                 (Some(session), Event::Certificate { certificate }) => {
@@ -95,8 +100,7 @@ pub(super) fn sessions(case: &Case) -> Vec<Session> {
             _ => {}
         }
     }
-    closed.extend(open.into_values());
-    closed
+    open.into_values().collect()
 }
 
 fn verify_event(case: &Case, at_us: u64, line: &Line) -> bool {
@@ -162,9 +166,13 @@ pub(super) fn check(case: &Case, sessions: &[Session], corner: &[CornerStall]) {
     let stalled: BTreeSet<u64> = corner.iter().map(|stall| stall.slot).collect();
     let mut waits = Waits::default();
     sessions.iter().for_each(|session| waits.time_slots(case, session, &stalled));
-    let Waits { certified_max_us, final_max_us, behind_liars } = waits;
+    let Waits { certified_max_us, final_max_us, resumed_max_us, behind_liars } = waits;
     case.findings.note(Rule::TwoSecondsCertified, format!("the longest took {} ms", certified_max_us / 1000));
     case.findings.note(Rule::TwoSecondsFinal, format!("the longest took {} ms", final_max_us / 1000));
+    if let Some(longest_ms) = resumed_max_us.map(|us| us / 1000) {
+        let note = format!("the longest from when the promise applied again took {longest_ms} ms");
+        case.findings.note(Rule::TwoSecondsFinal, note);
+    }
     if !stalled.is_empty() {
         case.findings.note(
             Rule::TwoSecondsCertified,
@@ -201,6 +209,7 @@ fn note_freezes(case: &Case) {
 struct Waits {
     certified_max_us: u64,
     final_max_us: u64,
+    resumed_max_us: Option<u64>,
     behind_liars: BTreeSet<u64>,
 }
 
@@ -218,27 +227,28 @@ impl Waits {
         for slot in first.saturating_add(1)..=last.saturating_add(1) {
             let final_us = session.deciding(slot).map(|(_, at_us)| at_us);
             let certified_us = session.certified_us.get(&slot).copied().into_iter().chain(final_us).min();
-            let judge = |rule, wait_us: u64| {
+            let judge = |rule, from_us: u64, wait_us: u64| {
                 findings.require(rule, wait_us <= timeline.limit_us, || {
                     format!(
-                        "slot {slot} took {} ms from {start_us}, at validator {}",
+                        "slot {slot} took {} ms from {from_us}, at validator {}",
                         wait_us / 1000,
                         session.validator
                     )
                 });
             };
-            if let Some(wait_us) =
-                session.wait_us(case, start_us, certified_us).filter(|_| !stalled.contains(&slot))
-            {
-                self.certified_max_us = self.certified_max_us.max(wait_us);
-                judge(Rule::TwoSecondsCertified, wait_us);
+            if !stalled.contains(&slot) {
+                for (from_us, wait_us) in session.waits_us(case, start_us, certified_us) {
+                    self.certified_max_us = self.certified_max_us.max(wait_us);
+                    judge(Rule::TwoSecondsCertified, from_us, wait_us);
+                }
             }
-            if let Some(wait_us) = session.wait_us(case, start_us, final_us) {
+            for (from_us, wait_us) in session.waits_us(case, start_us, final_us) {
                 self.final_max_us = self.final_max_us.max(wait_us);
-                if wait_us > timeline.limit_us && held_up_by_liar(case, session, slot, start_us) {
+                self.resumed_max_us = self.resumed_max_us.max((from_us > start_us).then_some(wait_us));
+                if wait_us > timeline.limit_us && held_up_by_liar(case, session, slot, from_us) {
                     self.behind_liars.insert(slot);
                 } else {
-                    judge(Rule::TwoSecondsFinal, wait_us);
+                    judge(Rule::TwoSecondsFinal, from_us, wait_us);
                 }
             }
             let Some(certified_us) = certified_us else { break };

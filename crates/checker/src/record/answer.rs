@@ -28,8 +28,16 @@ pub(crate) enum Answer {
 #[derive(Deserialize)]
 pub(crate) struct Progress {
     pub phase: String,
+    serving: Option<bool>,
     pub height: u64,
     pub stall: Option<Stall>,
+}
+
+impl Progress {
+    /// Where the field is missing, as in `/health`, the phase says it.
+    pub(crate) fn is_serving(&self) -> bool {
+        self.serving.unwrap_or(self.phase != "catching_up")
+    }
 }
 
 #[derive(Deserialize)]

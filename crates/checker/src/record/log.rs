@@ -33,9 +33,6 @@ pub(crate) enum Line {
         validator: usize,
         event: Box<Event>,
     },
-    Unwatch {
-        validator: usize,
-    },
     Request(Box<Request>),
     Stream {
         validator: usize,

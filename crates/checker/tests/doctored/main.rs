@@ -152,9 +152,45 @@ fn slow_slots_are_excused_only_while_over_a_fifth_is_down() {
     breaks(&["two_seconds_certified", "two_seconds_final"], |run| pause(run, 5_000, 5_900));
 }
 
+/// All are killed at 6.1 s and restarted, and say from 9 s that they vote. Nothing more is final until `final_ms`.
+fn restart_all(run: &mut Run, watched_again_ms: u64, final_ms: u64) {
+    stall(run, 6_100..final_ms);
+    run.line(6_100, "fault", json!({"action": "kill", "validators": [0, 1, 2, 3]}));
+    run.line(6_101, "unwatch", json!({"validator": 0}));
+    run.line(8_000, "fault", json!({"action": "restart", "validators": [0, 1, 2, 3], "disk": "intact"}));
+    run.line(watched_again_ms, "watch", json!({"validator": 0}));
+    for validator in 0..4 {
+        run.ask(9_000, validator, "/v1/status", json!({"phase": "voting", "serving": false, "height": 14}));
+    }
+}
+
+#[test]
+fn after_a_restart_of_all_slots_are_timed_from_when_enough_vote() {
+    let broken = |doctor: &dyn Fn(&mut Run)| {
+        let mut run = faultless();
+        doctor(&mut run);
+        let mut names = with_verdict(run.write().path(), Verdict::Violated);
+        // The record has old blocks from validator 3 alone.
+        names.retain(|name| *name != "record_is_whole");
+        names
+    };
+    let both = ["two_seconds_certified", "two_seconds_final"];
+    assert_eq!(broken(&|run| restart_all(run, 8_400, 11_000)), [""; 0]);
+    assert_eq!(broken(&|run| restart_all(run, 8_400, 11_001)), both);
+    // A stream that opens late hides nothing.
+    assert_eq!(broken(&|run| restart_all(run, 11_000, 11_001)), both);
+    // A validator that does not vote yet is still down.
+    let one_is_later = |run: &mut Run| {
+        restart_all(run, 8_400, 11_001);
+        run.log.last_mut().unwrap()["body"]["phase"] = json!("observing");
+        run.ask(9_100, 3, "/v1/status", json!({"phase": "voting", "serving": false, "height": 14}));
+    };
+    assert_eq!(broken(&one_is_later), [""; 0]);
+}
+
 #[test]
 fn a_slow_heal_and_a_long_stall() {
-    breaks(&["finality_after_heal"], |run| {
+    breaks(&["two_seconds_certified", "two_seconds_final", "finality_after_heal"], |run| {
         drop_lines(run, |line| line["action"] == "kill" || line["action"] == "restart");
         stall(run, 1_100..4_200);
     });
@@ -289,6 +325,9 @@ fn stale_answers() {
         let path = format!("/v1/transfers/{}", run.forge.transfer_id(&run.blocks[1].transfers[0]));
         run.ask(3_200, 3, &path, json!({"status": "unknown"}));
     });
+    let voting = |serving| json!({"phase": "voting", "serving": serving, "height": 0});
+    breaks(&["restarts_catch_up"], |run| _ = run.ask(3_200, 3, "/v1/status", voting(true)));
+    breaks(&[], |run| _ = run.ask(3_200, 3, "/v1/status", voting(false)));
     // Any other validator may be behind.
     breaks(&[], |run| run.balance(9_000, 2, 4, 0));
 }

@@ -135,6 +135,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         validator: 0,
         name: String::new(),
         phase: Phase::Voting,
+        serving: true,
         healthy: true,
         height: (conduct.height)(HEIGHT),
         slot: 2 * HEIGHT,

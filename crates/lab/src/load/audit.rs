@@ -110,9 +110,7 @@ async fn ask_all(context: &Context, questions: Vec<(ValidatorId, String)>) {
 }
 
 async fn wait_for(context: &Context, validator: ValidatorId, tip: Height, until_us: Micros) {
-    let there = |status: tidewater_api::Status| {
-        status.height >= tip && status.phase != tidewater_api::Phase::CatchingUp
-    };
+    let there = |status: tidewater_api::Status| status.height >= tip && status.serving;
     while now_us() < until_us && !context.api.status(validator).await.is_some_and(there) {
         sleep(RETRY_AFTER).await;
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde::de::DeserializeOwned;
@@ -17,7 +18,7 @@ use tokio::time::sleep;
 use super::Context;
 use crate::clock::{from_seconds, now_us, until};
 use crate::fault::Fault;
-use crate::http::Lines;
+use crate::http::{Lines, is_back};
 use crate::plan::Plan;
 use crate::record::{Happening, Purpose};
 use crate::seed;
@@ -30,6 +31,8 @@ const STREAM_FOR: Duration = Duration::from_secs(3);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 /// How many of the validators of one restart are followed, and how many that a sample found down.
 const MAX_FOLLOWED: usize = 8;
+/// All the validators of one restart are asked for their status, together no more often than this.
+const ROLL_CALL_GAP: Duration = Duration::from_millis(2);
 /// Slots are asked about from this far below the last final one to a little above it.
 const RECENT_SLOTS: u64 = 16;
 const COMING_SLOTS: u64 = 8;
@@ -51,7 +54,7 @@ pub(super) fn watched(plan: &Plan) -> Vec<ValidatorId> {
 /// Records a validator's events, for ever.
 pub(super) async fn watch(context: Arc<Context>, validator: ValidatorId) {
     loop {
-        let response = context.api.get(validator, "/v1/events").send().await;
+        let response = context.api.events(validator).send().await;
         if let Ok(response) = response.and_then(reqwest::Response::error_for_status) {
             context.log.note(Happening::Watch { validator });
             // However it ends, there is nothing to do but to ask again.
@@ -130,19 +133,40 @@ pub(super) async fn follow_planned(context: Arc<Context>) {
         if let Fault::Restart { validators, .. } | Fault::Resume { validators } = &timed.fault {
             sleep(until(context.start_us + from_seconds(timed.at_s)) + FOLLOW_INTERVAL).await;
             for &validator in validators.iter().take(MAX_FOLLOWED) {
-                following.spawn(follow(context.clone(), validator));
+                following.spawn(follow(context.clone(), validator).map(drop));
+            }
+        }
+        if let Fault::Restart { validators, .. } = &timed.fault {
+            let interval = FOLLOW_INTERVAL.max(ROLL_CALL_GAP * validators.len() as u32);
+            for (&validator, place) in validators.iter().zip(0..) {
+                let call = call_until_back(context.clone(), validator, interval);
+                following.spawn(sleep(ROLL_CALL_GAP * place).then(|()| call));
             }
         }
     }
     following.join_all().await;
 }
 
-/// Asks a validator everything, again and again, from its first answer until it votes.
+/// Puts into the record when a restarted validator votes again, for the promises of time apply only from then.
+async fn call_until_back(context: Arc<Context>, validator: ValidatorId, interval: Duration) {
+    // If the restart is late, the first answers are still those of the old process.
+    for wanted in [false, true] {
+        loop {
+            let (_, body) = context.ask(Purpose::Restart, validator, "/v1/status".to_owned()).await;
+            if serde_json::from_value(body).is_ok_and(|status| is_back(&status)) == wanted {
+                break;
+            }
+            sleep(interval).await;
+        }
+    }
+}
+
+/// Asks a validator everything, again and again, from its first answer until it votes and is healthy.
 async fn follow(context: Arc<Context>, validator: ValidatorId) -> ValidatorId {
     let mut rng = seed::rng(now_us(), "follow", validator.into());
     loop {
         if let Some(status) = context.api.status(validator).await {
-            if status.phase != tidewater_api::Phase::Voting {
+            if !is_back(&status) {
                 context.restarted.lock().insert(validator);
             }
             let mut voting = false;

@@ -48,7 +48,7 @@ impl Slots {
     }
 }
 
-/// One unbroken stream of a validator's events.
+/// A stream of a validator's events.
 struct Watch {
     validator: ValidatorId,
     start_us: Micros,
@@ -72,7 +72,7 @@ pub(super) fn measure(plan: &Plan, history: &History) -> Slots {
     let intervals = Spans::new(steps().map(|pair| pair[1].0.saturating_sub(pair[0].0)).collect());
     let one_round =
         blocks.iter().filter(|(_, header)| watches.iter().any(|w| w.one_round.contains(&header.slot)));
-    let [certified, finalized] = slowest_views(plan, history, &watches);
+    let [certified, finalized] = slowest_views(&history.excused(plan), history, &watches);
     let late = finalized.count() - finalized.count_within(PROMISED_US);
     Slots {
         blocks: blocks.len() as u64,
@@ -152,6 +152,17 @@ impl Watch {
         }
     }
 
+    /// Carries on with a later stream of the same validator. What came between the two counts as having come with the
+    /// next final block.
+    fn append(&mut self, later: &Self) {
+        let known = self.finals.last().map(|(_, header)| header.slot);
+        self.finals.extend(later.finals.iter().filter(|(_, header)| Some(header.slot) > known));
+        for (&slot, &at_us) in &later.certified {
+            self.certified.entry(slot).or_insert(at_us);
+        }
+        self.end_us = self.end_us.max(later.end_us);
+    }
+
     /// For each slot that began during the watch: its start, its certificate, and its irrevocable outcome. A slot
     /// starts when all earlier ones are certified. What had not come by the end of the watch counts as coming then.
     fn slots(&self) -> Vec<(Slot, Micros, [Micros; 2])> {
@@ -169,12 +180,21 @@ impl Watch {
     }
 }
 
-/// Both readings of the two-second promise, each slot as the slowest watcher saw it.
-fn slowest_views(plan: &Plan, history: &History, watches: &[Watch]) -> [Spans; 2] {
-    let mut slowest = [BTreeMap::<Slot, Micros>::new(), BTreeMap::new()];
-    let excused_for_all = history.excused(plan);
+/// One watch for each validator, over all its lives and until the load ended at least, so that a restart hides no slot.
+fn joined(history: &History, watches: &[Watch]) -> impl Iterator<Item = Watch> {
+    let mut joined = BTreeMap::new();
     for watch in watches {
-        let excused = [&excused_for_all[..], &history.outages[usize::from(watch.validator)]].concat();
+        let blank = || Watch { end_us: history.load.end, ..Watch::new(watch.validator, watch.start_us) };
+        joined.entry(watch.validator).or_insert_with(blank).append(watch);
+    }
+    joined.into_values()
+}
+
+/// Both readings of the two-second promise, each slot as the slowest watcher saw it.
+fn slowest_views(excused_for_all: &[Range<Micros>], history: &History, watches: &[Watch]) -> [Spans; 2] {
+    let mut slowest = [BTreeMap::<Slot, Micros>::new(), BTreeMap::new()];
+    for watch in joined(history, watches) {
+        let excused = [excused_for_all, &history.outages[usize::from(watch.validator)]].concat();
         for (slot, start_us, ends_us) in watch.slots() {
             for (slowest, end_us) in slowest.iter_mut().zip(ends_us) {
                 if let Some(span) = unexcused(start_us.min(end_us)..end_us, &excused) {
@@ -222,6 +242,33 @@ mod tests {
         let certified = [(2, 50), (3, 400)].into();
         let watch = Watch { certified, finals: vec![block(100, 1), block(500, 3)], ..Watch::new(0, 9000) };
         assert_eq!(watch.slots(), [(2, 100, [50, 500]), (3, 100, [400, 500]), (4, 400, [9000, 9000])]);
+    }
+
+    #[test]
+    fn after_a_restart_of_all_the_clock_runs_from_when_enough_vote() {
+        let watch = |start_ms: u64, finals: &[(u64, Slot)], certified: &[(Slot, u64)]| Watch {
+            finals: finals
+                .iter()
+                .map(|&(ms, slot)| (ms * 1000, Header { slot, ..Header::GENESIS }))
+                .collect(),
+            certified: certified.iter().map(|&(slot, ms)| (slot, ms * 1000)).collect(),
+            end_us: finals.last().map_or(start_ms, |(ms, _)| *ms) * 1000,
+            ..Watch::new(0, start_ms * 1000)
+        };
+        // All are killed at 1 s. The watched one votes again from 4.9 s, and enough others from 5 s.
+        let (down, excused) = (1_000_000..4_900_000, 1_000_000..5_000_000);
+        let history =
+            History { lines: Vec::new(), traces: Vec::new(), load: 0..8_000_000, outages: vec![vec![down]] };
+        let longest_ms = |after: Option<Watch>| {
+            let watches: Vec<_> = [watch(0, &[(400, 1), (800, 2)], &[])].into_iter().chain(after).collect();
+            slowest_views(std::slice::from_ref(&excused), &history, &watches)
+                .map(|spans| spans.percentile_ms(100.0))
+        };
+        let late = watch(4_500, &[(7_500, 4), (7_900, 5)], &[(3, 7_100)]);
+        assert_eq!(longest_ms(Some(late)), [Some(2100.0), Some(2500.0)]);
+        let again_and_then_late = watch(4_500, &[(5_100, 2), (7_600, 3)], &[]);
+        assert_eq!(longest_ms(Some(again_and_then_late)), [Some(2600.0); 2]);
+        assert_eq!(longest_ms(None), [Some(3000.0); 2], "its stream never opens again");
     }
 
     #[test]

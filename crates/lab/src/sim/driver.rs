@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rand::Rng;
 use tidewater_chain::ValidatorId;
-use tidewater_validator::{Command, Event, MAX_MESSAGE_BYTES, Message, Note, Phase};
+use tidewater_validator::{Command, Event, MAX_MESSAGE_BYTES, Message};
 
 use super::faults::HostId;
 use super::host::Input;
@@ -115,9 +115,6 @@ impl World<'_> {
             }
             Command::Halt(halt) => {
                 return Err(Stop::Violation("money", format!("host {index} stops: {halt}")));
-            }
-            Command::Note(Note::Phase(phase)) if !host.honest => {
-                host.process.iter_mut().for_each(|process| process.liar_votes = phase == Phase::Voting);
             }
             _ if !host.honest => {}
             Command::Admitted { ticket, verdicts } => {

@@ -43,8 +43,6 @@ pub(super) struct Process {
     pub(super) disk_busy_until: Micros,
     /// Submissions by ticket.
     pub(super) submitted: Vec<Arc<Batch>>,
-    /// Whether a liar is voting. Its status says so only once it also serves clients.
-    pub(super) liar_votes: bool,
 }
 
 pub(super) struct Host {
@@ -109,7 +107,6 @@ impl Host {
             crash_after_commands: None,
             disk_busy_until: 0,
             submitted: Vec::new(),
-            liar_votes: false,
         });
         recovered
     }

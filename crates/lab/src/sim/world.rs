@@ -6,7 +6,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::Batch;
-use tidewater_validator::{Command, Event};
+use tidewater_validator::{Command, Event, Phase};
 
 use super::agenda::Agenda;
 use super::clients::Clients;
@@ -154,9 +154,9 @@ impl<'a> World<'a> {
         let mut idle_liars = 0;
         for host in &self.hosts {
             let status = host.validator().map(|validator| validator.status(host.clock(self.now)));
-            if host.honest && status.is_some_and(|status| status.stall.is_some()) {
+            if host.honest && status.as_ref().is_some_and(|status| status.stall.is_some()) {
                 self.oracle.paths.reach("stall: reported");
-            } else if !host.honest && host.process.as_ref().is_none_or(|process| !process.liar_votes) {
+            } else if !host.honest && status.is_none_or(|status| status.phase != Phase::Voting) {
                 idle_liars += self.plan.stake_of([&host.id]);
             }
         }

@@ -16,7 +16,7 @@ const NEAR_TIP_SLOTS: u32 = 25;
 
 /// Whether to send clients here.
 ///
-/// Answers 200 once the validator has caught up and while blocks are becoming final, and otherwise 503 with the
+/// Answers 200 once the validator serves clients and while blocks are becoming final, and otherwise 503 with the
 /// reason.
 #[utoipa::path(get, path = "/health", tag = "validator",
     responses((status = 200, description = "Healthy", body = Health)))]
@@ -40,6 +40,7 @@ pub(super) async fn status(State(api): Shared) -> Reply<Json<Status>> {
         validator: me,
         name: chain.genesis().validators[usize::from(me)].entry.name.clone(),
         phase: phase(status.phase),
+        serving: status.serving,
         healthy: check_health(&status, chain).is_ok(),
         height: status.tip.height,
         slot: status.tip.slot,
@@ -83,7 +84,7 @@ pub(super) async fn validators(State(api): Shared) -> Json<Validators> {
 fn check_health(status: &validator::Status, chain: &Chain) -> Result<(), Problem> {
     let (behind, quiet) = (status.finalized_slot.saturating_sub(status.tip.slot), status.since_final);
     let heard = u128::from(status.heard_stake) * 100 / u128::from(chain.committee(status.tip.slot).total());
-    if status.phase == validator::Phase::CatchingUp || behind > NEAR_TIP_SLOTS.into() {
+    if !status.serving || behind > NEAR_TIP_SLOTS.into() {
         Err(explain(
             Code::CatchingUp,
             format!("it hears {heard}% of the stake, and is at least {behind} slots behind"),

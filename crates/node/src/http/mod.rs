@@ -68,9 +68,12 @@ fn router(node: Arc<Handle>, desk: Desk) -> Router {
         .routes(routes!(queries::account))
         .routes(routes!(queries::slot))
         .routes(routes!(queries::evidence))
-        .routes(routes!(queries::events))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::follow))
+        .route_layer(middleware::from_fn_with_state(api.clone(), once_serving));
+    // Events say only what happens from now on, so they cannot trail a receipt.
+    let live = OpenApiRouter::new()
+        .routes(routes!(queries::events))
         .route_layer(middleware::from_fn_with_state(api.clone(), once_caught_up));
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(info::health))
@@ -79,6 +82,7 @@ fn router(node: Arc<Handle>, desk: Desk) -> Router {
         .routes(routes!(info::genesis))
         .routes(routes!(info::validators))
         .merge(of_the_chain)
+        .merge(live)
         .split_for_parts();
     failure::describe(&mut description);
     let description = Bytes::from(description::to_json(&description));
@@ -92,6 +96,14 @@ fn router(node: Arc<Handle>, desk: Desk) -> Router {
         .layer(middleware::map_response(failure::make_uniform))
         .layer(CorsLayer::permissive().max_age(PREFLIGHT_LIFETIME))
         .with_state(api)
+}
+
+/// No answer may trail a receipt that the validator gave before it was restarted.
+async fn once_serving(State(api): Shared, request: Request, next: Next) -> Reply<Response> {
+    if !api.node.is_serving() {
+        return Err(Code::CatchingUp.into());
+    }
+    Ok(next.run(request).await)
 }
 
 /// A validator that is behind says nothing about the chain.

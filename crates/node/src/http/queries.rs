@@ -62,6 +62,7 @@ pub(super) async fn evidence(State(api): Shared) -> Json<EvidenceList> {
 /// Certificates and final blocks, as they happen.
 ///
 /// This is for watching, and has no memory: it ends if the client falls behind. `/v1/blocks` misses nothing.
+/// It opens once the validator has caught up, which may be before it serves.
 #[utoipa::path(get, path = "/v1/events", tag = "validator",
     responses((status = 200, description = "One event a line, without end", body = Event, content_type = NDJSON)))]
 pub(super) async fn events(State(api): Shared) -> Reply<Response> {

@@ -194,6 +194,7 @@ impl Scrape {
             phases.get_or_create(&[("phase", name)]).set((phase == status.phase).into());
         }
         self.0.register("phase", "1 for the phase that the validator is in", phases);
+        self.gauge("serving", "1 while it answers clients", status.serving.into());
         self.gauge("height", "The height of the last final block", status.tip.height as f64);
         self.gauge("slot", "The slot of the last final block", status.tip.slot as f64);
         self.gauge("finalized_slot", "The highest slot known to be final", status.finalized_slot as f64);

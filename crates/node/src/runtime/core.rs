@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use tidewater_api as api;
 use tidewater_chain::{Block, Finality, FinalityProof, Record};
-use tidewater_validator::{Answer, Command, Event, Machine, Message, Note, Priority};
+use tidewater_validator::{Answer, Command, Event, Machine, Message, Note, Phase, Priority};
 use tokio::sync::mpsc::{self, error::TrySendError};
 
 use super::disk::Task;
@@ -153,9 +153,10 @@ impl Core {
         self.stages.note(&note);
         match note {
             Note::Phase(phase) => {
+                self.shared.progress.caught_up.store(phase != Phase::CatchingUp, SeqCst);
                 tracing::info!(?phase, height = self.shared.height(), "entered a new phase");
             }
-            Note::Serving(serving) => self.shared.progress.caught_up.store(serving, SeqCst),
+            Note::Serving(serving) => self.shared.progress.serving.store(serving, SeqCst),
             Note::Certified(certificate) => {
                 self.publish(api::Event::Certificate { certificate: *certificate })
             }

@@ -35,6 +35,7 @@ pub(crate) enum Notice {
 /// How far the validator has come.
 pub(super) struct Progress {
     pub(super) caught_up: AtomicBool,
+    pub(super) serving: AtomicBool,
     /// The last block for which a receipt may have been given.
     pub(super) announced: AtomicU64,
     /// The last block that the archive can prove final. It trails `announced` by milliseconds.
@@ -45,7 +46,7 @@ pub(super) struct Progress {
 impl Progress {
     pub(super) fn new(height: Height) -> Self {
         let (archived, events) = (watch::Sender::new(height), broadcast::Sender::new(MAX_UNREAD_EVENTS));
-        Self { caught_up: false.into(), announced: height.into(), archived, events }
+        Self { caught_up: false.into(), serving: false.into(), announced: height.into(), archived, events }
     }
 }
 
@@ -66,6 +67,10 @@ pub(crate) struct Handle {
 impl Handle {
     pub(crate) fn is_caught_up(&self) -> bool {
         self.progress.caught_up.load(SeqCst)
+    }
+
+    pub(crate) fn is_serving(&self) -> bool {
+        self.progress.serving.load(SeqCst)
     }
 
     /// The height of the last final block. No read may answer from an earlier one.

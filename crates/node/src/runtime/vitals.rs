@@ -13,6 +13,7 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
 enum Condition {
     Waiting,
     Fetching,
+    Withholding,
     Stalled,
     Moving,
 }
@@ -34,6 +35,7 @@ impl Vitals {
             Phase::CatchingUp if status.finalized_slot > status.tip.slot => Condition::Fetching,
             Phase::CatchingUp => Condition::Waiting,
             _ if status.stall.is_some() => Condition::Stalled,
+            _ if !status.serving => Condition::Withholding,
             _ => Condition::Moving,
         };
         let before = std::mem::replace(&mut self.condition, condition);
@@ -45,12 +47,12 @@ impl Vitals {
         let heard_percent = (u128::from(status.heard_stake) * 100 / u128::from(self.total_stake)) as u64;
         match condition {
             Condition::Waiting => {
-                tracing::info!(
-                    height,
-                    "waiting for over 60% of the stake to say how far the chain has come, and for its next blocks"
-                );
+                tracing::info!(height, "waiting for over 60% of the stake to say how far the chain has come");
             }
             Condition::Fetching => tracing::info!(slot, of = status.finalized_slot, "catching up"),
+            Condition::Withholding => {
+                tracing::info!(height, "serving no client until the blocks in play are decided");
+            }
             Condition::Stalled => {
                 tracing::warn!(
                     height,

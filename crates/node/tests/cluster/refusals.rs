@@ -48,7 +48,7 @@ async fn every_error_is_a_problem() {
 async fn a_validator_that_hears_nobody_says_only_that() {
     let mut cluster = Cluster::new(4);
     cluster.start(0);
-    for path in ["/health", "/v1/slots/1", "/v1/blocks?from=1", "/v1/evidence"] {
+    for path in ["/health", "/v1/slots/1", "/v1/blocks?from=1", "/v1/evidence", "/v1/events"] {
         assert_eq!(cluster.get(0, path).await.code(), Code::CatchingUp, "{path}");
     }
     for path in ["/", "/metrics", "/openapi.json", "/v1/status", "/v1/genesis", "/v1/validators"] {

@@ -43,6 +43,10 @@ function judge(status, heard) {
   }
   if (status.stall) return ["bad", "Stalled", `${quiet} ${hears}, but too few agree.`, ...explainStall(status)];
   if (heard < 60) return ["bad", "Too little stake is heard", `${hears}, and a block needs 60%.`];
+  if (!status.serving) {
+    const why = "After a start it answers no client until the blocks in play are decided: it may have given receipts for them.";
+    return ["slow", "Not serving yet", why];
+  }
   if (!status.healthy) return ["bad", "Not keeping up", `${quiet} Check its log, its disk and its network.`];
   if (status.phase === "observing") {
     const why = "After a start it sits out the slots that it may have voted in before. It serves clients meanwhile.";
