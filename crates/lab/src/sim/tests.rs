@@ -1,6 +1,6 @@
 use tidewater_chain::{Stake, Vote};
 use tidewater_rotor::BlockReply;
-use tidewater_validator::Message;
+use tidewater_validator::{Message, Phase};
 
 use super::faults::Fault;
 use super::network::Weather;
@@ -182,5 +182,29 @@ fn after_a_power_cut_on_all_no_answer_trails_a_receipt() {
         faults.push((heal_at, Fault::Restart(3, None)));
         let plan = Plan { faults, heal_at, transfers_per_s: 100, ..Plan::calm(step, vec![1; 4]) };
         assert_eq!(play(&plan, false).0, Ok(()), "cut at {cut_at}");
+    }
+}
+
+/// A leader claims its window on disk early, and never begins one twice. Nobody should wait for it all the same.
+#[test]
+fn after_a_restart_of_all_a_window_that_was_only_claimed_is_not_waited_for() {
+    for step in 0..16 {
+        let (cut_at, hosts) = (3 * SECOND + step * SECOND / 10, 0..7);
+        let heal_at = cut_at + SECOND / 10;
+        let crashes = hosts.clone().map(|host| (cut_at, Fault::Crash { host, after_commands: 0 }));
+        let faults = crashes.chain(hosts.map(|host| (heal_at, Fault::Restart(host, None)))).collect();
+        let plan = Plan { faults, heal_at, ..Plan::calm(step, vec![1; 7]) };
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        assert_eq!(world.run_until(cut_at - SECOND / 20), Ok(()));
+        let status =
+            |world: &World| Some(world.hosts[0].validator()?.status(world.hosts[0].clock(world.now)));
+        let cut_window = status(&world).unwrap().window;
+        while world.now < heal_at || status(&world).is_none_or(|status| status.phase != Phase::Voting) {
+            assert_eq!(world.run_until(world.now + SECOND / 100), Ok(()));
+        }
+        // That is time for one timeout and a block, but not for two timeouts.
+        assert_eq!(world.run_until(world.now + SECOND), Ok(()));
+        assert!(status(&world).unwrap().tip.slot > cut_window.last(), "cut at {cut_at}");
     }
 }

@@ -9,6 +9,7 @@ use super::receiving::begin_on;
 use crate::parts::builder::{Builder, Cut};
 use crate::parts::dealer::Manner;
 use crate::parts::incoming::Making;
+use crate::tuning::Timing;
 use crate::{Counter, Job, Note, Phase, Time, Tuning, Validator};
 
 #[derive(Debug)]
@@ -24,7 +25,9 @@ pub(crate) struct Leadership {
     /// Our last block's slot, and when it was due to close.
     cadence: Option<(Slot, Time)>,
     /// No window's first block closes sooner.
-    pub(crate) earliest_close: Time,
+    earliest_close: Time,
+    /// The last window that an earlier life claimed, and when to tell the others not to wait for it.
+    forfeit: Option<(Window, Time)>,
 }
 
 impl Leadership {
@@ -37,7 +40,20 @@ impl Leadership {
             being_coded: BTreeMap::new(),
             cadence: None,
             earliest_close: Time::ZERO,
+            forfeit: None,
         }
+    }
+
+    /// We vote again, straight from our log. Far validators resume a round trip later, and would sit out nine windows if
+    /// the chain moved before that.
+    pub(crate) fn on_resumed(&mut self, now: Time, timing: Timing) {
+        self.earliest_close = now + timing.patience;
+        self.forfeit = Some((self.begun, now + timing.quiet));
+    }
+
+    /// Whether to vote to skip `window`, which is ours.
+    pub(crate) fn forfeits(&self, now: Time, window: Window) -> bool {
+        self.forfeit.is_some_and(|(last, from)| window <= last && now >= from)
     }
 
     /// The parent of the block that we are building, if that is in `slot`.

@@ -59,8 +59,7 @@ impl Validator {
         } else if let Some(fence) = log_fence.filter(|_| needed) {
             // Peers keep no votes in final slots, so there they could not have shown us any.
             self.start_voting(fence.max(finalized + 1), Counter::ResumedFromLog);
-            // Far validators resume a round trip later, and would sit out nine windows if the chain moved before that.
-            self.leadership.earliest_close = self.now + self.timing.patience;
+            self.leadership.on_resumed(self.now, self.timing);
         }
     }
 

@@ -125,11 +125,14 @@ impl Validator {
         exceeds(40) || (exceeds(20) && has_gap())
     }
 
+    /// A leader that is here but will not lead says so with a vote to skip its own window.
     fn is_led_by_absentee(&self, window: Window) -> bool {
-        let leader = self.chain.leader(window.first());
-        self.tuning.skip_ahead
-            && leader != self.me
-            && self.presence.is_absent(self.now, leader, window.first())
+        let (slot, leader) = (window.first(), self.chain.leader(window.first()));
+        if leader == self.me {
+            return self.leadership.forfeits(self.now, window);
+        }
+        let has_forfeited = || self.votor.votes_of(leader, slot).iter().any(|it| it.vote == Vote::Skip(slot));
+        self.tuning.skip_ahead && (self.presence.is_absent(self.now, leader, slot) || has_forfeited())
     }
 
     /// Whether we expect no block to stand in `slot`.
