@@ -27,3 +27,33 @@ With it, 20,000 seeds passed, and so did the same cut on 8 machines, once. That 
 
 The audit then failed seed 50021. There 35% of the stake had lost its disk, which is more than the argument allows, but a peer had shown a certificate for the
 slot in question. Now the highest certified slot must be decided too. With that much stake forgetful, other such cases surely remain.
+
+## The slots after a restart of all
+
+To keep clients away, the status had said `catching_up` until the validator served, even if it voted. The checker took it for down
+that long, and both it and the report began to time slots only from the first final block after a restart. So nothing held the slots before
+that block to two seconds. The audit saw that.
+
+Now the status has `phase` and `serving`. A wait is timed anew whenever the promise comes to apply again, and a validator's streams count as one. The lab asks
+every restarted validator when it votes; it had followed only eight. `/v1/events` opens once a validator has caught up. Without that,
+the record would lack the certificates before the first final block, and could give only an upper bound.
+
+The scenarios that we had passed: the slowest such slot was final after 1,425 ms. But they restart all only once or twice. With sixteen restarts
+(`all-restart-often`), the checker failed at once. A leader claims its window on disk a whole window early, and never begins one twice. So after
+nearly every restart the window that was cut timed out, and then the next, whose leader was there and voting. The block with the backlog then took up to a second more.
+
+| option | |
+|---|---|
+| Claim the window later | not built. It makes the second timeout rarer, but no shorter |
+| The leader votes to skip its window as soon as it resumes | not built. A certificate that forms before the far validators have resumed makes them sit out nine windows |
+| **It does so 480 ms later, when the cut window times out, and the others follow a leader's own vote to skip** | no new message. A liar gains nothing that silence would not give it |
+
+| sixteen restarts; 16 real validators on 10 cores of a shared, busy Xeon; one run each | slot certified | slot final |
+|---|---|---|
+| before | 2,126 ms | 2,163 ms |
+| after | 1,529 ms | 1,682 ms |
+
+In the simulator, with seven validators and sixteen points of the cut, the median from the restart to a final block after the cut window fell from 1.9 to 1.4 s.
+
+**Not mended.** Sometimes the votes in the logs make a certificate at once, and those who had not yet resumed sit out nine windows. In each of the two runs that left
+up to three or four of the sixteen out, after a few of the restarts. While they hold over 20%, the promise does not apply, and nothing is timed.
