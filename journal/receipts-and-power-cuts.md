@@ -55,5 +55,7 @@ nearly every restart the window that was cut timed out, and then the next, whose
 
 In the simulator, with seven validators and sixteen points of the cut, the median from the restart to a final block after the cut window fell from 1.9 to 1.4 s.
 
+The margin is still thin. A later run of `all-restart` took 1,869 ms with only one timeout: the first block held 11,768 transfers, and took a second from its close to finality.
+
 **Not mended.** Sometimes the votes in the logs make a certificate at once, and those who had not yet resumed sit out nine windows. In each of the two runs that left
 up to three or four of the sixteen out, after a few of the restarts. While they hold over 20%, the promise does not apply, and nothing is timed.
