@@ -71,11 +71,18 @@ So a small committee catches up more slowly. On real processes (the AMD, no AVX-
 of them honest peers, it was 148 blocks in 13.2 s: 4.5 times. With all 10 that machine was overloaded, and the run void
 (144 blocks in 12.3 s, `0efbb7f`). So the gain is so far only simulated.
 
-## Not fixed: near liars take turns
+## Near liars take turns
 
-`tidewater-lab sim --seeds 109803..109804` fails "honest leaders" on 781643d. It was the only failure in seeds 100,000 to 130,000, and the audit's seed 73910 fails in the same way. The next leader is 235 ms from
-every honest holder, there and back, and near two liars. Their storm keeps its parent from it. Both liars answer first with the header, and each then sits on the block's one
-segment for about 350 ms. The leader's window is skipped. No safety promise is touched.
+On 781643d, seeds 73910 and 109803 skipped an honest leader. It was 235 ms from every honest holder, there and back, and near two liars. Their storm kept its parent
+from it. Both liars answered first with the header, and each then sat on the block's one segment for about 350 ms. The leader has about 790 ms in all.
 
-By the trace, going to an honest source after the first liar would still be too late, or nearly. What should cure it is to ask a source drawn at random as well as the nearest,
-for the block that we must build on. A segment has one source at a time, so that is a change to the fetcher, which has not been made.
+| option | |
+|---|---|
+| Give up on a source sooner | not built. A liar can claim any round trip just short of an honest peer's, so even one costs a whole honest round trip |
+| Send a small block with its header | not built. It would mend these seeds, whose blocks are tiny, and no real block |
+| Race one random source against the nearest | our first idea. Among few validators the random one is often the second liar |
+| **Let every idle source race, within a budget of segments** | a small block is asked of all who hold it, and a full one of three |
+
+Only the next leader gets the large budget, so a storm costs 8 MB more in all. Everyone else may race for two segments, which is 2% of a full block.
+With three near liars and honest peers 240 ms away, Rotor's test fetches a small block in 480 ms where it took 920, and a full one in 480 too.
+Liars who are the first three to answer for the same segment of a *full* block still cost the leader a wait.

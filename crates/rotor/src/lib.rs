@@ -9,10 +9,12 @@
 //! block's hash vouches for. Both are answered within a [`Budget`].
 
 mod assembly;
+mod attempt;
 mod budget;
 mod code;
 mod contents;
 mod fetch;
+mod fetcher;
 mod paths;
 mod reed_solomon;
 mod relays;
@@ -23,7 +25,8 @@ pub use assembly::{Accepted, Assembler, MAX_SLICES, Refusal};
 pub use budget::Budget;
 pub use code::{CodedSlice, MAX_NEEDED, MAX_NEEDED_TRIPLED, Piece, Rebuild};
 pub use contents::Contents;
-pub use fetch::{Fetched, Fetcher, Want};
+pub use fetch::Want;
+pub use fetcher::{Fetched, Fetcher};
 pub use relays::{Relays, Seating};
 pub use repair::{BlockReply, BlockRequest, PieceRequest, PieceSet};
 

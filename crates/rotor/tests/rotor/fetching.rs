@@ -55,6 +55,7 @@ fn want(block: &Block, peers: usize) -> Want {
         body: true,
         sources: 8,
         candidates: 1,
+        spare_segments: 0,
         likely: (0..peers as ValidatorId).collect(),
     }
 }
@@ -73,10 +74,13 @@ impl Report {
     }
 }
 
-/// Fetches `block`, polling every 20 ms and losing each datagram with the chance `loss`.
 fn fetch(block: &Block, peers: &[Peer], loss: f64, seed: u64) -> Report {
-    let (mut fetcher, wants, mut rng) =
-        (Fetcher::new(TEST.chain.id()), [want(block, peers.len())], rng(seed));
+    fetch_as(want(block, peers.len()), block, peers, loss, seed)
+}
+
+/// Fetches `block`, polling every 20 ms and losing each datagram with the chance `loss`.
+fn fetch_as(want: Want, block: &Block, peers: &[Peer], loss: f64, seed: u64) -> Report {
+    let (mut fetcher, wants, mut rng) = (Fetcher::new(TEST.chain.id()), [want], rng(seed));
     let (mut report, mut in_flight) = (Report::default(), BTreeMap::<u64, Vec<_>>::new());
     for now in (0..20_000).step_by(20) {
         for (from, reply) in in_flight.remove(&now).unwrap_or_default() {
@@ -172,6 +176,25 @@ fn a_fetch_survives_silent_peers() {
 #[test]
 fn a_fetch_survives_dripping_peers() {
     among_honest(Peer::Dripping);
+}
+
+#[test]
+fn near_liars_who_take_turns_cost_no_time_if_sources_may_race() {
+    let peers = [&[Peer::Teasing; 3][..], &[Peer::Honest(240); 9]].concat();
+    let took_ms = |block: &Block, spare_segments| {
+        let want = Want { spare_segments, candidates: 6, ..want(block, peers.len()) };
+        fetch_as(want, block, &peers, 0.0, 1).took_ms
+    };
+    let small = block(1);
+    assert_eq!([took_ms(&small, 0), took_ms(&small, 192)], [920, 480]);
+    assert_eq!(took_ms(&block(MAX_BLOCK_TRANSFERS), 192), 480);
+}
+
+#[test]
+fn a_race_costs_no_more_than_the_spare_segments() {
+    let (block, peers) = (block(16 * 256), [Peer::Honest(100); 24]);
+    let want = Want { spare_segments: 2, candidates: 6, ..want(&block, peers.len()) };
+    assert_eq!(fetch_as(want, &block, &peers, 0.0, 1).chunks(), (16 + 2) * 32);
 }
 
 #[test]

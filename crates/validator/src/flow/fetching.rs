@@ -27,6 +27,11 @@ const RECENT_SLOTS: u64 = 6;
 /// no second search.
 const CANDIDATES_RECENT: usize = 6;
 
+/// How many segments of a recent block may be asked for again, of other sources, before the first has failed. A leader
+/// who waits for its parent has no time to try liars one by one, and asks for up to two more copies of a full block.
+const SPARE_SEGMENTS_RECENT: usize = 2;
+const SPARE_SEGMENTS_TO_LEAD: usize = 192;
+
 /// The most damaged blocks being fetched again at a time.
 const MAX_DAMAGED: usize = 8;
 
@@ -76,6 +81,7 @@ impl Validator {
             body: true,
             sources: 1,
             candidates: 1,
+            spare_segments: 0,
             likely: Arc::new([]),
         });
         let wants: Vec<_> = missing.chain(damaged).collect();
@@ -125,7 +131,18 @@ impl Validator {
         let sources = if recent { SOURCES_RECENT } else { SOURCES_OLD };
         let body = !arrived || waited >= timing.standstill;
         let candidates = if recent && body { CANDIDATES_RECENT } else { 1 };
-        Some(Want { block, body, sources, candidates, likely: likely.into() })
+        let spare_segments = match recent {
+            true if self.holds_up_our_window(block) => SPARE_SEGMENTS_TO_LEAD,
+            true => SPARE_SEGMENTS_RECENT,
+            false => 0,
+        };
+        Some(Want { block, body, sources, candidates, spare_segments, likely: likely.into() })
+    }
+
+    fn holds_up_our_window(&self, block: BlockId) -> bool {
+        let current = self.votor.ready_window();
+        let waiting = if block.slot == current.last() { self.next_live_window(current) } else { current };
+        block.slot < waiting.first() && self.chain.leader(waiting.first()) == self.me
     }
 
     pub(crate) fn on_block_reply(&mut self, from: ValidatorId, reply: BlockReply) {

@@ -1,0 +1,99 @@
+//! One source's attempt to send us one segment, and how long it is given.
+
+use std::time::Duration;
+
+use tidewater_chain::{Batch, BlockId, Hash, Header, ValidatorId};
+
+use crate::segment::Partial;
+use crate::{BlockReply, BlockRequest, Time};
+
+/// What a source is given for a segment, beyond its round trip.
+const SEGMENT_SLACK: Duration = Duration::from_millis(200);
+
+/// How often, and with how much slack, a source is asked again for the few chunks that a segment lacks.
+const MAX_CHASES: u8 = 2;
+const CHASE_SLACK: Duration = Duration::from_millis(50);
+
+/// A segment's chunks leave together. Once most have come, the rest are waited for only this long.
+const CHUNK_SLACK: Duration = Duration::from_millis(20);
+
+/// How an attempt has ended.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Ending {
+    Complete,
+    Refused,
+}
+
+#[derive(Debug)]
+pub(crate) struct Attempt {
+    pub(crate) source: ValidatorId,
+    /// When it was first asked.
+    pub(crate) at: Time,
+    partial: Partial,
+    round_trip: Duration,
+    due: Time,
+    chases: u8,
+}
+
+impl Attempt {
+    pub(crate) fn new(
+        now: Time,
+        source: ValidatorId,
+        round_trip: Duration,
+        header: &Header,
+        segment: u8,
+    ) -> Self {
+        let partial = Partial::new(header, usize::from(segment));
+        Self { source, at: now, partial, round_trip, due: now + round_trip + SEGMENT_SLACK, chases: 0 }
+    }
+
+    /// The request for what has not come.
+    pub(crate) fn request(&self, block: BlockId, segment: u8) -> (ValidatorId, BlockRequest) {
+        (self.source, BlockRequest::Segment { block, segment, chunks: self.partial.missing() })
+    }
+
+    /// Takes a reply of the source, and says if that ends the attempt.
+    pub(crate) fn on_reply(&mut self, now: Time, reply: BlockReply) -> Option<Ending> {
+        match reply {
+            BlockReply::Path { path, .. } => self.partial.set_path(path),
+            BlockReply::Chunk { chunk, transfers, .. } => self.partial.set_chunk(chunk, transfers),
+            // A late refusal is as bad as none.
+            BlockReply::Busy { .. } if now <= self.at + self.round_trip + CHASE_SLACK => {
+                return Some(Ending::Refused);
+            }
+            BlockReply::Busy { .. } | BlockReply::Header(_) => return None,
+        }
+        // The round trip is over, however long the source made it seem.
+        self.round_trip = self.round_trip.min(now - self.at);
+        self.due = self.due.min(now + if self.is_mostly_here() { CHUNK_SLACK } else { SEGMENT_SLACK });
+        self.partial.is_complete().then_some(Ending::Complete)
+    }
+
+    pub(crate) fn is_mostly_here(&self) -> bool {
+        self.partial.is_mostly_here()
+    }
+
+    pub(crate) fn is_late(&self, now: Time) -> bool {
+        now >= self.due
+    }
+
+    /// Waits only a moment longer.
+    pub(crate) fn hurry(&mut self, now: Time) {
+        self.due = self.due.min(now + CHASE_SLACK);
+    }
+
+    /// Gives the source another round trip if most of the segment came, and says whether it did. A liar that drips can
+    /// thus hold a segment for only three.
+    pub(crate) fn renew(&mut self, now: Time) -> bool {
+        let earned = self.chases < MAX_CHASES && self.is_mostly_here();
+        if earned {
+            (self.due, self.chases) = (now + self.round_trip + CHASE_SLACK, self.chases + 1);
+        }
+        earned
+    }
+
+    /// The transfers of a complete attempt, unless they are false.
+    pub(crate) fn verify(self, chain_id: &Hash, header: &Header) -> Option<Batch> {
+        self.partial.verify(chain_id, header)
+    }
+}

@@ -1,0 +1,123 @@
+//! Fetches blocks that are known by their hash (white paper Algorithm 4).
+//!
+//! Each block has a [`Fetch`] of its own. What they learn of a peer is shared here: one that is busy is given a rest, one
+//! that stalls goes to the back of the line, and one that lies is never asked again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tidewater_chain::{Batch, Block, BlockId, Body, Hash, Header, MAX_BLOCK_TRANSFERS, Signers, ValidatorId};
+
+use crate::fetch::{Conduct, Fetch, Requests, Stallers, Tally, Want};
+use crate::{BlockReply, Time};
+
+/// How long a source that stalled stays at the back of the line. Otherwise each near liar would cost a round trip and
+/// more, for every block anew.
+const DISFAVOUR: Duration = Duration::from_secs(30);
+
+/// How long a source that has said that it is busy is asked for nothing. Its budget regains 20 segments in that time.
+const REST: Duration = Duration::from_millis(30);
+
+/// What a reply completed.
+#[derive(Debug)]
+pub enum Fetched {
+    /// The header of a block that has transfers still to come.
+    Header(Header),
+    /// A whole block, and its transfers in the runs that they came in. Only its hashes have been checked.
+    Block(Arc<Block>, Vec<Arc<Batch>>),
+    /// A segment that was false.
+    Lie,
+}
+
+/// All fetches under way.
+#[derive(Debug)]
+pub struct Fetcher {
+    chain_id: Hash,
+    fetches: BTreeMap<BlockId, Fetch>,
+    liars: Signers,
+    stallers: Stallers,
+    /// Sources that are busy, and until when.
+    resting: BTreeMap<ValidatorId, Time>,
+}
+
+impl Fetcher {
+    /// A fetcher with nothing to do.
+    pub fn new(chain_id: Hash) -> Self {
+        let (fetches, stallers, resting) = Default::default();
+        Self { chain_id, fetches, liars: Signers::default(), stallers, resting }
+    }
+
+    /// How many fetches are under way.
+    pub fn footprint(&self) -> usize {
+        self.fetches.len()
+    }
+
+    /// Drops the fetches that are not in `wants`, and returns what to ask now for those that are, the first first.
+    /// `peers` are asked as well as the likely ones, in case those have failed.
+    pub fn poll(&mut self, now: Time, wants: &[Want], peers: &[ValidatorId], rng: &mut impl Rng) -> Requests {
+        self.fetches.retain(|block, _| wants.iter().any(|want| want.block == *block));
+        self.stallers.retain(|_, at| now < *at + DISFAVOUR);
+        let mut requests = Vec::new();
+        let (mut load, mut duties) = (Tally::new(), Tally::new());
+        for (&block, fetch) in &mut self.fetches {
+            fetch.involved().for_each(|peer| *duties.entry(peer).or_default() += 1);
+            fetch.chase(now, block, &mut self.stallers, &mut requests);
+            fetch.under_way().for_each(|source| *load.entry(source).or_default() += 1);
+        }
+        self.resting.retain(|_, until| now < *until);
+        for want in wants {
+            let fetch = self.fetches.entry(want.block).or_default();
+            fetch.search(now, want, peers, &mut duties, rng, &mut requests);
+        }
+        // Every block's segments are asked for once, before any are asked for twice.
+        let bodies = wants.iter().filter(|want| want.body);
+        let racing = bodies.clone().map(|want| (want, want.spare_segments)).filter(|&(_, spare)| spare > 0);
+        for (want, spare) in bodies.map(|want| (want, 0)).chain(racing) {
+            let fetch = self.fetches.entry(want.block).or_default();
+            let sources = fetch.rank_sources(now, &self.stallers);
+            let awake = sources.into_iter().filter(|(peer, _)| !self.resting.contains_key(peer));
+            fetch.assign(now, (want, spare), awake, &mut load, &mut requests);
+        }
+        requests.retain(|&(peer, _)| !self.liars.contains(peer));
+        requests
+    }
+
+    /// Takes a reply. Whatever was not asked of `from` is ignored.
+    pub fn on_reply(&mut self, now: Time, from: ValidatorId, reply: BlockReply) -> Option<Fetched> {
+        let (block, segment) = match reply {
+            BlockReply::Header(header) => return self.on_header(now, from, header),
+            BlockReply::Path { block, segment, .. }
+            | BlockReply::Chunk { block, segment, .. }
+            | BlockReply::Busy { block, segment } => (block, segment),
+        };
+        match self.fetches.get_mut(&block)?.on_segment(now, &self.chain_id, from, segment, reply)? {
+            Conduct::Delivered => self.finish(block),
+            Conduct::Busy => {
+                self.resting.insert(from, now + REST);
+                None
+            }
+            Conduct::Lied => {
+                self.liars.insert(from);
+                self.fetches.values_mut().for_each(|fetch| fetch.disown(from));
+                Some(Fetched::Lie)
+            }
+        }
+    }
+
+    fn on_header(&mut self, now: Time, from: ValidatorId, header: Header) -> Option<Fetched> {
+        let block = header.id(&self.chain_id);
+        let credible = header.transfers as usize <= MAX_BLOCK_TRANSFERS && !self.liars.contains(from);
+        let is_first = credible && self.fetches.get_mut(&block)?.on_header(now, from, header);
+        is_first.then(|| self.finish(block).unwrap_or(Fetched::Header(header)))
+    }
+
+    fn finish(&mut self, block: BlockId) -> Option<Fetched> {
+        let (header, batches) = self.fetches.get(&block)?.whole()?;
+        self.fetches.remove(&block);
+        let mut body = Body::default();
+        batches.iter().for_each(|batch| body.extend(batch));
+        Some(Fetched::Block(Arc::new(Block::join(&self.chain_id, header, body)?), batches))
+    }
+}
