@@ -35,6 +35,17 @@ fn safe_to_notar_in_a_later_slot_fires_on_whichever_condition_comes_last() {
 }
 
 #[test]
+fn safe_to_notar_is_dropped_once_skip_certificates_lead_to_the_next_window() {
+    for (skipped, is_cast) in [(2..=4, true), (1..=3, true), (1..=4, false)] {
+        let mut node = Node::new();
+        node.timeout(1);
+        node.certify(skipped.map(Claim::Skip));
+        node.hear(1..=4, Vote::Notar(block(1, 1)));
+        assert_eq!(node.has_cast(Vote::NotarFallback(block(1, 1))), is_cast);
+    }
+}
+
+#[test]
 fn a_block_that_we_lack_gets_our_fallback_vote_only_after_two_fifths_have_voted_for_it() {
     let (first, second) = (block(1, 1), block(2, 1));
     let endings: [fn(&mut Node, BlockId, BlockId); 3] = [
