@@ -67,9 +67,10 @@ get there. The [model check](model-check.md) is what shows that eight windows ar
 
 ## What is still open
 
-- Stretched timeouts go back only when pings show that the network has healed, or a block is final. After a long standstill
-  that never touched pings, a lying leader's slot can take over 2 s. A validator cannot tell that from slow disks.
-- Several liars that stall a fetch in turn, each for the first time in 30 s, could still cost a starved leader its window.
+- Timeouts grow in a standstill, and a fault that spares pings ends unnoticed. Seed 89066 lost all pieces for 55 s, and its first slot after that took 2,250 ms.
+  No rule can tell a network that is slow in secret from a silent leader. So while pings are prompt, timeouts now stay short for ten minutes. Growing only when a block
+  turned up late was the other candidate; it leaves the same hole whenever pieces are delayed and not lost. After ten such minutes the hole is still there, and
+  until then a chain whose blocks are slow for reasons that pings do not show stands still, where it used to crawl.
 - On real processes (10 validators, five continents, 20,000 transfers/s, 19% `repair-storm`, seed 3, c683ac0) one honest
   window was skipped, in both of two runs. The simulator's blocks are too small to show it. The likely cause is that a far
   leader needs three round trips for a large parent. With `mix`, none was skipped. No run had a violation. It has [passed since](repair.md).

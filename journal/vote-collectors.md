@@ -67,3 +67,13 @@ and with a quarter crashed that saving is gone again.
 
 Simulator seed 1038040 left one validator without a one-round certificate for a second. Gossip missed it, it twice drew the same two useless peers to ask, and when a descendant
 made the block final it waited again before asking. It now asks at once in that case, and three other peers each time. The seed takes another path since, so its passing proves nothing.
+
+## Late votes leave together
+
+With exactly 80% voting, one slow validator delays the one-round certificate. Then everyone sent its notar vote to 96 leaders and then to all, in every slot, which made more validators
+slow. Among 200 real validators on 22 threads, that kept itself going for up to ten seconds after a fifth of the stake returned, and 4,906 votes went to all in one run.
+
+Nothing waits for such a vote, for its slot is final, and peers count it for sixteen slots. So it now waits five to eight slots, and goes to all in one datagram with the
+others. The second collectors are gone; they are last in bc94fbc. Among 300 simulated validators with 25% crashed, votes took 1.21 Mbit/s a validator where they had taken 1.78, and p99 stayed
+at 1,097 ms. On real processes (19 threads, alternately, twice) the slowest outcome was 1,148 and 670 ms against 1,207 and 931, but the machine was faster then, and neither side tipped over.
+Drawn seeds have too few validators to reach this rule.

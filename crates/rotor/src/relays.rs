@@ -90,11 +90,9 @@ pub struct Seating {
 }
 
 impl Seating {
-    /// How many extra pieces these relays can be given at once. In a large committee each piece is a long burst, and a
-    /// few relays next to the leader would overflow the queues that its own slices pass through. So it is one for
-    /// every two relays.
-    pub fn room(&self, validators: usize) -> usize {
-        if validators > SEATS { self.line.len() / 2 } else { usize::MAX }
+    /// How many relays are seated.
+    pub fn relays(&self) -> usize {
+        self.line.len()
     }
 
     /// Deals out some of a slice's `pieces` in runs.

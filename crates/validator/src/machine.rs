@@ -88,7 +88,6 @@ pub struct Validator {
     pub(crate) heartbeat: Heartbeat,
     /// Our votes that only collectors have been sent, and when.
     pub(crate) with_collectors: Vec<(Time, SignedVote)>,
-    pub(crate) with_second_collectors: Vec<(Time, SignedVote)>,
     pub(crate) recovery: Recovery,
     /// Counts answers, not bytes.
     pub(crate) vote_budget: Budget,
@@ -154,7 +153,6 @@ impl Validator {
             presence: Presence::new(size, timing.silence),
             heartbeat: Heartbeat::new(timing.silence),
             with_collectors: Vec::new(),
-            with_second_collectors: Vec::new(),
             recovery: Recovery::default(),
             vote_budget: Budget::new(size, ANSWERS_PER_PEER_PER_S, ANSWERS_PER_PEER_PER_S * size as u64),
             rejoin: Some(Rejoin::new(me, size, timing, rng.random(), tip.slot, &recovered)),
@@ -187,7 +185,7 @@ impl Validator {
             dealer: Dealer::new(size),
             echoes: Echoes::default(),
             leadership: Leadership::new(recovered.led),
-            throttle: Throttle::new(timing),
+            throttle: Throttle::new(timing, size, ledger.tip().transfers as usize),
             gauged: Gauged::default(),
             peers: peers.into(),
             nearest_peers: Arc::default(),
@@ -238,7 +236,7 @@ impl Validator {
 
     /// How the validator is doing.
     pub fn status(&self, now: Time) -> Status {
-        let stalled = now >= self.recovery.progress_at + self.timing.standstill * 2;
+        let stalled = self.is_stalled(now);
         let (slot, silent) = (self.first_uncertified(), self.silent(now, stalled));
         let silent_stake: Stake = silent.iter().map(|&id| self.committee().stake(id)).sum();
         Status {
@@ -312,6 +310,9 @@ impl Validator {
 
     /// The work that is due a few dozen times a second.
     fn tick(&mut self) {
+        if self.now > self.next_tick + self.timing.silence / 2 {
+            self.pacemaker.on_paused(self.now);
+        }
         self.next_tick = self.now + self.timing.tick;
         self.presence.survey(self.now, self.chain.committee(self.ledger.tip().slot));
         self.advance_rejoin();

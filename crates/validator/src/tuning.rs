@@ -9,8 +9,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tidewater_chain::MAX_BLOCK_TRANSFERS;
 use tidewater_rotor::MAX_NEEDED;
 
-/// The fewest pieces that may rebuild a full slice.
-pub(crate) const MIN_SLICE_PIECES: u8 = 32;
+/// The fewest pieces that may rebuild a full slice. A full block must fit the slice indexes left after a switch of parent.
+const MIN_SLICE_PIECES: u8 = 32;
 
 /// Choices that each validator makes for itself. None of them bears on safety. A value out of its range is refused
 /// when it is read.
@@ -81,6 +81,11 @@ where
     value.ok_or_else(|| {
         D::Error::custom(format!("{given} is out of range; it must be from {least} to {most}"))
     })
+}
+
+/// Whether a message for all of so many validators is a burst that can fill a host's queues.
+pub(crate) fn has_long_fan_outs(validators: usize) -> bool {
+    validators > 128
 }
 
 /// The protocol's waits. They are sized for round trips of up to about 320 ms. A chain with slots longer than 400 ms is

@@ -25,7 +25,8 @@ fn the_first_seeds_are_safe_and_live() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [320, 31_975, 50_021, 51_508, 1_001_163, 1_001_751, 1_009_184, 1_025_428, 1_038_040] {
+    let with_collectors = [1_001_163, 1_001_751, 1_009_184, 1_025_428, 1_038_040];
+    for seed in [320, 31_975, 50_021, 51_508, 73_910, 89_066, 109_803].into_iter().chain(with_collectors) {
         assert_eq!(play_seed(seed, false).failures, BTreeMap::new(), "seed {seed}");
     }
 }
@@ -207,4 +208,46 @@ fn after_a_restart_of_all_a_window_that_was_only_claimed_is_not_waited_for() {
         assert_eq!(world.run_until(world.now + SECOND), Ok(()));
         assert!(status(&world).unwrap().tip.slot > cut_window.last(), "cut at {cut_at}");
     }
+}
+
+/// No ping shows that this stall has ended, and whatever block has just been lost is then waited for in vain.
+#[test]
+fn slots_take_two_seconds_again_after_a_stall_that_spared_pings() {
+    let censored = |_, message: &Message| {
+        matches!(
+            message,
+            Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) | Message::Block(_)
+        )
+    };
+    let faults = vec![(SECOND, Fault::Weather(Weather { censored: Some(censored), ..Weather::default() }))];
+    for seed in 0..6 {
+        let plan = Plan { faults: faults.clone(), heal_at: 80 * SECOND, ..Plan::calm(seed, vec![1; 6]) };
+        assert_eq!(play(&plan, false).0, Ok(()), "seed {seed}");
+    }
+}
+
+/// The paths that these faults take in calm clusters of seven, wherever in a window they strike.
+fn paths_after(faults: impl Fn(Micros) -> Vec<(Micros, Fault)>) -> Paths {
+    let mut paths = Paths::default();
+    for step in 0..32 {
+        let at = 3 * SECOND + step * SECOND / 20;
+        let plan = Plan { faults: faults(at), heal_at: at + 4 * SECOND, ..Plan::calm(step, vec![1; 7]) };
+        let (verdict, summary) = play(&plan, false);
+        assert_eq!(verdict, Ok(()), "at {at}");
+        paths.add(&summary.paths);
+    }
+    paths
+}
+
+#[test]
+fn a_pause_of_all_costs_no_leader_its_window() {
+    assert!(
+        !paths_after(|at| (0..7).map(|host| (at, Fault::Pause(host, 4 * SECOND))).collect()).has("timeouts")
+    );
+}
+
+#[test]
+fn leaders_beyond_an_even_split_are_not_taken_for_absent() {
+    let halves = [[0b111_0000; 4].as_slice(), &[0b1111; 3]].concat();
+    assert!(!paths_after(|at| vec![(at, Fault::Partition(halves.clone()))]).has("skipped_ahead"));
 }

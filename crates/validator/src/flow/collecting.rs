@@ -10,11 +10,12 @@ use std::sync::Arc;
 use tidewater_chain::{Certificate, Claim, SignedVote, Signers, Slot, ValidatorId, Vote, Window};
 
 use super::voting::bundle;
-use crate::{Counter, Message, Phase, Recipients, Validator};
+use crate::tuning::has_long_fan_outs;
+use crate::{Counter, Message, Phase, Recipients, Time, Validator};
 
-/// A notar vote whose slot became final without a one-round certificate goes to the leaders of so many windows,
-/// before it too goes to all.
-const SECOND_COLLECTORS: u64 = 96;
+/// In a large committee, notar votes that only a one-round certificate could still use wait to go to all together, for
+/// this many slots or up to three more. Peers count them for sixteen.
+const BUNDLED_SLOTS: u64 = 5;
 
 impl Validator {
     /// Whether the committee is large enough to gain from collectors.
@@ -36,11 +37,7 @@ impl Validator {
 
     /// Those who collect the votes of `slot`, without us.
     pub(crate) fn collectors(&self, slot: Slot) -> Arc<[ValidatorId]> {
-        self.leaders_among_peers(slot, self.tuning.vote_collectors.into())
-    }
-
-    fn leaders_among_peers(&self, slot: Slot, windows: u64) -> Arc<[ValidatorId]> {
-        let leaders: Signers = self.coming_leaders(slot, windows).collect();
+        let leaders: Signers = self.coming_leaders(slot, self.tuning.vote_collectors.into()).collect();
         self.peers.iter().copied().filter(|&peer| leaders.contains(peer)).collect()
     }
 
@@ -73,31 +70,35 @@ impl Validator {
         }
     }
 
-    /// Sends again, and more widely, the votes that the collectors have made nothing of. To be called on every tick.
+    /// Sends to all the votes that the collectors have made nothing of. To be called on every tick.
     pub(crate) fn bypass_collectors(&mut self) {
         let mut sent = std::mem::take(&mut self.with_collectors);
         sent.retain(|(_, signed)| !self.has_done_its_work(signed.vote));
-        let late = !self.relies_on_collectors();
-        let overdue = sent.extract_if(.., |(at, signed)| {
-            late || self.now >= *at + self.timing.overdue || self.is_contested(signed.vote.slot())
+        let is_due = sent.iter().any(|&(at, signed)| self.is_overdue(at, signed.vote.slot()));
+        let leaving = sent.extract_if(.., |&mut (at, signed)| {
+            let slot = signed.vote.slot();
+            is_due && (self.can_wait(slot) || self.is_overdue(at, slot))
         });
-        let is_large = self.committee().size() as u64 > 2 * SECOND_COLLECTORS;
-        // Two rounds are often a sign of full queues, which a vote from all to all in each slot would keep full.
-        let (settled, mut votes): (Vec<_>, Vec<_>) = overdue
-            .map(|(_, signed)| signed)
-            .partition(|signed| is_large && signed.vote.slot() <= self.votor.finalized().slot);
-        let mut again = std::mem::take(&mut self.with_second_collectors);
-        again.retain(|(_, signed)| !self.has_done_its_work(signed.vote));
-        let in_vain = again.extract_if(.., |(at, _)| self.now >= *at + self.timing.overdue);
-        votes.extend(in_vain.map(|(_, signed)| signed));
-        for signed in settled {
-            again.push((self.now, signed));
-            let to = self.leaders_among_peers(signed.vote.slot(), SECOND_COLLECTORS);
-            self.effects.send_all(Recipients::Many(to), bundle(&[signed]));
-        }
-        (self.with_collectors, self.with_second_collectors) = (sent, again);
+        let votes: Vec<_> = leaving.map(|(_, signed)| signed).collect();
+        self.with_collectors = sent;
         self.effects.count(Counter::CollectorsBypassed, votes.len());
         self.broadcast_votes(&votes);
+    }
+
+    /// Whether a vote in `slot` that went to the collectors `at` that time must now go to all.
+    fn is_overdue(&self, at: Time, slot: Slot) -> bool {
+        if self.can_wait(slot) {
+            // Validators differ in this, so that they do not all send in the same slot.
+            let slots = BUNDLED_SLOTS + u64::from(self.me) % 4;
+            self.votor.highest_certified() >= slot + slots || self.now >= at + self.timing.slot * slots as u32
+        } else {
+            self.now >= at + self.timing.overdue || !self.relies_on_collectors() || self.is_contested(slot)
+        }
+    }
+
+    /// Two rounds are often a sign of full queues, which a vote from all to all in each slot would keep full.
+    fn can_wait(&self, slot: Slot) -> bool {
+        slot <= self.votor.finalized().slot && has_long_fan_outs(self.committee().size())
     }
 
     /// Whether `slot` is likely to need the fallback votes. A collector sees the first round split, by more than liars

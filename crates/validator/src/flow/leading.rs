@@ -75,14 +75,13 @@ impl Validator {
         let building = self.leadership.builder.take().filter(|builder| self.may_lead(builder.slot));
         let Some(mut builder) = building.or_else(|| self.begin_window()) else { return };
         let ready = self.settle_parent(&mut builder);
-        // Once another parent is ready, whatever goes into this block will most likely be thrown away.
-        if ready || Window::of(builder.slot) > self.votor.ready_window() {
+        // Once another parent is ready, or in a stall, whatever goes into this block will most likely be thrown away.
+        if ready || (Window::of(builder.slot) > self.votor.ready_window() && !builder.is_stale(self.now)) {
             builder.fill(self.now, &mut self.intake.queue, &self.ledger);
         }
-        if let Some(Cut { index, last, hurried, contents }) = builder.poll(self.now, ready, &mut self.effects)
+        if let Some(Cut { index, last, manner, contents }) = builder.poll(self.now, ready, &mut self.effects)
         {
-            let gone_by = if last { self.now } else { builder.close_at };
-            self.leadership.being_coded.insert((builder.slot, index), Manner { hurried, gone_by });
+            self.leadership.being_coded.insert((builder.slot, index), manner);
             self.outbox.see(builder.slot, contents.batch.ids());
             self.effects.run(Job::Encode {
                 slot: builder.slot,
@@ -153,7 +152,7 @@ impl Validator {
 
     fn begin_block(&mut self, slot: Slot, making: Making, close_at: Time) -> Builder {
         self.seat_relays();
-        let tuning = Tuning { block_transfers: self.block_limit(), ..self.tuning };
+        let tuning = Tuning { block_transfers: self.limit_for_new_block(), ..self.tuning };
         self.effects.count(Counter::BlocksThrottled, usize::from(tuning != self.tuning));
         Builder::new(slot, making, close_at, self.timing, &tuning)
     }
@@ -162,10 +161,8 @@ impl Validator {
     fn settle_parent(&mut self, builder: &mut Builder) -> bool {
         let window = Window::of(builder.slot);
         let ready = self.votor.is_parent_ready(window, builder.parent());
-        // Slices sent during a stall were missed by just those who have come back to end it. A switch, even to the same
-        // parent, spares them the repair.
-        let stale = self.now >= builder.close_at + self.timing.standstill;
-        if builder.slot != window.first() || (ready && !stale) {
+        // A switch, even to the same parent, spares those who missed a stale block's slices the repair.
+        if builder.slot != window.first() || (ready && !builder.is_stale(self.now)) {
             return true;
         }
         let Some(making) = builder.may_switch().then(|| self.on_ready_parent(window)).flatten() else {
@@ -174,7 +171,7 @@ impl Validator {
         self.effects.count(Counter::ParentSwitches, 1);
         builder.close_at =
             builder.close_at.max(self.next_close_after(making.parent.slot).unwrap_or(Time::ZERO));
-        builder.switch(making, &mut self.intake.queue);
+        builder.switch(making, self.limit_for_new_block(), &mut self.intake.queue);
         true
     }
 

@@ -34,6 +34,8 @@ const RIVALS_SHOWN: usize = 4;
 pub(crate) struct Recovery {
     /// When the pool last got a certificate.
     pub(crate) progress_at: Time,
+    /// When the chain was last [stalled](Validator::is_stalled).
+    pub(crate) stalled_at: Time,
     /// The slots that we voted in and that are not settled, with the time of our last vote in each.
     open: BTreeMap<Slot, Time>,
     /// All earlier slots are certified, and since when.
@@ -65,8 +67,16 @@ impl Validator {
         (from..).find(|&slot| !self.votor.is_certified(slot)).expect("only so many slots are certified")
     }
 
+    /// Whether no certificate has formed for much too long.
+    pub(crate) fn is_stalled(&self, now: Time) -> bool {
+        now >= self.recovery.progress_at + self.timing.standstill * 2
+    }
+
     pub(crate) fn recover_votes(&mut self) {
         let (now, timing) = (self.now, self.timing);
+        if self.is_stalled(now) {
+            self.recovery.stalled_at = now;
+        }
         let uncertified = self.first_uncertified();
         if std::mem::replace(&mut self.recovery.certified_below, uncertified) != uncertified {
             self.recovery.waiting_since = now;
@@ -82,7 +92,8 @@ impl Validator {
             return;
         }
         if now >= (self.recovery.progress_at + timing.standstill).max(self.recovery.next_resend) {
-            self.recovery.next_resend = now + timing.standstill / 2;
+            // As often as we would otherwise say that we are ready, so it costs no more datagrams.
+            self.recovery.next_resend = now + timing.patience;
             self.effects.count(Counter::Standstills, 1);
             let first =
                 Window::of(self.recovery.certified_below).first().max(self.votor.finalized().slot + 1);

@@ -60,6 +60,7 @@ impl Validator {
             // Peers keep no votes in final slots, so there they could not have shown us any.
             self.start_voting(fence.max(finalized + 1), Counter::ResumedFromLog);
             self.leadership.on_resumed(self.now, self.timing);
+            self.recovery.stalled_at = self.now;
         }
     }
 

@@ -14,19 +14,31 @@ pub(crate) struct Gauged {
 }
 
 impl Validator {
-    /// The most transfers in a block that we begin now.
+    /// The most transfers that blocks hold at present.
     pub(crate) fn block_limit(&self) -> usize {
-        let found = if self.is_stalled() { self.throttle.limit_for_backlog() } else { self.throttle.limit() };
+        let found =
+            if self.has_backlog() { self.throttle.limit_for_backlog() } else { self.throttle.limit() };
         found.min(self.tuning.block_transfers)
     }
 
-    fn is_stalled(&self) -> bool {
-        self.now >= self.pacemaker.finalized_at() + self.timing.standstill * 2
+    /// The most transfers in a block that we begin now.
+    pub(crate) fn limit_for_new_block(&self) -> usize {
+        let most = if self.is_ending_a_stall() { self.throttle.limit_to_end_a_stall() } else { usize::MAX };
+        self.block_limit().min(most)
+    }
+
+    /// The wait for a chain's first block is no stall.
+    fn is_ending_a_stall(&self) -> bool {
+        self.recovery.stalled_at > self.pacemaker.finalized_at() && self.ledger.tip().height > 0
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.is_ending_a_stall() || self.now >= self.pacemaker.finalized_at() + self.timing.standstill * 2
     }
 
     /// To be called as a block becomes final. The wait for a chain's first block leaves no backlog.
     pub(crate) fn gauge_stall(&mut self) {
-        if self.is_stalled() && self.ledger.tip().height > 0 {
+        if self.has_backlog() && self.ledger.tip().height > 0 {
             self.throttle.on_backlog();
         }
     }
@@ -56,6 +68,9 @@ impl Validator {
             in_its_slot: self.transfers_announced(slot, slot_began),
         };
         self.throttle.on_certified(size, self.now.saturating_sub(due));
+        if self.is_ending_a_stall() {
+            self.throttle.on_stall_ending();
+        }
     }
 
     /// The block's size is not blamed if its leader went quiet or broke the rules.

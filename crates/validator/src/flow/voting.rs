@@ -78,7 +78,7 @@ impl Validator {
         }
         let committee = self.committee();
         let prompt = self.presence.prompt_stake(self.now, committee) + committee.stake(self.me);
-        self.pacemaker.on_probe(committee.reaches(prompt, 60));
+        self.pacemaker.on_probe(self.now, committee.reaches(prompt, 60));
     }
 
     /// Raises Algorithm 1's Timeout when it is due, and skips the windows of absent leaders before it is.
@@ -132,7 +132,8 @@ impl Validator {
             return self.leadership.forfeits(self.now, window);
         }
         let has_forfeited = || self.votor.votes_of(leader, slot).iter().any(|it| it.vote == Vote::Skip(slot));
-        self.tuning.skip_ahead && (self.presence.is_absent(self.now, leader, slot) || has_forfeited())
+        self.tuning.skip_ahead
+            && (self.presence.is_absent(self.now, self.committee(), leader, slot) || has_forfeited())
     }
 
     /// Whether we expect no block to stand in `slot`.

@@ -7,6 +7,7 @@ use tidewater_chain::{Batch, BlockId, MAX_BLOCK_TRANSFERS, Slot};
 use tidewater_ledger::{Ledger, Queue, Rejection};
 use tidewater_rotor::{Contents, MAX_NEEDED_TRIPLED, MAX_SLICES};
 
+use super::dealer::Manner;
 use super::effects::Effects;
 use super::incoming::Making;
 use crate::Time;
@@ -35,7 +36,7 @@ const HEAVY_EVERY: usize = 8;
 pub(crate) struct Cut {
     pub(crate) index: u8,
     pub(crate) last: bool,
-    pub(crate) hurried: bool,
+    pub(crate) manner: Manner,
     pub(crate) contents: Contents,
 }
 
@@ -85,8 +86,13 @@ impl Builder {
         !self.switched
     }
 
-    /// Starts again on another parent (line 9), and puts the transfers so far back in the queue.
-    pub(crate) fn switch(&mut self, making: Making, queue: &mut Queue) {
+    /// Whether it has been open through a stall. Its slices were missed by just those who will come back to end that.
+    pub(crate) fn is_stale(&self, now: Time) -> bool {
+        now >= self.close_at + self.timing.standstill
+    }
+
+    /// Starts again on another parent (line 9) and with a new limit, and puts the transfers so far back in the queue.
+    pub(crate) fn switch(&mut self, making: Making, most_transfers: usize, queue: &mut Queue) {
         let (abandoned, unsent) =
             (std::mem::replace(&mut self.making, making), std::mem::take(&mut self.unsent));
         for (id, transfer) in
@@ -94,7 +100,7 @@ impl Builder {
         {
             queue.push(*id, *transfer);
         }
-        (self.start, self.switched) = (self.next, true);
+        (self.start, self.switched, self.most_transfers) = (self.next, true, most_transfers);
     }
 
     /// Executes transfers from the queue until the slice is full. Those that fail are dropped: whoever forwarded them
@@ -139,7 +145,7 @@ impl Builder {
         let cut = Cut {
             index: self.next,
             last,
-            hurried: self.hurried,
+            manner: Manner { hurried: self.hurried, gone_by: if last { now } else { self.close_at } },
             contents: Contents { parent: self.parent(), start: self.start, batch },
         };
         (self.next, self.cut_at) = (self.next + 1, Some(now));

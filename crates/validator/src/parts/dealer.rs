@@ -12,14 +12,12 @@ use rand::Rng;
 use tidewater_chain::ValidatorId;
 use tidewater_rotor::{CodedSlice, Seating};
 
+use crate::tuning::has_long_fan_outs;
 use crate::{Message, Time};
 
 /// A slice leaves in this many parts, over this long at most.
 const PARTS: usize = 8;
 const LONGEST_SPREAD: Duration = Duration::from_millis(48);
-
-/// With no more validators than this, a fan-out is too short to fill a queue.
-const SMALL_COMMITTEE: usize = 128;
 
 /// How a slice is to be sent.
 #[derive(Debug, Clone, Copy, Default)]
@@ -40,7 +38,7 @@ pub(crate) struct Hand {
 
 #[derive(Debug)]
 pub(crate) struct Dealer {
-    validators: usize,
+    has_long_fan_outs: bool,
     /// All relays, and those near us.
     seating: Option<(Seating, Seating)>,
     /// How many more of this block's pieces the near relays may be given.
@@ -50,12 +48,18 @@ pub(crate) struct Dealer {
 
 impl Dealer {
     pub(crate) fn new(validators: usize) -> Self {
-        Self { validators, seating: None, near_room: 0, waiting: BTreeMap::new() }
+        Self {
+            has_long_fan_outs: has_long_fan_outs(validators),
+            seating: None,
+            near_room: 0,
+            waiting: BTreeMap::new(),
+        }
     }
 
     /// Takes the relays for a new block.
     pub(crate) fn seat(&mut self, all: Seating, near: Seating) {
-        self.near_room = near.room(self.validators);
+        // A few relays next to us, each with many long fan-outs, would overflow the queues that our slices pass through.
+        self.near_room = if self.has_long_fan_outs { near.relays() / 2 } else { usize::MAX };
         self.seating = Some((all, near));
     }
 
@@ -76,7 +80,7 @@ impl Dealer {
         } else {
             all.deal(0..coded.usual(), rng)
         };
-        let longest = if self.validators > SMALL_COMMITTEE { LONGEST_SPREAD } else { Duration::ZERO };
+        let longest = if self.has_long_fan_outs { LONGEST_SPREAD } else { Duration::ZERO };
         let (step, count) = (manner.gone_by.saturating_sub(now).min(longest) / PARTS as u32, hands.len());
         let at = |place: usize| now + step * (place * PARTS / count) as u32;
         (0..).zip(hands).map(|(place, (relay, pieces))| Hand { relay, pieces, at: at(place) }).collect()

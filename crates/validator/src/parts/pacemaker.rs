@@ -15,6 +15,10 @@ use crate::tuning::Timing;
 const STANDSTILL_SLOTS: u32 = 25;
 const MAX_STRETCH: f64 = 100.0;
 
+/// While pings come back promptly, slots are owed their two seconds, and a fault that spares pings would end unnoticed.
+/// So timeouts then stay short, until after this many slots' time a slow chain is better than none.
+const LAST_RESORT_SLOTS: u32 = 1_500;
+
 #[derive(Debug)]
 pub(crate) struct Pacemaker {
     timing: Timing,
@@ -55,6 +59,11 @@ impl Pacemaker {
         }
     }
 
+    /// We have not been running. The leader may have been just as frozen, or its slices may be waiting to be read.
+    pub(crate) fn on_paused(&mut self, now: Time) {
+        (self.slot_since, self.window_since) = (now, now);
+    }
+
     /// Since when we have been waiting to vote in `window`, if we are.
     pub(crate) fn waiting_since(&self, window: Window) -> Option<Time> {
         (Window::of(self.slot) == window).then_some(self.window_since)
@@ -81,10 +90,10 @@ impl Pacemaker {
         now >= self.finalized_at + self.timing.slot * STANDSTILL_SLOTS
     }
 
-    /// A network that has just healed explains the standstill, and slots must take under two seconds again. If it was
-    /// healthy all along, something else is slow, and the timeouts go on growing.
-    pub(crate) fn on_probe(&mut self, healthy: bool) {
-        if !std::mem::replace(&mut self.was_healthy, healthy) && healthy {
+    /// A network that has just healed explains the standstill, however long that has been.
+    pub(crate) fn on_probe(&mut self, now: Time, healthy: bool) {
+        let has_healed = !std::mem::replace(&mut self.was_healthy, healthy);
+        if healthy && (has_healed || now < self.finalized_at + self.timing.slot * LAST_RESORT_SLOTS) {
             self.stretch = 1.0;
         }
     }
@@ -101,5 +110,33 @@ impl Pacemaker {
 
     pub(crate) fn finalized_at(&self) -> Time {
         self.finalized_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The stretch after a timeout in each of these seconds of a standstill.
+    fn stretch_after(seconds: std::ops::Range<u64>, is_healthy: impl Fn(u64) -> bool) -> f64 {
+        let mut pacemaker = Pacemaker::new(Timing::new(Duration::from_millis(400)), Duration::ZERO);
+        for second in seconds {
+            pacemaker.on_timeout(Time::from_secs(second));
+            pacemaker.on_probe(Time::from_secs(second), is_healthy(second));
+        }
+        pacemaker.stretch
+    }
+
+    #[test]
+    fn timeouts_grow_while_pings_are_slow_and_go_back_when_they_are_not() {
+        assert!(stretch_after(0..30, |_| false) > 2.0);
+        assert_eq!(stretch_after(0..30, |second| second == 29), 1.0);
+        assert_eq!(stretch_after(0..700, |second| second == 699), 1.0);
+    }
+
+    #[test]
+    fn with_prompt_pings_timeouts_grow_only_as_a_last_resort() {
+        assert_eq!(stretch_after(0..600, |_| true), 1.0);
+        assert!(stretch_after(0..620, |_| true) > 2.0);
     }
 }

@@ -81,12 +81,26 @@ impl Presence {
     /// Whether `peer` is silent and the fault is not ours: we have heard 60% of the stake for as long as we have not
     /// heard it. Otherwise the first moments after a partition heals would condemn the leaders who are far away.
     /// One that is on its way back is not absent from `slot` if it will be back by then.
-    pub(crate) fn is_absent(&self, now: Time, peer: ValidatorId, slot: Slot) -> bool {
+    pub(crate) fn is_absent(&self, now: Time, committee: &Committee, peer: ValidatorId, slot: Slot) -> bool {
         let returning = self.peers[usize::from(peer)].returning;
         let is_expected = returning.is_some_and(|(from, at)| from <= slot && now < at + self.silence);
         let watched =
             |since| self.surveyed_at >= since + self.silence && now <= self.surveyed_at + self.silence / 2;
-        self.quorum_since.is_some_and(watched) && !self.is_heard(now, peer) && !is_expected
+        self.quorum_since.is_some_and(watched)
+            && !self.is_heard(now, peer)
+            && !is_expected
+            && self.is_outlived(committee, peer)
+    }
+
+    /// Whether 60% of the stake has been heard well after `peer` was. When a partition begins, all beyond it fall
+    /// silent together, though not in the same instant.
+    fn is_outlived(&self, committee: &Committee, peer: ValidatorId) -> bool {
+        let after = self.peers[usize::from(peer)].heard_at.map(|at| at + self.silence * 3 / 4);
+        committee.reaches(self.stake_where(committee, |other| other.heard_at > after), 60)
+    }
+
+    fn stake_where(&self, committee: &Committee, holds: impl Fn(&Peer) -> bool) -> Stake {
+        (0..).zip(&self.peers).filter(|(_, peer)| holds(peer)).map(|(id, _)| committee.stake(id)).sum()
     }
 
     pub(crate) fn is_measured(&self, peer: ValidatorId) -> bool {
@@ -120,8 +134,7 @@ impl Presence {
 
     /// The stake of the peers that have lately answered a ping promptly.
     pub(crate) fn prompt_stake(&self, now: Time, committee: &Committee) -> Stake {
-        let is_prompt = |peer: &Peer| peer.prompt_at.is_some_and(|at| now < at + self.silence * 3 / 4);
-        (0..).zip(&self.peers).filter(|(_, peer)| is_prompt(peer)).map(|(id, _)| committee.stake(id)).sum()
+        self.stake_where(committee, |peer| peer.prompt_at.is_some_and(|at| now < at + self.silence * 3 / 4))
     }
 
     /// Keeps the shortest recent round trip, for a longer one has only met a queue.

@@ -6,18 +6,23 @@
 //! A liar can make its own blocks late. So the limit stays above what has lately been carried on time, which only a run
 //! of late blocks wears down, and each honest block that is on time raises it again.
 //!
-//! Machines that drop what they cannot send give no warning: one block is on time, and one a third larger is lost. So the
-//! limit returns quickly to a size that has been proven, and goes beyond it in small steps.
+//! Machines that drop what they cannot send give no warning: one block is on time, and one a third larger is lost. So in a
+//! committee large enough for that, the limit returns quickly to a size that has been proven, and passes it in small steps.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_chain::MAX_BLOCK_TRANSFERS;
 
-use crate::tuning::Timing;
+use crate::tuning::{Timing, has_long_fan_outs};
 
-const LEAST_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 24;
-const LEAST_FOR_BACKLOG: usize = MAX_BLOCK_TRANSFERS / 6;
+/// A late block no larger than this is not blamed for its size.
+const SMALL_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 24;
+
+/// What any machines are expected to carry, until they show otherwise.
+const PRESUMED_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 6;
+
+const LEAST_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 96;
 
 /// How much of the usual growth is dared beyond the proven size.
 const UNPROVEN_GROWTH: f32 = 0.3;
@@ -36,6 +41,8 @@ pub(crate) struct Size {
 #[derive(Debug)]
 pub(crate) struct Throttle {
     timing: Timing,
+    /// Whether overload may come with no warning.
+    is_wary: bool,
     limit: usize,
     /// How many transfers a block has lately held and been on time.
     carried: usize,
@@ -47,12 +54,14 @@ pub(crate) struct Throttle {
 }
 
 impl Throttle {
-    pub(crate) fn new(timing: Timing) -> Self {
+    /// After a restart, all that is known is the `last_block`'s size.
+    pub(crate) fn new(timing: Timing, validators: usize, last_block: usize) -> Self {
         Self {
             timing,
+            is_wary: has_long_fan_outs(validators),
             limit: MAX_BLOCK_TRANSFERS,
             carried: 0,
-            proven: 0,
+            proven: last_block,
             in_late_run: false,
             lags: VecDeque::new(),
         }
@@ -63,9 +72,15 @@ impl Throttle {
         self.limit
     }
 
+    /// The blocks that end a stall compete with all the votes and repairs that it has left, and finality is owed within
+    /// two seconds. The backlog can wait for that.
+    pub(crate) fn limit_to_end_a_stall(&self) -> usize {
+        (self.limit.min(self.proven) / 4).max(LEAST_TRANSFERS)
+    }
+
     /// A backlog comes all at once, and with no news of how much of it can be carried.
     pub(crate) fn limit_for_backlog(&self) -> usize {
-        self.limit.min(self.proven.max(LEAST_FOR_BACKLOG))
+        self.limit.min(self.proven.max(PRESUMED_TRANSFERS))
     }
 
     pub(crate) fn on_backlog(&mut self) {
@@ -74,7 +89,7 @@ impl Throttle {
 
     /// The machines may have been at their limit, and now have its window's transfers to carry as well.
     pub(crate) fn on_live_leader_skipped(&mut self) {
-        if self.carried > LEAST_TRANSFERS {
+        if self.is_wary && self.carried > SMALL_TRANSFERS {
             self.on_backlog();
         }
     }
@@ -83,12 +98,23 @@ impl Throttle {
     pub(crate) fn on_certified(&mut self, size: Size, lag: Duration) {
         self.lags.truncate(HISTORY_BLOCKS - 1);
         self.lags.push_front(lag);
-        let wires = self.lags.iter().copied().fold(lag, Duration::min);
-        let allowed = self.timing.lag.max(wires + self.timing.lag * 2 / 3);
-        match allowed.checked_sub(lag) {
+        match self.allowed_lag().checked_sub(lag) {
             Some(spare) => self.on_prompt(size.in_its_slot, spare.div_duration_f32(self.timing.lag * 8 / 9)),
             None => self.on_late(size.all, size.all * 3 / 4),
         }
+    }
+
+    /// To be called after [`Self::on_certified`] for a block that ends a stall. If even that was late, the machines have
+    /// nothing to spare for the backlog.
+    pub(crate) fn on_stall_ending(&mut self) {
+        if self.lags.front().is_some_and(|&lag| lag > self.allowed_lag()) {
+            self.set_limit(self.limit.min(self.proven));
+        }
+    }
+
+    fn allowed_lag(&self) -> Duration {
+        let wires = self.lags.iter().copied().min().unwrap_or_default();
+        self.timing.lag.max(wires + self.timing.lag * 2 / 3)
     }
 
     /// A block was skipped while its leader was still at work on it.
@@ -100,7 +126,8 @@ impl Throttle {
         self.carried = transfers.max(self.carried * 7 / 8);
         (self.proven, self.in_late_run) = (self.proven.max(transfers), false);
         let grown = |growth: f32| (transfers as f32 * (1.0 + growth)) as usize;
-        let earned = grown(growth).min(self.proven).max(grown(growth * UNPROVEN_GROWTH));
+        let trusted = if self.is_wary { self.proven.max(PRESUMED_TRANSFERS) } else { MAX_BLOCK_TRANSFERS };
+        let earned = grown(growth).min(trusted).max(grown(growth * UNPROVEN_GROWTH));
         // Small blocks say little about large ones, and only let old trouble be forgotten.
         let forgotten = self.limit / if transfers < self.limit / 2 { 32 } else { 128 };
         self.set_limit(earned.max(self.limit + forgotten));
@@ -109,8 +136,8 @@ impl Throttle {
     /// Its size is to blame only if it was larger than is known to be carried, or as large as was allowed.
     fn on_late(&mut self, transfers: usize, smaller: usize) {
         self.carried = self.carried * 17 / 20;
-        if transfers > (self.carried * 5 / 4).min(self.limit * 9 / 10).max(LEAST_TRANSFERS) {
-            self.set_limit(self.limit.min(smaller.max(self.carried)));
+        if transfers > (self.carried * 5 / 4).min(self.limit * 9 / 10).max(SMALL_TRANSFERS) {
+            self.set_limit(self.limit.min(smaller.max(self.carried).max(SMALL_TRANSFERS)));
             if !std::mem::replace(&mut self.in_late_run, true) {
                 self.proven = self.proven * 7 / 8;
             }
@@ -134,7 +161,11 @@ mod tests {
     }
 
     fn carrying(transfers: usize) -> Throttle {
-        let mut throttle = Throttle::new(Timing::new(Duration::from_millis(400)));
+        carrying_among(1_200, transfers)
+    }
+
+    fn carrying_among(validators: usize, transfers: usize) -> Throttle {
+        let mut throttle = Throttle::new(Timing::new(Duration::from_millis(400)), validators, 0);
         throttle.on_certified(of(transfers), PROMPT);
         throttle
     }
@@ -200,7 +231,7 @@ mod tests {
     fn a_block_that_streamed_through_a_stall_proves_nothing() {
         let mut throttle = carrying(2_400);
         throttle.on_certified(Size { all: 20_000, in_its_slot: 800 }, PROMPT);
-        assert_eq!(throttle.limit_for_backlog(), LEAST_FOR_BACKLOG);
+        assert_eq!(throttle.limit_for_backlog(), PRESUMED_TRANSFERS);
     }
 
     #[test]
@@ -210,6 +241,27 @@ mod tests {
             throttle.on_backlog();
             assert_eq!(blocks_to_recover(throttle), blocks);
         }
+    }
+
+    #[test]
+    fn a_stall_ends_with_small_blocks_and_if_even_those_are_late_the_backlog_waits() {
+        for (lag, limit) in [(PROMPT, PRESUMED_TRANSFERS), (LATE, 2_000)] {
+            let mut throttle = carrying(2_000);
+            assert_eq!(throttle.limit_to_end_a_stall(), 500);
+            throttle.on_certified(of(500), lag);
+            throttle.on_stall_ending();
+            throttle.on_backlog();
+            assert_eq!(throttle.limit(), limit);
+        }
+    }
+
+    #[test]
+    fn a_small_committee_takes_no_skip_for_a_warning_and_recovers_within_four_blocks() {
+        let mut throttle = carrying_among(16, 2_000);
+        throttle.on_live_leader_skipped();
+        assert_eq!(throttle.limit(), MAX_BLOCK_TRANSFERS);
+        throttle.on_backlog();
+        assert_eq!(blocks_to_recover(throttle), 4);
     }
 
     #[test]
