@@ -76,4 +76,4 @@ slow. Among 200 real validators on 22 threads, that kept itself going for up to 
 Nothing waits for such a vote, for its slot is final, and peers count it for sixteen slots. So it now waits five to eight slots, and goes to all in one datagram with the
 others. The second collectors are gone; they are last in bc94fbc. Among 300 simulated validators with 25% crashed, votes took 1.21 Mbit/s a validator where they had taken 1.78, and p99 stayed
 at 1,097 ms. On real processes (19 threads, alternately, twice) the slowest outcome was 1,148 and 670 ms against 1,207 and 931, but the machine was faster then, and neither side tipped over.
-Drawn seeds have too few validators to reach this rule.
+Drawn seeds have too few validators to reach this rule. The audit found that nothing tested it, so `late_votes.rs` now does.

@@ -1,0 +1,125 @@
+//! In a large committee, a notar vote whose block became final in two rounds. No simulated cluster is large enough.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Block, BlockId, Body, Claim, Recovered, ValidatorId, Vote};
+use tidewater_ledger::Ledger;
+use tidewater_validator::{
+    Command, Event, Machine, Message, Phase, Recipients, Setup, Time, Tuning, Validator, Welcome,
+};
+
+const VALIDATORS: ValidatorId = 130;
+
+/// Validator 0, among peers that answer its hellos and otherwise only hand it certificates.
+struct Voter {
+    test: TestChain,
+    validator: Validator,
+    block: BlockId,
+    now: Time,
+    last_sync: u64,
+    /// When its vote for `block` left, and for how many.
+    sent: Vec<(Time, usize)>,
+}
+
+impl Voter {
+    /// One whose vote has just gone to the collectors, who made no one-round certificate of it.
+    fn after_two_rounds() -> Self {
+        let test = TestChain::new(&[1; VALIDATORS as usize]);
+        let ledger = Ledger::genesis(&test.chain, test.allocations.iter().copied(), 0).unwrap();
+        let block = Arc::new(Block::seal(&test.chain.id(), 1, ledger.tip(), 1, Body::default()));
+        let validator = Validator::new(Setup {
+            chain: test.chain.clone(),
+            me: 0,
+            signer: Arc::new(test.signer(0)),
+            verifier: test.chain.clone(),
+            ledger,
+            recovered: Recovered { fence: Some(0), blocks: vec![block.clone()], ..Recovered::default() },
+            seed: [0; 32],
+            tuning: Tuning::default(),
+        });
+        let mut voter =
+            Self { test, validator, block: block.id(), now: Time::ZERO, last_sync: 0, sent: Vec::new() };
+        voter.wait(800);
+        assert_eq!(voter.validator.status(voter.now).phase, Phase::Voting);
+        voter.certify(Claim::Notar(voter.block));
+        voter.certify(Claim::Final(1));
+        voter.wait(20);
+        voter.handle(Event::Synced(voter.last_sync));
+        assert!(matches!(voter.sent[..], [(_, 1..=48)]), "{:?}", voter.sent);
+        voter
+    }
+
+    fn handle(&mut self, event: Event) {
+        let mut events = VecDeque::from([event]);
+        while let Some(event) = events.pop_front() {
+            let mut commands = Vec::new();
+            self.validator.handle(self.now, event, &mut commands);
+            for command in commands {
+                match command {
+                    Command::Run(job) => events.push_back(Event::Done(job.run(&*self.test.chain))),
+                    Command::Sync(number) => self.last_sync = number,
+                    Command::Send { to: Recipients::Many(to), messages, .. } => {
+                        messages.iter().for_each(|message| self.on_sent(&to, message, &mut events));
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn on_sent(&mut self, to: &[ValidatorId], message: &Message, events: &mut VecDeque<Event>) {
+        match message {
+            Message::Hello(hello) => {
+                let welcome =
+                    Welcome { nonce: hello.nonce, finalized: 0, certified: 0, voted: 0, forgotten: None };
+                let answer =
+                    |&from| Event::Message { from, message: Message::Welcome(Box::new(welcome.clone())) };
+                events.extend(to.iter().map(answer));
+            }
+            Message::Votes(votes) if votes.iter().any(|signed| signed.vote == Vote::Notar(self.block)) => {
+                self.sent.push((self.now, to.len()));
+            }
+            _ => {}
+        }
+    }
+
+    fn certify(&mut self, claim: Claim) {
+        let certificate = self.test.certificate(claim, &Vec::from_iter(1..VALIDATORS));
+        self.handle(Event::Message { from: 1, message: Message::Certificate(Box::new(certificate)) });
+    }
+
+    fn wait(&mut self, ms: u64) {
+        for _ in 0..ms / 20 {
+            self.now += Time::from_millis(20);
+            self.handle(Event::Tick);
+        }
+    }
+
+    /// Lets sixteen slots' time pass. Says how many ms after the collectors all peers were sent the vote, each time.
+    fn sent_to_all_after_ms(mut self) -> Vec<u128> {
+        self.wait(6_400);
+        let to_all = self.sent.iter().filter(|&&(_, count)| count + 1 == usize::from(VALIDATORS));
+        to_all.map(|&(at, _)| (at - self.sent[0].0).as_millis()).collect()
+    }
+}
+
+#[test]
+fn it_goes_to_all_once_after_five_slots() {
+    assert_eq!(Voter::after_two_rounds().sent_to_all_after_ms(), [2_000]);
+}
+
+#[test]
+fn it_goes_at_once_if_the_chain_is_about_to_jump_ahead() {
+    let mut voter = Voter::after_two_rounds();
+    voter.certify(Claim::Skip(8));
+    assert_eq!(voter.sent_to_all_after_ms(), [20]);
+}
+
+#[test]
+fn it_stays_if_the_one_round_certificate_comes() {
+    let mut voter = Voter::after_two_rounds();
+    voter.certify(Claim::FastFinal(voter.block));
+    assert_eq!(voter.sent_to_all_after_ms(), [0; 0]);
+}
