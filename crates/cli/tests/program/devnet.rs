@@ -15,9 +15,16 @@ fn pids(ready: &Value) -> Vec<u64> {
     serde_json::from_value(ready["pids"].clone()).unwrap()
 }
 
-/// A zombie has no command line, and counts as gone.
+/// A process loses its command line as soon as it begins to die.
 fn is_running(pid: &u64) -> bool {
     fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty())
+}
+
+/// It holds its ports until the last of its threads is gone, or is a zombie.
+fn lingers(pid: &u64) -> bool {
+    let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads
+        .any(|it| fs::read_to_string(it.path().join("status")).is_ok_and(|text| !text.contains("State:\tZ")))
 }
 
 #[test]
@@ -32,13 +39,13 @@ fn a_devnet_pays_carries_on_and_leaves_no_orphans() {
     folder.fails(&format!("devnet --dir . --api-port {}", free_ports(4)), &["another devnet", "--dir"]);
     assert!(pids(&first).iter().all(is_running));
     assert!(devnet.stop(Signal::TERM));
-    assert!(!pids(&first).iter().any(is_running));
+    assert!(!pids(&first).iter().any(lingers));
 
     folder.fails("devnet --dir . --validators 5", &["has 4 validators"]);
     let (devnet, second) = folder.devnet(4, port);
     assert_eq!(second["chain_id"], first["chain_id"]);
     assert!(!devnet.stop(Signal::KILL));
-    eventually("the validators die with the devnet", || !pids(&second).iter().any(is_running));
+    eventually("the validators die with the devnet", || !pids(&second).iter().any(lingers));
 
     let (_devnet, _) = folder.devnet(4, port);
     let bob = folder.ok("address bob.key");
