@@ -38,7 +38,7 @@ pub(crate) struct Recovery {
     pub(crate) stalled_at: Time,
     /// The slots that we voted in and that are not settled, with the time of our last vote in each.
     open: BTreeMap<Slot, Time>,
-    /// All earlier slots are certified, and since when.
+    /// The slot that the chain was waiting for on the last tick, and since when.
     certified_below: Slot,
     pub(crate) waiting_since: Time,
     next_ask: Time,
@@ -62,8 +62,9 @@ struct Lack {
 }
 
 impl Validator {
+    /// The slot that the chain is waiting for. One before the ready window may never get a certificate, and needs none.
     pub(crate) fn first_uncertified(&self) -> Slot {
-        let from = self.recovery.certified_below.max(self.votor.finalized().slot + 1);
+        let from = self.votor.ready_window().first().max(self.votor.finalized().slot + 1);
         (from..).find(|&slot| !self.votor.is_certified(slot)).expect("only so many slots are certified")
     }
 
