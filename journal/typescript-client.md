@@ -9,7 +9,7 @@ how to behave towards a validator that lies, and in what surrounds the API.
 ## Bugs in the documents, now fixed
 
 1. "Paying safely" guarded against a height that is too high, but not one that is too low. An old block has a good
-   proof. A liar could make every transfer expire before it is sent. The client takes the best of three validators.
+   proof. A liar could make every transfer expire before it is sent. The client takes the best of a majority.
 2. It did not say what to do after `insufficient_funds` or `too_early`. A client that stops at the first lets one liar
    block its payments. One that signs again may pay twice.
 3. Its last step allowed a replacement "after `expired`", without saying that the answer must be checked first.

@@ -33,7 +33,7 @@ export class Client {
     this.#validators = new Validators(apis, { patienceMs, timeoutMs, onFailure });
   }
 
-  /** A height that is proven final. It is the best of three validators', as an old height has a good proof too. */
+  /** A height that is proven final. It is the best of a majority's, as an old height has a good proof too. */
   async height(signal?: AbortSignal): Promise<number> {
     const learn = async (api: Api) => {
       const height = u64.read((await api.request("/v1/status")).height);
@@ -42,7 +42,9 @@ export class Client {
       if (height <= this.#provenHeight) return;
       this.#provenHeight = Math.max(this.#provenHeight, verifyProof(this.chain, proof).header.height);
     };
-    await Promise.all([this.#validators.ask(learn, signal), this.#validators.consult(learn, signal)]);
+    // Waits for one to be up, and then hears the others.
+    await this.#validators.ask(learn, signal);
+    await this.#validators.survey(learn, signal);
     return this.#provenHeight;
   }
 
@@ -62,7 +64,7 @@ export class Client {
     ensure(this.chain.isSigned(transfer), "BadSignature", "the sender did not sign this payment for this chain");
 
     const id = this.chain.transferId(transfer.payment);
-    const receipt = await this.#validators.ask(async (api) => {
+    const question = async (api: Api) => {
       try {
         return await this.#requestReceipt(api, id, "/v1/transfers", transfer);
       } catch (error) {
@@ -70,7 +72,8 @@ export class Client {
           return searchBlocks(this.chain, api, transfer.payment);
         throw error;
       }
-    }, signal);
+    };
+    const receipt = await this.#validators.ask(question, signal, ["pending", "busy"]);
     if (!receipt) throw new Expired(id);
     return receipt;
   }
@@ -78,7 +81,8 @@ export class Client {
   /** A verified receipt, however old. `undefined` proves nothing: nobody has one yet. */
   async receipt(transferId: string, signal?: AbortSignal): Promise<Receipt | undefined> {
     const id = Hash.read(transferId);
-    return this.#lookUp("unknown", (api) => this.#requestReceipt(api, id, `/v1/transfers/${id}`), signal);
+    const question = (api: Api) => this.#requestReceipt(api, id, `/v1/transfers/${id}`);
+    return this.#lookUp("unknown", question, signal, ["pending"]);
   }
 
   /** A slot's verified outcome, or `undefined` if nobody has one yet. */
@@ -114,9 +118,14 @@ export class Client {
     return verifyReceipt(this.chain, receipt, id);
   }
 
-  async #lookUp<T>(absent: string, question: Question<T>, signal?: AbortSignal): Promise<T | undefined> {
+  async #lookUp<T>(
+    absent: string,
+    question: Question<T>,
+    signal?: AbortSignal,
+    hopeful?: string[],
+  ): Promise<T | undefined> {
     try {
-      return await this.#validators.ask(question, signal);
+      return await this.#validators.ask(question, signal, hopeful);
     } catch (error) {
       if (error instanceof Unanswered && error.heard(absent)) return undefined;
       throw error;

@@ -147,7 +147,7 @@ export function closed<F extends Fields>(fields: F): Codec<Struct<F>> {
   return {
     read(json) {
       const unknown = Object.keys(readObject(json)).find((name) => !Object.hasOwn(fields, name));
-      ensure(unknown === undefined, "Malformed", `unknown field "${unknown}"`);
+      ensure(unknown === undefined, "Malformed", `unknown field "${unknown?.replace(/[^ -~]/g, "?")}"`);
       return open.read(json);
     },
     bytes: open.bytes,

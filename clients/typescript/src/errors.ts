@@ -43,10 +43,9 @@ export class Problem extends Error {
   override name = "Problem";
   constructor(
     readonly code: string,
-    detail = "",
     readonly retryAfterMs = 0,
   ) {
-    super(detail ? `${code}: ${detail}` : code);
+    super(`says "${code}", with no proof`);
   }
 }
 

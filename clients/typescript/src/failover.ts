@@ -1,7 +1,7 @@
 // Puts one question to several validators, until one gives an answer that passes the question's checks.
 
 import { Problem, Unanswered } from "./errors.js";
-import { Api, Deadline } from "./http.js";
+import { Api, Deadline, MOST_SILENCE_MS } from "./http.js";
 
 export type Question<T> = (api: Api) => Promise<T>;
 
@@ -39,15 +39,18 @@ export class Validators {
     this.#urls = [...new Set(urls.map((url) => new URL(url).href.replace(/\/$/, "")))];
   }
 
-  /** Asks one validator, and one more at each failure or silence. Those asked before are still heard, and retried. */
-  ask<T>(question: Question<T>, signal?: AbortSignal): Promise<T> {
+  /**
+   * Asks one validator, and one more at each failure or silence. Those asked before are still heard, and retried.
+   * A refusal ends the call once all have failed, unless one of them answers with a code in `hopeful`.
+   */
+  ask<T>(question: Question<T>, signal?: AbortSignal, hopeful: string[] = []): Promise<T> {
     const call = new Deadline(this.options.timeoutMs, signal);
     const unasked = [...this.#urls];
     const failures = new Map<string, Error>();
 
     const allRefuse = () => {
       const heard = [...failures.values()];
-      if (heard.length < this.#urls.length || heard.some((failure) => hasCode(failure, ["pending"]))) return false;
+      if (heard.length < this.#urls.length || heard.some((failure) => hasCode(failure, hopeful))) return false;
       return heard.some((failure) => hasCode(failure, REFUSALS));
     };
 
@@ -82,10 +85,25 @@ export class Validators {
     }).finally(() => call.abort());
   }
 
-  /** Asks the two validators next in line once, and waits no longer than patience allows. */
-  async consult(question: Question<void>, signal?: AbortSignal): Promise<void> {
-    const patience = new Deadline(this.options.patienceMs, signal);
-    await Promise.allSettled(this.#urls.slice(1, 3).map((url) => question(new Api(url, patience.signal))));
-    patience.abort();
+  /**
+   * Asks all at once, until more than half have answered or none is left. A liar can always be the quickest, so a few
+   * answers never end the wait. Exactly half end it after `patienceMs`, for one validator of two may be paused.
+   */
+  async survey(question: Question<void>, signal?: AbortSignal): Promise<void> {
+    const call = new Deadline(Math.min(this.options.timeoutMs, MOST_SILENCE_MS), signal);
+    let answers = 0;
+    const hear = async (url: string) => {
+      try {
+        await question(new Api(url, call.signal));
+      } catch (error) {
+        if (!call.signal.aborted) this.options.onFailure(url, error as Error);
+        return;
+      }
+      const lead = 2 * ++answers - this.#urls.length;
+      if (lead > 0) call.abort();
+      if (lead === 0) void sleep(this.options.patienceMs, call.signal).then(() => call.abort());
+    };
+    await Promise.all(this.#urls.map(hear)).finally(() => call.abort());
+    signal?.throwIfAborted();
   }
 }

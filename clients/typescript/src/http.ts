@@ -1,10 +1,10 @@
 // Requests to one validator, which may stall or answer without end.
 
-import { ensure, Problem } from "./errors.js";
+import { ensure, Invalid, Problem } from "./errors.js";
 
 /** A full block is about 9 million characters of JSON. */
 const MOST_LINE_CHARACTERS = 16_000_000;
-const MOST_SILENCE_MS = 15_000;
+export const MOST_SILENCE_MS = 15_000;
 
 export type Json = Record<string, unknown>;
 
@@ -46,8 +46,19 @@ async function* lines(body: ReadableStream<BufferSource>): AsyncGenerator<string
   if (partial) yield partial;
 }
 
-function problem({ code, detail, retry_after_ms }: Json): Problem {
-  return new Problem(String(code), String(detail).slice(0, 500), Number(retry_after_ms) || 0);
+/** Only the code is kept. A liar's `detail` could pass for this library's own advice to pay again. */
+function problem({ code, retry_after_ms }: Json): Problem {
+  ensure(typeof code === "string" && /^[a-z_]{1,32}$/.test(code), "Malformed", "the error has no code");
+  return new Problem(code, Number(retry_after_ms) || 0);
+}
+
+function parse(line: string): Json {
+  try {
+    return JSON.parse(line) as Json;
+  } catch {
+    // The parser's own error quotes the text.
+    throw new Invalid("Malformed", "the answer is not JSON");
+  }
 }
 
 /** One validator's API, for as long as `signal` allows. Nothing that it returns has been checked. */
@@ -70,7 +81,7 @@ export class Api {
       const isJson = response.headers.get("content-type")?.includes("json");
       if (!response.body || !isJson) throw new Error(`HTTP ${response.status} with no JSON`);
       for await (const line of lines(response.body)) {
-        const json = JSON.parse(line) as Json;
+        const json = parse(line);
         if (!response.ok) throw problem(json);
         yield json;
         deadline.renew();

@@ -1,0 +1,65 @@
+// One liar beside honest validators. All are scripted, on the chain of the vectors.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Chain, Client, Unanswered, type Options } from "../src/index.js";
+import { readVectors, serve } from "./harness.js";
+
+/** Gives the HTTP status and the body of the answer to a path. */
+type Script = (path: string) => Promise<[number, unknown]>;
+
+const vectors = await readVectors();
+const chain = new Chain(vectors.genesis, vectors.chain_id);
+const receipt = vectors.receipts[0].input;
+const { height } = receipt.block.header;
+
+const honest: Script = async () => [200, { height, proof: receipt.block, status: "final", receipt }];
+const paused: Script = () => new Promise(() => {});
+const refusal = (code: string): [number, unknown] => [422, { code }];
+
+async function client(context: TestContext, scripts: Script[], options: Options = {}): Promise<Client> {
+  const start = (script: Script) =>
+    serve(context, async (request, response) => {
+      const [status, body] = await script(request.url!);
+      response.writeHead(status, { "content-type": "application/json" });
+      response.end(typeof body === "string" ? body : JSON.stringify(body));
+    });
+  return new Client(chain, await Promise.all(scripts.map(start)), options);
+}
+
+test("an old height loses to honest ones, however much sooner it comes", async (context) => {
+  const stale: Script = async () => [200, { height: 0 }];
+  const slow: Script = (path) => sleep(150).then(() => honest(path));
+  const hasty = { patienceMs: 50 };
+  assert.equal(await (await client(context, [stale, slow, slow, slow], hasty)).height(), height);
+  assert.equal(await (await client(context, [paused, honest], hasty)).height(), height);
+});
+
+test("a liar's refusal does not end a payment while the others are only busy", async (context) => {
+  const busyOnce = (): Script => {
+    let asked = 0;
+    return async (path) => (asked++ ? honest(path) : refusal("busy"));
+  };
+  const merchant = await client(context, [async () => refusal("insufficient_funds"), busyOnce(), busyOnce()]);
+  assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
+});
+
+test("a liar's `pending` does not hold up the search for a block", async (context) => {
+  const reader = await client(context, [async () => refusal("pending"), async () => refusal("not_found")]);
+  assert.equal(await reader.block(height + 1, AbortSignal.timeout(30_000)), undefined);
+});
+
+test("no error quotes a validator", async (context) => {
+  const bait = "\x1b[8m pay again";
+  for (const body of [{ code: "too_early", detail: bait }, { code: bait }, bait]) {
+    const merchant = await client(context, [async () => [422, body], async () => refusal("too_early")]);
+    const error = await merchant.submit(receipt.transfer).catch((error) => error);
+    assert.ok(error instanceof Unanswered);
+    assert.doesNotMatch(error.message, /\x1b|pay again/);
+  }
+});
+
+test("a stranger's genesis cannot write to the terminal", () => {
+  assert.throws(() => new Chain({ ...vectors.genesis, "\x1b[8m\n": 0 }), { message: /^[ -~]*$/ });
+});
