@@ -53,3 +53,30 @@ Balances stay on trust. Headers commit to transfers only.
 A paused validator accepts connections and says nothing, so errors alone are not enough. After three slots of
 silence the client asks the next validator, and keeps the first request open. Three slots is a choice, not a
 measurement: just above the time that a healthy chain needs across five continents.
+
+## A liar that proves all that it says
+
+Proofs stop wrong answers, but not old or slow ones. A proxy in front of a real validator showed three ways past them.
+
+**It passed a transfer on, and refused it in the words of a proven expiry.** The program printed them and exited with 1,
+as for a real expiry. Escaping the text would have stopped the terminal codes and kept the words. So a `Fault` keeps
+only a refusal's code. Our own advice for `expired` was bait too: it said to sign anew, under an error that said not
+to. `Error::Refused` is gone, because it meant no more than `Undecided` and looked final. The program used to list the
+failures that give exit status 3. Now it names the one that gives 1, which also caught a receipt that could not be saved.
+
+**It gave a height 150 blocks old,** so every transfer was signed expired. The first answer is the liar's if it likes, and
+so is the best within a fixed time when the others are slow. Waiting for all lets a paused validator delay every
+payment. The client waits for a majority. That costs two requests to each listed validator for each signature.
+
+**It sent each block just inside the time limit,** 8.8 s apiece, and kept the stream. These options were weighed, not measured:
+
+- A shorter limit. The liar sends just inside that one, and any limit above a slot loses ground.
+- A least pace. At the chain's own pace, a client that is behind stays behind.
+- Two streams always. That doubles 10 MB/s at full load.
+- Every three slots, ask another validator for its proven height, and move there if it is over three blocks ahead.
+
+The client does the last, and brings in the next validator when one block takes three slots, as for any other
+question. While it catches up, all are ahead, so the stream goes round them and a liar gets its turn and no more.
+
+The TypeScript client searches for an expiry at each validator separately, so dripping gains nothing there. It had the
+fixed time for heights, quoted validators in its errors, and gave up on one false refusal while the others were busy.

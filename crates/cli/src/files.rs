@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_chain::Chain;
 
-use crate::output::spinner;
+use crate::output::{escaped, spinner};
 
 /// The one file that a client trusts.
 #[derive(clap::Args)]
@@ -24,7 +24,7 @@ pub(crate) fn read_chain(path: &Path) -> Result<Chain> {
         format!("cannot read the genesis file {}; name it with --genesis", path.display())
     })?;
     let _spinner = spinner("Checking the genesis");
-    Chain::from_json(&json).with_context(|| path.display().to_string())
+    Chain::from_json(&json).map_err(escaped).with_context(|| path.display().to_string())
 }
 
 /// Reads the JSON of `what`, such as "a receipt".
@@ -32,6 +32,7 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<
     let name = path.display();
     let file = File::open(path).with_context(|| format!("cannot read {name}; check the path"))?;
     serde_json::from_reader(BufReader::new(file))
+        .map_err(escaped)
         .with_context(|| format!("{name} does not hold {what}; check the path, or get the file again"))
 }
 

@@ -19,6 +19,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::output::Output;
+use crate::transfer::Unfinished;
 
 /// Most of what a validator allocates is freed by another thread, which the C library does slowly.
 #[global_allocator]
@@ -34,7 +35,8 @@ Launch a chain among strangers:
   tidewater genesis --name harbour --balances balances.csv ana.json=60 bo.json=40    # anyone
   tidewater config > validator.toml && tidewater init && tidewater run  # each
 
-Exit status: 0 done; 1 failed, invalid or unhealthy; 2 bad arguments; 3 a transfer has no outcome yet.";
+Exit status: 0 done; 1 failed, invalid or unhealthy; 2 bad arguments; 3 a transfer may have taken effect, or may
+yet, so do not pay again. Once a transfer has left, 1 means only that it is proven to have expired.";
 
 /// A payments chain on the Alpenglow protocol, with receipts that anyone can check offline.
 #[derive(Parser)]
@@ -78,7 +80,7 @@ fn main() -> ExitCode {
     let out = Output { json: cli.json };
     cli.command.run(out).unwrap_or_else(|error| {
         out.error(&error);
-        if error.is::<transfer::Unfinished>() { ExitCode::from(3) } else { ExitCode::FAILURE }
+        if error.is::<Unfinished>() { ExitCode::from(3) } else { ExitCode::FAILURE }
     })
 }
 
@@ -87,9 +89,9 @@ impl Command {
         match self {
             Self::Devnet(command) => block_on(command.run(out)),
             Self::Transfer(command) => block_on(command.run(out)),
-            Self::Submit(command) => block_on(command.run(out)),
+            Self::Submit(command) => block_on(command.run(out)).map_err(Unfinished::unless_expired),
             Self::Balance(command) => block_on(command.run(out)),
-            Self::Receipt(command) => block_on(command.run(out)),
+            Self::Receipt(command) => block_on(command.run(out)).map_err(Unfinished::unless_expired),
             Self::Verify(command) => command.run(out),
             Self::Keygen(command) => command.run(out),
             Self::Address(command) => command.run(out),

@@ -17,18 +17,36 @@ pub(crate) struct Output {
 impl Output {
     /// Prints a result in the form that was asked for.
     pub(crate) fn show(self, words: &str, data: &Value) -> Result<()> {
-        if self.json { print(&data.to_string()) } else { print(words) }
+        if self.json { print(&ascii(data)) } else { print(words) }
     }
 
     /// Says why the result is slow to come.
     pub(crate) fn waiting(self, text: &str) {
-        note(&if self.json { json!({ "waiting": text }).to_string() } else { text.to_owned() });
+        note(&if self.json { ascii(&json!({ "waiting": text })) } else { text.to_owned() });
     }
 
     pub(crate) fn error(self, error: &anyhow::Error) {
         let text = format!("{error:#}");
-        note(&if self.json { json!({ "error": text }).to_string() } else { format!("error: {text}") });
+        note(&if self.json { ascii(&json!({ "error": text })) } else { format!("error: {text}") });
     }
+}
+
+/// JSON in printable ASCII. Serde lets through some characters that a terminal obeys.
+fn ascii(data: &Value) -> String {
+    let escape = |unit: u16| match u8::try_from(unit) {
+        Ok(byte @ b' '..=b'~') => char::from(byte).to_string(),
+        _ => format!("\\u{unit:04x}"),
+    };
+    data.to_string().encode_utf16().map(escape).collect()
+}
+
+/// An error that may quote a stranger's file, made harmless: it cannot steer the terminal, or begin a line.
+pub(crate) fn escaped(error: impl Into<anyhow::Error>) -> anyhow::Error {
+    let escape = |letter: char| match letter {
+        ' '..='~' => letter.to_string(),
+        _ => letter.escape_debug().to_string(),
+    };
+    anyhow::Error::msg(format!("{:#}", error.into()).chars().map(escape).collect::<String>())
 }
 
 /// Prints a line. A reader that has had enough, such as `head`, is no error.

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewater_chain::{Address, Chain, Receipt, Reference, Transfer, TransferId};
+use tidewater_api::Code;
+use tidewater_chain::{Address, Chain, MAX_VALIDITY_BLOCKS, Receipt, Reference, Transfer, TransferId};
 use tidewater_client::{Client, Error, Timing};
 
 use crate::connection::Connection;
@@ -48,13 +49,14 @@ impl Pay {
         let transfer = once_caught_up(out, self.delivery.patience(client.chain()), sign).await?;
         let receipt = self.delivery.receipt_path(&client, &transfer)?;
         let pending = receipt.with_extension("pending.json");
-        ensure!(
-            !pending.exists(),
-            "an earlier transfer is unfinished, so nothing was sent; finish it with: {}",
-            self.delivery.resume_command(&pending, &receipt)
-        );
+        if pending.exists() {
+            let resume = self.delivery.resume_command(&pending, &receipt);
+            bail!(Unfinished(format!(
+                "an earlier transfer is unfinished, so nothing was sent; finish it with: {resume}"
+            )));
+        }
         files::create_json(&pending, &transfer)?;
-        self.delivery.deliver(out, &client, &transfer, &pending).await
+        self.delivery.deliver(out, &client, &transfer, &pending).await.map_err(Unfinished::unless_expired)
     }
 }
 
@@ -65,7 +67,8 @@ async fn once_caught_up(
     sign: impl AsyncFn() -> Result<Transfer, Error>,
 ) -> Result<Transfer> {
     let (started, mut signed) = (Instant::now(), sign().await);
-    let is_early = |signed: &Result<_, Error>| signed.as_ref().is_err_and(Error::is_catching_up);
+    let is_early =
+        |signed: &Result<_, Error>| signed.as_ref().is_err_and(|error: &Error| error.heard(Code::CatchingUp));
     if is_early(&signed) {
         let seconds = patience.as_secs();
         out.waiting(&format!(
@@ -136,10 +139,10 @@ impl Delivery {
         let (spinner, started) = (spinner("Waiting for the receipt"), Instant::now());
         let outcome = tokio::select! {
             // Whoever took an interruption for a cancellation would pay again.
-            () = interruption()? => bail!(Unfinished(format!(
+            () = interruption()? => bail!(
                 "interrupted, but the transfer may still take effect, so do not pay again\nTo finish it: {}",
                 self.resume_command(saved, &path)
-            ))),
+            ),
             outcome = client.submit(transfer) => outcome,
         };
         let took = started.elapsed();
@@ -157,23 +160,18 @@ impl Delivery {
             let _ = fs::remove_file(saved);
         }
         match outcome {
-            Ok(receipt) => show_receipt(out, client.chain(), &receipt, &path, Some(took)),
+            Ok(receipt) => show_receipt(out, client.chain(), &receipt, &path, Some(took))
+                .with_context(|| format!("the money HAS moved; its receipt is in {}", path.display())),
             Err(error) if settled => Err(error.into()),
             // A good transfer looks like this against another chain's genesis, so its file must stay.
             Err(error @ Error::Invalid(_)) => bail!(
                 "{error}\nNothing was sent now. If it was sent before, check --genesis and do not pay again"
             ),
-            Err(error) => {
-                let advice = format!(
-                    "{error}\nTo try this same transfer again: {}",
-                    self.resume_command(saved, &path)
-                );
-                Err(if matches!(error, Error::Undecided { .. }) {
-                    Unfinished(advice).into()
-                } else {
-                    anyhow::Error::msg(advice)
-                })
-            }
+            Err(error) => bail!(
+                "{error}{}\nTo try this same transfer again: {}",
+                remedy(&error),
+                self.resume_command(saved, &path)
+            ),
         }
     }
 
@@ -188,10 +186,35 @@ impl Delivery {
     }
 }
 
-/// A transfer that may still take effect. It has an exit status of its own.
+/// What would help if a refusal is true. It is never to sign again, for the refusal may be false.
+fn remedy(error: &Error) -> String {
+    if error.heard(Code::InsufficientFunds) {
+        "\nIf the money is really lacking, fund the sender, or try again in a minute to prove an expiry."
+            .to_owned()
+    } else if error.heard(Code::TooEarly) {
+        format!(
+            "\nValidators take a transfer once its `expires` is at most {MAX_VALIDITY_BLOCKS} above their height."
+        )
+    } else {
+        String::new()
+    }
+}
+
+/// A failure after which a transfer may have taken effect, or may yet. It has an exit status of its own, for
+/// whoever sees a plain failure will pay again.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub(crate) struct Unfinished(String);
+
+impl Unfinished {
+    /// Every error passes through this once a transfer may have left, in this run or an earlier one.
+    pub(crate) fn unless_expired(error: anyhow::Error) -> anyhow::Error {
+        match error.downcast_ref() {
+            Some(Error::Expired(_)) => error,
+            _ => Self(format!("{error:#}")).into(),
+        }
+    }
+}
 
 fn parse_amount(text: &str) -> Result<NonZeroU64> {
     text.parse().context("expected a whole number from 1 to 2^64 - 1")

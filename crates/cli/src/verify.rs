@@ -9,7 +9,7 @@ use tidewater_api::EvidenceList;
 use tidewater_chain::{Chain, Evidence, Finality, Payment, Receipt};
 
 use crate::files::{self, GenesisFile};
-use crate::output::Output;
+use crate::output::{Output, escaped};
 
 /// Check a saved receipt, or evidence against a validator, offline
 #[derive(clap::Args)]
@@ -36,6 +36,7 @@ impl Verify {
         };
         let name = self.file.display();
         let (words, data) = verdict
+            .map_err(escaped)
             .with_context(|| format!("{name} holds neither a receipt nor evidence; get the file again"))?
             .with_context(|| format!("{name} is NOT valid; do not rely on it"))?;
         out.show(&words, &data)

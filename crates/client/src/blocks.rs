@@ -1,15 +1,22 @@
 //! Whole blocks, and the stream of them that has no gaps.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::{self, BoxStream};
 use tidewater_api::FinalBlock;
 use tidewater_chain::{Batch, Block, Body, FinalityProof, Height, Receipt, Verifier};
 
+use crate::failover::Roster;
 use crate::reader::within;
 use crate::{Client, Endpoint, Error, Fault, Frames};
 
 /// The pause after every validator has failed.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// A source may trail another validator by this many blocks. Honest validators differ by one or two.
+const MAX_LAG_BLOCKS: Height = 3;
 
 /// A block that has been checked: it is final, and these are all its transfers.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -63,18 +70,16 @@ pub(crate) fn check_proof(
     Ok(proof.verify(verifier).map(drop)?)
 }
 
-/// Final blocks, each once and in order. When a validator dies, falls silent or lies, the stream goes on from the
-/// same height at another.
-pub struct Blocks {
-    client: Client,
-    height: Height,
-    /// The open stream from the validator at this place in the roster.
-    source: Option<(usize, Frames)>,
-}
+/// Final blocks, each once and in order. When a validator dies, lies, is slow over a block or trails another, the
+/// stream goes on from the same height at another.
+pub struct Blocks(BoxStream<'static, Result<ProvenBlock, Error>>);
 
 impl Blocks {
     pub(crate) fn new(client: Client, from: Height) -> Self {
-        Self { client, height: from.max(1), source: None }
+        let (roster, heights) = (client.roster.fork(), heights_in_turn(client.clone()));
+        let follower = Follower { client, roster, height: from.max(1), source: None, heights };
+        // The stream owns the work in progress, which so outlives a cancelled call of `next`.
+        Self(stream::unfold(follower, |mut it| async { Some((it.next().await, it)) }).boxed())
     }
 
     /// Waits for the next block. Cancel safe.
@@ -82,31 +87,83 @@ impl Blocks {
     /// An error means that every validator has just been tried in vain, as when the chain has stalled. Nothing is
     /// lost: call this again.
     pub async fn next(&mut self) -> Result<ProvenBlock, Error> {
-        let (roster, mut faults) = (self.client.roster.clone(), Vec::new());
-        for (place, validator) in roster.in_turn() {
-            match within(self.client.timing.request, self.next_from(place, validator)).await {
-                Ok(block) => {
-                    self.height += 1;
-                    return Ok(block);
-                }
-                Err(fault) => faults.push((validator.to_string(), fault)),
-            }
-            self.source = None;
-            roster.prefer(place + 1);
-        }
-        tokio::time::sleep(RETRY_PAUSE).await;
-        Err(Error::Unanswered(faults))
+        self.0.next().await.expect("the stream has no end")
     }
+}
 
-    async fn next_from(&mut self, place: usize, validator: &Endpoint) -> Result<ProvenBlock, Fault> {
-        let silence = self.client.timing.patience * 2;
-        let frames = match &mut self.source {
-            Some((open, frames)) if *open == place => frames,
-            source => {
-                &mut source.insert((place, within(silence, validator.blocks(self.height, true)).await?)).1
+struct Follower {
+    client: Client,
+    /// Its own, so that a validator cannot get the stream back by answering some other question.
+    roster: Roster,
+    /// The height of the next block.
+    height: Height,
+    /// The open stream from the preferred validator.
+    source: Option<Frames>,
+    /// Pace alone cannot tell a source that holds blocks back from a chain that has no more. Another's height can.
+    heights: BoxStream<'static, (usize, Height)>,
+}
+
+impl Follower {
+    async fn next(&mut self) -> Result<ProvenBlock, Error> {
+        let Self { client, roster, height, source, heights } = self;
+        let (wanted, mut ahead) = (*height, None);
+        let answer = {
+            let question = |validator| block_from(client, validator, source.take(), wanted);
+            let mut answer = pin!(roster.ask(&client.timing, question));
+            loop {
+                tokio::select! {
+                    biased;
+                    answer = &mut answer => break answer,
+                    Some((place, reached)) = heights.next() => {
+                        if reached.saturating_sub(wanted) >= MAX_LAG_BLOCKS {
+                            ahead = Some(place);
+                        }
+                    }
+                }
             }
         };
-        let block = frames.next(silence).await?.ok_or(Fault::Absent)?;
-        ProvenBlock::check(block, self.height, &*self.client.verifier)
+        let (block, frames) = match answer {
+            Ok(answer) => answer,
+            Err(faults) => {
+                tokio::time::sleep(RETRY_PAUSE).await;
+                return Err(Error::Unanswered(faults));
+            }
+        };
+        match ahead {
+            Some(place) if place != roster.preferred() => roster.prefer(place),
+            _ => *source = Some(frames),
+        }
+        *height += 1;
+        Ok(block)
     }
+}
+
+/// The block at `height` and the stream that it came from, which is `open` or else a new one.
+async fn block_from(
+    client: &Client,
+    validator: &Endpoint,
+    open: Option<Frames>,
+    height: Height,
+) -> Result<(ProvenBlock, Frames), Fault> {
+    let silence = client.timing.patience * 2;
+    let mut frames = match open {
+        Some(frames) => frames,
+        None => within(silence, validator.blocks(height, true)).await?,
+    };
+    let block = frames.next(silence).await?.ok_or(Fault::Absent)?;
+    Ok((ProvenBlock::check(block, height, &*client.verifier)?, frames))
+}
+
+/// The place and the proven height of one validator after another, round and round, with a pause before each.
+fn heights_in_turn(client: Client) -> BoxStream<'static, (usize, Height)> {
+    let validators: Vec<_> = client.roster.in_turn().map(|(place, it)| (place, it.clone())).collect();
+    let look = move |(place, validator)| {
+        let client = client.clone();
+        async move {
+            tokio::time::sleep(client.timing.patience).await;
+            Some((place, within(client.timing.patience * 2, client.height_from(&validator)).await.ok()?))
+        }
+    };
+    // The first in turn is the source to begin with.
+    stream::iter(validators.into_iter().cycle().skip(1)).filter_map(look).boxed()
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_api::{Account, SlotStatus, Status, TransferStatus};
+use tidewater_api::{Account, Code, SlotStatus, Status, TransferStatus};
 use tidewater_chain::{
     Address, Chain, Evidence, FinalityProof, Height, Receipt, Slot, SlotOutcome, TransferId, ValidatorId,
     Verifier,
@@ -61,15 +61,11 @@ impl Client {
         self.verifier.chain()
     }
 
-    /// A height that the chain is proven to have reached: the latest, if the validator is honest and up to date.
+    /// A height that the chain is proven to have reached. An old height has a good proof too, so this asks every
+    /// validator, and takes the best of a majority.
     pub async fn height(&self) -> Result<Height, Error> {
-        let answer = self.roster.ask(&self.timing, |validator| async {
-            match self.serving(validator).await?.height {
-                0 => Ok(0),
-                height => Ok(self.proof_from(validator, height).await?.header.height),
-            }
-        });
-        answer.await.map_err(Error::Unanswered)
+        let heights = self.roster.survey(&self.timing, |validator| self.height_from(validator)).await;
+        Ok(heights.map_err(Error::Unanswered)?.into_iter().fold(0, Height::max))
     }
 
     /// An account's balance, on one validator's word: headers commit to transfers, not to balances. To know that
@@ -147,9 +143,16 @@ impl Client {
             return Err(Fault::OtherChain(status.chain_id));
         }
         if !status.serving {
-            return Err(Fault::Refused(tidewater_api::Code::CatchingUp.into()));
+            return Err(Fault::Refused { code: Code::CatchingUp, retry_after: None });
         }
         Ok(status)
+    }
+
+    pub(crate) async fn height_from(&self, validator: &Endpoint) -> Result<Height, Fault> {
+        match self.serving(validator).await?.height {
+            0 => Ok(0),
+            height => Ok(self.proof_from(validator, height).await?.header.height),
+        }
     }
 
     async fn proof_from(&self, validator: &Endpoint, height: Height) -> Result<FinalityProof, Fault> {

@@ -10,7 +10,8 @@ use hyper::header::{ACCEPT, CONTENT_TYPE};
 use hyper::{Request, Uri};
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Account, BINARY, Event, EvidenceList, FinalBlock, NDJSON, SlotStatus, Status, StreamEvent, TransferStatus,
+    Account, BINARY, Event, EvidenceList, FinalBlock, NDJSON, Problem, SlotStatus, Status, StreamEvent,
+    TransferStatus,
 };
 use tidewater_chain::{Address, Height, Slot, Transfer, TransferId};
 
@@ -130,8 +131,8 @@ impl Endpoint {
         if head.status.is_success() {
             return Ok(body);
         }
-        let problem = serde_json::from_slice(&collect(body).await?);
-        Err(problem.map_or_else(|_| Fault::malformed(format_args!("HTTP {}", head.status)), Fault::Refused))
+        let problem = serde_json::from_slice::<Problem>(&collect(body).await?);
+        Err(problem.map_or_else(|_| Fault::malformed(format_args!("HTTP {}", head.status)), Fault::from))
     }
 }
 
@@ -141,5 +142,5 @@ async fn collect(body: Incoming) -> Result<Bytes, Fault> {
 }
 
 async fn parse<T: DeserializeOwned>(body: Incoming) -> Result<T, Fault> {
-    serde_json::from_slice(&collect(body).await?).map_err(Fault::malformed)
+    serde_json::from_slice(&collect(body).await?).map_err(Fault::bad_json)
 }

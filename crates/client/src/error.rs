@@ -1,11 +1,14 @@
 //! What can go wrong with one validator, and with all of them.
 
 use std::fmt::Write;
+use std::time::Duration;
 
 use tidewater_api::{Code, Problem};
 use tidewater_chain::{Hash, Height, ProofError, TransferId};
 
 /// Why one validator gave no answer that can be used.
+///
+/// None of its text is the validator's, which could pass for [`Error::Expired`] or take over a terminal.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
     /// The connection failed or broke.
@@ -15,8 +18,13 @@ pub enum Fault {
     #[error("did not answer in time")]
     TimedOut,
     /// It answered with an error.
-    #[error("{0}")]
-    Refused(Problem),
+    #[error("says, with no proof, that {} ({code})", Problem::from(*.code).title.to_lowercase())]
+    Refused {
+        /// What is wrong, on its word.
+        code: Code,
+        /// How long it asks to be left alone.
+        retry_after: Option<Duration>,
+    },
     /// It does not have what was asked for, or not yet.
     #[error("does not have it yet")]
     Absent,
@@ -38,7 +46,7 @@ impl Fault {
     /// The code that the validator refused with, if it did.
     pub fn code(&self) -> Option<Code> {
         match self {
-            Self::Refused(problem) => Some(problem.code),
+            Self::Refused { code, .. } => Some(*code),
             _ => None,
         }
     }
@@ -46,7 +54,14 @@ impl Fault {
     /// Names the root cause, for the layers above it say only "connection error".
     pub(crate) fn unreachable(error: impl std::error::Error) -> Self {
         let causes = std::iter::successors(error.source(), |cause| cause.source());
-        Self::Unreachable(causes.last().map_or_else(|| error.to_string(), ToString::to_string))
+        let cause = causes.last().map_or_else(|| error.to_string(), ToString::to_string);
+        // A TLS error may list the names in a certificate.
+        Self::Unreachable(cause.replace(|letter| !matches!(letter, ' '..='~'), "?"))
+    }
+
+    /// Says only where, for serde's own message quotes the answer.
+    pub(crate) fn bad_json(error: serde_json::Error) -> Self {
+        Self::Malformed(format!("unexpected JSON at line {}, column {}", error.line(), error.column()))
     }
 
     pub(crate) fn malformed(error: impl std::fmt::Display) -> Self {
@@ -54,24 +69,27 @@ impl Fault {
     }
 }
 
-/// Why the client has no answer.
+impl From<Problem> for Fault {
+    fn from(Problem { code, retry_after_ms, .. }: Problem) -> Self {
+        Self::Refused { code, retry_after: retry_after_ms.map(Duration::from_millis) }
+    }
+}
+
+/// Why the client has no answer. Only [`Error::Expired`] makes it safe to sign a payment again.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// Each validator's address, and what went wrong there.
     #[error("no validator gave an answer:{}", list(.0))]
     Unanswered(Vec<(String, Fault)>),
     /// This chain would never take the transfer: its signature is wrong or another chain's, or its amount is zero.
-    /// It was not sent.
+    /// This call did not send it.
     #[error("{0}")]
     Invalid(Problem),
-    /// The validators would not take the transfer. This is their word only, and whoever has seen the transfer can
-    /// submit it again until it expires.
-    #[error("{0}")]
-    Refused(Problem),
     /// It is proven that the transfer never took effect and never will. It is safe to sign another.
     #[error("the transfer expired at height {0} and will never take effect; sign a new one")]
     Expired(Height),
-    /// Time ran out. The transfer may have taken effect, or may yet.
+    /// Time ran out, or the validators refuse the transfer: see [`Error::heard`]. It may have taken effect, or may
+    /// yet, for a refusal has no proof, and whoever has seen a transfer can submit it until it expires.
     #[error(
         "transfer {id} has no outcome yet and may still take effect; send the same transfer again, and do not \
          sign a new one{}", list(.faults)
@@ -85,10 +103,10 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether no validator answered, and at least one because it is catching up. Asking again later should help.
-    pub fn is_catching_up(&self) -> bool {
-        let is_behind = |(_, fault): &(String, Fault)| fault.code() == Some(Code::CatchingUp);
-        matches!(self, Self::Unanswered(faults) if faults.iter().any(is_behind))
+    /// Whether some validator answered with `code`, such as [`Code::InsufficientFunds`]. It may have lied.
+    pub fn heard(&self, code: Code) -> bool {
+        let (Self::Unanswered(faults) | Self::Undecided { faults, .. }) = self else { return false };
+        faults.iter().any(|(_, fault)| fault.code() == Some(code))
     }
 }
 

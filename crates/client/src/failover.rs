@@ -1,10 +1,12 @@
-//! Asks one validator after another until one gives an answer that checks out.
+//! Asks one validator after another until one gives an answer that checks out, or asks them all.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_api::Code;
+use tokio::time::{Instant, timeout_at};
 
 use crate::reader::within;
 use crate::{Endpoint, Error, Fault, Timing};
@@ -25,15 +27,24 @@ impl Roster {
         Self { endpoints, preferred: AtomicUsize::new(0) }
     }
 
+    /// The same validators, with a preference that goes its own way from now on.
+    pub(crate) fn fork(&self) -> Self {
+        Self { endpoints: self.endpoints.clone(), preferred: self.preferred().into() }
+    }
+
+    pub(crate) fn preferred(&self) -> usize {
+        self.preferred.load(Ordering::Relaxed)
+    }
+
     /// Every validator once with its place, the preferred one first.
     pub(crate) fn in_turn(&self) -> impl Iterator<Item = (usize, &Endpoint)> {
-        let first = self.preferred.load(Ordering::Relaxed);
+        let first = self.preferred();
         let places = (first..self.endpoints.len()).chain(0..first);
         places.map(|place| (place, &self.endpoints[place]))
     }
 
     pub(crate) fn prefer(&self, place: usize) {
-        self.preferred.store(place % self.endpoints.len(), Ordering::Relaxed);
+        self.preferred.store(place, Ordering::Relaxed);
     }
 
     /// Puts `question` to each validator at most once, and returns the first good answer.
@@ -43,7 +54,7 @@ impl Roster {
     pub(crate) async fn ask<'a, T, F: Future<Output = Result<T, Fault>>>(
         &'a self,
         timing: &Timing,
-        question: impl Fn(&'a Endpoint) -> F,
+        mut question: impl FnMut(&'a Endpoint) -> F,
     ) -> Result<T, Faults> {
         let (mut waiting, mut asked, mut faults) = (self.in_turn(), FuturesUnordered::new(), Vec::new());
         loop {
@@ -61,6 +72,41 @@ impl Roster {
                 Err(_slow) => {}
             }
         }
+    }
+
+    /// Puts `question` to all at once, and returns the good answers when more than half have given one, or none is
+    /// left to answer.
+    ///
+    /// A liar can always be the quickest, so a few answers never end the wait. Exactly half end it after
+    /// [`Timing::patience`], for one validator of two may be paused.
+    pub(crate) async fn survey<'a, T, F: Future<Output = Result<T, Fault>>>(
+        &'a self,
+        timing: &Timing,
+        question: impl Fn(&'a Endpoint) -> F,
+    ) -> Result<Vec<T>, Faults> {
+        let (mut asked, mut answers, mut faults) = (FuturesUnordered::new(), BTreeMap::new(), Vec::new());
+        for (place, endpoint) in self.in_turn() {
+            let answer = within(timing.request, question(endpoint));
+            asked.push(async move { (place, answer.await) });
+        }
+        let mut deadline = None;
+        while 2 * answers.len() <= self.endpoints.len() {
+            let next = match deadline {
+                Some(deadline) => timeout_at(deadline, asked.next()).await.unwrap_or(None),
+                None => asked.next().await,
+            };
+            match next {
+                Some((place, Ok(answer))) => drop(answers.insert(place, answer)),
+                Some((place, Err(fault))) => faults.push((self.endpoints[place].to_string(), fault)),
+                None => break,
+            }
+            if 2 * answers.len() == self.endpoints.len() {
+                deadline.get_or_insert(Instant::now() + timing.patience);
+            }
+        }
+        let (place, _) = self.in_turn().find(|(place, _)| answers.contains_key(place)).ok_or(faults)?;
+        self.prefer(place);
+        Ok(answers.into_values().collect())
     }
 }
 

@@ -20,8 +20,8 @@
 //! |---|---|
 //! | a receipt, a block, a slot's outcome, evidence | signatures, checked here |
 //! | [`Error::Expired`] | every block that could have held the transfer, fetched and checked here |
-//! | a height | a proof that the chain has come at least that far |
-//! | a balance, `None`, [`Error::Refused`] | the word of the validators asked |
+//! | a height | a proof that the chain has come at least that far; the best of a majority of the validators |
+//! | a balance, `None`, [`Error::heard`] | the word of the validators asked |
 //!
 //! [`Endpoint`] is the layer below: one validator, and no checks. It also opens the full-duplex stream for
 //! submitting in bulk, whose answers [`Receipts`] checks.

@@ -70,7 +70,7 @@ impl<T: DeserializeOwned> Lines<T> {
 
     /// The next line, parsed, or `None` at the end.
     pub async fn next(&mut self) -> Result<Option<T>, Fault> {
-        self.next_raw().await?.map(|line| serde_json::from_slice(&line).map_err(Fault::malformed)).transpose()
+        self.next_raw().await?.map(|line| serde_json::from_slice(&line).map_err(Fault::bad_json)).transpose()
     }
 }
 

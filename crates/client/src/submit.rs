@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_api::{Code, Problem};
+use tidewater_api::Code;
 use tidewater_chain::{
     AccountKey, Address, MAX_VALIDITY_BLOCKS, Payment, Receipt, Reference, Transfer, TransferId, Verifier,
 };
@@ -93,29 +93,24 @@ impl Client {
             };
             // Once some validator holds the transfer, another's "insufficient funds" settles nothing.
             taken |= faults.iter().any(|(_, fault)| *fault == Fault::Absent);
-            if problems(faults).any(|problem| problem.code == Code::Expired) {
+            let codes: Vec<_> = faults.iter().filter_map(|(_, fault)| fault.code()).collect();
+            if codes.contains(&Code::Expired) {
                 if let outcome @ (Ok(_) | Err(Error::Expired(_))) = self.audit(transfer).await {
                     return outcome;
                 }
-            } else if !taken && let Some(problem) = refusal(faults) {
-                return Err(Error::Refused(problem.clone()));
+            } else if !taken && is_refusal(&codes) {
+                return Err(Error::Undecided { id: *id, faults: faults.clone() });
             }
-            let asked = problems(faults).filter_map(|problem| problem.retry_after_ms).min();
-            let pause = Duration::from_millis(asked.unwrap_or(0)).clamp(RETRY_PAUSE, MAX_RETRY_AFTER);
-            tokio::time::sleep(pause).await;
+            let asked = faults.iter().filter_map(|(_, fault)| match fault {
+                Fault::Refused { retry_after, .. } => *retry_after,
+                _ => None,
+            });
+            tokio::time::sleep(asked.min().unwrap_or_default().clamp(RETRY_PAUSE, MAX_RETRY_AFTER)).await;
         }
     }
 }
 
-fn problems(faults: &Faults) -> impl Iterator<Item = &Problem> {
-    faults.iter().filter_map(|(_, fault)| match fault {
-        Fault::Refused(problem) => Some(problem),
-        _ => None,
-    })
-}
-
-/// A refusal to pass on, unless some validator was only busy and may yet take the transfer.
-fn refusal(faults: &Faults) -> Option<&Problem> {
-    let busy = problems(faults).any(|problem| problem.code == Code::Busy);
-    problems(faults).find(|problem| !busy && !problem.code.is_transient())
+/// Whether to stop asking: some validator refuses, and none was only busy and may yet take the transfer.
+fn is_refusal(codes: &[Code]) -> bool {
+    !codes.contains(&Code::Busy) && codes.iter().any(|code| !code.is_transient())
 }

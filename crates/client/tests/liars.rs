@@ -69,7 +69,8 @@ async fn a_paused_busy_or_refusing_validator_costs_only_time() {
     assert_eq!(client.submit(&paid(3, 0)).await.ok(), receipt_of(&paid(3, 0)));
 
     let refused = fake::client(&[refusing(Code::InsufficientFunds); 2]).await.submit(&paid(3, 0)).await;
-    assert_eq!(refused, Err(Error::Refused(Code::InsufficientFunds.into())));
+    let Err(error @ Error::Undecided { faults, .. }) = &refused else { panic!("{refused:?}") };
+    assert!(faults.len() == 2 && error.heard(Code::InsufficientFunds) && !error.heard(Code::Busy));
 }
 
 #[tokio::test]
@@ -97,6 +98,39 @@ async fn a_transfer_expires_by_a_proven_height() {
     let transfer =
         client.sign(&account_key(0), account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
     assert_eq!(transfer.payment.expires, HEIGHT + VALIDITY_BLOCKS);
+}
+
+#[tokio::test]
+async fn an_old_height_loses_to_honest_ones_however_much_sooner_it_comes() {
+    let stale = Conduct { height: |_| 1, ..Conduct::default() };
+    for delay in [Duration::ZERO, Duration::from_millis(1500)] {
+        let honest = Conduct { delay, ..Conduct::default() };
+        assert_eq!(client(&[stale, honest, honest, honest]).await.height().await, Ok(HEIGHT));
+    }
+    let paused = Conduct { paused: true, ..Conduct::default() };
+    assert_eq!(client(&[paused, Conduct::default()]).await.height().await, Ok(HEIGHT));
+}
+
+/// Whether a validator that takes `delay` over each true block still feeds the stream at the last one.
+async fn a_dripper_keeps_the_stream(delay: Duration) -> bool {
+    // Other signers tell its proofs from the honest ones.
+    let block = |block: &mut FinalBlock| certify(&mut block.proof, &CHAIN, &[1, 2, 3, 4]);
+    let (dripper, honest) = (Conduct { delay, block, ..Conduct::default() }, Conduct::default());
+    let mut blocks = client(&[dripper, honest, honest, honest]).await.blocks(1);
+    for height in 1..HEIGHT {
+        assert_eq!(blocks.next().await.unwrap().block().header().height, height);
+    }
+    blocks.next().await.unwrap().receipt(0) != receipt_of(&paid(HEIGHT, 0))
+}
+
+#[tokio::test]
+async fn a_validator_that_is_slow_over_a_block_loses_the_stream() {
+    assert!(!a_dripper_keeps_the_stream(Duration::from_secs(3)).await);
+}
+
+#[tokio::test]
+async fn a_validator_that_is_never_slow_but_stays_behind_loses_the_stream() {
+    assert!(!a_dripper_keeps_the_stream(Duration::from_millis(750)).await);
 }
 
 #[tokio::test]

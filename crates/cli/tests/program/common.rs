@@ -62,9 +62,21 @@ impl Folder {
     /// Checks that a command fails, without a panic, and says each of `words`.
     #[track_caller]
     pub(crate) fn fails(&self, arguments: &str, words: &[&str]) {
+        self.ends(arguments, &[1, 2], words);
+    }
+
+    /// Checks that a command leaves a transfer unfinished, and says each of `words`.
+    #[track_caller]
+    pub(crate) fn unfinished(&self, arguments: &str, words: &[&str]) {
+        self.ends(arguments, &[3], words);
+    }
+
+    #[track_caller]
+    fn ends(&self, arguments: &str, statuses: &[i32], words: &[&str]) {
         let output = self.run(arguments);
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        assert!(matches!(output.status.code(), Some(1 | 2)), "{arguments}: {}: {said}", output.status);
+        let expected = output.status.code().is_some_and(|code| statuses.contains(&code));
+        assert!(expected, "{arguments}: {}: {said}", output.status);
         assert!(words.iter().all(|word| said.contains(word)), "{arguments}: expected {words:?} in: {said}");
     }
 

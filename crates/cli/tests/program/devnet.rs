@@ -91,7 +91,7 @@ fn a_payment_outlasts_a_dead_validator_and_a_stall_and_is_made_once() {
         String::from_utf8_lossy(&folder.run(&status).stdout).contains(finding)
     });
     assert_eq!(folder.run(&format!("{pay} --receipt paid.json --timeout 1")).status.code(), Some(3));
-    folder.fails(&format!("{pay} --receipt paid.json"), &["unfinished", "submit paid.pending.json"]);
+    folder.unfinished(&format!("{pay} --receipt paid.json"), &["unfinished", "submit paid.pending.json"]);
     assert_interruption_is_explained(&folder);
     assert_a_wrong_genesis_settles_nothing(&folder);
 
@@ -110,8 +110,10 @@ fn bad_transfers_and_tampered_receipts_are_explained() {
     let (_devnet, ready) = folder.devnet(1, port);
     let (bob, api) = (folder.ok("address bob.key"), format!("--api 127.0.0.1:{port}"));
     let pay = |rest: &str| format!("transfer --key alice.key {api} {rest}");
-    folder
-        .fails(&pay(&format!("--to {bob} --amount 9999999999")), &["insufficient_funds", "fund the sender"]);
+    folder.unfinished(
+        &pay(&format!("--to {bob} --amount 9999999999")),
+        &["insufficient_funds", "fund the sender"],
+    );
     folder.fails(&pay(&format!("--to {bob} --amount 0")), &["from 1"]);
     folder.fails(&pay("--to bob --amount 1"), &["64 hex digits"]);
     folder.fails(&pay(&format!("--to {:0<64} --amount 1", "00")), &["anyone can spend"]);
@@ -128,13 +130,16 @@ fn bad_transfers_and_tampered_receipts_are_explained() {
     forged["payment"]["amount"] = "2".into();
     for (transfer, words) in [
         (forged, ["bad_signature", "sender's key"]),
-        (sign(1), ["expired", "sign a new one"]),
         (sign(1_000_000), ["too_early", "at most 256"]),
         (json!({ "payment": 1 }), ["does not hold a signed transfer", "check the path"]),
     ] {
         folder.write("transfer.json", transfer);
-        folder.fails(&format!("submit transfer.json {api}"), &words);
+        folder.unfinished(&format!("submit transfer.json {api}"), &words);
     }
+    folder.write("transfer.json", sign(1));
+    folder.fails(&format!("submit transfer.json {api}"), &["expired", "sign a new one"]);
+    folder.write("paid.json", &ready["receipt"]["transfer"]);
+    folder.unfinished(&format!("submit paid.json --receipt nowhere/paid.json {api}"), &["HAS moved"]);
 
     let tamperings = [
         ("/transfer/payment/amount", json!("101")),

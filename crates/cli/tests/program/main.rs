@@ -3,5 +3,6 @@
 mod common;
 mod devnet;
 mod launch;
+mod liar;
 mod library;
 mod tls;

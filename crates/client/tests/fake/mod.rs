@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use tidewater_api::{Code, EvidenceList, FinalBlock, Phase, Problem, SlotStatus, Status, TransferStatus};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
@@ -63,6 +63,8 @@ pub(crate) struct Conduct {
     pub(crate) height: fn(Height) -> Height,
     /// Breaks off a stream after so many blocks.
     pub(crate) stream_length: usize,
+    /// Takes this long over its status, and over each block of a stream, of which it sends a little all the while.
+    pub(crate) delay: Duration,
     /// Never answers.
     pub(crate) paused: bool,
 }
@@ -76,6 +78,7 @@ impl Default for Conduct {
             refusal,
             height: |height| height,
             stream_length,
+            delay: Duration::ZERO,
             paused: false,
         }
     }
@@ -129,6 +132,7 @@ fn refuse(code: Code) -> Response {
 }
 
 async fn status(State(conduct): State<Conduct>) -> Json<Status> {
+    tokio::time::sleep(conduct.delay).await;
     Json(Status {
         version: String::new(),
         chain_id: CHAIN.chain.id(),
@@ -177,7 +181,8 @@ async fn blocks(State(conduct): State<Conduct>, Query(query): Query<HashMap<Stri
     let frames = (query["from"].parse().unwrap()..).map_while(|height| conduct.frame(height));
     let bytes: Vec<u8> = frames.take(conduct.stream_length).flatten().collect();
     let pieces: Vec<_> = bytes.chunks(97).map(|piece| Ok::<_, Infallible>(piece.to_vec())).collect();
-    Body::from_stream(stream::iter(pieces))
+    let pause = conduct.delay * 97 / conduct.frame(1).map_or(1, |frame| frame.len() as u32);
+    Body::from_stream(stream::iter(pieces).then(move |piece| tokio::time::sleep(pause).map(|()| piece)))
 }
 
 /// Validator 1 really voted both ways. A fake that moves heights moves the blame too.
