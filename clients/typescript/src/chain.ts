@@ -33,13 +33,16 @@ export class Chain {
   }
 
   #checkGenesis(): void {
-    const { validators, parameters } = this.genesis;
+    const { validators, parameters, accounts } = this.genesis;
     const rule = (holds: boolean, detail: string) => ensure(holds, "BadGenesis", detail);
     rule(validators.length >= 1 && validators.length <= 2048, "it must list from 1 to 2,048 validators");
     rule(!validators.some(({ stake }) => stake === 0), "every validator needs stake");
     rule(this.totalStake < 2n ** 53n, "the total stake must be below 2^53");
     rule(parameters.slot_ms >= 50 && parameters.slot_ms <= 60_000, "slot_ms must be from 50 to 60,000");
     rule((parameters.relay_cap_percent ?? 100) >= 100, "relay_cap_percent must be at least 100");
+    const [least, supply] = [BigInt(parameters.least_balance), BigInt(accounts.supply)];
+    const bounded = least > 0n && supply / least >= BigInt(accounts.count) && supply / least <= 2n ** 31n;
+    rule(bounded, "least_balance must be at least 1, and the supply divided by it from the number of accounts to 2^31");
     const keys = validators.flatMap(({ entry }) => [entry.vote_key, entry.slice_key, entry.link_key]);
     rule(new Set(keys).size === keys.length, "a key appears twice");
     for (const [id, { entry }] of validators.entries()) {

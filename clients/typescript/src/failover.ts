@@ -18,7 +18,7 @@ const LEAST_RETRY_MS = 250;
 const MOST_RETRY_MS = 5_000;
 
 /** Answers that asking again at once will not change. Still, any one of them may be a lie. */
-const REFUSALS = ["insufficient_funds", "too_early", "not_found", "unknown", "undecided"];
+const REFUSALS = ["insufficient_funds", "below_least_balance", "too_early", "not_found", "unknown", "undecided"];
 
 const hasCode = (failure: Error, codes: string[]) => failure instanceof Problem && codes.includes(failure.code);
 

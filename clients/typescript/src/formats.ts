@@ -19,7 +19,7 @@ export type Entry = Value<typeof Entry>;
 
 export const Genesis = closed({
   name: string,
-  parameters: closed({ slot_ms: u32, relay_cap_percent: option(u32) }),
+  parameters: closed({ slot_ms: u32, relay_cap_percent: option(u32), least_balance: money }),
   validators: list(closed({ stake: u64, entry: Entry })),
   accounts: closed({ count: u64, supply: money, hash: Hash }),
 });

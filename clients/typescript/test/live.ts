@@ -42,7 +42,7 @@ export function liveSuite({ genesis, key, apis, liar }: Network, signal: Signal)
   const alice = new Account(key);
   const stranger = () => new Account(crypto.getRandomValues(new Uint8Array(32)));
   const honest = new Client(chain, apis);
-  const sign = (receiver = stranger().address) => honest.sign(alice, { receiver, amount: 7n });
+  const sign = (receiver = stranger().address) => honest.sign(alice, { receiver, amount: 700n });
 
   /** A client that asks `first` first, and the failures that it has passed over. */
   function watched(first: string, options: Options = PATIENT) {
@@ -70,7 +70,7 @@ export function liveSuite({ genesis, key, apis, liar }: Network, signal: Signal)
       const receipt = await client.submit(transfer);
       const { header } = receipt.block;
       equal((await client.submit(transfer)).block.header, header);
-      equal((await client.balance(transfer.payment.receiver)).balance, 7n);
+      equal((await client.balance(transfer.payment.receiver)).balance, 700n);
       equal(verifyReceipt(chain, JSON.parse(JSON.stringify(receipt)), id).transfer, transfer);
       equal((await client.receipt(id))?.block.header, header);
       equal((await client.block(header.height))?.transfers[receipt.index], transfer);

@@ -21,6 +21,9 @@ pub enum Code {
     ZeroAmount,
     /// The sender cannot pay, as far as this validator has seen.
     InsufficientFunds,
+    /// It would leave the sender or the receiver with some money but less than the genesis's `least_balance`, as far
+    /// as this validator has seen.
+    BelowLeastBalance,
     /// The validator has too much to do.
     Busy,
     /// The validator has not yet caught up with the chain.
@@ -61,6 +64,7 @@ impl Code {
             Self::TooEarly => (422, "too_early", "The transfer expires too far ahead"),
             Self::ZeroAmount => (422, "zero_amount", "The amount is zero"),
             Self::InsufficientFunds => (422, "insufficient_funds", "The sender has too little money"),
+            Self::BelowLeastBalance => (422, "below_least_balance", "An account would hold too little"),
             Self::Busy => (429, "busy", "The validator is busy"),
             Self::CatchingUp => (503, "catching_up", "The validator is catching up"),
             Self::NotFound => (404, "not_found", "There is no such thing"),
@@ -83,6 +87,10 @@ impl Code {
             Self::ZeroAmount => "send at least 1",
             Self::InsufficientFunds => {
                 "fund the sender or send less; the transfer stays valid until it expires"
+            }
+            Self::BelowLeastBalance => {
+                "leave the sender nothing or at least the genesis's `least_balance`, and send at least that much to \
+                 an empty account; the transfer stays valid until it expires"
             }
             Self::Busy | Self::CatchingUp | Self::Unavailable | Self::Other => {
                 "send the same request again in a moment, or to another validator"

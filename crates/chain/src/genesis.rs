@@ -14,6 +14,9 @@ use crate::{
     ValidatorKeys, VoteKey, VoteSignature,
 };
 
+/// No genesis may let more accounts than this hold money at once.
+pub const MAX_ACCOUNTS: u64 = 1 << 31;
+
 /// All that a client needs to check a receipt. Its hash is the chain's id.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,11 +41,15 @@ pub struct Parameters {
     pub slot_ms: u32,
     /// No relay carries more than this percentage of an equal share of the pieces. `None` follows stake alone.
     pub relay_cap_percent: Option<u32>,
+    /// An account holds nothing, or at least this much. So there are never more accounts than the supply divided by it.
+    #[serde(with = "crate::decimal")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^[1-9][0-9]{0,19}$"))]
+    pub least_balance: u64,
 }
 
 impl Default for Parameters {
     fn default() -> Self {
-        Self { slot_ms: 400, relay_cap_percent: None }
+        Self { slot_ms: 400, relay_cap_percent: None, least_balance: 1 }
     }
 }
 
@@ -162,6 +169,11 @@ pub enum GenesisError {
     /// A parameter is out of range.
     #[error("slot_ms must be from 50 to 60000, and relay_cap_percent, if given, at least 100")]
     Parameters,
+    /// The least balance does not bound the accounts, or the opening balances cannot all reach it.
+    #[error(
+        "least_balance must be at least 1, and the supply divided by it from the number of accounts to 2^31"
+    )]
+    LeastBalance,
     /// Two validators share a key.
     #[error("validator {0:?} shares a key with another; each must make its own keys")]
     SharedKey(String),
@@ -176,6 +188,11 @@ impl Genesis {
         Domain::Genesis.hash(&Hash::ZERO, self)
     }
 
+    /// How many accounts can hold money at once, or `None` if the least balance is zero.
+    pub fn most_accounts(&self) -> Option<u64> {
+        self.accounts.supply.checked_div(self.parameters.least_balance)
+    }
+
     fn check_shape(&self) -> Result<(), GenesisError> {
         if !(1..=MAX_VALIDATORS).contains(&self.validators.len()) {
             return Err(GenesisError::Size(self.validators.len()));
@@ -184,9 +201,12 @@ impl Genesis {
         if total >= 1 << 53 || self.validators.iter().any(|member| member.stake == 0) {
             return Err(GenesisError::Stake);
         }
-        let Parameters { slot_ms, relay_cap_percent } = self.parameters;
+        let Parameters { slot_ms, relay_cap_percent, .. } = self.parameters;
         if !(50..=60_000).contains(&slot_ms) || relay_cap_percent.is_some_and(|cap| cap < 100) {
             return Err(GenesisError::Parameters);
+        }
+        if !self.most_accounts().is_some_and(|most| (self.accounts.count..=MAX_ACCOUNTS).contains(&most)) {
+            return Err(GenesisError::LeastBalance);
         }
         let mut keys = HashSet::<&[u8]>::new();
         for Member { entry, .. } in &self.validators {

@@ -30,7 +30,9 @@ pub use committee::{Committee, MAX_VALIDATORS, Stake, ValidatorId};
 pub use crypto::{KeySigner, Signer, Verified, Verifier};
 pub use delivery::{MAX_MESSAGE_BYTES, Priority, Recipients};
 pub use evidence::Evidence;
-pub use genesis::{Accounts, Allocation, Chain, Entry, Genesis, GenesisError, Member, Parameters};
+pub use genesis::{
+    Accounts, Allocation, Chain, Entry, Genesis, GenesisError, MAX_ACCOUNTS, Member, Parameters,
+};
 pub use hash::{Domain, Hash};
 pub use keys::{AccountKey, Address, LinkKey, Signature, ValidatorKeys, VoteKey, VoteSignature};
 pub use receipt::{FinalityProof, ProofError, Receipt, SlotOutcome};

@@ -12,7 +12,10 @@ use crate::format::{Address, Committee, Transfer};
 
 const VALIDITY_BLOCKS: u64 = 256;
 
-pub(crate) struct Ledger(HashMap<Address, u64>);
+pub(crate) struct Ledger {
+    balances: HashMap<Address, u64>,
+    least_balance: u64,
+}
 
 impl Ledger {
     /// Reads the accounts file, which must be the one that the genesis names.
@@ -32,20 +35,29 @@ impl Ledger {
         }
         let supply: u128 = balances.values().map(|balance| u128::from(*balance)).sum();
         ensure!(digest.finalize()[..] == expected.hash.0 && supply == expected.supply.0.into(), wrong_file());
-        Ok(Ledger(balances))
+        let least_balance = committee.least_balance;
+        ensure!(
+            balances.values().all(|held| *held >= least_balance),
+            "an opening balance is below the least"
+        );
+        Ok(Ledger { balances, least_balance })
     }
 
     pub(crate) fn balance(&self, address: &Address) -> u64 {
-        self.0.get(address).copied().unwrap_or(0)
+        self.balances.get(address).copied().unwrap_or(0)
     }
 
     /// Applies a transfer of the block at `height`, or says which rule it breaks. Signatures and repeats are
     /// checked elsewhere, in bulk.
     pub(crate) fn apply(&mut self, transfer: &Transfer, height: u64) -> Result<(), &'static str> {
         let amount = transfer.amount();
-        let funds = self.0.entry(transfer.sender()).or_default();
+        let funds = self.balances.entry(transfer.sender()).or_default();
         *funds = funds.checked_sub(amount).ok_or("is not funded")?;
-        *self.0.entry(transfer.receiver()).or_default() += amount;
+        *self.balances.entry(transfer.receiver()).or_default() += amount;
+        let parties = [transfer.sender(), transfer.receiver()].map(|party| self.balance(&party));
+        if parties.iter().any(|&held| held != 0 && held < self.least_balance) {
+            return Err("leaves an account below the least balance");
+        }
         match transfer.expires().checked_sub(height) {
             None => Err("had expired"),
             Some(VALIDITY_BLOCKS..) => Err("was not yet valid"),

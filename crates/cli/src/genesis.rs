@@ -15,6 +15,9 @@ use crate::{files, keys};
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const ACCOUNTS_FILE: &str = "accounts.bin";
 
+/// The default least balance leaves room for this many accounts, which take about 3 GB of a validator's memory.
+const DEFAULT_MOST_ACCOUNTS: u64 = 1 << 26;
+
 /// Assemble genesis.json and accounts.bin from published entries, stakes and opening balances
 ///
 /// Everyone who starts from the same inputs gets the same chain id, so compare it with the others before launch.
@@ -38,6 +41,10 @@ pub(crate) struct Assemble {
     /// Cap what any validator relays at this percentage of an equal share
     #[arg(long, value_name = "PERCENT")]
     relay_cap_percent: Option<u32>,
+    /// The least that an account may hold, short of nothing. There can be as many accounts as the supply divided by
+    /// this, and each takes about 50 bytes of memory [default: what allows 67 million]
+    #[arg(long, value_name = "AMOUNT")]
+    least_balance: Option<u64>,
     /// The folder to write to
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
@@ -46,24 +53,39 @@ pub(crate) struct Assemble {
 impl Assemble {
     pub(crate) fn run(self, out: Output) -> Result<()> {
         let (members, allocations) = (read_members(&self.validators)?, read_balances(&self.balances)?);
-        let parameters = Parameters { slot_ms: self.slot_ms, relay_cap_percent: self.relay_cap_percent };
+        let least_balance = choose_least_balance(self.least_balance, &allocations)?;
+        let parameters =
+            Parameters { slot_ms: self.slot_ms, relay_cap_percent: self.relay_cap_percent, least_balance };
         let path = self.out.join(GENESIS_FILE);
         fs::create_dir_all(&self.out).with_context(|| format!("cannot create {}", self.out.display()))?;
         let chain = write(&path, self.name, parameters, members, &allocations)?;
 
         let (id, Genesis { validators, accounts, .. }) = (chain.id(), chain.genesis());
         let words = format!(
-            "Wrote {} and {}: {}, and {} holding {}.\n{}Chain id: {id}\n\
+            "Wrote {} and {}: {}, and {} holding {}.\n\
+             The least balance is {least_balance}, which allows {}.\n{}Chain id: {id}\n\
              Compare it with the other operators' before you run `tidewater init`.",
             path.display(),
             path.with_file_name(ACCOUNTS_FILE).display(),
             counted(validators.len() as u64, "validator"),
             counted(accounts.count, "account"),
             accounts.supply,
+            counted(chain.genesis().most_accounts().unwrap_or_default(), "account"),
             warn_of_large_stake(validators).unwrap_or_default()
         );
-        out.show(&words, &json!({ "chain_id": id, "validators": validators.len(), "accounts": accounts }))
+        out.show(&words, &json!({ "chain_id": id, "validators": validators.len(), "accounts": accounts, "parameters": parameters }))
     }
+}
+
+fn choose_least_balance(given: Option<u64>, allocations: &[Allocation]) -> Result<u64> {
+    let supply = Accounts::of(allocations.iter().copied())?.supply;
+    let least = given.unwrap_or(supply.div_ceil(DEFAULT_MOST_ACCOUNTS));
+    if let Some(Allocation { address, balance }) = allocations.iter().find(|it| it.balance < least) {
+        bail!(
+            "{address} would open with {balance}, below the least balance of {least}; give it more, or lower --least-balance"
+        );
+    }
+    Ok(least)
 }
 
 fn counted(count: u64, noun: &str) -> String {

@@ -191,6 +191,10 @@ fn remedy(error: &Error) -> String {
     if error.heard(Code::InsufficientFunds) {
         "\nIf the money is really lacking, fund the sender, or try again in a minute to prove an expiry."
             .to_owned()
+    } else if error.heard(Code::BelowLeastBalance) {
+        "\nEach party must be left with nothing, or with at least the genesis's `least_balance`. If one would not be, \
+         try again in a minute to prove an expiry."
+            .to_owned()
     } else if error.heard(Code::TooEarly) {
         format!(
             "\nValidators take a transfer once its `expires` is at most {MAX_VALIDITY_BLOCKS} above their height."

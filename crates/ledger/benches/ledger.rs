@@ -51,7 +51,10 @@ fn main() {
     let allocations: Vec<_> =
         (0..count).map(|n| Allocation { address: address(n), balance: 1 << 30 }).collect();
     let accounts = Accounts::of(allocations.iter().copied()).unwrap();
-    let chain = Chain::reopen(Genesis { accounts, ..TestChain::new(&[1]).chain.genesis().clone() }).unwrap();
+    let parameters = Parameters { least_balance: 1 << 26, ..Parameters::default() };
+    let chain =
+        Chain::reopen(Genesis { accounts, parameters, ..TestChain::new(&[1]).chain.genesis().clone() })
+            .unwrap();
 
     let [mut opening, mut singly, mut together, mut finalizing, mut after_snapshot] =
         [const { Vec::new() }; 5];

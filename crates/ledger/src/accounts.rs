@@ -1,85 +1,149 @@
-//! Gives each address a number, in the order in which the accounts were opened.
-
-use std::sync::Arc;
+//! The final accounts: the addresses that hold money, and no others.
 
 use hashbrown::HashTable;
-use tidewater_chain::Address;
+use tidewater_chain::{Address, Header};
 
+use crate::Snapshot;
+use crate::column::{Column, Number};
 use crate::hashing::{Keys, shard, share};
 
-/// An account's place in the order of opening. It is private to one validator.
-pub(crate) type Number = u32;
-
 const SHARDS: usize = 256;
-const CHUNK: usize = 1 << 12;
 
-/// A list that only grows, so a copy shares all but its last chunk.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct Addresses {
-    full: Vec<Arc<[Address]>>,
-    last: Vec<Address>,
+/// Enough to keep the memory system busy, and few enough to stay in its nearest cache.
+pub(crate) const BATCH: usize = 64;
+
+/// An address as a [`Column`] holds it.
+pub(crate) type Words = [u64; 4];
+
+fn words(address: &Address) -> Words {
+    let (words, _) = address.0.as_chunks();
+    std::array::from_fn(|index| u64::from_ne_bytes(words[index]))
 }
 
-impl Addresses {
-    pub(crate) fn len(&self) -> usize {
-        self.full.len() * CHUNK + self.last.len()
-    }
-
-    pub(crate) fn get(&self, number: Number) -> &Address {
-        let chunk = self.full.get(number as usize / CHUNK).map_or(&self.last[..], |chunk| chunk);
-        &chunk[number as usize % CHUNK]
-    }
-
-    fn push(&mut self, address: Address) {
-        self.last.push(address);
-        if self.last.len() == CHUNK {
-            self.full.push(self.last.drain(..).collect());
-        }
-    }
+pub(crate) fn address(words: Words) -> Address {
+    Address(std::array::from_fn(|index| words[index / 8].to_ne_bytes()[index % 8]))
 }
 
+/// A number that has no account has a balance of zero.
 pub(crate) struct Accounts {
     keys: Keys,
-    addresses: Addresses,
     shards: Vec<HashTable<Number>>,
+    addresses: Column<4>,
+    balances: Column<1>,
+    /// The numbers below this go to the accounts of the genesis and never to another, so that a snapshot need not
+    /// hold their addresses.
+    genesis: usize,
+    /// The other numbers whose accounts were emptied. Using them first keeps the columns from growing for ever.
+    vacant: Vec<Number>,
 }
 
 impl Accounts {
-    pub(crate) fn with_capacity(capacity: usize, keys: Keys) -> Self {
+    /// None yet, with room for `capacity`. The first `genesis` to be opened are those of the genesis.
+    pub(crate) fn new(genesis: usize, capacity: usize, keys: Keys) -> Self {
         let shards = (0..SHARDS).map(|shard| HashTable::with_capacity(share(capacity, shard, SHARDS)));
-        Self { keys, addresses: Addresses::default(), shards: shards.collect() }
+        let (addresses, balances) = Default::default();
+        Self { keys, shards: shards.collect(), addresses, balances, genesis, vacant: Vec::new() }
     }
 
-    pub(crate) fn addresses(&self) -> &Addresses {
-        &self.addresses
+    pub(crate) fn count(&self) -> usize {
+        self.shards.iter().map(HashTable::len).sum()
     }
 
-    pub(crate) fn find(&self, address: &Address) -> Option<Number> {
-        let hash = self.keys.hash_one(address);
-        self.shards[shard(hash, SHARDS)].find(hash, |&number| self.addresses.get(number) == address).copied()
+    pub(crate) fn balance(&self, address: &Address) -> u64 {
+        self.find(address).map_or(0, |number| self.balances.get(number)[0])
     }
 
-    /// The likely numbers of those `addresses` that have one, without the wait for comparing addresses.
-    pub(crate) fn guess_numbers<'a>(&self, addresses: impl Iterator<Item = &'a Address>) -> Vec<Number> {
-        let hashes = addresses.map(|address| self.keys.hash_one(address));
+    fn find(&self, address: &Address) -> Option<Number> {
+        let words = words(address);
+        let hash = self.keys.hash_one(words);
+        self.shards[shard(hash, SHARDS)].find(hash, |&number| self.addresses.get(number) == words).copied()
+    }
+
+    /// Reading an account is three cache misses in a row. Here those of a [`BATCH`] or two of them overlap.
+    pub(crate) fn warm<'a>(&self, addresses: impl Iterator<Item = &'a Address>) {
+        let hashes = addresses.map(|address| self.keys.hash_one(words(address)));
         let places: Vec<_> = hashes.map(|hash| (&self.shards[shard(hash, SHARDS)], hash)).collect();
-        places.into_iter().filter_map(|(table, hash)| table.find(hash, |_| true).copied()).collect()
+        let likely: Vec<_> =
+            places.into_iter().filter_map(|(table, hash)| table.find(hash, |_| true).copied()).collect();
+        for number in likely {
+            std::hint::black_box((self.addresses.get(number), self.balances.get(number)));
+        }
     }
 
-    /// The number of `address`, which is the next one if the account is new.
-    pub(crate) fn open(&mut self, address: &Address) -> Number {
-        let Self { keys, addresses, shards } = self;
-        let next = Number::try_from(addresses.len()).expect("memory runs out before 2^32 accounts");
-        let hash = keys.hash_one(address);
-        let entry = shards[shard(hash, SHARDS)].entry(
-            hash,
-            |&number| addresses.get(number) == address,
-            |&number| keys.hash_one(addresses.get(number)),
-        );
-        let number = *entry.or_insert(next).get();
-        if number == next {
-            addresses.push(*address);
+    /// Gives each address its new balance. One that is left with nothing is removed.
+    pub(crate) fn write<'a>(&mut self, changes: impl Iterator<Item = (&'a Address, &'a u64)>) {
+        let (changes, mut known, mut new) = (Vec::from_iter(changes), Vec::new(), Vec::new());
+        for batch in changes.chunks(BATCH) {
+            self.warm(batch.iter().map(|&(address, _)| address));
+            for &(address, &balance) in batch {
+                match self.find(address) {
+                    Some(number) => known.push((number, [balance])),
+                    None if balance > 0 => new.push((address, balance)),
+                    None => {}
+                }
+            }
         }
-        number
+        self.update(known.into_iter());
+        for (address, balance) in new {
+            self.open(address, balance);
+        }
+    }
+
+    /// Gives new balances to accounts that exist, and removes those left with nothing.
+    pub(crate) fn update(&mut self, changes: impl Iterator<Item = (Number, [u64; 1])> + Clone) {
+        self.balances.write(changes.clone());
+        for (number, _) in changes.filter(|&(_, [balance])| balance == 0) {
+            let hash = self.keys.hash_one(self.addresses.get(number));
+            let entry = self.shards[shard(hash, SHARDS)].find_entry(hash, |&other| other == number);
+            entry.expect("an account that exists is in its shard").remove();
+            self.vacant.extend((number as usize >= self.genesis).then_some(number));
+        }
+    }
+
+    /// Opens an account, and says whether it is new. If not, nothing changes.
+    pub(crate) fn open(&mut self, address: &Address, balance: u64) -> bool {
+        if self.find(address).is_some() {
+            return false;
+        }
+        let Self { keys, shards, addresses, balances, vacant, .. } = self;
+        let words = words(address);
+        let number = if let Some(number) = vacant.pop() {
+            addresses.write(std::iter::once((number, words)));
+            balances.write(std::iter::once((number, [balance])));
+            number
+        } else {
+            addresses.push(words);
+            balances.push([balance]);
+            Number::try_from(balances.len() - 1).expect("no more than twice MAX_ACCOUNTS numbers are in use")
+        };
+        let hash = keys.hash_one(words);
+        shards[shard(hash, SHARDS)].insert_unique(hash, number, |&other| keys.hash_one(addresses.get(other)));
+        true
+    }
+
+    pub(crate) fn snapshot(&self, tip: Header) -> Snapshot {
+        Snapshot {
+            tip,
+            count: self.count(),
+            genesis: self.genesis,
+            addresses: self.addresses.view(&self.keys),
+            balances: self.balances.view(&self.keys),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hashing::keys;
+
+    #[test]
+    fn money_that_hops_from_address_to_address_takes_no_more_room() {
+        let mut accounts = Accounts::new(1, 1, keys(1));
+        accounts.open(&address([0; 4]), 5);
+        for hop in 0..1000 {
+            accounts.write([(&address([hop + 1; 4]), &5), (&address([hop; 4]), &0)].into_iter());
+        }
+        assert_eq!((accounts.count(), accounts.balances.len(), accounts.addresses.len()), (1, 2, 2));
     }
 }

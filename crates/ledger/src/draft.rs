@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use tidewater_chain::{Address, BlockId, Height};
 
-use crate::accounts::Number;
 use crate::hashing::{Keys, Map, Set};
 use crate::replay::Fingerprint;
 
@@ -23,6 +22,9 @@ pub enum Rejection {
     /// The sender holds less than the amount.
     #[error("the sender's balance is too low")]
     InsufficientFunds,
+    /// It would leave the sender or the receiver with some money, but less than the least balance.
+    #[error("the transfer would leave an account below the least balance")]
+    BelowLeastBalance,
     /// It moves nothing.
     #[error("the amount is zero")]
     ZeroAmount,
@@ -31,22 +33,13 @@ pub enum Rejection {
     Stale,
 }
 
-/// An address, with its number if the final state has one.
-#[derive(Clone, Copy)]
-pub(crate) struct Account<'a> {
-    pub(crate) address: &'a Address,
-    pub(crate) number: Option<Number>,
-}
-
 #[derive(Debug, Clone)]
 pub(crate) struct Changes {
     pub(crate) parent: BlockId,
     pub(crate) height: Height,
     pub(crate) spent: Set<Fingerprint>,
-    pub(crate) numbered: Map<Number, u64>,
-    /// Accounts that had no number when they were written. An ancestor that becomes final may give them one, so an
-    /// account can be in both maps, and then `numbered` is the newer.
-    pub(crate) unnumbered: Map<Address, u64>,
+    /// By address, for an ancestor that becomes final may remove an account and give its number to another.
+    pub(crate) balances: Map<Address, u64>,
 }
 
 impl Changes {
@@ -55,26 +48,13 @@ impl Changes {
             parent,
             height,
             spent: Set::with_hasher(keys.clone()),
-            numbered: Map::with_hasher(keys.clone()),
-            unnumbered: Map::with_hasher(keys.clone()),
+            balances: Map::with_hasher(keys.clone()),
         }
     }
 
     pub(crate) fn reserve(&mut self, transfers: usize) {
         self.spent.reserve(transfers);
-        self.numbered.reserve(transfers);
-    }
-
-    pub(crate) fn balance(&self, account: Account) -> Option<u64> {
-        let numbered = account.number.and_then(|number| self.numbered.get(&number));
-        numbered.or_else(|| self.unnumbered.get(account.address)).copied()
-    }
-
-    pub(crate) fn set_balance(&mut self, account: Account, balance: u64) {
-        match account.number {
-            Some(number) => self.numbered.insert(number, balance),
-            None => self.unnumbered.insert(*account.address, balance),
-        };
+        self.balances.reserve(transfers);
     }
 }
 

@@ -8,18 +8,14 @@ use tidewater_chain::{
     TransferId,
 };
 
-use crate::accounts::{Accounts, Number};
-use crate::balances::Balances;
-use crate::draft::{Account, Changes};
+use crate::accounts::{Accounts, BATCH};
+use crate::draft::Changes;
 use crate::hashing::{Keys, keys};
 use crate::replay::{ReplayWindow, fingerprint};
 use crate::{Draft, Rejection, Snapshot};
 
 /// Room is made in advance for at most this many accounts, whatever a genesis claims.
 const MAX_RESERVED_ACCOUNTS: u64 = 1 << 26;
-
-/// Enough to keep the memory system busy, and few enough to stay in its nearest cache.
-const BATCH: usize = 64;
 
 /// Why balances cannot open a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -30,17 +26,20 @@ pub enum OpeningError {
     /// An account appears twice.
     #[error("account {0} is listed twice")]
     Duplicate(Address),
+    /// An account would open with less than the least balance.
+    #[error("account {0} holds less than the least balance")]
+    BelowLeastBalance(Address),
 }
 
 /// Who holds what.
 pub struct Ledger {
     chain_id: Hash,
     genesis: tidewater_chain::Accounts,
+    least_balance: u64,
     keys: Keys,
     tip: Header,
     tip_id: BlockId,
     accounts: Accounts,
-    balances: Balances,
     replay: ReplayWindow,
     /// Executed blocks that descend from the tip.
     states: BTreeMap<BlockId, Arc<Changes>>,
@@ -55,35 +54,34 @@ impl Ledger {
     ) -> Result<Self, OpeningError> {
         let (keys, genesis) = (keys(seed), chain.genesis().accounts);
         let capacity = genesis.count.min(MAX_RESERVED_ACCOUNTS) as usize;
-        let mut accounts = Accounts::with_capacity(capacity, keys.clone());
-        let (mut balances, mut duplicate) = (Balances::default(), None);
+        let mut accounts = Accounts::new(genesis.count as usize, capacity, keys.clone());
+        let (least_balance, mut flaw) = (chain.genesis().parameters.least_balance, None);
         let mut allocations = allocations.into_iter();
-        // In batches, so that the cache misses of many accounts overlap.
         let batches = std::iter::from_fn(|| {
             let batch: Vec<_> = allocations.by_ref().take(BATCH).collect();
-            let first = accounts.addresses().len();
-            std::hint::black_box(accounts.guess_numbers(batch.iter().map(|allocation| &allocation.address)));
-            for (next, Allocation { address, .. }) in (first..).zip(&batch) {
-                let is_new = accounts.open(address) as usize == next;
-                duplicate = duplicate.or((!is_new).then_some(*address));
+            accounts.warm(batch.iter().map(|allocation| &allocation.address));
+            for &Allocation { address, balance } in &batch {
+                if balance < least_balance {
+                    flaw.get_or_insert(OpeningError::BelowLeastBalance(address));
+                } else if !accounts.open(&address, balance) {
+                    flaw.get_or_insert(OpeningError::Duplicate(address));
+                }
             }
-            balances.grow(first + batch.len());
-            balances.write((first as Number..).zip(batch.iter().map(|allocation| allocation.balance)));
             (!batch.is_empty()).then_some(batch)
         });
         if tidewater_chain::Accounts::of(batches.flatten()).ok() != Some(genesis) {
             return Err(OpeningError::Mismatch);
         }
-        if let Some(address) = duplicate {
-            return Err(OpeningError::Duplicate(address));
+        if let Some(flaw) = flaw {
+            return Err(flaw);
         }
         Ok(Self {
             chain_id: chain.id(),
             genesis,
+            least_balance,
             tip: Header::GENESIS,
             tip_id: chain.genesis_block(),
             accounts,
-            balances,
             replay: ReplayWindow::new(keys.clone()),
             states: BTreeMap::new(),
             keys,
@@ -98,17 +96,18 @@ impl Ledger {
         opened: &[Address],
         balances: &[u64],
     ) -> Result<Self, OpeningError> {
-        for address in opened {
-            self.accounts.open(address);
-        }
-        let count = self.genesis.count as usize + opened.len();
         let supply = balances.iter().try_fold(0u64, |sum, &balance| sum.checked_add(balance));
-        let complete = self.accounts.addresses().len() == count && balances.len() == count;
+        let complete = balances.len() == self.genesis.count as usize + opened.len();
         if self.tip.height != 0 || !complete || supply != Some(self.genesis.supply) {
             return Err(OpeningError::Mismatch);
         }
-        self.balances.grow(count);
-        self.balances.write((0..).zip(balances.iter().copied()));
+        let (of_genesis, of_opened) = balances.split_at(self.genesis.count as usize);
+        self.accounts.update((0..).zip(of_genesis.iter().map(|&balance| [balance])));
+        for (address, &balance) in opened.iter().zip(of_opened) {
+            if !self.accounts.open(address, balance) {
+                return Err(OpeningError::Duplicate(*address));
+            }
+        }
         (self.tip, self.tip_id) = (tip, tip.id(&self.chain_id));
         Ok(self)
     }
@@ -127,7 +126,28 @@ impl Ledger {
 
     /// An account's final balance.
     pub fn balance(&self, address: &Address) -> u64 {
-        self.accounts.find(address).map_or(0, |number| self.balances.get(number))
+        self.accounts.balance(address)
+    }
+
+    /// How many accounts hold money in the final state.
+    pub fn account_count(&self) -> usize {
+        self.accounts.count()
+    }
+
+    /// Whether the final balances allow `payment`, once its sender has paid out the `promised` sum.
+    pub fn check_funds(&self, payment: &Payment, promised: u128) -> Result<(), Rejection> {
+        let funds = u128::from(self.balance(&payment.sender)).saturating_sub(promised) as u64;
+        self.balances_after(payment, funds, self.balance(&payment.receiver)).map(|_| ())
+    }
+
+    /// What `payment` leaves to a sender and a receiver that hold these sums.
+    fn balances_after(&self, payment: &Payment, sender: u64, receiver: u64) -> Result<[u64; 2], Rejection> {
+        let left = sender.checked_sub(payment.amount).ok_or(Rejection::InsufficientFunds)?;
+        // The sum cannot overflow, as the whole supply fits.
+        let after =
+            if payment.sender == payment.receiver { [sender; 2] } else { [left, receiver + payment.amount] };
+        let is_dust = |balance| (1..self.least_balance).contains(balance);
+        if after.iter().any(is_dust) { Err(Rejection::BelowLeastBalance) } else { Ok(after) }
     }
 
     /// Whether the transfer is final. Once the tip reaches `expires` it is forgotten, and the answer is no.
@@ -160,18 +180,17 @@ impl Ledger {
         if payment.expires.checked_sub(draft.height()).ok_or(Rejection::Expired)? >= MAX_VALIDITY_BLOCKS {
             return Err(Rejection::TooEarly);
         }
-        let account = |address| Account { address, number: self.accounts.find(address) };
-        let (sender, receiver) = (account(&payment.sender), account(&payment.receiver));
         let id = fingerprint(id);
         if self.replay.contains(id, payment.expires)
             || draft.layers(self.tip.height).any(|layer| layer.spent.contains(&id))
         {
             return Err(Rejection::Replay);
         }
-        let left = self.balance_in(draft, sender).checked_sub(payment.amount);
-        draft.changes.set_balance(sender, left.ok_or(Rejection::InsufficientFunds)?);
-        // This cannot overflow, as the whole supply fits.
-        draft.changes.set_balance(receiver, self.balance_in(draft, receiver) + payment.amount);
+        let parties = [payment.sender, payment.receiver];
+        let [sender, receiver] = parties.each_ref().map(|address| self.balance_in(draft, address));
+        for (address, balance) in parties.into_iter().zip(self.balances_after(payment, sender, receiver)?) {
+            draft.changes.balances.insert(address, balance);
+        }
         draft.changes.spent.insert(id);
         Ok(())
     }
@@ -187,7 +206,8 @@ impl Ledger {
         assert_eq!(ids.len(), transfers.len(), "each transfer comes with its id");
         draft.changes.reserve(transfers.len());
         for (ids, transfers) in ids.chunks(BATCH).zip(transfers.chunks(BATCH)) {
-            self.warm(transfers);
+            let payments = transfers.iter().map(|transfer| &transfer.payment);
+            self.accounts.warm(payments.flat_map(|payment| [&payment.sender, &payment.receiver]));
             ids.iter()
                 .zip(transfers)
                 .try_for_each(|(id, transfer)| self.apply(draft, id, &transfer.payment))?;
@@ -195,19 +215,9 @@ impl Ledger {
         Ok(())
     }
 
-    /// Reading an account is three cache misses in a row. Here those of many accounts overlap.
-    fn warm(&self, transfers: &[Transfer]) {
-        let addresses =
-            transfers.iter().flat_map(|transfer| [&transfer.payment.sender, &transfer.payment.receiver]);
-        for number in self.accounts.guess_numbers(addresses) {
-            let address = &self.accounts.addresses().get(number).0;
-            std::hint::black_box((address[0], address[31], self.balances.get(number)));
-        }
-    }
-
-    fn balance_in(&self, draft: &Draft, account: Account) -> u64 {
-        let changed = draft.layers(self.tip.height).find_map(|layer| layer.balance(account));
-        changed.or_else(|| account.number.map(|number| self.balances.get(number))).unwrap_or(0)
+    fn balance_in(&self, draft: &Draft, address: &Address) -> u64 {
+        let changed = draft.layers(self.tip.height).find_map(|layer| layer.balances.get(address));
+        changed.copied().unwrap_or_else(|| self.balance(address))
     }
 
     /// Keeps `draft` as the state after `block`, unless it is stale or is not that block's.
@@ -234,11 +244,7 @@ impl Ledger {
             Some(changes) => changes,
             None => Arc::new(self.execute(block)?),
         };
-        let open = |(address, &balance)| (self.accounts.open(address), balance);
-        let opened: Vec<_> = changes.unnumbered.iter().map(open).collect();
-        self.balances.grow(self.accounts.addresses().len());
-        self.balances.write(opened.iter().copied());
-        self.balances.write(changes.numbered.iter().map(|(&number, &balance)| (number, balance)));
+        self.accounts.write(changes.balances.iter());
         (self.tip, self.tip_id) = (*header, block.id());
         self.replay.expire(header.height);
         for (id, transfer) in block.body().ids().iter().zip(block.body().transfers()) {
@@ -261,12 +267,7 @@ impl Ledger {
 
     /// The final balances as they are now, without copying them.
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot {
-            tip: self.tip,
-            genesis_accounts: self.genesis.count as usize,
-            addresses: self.accounts.addresses().clone(),
-            balances: self.balances.view(&self.keys),
-        }
+        self.accounts.snapshot(self.tip)
     }
 }
 

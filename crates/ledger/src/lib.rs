@@ -4,7 +4,7 @@
 //! in a [`Draft`] while it streams in, kept with [`Ledger::insert`], and merged by [`Ledger::finalize`].
 
 mod accounts;
-mod balances;
+mod column;
 mod draft;
 mod hashing;
 mod ledger;

@@ -9,7 +9,15 @@ use tidewater_chain::testing::{BALANCE, TestChain};
 use tidewater_chain::*;
 use tidewater_ledger::{Draft, Ledger, OpeningError, Queue, Rejection, Snapshot};
 
-static TEST: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(&[1]));
+/// A tenth of an opening balance, so that a few transfers take an account to either side of it.
+const LEAST: u64 = BALANCE / 10;
+
+static TEST: LazyLock<TestChain> = LazyLock::new(|| {
+    let TestChain { chain, allocations } = TestChain::new(&[1]);
+    let parameters = Parameters { least_balance: LEAST, ..Parameters::default() };
+    let chain = Chain::reopen(Genesis { parameters, ..chain.genesis().clone() }).unwrap();
+    TestChain { chain: chain.into(), allocations }
+});
 
 /// The first three are funded at genesis.
 const ACCOUNTS: u8 = 7;
@@ -28,6 +36,11 @@ fn transfer(sender: u8, receiver: u8, amount: u64, expires: Height) -> Transfer 
 
 fn genesis(seed: u64) -> Ledger {
     Ledger::genesis(&TEST.chain, TEST.allocations.iter().copied(), seed).unwrap()
+}
+
+fn contents(snapshot: &Snapshot) -> (Vec<Address>, Vec<u64>) {
+    let (opened, balances) = snapshot.clone().read();
+    (opened.collect(), balances)
 }
 
 /// The whole state after a block, or in the middle of one.
@@ -53,8 +66,14 @@ impl Model {
         if let Some((_, rejection)) = rules.into_iter().find(|(is_broken, _)| *is_broken) {
             return Err(rejection);
         }
-        *self.balances.entry(payment.sender).or_default() -= payment.amount;
-        *self.balances.entry(payment.receiver).or_default() += payment.amount;
+        let mut balances = self.balances.clone();
+        *balances.entry(payment.sender).or_default() -= payment.amount;
+        *balances.entry(payment.receiver).or_default() += payment.amount;
+        balances.retain(|_, balance| *balance > 0);
+        if balances.values().any(|&balance| balance < LEAST) {
+            return Err(Rejection::BelowLeastBalance);
+        }
+        self.balances = balances;
         self.spent.insert((id, payment.expires));
         Ok(())
     }
@@ -63,6 +82,7 @@ impl Model {
         for address in (0..ACCOUNTS).map(address) {
             assert_eq!(ledger.balance(&address), self.balance(&address));
         }
+        assert_eq!(ledger.account_count(), self.balances.len());
     }
 }
 
@@ -70,6 +90,8 @@ impl Model {
 enum Step {
     Begin(Index),
     Apply(Index, Transfer),
+    /// Applies a transfer of all that its sender holds, but for this much.
+    Drain(Index, Transfer, u64),
     /// Applies again a transfer that some draft took.
     Replay(Index, Index),
     Seal {
@@ -81,12 +103,14 @@ enum Step {
 }
 
 fn step() -> impl Strategy<Value = Step> {
-    let amount = prop::sample::select(vec![0, 1, 2, BALANCE / 2, BALANCE, u64::MAX]);
+    let amount = prop::sample::select(vec![0, 1, LEAST - 1, LEAST, BALANCE / 2, BALANCE, u64::MAX]);
     let expires = prop_oneof![0..12u64, 250..262u64, Just(u64::MAX)];
     let transfers = (0..ACCOUNTS, 0..ACCOUNTS, amount, expires).prop_map(|(s, r, a, e)| transfer(s, r, a, e));
     prop_oneof![
         5 => any::<Index>().prop_map(Step::Begin),
-        40 => (any::<Index>(), transfers).prop_map(|(draft, transfer)| Step::Apply(draft, transfer)),
+        40 => (any::<Index>(), transfers.clone()).prop_map(|(draft, transfer)| Step::Apply(draft, transfer)),
+        20 => (any::<Index>(), transfers, prop::sample::select(vec![0, 0, 0, 1, LEAST - 1, LEAST]))
+            .prop_map(|(draft, transfer, kept)| Step::Drain(draft, transfer, kept)),
         8 => any::<(Index, Index)>().prop_map(|(draft, transfer)| Step::Replay(draft, transfer)),
         4 => (any::<Index>(), prop::bool::weighted(0.85)).prop_map(|(draft, insert)| Step::Seal { draft, insert }),
         2 => any::<Index>().prop_map(Step::Finalize),
@@ -145,6 +169,12 @@ impl Run {
                 self.drafts.push(Open { draft, parent, batch: Batch::default(), model: model.clone() });
             }
             Step::Apply(draft, transfer) => self.apply(recent(draft, self.drafts.len())?, transfer),
+            Step::Drain(draft, mut transfer, kept) => {
+                let draft = recent(draft, self.drafts.len())?;
+                transfer.payment.amount =
+                    self.drafts[draft].model.balance(&transfer.payment.sender).checked_sub(kept)?;
+                self.apply(draft, transfer);
+            }
             Step::Replay(draft, taken) => {
                 let transfer = *self.taken.get(taken.index(self.taken.len().max(1)))?;
                 self.apply(recent(draft, self.drafts.len())?, transfer);
@@ -206,14 +236,14 @@ proptest! {
     fn the_ledger_agrees_with_the_model_through_forks(steps in prop::collection::vec(step(), 0..500), seed: u64) {
         let mut run = Run::new(seed);
         for step in steps {
-            let may_change = !matches!(step, Step::Apply(..) | Step::Replay(..));
+            let may_change = !matches!(step, Step::Apply(..) | Step::Drain(..) | Step::Replay(..));
             if run.take(step).is_some() && may_change {
                 run.check();
             }
         }
         for (snapshot, model) in run.snapshots {
-            let opened: Vec<_> = snapshot.opened().collect();
-            model.check(&genesis(!seed).restore(*snapshot.tip(), &opened, &snapshot.balances()).unwrap());
+            let (opened, balances) = contents(&snapshot);
+            model.check(&genesis(!seed).restore(*snapshot.tip(), &opened, &balances).unwrap());
         }
     }
 
@@ -289,23 +319,29 @@ fn a_transfer_is_refused_again_at_every_later_height() {
     assert_eq!(ledger.balance(&address(0)), BALANCE - 5, "a refused block must change nothing");
 }
 
+/// The same money goes from thirty accounts to thirty new ones in each block, so their numbers are used again.
 #[test]
-fn a_snapshot_holds_still_while_another_thread_finalizes() {
+fn a_snapshot_holds_still_and_stays_small_while_another_thread_finalizes() {
+    let holder = |height: Height, n: u8| match height {
+        0 => address(n % 3),
+        _ => Address(Hash::of(&[&height.to_le_bytes(), &[n]]).0),
+    };
     let mut ledger = genesis(1);
     for height in 1..200 {
-        let opening = |n: u8| {
-            let mut transfer = transfer(n % 3, 0, 1, height);
-            transfer.payment.receiver = Address(Hash::of(&[&height.to_le_bytes(), &[n]]).0);
-            transfer
+        let hop = |n: u8| {
+            let mut hop = transfer(0, 0, LEAST, height);
+            (hop.payment.sender, hop.payment.receiver) = (holder(height - 1, n), holder(height, n));
+            hop
         };
-        let (snapshot, next) = (ledger.snapshot(), block(ledger.tip(), (0..50).map(opening).collect()));
-        let expected = snapshot.balances();
+        let (snapshot, next) = (ledger.snapshot(), block(ledger.tip(), (0..30).map(hop).collect()));
+        let expected = contents(&snapshot);
         std::thread::scope(|scope| {
-            scope.spawn(|| (0..4).for_each(|_| assert!(snapshot.balances() == expected)));
+            scope.spawn(|| (0..4).for_each(|_| assert!(contents(&snapshot) == expected)));
             ledger.finalize(&next).unwrap();
         });
-        assert_eq!(snapshot.opened().len() as u64, 50 * (height - 1));
-        assert_eq!(expected.iter().sum::<u64>(), TEST.chain.genesis().accounts.supply);
+        assert!(contents(&snapshot) == expected);
+        assert_eq!(expected.0.len(), if height == 1 { 0 } else { 30 });
+        assert_eq!(expected.1.iter().sum::<u64>(), TEST.chain.genesis().accounts.supply);
     }
 }
 
@@ -318,5 +354,12 @@ fn only_the_committed_balances_open_a_ledger() {
     let accounts = Accounts::of(allocations.iter().copied()).unwrap();
     let doubled = Chain::reopen(Genesis { accounts, ..TEST.chain.genesis().clone() }).unwrap();
     assert_eq!(open(&doubled), OpeningError::Duplicate(address(0)));
+    allocations[0].balance = LEAST - 1;
+    let accounts = Accounts::of(allocations.iter().copied()).unwrap();
+    let dusty = Chain::reopen(Genesis { accounts, ..TEST.chain.genesis().clone() }).unwrap();
+    assert_eq!(
+        Ledger::genesis(&dusty, allocations, 0).unwrap_err(),
+        OpeningError::BelowLeastBalance(address(0))
+    );
     assert_eq!(genesis(0).restore(Header::GENESIS, &[], &[1; 16]).unwrap_err(), OpeningError::Mismatch);
 }

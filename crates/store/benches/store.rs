@@ -29,8 +29,10 @@ impl Bench {
         let allocations: Vec<_> =
             (0..count).map(|n| Allocation { address: address(n), balance: 1 << 30 }).collect();
         let accounts = Accounts::of(allocations.iter().copied()).unwrap();
+        let parameters = Parameters { least_balance: 1 << 26, ..Parameters::default() };
         let chain =
-            Chain::reopen(Genesis { accounts, ..TestChain::new(&[1]).chain.genesis().clone() }).unwrap();
+            Chain::reopen(Genesis { accounts, parameters, ..TestChain::new(&[1]).chain.genesis().clone() })
+                .unwrap();
         let bench = Self { root: tempfile::tempdir().unwrap(), chain: Arc::new(chain) };
         std::fs::write(bench.path("accounts"), &borsh::to_vec(&allocations).unwrap()[4..]).unwrap();
         std::fs::File::open(bench.path("accounts")).unwrap().sync_all().unwrap();

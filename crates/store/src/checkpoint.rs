@@ -63,7 +63,7 @@ impl Checkpoints {
         live: &Live,
         closing: Closing,
     ) -> Result<()> {
-        let (tip, opened, balances) = (*snapshot.tip(), snapshot.opened(), snapshot.balances());
+        let (tip, (opened, balances)) = (*snapshot.tip(), snapshot.read());
         let mut file = PacedFile::create(&self.dir, "checkpoint", closing)?;
         let mut hasher = Xxh3::with_seed(self.salt ^ tip.height);
         let mut put = |bytes: &[u8]| {
@@ -72,7 +72,6 @@ impl Checkpoints {
         };
         put(&encode(&(tip, end, live, opened.len() as u32)))?;
         opened.into_iter().try_for_each(|address| put(&address.0))?;
-        drop(snapshot);
         put(&encode(&(balances.len() as u32)))?;
         for chunk in balances.chunks(1 << 12) {
             put(chunk.iter().map(|balance| balance.to_le_bytes()).collect::<Vec<_>>().as_flattened())?;

@@ -15,7 +15,7 @@ use crate::live::Live;
 use crate::seal::encode;
 use crate::segments::Position;
 use crate::task::{Closing, Task};
-use crate::{Archive, weight};
+use crate::{Archive, stagger, weight};
 
 /// Parts of a decided slot are kept for at least this many more blocks: they may be mending a final one.
 const PART_GRACE_BLOCKS: Height = 64;
@@ -31,10 +31,20 @@ struct HeldPart {
 
 /// When the next checkpoint is due, in the units of [`weight`].
 pub(crate) struct Schedule {
-    pub(crate) interval: u64,
+    pub(crate) least_interval: u64,
+    /// How many accounts there were at the last one, or at the start.
+    pub(crate) accounts: usize,
+    pub(crate) seed: u64,
     pub(crate) elapsed: u64,
     /// The height of the last one begun.
     pub(crate) last: Height,
+}
+
+impl Schedule {
+    /// A checkpoint's size follows the accounts, so its cost for each transfer is bounded only if the interval does too.
+    fn is_due(&self) -> bool {
+        self.elapsed >= stagger(self.least_interval.max(self.accounts as u64 / 4), self.seed)
+    }
 }
 
 /// Appends records. After any error it refuses all else: what a failed write or sync left on the disk is unknown,
@@ -108,7 +118,7 @@ impl Log {
 
     /// Whether it is time to call [`Self::checkpoint`].
     pub fn wants_checkpoint(&self) -> bool {
-        self.schedule.elapsed >= self.schedule.interval && !self.checkpointing.is_running()
+        self.schedule.is_due() && !self.checkpointing.is_running()
     }
 
     /// Begins to write a checkpoint on another thread. A failure shows in a later call.
@@ -119,6 +129,7 @@ impl Log {
             return;
         }
         (self.schedule.elapsed, self.schedule.last) = (0, self.tip.height);
+        self.schedule.accounts = snapshot.account_count();
         let (synced, end, live) = (self.writer.synced(), self.writer.end(), self.live.clone());
         let (reader, closing) = (self.archive.reader.clone(), self.closing.clone());
         let checkpoints = Checkpoints::of(&self.folder);

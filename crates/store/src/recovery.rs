@@ -70,9 +70,9 @@ pub fn open_with(
     let genesis = || genesis_ledger(&chain, accounts_file, seed);
     let Base { mut ledger, mut live, start, end } = find_base(&folder, &reader, watermark.read()?, genesis)?;
 
-    let interval = limits.checkpoint_transfers.max(chain.genesis().accounts.count / 4);
-    let mut schedule = Schedule { interval: stagger(interval, seed), elapsed: 0, last: ledger.tip().height };
-    schedule.elapsed = execute(&reader, &mut ledger)?;
+    let (last, least_interval) = (ledger.tip().height, limits.checkpoint_transfers);
+    let elapsed = execute(&reader, &mut ledger)?;
+    let schedule = Schedule { least_interval, accounts: ledger.account_count(), seed, elapsed, last };
     let tip = *ledger.tip();
     let logged = std::mem::replace(&mut *reader.tip.write(), tip);
     if tip != logged {

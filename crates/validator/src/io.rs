@@ -165,6 +165,8 @@ pub enum Admission {
     ZeroAmount,
     /// The sender's final balance does not cover this and its other pending transfers. This is advice.
     InsufficientFunds,
+    /// By the same balances, it would leave the sender or the receiver below the least balance.
+    BelowLeastBalance,
     /// The chain has more to do than it can.
     Busy {
         /// When to try again.

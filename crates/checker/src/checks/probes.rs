@@ -27,7 +27,7 @@ pub(super) fn check(case: &Case) {
             }
             // A probe that reached nobody proves nothing.
             _ if place.is_none() && matches!(request.answer, Answer::Silence) => {}
-            Purpose::Forged | Purpose::Expired | Purpose::Unfunded => {
+            Purpose::Forged | Purpose::Expired | Purpose::Unfunded | Purpose::Dust => {
                 let paid = place.is_some() || honest && matches!(request.answer, Answer::Receipt(_));
                 findings
                     .require(Rule::BadTransfers, !paid, || format!("{request}, paid a probe: {purpose:?}"));

@@ -22,6 +22,7 @@ struct Genesis {
 struct Parameters {
     slot_ms: u32,
     relay_cap_percent: Option<u32>,
+    least_balance: Money,
 }
 
 #[derive(Deserialize)]
@@ -70,6 +71,7 @@ impl Genesis {
         bytes.extend(self.parameters.slot_ms.to_le_bytes());
         bytes.push(self.parameters.relay_cap_percent.is_some().into());
         bytes.extend(self.parameters.relay_cap_percent.into_iter().flat_map(u32::to_le_bytes));
+        bytes.extend(self.parameters.least_balance.0.to_le_bytes());
         bytes.extend((self.validators.len() as u32).to_le_bytes());
         for Member { stake, entry } in &self.validators {
             bytes.extend(stake.to_le_bytes());
@@ -92,6 +94,7 @@ fn bls_holds(signature: &Hex<96>, message: &[u8], tag: &[u8], key: &min_sig::Pub
 pub(crate) struct Committee {
     pub chain: Hash,
     pub slot_ms: u32,
+    pub least_balance: u64,
     pub accounts: Accounts,
     pub stakes: Vec<u64>,
     pub total_stake: u64,
@@ -109,6 +112,7 @@ impl Committee {
         Ok(Committee {
             chain: genesis.chain_id(),
             slot_ms: genesis.parameters.slot_ms,
+            least_balance: genesis.parameters.least_balance.0,
             stakes: members.iter().map(|member| member.stake).collect(),
             total_stake,
             slice_keys: members.iter().map(|member| member.entry.slice_key.0).collect(),

@@ -90,6 +90,7 @@ pub(crate) enum Purpose {
     Forged,
     Expired,
     Unfunded,
+    Dust,
     Overspend,
     #[serde(other)]
     Other,

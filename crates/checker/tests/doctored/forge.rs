@@ -11,6 +11,9 @@ pub(crate) type Transfer = [u8; 160];
 
 pub(crate) const VALIDATORS: usize = 5;
 pub(crate) const FUNDS: u64 = 1_000_000;
+pub(crate) const LEAST_BALANCE: u64 = 100;
+pub(crate) const LIAR: usize = 4;
+const DELAYED_WINDOWS: std::ops::RangeInclusive<u64> = 4..=7;
 const FUNDED_ACCOUNTS: u8 = 4;
 
 fn hash(parts: &[&[u8]]) -> Hash {
@@ -67,12 +70,25 @@ pub(crate) struct Forge {
 }
 
 impl Forge {
+    /// A slot that is late behind a lying leader is excused, so the liar must lead none of those that tests delay.
     pub(crate) fn new() -> Forge {
+        let mut chains = (0u32..).map(|number| Forge::named(&number.to_string()));
+        chains.find(|forge| DELAYED_WINDOWS.into_iter().all(|window| forge.leader(window) != LIAR)).unwrap()
+    }
+
+    fn named(name: &str) -> Forge {
         let accounts: Vec<u8> =
             (0..FUNDED_ACCOUNTS).flat_map(|n| [&address(n)[..], &FUNDS.to_le_bytes()].concat()).collect();
-        // An empty name, 400 ms slots and no relay cap.
-        let mut bytes =
-            [&[0; 4][..], &400u32.to_le_bytes(), &[0], &(VALIDATORS as u32).to_le_bytes()].concat();
+        // The name, 400 ms slots, no relay cap and the least balance.
+        let mut bytes = [
+            &(name.len() as u32).to_le_bytes()[..],
+            name.as_bytes(),
+            &400u32.to_le_bytes(),
+            &[0],
+            &LEAST_BALANCE.to_le_bytes(),
+            &(VALIDATORS as u32).to_le_bytes(),
+        ]
+        .concat();
         let mut validators = Vec::new();
         for id in 0..VALIDATORS {
             let (public, slice, link) =
@@ -89,7 +105,8 @@ impl Forge {
         let (count, digest) = (u64::from(FUNDED_ACCOUNTS), hash(&[&accounts]));
         bytes.extend([&count.to_le_bytes()[..], &(count * FUNDS).to_le_bytes(), &digest].concat());
         let genesis = json!({
-            "name": "", "parameters": {"slot_ms": 400}, "validators": validators,
+            "name": name, "parameters": {"slot_ms": 400, "least_balance": LEAST_BALANCE.to_string()},
+            "validators": validators,
             "accounts": {"count": count, "supply": (count * FUNDS).to_string(), "hash": hex(digest)},
         });
         Forge { genesis, accounts, chain: hash(&[b"tidewater/genesis", &[0; 32], &bytes]) }
@@ -157,13 +174,14 @@ impl Forge {
         json!({"claim": claim, "votes": {"signers": hex([signers]), "signature": signature}})
     }
 
+    fn leader(&self, window: u64) -> usize {
+        let draw = hash(&[&self.message("leader", &window.to_le_bytes())]);
+        (u128::from_le_bytes(draw[..16].try_into().unwrap()) % 100 / u128::from(stake(0))) as usize
+    }
+
     /// Two conflicting slices of the first slot that `leader` leads, and that slot.
     pub(crate) fn equivocation(&self, leader: u8) -> (u64, Value) {
-        let leads = |window: &u64| {
-            let draw = hash(&[&self.message("leader", &window.to_le_bytes())]);
-            u128::from_le_bytes(draw[..16].try_into().unwrap()) % 100 / u128::from(stake(0)) == leader.into()
-        };
-        let slot = (1..).find(leads).unwrap() * 4;
+        let slot = (1..).find(|&window| self.leader(window) == usize::from(leader)).unwrap() * 4;
         let slices = [1, 2].map(|byte| {
 let signed = self.message("slice", &[&slot.to_le_bytes()[..], &[0, 1, 1, 2, 0], &[byte; 32]].concat());
 let header = json!({"slot": slot, "index": 0, "last": true, "needed": 1, "piece_bytes": 2, "root": hex([byte; 32])});

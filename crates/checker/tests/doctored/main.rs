@@ -5,7 +5,7 @@ mod run;
 
 use std::path::Path;
 
-use forge::{Block, FUNDS, Forge, Transfer};
+use forge::{Block, FUNDS, Forge, LEAST_BALANCE, Transfer};
 use run::{AUDIT_MS, Reply, Run};
 use serde_json::{Value, json};
 use tidewater_checker::{Verdict, check};
@@ -262,8 +262,16 @@ fn money_that_does_not_add_up() {
         altered[64] = 2;
         vec![altered]
     });
+    last_block_breaks_money(|forge, _| vec![forge.transfer(2, 3, FUNDS - LEAST_BALANCE + 1, 0, 200)]);
+    last_block_breaks_money(|forge, _| vec![forge.transfer(2, 9, LEAST_BALANCE - 1, 0, 200)]);
     let at_the_limits = |forge: &Forge, _: &[Block]| {
-        vec![forge.transfer(2, 3, FUNDS, 0, 40), forge.transfer(3, 2, 2 * FUNDS, 0, 40 + 255)]
+        vec![
+            forge.transfer(2, 3, FUNDS, 0, 40),
+            forge.transfer(3, 2, 2 * FUNDS, 0, 40 + 255),
+            forge.transfer(2, 3, LEAST_BALANCE, 0, 200),
+            forge.transfer(3, 3, 1, 0, 200),
+            forge.transfer(2, 3, 2 * FUNDS - 2 * LEAST_BALANCE, 0, 200),
+        ]
     };
     assert_eq!(with_verdict(Run::new(at_the_limits).write().path(), Verdict::Violated), [""; 0]);
 }
@@ -299,6 +307,10 @@ fn probes_that_take_effect() {
         let mut forged = run.forge.transfer(2, 3, 1, 5, 200);
         forged[100] ^= 1;
         run.probe("forged", &forged, json!({"status": "pending"}));
+    });
+    breaks(&["bad_transfers_fail"], |run| {
+        let paid = run.blocks[30].transfers[0];
+        run.probe("dust", &paid, json!({"code": "below_least_balance"}));
     });
     breaks(&["bad_transfers_fail"], |run| {
         let paid = run.blocks[30].transfers[0];

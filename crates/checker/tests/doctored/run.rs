@@ -7,7 +7,7 @@ use const_hex::encode as hex;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::forge::{Block, FUNDS, Forge, Hash, Transfer, VALIDATORS, address, stake, transfer_json};
+use crate::forge::{Block, FUNDS, Forge, Hash, LIAR, Transfer, VALIDATORS, address, stake, transfer_json};
 
 pub(crate) const HEIGHTS: u64 = 40;
 pub(crate) const END_MS: u64 = 16_100;
@@ -165,7 +165,7 @@ impl Run {
         let write = |name, bytes: &[u8]| std::fs::write(dir.path().join(name), bytes).unwrap();
         let compress = |name, bytes: Vec<u8>| write(name, &zstd::encode_all(&bytes[..], 1).unwrap());
         let validators: Vec<_> = (0..VALIDATORS)
-            .map(|id| json!({"stake": stake(id), "lie": (id == 4).then_some("mix")}))
+            .map(|id| json!({"stake": stake(id), "lie": (id == LIAR).then_some("mix")}))
             .collect();
         write("run.json", json!({"validators": validators}).to_string().as_bytes());
         write("genesis.json", self.forge.genesis.to_string().as_bytes());

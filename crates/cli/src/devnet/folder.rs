@@ -15,6 +15,9 @@ const DEFAULT_VALIDATORS: u16 = 4;
 const STAKE: u64 = 100;
 const OPENING_BALANCE: u64 = 1_000_000_000;
 
+/// Leaves room for 20 million accounts.
+const LEAST_BALANCE: u64 = 100;
+
 /// A devnet's folder, locked against other devnets.
 pub(super) struct Folder {
     pub(super) path: PathBuf,
@@ -107,8 +110,8 @@ impl Folder {
 
         // The genesis gets its real name last, so that a folder which has one is whole.
         let draft = self.path.join("genesis.draft.json");
-        let chain =
-            genesis::write(&draft, "devnet".to_owned(), Parameters::default(), members, &allocations)?;
+        let parameters = Parameters { least_balance: LEAST_BALANCE, ..Parameters::default() };
+        let chain = genesis::write(&draft, "devnet".to_owned(), parameters, members, &allocations)?;
         for validator in 0..count {
             tidewater_node::init(&Config {
                 genesis: draft.clone(),

@@ -114,6 +114,13 @@ fn bad_transfers_and_tampered_receipts_are_explained() {
         &pay(&format!("--to {bob} --amount 9999999999")),
         &["insufficient_funds", "fund the sender"],
     );
+    let stranger = folder.json("keygen account stranger.key")["address"].take();
+    // Alice paid 100 when the devnet started, so the second would leave her 1.
+    for dust in
+        [format!("--to {} --amount 99", stranger.as_str().unwrap()), format!("--to {bob} --amount 999999899")]
+    {
+        folder.unfinished(&pay(&dust), &["below_least_balance", "must be left with nothing"]);
+    }
     folder.fails(&pay(&format!("--to {bob} --amount 0")), &["from 1"]);
     folder.fails(&pay("--to bob --amount 1"), &["64 hex digits"]);
     folder.fails(&pay(&format!("--to {:0<64} --amount 1", "00")), &["anyone can spend"]);

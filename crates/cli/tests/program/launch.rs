@@ -110,11 +110,14 @@ fn a_bad_launch_is_explained() {
     folder.fails(&format!("{ASSEMBLE} ana.json=1 ana.json=2"), &["each validator needs its own"]);
     folder.write("altered.json", folder.read("bo.json").replace("127.0.0.1", "127.0.0.2"));
     folder.fails(&format!("{ASSEMBLE} ana.json=1 altered.json=1"), &["\"bo\" is not signed"]);
+    folder.fails(&format!("{ASSEMBLE} --least-balance 2 ana.json=1"), &["below the least balance of 2"]);
+    folder.fails(&format!("{ASSEMBLE} --least-balance 0 ana.json=1"), &["at least 1"]);
     let balances = folder.read("balances.csv");
     let spendable_by_all = format!("{},5", "00".repeat(32));
     for (text, word) in [
         (spendable_by_all, "anyone can spend"),
         (balances.repeat(2), "twice"),
+        (balances.replace(",500", ",1000000000"), "below the least balance of 15"),
         (balances + "nobody,5", "line 5"),
     ] {
         folder.write("balances.csv", text);

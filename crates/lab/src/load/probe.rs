@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_chain::{Payment, Reference, Transfer};
+use tidewater_chain::{Address, Payment, Reference, Transfer};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -44,16 +44,22 @@ fn round_of_probes(context: &Context, round: u64, rng: &mut impl Rng) -> Vec<(Pu
     probes
         .extend(height.checked_sub(1).map(|past| (Purpose::Expired, context.population.transfer(past, rng))));
     probes.extend(context.recall(rng).map(|transfer| (Purpose::Duplicate, transfer)));
-    let mut pay = |account, amount| {
-        let (key, receiver) = (accounts::key(scenario.seed, account), context.population.receiver(rng));
+    let mut pay = |account, receiver: Option<Address>, amount| {
+        let key = accounts::key(scenario.seed, account);
+        let receiver = receiver.unwrap_or_else(|| context.population.receiver(rng));
         let payment =
             Payment { sender: key.address(), receiver, amount, reference: Reference(rng.random()), expires };
         key.sign(&context.chain.id(), payment)
     };
-    probes.push((Purpose::Unfunded, pay(scenario.accounts + accounts::SPARE + round, 1)));
+    let empty = scenario.accounts + accounts::SPARE + round;
+    probes.push((Purpose::Unfunded, pay(empty, None, 1)));
+    let (payer, empty) = (scenario.accounts - 1, accounts::key(scenario.seed, empty).address());
+    probes.push((Purpose::Dust, pay(payer, Some(empty), accounts::LEAST_BALANCE - 1)));
     if round < accounts::SPARE {
         probes.extend(
-            [(); 2].map(|()| (Purpose::Overspend, pay(scenario.accounts + round, accounts::BALANCE / 3 * 2))),
+            [(); 2].map(|()| {
+                (Purpose::Overspend, pay(scenario.accounts + round, None, accounts::BALANCE / 3 * 2))
+            }),
         );
     }
     probes

@@ -9,8 +9,11 @@ use tidewater_chain::{AccountKey, Accounts, Address, Allocation};
 
 use crate::{files, seed};
 
-/// What every account holds at genesis: more than the busiest sender can spend.
-pub const BALANCE: u64 = 10_000_000_000;
+/// The least that an account may hold, short of nothing.
+pub const LEAST_BALANCE: u64 = 1_000_000_000;
+
+/// What every account holds at genesis: the least, and more above it than the busiest sender can spend.
+pub const BALANCE: u64 = LEAST_BALANCE + 10_000_000_000;
 
 /// How many accounts beyond the load's are kept for probes that overspend.
 pub const SPARE: u64 = 256;

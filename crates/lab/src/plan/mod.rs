@@ -97,7 +97,7 @@ impl Plan {
         let Scenario { seed, slot_ms, relay_cap_percent, .. } = self.scenario;
         Ok(Chain::reopen(Genesis {
             name: format!("lab-{seed}"),
-            parameters: Parameters { slot_ms, relay_cap_percent },
+            parameters: Parameters { slot_ms, relay_cap_percent, least_balance: accounts::LEAST_BALANCE },
             validators: self.ids().into_par_iter().map(|id| self.member(id)).collect(),
             accounts,
         })?)

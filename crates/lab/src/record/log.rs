@@ -76,6 +76,7 @@ pub enum Purpose {
     Forged,
     Expired,
     Unfunded,
+    Dust,
     Overspend,
     Duplicate,
 }

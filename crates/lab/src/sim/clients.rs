@@ -2,9 +2,10 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidewater_chain::{Height, MAX_VALIDITY_BLOCKS, Payment, Reference, Transfer};
+use tidewater_chain::{Address, Height, MAX_VALIDITY_BLOCKS, Payment, Reference, Transfer};
 
-use super::cluster::{ACCOUNTS, Cluster};
+use super::cluster::{ACCOUNTS, Cluster, NEWCOMERS, RICH_ACCOUNTS};
+use super::plan::pick;
 
 #[derive(Default)]
 pub(super) struct Clients {
@@ -12,19 +13,33 @@ pub(super) struct Clients {
 }
 
 impl Clients {
-    /// The next transfer, from a client that has seen the chain at `height`.
-    pub(super) fn next(&mut self, cluster: &Cluster, height: Height, rng: &mut impl Rng) -> Transfer {
+    /// The next transfer, from a client that has seen the chain at `height`, and each final `balance` there.
+    pub(super) fn next(
+        &mut self,
+        cluster: &Cluster,
+        height: Height,
+        balance: impl Fn(&Address) -> u64,
+        rng: &mut impl Rng,
+    ) -> Transfer {
         if let Some(&again) = self.sent.choose(rng).filter(|_| rng.random_ratio(1, 5)) {
             return again;
         }
-        let sender = rng.random_range(0..ACCOUNTS);
+        let (sender, receiver) = (account(rng), account(rng));
         let mut payment = Payment {
-            sender: cluster.allocations[sender].address,
-            receiver: cluster.allocations[rng.random_range(0..ACCOUNTS)].address,
+            sender: cluster.address(sender),
+            receiver: cluster.address(receiver),
             amount: rng.random_range(1..16),
             reference: Reference((self.sent.len() as u128).to_le_bytes()),
             expires: height + MAX_VALIDITY_BLOCKS * 3 / 4,
         };
+        // On each side of the least balance: what a poor sender is left with, or what an empty account opens with.
+        let least = cluster.least_balance();
+        let edge = pick(rng, &[0, 0, 0, 1, least - 1, least]);
+        if sender >= RICH_ACCOUNTS && balance(&payment.sender) > edge && rng.random_ratio(2, 3) {
+            payment.amount = balance(&payment.sender) - edge;
+        } else if balance(&payment.receiver) == 0 {
+            payment.amount = pick(rng, &[payment.amount, (least - 1).max(1), least, least]);
+        }
         match rng.random_range(0..20) {
             0..4 => payment.expires = height + rng.random_range(0..5),
             4 => payment.expires = height + MAX_VALIDITY_BLOCKS + rng.random_range(0..4),
@@ -36,5 +51,12 @@ impl Clients {
         let transfer = cluster.sign(sender, payment);
         self.sent.push(transfer);
         transfer
+    }
+}
+
+fn account(rng: &mut impl Rng) -> usize {
+    match rng.random_range(0..ACCOUNTS) {
+        rich @ ..RICH_ACCOUNTS => rich,
+        _ => rng.random_range(RICH_ACCOUNTS..ACCOUNTS + NEWCOMERS),
     }
 }

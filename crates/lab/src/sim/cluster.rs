@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use tidewater_chain::testing::{TestChain, account_key, validator_keys};
 use tidewater_chain::{
-    Accounts, Allocation, Chain, Genesis, KeySigner, Member, Parameters, Payment, Signer, Transfer,
+    Accounts, Address, Allocation, Chain, Genesis, KeySigner, Member, Parameters, Payment, Signer, Transfer,
     ValidatorId, Verifier,
 };
 
@@ -14,6 +14,10 @@ use super::plan::{MAX_VALIDATORS, Plan};
 /// The first accounts can pay all that they are asked to. The others run dry, and their transfers compete.
 pub(super) const RICH_ACCOUNTS: usize = 6;
 pub(super) const ACCOUNTS: usize = 8;
+pub(super) const POOR_BALANCE: u64 = 20;
+
+/// So many more accounts, numbered on from those, have nothing at genesis.
+pub(super) const NEWCOMERS: usize = 2;
 
 /// Making keys takes longer than a whole run, so all chains share them.
 static TEMPLATE: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(&[1; MAX_VALIDATORS]));
@@ -28,11 +32,15 @@ pub(super) struct Cluster {
 impl Cluster {
     pub(super) fn new(plan: &Plan) -> Self {
         let mut allocations = TEMPLATE.allocations[..ACCOUNTS].to_vec();
-        allocations[RICH_ACCOUNTS..].iter_mut().for_each(|poor| poor.balance = 20);
+        allocations[RICH_ACCOUNTS..].iter_mut().for_each(|poor| poor.balance = POOR_BALANCE);
         let members = TEMPLATE.chain.genesis().validators.iter().zip(&plan.stakes);
         let genesis = Genesis {
             name: format!("sim-{}", plan.seed),
-            parameters: Parameters { relay_cap_percent: plan.relay_cap_percent, ..Parameters::default() },
+            parameters: Parameters {
+                relay_cap_percent: plan.relay_cap_percent,
+                least_balance: plan.least_balance,
+                ..Parameters::default()
+            },
             validators: members
                 .map(|(member, &stake)| Member { stake, entry: member.entry.clone() })
                 .collect(),
@@ -49,6 +57,20 @@ impl Cluster {
             true => Arc::new(KeySigner::new(self.chain.id(), validator_keys(validator))),
             false => Arc::new(StandInSigner(validator)),
         }
+    }
+
+    pub(super) fn address(&self, account: usize) -> Address {
+        TEMPLATE.allocations[account].address
+    }
+
+    pub(super) fn least_balance(&self) -> u64 {
+        self.chain.genesis().parameters.least_balance
+    }
+
+    /// Whether the balances allow `payment` whatever else is paid first.
+    pub(super) fn can_always_pay(&self, payment: &Payment) -> bool {
+        let is_rich = |address| self.allocations[..RICH_ACCOUNTS].iter().any(|it| it.address == address);
+        is_rich(payment.sender) && (is_rich(payment.receiver) || payment.amount >= self.least_balance())
     }
 
     pub(super) fn sign(&self, sender: usize, payment: Payment) -> Transfer {

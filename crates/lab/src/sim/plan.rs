@@ -8,6 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tidewater_chain::{Stake, ValidatorId};
 use tidewater_validator::Tuning;
 
+use super::cluster::POOR_BALANCE;
 use super::faults::{self, Fault};
 use super::{MS, Micros, SECOND};
 use crate::liars::Lie;
@@ -25,6 +26,7 @@ pub(super) struct Plan {
     pub(super) seed: u64,
     pub(super) stakes: Vec<Stake>,
     pub(super) relay_cap_percent: Option<u32>,
+    pub(super) least_balance: u64,
     pub(super) tuning: Tuning,
     pub(super) real_signatures: bool,
     /// Whether honest leaders' slices are really decoded, which costs more than all else together.
@@ -52,6 +54,7 @@ impl Plan {
             seed,
             stakes,
             relay_cap_percent: None,
+            least_balance: 1,
             tuning: Tuning::default(),
             real_signatures: false,
             real_decoding: false,
@@ -70,6 +73,7 @@ impl Plan {
         let rng = &mut seed::rng(seed, "plan", 0);
         let mut plan = Self::calm(seed, draw_stakes(rng));
         plan.relay_cap_percent = rng.random_ratio(1, 5).then_some(150);
+        plan.least_balance = pick(&mut seed::rng(seed, "least balance", 0), &[1, 4, 10, POOR_BALANCE]);
         plan.tuning.skip_ahead = rng.random_ratio(9, 10);
         plan.tuning.skip_on_equivocation = rng.random_ratio(2, 3);
         plan.tuning.slice_pieces = pick(rng, &[32, 128]);

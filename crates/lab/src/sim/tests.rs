@@ -20,7 +20,12 @@ fn led_by_liars(plan: impl Fn(u64) -> Plan) -> Plan {
 
 #[test]
 fn the_first_seeds_are_safe_and_live() {
-    assert_eq!(play_seeds(0..24, 2, false).failures, BTreeMap::new());
+    let summary = play_seeds(0..24, 2, false);
+    assert_eq!(summary.failures, BTreeMap::new());
+    for path in ["account: emptied", "account: opened again", "transfer: refused as below the least balance"]
+    {
+        assert!(summary.paths.has(path), "{path}");
+    }
 }
 
 #[test]
@@ -89,11 +94,14 @@ fn example_44_stalls_safely_says_why_and_ends_when_stake_returns() {
         (0, Fault::Crash { host: crashed, after_commands: 0 }),
         (heal_at, Fault::Restart(crashed, None)),
     ];
-    let plan = led_by_liars(|seed| Plan {
+    let plan = |seed| Plan {
         faults: faults.clone(),
         heal_at,
         ..with_liars(seed, Lie::Example44, &[19], &[20, 16, 15, 15, 15])
-    });
+    };
+    // The liar leads the second window and not the first, where the chain would stall before slot 5.
+    let liar_leads = |plan: &Plan| [1, 5].map(|slot| Cluster::new(plan).chain.leader(slot) == 0);
+    let plan = (0..).map(plan).find(|plan| liar_leads(plan) == [false, true]).unwrap();
     let cluster = Cluster::new(&plan);
     let mut world = World::new(&plan, &cluster, false);
     assert_eq!(world.run_until(heal_at - SECOND), Ok(()));

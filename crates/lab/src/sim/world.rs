@@ -164,8 +164,9 @@ impl<'a> World<'a> {
     }
 
     fn submit(&mut self, host: HostId, count: usize) -> Verdict {
-        let height = self.oracle.height();
-        let transfers = (0..count).map(|_| self.clients.next(self.cluster, height, &mut self.rng)).collect();
+        let (height, balance) = (self.oracle.height(), |address: &_| self.oracle.balance(address));
+        let transfers =
+            (0..count).map(|_| self.clients.next(self.cluster, height, balance, &mut self.rng)).collect();
         let batch = Arc::new(Batch::new(&self.cluster.chain.id(), transfers));
         self.oracle.on_issued(&batch);
         let Some(process) = &mut self.hosts[host].process else { return Ok(()) };

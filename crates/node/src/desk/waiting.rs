@@ -71,6 +71,7 @@ impl Waiting {
                 Admission::TooEarly => waiter.answer(Outcome::rejected(Code::TooEarly)),
                 Admission::ZeroAmount => waiter.answer(Outcome::rejected(Code::ZeroAmount)),
                 Admission::InsufficientFunds => waiter.answer(Outcome::rejected(Code::InsufficientFunds)),
+                Admission::BelowLeastBalance => waiter.answer(Outcome::rejected(Code::BelowLeastBalance)),
                 Admission::CatchingUp => waiter.answer(Outcome::rejected(Code::CatchingUp)),
                 Admission::Busy { retry_after } => {
                     // Only a transfer that is signed and funded is told this.

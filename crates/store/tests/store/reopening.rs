@@ -4,7 +4,7 @@ use std::fs;
 
 use tidewater_chain::*;
 
-use crate::world::{World, append, certificate};
+use crate::world::{World, append, certificate, eventually};
 
 #[test]
 fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
@@ -42,6 +42,23 @@ fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
     assert!(world.log_bytes() - before < 2 * TRANSFER_BYTES, "the transfers were written again");
     drop(store);
     world.check(&world.open(), 6);
+}
+
+#[test]
+fn checkpoints_come_less_often_as_accounts_are_opened() {
+    // By height 36 there are 18,016 accounts, and a quarter of them is more than twice the limit.
+    let world = World::new(41, 1000);
+    let mut store = world.open();
+    world.advance(&mut store, 36);
+    store.log.checkpoint(store.ledger.snapshot());
+    eventually(|| !world.files_in("checkpoints").is_empty());
+    world.advance(&mut store, 39);
+    assert!(!store.log.wants_checkpoint());
+    drop(store);
+    let mut store = world.open();
+    assert!(!store.log.wants_checkpoint());
+    world.advance(&mut store, 41);
+    assert!(store.log.wants_checkpoint());
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_chain::{Batch, MAX_VALIDITY_BLOCKS, Transfer, TransferId, ValidatorId, Window};
+use tidewater_ledger::Rejection;
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::message::TRANSFERS_PER_MESSAGE;
@@ -25,7 +26,7 @@ impl Validator {
 
     fn admit(&mut self, id: &TransferId, transfer: &Transfer) -> Admission {
         let (payment, height) = (&transfer.payment, self.ledger.tip().height);
-        let owed = || self.outbox.promised_by(&payment.sender) + u128::from(payment.amount);
+        let funds = || self.ledger.check_funds(payment, self.outbox.promised_by(&payment.sender));
         let equal_share = || (self.block_limit() / self.committee().size()).max(TRANSFERS_PER_MESSAGE);
         if !self.serving {
             Admission::CatchingUp
@@ -37,8 +38,11 @@ impl Validator {
             Admission::TooEarly
         } else if self.is_pending(id) {
             Admission::Pending
-        } else if owed() > self.ledger.balance(&payment.sender).into() {
-            Admission::InsufficientFunds
+        } else if let Err(rejection) = funds() {
+            match rejection {
+                Rejection::BelowLeastBalance => Admission::BelowLeastBalance,
+                _ => Admission::InsufficientFunds,
+            }
         } else if !self.outbox.has_room(self.now, &payment.sender, equal_share()) {
             Admission::Busy { retry_after: self.timing.slot }
         } else {
@@ -130,7 +134,7 @@ impl Validator {
         let mut missing = self.missing_transfers(route.window);
         // One that its sender cannot pay for is kept, but troubles no leader until the funds are there.
         missing.retain(|id| {
-            self.outbox.get(id).is_some_and(|it| self.ledger.balance(&it.payment.sender) >= it.payment.amount)
+            self.outbox.get(id).is_some_and(|it| self.ledger.check_funds(&it.payment, 0).is_ok())
         });
         self.effects.count(Counter::Reforwarded, missing.len());
         self.courier.push_old(self.outbox.recall(missing));

@@ -11,31 +11,42 @@ use tidewater_validator::{Admission, Validator};
 use super::{Verdict, require};
 use crate::sim::cluster::Cluster;
 use crate::sim::disk::Disk;
+use crate::sim::paths::Paths;
 
 pub(super) struct History {
-    /// By height, from genesis: each final block, and the balances after it.
+    /// By height, from genesis: each final block, and the balances after it, with zero for an emptied account.
     chain: Vec<(BlockId, BTreeMap<Address, u64>)>,
     /// All that an account with money has ever signed.
     issued: BTreeMap<TransferId, Transfer>,
     paid_at: BTreeMap<TransferId, Height>,
+    least_balance: u64,
 }
 
 impl History {
     pub(super) fn new(cluster: &Cluster) -> Self {
         let balances = cluster.allocations.iter().map(|it| (it.address, it.balance)).collect();
         let chain = vec![(cluster.chain.genesis_block(), balances)];
-        Self { chain, issued: BTreeMap::new(), paid_at: BTreeMap::new() }
+        Self {
+            chain,
+            issued: BTreeMap::new(),
+            paid_at: BTreeMap::new(),
+            least_balance: cluster.least_balance(),
+        }
     }
 
     pub(super) fn height(&self) -> Height {
         self.chain.len() as Height - 1
     }
 
+    pub(super) fn balance(&self, address: &Address) -> u64 {
+        self.chain.last().and_then(|(_, balances)| balances.get(address)).copied().unwrap_or(0)
+    }
+
     pub(super) fn on_issued(&mut self, batch: &Batch) {
         self.issued.extend(batch.iter().map(|(id, transfer)| (*id, *transfer)));
     }
 
-    pub(super) fn on_final(&mut self, block: &Arc<Block>) -> Verdict {
+    pub(super) fn on_final(&mut self, block: &Arc<Block>, paths: &mut Paths) -> Verdict {
         let (id, header) = (block.id(), block.header());
         if let Some((known, _)) = self.chain.get(header.height as usize) {
             require!(
@@ -53,7 +64,13 @@ impl History {
             "{header:?} is final after {tip:?}"
         );
         for (id, transfer) in block.body().ids().iter().zip(block.body().transfers()) {
+            if balances.get(&transfer.payment.receiver) == Some(&0) {
+                paths.reach("account: opened again");
+            }
             self.pay(id, transfer, header.height, &mut balances)?;
+            if balances[&transfer.payment.sender] == 0 {
+                paths.reach("account: emptied");
+            }
         }
         self.chain.push((id, balances));
         Ok(())
@@ -75,6 +92,9 @@ impl History {
         require!((1..=*funds).contains(&payment.amount), "money", "{payment:?} is paid out of {funds}");
         *funds -= payment.amount;
         *balances.entry(payment.receiver).or_default() += payment.amount;
+        for left in [balances[&payment.sender], balances[&payment.receiver]] {
+            require!(left == 0 || left >= self.least_balance, "money", "{payment:?} leaves a party {left}");
+        }
         Ok(())
     }
 
@@ -101,7 +121,10 @@ impl History {
             Admission::Settled { height: by } => by <= height && settled_by(by),
             Admission::TooEarly => payment.expires > height + MAX_VALIDITY_BLOCKS,
             Admission::ZeroAmount => payment.amount == 0,
-            Admission::InsufficientFunds | Admission::Busy { .. } | Admission::CatchingUp => true,
+            Admission::InsufficientFunds
+            | Admission::BelowLeastBalance
+            | Admission::Busy { .. }
+            | Admission::CatchingUp => true,
         };
         require!(right, "answers", "{payment:?} is answered {verdict:?} at height {height}");
         Ok(())
@@ -109,7 +132,10 @@ impl History {
 
     pub(super) fn check_balances(&self, validator: &Validator) -> Verdict {
         let (id, ledger) = (validator.id(), validator.ledger());
-        for (address, &balance) in &self.chain[ledger.tip().height as usize].1 {
+        let balances = &self.chain[ledger.tip().height as usize].1;
+        let (kept, funded) = (ledger.account_count(), balances.values().filter(|&&it| it > 0).count());
+        require!(kept == funded, "money", "{id} keeps {kept} accounts, and {funded} hold money");
+        for (address, &balance) in balances {
             let theirs = ledger.balance(address);
             require!(theirs == balance, "money", "{id} gives {address} {theirs} for {balance}");
         }

@@ -11,11 +11,13 @@ mod progress;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_chain::{Batch, Block, FinalityProof, Height, Recovered, Stake, TransferId, ValidatorId};
+use tidewater_chain::{
+    Address, Batch, Block, FinalityProof, Height, Recovered, Stake, TransferId, ValidatorId,
+};
 use tidewater_validator::{Admission, Command, Counter, Message, Note, Validator};
 
 use super::Micros;
-use super::cluster::{Cluster, RICH_ACCOUNTS};
+use super::cluster::Cluster;
 use super::disk::{Disk, Entry, Mishap};
 use super::paths::Paths;
 use super::plan::Plan;
@@ -89,6 +91,10 @@ impl<'a> Oracle<'a> {
 
     pub(super) fn height(&self) -> Height {
         self.history.height()
+    }
+
+    pub(super) fn balance(&self, address: &Address) -> u64 {
+        self.history.balance(address)
     }
 
     pub(super) fn on_issued(&mut self, batch: &Batch) {
@@ -240,7 +246,7 @@ impl<'a> Oracle<'a> {
         proof.finality.certificates().into_iter().try_for_each(|it| self.ballots.check_certificate(it))?;
         self.paths.on_final(proof);
         let is_news = header.height > self.history.height();
-        let verdict = self.history.on_final(block);
+        let verdict = self.history.on_final(block, &mut self.paths);
         self.unless_outnumbered(verdict)?;
         self.progress.on_final(now, id, header, is_news)
     }
@@ -255,9 +261,12 @@ impl<'a> Oracle<'a> {
             }
             let desk = &mut self.desks[usize::from(id)];
             self.history.check_admission(transfer_id, verdict, desk.height)?;
-            let is_rich =
-                |sender| self.cluster.allocations[..RICH_ACCOUNTS].iter().any(|it| it.address == sender);
-            if verdict == Admission::Pending && is_rich(transfer.payment.sender) {
+            let is_sure = self.cluster.can_always_pay(&transfer.payment);
+            if verdict == Admission::BelowLeastBalance {
+                require!(!is_sure, "answers", "{id} finds dust in {:?}", transfer.payment);
+                self.paths.reach("transfer: refused as below the least balance");
+            }
+            if verdict == Admission::Pending && is_sure {
                 desk.pending.insert(*transfer_id);
             }
         }

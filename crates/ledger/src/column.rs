@@ -1,0 +1,104 @@
+//! One value for each account number, and views of them all that hold still.
+//!
+//! A view shares the cells with the ledger, which saves for it each old value that it overwrites. Copying chunks
+//! on write would not do: one block touches nearly every chunk.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use crate::hashing::{Keys, Map};
+
+/// An account's place in the columns. It is private to one validator.
+pub(crate) type Number = u32;
+
+const CHUNK: usize = 1 << 12;
+
+#[derive(Debug, Clone, Default)]
+struct Cells<const WORDS: usize> {
+    chunks: Vec<Arc<[[AtomicU64; WORDS]]>>,
+    count: usize,
+}
+
+impl<const WORDS: usize> Cells<WORDS> {
+    fn cell(&self, number: Number) -> &[AtomicU64; WORDS] {
+        &self.chunks[number as usize / CHUNK][number as usize % CHUNK]
+    }
+
+    fn load(&self, number: Number) -> [u64; WORDS] {
+        self.cell(number).each_ref().map(|word| word.load(Acquire))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Column<const WORDS: usize> {
+    cells: Cells<WORDS>,
+    /// Behind a lock only so that taking a view needs no `&mut`.
+    views: Mutex<Vec<Weak<View<WORDS>>>>,
+}
+
+impl<const WORDS: usize> Column<WORDS> {
+    pub(crate) fn len(&self) -> usize {
+        self.cells.count
+    }
+
+    pub(crate) fn get(&self, number: Number) -> [u64; WORDS] {
+        self.cells.load(number)
+    }
+
+    /// Adds a cell at the end, where no view looks.
+    pub(crate) fn push(&mut self, value: [u64; WORDS]) {
+        let number = self.len();
+        if number.is_multiple_of(CHUNK) {
+            self.cells.chunks.push((0..CHUNK).map(|_| [const { AtomicU64::new(0) }; WORDS]).collect());
+        }
+        self.cells.count += 1;
+        self.store(number as Number, value);
+    }
+
+    pub(crate) fn write(&mut self, changes: impl Iterator<Item = (Number, [u64; WORDS])> + Clone) {
+        self.views.get_mut().retain(|view| view.strong_count() > 0);
+        for view in self.views.get_mut().iter().filter_map(Weak::upgrade) {
+            let mut overwritten = view.overwritten.lock();
+            for (number, _) in changes.clone().filter(|&(number, _)| (number as usize) < view.cells.count) {
+                overwritten.entry(number).or_insert(self.cells.load(number));
+            }
+        }
+        changes.for_each(|(number, value)| self.store(number, value));
+    }
+
+    fn store(&self, number: Number, value: [u64; WORDS]) {
+        self.cells.cell(number).iter().zip(value).for_each(|(cell, word)| cell.store(word, Release));
+    }
+
+    pub(crate) fn view(&self, keys: &Keys) -> Arc<View<WORDS>> {
+        let overwritten = Mutex::new(Map::with_hasher(keys.clone()));
+        let view = Arc::new(View { cells: self.cells.clone(), overwritten });
+        self.views.lock().push(Arc::downgrade(&view));
+        view
+    }
+}
+
+/// An old value is saved before the new one is stored. So a reader takes the cell first and `overwritten` second:
+/// whatever it has just missed, wholly or in part, is there by then.
+#[derive(Debug)]
+pub(crate) struct View<const WORDS: usize> {
+    cells: Cells<WORDS>,
+    /// What the cells that have changed since the view was taken held then.
+    overwritten: Mutex<Map<Number, [u64; WORDS]>>,
+}
+
+impl<const WORDS: usize> View<WORDS> {
+    pub(crate) fn get(&self, number: Number) -> [u64; WORDS] {
+        let current = self.cells.load(number);
+        self.overwritten.lock().get(&number).copied().unwrap_or(current)
+    }
+
+    pub(crate) fn to_vec(&self) -> Vec<[u64; WORDS]> {
+        let mut values: Vec<_> = (0..self.cells.count).map(|n| self.cells.load(n as Number)).collect();
+        self.overwritten.lock().iter().for_each(|(&number, &old)| values[number as usize] = old);
+        values
+    }
+}
