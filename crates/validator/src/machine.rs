@@ -146,6 +146,7 @@ impl Validator {
         let relays = Relays::new(committee, chain.genesis().parameters.relay_cap_percent);
         let addresses: Vec<_> =
             chain.genesis().validators.iter().map(|it| it.entry.address.as_str()).collect();
+        let has_long_fan_outs = tuning.has_long_fan_outs(size);
         let bytes_per_s = |mb_per_s: u32| u64::from(mb_per_s) * 1_000_000;
         let mut validator = Self {
             votor: Votor::new(chain.clone(), me, signer.clone(), tip),
@@ -182,10 +183,10 @@ impl Validator {
             courier: Courier::new(size, timing, rng.random()),
             intake: Intake::new(size, rng.random()),
             household: household(me, &addresses, |id| relays.share(id)),
-            dealer: Dealer::new(size),
+            dealer: Dealer::new(has_long_fan_outs),
             echoes: Echoes::default(),
             leadership: Leadership::new(recovered.led),
-            throttle: Throttle::new(timing, size, ledger.tip().transfers as usize),
+            throttle: Throttle::new(timing, has_long_fan_outs, ledger.tip().transfers as usize),
             gauged: Gauged::default(),
             peers: peers.into(),
             nearest_peers: Arc::default(),

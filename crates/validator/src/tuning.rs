@@ -40,6 +40,17 @@ pub struct Tuning {
     pub repair_total_mb_per_s: u32,
     /// The most datagrams sent a second, or 0 for no limit. For a host whose network drops bursts.
     pub send_datagrams_per_s: u32,
+    /// The most validators that a message can go to without being a burst. No config file sets it: the simulator lowers
+    /// it, so that a handful of validators take the paths of a large committee.
+    #[serde(skip)]
+    pub longest_short_fan_out: usize,
+}
+
+impl Tuning {
+    /// Whether a message for all of so many validators is a burst that can fill a host's queues.
+    pub fn has_long_fan_outs(&self, validators: usize) -> bool {
+        validators > self.longest_short_fan_out
+    }
 }
 
 impl Default for Tuning {
@@ -54,6 +65,7 @@ impl Default for Tuning {
             repair_peer_mb_per_s: 24,
             repair_total_mb_per_s: 32,
             send_datagrams_per_s: 0,
+            longest_short_fan_out: 128,
         }
     }
 }
@@ -81,11 +93,6 @@ where
     value.ok_or_else(|| {
         D::Error::custom(format!("{given} is out of range; it must be from {least} to {most}"))
     })
-}
-
-/// Whether a message for all of so many validators is a burst that can fill a host's queues.
-pub(crate) fn has_long_fan_outs(validators: usize) -> bool {
-    validators > 128
 }
 
 /// The protocol's waits. They are sized for round trips of up to about 320 ms. A chain with slots longer than 400 ms is

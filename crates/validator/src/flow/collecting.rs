@@ -10,7 +10,6 @@ use std::sync::Arc;
 use tidewater_chain::{Certificate, Claim, SignedVote, Signers, Slot, ValidatorId, Vote, Window};
 
 use super::voting::bundle;
-use crate::tuning::has_long_fan_outs;
 use crate::{Counter, Message, Phase, Recipients, Time, Validator};
 
 /// In a large committee, notar votes that only a one-round certificate could still use wait to go to all together, for
@@ -98,7 +97,7 @@ impl Validator {
 
     /// Two rounds are often a sign of full queues, which a vote from all to all in each slot would keep full.
     fn can_wait(&self, slot: Slot) -> bool {
-        slot <= self.votor.finalized().slot && has_long_fan_outs(self.committee().size())
+        slot <= self.votor.finalized().slot && self.tuning.has_long_fan_outs(self.committee().size())
     }
 
     /// Whether `slot` is likely to need the fallback votes. A collector sees the first round split, by more than liars

@@ -12,7 +12,6 @@ use rand::Rng;
 use tidewater_chain::ValidatorId;
 use tidewater_rotor::{CodedSlice, Seating};
 
-use crate::tuning::has_long_fan_outs;
 use crate::{Message, Time};
 
 /// A slice leaves in this many parts, over this long at most.
@@ -47,13 +46,8 @@ pub(crate) struct Dealer {
 }
 
 impl Dealer {
-    pub(crate) fn new(validators: usize) -> Self {
-        Self {
-            has_long_fan_outs: has_long_fan_outs(validators),
-            seating: None,
-            near_room: 0,
-            waiting: BTreeMap::new(),
-        }
+    pub(crate) fn new(has_long_fan_outs: bool) -> Self {
+        Self { has_long_fan_outs, seating: None, near_room: 0, waiting: BTreeMap::new() }
     }
 
     /// Takes the relays for a new block.
@@ -112,7 +106,7 @@ mod tests {
     fn departures(validators: usize, gone_by_ms: u64) -> Vec<u128> {
         let (test, mut rng) = (TestChain::new(&vec![1; validators]), ChaCha8Rng::seed_from_u64(1));
         let relays = Relays::new(test.chain.committee(1), None);
-        let mut dealer = Dealer::new(validators);
+        let mut dealer = Dealer::new(crate::Tuning::default().has_long_fan_outs(validators));
         dealer.seat(relays.seat(|_| true, &mut rng), relays.seat(|_| true, &mut rng));
         let coded = CodedSlice::encode(1, 0, false, vec![0; 128 << 10], &test.signer(0));
         let manner = Manner { hurried: false, gone_by: Time::from_millis(gone_by_ms) };

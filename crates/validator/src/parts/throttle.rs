@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tidewater_chain::MAX_BLOCK_TRANSFERS;
 
-use crate::tuning::{Timing, has_long_fan_outs};
+use crate::tuning::Timing;
 
 /// A late block no larger than this is not blamed for its size.
 const SMALL_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 24;
@@ -55,10 +55,10 @@ pub(crate) struct Throttle {
 
 impl Throttle {
     /// After a restart, all that is known is the `last_block`'s size.
-    pub(crate) fn new(timing: Timing, validators: usize, last_block: usize) -> Self {
+    pub(crate) fn new(timing: Timing, has_long_fan_outs: bool, last_block: usize) -> Self {
         Self {
             timing,
-            is_wary: has_long_fan_outs(validators),
+            is_wary: has_long_fan_outs,
             limit: MAX_BLOCK_TRANSFERS,
             carried: 0,
             proven: last_block,
@@ -165,7 +165,8 @@ mod tests {
     }
 
     fn carrying_among(validators: usize, transfers: usize) -> Throttle {
-        let mut throttle = Throttle::new(Timing::new(Duration::from_millis(400)), validators, 0);
+        let has_long_fan_outs = crate::Tuning::default().has_long_fan_outs(validators);
+        let mut throttle = Throttle::new(Timing::new(Duration::from_millis(400)), has_long_fan_outs, 0);
         throttle.on_certified(of(transfers), PROMPT);
         throttle
     }
