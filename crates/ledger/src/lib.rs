@@ -11,8 +11,10 @@ mod ledger;
 mod queue;
 mod replay;
 mod snapshot;
+mod turns;
 
 pub use draft::{Draft, Rejection};
 pub use ledger::{Ledger, OpeningError};
-pub use queue::Queue;
+pub use queue::{Forwarded, Queue};
 pub use snapshot::Snapshot;
+pub use turns::Turns;

@@ -1,4 +1,4 @@
-//! The ledger and the queue against models that copy everything and forget nothing.
+//! The ledger against a model that copies everything and forgets nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use tidewater_chain::testing::{BALANCE, TestChain};
 use tidewater_chain::*;
-use tidewater_ledger::{Draft, Ledger, OpeningError, Queue, Rejection, Snapshot};
+use tidewater_ledger::{Draft, Ledger, OpeningError, Rejection, Snapshot};
 
 /// A tenth of an opening balance, so that a few transfers take an account to either side of it.
 const LEAST: u64 = BALANCE / 10;
@@ -246,57 +246,6 @@ proptest! {
             model.check(&genesis(!seed).restore(*snapshot.tip(), &opened, &balances).unwrap());
         }
     }
-
-    #[test]
-    fn the_queue_is_bounded_ordered_and_fair(steps in prop::collection::vec(prop::option::weighted(0.7, (0..5u8, 0..40u64)), 0..300)) {
-        const CAPACITY: usize = 12;
-        let mut queue = Queue::new(CAPACITY, 1);
-        // The senders in the order of their turns.
-        let mut lanes: Vec<Vec<Transfer>> = Vec::new();
-        for step in steps {
-            let Some((sender, amount)) = step else {
-                let expected = lanes.first_mut().map(|lane| lane.remove(0));
-                prop_assert_eq!(queue.pop().map(|(_, transfer)| transfer), expected);
-                lanes.rotate_left(usize::from(expected.is_some()));
-                lanes.retain(|lane| !lane.is_empty());
-                continue;
-            };
-            let new = transfer(sender, 0, amount, 1);
-            prop_assert_eq!(queue.push(new.id(&Hash::ZERO), new), model_push(&mut lanes, CAPACITY, new));
-            prop_assert_eq!(queue.len(), lanes.concat().len());
-            prop_assert!(lanes.concat().iter().all(|held| queue.contains(&held.id(&Hash::ZERO))));
-        }
-    }
-}
-
-#[test]
-fn the_heaviest_sender_can_be_served_out_of_turn_and_keeps_its_turn() {
-    let mut queue = Queue::new(8, 1);
-    let waiting =
-        [(1, 1), (2, 2), (2, 3), (2, 4), (3, 5)].map(|(sender, amount)| transfer(sender, 0, amount, 1));
-    waiting.iter().for_each(|&it| assert!(queue.push(it.id(&Hash::ZERO), it)));
-    let amounts = std::iter::from_fn(|| queue.pop_heaviest()).map(|(_, it)| it.payment.amount);
-    assert_eq!(amounts.collect::<Vec<_>>(), [2, 3, 1, 4, 5]);
-}
-
-fn model_push(lanes: &mut Vec<Vec<Transfer>>, capacity: usize, new: Transfer) -> bool {
-    if lanes.concat().contains(&new) {
-        return true;
-    }
-    let own = lanes.iter().position(|lane| lane[0].payment.sender == new.payment.sender);
-    if lanes.concat().len() == capacity {
-        let weight = own.map_or(0, |own| lanes[own].len());
-        let heaviest = lanes.iter_mut().max_by_key(|lane| (lane.len(), lane[0].payment.sender)).unwrap();
-        if heaviest.len() <= weight + 1 {
-            return false;
-        }
-        heaviest.pop();
-    }
-    match own {
-        Some(own) => lanes[own].push(new),
-        None => lanes.push(vec![new]),
-    }
-    true
 }
 
 fn block(parent: &Header, transfers: Vec<Transfer>) -> Block {

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use tidewater_chain::{
-    Batch, BlockId, Finality, SignedSlice, Signer, Slot, Transfer, TransferId, ValidatorId, Verifier,
-};
+use tidewater_chain::{Batch, BlockId, Finality, SignedSlice, Signer, Slot, Transfer, ValidatorId, Verifier};
+use tidewater_ledger::Forwarded;
 use tidewater_rotor::{CodedSlice, Contents, Rebuild};
 use tidewater_votor::{Check, Checked};
 
@@ -67,7 +66,7 @@ pub enum Outcome {
     /// The forwarded transfers, sorted out.
     Forwarded {
         /// Those that their senders signed.
-        genuine: Vec<(TransferId, Transfer)>,
+        genuine: Vec<Forwarded>,
         /// Who forwarded the others.
         forgers: Vec<ValidatorId>,
     },
@@ -109,10 +108,14 @@ impl Job {
             Self::Forwarded(forwarded) => {
                 let transfers: Vec<_> = forwarded.iter().map(|&(_, transfer)| transfer).collect();
                 let (mut genuine, mut forgers) = (Vec::with_capacity(transfers.len()), Vec::new());
-                for ((from, transfer), signed) in
+                for ((forwarder, transfer), signed) in
                     forwarded.into_iter().zip(verifier.check_transfers(&transfers))
                 {
-                    if signed { genuine.push((transfer.id(&chain_id), transfer)) } else { forgers.push(from) }
+                    if signed {
+                        genuine.push(Forwarded { forwarder, id: transfer.id(&chain_id), transfer })
+                    } else {
+                        forgers.push(forwarder)
+                    }
                 }
                 Outcome::Forwarded { genuine, forgers }
             }

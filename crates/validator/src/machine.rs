@@ -226,7 +226,7 @@ impl Validator {
 
     /// Whether a client's transfer is being looked after here.
     pub fn is_pending(&self, id: &TransferId) -> bool {
-        self.outbox.get(id).is_some()
+        self.outbox.is_pending(id, self.ledger.tip().height)
     }
 
     /// How many entries it keeps for slots and blocks. That must not grow with the chain, or with what peers send.

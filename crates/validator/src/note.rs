@@ -17,6 +17,8 @@ pub enum Note {
     Queued(Vec<TransferId>),
     /// These transfers were pending here, and can now never take effect. Clients are told so from the archive.
     Expired(Vec<TransferId>),
+    /// These transfers were pending here, but cannot be paid, and there is no room to keep them in case that changes.
+    Dropped(Vec<TransferId>),
     /// This leader closed a block.
     Closed(BlockId),
     /// The slot's last slice has enough pieces.

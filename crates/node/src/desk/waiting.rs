@@ -1,4 +1,4 @@
-//! Holds pending transfers until a final block includes them or passes their last height.
+//! Holds pending transfers until a final block includes them or passes their last height, or the machine drops them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,6 +51,7 @@ pub(super) async fn serve(
                     yield_now().await;
                     waiting.sweep();
                 }
+                Some(Notice::Dropped(ids)) => waiting.dismiss(&ids),
                 None => return,
             },
             _ = sweeps.tick(), if !waiting.pending.is_empty() => waiting.sweep(),
@@ -97,6 +98,13 @@ impl Waiting {
                     Placed { final_at: Some(at), ..Placed::new(&waiter.transfer, block, proof, index) };
                 waiter.answer(Outcome::Final(placed));
             }
+        }
+    }
+
+    /// Without an answer they would keep their seats until they expire.
+    fn dismiss(&mut self, ids: &[TransferId]) {
+        for waiter in ids.iter().filter_map(|id| self.pending.remove(id)).flatten() {
+            waiter.answer(Outcome::rejected(Code::InsufficientFunds));
         }
     }
 

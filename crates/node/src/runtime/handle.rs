@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use tidewater_api::{Code, Problem};
-use tidewater_chain::{Batch, Block, Chain, Evidence, FinalityProof, Height, ValidatorId};
+use tidewater_chain::{Batch, Block, Chain, Evidence, FinalityProof, Height, TransferId, ValidatorId};
 use tidewater_net::Network;
 use tidewater_store::Archive;
 use tidewater_validator::{Admission, Event, Time, Validator};
@@ -30,6 +30,7 @@ const MAX_UNREAD_EVENTS: usize = 256;
 pub(crate) enum Notice {
     Admitted { ticket: u64, verdicts: Vec<Admission> },
     Final { block: Arc<Block>, proof: Arc<FinalityProof>, at: Instant },
+    Dropped(Vec<TransferId>),
 }
 
 /// How far the validator has come.

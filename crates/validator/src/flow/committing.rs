@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use tidewater_chain::{Block, BlockId, Finality, Height, Record, Signers, ValidatorId};
 
-use crate::{Command, Halt, Message, Note, Recipients, Time, Validator};
+use crate::{Command, Halt, Message, Recipients, Time, Validator};
 
 /// How many committed blocks are remembered in case better certificates form for them.
 const UPGRADABLE_BLOCKS: usize = 32;
@@ -100,14 +100,12 @@ impl Validator {
         // Without a vote for this block we could not vote for the rest of its window (Algorithm 2, line 10). One that
         // was fetched has only now been executed, with all its ancestors in the log.
         self.votor.on_block(block.id(), block.header().parent);
-        let expired = self.outbox.on_final(&block);
-        if !expired.is_empty() {
-            self.effects.note(Note::Expired(expired));
-        }
+        self.outbox.on_final(&block);
         self.blocks.advance(block.id().slot);
         self.library.on_final(block);
         self.move_live_slots();
         self.execute_waiting();
+        self.review_outbox();
         self.leadership.wake();
     }
 }

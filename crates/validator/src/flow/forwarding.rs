@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_chain::{Batch, MAX_VALIDITY_BLOCKS, Transfer, TransferId, ValidatorId, Window};
-use tidewater_ledger::Rejection;
-use tidewater_votor::SKIP_AHEAD_WINDOWS;
+use tidewater_ledger::{Forwarded, Rejection};
 
 use crate::message::TRANSFERS_PER_MESSAGE;
+use crate::parts::outbox::Review;
 use crate::{Admission, Command, Counter, Job, Message, Note, Recipients, Validator};
 
 /// A leader to forward to.
@@ -46,7 +46,7 @@ impl Validator {
         } else if !self.outbox.has_room(self.now, &payment.sender, equal_share()) {
             Admission::Busy { retry_after: self.timing.slot }
         } else {
-            self.outbox.insert(*id, *transfer);
+            self.outbox.insert(*id, *transfer, height);
             self.courier.push_new(*id);
             Admission::Pending
         }
@@ -94,7 +94,10 @@ impl Validator {
 
     fn forward(&mut self, leader: ValidatorId, transfers: &[(TransferId, Transfer)], tracked: bool) {
         if leader == self.me {
-            return self.enqueue(transfers.to_vec());
+            // What finds no room is missed at the end of our window, and goes to the next leader.
+            let ours = |&(id, transfer): &_| Forwarded { forwarder: leader, id, transfer };
+            let room = if self.intake.has_room(leader) { transfers.len() } else { 0 };
+            return self.enqueue(transfers[..room].iter().map(ours).collect());
         }
         let expected_at = self.now + self.one_way(leader) * 2;
         let message = |bundle: &[(TransferId, Transfer)]| {
@@ -130,18 +133,13 @@ impl Validator {
         lost.retain(|id| !self.outbox.is_seen(id));
         self.effects.count(Counter::ForwardsLost, lost.len());
         self.courier.push_old(self.outbox.recall(lost));
-
-        let mut missing = self.missing_transfers(route.window);
-        // One that its sender cannot pay for is kept, but troubles no leader until the funds are there.
-        missing.retain(|id| {
-            self.outbox.get(id).is_some_and(|it| self.ledger.check_funds(&it.payment, 0).is_ok())
-        });
-        self.effects.count(Counter::Reforwarded, missing.len());
-        self.courier.push_old(self.outbox.recall(missing));
+        self.review_outbox();
     }
 
-    /// The transfers that were sent for a window other than `target`, and are not expected in any of its blocks.
-    fn missing_transfers(&self, target: Window) -> Vec<TransferId> {
+    /// Goes through the next part of the outbox. A transfer is missing if it was sent for a window other than the one
+    /// that we now send for, and is not expected in any of its blocks.
+    pub(crate) fn review_outbox(&mut self) {
+        let target = self.routes().0.window;
         let (tip, current) = (self.ledger.tip().slot, self.votor.ready_window());
         let (mut standing, mut over) = (BTreeMap::new(), BTreeMap::new());
         let may_stand = |slot| *standing.entry(slot).or_insert_with(|| slot > tip && !self.is_doubtful(slot));
@@ -156,19 +154,22 @@ impl Validator {
             Ordering::Equal => false,
             Ordering::Greater => self.now >= sent_at + self.timing.patience,
         };
-        self.outbox.missing(may_stand, missed)
+        let missing = self.outbox.missing(may_stand, missed);
+        self.effects.count(Counter::Reforwarded, missing.len());
+        self.courier.push_old(self.outbox.recall(missing));
+        let Review { expired, dropped } = self.outbox.review(&self.ledger);
+        if !expired.is_empty() {
+            self.effects.note(Note::Expired(expired));
+        }
+        if !dropped.is_empty() {
+            self.effects.note(Note::Dropped(dropped));
+        }
     }
 
     pub(crate) fn on_forward(&mut self, from: ValidatorId, number: u32, transfers: Vec<Transfer>) {
-        // The sender may have heard of a change of leader before we have.
-        let current = self.votor.ready_window();
-        let leading_soon =
-            (0..=SKIP_AHEAD_WINDOWS + 2).any(|count| self.route(current.plus(count)).leader == self.me);
-        if leading_soon && self.intake.take(self.now, from, transfers) {
-            self.effects.send(
-                from,
-                Message::Taken { number, congested: self.intake.is_congested(self.block_limit()) },
-            );
+        if self.intake.take(self.now, from, transfers) {
+            let congested = self.intake.is_congested(from, self.block_limit());
+            self.effects.send(from, Message::Taken { number, congested });
         }
     }
 
@@ -178,25 +179,19 @@ impl Validator {
         }
     }
 
-    pub(crate) fn on_forwarded_checked(
-        &mut self,
-        genuine: Vec<(TransferId, Transfer)>,
-        forgers: Vec<ValidatorId>,
-    ) {
+    pub(crate) fn on_forwarded_checked(&mut self, genuine: Vec<Forwarded>, forgers: Vec<ValidatorId>) {
         self.intake.on_job_done();
         forgers.into_iter().for_each(|forger| self.blame(forger));
         self.enqueue(genuine);
     }
 
-    fn enqueue(&mut self, transfers: Vec<(TransferId, Transfer)>) {
-        let sample: Vec<_> = transfers.iter().map(|&(id, _)| id).filter(|id| id.0[0] < 4).collect();
+    fn enqueue(&mut self, transfers: Vec<Forwarded>) {
+        let sample: Vec<_> = transfers.iter().map(|it| it.id).filter(|id| id.0[0] < 4).collect();
         if !sample.is_empty() {
             self.effects.note(Note::Queued(sample));
         }
-        for (id, transfer) in transfers {
-            self.intake.queue.push(id, transfer);
-        }
-        if self.intake.is_congested(self.block_limit()) {
+        transfers.into_iter().for_each(|forwarded| self.intake.push(forwarded));
+        if self.intake.is_congested(self.me, self.block_limit()) {
             self.outbox.on_congestion(self.now + self.timing.slot * 4);
         }
         self.leadership.wake();

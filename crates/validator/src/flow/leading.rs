@@ -76,9 +76,9 @@ impl Validator {
         let Some(mut builder) = building.or_else(|| self.begin_window()) else { return };
         let ready = self.settle_parent(&mut builder);
         // Once another parent is ready, or in a stall, whatever goes into this block will most likely be thrown away.
-        if ready || (Window::of(builder.slot) > self.votor.ready_window() && !builder.is_stale(self.now)) {
-            builder.fill(self.now, &mut self.intake.queue, &self.ledger);
-        }
+        let may_stand =
+            ready || (Window::of(builder.slot) > self.votor.ready_window() && !builder.is_stale(self.now));
+        let has_more = may_stand && builder.fill(self.now, &mut self.intake, &self.ledger);
         if let Some(Cut { index, last, manner, contents }) = builder.poll(self.now, ready, &mut self.effects)
         {
             self.leadership.being_coded.insert((builder.slot, index), manner);
@@ -94,7 +94,7 @@ impl Validator {
             self.leadership.wake();
             self.leadership.builder = if last { self.close(builder) } else { Some(builder) };
         } else {
-            self.leadership.due = builder.deadline(ready);
+            self.leadership.due = if has_more { Some(self.now) } else { builder.deadline(ready) };
             self.leadership.builder = Some(builder);
         }
     }
@@ -171,7 +171,7 @@ impl Validator {
         self.effects.count(Counter::ParentSwitches, 1);
         builder.close_at =
             builder.close_at.max(self.next_close_after(making.parent.slot).unwrap_or(Time::ZERO));
-        builder.switch(making, self.limit_for_new_block(), &mut self.intake.queue);
+        builder.switch(making, self.limit_for_new_block(), &mut self.intake);
         true
     }
 

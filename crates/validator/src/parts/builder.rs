@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, BlockId, MAX_BLOCK_TRANSFERS, Slot};
-use tidewater_ledger::{Ledger, Queue, Rejection};
+use tidewater_chain::{Batch, BlockId, MAX_BLOCK_TRANSFERS, Slot, ValidatorId};
+use tidewater_ledger::{Forwarded, Ledger, Rejection};
 use tidewater_rotor::{Contents, MAX_NEEDED_TRIPLED, MAX_SLICES};
 
 use super::dealer::Manner;
 use super::effects::Effects;
 use super::incoming::Making;
+use super::intake::Intake;
 use crate::Time;
 use crate::tuning::{Timing, Tuning};
 
@@ -27,9 +28,8 @@ const LIMITED_DRAIN_SPEEDUP: f64 = 1.125;
 const CLOSING: Duration = Duration::from_millis(70);
 const MAX_TRIPLED_EIGHTHS: usize = 7;
 
-/// Senders take turns, but one place in so many goes to whoever has the most waiting. In a long overload an exchange
-/// would otherwise get a transfer a second, like anyone else, and the rest of its own would expire.
-const HEAVY_EVERY: usize = 8;
+/// The most transfers tried in one go. Those that fail fill no slice, so nothing else would end a run of them.
+const MAX_TRIES: usize = 2048;
 
 /// A slice, ready to be coded.
 #[derive(Debug)]
@@ -52,6 +52,8 @@ pub(crate) struct Builder {
     hurry_close: bool,
     hurried: bool,
     unsent: Batch,
+    /// Who brought each transfer of the block so far.
+    forwarders: Vec<ValidatorId>,
     start: u8,
     next: u8,
     switched: bool,
@@ -71,6 +73,7 @@ impl Builder {
             hurry_close: tuning.hurry_close,
             hurried: false,
             unsent: Batch::default(),
+            forwarders: Vec::new(),
             start: 0,
             next: 0,
             switched: false,
@@ -92,38 +95,40 @@ impl Builder {
     }
 
     /// Starts again on another parent (line 9) and with a new limit, and puts the transfers so far back in the queue.
-    pub(crate) fn switch(&mut self, making: Making, most_transfers: usize, queue: &mut Queue) {
+    pub(crate) fn switch(&mut self, making: Making, most_transfers: usize, intake: &mut Intake) {
         let (abandoned, unsent) =
             (std::mem::replace(&mut self.making, making), std::mem::take(&mut self.unsent));
-        for (id, transfer) in
-            abandoned.body().ids().iter().zip(abandoned.body().transfers()).chain(unsent.iter())
-        {
-            queue.push(*id, *transfer);
+        let transfers = abandoned.body().ids().iter().zip(abandoned.body().transfers()).chain(unsent.iter());
+        for ((&id, &transfer), forwarder) in transfers.zip(self.forwarders.drain(..)) {
+            intake.push(Forwarded { forwarder, id, transfer });
         }
         (self.start, self.switched, self.most_transfers) = (self.next, true, most_transfers);
     }
 
     /// Executes transfers from the queue until the slice is full. Those that fail are dropped: whoever forwarded them
-    /// keeps them until they are final or expired.
-    pub(crate) fn fill(&mut self, now: Time, queue: &mut Queue, ledger: &Ledger) {
+    /// looks after them. Says whether it broke off, and is to be called again at once.
+    pub(crate) fn fill(&mut self, now: Time, intake: &mut Intake, ledger: &Ledger) -> bool {
         // Judged by the pace so far, for a block that will be full is not yet so when its closing slices begin.
         let to_come = self.close_at.saturating_sub(now).div_duration_f32(self.timing.slot);
         let limit = (self.most_transfers * MAX_TRIPLED_EIGHTHS / 8) as f32 * (1.0 - to_come);
-        let roomy = self.making.body().transfers().len() + queue.len() < limit as usize;
+        let roomy = self.making.body().transfers().len() + intake.queued() < limit as usize;
         self.hurried = self.hurry_close && roomy && now + CLOSING >= self.close_at;
-        while !self.is_slice_full() && !self.is_block_full() {
-            let place = self.making.body().transfers().len() + self.unsent.transfers().len() + 1;
-            let next = if place.is_multiple_of(HEAVY_EVERY) { queue.pop_heaviest() } else { queue.pop() };
-            let Some((id, transfer)) = next else { return };
-            match ledger.apply(&mut self.making.draft, &id, &transfer.payment) {
-                Ok(()) => self.unsent.push(id, transfer),
+        for _ in 0..MAX_TRIES {
+            let has_room = !self.is_slice_full() && !self.is_block_full();
+            let Some(next) = has_room.then(|| intake.pop()).flatten() else { return false };
+            match ledger.apply(&mut self.making.draft, &next.id, &next.transfer.payment) {
+                Ok(()) => {
+                    self.unsent.push(next.id, next.transfer);
+                    self.forwarders.push(next.forwarder);
+                }
                 Err(Rejection::Stale) => {
-                    queue.push(id, transfer);
-                    return;
+                    intake.push(next);
+                    return false;
                 }
                 Err(_) => {}
             }
         }
+        true
     }
 
     /// When the next slice is due, if nothing changes. The block cannot close before its parent is `ready`.

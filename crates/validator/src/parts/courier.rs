@@ -17,6 +17,9 @@ use crate::tuning::Timing;
 /// this gap, times the number of validators, before it sends one that is not full: 8,000 a second between them.
 const GAP_PER_VALIDATOR: Duration = Duration::from_micros(125);
 
+/// The most transfers sent in one go, however much credit there is.
+const MAX_AT_ONCE: usize = 256 * TRANSFERS_PER_MESSAGE;
+
 #[derive(Debug)]
 struct Datagram {
     ids: Vec<TransferId>,
@@ -101,7 +104,7 @@ impl Courier {
         self.gap_until = now + self.gap;
         // Credit may be overdrawn to fill a datagram, or each answer would set off one as empty as the last.
         let room = self.credit.saturating_sub(self.in_flight).next_multiple_of(TRANSFERS_PER_MESSAGE);
-        self.unsent.drain(..ripe.min(room)).collect()
+        self.unsent.drain(..ripe.min(room).min(MAX_AT_ONCE)).collect()
     }
 
     /// Numbers a datagram for `leader`, whose answer the wires would bring at `expected_at`.

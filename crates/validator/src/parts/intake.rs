@@ -1,24 +1,25 @@
-//! Transfers that were forwarded to a leader, on their way through the signature check to its queue.
+//! Transfers that were forwarded to a leader, on their way through the signature check and its queue to a block.
+//!
+//! Forwarders take turns at the check and in the queue, and each is judged by what stands *ahead of its own* next
+//! transfer. So whatever one sends, funded or not, it spends only its own share, and what the others leave unused.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use tidewater_chain::{Hash, MAX_BLOCK_TRANSFERS, Transfer, ValidatorId, Window};
-use tidewater_ledger::Queue;
+use tidewater_ledger::{Forwarded, Queue, Turns};
 
 use crate::Time;
 
-const QUEUE_CAPACITY: usize = 4 * MAX_BLOCK_TRANSFERS;
-
-/// With this many waiting, forwarders are told to take in no more than they get through.
+/// With this many ahead of it, a forwarder is told to take in no more than it gets through.
 const CONGESTED: usize = MAX_BLOCK_TRANSFERS * 5 / 4;
 
-/// Once half of this many are unchecked, no peer gets more than a sixteenth of the room.
-const MAX_UNCHECKED: usize = 6 * MAX_BLOCK_TRANSFERS;
+/// With this many ahead of it, a forwarder is refused. So the one with the k-th most holds at most a k-th of this.
+const ROOM: usize = 3 * MAX_BLOCK_TRANSFERS;
 
 /// The most transfers remembered in order to spot repeats.
-const MAX_REMEMBERED: usize = 10 * MAX_BLOCK_TRANSFERS;
+const MAX_REMEMBERED: usize = 8 * MAX_BLOCK_TRANSFERS;
 
 /// Signatures are checked eight at a time, and a job costs two wake-ups, so a few wait a moment for more.
 const JOB_TRANSFERS: std::ops::RangeInclusive<usize> = 64..=256;
@@ -26,14 +27,22 @@ const BACKLOG_JOB_TRANSFERS: usize = 1024;
 const JOB_WAIT: Duration = Duration::from_millis(1);
 const MAX_JOBS: usize = 3;
 
+/// Forwarders and senders take turns, but one turn in so many goes to the sender with the most waiting. In a long
+/// overload an exchange would otherwise get a transfer a second, like anyone else, and the rest of its own would expire.
+const HEAVY_EVERY: usize = 8;
+
+/// How many of those left over after our window are thrown away in one tick.
+const DISCARDS_PER_TICK: usize = 4096;
+
 pub(crate) struct Intake {
-    pub(crate) queue: Queue,
-    unchecked: VecDeque<(ValidatorId, Transfer)>,
-    unchecked_from: Vec<usize>,
-    /// What we were sent for `window`, so that a repeat costs no second check. These are leaves and not ids, or a
-    /// forgery could shut out the real transfer.
-    taken: HashSet<Hash, FixedState>,
-    window: Window,
+    unchecked: Turns<ValidatorId, Transfer>,
+    queue: Queue,
+    /// For each forwarder, how many it has in those two.
+    held: Vec<u32>,
+    served: usize,
+    /// What each forwarder sent for `window`, so that a repeat costs no second check.
+    taken: HashSet<(ValidatorId, Hash), FixedState>,
+    window: Option<Window>,
     waiting_since: Time,
     jobs: usize,
 }
@@ -41,71 +50,108 @@ pub(crate) struct Intake {
 impl Intake {
     pub(crate) fn new(validators: usize, seed: u64) -> Self {
         Self {
-            queue: Queue::new(QUEUE_CAPACITY, seed),
-            unchecked: VecDeque::new(),
-            unchecked_from: vec![0; validators],
+            unchecked: Turns::new(seed),
+            queue: Queue::new(seed),
+            held: vec![0; validators],
+            served: 0,
             taken: HashSet::with_hasher(FixedState::with_seed(seed)),
-            window: Window::default(),
+            window: None,
             waiting_since: Time::ZERO,
             jobs: 0,
         }
     }
 
-    /// Says whether there was room.
-    pub(crate) fn take(&mut self, now: Time, from: ValidatorId, mut transfers: Vec<Transfer>) -> bool {
-        let (total, theirs) = (self.unchecked.len(), &mut self.unchecked_from[usize::from(from)]);
-        if total >= MAX_UNCHECKED || (total >= MAX_UNCHECKED / 2 && *theirs >= MAX_UNCHECKED / 16) {
+    /// Says which window of ours is the next or the current one, if any is near. A transfer that was dropped in one may
+    /// succeed in another, and what is left over when none is near is being sent to other leaders. Once a tick.
+    pub(crate) fn expect(&mut self, window: Option<Window>) {
+        if std::mem::replace(&mut self.window, window) != window {
+            self.taken.clear();
+            self.taken.shrink_to(MAX_BLOCK_TRANSFERS);
+        }
+        if window.is_none() {
+            let unchecked = self.take_unchecked(DISCARDS_PER_TICK).len();
+            std::iter::from_fn(|| self.pop()).take(DISCARDS_PER_TICK - unchecked).for_each(drop);
+        }
+    }
+
+    /// Takes transfers whose signatures are yet to be checked, and says whether it did.
+    pub(crate) fn take(&mut self, now: Time, from: ValidatorId, transfers: Vec<Transfer>) -> bool {
+        if self.window.is_none() || !self.has_room(from) {
             return false;
         }
-        if total == 0 {
+        if self.unchecked.is_empty() {
             self.waiting_since = now;
         }
         if self.taken.len() >= MAX_REMEMBERED {
             self.taken.clear();
         }
-        transfers.retain(|transfer| self.taken.insert(transfer.leaf()));
-        *theirs += transfers.len();
-        self.unchecked.extend(transfers.into_iter().map(|transfer| (from, transfer)));
+        for transfer in transfers.into_iter().filter(|transfer| self.taken.insert((from, transfer.leaf()))) {
+            self.held[usize::from(from)] += 1;
+            self.unchecked.push(from, transfer);
+        }
         true
     }
 
-    /// Says which window of ours is the next or the current one, if any is near. A transfer that was dropped in one may
-    /// succeed in another, and what is left over when none is near is being sent to other leaders.
-    pub(crate) fn expect(&mut self, window: Option<Window>) {
-        if window != Some(self.window) {
-            self.taken.clear();
-            self.taken.shrink_to(MAX_BLOCK_TRANSFERS);
-        }
-        match window {
-            Some(window) => self.window = window,
-            None => self.queue.clear(),
-        }
+    pub(crate) fn has_room(&self, forwarder: ValidatorId) -> bool {
+        !self.is_behind(forwarder, ROOM)
     }
 
     /// What waits at the end of our window was checked in vain, so with smaller blocks less may wait.
-    pub(crate) fn is_congested(&self, block_transfers: usize) -> bool {
-        self.queue.len() + self.unchecked.len() >= CONGESTED.min(2 * block_transfers)
+    pub(crate) fn is_congested(&self, forwarder: ValidatorId, block_transfers: usize) -> bool {
+        self.is_behind(forwarder, CONGESTED.min(2 * block_transfers))
+    }
+
+    /// Whether `count` transfers have their turns before the next one from `forwarder` would.
+    fn is_behind(&self, forwarder: ValidatorId, count: usize) -> bool {
+        let own = self.held[usize::from(forwarder)];
+        self.unchecked.len() + self.queue.len() >= count
+            && self.held.iter().map(|&held| held.min(own)).sum::<u32>() as usize >= count
     }
 
     /// When the next job can start, if there is one.
     pub(crate) fn deadline(&self) -> Option<Time> {
         let wait = if self.unchecked.len() >= *JOB_TRANSFERS.start() { Duration::ZERO } else { JOB_WAIT };
-        (self.jobs < MAX_JOBS && !self.unchecked.is_empty()).then_some(self.waiting_since + wait)
+        let is_wanted = self.window.is_some() && !self.unchecked.is_empty();
+        (is_wanted && self.jobs < MAX_JOBS).then_some(self.waiting_since + wait)
     }
 
     pub(crate) fn poll_job(&mut self, now: Time) -> Option<Vec<(ValidatorId, Transfer)>> {
         self.deadline().filter(|&due| now >= due)?;
         self.jobs += 1;
         // Small jobs keep a slice from waiting behind them; a backlog needs large ones, which spend less time in queues.
-        let size = (self.unchecked.len() / 8)
-            .clamp(*JOB_TRANSFERS.end(), BACKLOG_JOB_TRANSFERS)
-            .min(self.unchecked.len());
-        let job: Vec<_> = self.unchecked.drain(..size).collect();
-        job.iter().for_each(|&(from, _)| self.unchecked_from[usize::from(from)] -= 1);
-        Some(job)
+        let size = (self.unchecked.len() / 8).clamp(*JOB_TRANSFERS.end(), BACKLOG_JOB_TRANSFERS);
+        Some(self.take_unchecked(size))
+    }
+
+    fn take_unchecked(&mut self, most: usize) -> Vec<(ValidatorId, Transfer)> {
+        let taken: Vec<_> = std::iter::from_fn(|| self.unchecked.pop()).take(most).collect();
+        taken.iter().for_each(|&(from, _)| self.held[usize::from(from)] -= 1);
+        taken
     }
 
     pub(crate) fn on_job_done(&mut self) {
         self.jobs -= 1;
     }
+
+    /// Queues a transfer whose signature is good.
+    pub(crate) fn push(&mut self, forwarded: Forwarded) {
+        self.held[usize::from(forwarded.forwarder)] += u32::from(self.queue.push(forwarded));
+    }
+
+    /// The transfer to try next. One that then fails has used its turn all the same.
+    pub(crate) fn pop(&mut self) -> Option<Forwarded> {
+        let is_heavy_turn = (self.served + 1).is_multiple_of(HEAVY_EVERY);
+        let next = if is_heavy_turn { self.queue.pop_heaviest() } else { self.queue.pop() }?;
+        self.served += 1;
+        self.held[usize::from(next.forwarder)] -= 1;
+        Some(next)
+    }
+
+    /// How many are ready for a block.
+    pub(crate) fn queued(&self) -> usize {
+        self.queue.len()
+    }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,14 +1,27 @@
 //! Our clients' transfers, looked after until each is final or expired.
+//!
+//! One that can no longer be paid is *set aside*: it takes no room from others and troubles no leader, until the funds
+//! are back. Clients decide how many transfers there are, so they are gone through a part at a time.
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use tidewater_chain::{Address, Block, MAX_BLOCK_TRANSFERS, Slot, Transfer, TransferId, Window};
+use tidewater_chain::{
+    Address, Block, Height, MAX_BLOCK_TRANSFERS, Payment, Slot, Transfer, TransferId, Window,
+};
+use tidewater_ledger::Ledger;
 
 use crate::Time;
 
 const MAX_PENDING: usize = 8 * MAX_BLOCK_TRANSFERS;
+
+/// One transfer elsewhere can leave any number here unpayable. Beyond this many, they are dropped.
+const MAX_ASIDE: usize = MAX_BLOCK_TRANSFERS;
+
+/// How many transfers one review looks at. Even a full outbox is gone through in under a second.
+const REVIEWED_AT_ONCE: usize = 4096;
 
 /// While leaders are congested, we hold only this many times what a block has lately taken from us, and this many times
 /// an equal share of a block. Every validator does so, which bounds the whole chain's backlog however many there are.
@@ -20,21 +33,78 @@ const THROUGHPUT_BLOCKS: usize = 6;
 /// The last quarter of the room is for senders with fewer pending transfers than this.
 const LIGHT_SENDER: usize = 4;
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// On its way to a block.
+    Waiting,
+    /// A block of this slot, not yet final, holds it.
+    Seen(Slot),
+    /// It cannot be paid, by itself or beside its sender's others.
+    Aside,
+}
+
 #[derive(Debug)]
 struct Pending {
     transfer: Transfer,
+    stage: Stage,
     /// The last window whose leader was sent it, and when. `None` while the courier has it.
     sent: Option<(Window, Time)>,
-    /// The slot of a block, not yet final, that holds it.
-    seen_in: Option<Slot>,
+    /// The final height at which the ledger was last asked about it.
+    judged_at: Height,
+}
+
+/// The transfers that a review has taken out.
+#[derive(Debug, Default)]
+pub(crate) struct Review {
+    pub(crate) expired: Vec<TransferId>,
+    pub(crate) dropped: Vec<TransferId>,
+}
+
+/// The sums over the pending transfers.
+#[derive(Debug)]
+struct Tally {
+    /// For each sender, how many are not set aside, and what those add up to.
+    senders: HashMap<Address, (usize, u128), FixedState>,
+    waiting: usize,
+    aside: usize,
+}
+
+impl Tally {
+    fn add(&mut self, payment: &Payment, stage: Stage) {
+        if stage == Stage::Aside {
+            return self.aside += 1;
+        }
+        self.waiting += usize::from(stage == Stage::Waiting);
+        let (count, amount) = self.senders.entry(payment.sender).or_default();
+        (*count, *amount) = (*count + 1, *amount + u128::from(payment.amount));
+    }
+
+    fn subtract(&mut self, payment: &Payment, stage: Stage) {
+        if stage == Stage::Aside {
+            return self.aside -= 1;
+        }
+        self.waiting -= usize::from(stage == Stage::Waiting);
+        match self.senders.get_mut(&payment.sender) {
+            Some((count @ 2.., amount)) => {
+                (*count, *amount) = (*count - 1, *amount - u128::from(payment.amount))
+            }
+            _ => drop(self.senders.remove(&payment.sender)),
+        }
+    }
+
+    fn restage(&mut self, pending: &mut Pending, stage: Stage) {
+        self.add(&pending.transfer.payment, stage);
+        self.subtract(&pending.transfer.payment, std::mem::replace(&mut pending.stage, stage));
+    }
 }
 
 #[derive(Debug)]
 pub(crate) struct Outbox {
     pending: IndexMap<TransferId, Pending, FixedState>,
-    /// For each sender, how many transfers are pending and what they add up to.
-    senders: HashMap<Address, (usize, u128), FixedState>,
-    seen: usize,
+    tally: Tally,
+    /// Where the last review began. They go from the end down, for a removal moves the last transfer into the gap: so
+    /// none is ever passed over.
+    reviewed_from: usize,
     finals_by_block: VecDeque<usize>,
     congested_until: Time,
 }
@@ -43,8 +113,8 @@ impl Outbox {
     pub(crate) fn new(seed: u64) -> Self {
         Self {
             pending: IndexMap::with_hasher(FixedState::with_seed(seed)),
-            senders: HashMap::with_hasher(FixedState::with_seed(seed)),
-            seen: 0,
+            tally: Tally { senders: HashMap::with_hasher(FixedState::with_seed(seed)), waiting: 0, aside: 0 },
+            reviewed_from: 0,
             finals_by_block: VecDeque::new(),
             congested_until: Time::ZERO,
         }
@@ -54,13 +124,14 @@ impl Outbox {
         self.pending.len()
     }
 
-    pub(crate) fn get(&self, id: &TransferId) -> Option<&Transfer> {
-        self.pending.get(id).map(|pending| &pending.transfer)
+    /// Whether the transfer is here, and has not expired by the final `height`.
+    pub(crate) fn is_pending(&self, id: &TransferId, height: Height) -> bool {
+        self.pending.get(id).is_some_and(|pending| pending.transfer.payment.expires > height)
     }
 
-    /// What the sender's pending transfers add up to.
+    /// What the sender's transfers add up to, but for those set aside.
     pub(crate) fn promised_by(&self, sender: &Address) -> u128 {
-        self.senders.get(sender).map_or(0, |&(_, amount)| amount)
+        self.tally.senders.get(sender).map_or(0, |&(_, amount)| amount)
     }
 
     /// `equal_share` is a block's transfers, divided among all validators.
@@ -69,16 +140,15 @@ impl Outbox {
             true => self.usual_per_block() * USUAL_BLOCKS + equal_share * EQUAL_BLOCKS,
             false => 3 * MAX_BLOCK_TRANSFERS,
         };
-        let waiting = self.pending.len() - self.seen;
-        let is_light = || self.senders.get(sender).is_none_or(|&(count, _)| count < LIGHT_SENDER);
+        let waiting = self.tally.waiting;
+        let is_light = || self.tally.senders.get(sender).is_none_or(|&(count, _)| count < LIGHT_SENDER);
         self.pending.len() < MAX_PENDING && (waiting < room * 3 / 4 || (waiting < room && is_light()))
     }
 
-    pub(crate) fn insert(&mut self, id: TransferId, transfer: Transfer) {
-        let (count, amount) = self.senders.entry(transfer.payment.sender).or_default();
-        *count += 1;
-        *amount += u128::from(transfer.payment.amount);
-        self.pending.insert(id, Pending { transfer, sent: None, seen_in: None });
+    /// Takes a transfer that could be paid at the final `height`.
+    pub(crate) fn insert(&mut self, id: TransferId, transfer: Transfer, height: Height) {
+        self.tally.add(&transfer.payment, Stage::Waiting);
+        self.pending.insert(id, Pending { transfer, stage: Stage::Waiting, sent: None, judged_at: height });
     }
 
     /// How many of our transfers a block has lately held.
@@ -86,7 +156,7 @@ impl Outbox {
         self.finals_by_block.iter().sum::<usize>() / THROUGHPUT_BLOCKS
     }
 
-    /// The transfers among `ids` that have not turned up, which are now being sent for `window`.
+    /// The transfers among `ids` that still wait for a block, which are now being sent for `window`.
     pub(crate) fn dispatch(
         &mut self,
         now: Time,
@@ -96,7 +166,7 @@ impl Outbox {
         let dispatch = |id: &TransferId| {
             let pending = self.pending.get_mut(id)?;
             pending.sent = Some((window, now));
-            pending.seen_in.is_none().then_some((*id, pending.transfer))
+            (pending.stage == Stage::Waiting).then_some((*id, pending.transfer))
         };
         ids.iter().filter_map(dispatch).collect()
     }
@@ -105,14 +175,16 @@ impl Outbox {
     pub(crate) fn recall(&mut self, mut ids: Vec<TransferId>) -> Vec<TransferId> {
         ids.retain(|id| {
             let Some(pending) = self.pending.get_mut(id) else { return false };
-            self.seen -= usize::from(pending.seen_in.take().is_some());
+            if let Stage::Seen(_) = pending.stage {
+                self.tally.restage(pending, Stage::Waiting);
+            }
             pending.sent.take().is_some()
         });
         ids
     }
 
     pub(crate) fn is_seen(&self, id: &TransferId) -> bool {
-        self.pending.get(id).is_some_and(|pending| pending.seen_in.is_some())
+        self.pending.get(id).is_some_and(|pending| matches!(pending.stage, Stage::Seen(_)))
     }
 
     pub(crate) fn on_congestion(&mut self, until: Time) {
@@ -123,49 +195,78 @@ impl Outbox {
     pub(crate) fn see(&mut self, slot: Slot, ids: &[TransferId]) {
         for id in ids {
             if let Some(pending) = self.pending.get_mut(id) {
-                self.seen += usize::from(pending.seen_in.is_none());
-                pending.seen_in = pending.seen_in.max(Some(slot));
+                let earlier = if let Stage::Seen(earlier) = pending.stage { earlier } else { slot };
+                self.tally.restage(pending, Stage::Seen(slot.max(earlier)));
             }
         }
     }
 
-    /// The transfers that are in no block that `may_stand`, and whose last sending has `missed`.
+    /// Of the transfers up for review, those that are in no block that `may_stand`, and whose last sending has `missed`.
     pub(crate) fn missing(
         &self,
         mut may_stand: impl FnMut(Slot) -> bool,
         mut missed: impl FnMut(Window, Time) -> bool,
     ) -> Vec<TransferId> {
-        let missing = self.pending.iter().filter(|(_, pending)| {
-            !pending.seen_in.is_some_and(&mut may_stand)
-                && pending.sent.is_some_and(|(window, at)| missed(window, at))
+        let missing = self.pending[self.up_for_review()].iter().filter(|(_, pending)| {
+            let needs_block = match pending.stage {
+                Stage::Waiting => true,
+                Stage::Seen(slot) => !may_stand(slot),
+                Stage::Aside => false,
+            };
+            needs_block && pending.sent.is_some_and(|(window, at)| missed(window, at))
         });
         missing.map(|(id, _)| *id).collect()
     }
 
-    /// Forgets the transfers that the final `block` holds, and returns those that it leaves expired.
-    pub(crate) fn on_final(&mut self, block: &Block) -> Vec<TransferId> {
+    /// Holds the transfers up for review against the final state, and moves on to the next ones.
+    pub(crate) fn review(&mut self, ledger: &Ledger) -> Review {
+        let (mut review, places, height) = (Review::default(), self.up_for_review(), ledger.tip().height);
+        self.reviewed_from = places.start;
+        for place in places.rev() {
+            let Some((&id, pending)) = self.pending.get_index_mut(place) else { continue };
+            let (payment, stage) = (pending.transfer.payment, pending.stage);
+            if payment.expires <= height {
+                review.expired.push(id);
+                self.remove(&id);
+            } else if !matches!(stage, Stage::Seen(_))
+                && std::mem::replace(&mut pending.judged_at, height) < height
+            {
+                let own = if stage == Stage::Waiting { payment.amount } else { 0 };
+                let others = self.promised_by(&payment.sender) - u128::from(own);
+                let is_payable = [0, others].iter().all(|&first| ledger.check_funds(&payment, first).is_ok());
+                match (stage, is_payable) {
+                    (Stage::Aside, true) => self.tally.restage(&mut self.pending[place], Stage::Waiting),
+                    (Stage::Waiting, false) if self.tally.aside < MAX_ASIDE => {
+                        self.tally.restage(&mut self.pending[place], Stage::Aside);
+                    }
+                    (Stage::Waiting, false) => {
+                        review.dropped.push(id);
+                        self.remove(&id);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        review
+    }
+
+    fn up_for_review(&self) -> Range<usize> {
+        let end = if (1..self.len()).contains(&self.reviewed_from) { self.reviewed_from } else { self.len() };
+        end.saturating_sub(REVIEWED_AT_ONCE)..end
+    }
+
+    /// Forgets the transfers that the final `block` holds.
+    pub(crate) fn on_final(&mut self, block: &Block) {
         let finals = block.body().ids().iter().filter(|id| self.remove(id)).count();
         self.finals_by_block.truncate(THROUGHPUT_BLOCKS - 1);
         self.finals_by_block.push_front(finals);
-        let expired =
-            self.pending.iter().filter(|(_, it)| it.transfer.payment.expires <= block.header().height);
-        let mut expired: Vec<_> = expired.map(|(id, _)| *id).collect();
-        expired.retain(|id| self.remove(id));
-        expired
     }
 
     fn remove(&mut self, id: &TransferId) -> bool {
-        let Some(Pending { transfer: Transfer { payment, .. }, seen_in, .. }) = self.pending.swap_remove(id)
-        else {
-            return false;
-        };
-        self.seen -= usize::from(seen_in.is_some());
-        match self.senders.get_mut(&payment.sender) {
-            Some((count @ 2.., amount)) => {
-                (*count, *amount) = (*count - 1, *amount - u128::from(payment.amount))
-            }
-            _ => drop(self.senders.remove(&payment.sender)),
-        }
-        true
+        let removed = self.pending.swap_remove(id);
+        removed.inspect(|pending| self.tally.subtract(&pending.transfer.payment, pending.stage)).is_some()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,35 @@
+# Nobody spends another's share
+
+**The problem.** There are no fees, so junk costs its maker nothing. Two aimed attacks worked on e9ce567.
+
+- A client promises the same money at every validator. One transfer is paid, and the others stay in the outboxes for up to
+  256 blocks. They counted against the room, so everyone was told "busy". And each tick asked the ledger about all of them,
+  until a tick took longer than the time between ticks and the chain stood still. Then nothing expired any more.
+- A validator forwards 100,000 transfers of made-up senders to each next leader. The queue was fair between senders, which anyone
+  can make up. It then forwards its victims' transfers too. The full queue dropped them, and the leader took the honest
+  copies for repeats.
+
+What we do is in [the protocol](../docs/protocol.md#from-a-transfer-to-a-receipt).
+
+## The outbox
+
+| option | why not, or why |
+|---|---|
+| drop a transfer as soon as it is unpayable | The simplest. But a wallet that overdraws for a moment would be refused transfers that a leader still holds and may pay. |
+| keep all, outside the room | One payment can leave any number unpayable, so memory has no bound. |
+| indexes by expiry, window, slot and sender | Four more structures to keep for every honest transfer, and 72,000 can still fall due at once. |
+| **keep a block's worth outside the room, and review 4,096 a tick** | One loop finds the missing, the expired and the unpayable. In the fullest outbox, of 192,000, it may be 0.94 s late. |
+
+## The leader
+
+| option | why not, or why |
+|---|---|
+| refuse what the ledger cannot pay | Funded junk passes, and so do transfers that are funded one at a time. An honest forwarder may also be a block ahead. |
+| blame whoever forwards what fails | A client can make an honest validator do that. |
+| a fixed share of the room for each | Among 1,200 that is 60 transfers, even when the leader is idle. |
+| turns by stake | Clients do not choose validators by stake, and a small one would get almost nothing. |
+| **equal turns, and judge each by what is ahead of it** | One sum says both when a forwarder is congested and when it is refused. Nothing that was acknowledged is evicted. |
+
+The price is that the room is no longer one number. The forwarder with the k-th most holds at most 72,000 / k. So one liar
+can make a leader hold 72,000 transfers, ten can make it hold 211,000, and 240 can make it hold 436,000. And liars with
+many small validators get turns by their number, not by their stake.
