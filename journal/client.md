@@ -80,3 +80,16 @@ question. While it catches up, all are ahead, so the stream goes round them and 
 
 The TypeScript client searches for an expiry at each validator separately, so dripping gains nothing there. It had the
 fixed time for heights, quoted validators in its errors, and gave up on one false refusal while the others were busy.
+
+One run of each lie, on an idle devnet of four at about height 310, with the liar listed first. Before is a release
+build and after a debug build:
+
+| lie | before | after |
+|---|---|---|
+| a refusal in the words of an expiry (the liar alone) | printed raw, status 1 | our own words, status 3 |
+| an old height, beside three honest validators | signed expired | final in 305 ms |
+| dripped blocks, beside three honest, while 166 are searched | no outcome in the 12 s allowed | expiry proven in 1.6 s |
+
+Under the lab's load of 20,000 transfers a second (four validators, 200 ms slots, one run), a search of 151 blocks at
+honest validators took 0.56 s before and 0.62 s after. With the dripper first it took 1.7 s after. That says nothing
+of before: with such short slots its pauses counted as silence, and the search took 3.7 s.
