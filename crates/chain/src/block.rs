@@ -9,6 +9,17 @@ use crate::{Batch, Domain, Hash, Height, Slot, Transfer, TransferId};
 /// The most transfers that a block may hold: 3.84 MB.
 pub const MAX_BLOCK_TRANSFERS: usize = 24_000;
 
+/// How many slots beyond a validator's last final block it takes on transfers.
+pub const MAX_SLOTS_OF_TRANSFERS: Slot = 64;
+
+/// Whether a validator whose last final block is in slot `tip` puts transfers into a block of `slot`, or executes any.
+///
+/// Liars can keep a chain certified but not final for as long as a fifth of the stake is away, and every block of it
+/// must be held. Further out the chain goes on with empty blocks, so what is held stops growing.
+pub fn takes_transfers(tip: Slot, slot: Slot) -> bool {
+    slot.saturating_sub(tip) <= MAX_SLOTS_OF_TRANSFERS
+}
+
 /// Names a block. Ids order by slot.
 #[derive(
     Debug,

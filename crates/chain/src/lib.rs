@@ -24,7 +24,7 @@ mod text;
 mod transfer;
 mod vote;
 
-pub use block::{Block, BlockId, Body, Header, MAX_BLOCK_TRANSFERS};
+pub use block::{Block, BlockId, Body, Header, MAX_BLOCK_TRANSFERS, MAX_SLOTS_OF_TRANSFERS, takes_transfers};
 pub use certificate::{Aggregate, Certificate, Claim, Finality};
 pub use committee::{Committee, MAX_VALIDATORS, Stake, ValidatorId};
 pub use crypto::{KeySigner, Signer, Verified, Verifier};

@@ -66,6 +66,6 @@ pub struct Recovered {
     pub certificates: Vec<Certificate>,
     /// The highest [`Record::Leading`], or 0.
     pub led: Slot,
-    /// Whole blocks in slots after the last final block's, by slot.
+    /// Whole blocks in slots after the last final block's, by slot. Unless the log is damaged, none is left out.
     pub blocks: Vec<Arc<Block>>,
 }

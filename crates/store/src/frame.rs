@@ -9,11 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::{Context, Result};
 use crate::files::{open_or_create, read_up_to};
+use crate::retention::MAX_RECORD_BYTES;
 use crate::seal::{checksum, seal, unseal};
 use crate::segments::{Appender, Position, Segments};
 
 pub(crate) const HEAD_BYTES: usize = 32;
-pub(crate) const MAX_BODY_BYTES: usize = 1 << 22;
 
 /// Lets a search for the next frame pass over most bytes without hashing them.
 const MAGIC: [u8; 3] = *b"\xf7TW";
@@ -44,7 +44,7 @@ pub(crate) struct Head {
 impl Head {
     pub(crate) fn decode(salt: u64, at: Position, bytes: &[u8]) -> Option<Self> {
         let head: Self = bytes.starts_with(&MAGIC).then(|| unseal(salt ^ at, bytes))??;
-        (head.body_bytes as usize <= MAX_BODY_BYTES && head.synced <= at).then_some(head)
+        (head.body_bytes as usize <= MAX_RECORD_BYTES && head.synced <= at).then_some(head)
     }
 
     /// The size of the whole frame.
@@ -144,7 +144,7 @@ impl FrameWriter {
         self.synced
     }
 
-    /// Returns where the frame begins. The caller keeps `body` within [`MAX_BODY_BYTES`].
+    /// Returns where the frame begins. The caller keeps `body` within [`MAX_RECORD_BYTES`].
     pub(crate) fn append(&mut self, kind: Kind, body: &[u8]) -> Result<Position> {
         let at = self.end();
         let seed = self.watermark.salt ^ at;

@@ -17,6 +17,7 @@ mod live;
 mod log;
 mod reader;
 mod recovery;
+pub mod retention;
 mod scan;
 mod seal;
 mod segments;

@@ -1,33 +1,24 @@
 //! The writing end of the store.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_chain::{Block, Chain, Finality, Header, Height, PartId, Record, Slot, Transfer};
+use tidewater_chain::{Block, Chain, Finality, Header, Height, PartId, Record, Transfer};
 use tidewater_ledger::Snapshot;
 
 use crate::checkpoint::Checkpoints;
 use crate::entry::{Entry, Part};
 use crate::error::{Error, Result};
 use crate::folder::Folder;
-use crate::frame::{FrameWriter, Kind, MAX_BODY_BYTES};
+use crate::frame::{FrameWriter, Kind};
 use crate::live::Live;
+use crate::retention::{MAX_RECORD_BYTES, Parts};
 use crate::seal::encode;
 use crate::segments::Position;
 use crate::task::{Closing, Task};
 use crate::{Archive, stagger, weight};
 
-/// Parts of a decided slot are kept for at least this many more blocks: they may be mending a final one.
-const PART_GRACE_BLOCKS: Height = 64;
-
 /// Catching up casts no votes, so nothing else would sync, and the first vote would wait for all of it.
 const MAX_UNSYNCED_BYTES: u64 = 1 << 27;
-
-struct HeldPart {
-    part: Part,
-    slot: Slot,
-    tip_when_written: Height,
-}
 
 /// When the next checkpoint is due, in the units of [`weight`].
 pub(crate) struct Schedule {
@@ -55,7 +46,7 @@ pub struct Log {
     archive: Archive,
     tip: Header,
     live: Live,
-    parts: BTreeMap<PartId, HeldPart>,
+    parts: Parts<Part>,
     unpublished: Vec<Arc<Block>>,
     schedule: Schedule,
     checkpointing: Task,
@@ -76,7 +67,7 @@ impl Log {
     ) -> Self {
         Self {
             tip: archive.reader.tip(),
-            parts: BTreeMap::new(),
+            parts: Parts::default(),
             unpublished: Vec::new(),
             checkpointing: Task::default(),
             closing: Closing::default(),
@@ -153,7 +144,7 @@ impl Log {
         let entry = match record {
             Record::Part { id, slot, batch } => {
                 let part = self.write_part(batch.transfers())?;
-                self.parts.insert(*id, HeldPart { part, slot: *slot, tip_when_written: self.tip.height });
+                self.parts.insert(*id, *slot, self.tip.height, part);
                 return Ok(());
             }
             Record::Block { header, parts } => match self.parts_of(header, parts) {
@@ -179,7 +170,7 @@ impl Log {
     }
 
     fn parts_of(&self, header: &Header, ids: &[PartId]) -> Option<Vec<Part>> {
-        let parts: Vec<_> = ids.iter().map(|id| Some(self.parts.get(id)?.part)).collect::<Option<_>>()?;
+        let parts = self.parts.get(ids)?;
         let transfers: u64 = parts.iter().map(|part| u64::from(part.transfers)).sum();
         (transfers == u64::from(header.transfers)).then_some(parts)
     }
@@ -198,10 +189,7 @@ impl Log {
         };
         self.write_entry(Entry::Final { header, block_at, finality })?;
         self.live.prune(header.slot);
-        if header.height.is_multiple_of(PART_GRACE_BLOCKS) {
-            let is_recent = |held: &HeldPart| held.tip_when_written + PART_GRACE_BLOCKS > header.height;
-            self.parts.retain(|_, held| held.slot > header.slot || is_recent(held));
-        }
+        self.parts.on_final(&header);
         self.schedule.elapsed += weight(&header);
         self.unpublished.push(block.clone());
         Ok(())
@@ -232,7 +220,7 @@ impl Log {
     }
 
     fn write_frame(&mut self, kind: Kind, body: &[u8]) -> Result<Position> {
-        if body.len() > MAX_BODY_BYTES {
+        if body.len() > MAX_RECORD_BYTES {
             return Err(Error::Misuse("a record larger than any block"));
         }
         self.writer.append(kind, body)

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use tidewater_chain::{Allocation, Chain, Header, MAX_VALIDITY_BLOCKS, Recovered};
+use tidewater_chain::{Allocation, Chain, Header, MAX_VALIDITY_BLOCKS, Recovered, Slot};
 use tidewater_ledger::Ledger;
 
 use crate::checkpoint::{Checkpoint, Checkpoints};
@@ -21,7 +21,7 @@ use crate::reader::{Reader, read_ahead};
 use crate::scan::{Found, scan, settle};
 use crate::seal::encode;
 use crate::segments::Position;
-use crate::{Archive, Limits, Log, stagger, weight};
+use crate::{Archive, Limits, Log, retention, stagger, weight};
 
 /// A store, and the state that it held.
 #[derive(Debug)]
@@ -83,8 +83,10 @@ pub fn open_with(
     }
 
     live.prune(tip.slot);
+    let mut decided = tip.slot;
     scan(&reader.frames, start, end, |found| {
         match found {
+            Found::Entry(_, Entry::Final { header, .. }) => decided = decided.max(header.slot),
             Found::Entry(at, entry) => live.note(&chain, tip.slot, at, entry),
             Found::Hole(position) => {
                 tracing::warn!(position, "the log is damaged, and cannot vouch for what was signed before");
@@ -93,7 +95,7 @@ pub fn open_with(
         }
         Ok(())
     })?;
-    let recovered = recover(&reader, &mut live)?;
+    let recovered = recover(&reader, &mut live, decided)?;
 
     let writer = FrameWriter::new(reader.frames.segments.clone(), watermark, end)?;
     let ids = IdIndex::open(folder.dir.join(IDS), reader.clone(), stagger(limits.recent_ids, !seed))?;
@@ -200,17 +202,11 @@ fn execute(reader: &Reader, ledger: &mut Ledger) -> Result<u64> {
     Ok(executed)
 }
 
-/// After damage, the rest of a long chain may lie above the tip. Beyond this weight it is fetched again.
-const MAX_RECOVERED_WEIGHT: u64 = 1 << 21;
-
 /// Also drops from `live` the blocks that it does not return, so that no final block comes to rest on a damaged one.
-fn recover(reader: &Reader, live: &mut Live) -> Result<Recovered> {
-    let (mut blocks, mut total) = (Vec::new(), 0);
-    for (id, at) in std::mem::take(&mut live.blocks) {
-        if total < MAX_RECOVERED_WEIGHT
-            && let Some(block) = reader.block_at(at)?.filter(|block| block.id() == id)
-        {
-            total += weight(block.header());
+fn recover(reader: &Reader, live: &mut Live, decided: Slot) -> Result<Recovered> {
+    let mut blocks = Vec::new();
+    for (id, at) in retention::recovered(std::mem::take(&mut live.blocks), reader.tip().slot, decided) {
+        if let Some(block) = reader.block_at(at)?.filter(|block| block.id() == id) {
             live.blocks.insert(id, at);
             blocks.push(Arc::new(block));
         }

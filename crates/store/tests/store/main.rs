@@ -5,4 +5,5 @@ mod damage;
 mod folder;
 mod ids;
 mod reopening;
+mod unfinalized;
 mod world;

@@ -100,6 +100,7 @@ impl Validator {
         let (mut chosen, mut others): (Vec<_>, Vec<_>) =
             within_reach.partition(|&(block, _)| self.blocks.is_proven(block));
         chosen.truncate(FETCH_BLOCKS);
+        others.retain(|(_, it)| it.header.is_none_or(|header| self.blocks.has_room_for(&header)));
         chosen.extend(others.drain(others.len().saturating_sub(UNPROVEN_BLOCKS)..));
         let turn = (self.now.as_millis() / self.timing.standstill.as_millis()) as usize;
         let turns = others.len().div_ceil(UNPROVEN_BLOCKS).max(1);

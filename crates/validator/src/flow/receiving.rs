@@ -167,7 +167,9 @@ impl Validator {
 
     /// Executes all that was waiting for its parent, in the order of slots, so that parents come first.
     pub(crate) fn execute_waiting(&mut self) {
-        let held = self.blocks.with(Standing::Signed).map(|block| (block.id().slot, Some(block.clone())));
+        let held =
+            self.blocks.with(Standing::Signed).filter(|block| self.blocks.has_room_for(block.header()));
+        let held = held.map(|block| (block.id().slot, Some(block.clone())));
         let mut waiting: Vec<_> = held.chain(self.incoming.keys().map(|&slot| (slot, None))).collect();
         waiting.sort_by_key(|&(slot, _)| slot);
         for (slot, block) in waiting {

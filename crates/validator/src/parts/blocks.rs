@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewater_chain::{Block, BlockId, Finality, FinalityProof, Hash, Header, Slot};
+use tidewater_chain::{Block, BlockId, Finality, FinalityProof, Hash, Header, Slot, takes_transfers};
 
 use crate::Time;
 
@@ -79,6 +79,11 @@ impl Blocks {
 
     pub(crate) fn is_proven(&self, block: BlockId) -> bool {
         self.proven.contains_key(&block)
+    }
+
+    /// Whether a block that is not known to be final may be fetched and executed yet.
+    pub(crate) fn has_room_for(&self, header: &Header) -> bool {
+        header.transfers == 0 || takes_transfers(self.floor, header.slot)
     }
 
     pub(crate) fn hold(&mut self, block: Arc<Block>, standing: Standing) {

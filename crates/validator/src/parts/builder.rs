@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, BlockId, MAX_BLOCK_TRANSFERS, Slot, ValidatorId};
+use tidewater_chain::{Batch, BlockId, MAX_BLOCK_TRANSFERS, Slot, ValidatorId, takes_transfers};
 use tidewater_ledger::{Forwarded, Ledger, Rejection};
 use tidewater_rotor::{Contents, MAX_NEEDED_TRIPLED, MAX_SLICES};
 
@@ -108,6 +108,9 @@ impl Builder {
     /// Executes transfers from the queue until the slice is full. Those that fail are dropped: whoever forwarded them
     /// looks after them. Says whether it broke off, and is to be called again at once.
     pub(crate) fn fill(&mut self, now: Time, intake: &mut Intake, ledger: &Ledger) -> bool {
+        if !takes_transfers(ledger.tip().slot, self.slot) {
+            return false;
+        }
         // Judged by the pace so far, for a block that will be full is not yet so when its closing slices begin.
         let to_come = self.close_at.saturating_sub(now).div_duration_f32(self.timing.slot);
         let limit = (self.most_transfers * MAX_TRIPLED_EIGHTHS / 8) as f32 * (1.0 - to_come);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{
     Batch, Block, BlockId, Body, Hash, Header, MAX_BLOCK_TRANSFERS, PartId, SliceHeader, Slot, Window,
+    takes_transfers,
 };
 use tidewater_ledger::{Draft, Ledger};
 use tidewater_rotor::Contents;
@@ -162,6 +163,12 @@ impl Incoming {
                 };
             }
             let State::Executing(making) = &mut self.state else { return None };
+            // The leader may know a later final block than we do, so its transfers wait and are not refused.
+            let is_filled =
+                self.slices.get(&self.next)?.as_ref().is_some_and(|it| !it.batch.ids().is_empty());
+            if is_filled && !takes_transfers(ledger.tip().slot, slot) {
+                return None;
+            }
             let contents = self.slices.remove(&self.next)?;
             let Some(contents) = contents.filter(|contents| execute(making, self.start, contents, ledger))
             else {

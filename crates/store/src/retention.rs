@@ -1,0 +1,63 @@
+//! What the store takes, keeps and gives back. The simulator's disk goes by the same rules, so that a limit which
+//! costs the protocol something shows there.
+
+use std::collections::BTreeMap;
+
+use tidewater_chain::{BlockId, Header, Height, PartId, Slot, takes_transfers};
+
+/// The most that one record may take up. A full block's transfers fit.
+pub const MAX_RECORD_BYTES: usize = 1 << 22;
+
+/// Parts of a decided slot are kept for at least this many more blocks: they may be mending a final one.
+const PART_GRACE_BLOCKS: Height = 64;
+
+/// The parts that a block's record may still refer to. They do not outlive the process.
+#[derive(Debug)]
+pub struct Parts<T>(BTreeMap<PartId, Held<T>>);
+
+#[derive(Debug)]
+struct Held<T> {
+    part: T,
+    slot: Slot,
+    tip_when_written: Height,
+}
+
+impl<T> Default for Parts<T> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<T: Clone> Parts<T> {
+    /// Takes a part of a block of `slot`, while the last final block is at height `tip`.
+    pub fn insert(&mut self, id: PartId, slot: Slot, tip: Height, part: T) {
+        self.0.insert(id, Held { part, slot, tip_when_written: tip });
+    }
+
+    /// The parts so named, if all are still here.
+    pub fn get(&self, ids: &[PartId]) -> Option<Vec<T>> {
+        ids.iter().map(|id| Some(self.0.get(id)?.part.clone())).collect()
+    }
+
+    /// To be called with each final block.
+    pub fn on_final(&mut self, tip: &Header) {
+        if tip.height.is_multiple_of(PART_GRACE_BLOCKS) {
+            let is_recent = |held: &Held<T>| held.tip_when_written + PART_GRACE_BLOCKS > tip.height;
+            self.0.retain(|_, held| held.slot > tip.slot || is_recent(held));
+        }
+    }
+}
+
+/// Which of the log's blocks above the final one in slot `tip` a start gives back. They are given by slot, and
+/// `decided` is the highest slot that any record calls final.
+///
+/// All after `decided` come back, for each may be final though no honest validator knows that. The validator held them
+/// all before it stopped, so they fit. `tip` is lower only after damage, and then the rest of a long chain may lie between
+/// the two. What is too far ahead of that is fetched again, from peers that know it to be final.
+pub fn recovered<T>(
+    blocks: impl IntoIterator<Item = (BlockId, T)>,
+    tip: Slot,
+    decided: Slot,
+) -> impl Iterator<Item = (BlockId, T)> {
+    blocks.into_iter().filter(move |(block, _)| block.slot > decided || takes_transfers(tip, block.slot))
+}

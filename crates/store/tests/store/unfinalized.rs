@@ -1,0 +1,33 @@
+//! A block that we voted for may be final, though we have not seen that. It must survive a restart.
+
+use tidewater_chain::{MAX_BLOCK_TRANSFERS, MAX_SLOTS_OF_TRANSFERS, Record};
+
+use crate::world::{World, append, flip};
+
+#[test]
+fn every_block_that_was_voted_for_survives_a_restart() {
+    let world = World::new(100, MAX_BLOCK_TRANSFERS as u64);
+    let mut store = world.open();
+    for height in 1..=100 {
+        append(&mut store, &[world.copy_of(height), vec![Record::Vote(world.vote(height))]].concat());
+    }
+    store.log.sync().unwrap();
+    drop(store);
+    let recovered = world.open().recovered;
+    assert_eq!((recovered.votes.len(), recovered.blocks.len()), (100, 100));
+    assert!(recovered.blocks.iter().zip(1..).all(|(block, height)| block == world.block(height)));
+}
+
+#[test]
+fn after_damage_they_still_do_but_the_rest_of_the_final_chain_stays_on_the_disk() {
+    let world = World::new(200, 2);
+    let mut store = world.open();
+    world.advance(&mut store, 150);
+    (151..=200).for_each(|height| append(&mut store, &world.copy_of(height)));
+    drop(store);
+    flip(&world.segment(), world.place_of(11));
+    let store = world.open();
+    assert_eq!(store.archive.height(), 10);
+    let heights = Vec::from_iter(store.recovered.blocks.iter().map(|block| block.header().height));
+    assert_eq!(heights, Vec::from_iter((12..=10 + MAX_SLOTS_OF_TRANSFERS / 2).chain(151..=200)));
+}
