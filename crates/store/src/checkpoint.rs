@@ -8,7 +8,7 @@ use tidewater_ledger::Snapshot;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{Context, Result};
-use crate::files::{PacedFile, list, remove};
+use crate::files::{self, PacedFile, list, remove};
 use crate::folder::{CHECKPOINTS, Folder};
 use crate::live::Live;
 use crate::seal::{encode, unseal};
@@ -48,7 +48,7 @@ impl Checkpoints {
     /// The checkpoint, or `None` if it is damaged.
     pub(crate) fn read(&self, height: Height) -> Result<Option<Checkpoint>> {
         let path = self.path(height);
-        Ok(unseal(self.salt ^ height, &std::fs::read(&path).context("read", &path)?))
+        Ok(unseal(self.salt ^ height, &files::read(&path).context("read", &path)?))
     }
 
     pub(crate) fn remove(&self, height: Height) -> Result<()> {

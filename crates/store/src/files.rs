@@ -22,19 +22,61 @@ pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// The kernel reads and writes files in pages of at least this size, so a bad sector costs a whole one.
+const PAGE_BYTES: u64 = 4096;
+
+/// Whether the drive could not read a sector, or the file system found its checksum wrong.
+fn is_bad_sector(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG))
+}
+
 /// The `length` bytes at `offset`, or fewer if the file ends first. No checksum accepts those.
+///
+/// A page that cannot be read comes as zeros. So checksums find it like any other damage, and it costs nothing beside it.
 pub(crate) fn read_up_to(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-    let (mut bytes, mut done) = (vec![0; length], 0);
+    let (mut bytes, mut done, mut by_page) = (vec![0; length], 0, false);
     while done < length {
-        match file.read_at(&mut bytes[done..], offset + done as u64) {
+        let at = offset + done as u64;
+        let page_end = length.min(done + (PAGE_BYTES - at % PAGE_BYTES) as usize);
+        match file.read_at(&mut bytes[done..if by_page { page_end } else { length }], at) {
             Ok(0) => break,
             Ok(count) => done += count,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
+            Err(error) if !is_bad_sector(&error) => return Err(error),
+            Err(_) if !by_page => by_page = true,
+            Err(error) => {
+                tracing::warn!(?file, at, %error, "a page cannot be read, and counts as damaged; check the disk");
+                bytes[done..page_end].fill(0);
+                done = page_end;
+            }
         }
     }
     bytes.truncate(done);
     Ok(bytes)
+}
+
+/// A whole file, as [`read_up_to`] reads it.
+pub(crate) fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let file = File::open(path)?;
+    read_up_to(&file, 0, file.metadata()?.len() as usize)
+}
+
+/// Writes `bytes` at `offset`, even into a page that cannot be read.
+///
+/// To change part of a page the kernel must read the rest. A whole page needs no read, and makes the drive use a spare sector.
+pub(crate) fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    match file.write_all_at(bytes, offset) {
+        Err(error) if is_bad_sector(&error) => {
+            let before = (offset % PAGE_BYTES) as usize;
+            let (start, length) =
+                (offset - before as u64, (before + bytes.len()).next_multiple_of(PAGE_BYTES as usize));
+            let mut pages = read_up_to(file, start, length)?;
+            pages.resize(length, 0);
+            pages[before..][..bytes.len()].copy_from_slice(bytes);
+            file.write_all_at(&pages, start)
+        }
+        other => other,
+    }
 }
 
 /// Makes a file, or a folder's list of names, durable.

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::Hash;
 
 use crate::error::{Context, Error, Result};
-use crate::files::{PacedFile, if_present, list, open_or_create, remove_drafts, sync_path};
+use crate::files::{self, PacedFile, if_present, list, open_or_create, remove_drafts, sync_path};
 use crate::seal::{seal, unseal};
 use crate::task::Closing;
 
@@ -58,7 +58,7 @@ impl Label {
 
 /// The chain that the folder `dir` holds, if any.
 pub fn chain_id(dir: impl AsRef<Path>) -> Option<Hash> {
-    Some(Label::decode(&fs::read(dir.as_ref().join(LABEL)).ok()?)?.chain_id)
+    Some(Label::decode(&files::read(&dir.as_ref().join(LABEL)).ok()?)?.chain_id)
 }
 
 /// A folder that is ours until this is dropped.
@@ -79,7 +79,7 @@ impl Folder {
             other => other.map_err(Into::into).context("lock", dir)?,
         }
         let path = dir.join(LABEL);
-        let stored = if_present(fs::read(&path)).context("read", &path)?.unwrap_or_default();
+        let stored = if_present(files::read(&path)).context("read", &path)?.unwrap_or_default();
         // Before anything changes, for a folder that is refused must stay as it is.
         Label::decode(&stored).map_or(Ok(()), |label| label.check(dir, chain_id))?;
         for part in [LOG, IDS, CHECKPOINTS].map(|name| dir.join(name)) {

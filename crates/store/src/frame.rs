@@ -2,13 +2,12 @@
 //! neither the frames after it nor the knowledge of what kind of frame it was.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::{Context, Result};
-use crate::files::{open_or_create, read_up_to};
+use crate::files::{open_or_create, read_up_to, write_at};
 use crate::retention::MAX_RECORD_BYTES;
 use crate::seal::{checksum, seal, unseal};
 use crate::segments::{Appender, Position, Segments};
@@ -117,7 +116,7 @@ impl Watermark {
     }
 
     fn write(&self, synced: Position) -> Result<()> {
-        self.file.write_all_at(&seal(self.salt, &synced, Self::BYTES), 0).context("write", &self.path)
+        write_at(&self.file, 0, &seal(self.salt, &synced, Self::BYTES)).context("write", &self.path)
     }
 }
 

@@ -3,7 +3,6 @@
 //! It is synced only for a checkpoint. Rows above the checkpoint are written again from the log at each start.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +11,7 @@ use tidewater_chain::{BlockId, Header, Height};
 
 use crate::entry::Entry;
 use crate::error::{Context, Result};
-use crate::files::{open_or_create, read_up_to};
+use crate::files::{open_or_create, read_up_to, write_at};
 use crate::folder::Label;
 use crate::seal::{seal, unseal};
 use crate::segments::Position;
@@ -116,7 +115,7 @@ impl Heights {
         let height = row.header.height;
         let bytes = seal(self.label.salt ^ height, row, ROW_BYTES);
         let _writing = self.writing.lock();
-        self.file.write_all_at(&bytes, height * ROW_BYTES as u64).context("write", &self.path)
+        write_at(&self.file, height * ROW_BYTES as u64, &bytes).context("write", &self.path)
     }
 
     pub(crate) fn sync(&self) -> Result<()> {

@@ -2,11 +2,10 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use crate::error::{Context, Result};
-use crate::files::{self, if_present, open_or_create, read_up_to, sync_path};
+use crate::files::{self, if_present, open_or_create, read_up_to, sync_path, write_at};
 
 /// A count of bytes from the start of the log.
 pub(crate) type Position = u64;
@@ -110,7 +109,7 @@ impl Appender {
                 self.has_new_name = true;
             }
             let (_, file) = &self.open[self.open.len() - 1];
-            file.write_all_at(&bytes[range], offset).context("write", &path)?;
+            write_at(file, offset, &bytes[range]).context("write", &path)?;
         }
         self.end += bytes.len() as u64;
         Ok(())

@@ -1,9 +1,13 @@
 //! The store from outside: real files, reopened after crashes and damage.
 
+#[cfg(target_os = "linux")]
+mod bad_sectors;
 mod crashes;
 mod damage;
 mod folder;
 mod ids;
 mod reopening;
 mod unfinalized;
+#[cfg(target_os = "linux")]
+mod unreadable;
 mod world;
