@@ -55,7 +55,7 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
 
     eprintln!("all are voting; offering load for {} s", plan.scenario.load_seconds());
     let start_us = now_us() + WARM_UP_US;
-    let floods = flood::begin(&plan, start_us)?;
+    let floods = flood::begin(&plan, out, start_us)?;
     let offering = thread::spawn(move || load.offer(start_us));
     tend(&mut cluster, Some(start_us), |_| {
         Ok((offering.is_finished() && floods.iter().all(JoinHandle::is_finished))

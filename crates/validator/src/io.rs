@@ -152,7 +152,7 @@ pub enum Answer {
 /// What became of a submitted transfer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Admission {
-    /// It will be forwarded until it is in a [`Command::Final`], or has expired.
+    /// It will be forwarded until it is in a [`Command::Final`], has expired, or can no longer be paid.
     Pending,
     /// Its fate is sealed: if the chain up to `height` holds it, it is final, and if not it has expired for good.
     Settled {

@@ -43,7 +43,21 @@ struct Client<'a> {
     proofs: Vec<Option<Header>>,
 }
 
+/// A flood is owed no answers. Its file only accounts for those of its transfers that are in the chain.
+fn find_flood(case: &Case, file: &Path) -> std::io::Result<()> {
+    let mut entries = Entries::open(file)?;
+    while let Some(entry) = entries.next_load()? {
+        if let LoadEntry::Offered(transfer) = entry {
+            case.chain.find(&transfer.id(&case.record.committee.chain));
+        }
+    }
+    Ok(())
+}
+
 pub(super) fn check(case: &Case) -> Replies {
+    for file in &case.record.flood_files {
+        find_flood(case, file).unwrap_or_else(|why| case.record.broken_tail(file, why, case.findings));
+    }
     let clients = case.record.load_files.par_iter().map(|file| {
         let mut client = Client { case, file, offered: Vec::new(), proofs: Vec::new() };
         let mut chunk = Vec::new();

@@ -32,6 +32,7 @@ pub(crate) struct Record {
     pub committee: Committee,
     pub log: Log,
     pub load_files: Vec<PathBuf>,
+    pub flood_files: Vec<PathBuf>,
     honest: Vec<bool>,
 }
 
@@ -52,6 +53,7 @@ impl Record {
             dir: dir.to_owned(),
             log: Log::read(&files(dir, ".ndjson")?, committee.stakes.len(), findings)?,
             load_files: files(dir, ".transfers.zst")?,
+            flood_files: files(dir, ".flood.zst")?,
             honest: run.validators.iter().map(|validator| validator.lie.is_none()).collect(),
             committee,
         };

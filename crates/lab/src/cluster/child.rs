@@ -11,7 +11,7 @@ use tidewater_node::{Config, Hooks};
 use super::shaping::Shaper;
 use super::trace;
 use crate::fault::Fault;
-use crate::flood::{Flood, Flooder};
+use crate::flood::{Flood, Flooder, Stuffer};
 use crate::liars::{self, Lie};
 use crate::plan::Plan;
 
@@ -35,7 +35,11 @@ pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<
         let accomplices: Vec<_> = plan.ids().filter(|id| !plan.is_honest(*id)).collect();
         let seed = plan.scenario.seed;
         let floods = lie == Lie::Flood && plan.scenario.floods.contains(&Flood::Validator);
+        let junk = plan.scenario.floods.iter().copied().find(|flood| lie == Lie::Censor && flood.is_junk());
         hooks.machine = Some(Box::new(move |validator, signer, chain| {
+            if let Some(junk) = junk {
+                return Box::new(Stuffer::new(junk, validator, chain, seed));
+            }
             let liar = liars::corrupt(lie, validator, signer.clone(), chain.clone(), &accomplices, seed);
             if floods { Box::new(Flooder::new(liar, signer, &chain, &accomplices)) } else { liar }
         }));

@@ -2,17 +2,24 @@
 //! the simulators, and strike real processes only.
 
 mod client;
+mod overspender;
 mod stranger;
+mod stuffer;
 mod validator;
 
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::stuffer::Stuffer;
 pub(crate) use self::validator::Flooder;
 use crate::clock::{Micros, from_seconds, until};
 use crate::plan::Plan;
+use crate::record::{EntryFile, FLOOD_SUFFIX};
 
 /// Who floods.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,17 +27,37 @@ use crate::plan::Plan;
 pub enum Flood {
     /// Each validator that tells the lie `flood` sends every kind of message to all.
     Validator,
+    /// Each validator that tells the lie `censor` fills the next leader's queue with transfers that cannot be paid.
+    Junk,
+    /// The same with transfers that can.
+    FundedJunk,
+    /// A client promises the same money at every validator, from ever new accounts.
+    Overspender,
     /// Someone without a key sends datagrams to the first honest validator.
     Stranger,
     /// A client sends requests to that validator on many connections, and reads no answer.
     Client,
 }
 
+impl Flood {
+    /// Whether validators send it, as a [`Stuffer`] each.
+    pub(crate) fn is_junk(self) -> bool {
+        matches!(self, Self::Junk | Self::FundedJunk)
+    }
+
+    /// Whether it spends the money of accounts that the genesis must open for it.
+    pub(crate) fn needs_funds(self) -> bool {
+        self.is_junk() || self == Self::Overspender
+    }
+}
+
 /// Floods from outside the committee for as long as the load lasts. Each has a thread, which ends by itself.
-pub(crate) fn begin(plan: &Plan, start_us: Micros) -> Result<Vec<JoinHandle<Result<()>>>> {
+pub(crate) fn begin(plan: &Arc<Plan>, out: &Path, start_us: Micros) -> Result<Vec<JoinHandle<Result<()>>>> {
     let mut threads = Vec::new();
     let end_us = start_us + from_seconds(plan.scenario.load_seconds());
-    for &flood in plan.scenario.floods.iter().filter(|&&flood| flood != Flood::Validator) {
+    for &flood in
+        plan.scenario.floods.iter().filter(|&&flood| flood != Flood::Validator && !flood.needs_funds())
+    {
         let victim =
             plan.ids().find(|&id| plan.is_honest(id)).context("a flood needs an honest validator")?;
         let (address, chain) = (plan.address(victim).parse()?, plan.chain()?);
@@ -46,5 +73,24 @@ pub(crate) fn begin(plan: &Plan, start_us: Micros) -> Result<Vec<JoinHandle<Resu
         })?;
         threads.push(thread);
     }
+    for &flood in plan.scenario.floods.iter().filter(|flood| flood.needs_funds()) {
+        let (plan, path) = (plan.clone(), out.join(format!("{flood:?}{FLOOD_SUFFIX}").to_lowercase()));
+        let spend = move || spend(flood, plan, &path, start_us..end_us);
+        threads.push(thread::Builder::new().name("flood".to_owned()).spawn(spend)?);
+    }
     Ok(threads)
+}
+
+/// Some of a funded flood's transfers become final, so the record must have them all.
+fn spend(flood: Flood, plan: Arc<Plan>, path: &Path, load_us: Range<Micros>) -> Result<()> {
+    let (mut file, chain_id) = (EntryFile::create(path)?, plan.chain()?.id());
+    if flood.is_junk() {
+        // The liars send it. We sign the same again, once that takes no processor from the load.
+        thread::sleep(until(load_us.end));
+        file.append_flood(&stuffer::junk(flood, &chain_id, plan.scenario.seed))?;
+    } else {
+        thread::sleep(until(load_us.start));
+        overspender::flood(plan, chain_id, load_us.end, &mut file)?;
+    }
+    file.finish()
 }

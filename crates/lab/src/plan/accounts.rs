@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tidewater_chain::{AccountKey, Accounts, Address, Allocation};
 
+use crate::scenario::Scenario;
 use crate::{files, seed};
 
 /// The least that an account may hold, short of nothing.
@@ -18,15 +19,26 @@ pub const BALANCE: u64 = LEAST_BALANCE + 10_000_000_000;
 /// How many accounts beyond the load's are kept for probes that overspend.
 pub const SPARE: u64 = 256;
 
+/// How many accounts are funded for floods that need money.
+pub(crate) const ATTACKERS: u64 = 20_000;
+
+/// The key of a flood's account. Those numbered from [`ATTACKERS`] on hold nothing at genesis.
+pub(crate) fn attacker_key(seed: u64, number: u64) -> AccountKey {
+    AccountKey::from_seed(&seed::secret(seed, "attacker", number))
+}
+
 /// The key of an account.
 pub fn key(seed: u64, number: u64) -> AccountKey {
     AccountKey::from_seed(&seed::secret(seed, "account", number))
 }
 
-/// Funds `count` accounts and the spare ones, and writes the accounts file.
-pub(super) fn write(path: &Path, seed: u64, count: u64) -> Result<Accounts> {
-    let allocate = |number| Allocation { address: key(seed, number).address(), balance: BALANCE };
-    let allocations: Vec<_> = (0..count + SPARE).into_par_iter().map(allocate).collect();
+/// Funds the load's accounts, the spare ones and any that floods need, and writes the accounts file.
+pub(super) fn write(path: &Path, scenario: &Scenario) -> Result<Accounts> {
+    let attackers = if scenario.floods.iter().any(|flood| flood.needs_funds()) { ATTACKERS } else { 0 };
+    let keys = (0..scenario.accounts + SPARE).into_par_iter().map(|number| key(scenario.seed, number));
+    let keys = keys.chain((0..attackers).into_par_iter().map(|number| attacker_key(scenario.seed, number)));
+    let allocations: Vec<_> =
+        keys.map(|key| Allocation { address: key.address(), balance: BALANCE }).collect();
     let mut bytes = Vec::with_capacity(allocations.len() * Allocation::BYTES);
     allocations.iter().try_for_each(|allocation| borsh::to_writer(&mut bytes, allocation))?;
     files::write(path, bytes)?;

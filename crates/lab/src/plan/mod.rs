@@ -86,8 +86,7 @@ impl Plan {
         let data = std::path::absolute(data)?;
         let wanted: Vec<_> = host.map_or(self.ids().collect(), |host| self.validators_on(host));
         wanted.par_iter().try_for_each(|id| self.write_config(*id, &data))?;
-        let Scenario { seed, accounts, .. } = self.scenario;
-        let chain = self.new_chain(accounts::write(&self.dir.join(ACCOUNTS_FILE), seed, accounts)?)?;
+        let chain = self.new_chain(accounts::write(&self.dir.join(ACCOUNTS_FILE), &self.scenario)?)?;
         files::write_json(&self.dir.join(GENESIS_FILE), chain.genesis())?;
         files::write_json(&self.dir.join(PLAN_FILE), self)
     }

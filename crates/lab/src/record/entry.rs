@@ -14,6 +14,9 @@ use crate::files;
 /// How the name of a client's file ends.
 pub const TRANSFERS_SUFFIX: &str = ".transfers.zst";
 
+/// How the name of a file of a flood's transfers ends.
+pub const FLOOD_SUFFIX: &str = ".flood.zst";
+
 /// How the name of a file of blocks ends.
 pub const BLOCKS_SUFFIX: &str = ".blocks.zst";
 
@@ -98,6 +101,15 @@ impl EntryFile {
     /// Appends encoded entries.
     pub fn append(&mut self, entries: &[u8]) -> Result<()> {
         self.0.write_all(entries).and_then(|()| self.0.flush()).context("cannot write the record")
+    }
+
+    /// Appends a flood's transfers. They have no times or region.
+    pub fn append_flood(&mut self, transfers: &[Transfer]) -> Result<()> {
+        let mut entries = Vec::new();
+        for &transfer in transfers {
+            Entry::Offered { scheduled_us: 0, at_us: 0, region: 0, transfer }.serialize(&mut entries)?;
+        }
+        self.append(&entries)
     }
 
     /// Ends the stream.

@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde_json::json;
 
-pub use self::entry::{BLOCKS_SUFFIX, BlockEntry, Entry, EntryFile, TRANSFERS_SUFFIX, read_entries};
+pub use self::entry::{
+    BLOCKS_SUFFIX, BlockEntry, Entry, EntryFile, FLOOD_SUFFIX, TRANSFERS_SUFFIX, read_entries,
+};
 pub use self::log::{Happening, LOG_SUFFIX, Line, Log, Purpose, Request};
 use crate::files;
 use crate::plan::{ACCOUNTS_FILE, GENESIS_FILE, Plan};
@@ -66,6 +68,7 @@ pub fn merge(from: &Path, to: &Path) -> Result<()> {
 pub fn clear(dir: &Path) -> Result<()> {
     let mut earlier = files::list(dir, LOG_SUFFIX)?;
     earlier.extend(files::list(dir, TRANSFERS_SUFFIX)?);
+    earlier.extend(files::list(dir, FLOOD_SUFFIX)?);
     earlier.extend(files::list(dir, BLOCKS_SUFFIX)?);
     earlier.extend(Some(dir.join(INSIDE_DIR)).filter(|inside| inside.exists()));
     if !dir.join(RUN_FILE).exists() {
