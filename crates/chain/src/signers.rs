@@ -26,6 +26,11 @@ impl Signers {
         new
     }
 
+    /// Takes `validator` out.
+    pub fn remove(&mut self, validator: ValidatorId) {
+        *self = self.iter().filter(|&member| member != validator).collect();
+    }
+
     /// Whether `validator` is in the set.
     pub fn contains(&self, validator: ValidatorId) -> bool {
         self.0.get(usize::from(validator / 8)).is_some_and(|byte| byte & (1 << (validator % 8)) != 0)

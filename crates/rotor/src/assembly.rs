@@ -94,6 +94,11 @@ impl Assembler {
         self.slots.retain(|slot, _| slot >= self.live.start());
     }
 
+    /// Whether pieces of `slot` are taken.
+    pub fn is_live(&self, slot: Slot) -> bool {
+        self.live.contains(&slot)
+    }
+
     /// Checks and keeps a piece. `to_relay` says that the slot's leader itself asked us to forward it.
     pub fn insert(
         &mut self,
@@ -111,18 +116,18 @@ impl Assembler {
         assembly.admit(now, &piece.slice, shape, verifier)?;
         let slice = assembly.slices.get_mut(&header.index).expect("it was just admitted");
 
-        let forward =
-            to_relay && !slice.forwarded.contains(piece.index) && assembly.forwarded < self.relay_allowance;
+        // A leader can sign one header in many ways, and we check only the first. The root vouches for a piece that
+        // comes under another, but we do not pass that one on.
+        let forward = to_relay
+            && piece.slice.signature == slice.signed.signature
+            && !slice.forwarded.contains(piece.index)
+            && assembly.forwarded < self.relay_allowance;
         let needed = matches!(slice.stage, Stage::Collecting(_)) && !slice.held.contains(piece.index);
         if !forward && !needed {
             return Ok(Accepted::default());
         }
-        // A leader can sign one header in many ways. That is no equivocation, and must not split the slice's pieces.
-        let signed = piece.slice.signature == slice.signed.signature || verifier.check_slice(&piece.slice);
         let leaf = merkle::leaf(&piece.data);
-        if !signed
-            || piece.data.len() != shape.piece_bytes
-            || !slice.paths.check(leaf, piece.index.into(), &piece.path)
+        if piece.data.len() != shape.piece_bytes || !slice.paths.check(leaf, piece.index.into(), &piece.path)
         {
             return Err(Refusal::Forged);
         }

@@ -19,9 +19,11 @@ use crate::flow::fetching::ProofSearch;
 use crate::flow::leading::Leadership;
 use crate::flow::recovery::Recovery;
 use crate::flow::throttling::Gauged;
+use crate::parts::bans::Bans;
 use crate::parts::blocks::Blocks;
 use crate::parts::courier::Courier;
 use crate::parts::dealer::Dealer;
+use crate::parts::early::{Arrival, Early};
 use crate::parts::echoes::Echoes;
 use crate::parts::effects::Effects;
 use crate::parts::household::household;
@@ -74,8 +76,7 @@ pub struct Validator {
     /// Everyone else, in the order in which we send to them: see [`Self::order_peers`].
     pub(crate) peers: Arc<[ValidatorId]>,
     pub(crate) nearest_peers: Arc<[ValidatorId]>,
-    /// Peers that have sent a forged piece, transfer or proof.
-    pub(crate) forgers: Signers,
+    pub(crate) bans: Bans,
     pub(crate) rng: ChaCha8Rng,
     pub(crate) now: Time,
     next_tick: Time,
@@ -100,6 +101,7 @@ pub struct Validator {
     pub(crate) serving: bool,
 
     // Blocks on their way in.
+    pub(crate) early: Early,
     pub(crate) assembler: Assembler,
     pub(crate) incoming: BTreeMap<Slot, Incoming>,
     /// Pieces that we are about to relay together, and since when.
@@ -161,6 +163,9 @@ impl Validator {
             phase: Phase::CatchingUp,
             last_receipt: None,
             serving: false,
+            early: Early::new(
+                committee.ids().map(|id| relays.allowance(id) + relays.allowance(me)).collect(),
+            ),
             assembler: Assembler::new(relays.allowance(me)),
             incoming: BTreeMap::new(),
             relaying: None,
@@ -190,7 +195,7 @@ impl Validator {
             gauged: Gauged::default(),
             peers: peers.into(),
             nearest_peers: Arc::default(),
-            forgers: Signers::default(),
+            bans: Bans::default(),
             now: Time::ZERO,
             next_tick: Time::ZERO,
             effects: Effects::default(),
@@ -266,7 +271,7 @@ impl Validator {
 
     /// Stops taking pieces, transfers and proofs from `peer`. Correct validators check those before they pass them on.
     pub(crate) fn blame(&mut self, peer: ValidatorId) {
-        if self.forgers.insert(peer) {
+        if self.bans.ban(self.now, peer) {
             self.effects.note(Note::Culprit(peer));
         }
     }
@@ -287,10 +292,14 @@ impl Validator {
             Message::WantPieces(request) => self.serve_pieces(from, &request),
             Message::WantBlock(request) => self.serve_block(from, request),
             Message::WantFinality(height) => self.serve_finality(from, height),
-            _ if self.forgers.contains(from) => {}
+            _ if self.bans.contains(from) => {}
             Message::Welcome(welcome) => self.on_welcome(from, &welcome),
-            Message::Relay { piece, ends_run } => self.on_relay(from, *piece, ends_run),
-            Message::Piece(piece) | Message::RepairedPiece(piece) => drop(self.on_piece(from, &piece, false)),
+            Message::Relay { piece, ends_run } => {
+                self.on_arrival(Arrival { from, piece: *piece, ends_run: Some(ends_run) })
+            }
+            Message::Piece(piece) | Message::RepairedPiece(piece) => {
+                self.on_arrival(Arrival { from, piece: *piece, ends_run: None })
+            }
             Message::Slices(slices) => self.compare_slices(from, &slices),
             Message::Block(reply) => self.on_block_reply(from, reply),
             Message::Finality(finality) => self.on_finality(from, finality),
@@ -316,6 +325,7 @@ impl Validator {
         }
         self.next_tick = self.now + self.timing.tick;
         self.presence.survey(self.now, self.chain.committee(self.ledger.tip().slot));
+        self.bans.lift(self.now).for_each(|peer| self.votor.pardon(peer));
         self.advance_rejoin();
         self.probe_network();
         self.measure_peers();
@@ -337,6 +347,7 @@ impl Validator {
 
     /// The work that cannot wait for a tick.
     fn settle(&mut self) {
+        self.take_up_early_pieces();
         self.flush_dealt();
         self.flush_relayed();
         self.flush_outbox();
@@ -378,6 +389,7 @@ impl Machine for Validator {
         let apply = self.unapplied.as_ref().map(|_| self.now);
         let timers = [
             apply,
+            self.early_slot_due().map(|_| self.now),
             self.relay_deadline(),
             self.courier.deadline(),
             self.intake.deadline(),

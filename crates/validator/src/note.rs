@@ -33,7 +33,7 @@ pub enum Note {
     Certified(Box<Certificate>),
     /// Add this much to a counter.
     Count(Counter, u64),
-    /// This peer sent something forged, and is no longer listened to in such matters.
+    /// This peer sent something forged, and is not listened to in such matters for ten minutes.
     Culprit(ValidatorId),
 }
 

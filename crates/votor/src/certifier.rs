@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewater_chain::{Certificate, Claim, Committee, Signers, Slot, ValidatorId, Vote};
+use tidewater_chain::{Certificate, Claim, Committee, Slot, ValidatorId, Vote};
 
 use crate::certificates::implies;
 use crate::check::Check;
@@ -51,18 +51,17 @@ pub(crate) fn check_votes(pool: &mut Pool, committee: &Committee, slot: Slot) ->
 
 /// Certificates from peers, before they are verified.
 ///
-/// A peer has one check running at a time, and after a forgery it is heard no more: so a liar costs one check, ever.
+/// A peer has one check running at a time, and after a forgery its others are dropped: so a liar costs one check.
 /// A claim too has one check running at a time. Other copies wait, so that a forgery cannot crowd out the real one.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Inbox {
     waiting: BTreeMap<ValidatorId, VecDeque<Certificate>>,
     checking: BTreeMap<ValidatorId, Claim>,
-    forgers: Signers,
 }
 
 impl Inbox {
     pub(crate) fn push(&mut self, from: ValidatorId, certificate: Certificate) {
-        if self.forgers.contains(from) || self.checking.get(&from) == Some(&certificate.claim) {
+        if self.checking.get(&from) == Some(&certificate.claim) {
             return;
         }
         let queue = self.waiting.entry(from).or_default();
@@ -74,7 +73,6 @@ impl Inbox {
     pub(crate) fn end_check(&mut self, from: ValidatorId, forged: bool) {
         self.checking.remove(&from);
         if forged {
-            self.forgers.insert(from);
             self.waiting.remove(&from);
         }
     }

@@ -54,6 +54,6 @@ pub enum Output {
     Fetch(BlockId),
     /// A validator signed two conflicting votes. Reported once for each validator.
     Evidence(Evidence),
-    /// A validator sent a vote with a bad signature, and is ignored from now on.
+    /// A validator sent a bad signature, and is ignored until [`Votor::pardon`].
     Culprit(ValidatorId),
 }

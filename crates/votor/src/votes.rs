@@ -35,6 +35,8 @@ struct Tally {
     cleared: Vec<Aggregate>,
     /// The stake that is waiting for a search, in one, or cleared.
     doubtful_stake: Stake,
+    /// Voters whose signatures were thrown out. Each may send another, once it is listened to again.
+    struck: Signers,
     /// The sum of all that verified. It is never taken apart.
     verified: Option<Aggregate>,
     verified_stake: Stake,
@@ -58,7 +60,7 @@ impl SlotVotes {
     /// Stores and counts `signed` if Definition 12 has room for it, and says whether it did.
     pub(crate) fn insert(&mut self, committee: &Committee, voter: ValidatorId, signed: SignedVote) -> bool {
         if !has_room(self.ballot(voter), signed.vote) {
-            return false;
+            return self.replace_struck(committee, voter, signed);
         }
         self.ballots.resize_with(committee.size(), Vec::new);
         let Some(ballot) = self.ballots.get_mut(usize::from(voter)) else { return false };
@@ -79,6 +81,17 @@ impl SlotVotes {
         {
             self.contenders.insert(block);
         }
+        true
+    }
+
+    fn replace_struck(&mut self, committee: &Committee, voter: ValidatorId, signed: SignedVote) -> bool {
+        let tally = self.tallies.get_mut(&signed.vote).filter(|tally| tally.struck.contains(voter));
+        let Some(tally) = tally else { return false };
+        tally.struck.remove(voter);
+        tally.unchecked.push(voter);
+        tally.unchecked_stake += committee.stake(voter);
+        let ballot = self.ballots[usize::from(voter)].iter_mut();
+        ballot.filter(|held| held.vote == signed.vote).for_each(|held| *held = signed);
         true
     }
 
@@ -164,6 +177,7 @@ impl SlotVotes {
     pub(crate) fn end_check(&mut self, committee: &Committee, sifted: Sifted) {
         let Some(tally) = self.tallies.get_mut(&sifted.vote) else { return };
         tally.checking_stake = None;
+        tally.struck.extend(sifted.culprits);
         tally.verified_stake = sifted.verified.as_ref().map_or(0, |votes| committee.stake_of(&votes.signers));
         tally.verified = sifted.verified;
         tally.doubtful_stake +=
@@ -177,6 +191,7 @@ impl SlotVotes {
         tally.searches -= 1;
         tally.cleared.extend(sifted.verified);
         tally.doubtful_stake -= sifted.culprits.iter().map(|&id| committee.stake(id)).sum::<Stake>();
+        tally.struck.extend(sifted.culprits);
         tally.suspects.extend(sifted.suspects);
     }
 
@@ -191,7 +206,10 @@ impl SlotVotes {
                 tally.unchecked_stake -= committee.stake(culprit);
             } else if tally.suspects.iter_mut().any(remove) {
                 tally.doubtful_stake -= committee.stake(culprit);
+            } else {
+                continue;
             }
+            tally.struck.insert(culprit);
         }
     }
 

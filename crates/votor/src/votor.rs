@@ -119,8 +119,8 @@ impl Votor {
         }
     }
 
-    /// An unverified certificate for any slot. It costs nothing unless we [want](Self::wants) it. A peer that has
-    /// sent one that does not verify gets no more checked.
+    /// An unverified certificate for any slot. It costs nothing unless we [want](Self::wants) it. A peer that
+    /// sends one that does not verify is a culprit.
     pub fn on_certificate(&mut self, from: ValidatorId, certificate: Certificate) {
         if self.listens_to(from, certificate.claim.slot()) && self.pool.wants(certificate.claim) {
             self.inbox.push(from, certificate);
@@ -145,8 +145,9 @@ impl Votor {
             Finding::Search(sifted) => self.on_sifted(sifted, SlotVotes::end_search),
             Finding::Certificate { from, verified } => {
                 self.inbox.end_check(from, verified.is_none());
-                if let Some(certificate) = verified {
-                    self.on_verified(certificate);
+                match verified {
+                    Some(certificate) => self.on_verified(certificate),
+                    None => self.blame(&[from]),
                 }
             }
             Finding::Conflict { evidence: Some(evidence), .. } => {
@@ -155,6 +156,11 @@ impl Votor {
             Finding::Conflict { voter, evidence: None } => self.blame(&[voter]),
         }
         self.check_inbox();
+    }
+
+    /// Listens again to a peer that had forged something.
+    pub fn pardon(&mut self, peer: ValidatorId) {
+        self.culprits.remove(peer);
     }
 
     /// The next thing to do or know.

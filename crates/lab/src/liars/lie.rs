@@ -81,6 +81,11 @@ pub enum Lie {
     /// Keeps its blocks from 39% of the stake, with its accomplices as the only relays. They are certified all the
     /// same, so all of those validators must fetch them at once.
     RepairStorm,
+
+    /// Has tiny pieces of its coming slots relayed, each under another good signature.
+    Resign,
+    /// Has every relay forward all that it will, for slots that are not in play.
+    Amplify,
 }
 
 /// The jobs in which a validator can lie. It tells at most one lie in each at a time.
@@ -96,6 +101,11 @@ impl Lie {
     /// Every lie and mix.
     pub fn all() -> &'static [Self] {
         Self::value_variants()
+    }
+
+    /// Those that seeds draw. The others work by sheer volume, which costs next to nothing in the simulator.
+    pub fn drawn() -> &'static [Self] {
+        &Self::all()[..=Self::RepairStorm as usize]
     }
 
     /// Whether it signs two versions of a slice.

@@ -3,6 +3,7 @@
 //!
 //! Accomplices share no memory and exchange no secret messages. What they must agree on, they work out from the chain.
 
+mod ahead;
 mod leader;
 mod lie;
 mod peer;
@@ -33,6 +34,9 @@ pub fn corrupt(
     seed: u64,
 ) -> Box<dyn Machine> {
     let plot = Plot::new(lie, validator.id(), signer, chain, accomplices, seed);
+    if matches!(lie, Lie::Resign | Lie::Amplify) {
+        return Box::new(ahead::Ahead::new(validator, plot, seed));
+    }
     let (leader, voter, peer) = (Leader::new(&plot), Voter::default(), Peer::default());
     Box::new(Liar { validator, plot, leader, voter, peer, commands: Vec::new() })
 }

@@ -100,7 +100,7 @@ impl Plan {
         }
         if !self.byzantine.is_empty() && rng.random_ratio(7, 8) {
             let mixes = [Lie::Mix, Lie::Mix, Lie::Equivocating, Lie::Withholding, Lie::Fork, Lie::Example44];
-            let choices = if rng.random() { &mixes } else { Lie::all() };
+            let choices = if rng.random() { &mixes } else { Lie::drawn() };
             self.lie = Some(pick(rng, choices));
         }
         let mut room = self.most_absent();

@@ -60,7 +60,7 @@ fn validators_that_start_together_all_vote_at_once() {
 
 #[test]
 fn no_lie_breaks_a_promise() {
-    for &lie in Lie::all() {
+    for &lie in Lie::drawn() {
         let plan = led_by_liars(|seed| with_liars(seed, lie, &[10, 9], &[27, 27, 27]));
         assert_eq!(play(&plan, false).0, Ok(()), "{lie}");
     }

@@ -163,7 +163,10 @@ impl Core {
             }
             Note::Count(counter, amount) => self.shared.metrics.count(counter, amount),
             Note::Culprit(validator) => {
-                tracing::warn!(validator, "this validator sent a bad signature, and is now ignored");
+                tracing::warn!(
+                    validator,
+                    "this validator sent something forged, and is ignored for ten minutes"
+                );
                 self.shared.metrics.culprits.inc();
             }
             _ => {}

@@ -1,5 +1,7 @@
 //! What a piece proves, and what a leader cannot get away with.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use tidewater_chain::testing::{TestChain, validator_keys};
 use tidewater_chain::{Evidence, Hash, KeySigner, SignedSlice, Signer, SliceHeader, Verifier};
 use tidewater_rotor::{Assembler, CodedSlice, MAX_SLICES, Piece, Refusal, Time};
@@ -151,7 +153,10 @@ fn a_forgery_does_not_frame_the_leader() {
 }
 
 /// Stands for a leader that signs with fresh nonces: whatever its first byte, a signature is as good as the real one.
-struct ManySignatures;
+#[derive(Default)]
+struct ManySignatures {
+    checks: AtomicUsize,
+}
 
 impl Verifier for ManySignatures {
     fn chain(&self) -> &tidewater_chain::Chain {
@@ -167,6 +172,7 @@ impl Verifier for ManySignatures {
     }
 
     fn check_slice(&self, slice: &SignedSlice) -> bool {
+        self.checks.fetch_add(1, Ordering::Relaxed);
         slice.signature.0[1..] == leader().sign_slice(slice.header).signature.0[1..]
     }
 
@@ -176,12 +182,13 @@ impl Verifier for ManySignatures {
 }
 
 #[test]
-fn many_signatures_over_one_header_do_not_split_its_pieces() {
-    let mut assembler = Assembler::new(0);
+fn many_signatures_over_one_header_neither_split_its_pieces_nor_cost_a_check_each() {
+    let (mut assembler, verifier) = (Assembler::new(0), ManySignatures::default());
     assembler.set_live(SLOT..=SLOT);
     let rebuilds = pieces(&slice(0, false, 200)).into_iter().filter_map(|mut piece| {
         piece.slice.signature.0[0] = piece.index;
-        assembler.insert(Time::ZERO, &piece, false, &ManySignatures).unwrap().rebuild
+        assembler.insert(Time::ZERO, &piece, false, &verifier).unwrap().rebuild
     });
     assert_eq!(rebuilds.count(), 1);
+    assert_eq!(verifier.checks.into_inner(), 1);
 }

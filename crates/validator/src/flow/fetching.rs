@@ -125,7 +125,7 @@ impl Validator {
         let recent = block.slot + RECENT_SLOTS >= self.votor.finalized().slot;
         let voters = if recent { self.votor.voters(&Vote::Notar(block)) } else { Signers::default() };
         let mut likely = self.nearest_peers.to_vec();
-        likely.retain(|&peer| self.presence.is_heard(self.now, peer) && !self.forgers.contains(peer));
+        likely.retain(|&peer| self.presence.is_heard(self.now, peer) && !self.bans.contains(peer));
         if likely.iter().any(|&peer| voters.contains(peer)) {
             likely.retain(|&peer| voters.contains(peer));
         }

@@ -6,13 +6,14 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewater_chain::{
-    Block, BlockId, Record, SLOTS_PER_WINDOW, SignedSlice, SliceHeader, Slot, ValidatorId,
+    Block, BlockId, Record, SLOTS_PER_WINDOW, SignedSlice, SliceHeader, Slot, ValidatorId, Window,
 };
 use tidewater_ledger::Ledger;
 use tidewater_rotor::{CodedSlice, Contents, Piece, Refusal};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::parts::blocks::{Blocks, Standing};
+use crate::parts::early::Arrival;
 use crate::parts::echoes::is_echoed;
 use crate::parts::incoming::{Made, Making};
 use crate::{Counter, Job, Message, Note, Recipients, Time, Validator};
@@ -20,6 +21,9 @@ use crate::{Counter, Job, Message, Note, Recipients, Time, Validator};
 /// How long a relay waits for the rest of a run, and the most pieces that it sends together.
 const RUN_WAIT: Duration = Duration::from_millis(1);
 const MAX_RUN: usize = 16;
+
+/// The most early pieces taken up in one call, so that no vote waits for long.
+const EARLY_PIECES_AT_ONCE: usize = 128;
 
 /// The most requests for pieces at a time. Beyond that, fetching the block by its hash is the better way.
 const MAX_PIECE_REQUESTS: usize = 32;
@@ -39,9 +43,52 @@ impl Validator {
         self.incoming.retain(|&slot, _| slot >= first && slot > tip);
     }
 
-    pub(crate) fn on_relay(&mut self, from: ValidatorId, piece: Piece, ends_run: bool) {
-        let from_leader = from == self.chain.leader(piece.slice.header.slot);
-        if self.on_piece(from, &piece, from_leader) {
+    /// Whether an honest leader could be at work on `slot`, as far as we have seen the chain come.
+    fn has_begun(&self, slot: Slot) -> bool {
+        let has_ended = |slot| {
+            self.assembler.latest_slice(slot).is_some_and(|(_, last)| last)
+                || (self.votor.is_certified(slot) && !self.votor.is_skip_certified(slot))
+        };
+        let current = self.votor.ready_window();
+        if self.assembler.latest_slice(slot).is_some() || slot <= self.first_uncertified() {
+            true
+        } else if Window::starts_at(slot) {
+            has_ended(current.last()) && Window::of(slot) == self.next_live_window(current)
+        } else {
+            has_ended(slot - 1)
+        }
+    }
+
+    pub(crate) fn on_arrival(&mut self, arrival: Arrival) {
+        let slot = arrival.piece.slice.header.slot;
+        if !self.assembler.is_live(slot) {
+            return;
+        }
+        match arrival.ends_run {
+            _ if !self.has_begun(slot) => self.early.keep(arrival),
+            Some(ends_run) => self.on_relay(arrival.from, arrival.piece, ends_run),
+            None => drop(self.on_piece(arrival.from, &arrival.piece, false)),
+        }
+    }
+
+    pub(crate) fn early_slot_due(&self) -> Option<Slot> {
+        self.early.slots().find(|&slot| self.has_begun(slot))
+    }
+
+    pub(crate) fn take_up_early_pieces(&mut self) {
+        let Some(slot) = self.early_slot_due() else { return };
+        for arrival in self.early.take(slot, EARLY_PIECES_AT_ONCE) {
+            if !self.bans.contains(arrival.from) {
+                self.on_arrival(arrival);
+            }
+        }
+    }
+
+    fn on_relay(&mut self, from: ValidatorId, piece: Piece, ends_run: bool) {
+        // Votes may overtake a slot's last pieces, but what is older can only be a liar's, spent on another's time.
+        let slot = piece.slice.header.slot;
+        let to_relay = from == self.chain.leader(slot) && slot + 1 >= self.first_uncertified();
+        if self.on_piece(from, &piece, to_relay) {
             let (header, index) = (&piece.slice.header, usize::from(piece.index));
             if is_echoed(header, index..index + 1) {
                 self.effects.send(from, Message::Echo { slot: header.slot, slice: header.index });
@@ -80,7 +127,7 @@ impl Validator {
     }
 
     /// Takes a piece, and says whether to forward it.
-    pub(crate) fn on_piece(&mut self, from: ValidatorId, piece: &Piece, to_relay: bool) -> bool {
+    fn on_piece(&mut self, from: ValidatorId, piece: &Piece, to_relay: bool) -> bool {
         let SliceHeader { slot, last, .. } = piece.slice.header;
         let undecided = slot > self.ledger.tip().slot;
         match self.assembler.insert(self.now, piece, to_relay, &*self.verifier) {

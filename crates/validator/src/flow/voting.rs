@@ -29,7 +29,7 @@ impl Validator {
                 Output::Finalized(finality) => self.on_finalized(finality),
                 Output::Fetch(block) => self.supply_header(block),
                 Output::Evidence(evidence) => self.keep_evidence(evidence),
-                Output::Culprit(culprit) => self.effects.note(Note::Culprit(culprit)),
+                Output::Culprit(culprit) => self.blame(culprit),
             }
         }
     }

@@ -70,6 +70,10 @@ impl Stage {
     }
 
     pub(super) fn link_mbit(&self, id: ValidatorId) -> u64 {
+        // An attacker rents what it needs.
+        if self.plan.role(id).lie == Some(crate::liars::Lie::Amplify) {
+            return 10_000;
+        }
         let percent = stake::to_percent(self.plan.role(id).stake);
         ((percent * f64::from(self.options.link_mbit_per_percent)) as u64).max(self.options.link_mbit.into())
     }
