@@ -120,6 +120,8 @@ pub struct Welcome {
     pub certified: Slot,
     /// The highest slot in which the sender has cast a notar vote, if it is not yet final. This one is not proven.
     pub voted: Slot,
+    /// Whether the sender's own start is behind it. Until then its disk may be old, and its claims too low.
+    pub voting: bool,
     /// A vote of the asker's that its hello did not list.
     pub forgotten: Option<SignedVote>,
 }

@@ -82,6 +82,6 @@ counters! {
     ForwardsLost "forwards_lost" "Transfers sent again because their datagram was not acknowledged.",
     Evidence "evidence" "Proofs of misconduct found.",
     Fenced "fenced" "Starts after which we sat out the windows that we might have voted in.",
-    ResumedFromLog "resumed_from_log" "Starts after which the chain needed us, and we trusted our log.",
+    ResumedFromLog "resumed_from_log" "Starts after which we trusted our log: the chain needed us, or too few voters answered.",
     OldDisk "old_disk" "Starts on which a peer showed a vote of ours that our log lacked.",
 }

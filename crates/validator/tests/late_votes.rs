@@ -72,8 +72,14 @@ impl Voter {
     fn on_sent(&mut self, to: &[ValidatorId], message: &Message, events: &mut VecDeque<Event>) {
         match message {
             Message::Hello(hello) => {
-                let welcome =
-                    Welcome { nonce: hello.nonce, finalized: 0, certified: 0, voted: 0, forgotten: None };
+                let welcome = Welcome {
+                    nonce: hello.nonce,
+                    finalized: 0,
+                    certified: 0,
+                    voted: 0,
+                    voting: false,
+                    forgotten: None,
+                };
                 let answer =
                     |&from| Event::Message { from, message: Message::Welcome(Box::new(welcome.clone())) };
                 events.extend(to.iter().map(answer));

@@ -56,6 +56,7 @@ fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> 
                 finalized: 5,
                 certified: 6,
                 voted: 7,
+                voting: true,
                 forgotten: Some(vote),
             })),
         ),

@@ -16,7 +16,7 @@ const SLOTS_KEPT_BELOW_FINAL: u64 = 16;
 /// How far below the ready window votes are kept while nothing finalizes. The certificates that got us past those
 /// slots get every other validator past them too. Nor does the chain ever need another certificate there, to go round a
 /// block that is lost: 40% of the stake holds every certified block, or lies (see `Rules::will_last`).
-const SLOTS_KEPT_BELOW_READY: u64 = 64;
+pub const SLOTS_KEPT_BELOW_READY: u64 = 64;
 
 /// How far beyond the highest certified slot votes are taken: as far as a correct validator votes, and as far
 /// again for one that is ahead of us.

@@ -245,6 +245,11 @@ impl Votor {
         self.pool.votes.get(&slot).map_or_else(Vec::new, |votes| votes.ballot(voter).to_vec())
     }
 
+    /// All that are kept of `voter`'s votes from slot `from` on, the latest slot first. Their signatures may be unchecked.
+    pub fn votes_since(&self, voter: ValidatorId, from: Slot) -> impl Iterator<Item = SignedVote> {
+        self.pool.votes.range(from..).rev().flat_map(move |(_, votes)| votes.ballot(voter)).copied()
+    }
+
     /// Who has cast `vote`, by their own word or a certificate's.
     pub fn voters(&self, vote: &Vote) -> Signers {
         let mut voters =

@@ -203,6 +203,7 @@ impl Liar<'_> {
                     finalized,
                     certified,
                     voted: certified,
+                    voting: true,
                     forgotten: None,
                 }))]
             }

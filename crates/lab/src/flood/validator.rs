@@ -78,6 +78,7 @@ impl Flooder {
                 finalized: slot,
                 certified: slot,
                 voted: u64::MAX,
+                voting: true,
                 forgotten: None,
             })),
             Message::Ping(rng.random()),

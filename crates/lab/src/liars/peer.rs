@@ -59,7 +59,16 @@ impl Peer {
         if plot.lie_as(Role::Peer, slot) == Some(Lie::FalseWelcome) {
             let heard = to.first().and_then(|asker| self.heard.get(asker));
             match plot.rng.random_range(0..6) {
-                0 => *welcome = Welcome { finalized: 0, certified: 0, voted: 0, forgotten: None, ..*welcome },
+                0 => {
+                    *welcome = Welcome {
+                        finalized: 0,
+                        certified: 0,
+                        voted: 0,
+                        voting: true,
+                        forgotten: None,
+                        ..*welcome
+                    }
+                }
                 1 => (welcome.certified, welcome.voted) = (Slot::MAX, Slot::MAX),
                 2 => (welcome.finalized, welcome.certified) = (slot + 1000, slot + 1000),
                 3 => welcome.forgotten = Some(plot.signer.sign_vote(Vote::Skip(slot + 1))),

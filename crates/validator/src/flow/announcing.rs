@@ -78,7 +78,7 @@ impl Validator {
 
     /// We are silent until our fence, so the windows just after it would be skipped before we had voted again.
     fn announce_return(&mut self) {
-        let Some(fence) = self.rejoin.as_ref().and_then(|rejoin| rejoin.bearings()).map(|it| it.fence) else {
+        let Some(fence) = self.rejoin.as_ref().and_then(|rejoin| rejoin.fence()).map(|it| it.slot) else {
             return;
         };
         let is_near = Window::of(fence) <= self.votor.ready_window().plus(ANNOUNCED_WINDOWS);

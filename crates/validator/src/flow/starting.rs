@@ -1,7 +1,7 @@
 //! From a start to a first vote, and helping others with theirs. [`crate::parts::rejoin`] makes the decisions.
 
-use tidewater_chain::{Certificate, Finality, Record, Recovered, Slot, ValidatorId, Verified, Vote, Window};
-use tidewater_votor::SKIP_AHEAD_WINDOWS;
+use tidewater_chain::{Certificate, Finality, Record, Recovered, Slot, ValidatorId, Verified, Vote};
+use tidewater_votor::SLOTS_KEPT_BELOW_READY;
 
 use crate::parts::blocks::Standing;
 use crate::{Counter, Hello, Message, Note, Phase, Recipients, Validator, Welcome};
@@ -12,9 +12,6 @@ const BEHIND_SLOTS: u64 = 32;
 
 /// It is done when it is this near.
 const CAUGHT_UP_SLOTS: u64 = 4;
-
-/// The most slots searched for a vote that a peer's log has forgotten.
-const SEARCHED_SLOTS: u64 = 128;
 
 impl Validator {
     pub(crate) fn restore(&mut self, recovered: Recovered) {
@@ -45,20 +42,27 @@ impl Validator {
         if let Some((hello, to)) = rejoin.poll_hello(self.now, stalled) {
             self.effects.send_all(Recipients::Many(to.into()), vec![Message::Hello(hello)]);
         }
-        rejoin.tally(self.now, committee, (finalized, self.votor.highest_certified()));
+        let certified = self.votor.highest_certified();
+        rejoin.tally(self.now, committee, (finalized, certified));
         let needed = rejoin.is_needed(self.now, committee, progress_at, self.presence.heard_stake());
-        let (bearings, log_fence) = (rejoin.bearings(), rejoin.log_fence());
-        self.last_receipt = self.last_receipt.or(rejoin.last_receipt());
+        let (bearings, fence, log_fence) = (rejoin.bearings(), rejoin.fence(), rejoin.log_fence());
+        self.last_receipt = rejoin.last_receipt();
 
-        self.update_phase(bearings.map(|bearings| bearings.finalized));
-        let Some(bearings) = bearings.filter(|_| self.phase == Phase::Observing) else { return };
-        if self.votor.ready_window().first() >= bearings.fence {
-            self.effects.write(Record::Fence(bearings.fence));
-            self.start_voting(bearings.fence, Counter::Fenced);
-            self.effects.note(Note::Fenced(bearings.fence));
-        } else if let Some(fence) = log_fence.filter(|_| needed) {
-            // Peers keep no votes in final slots, so there they could not have shown us any.
-            self.start_voting(fence.max(finalized + 1), Counter::ResumedFromLog);
+        self.update_phase(bearings);
+        if self.phase != Phase::Observing {
+            return;
+        }
+        if let Some(fence) = fence.filter(|fence| self.votor.ready_window().first() >= fence.slot) {
+            self.effects.write(Record::Fence(fence.slot));
+            self.start_voting(
+                fence.slot,
+                if fence.is_sure { Counter::Fenced } else { Counter::ResumedFromLog },
+            );
+            self.effects.note(Note::Fenced(fence.slot));
+        } else if let Some(log_fence) = log_fence.filter(|_| needed) {
+            // Peers keep no votes in earlier slots, so there they could not have shown us any.
+            let kept_from = (certified + 1).saturating_sub(SLOTS_KEPT_BELOW_READY).max(finalized + 1);
+            self.start_voting(log_fence.max(kept_from), Counter::ResumedFromLog);
             self.leadership.on_resumed(self.now, self.timing);
             self.recovery.stalled_at = self.now;
         }
@@ -143,11 +147,8 @@ impl Validator {
             return;
         }
         let certified = self.votor.highest_certified();
-        let highest = Window::of(certified).plus(SKIP_AHEAD_WINDOWS + 2).last();
-        let mut votes = (hello.from.max(highest.saturating_sub(SEARCHED_SLOTS))..=highest)
-            .rev()
-            .flat_map(|slot| self.votor.votes_of(peer, slot));
-        let forgotten = votes.find(|signed| !hello.votes.contains(&signed.vote));
+        let forgotten =
+            self.votor.votes_since(peer, hello.from).find(|signed| !hello.votes.contains(&signed.vote));
 
         let mut certificates = self.finality_certificates();
         let finalized = certificates.first().map_or(0, |certificate| certificate.claim.slot());
@@ -161,6 +162,7 @@ impl Validator {
             finalized,
             certified,
             voted: self.latest_notar_vote(),
+            voting: self.voting_from.is_some(),
             forgotten,
         })));
         messages.extend(self.rejoin.as_ref().and_then(|rejoin| rejoin.greet(peer)).map(Message::Hello));

@@ -1,7 +1,8 @@
 //! The restart rule, in a model of whole windows.
 //!
-//! A validator that has lost its disk asks for everyone's highest certificate. With answers from over 60% of stake,
-//! and the highest in window `C`, it votes only from window `C + margin` on. That must be beyond all its old votes.
+//! A validator that has lost its disk asks for everyone's highest certificate. With answers from 60% of the stake, all
+//! of it voting, and the highest in window `C`, it votes only from window `C + margin` on. That must be beyond all its
+//! old votes.
 //!
 //! The model takes two facts from the real code, which `rules/ahead.rs` tests: a validator votes at most
 //! `SKIP_AHEAD_WINDOWS + 1` windows beyond its highest certificate, and logs that certificate first. The worst case
@@ -22,6 +23,17 @@ struct Node {
     certified: u64,
     /// The highest window that it has voted in, in any of its lives.
     voted: u64,
+    /// Whether it has lost its disk, and not yet passed a fence.
+    starting: bool,
+}
+
+/// Whose answers count towards a fence.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Counted {
+    /// The rule.
+    Voters,
+    AllButTheAsker,
+    VotersAndTheAsker,
 }
 
 /// Stakes are in percent, and the liar has what the honest leave.
@@ -29,21 +41,22 @@ struct Model {
     honest: &'static [Stake],
     /// The first so many validators may lose their disks, at any time and again and again.
     forgetful: usize,
-    counts_own_answer: bool,
+    counted: Counted,
     margin: u64,
 }
 
 impl Model {
     fn new(honest: &'static [Stake], forgetful: usize) -> Self {
-        Self { honest, forgetful, counts_own_answer: true, margin: MARGIN }
+        Self { honest, forgetful, counted: Counted::Voters, margin: MARGIN }
     }
 
     /// Whether every fence, in every reachable state, lies beyond the asker's votes.
     fn holds(&self) -> bool {
-        let start = vec![Node { certified: 0, voted: REACH }; self.honest.len()];
+        let start = vec![Node { certified: 0, voted: REACH, starting: false }; self.honest.len()];
         let (mut seen, mut stack) = (BTreeSet::from([start.clone()]), vec![start]);
         while let Some(nodes) = stack.pop() {
-            if (0..self.forgetful).any(|asker| self.lowest_fence(&nodes, asker) <= nodes[asker].voted) {
+            let mut askers = (0..nodes.len()).filter(|&k| nodes[k].starting);
+            if askers.any(|asker| self.lowest_fence(&nodes, asker) <= nodes[asker].voted) {
                 return false;
             }
             stack.extend(self.successors(&nodes).filter(|next| seen.insert(next.clone())));
@@ -52,27 +65,35 @@ impl Model {
         true
     }
 
-    /// A validator learns of a certificate that can exist, or falls back to an older disk.
+    /// A validator votes on a certificate that can exist, or loses its disk. An old disk is no worse than an empty one.
     fn successors(&self, nodes: &[Node]) -> impl Iterator<Item = Vec<Node>> {
-        let exists = |window| self.stake_with_liar(|k| nodes[k].voted >= window) >= 60;
-        let moves = (0..nodes.len()).flat_map(|k| (0..=LAST_WINDOW).map(move |window| (k, window)));
-        let possible = move |&(k, window): &(usize, u64)| {
-            if window > nodes[k].certified { exists(window) } else { k < self.forgetful }
-        };
-        moves.filter(possible).map(|(k, window)| {
+        let exists = |&window: &u64| self.stake_with_liar(|k| nodes[k].voted >= window) >= 60;
+        let highest = (0..=LAST_WINDOW).rfind(exists).unwrap_or(0);
+        let votes = (0..nodes.len()).flat_map(move |k| {
+            // To be ready in the fence's window takes a certificate in the one before.
+            let from =
+                if nodes[k].starting { self.lowest_fence(nodes, k) - 1 } else { nodes[k].certified + 1 };
+            (from..=highest)
+                .map(move |certified| (k, Node { certified, voted: certified + REACH, starting: false }))
+        });
+        let losses = (0..self.forgetful).map(|k| (k, Node { certified: 0, starting: true, ..nodes[k] }));
+        votes.chain(losses).map(|(k, node)| {
             let mut next = nodes.to_vec();
-            next[k] = Node { certified: window, voted: nodes[k].voted.max(window + REACH) };
+            next[k] = node;
             next
         })
     }
 
     /// The fence if the asker hears only those who know least.
     fn lowest_fence(&self, nodes: &[Node], asker: usize) -> u64 {
-        let answers_at_most =
-            |k: usize, window| nodes[k].certified <= window && (k != asker || self.counts_own_answer);
-        let mut windows = nodes[asker].certified..=LAST_WINDOW;
-        let lowest = windows.find(|&window| self.stake_with_liar(|k| answers_at_most(k, window)) > 60);
-        lowest.map_or(u64::MAX, |window| window + self.margin)
+        let counts = |k: usize| match self.counted {
+            Counted::Voters => !nodes[k].starting,
+            Counted::AllButTheAsker => k != asker,
+            Counted::VotersAndTheAsker => !nodes[k].starting || k == asker,
+        };
+        let is_enough =
+            |&window: &u64| self.stake_with_liar(|k| counts(k) && nodes[k].certified <= window) >= 60;
+        (0..=LAST_WINDOW).find(is_enough).map_or(u64::MAX, |window| window + self.margin)
     }
 
     fn stake_with_liar(&self, included: impl Fn(usize) -> bool) -> Stake {
@@ -81,11 +102,13 @@ impl Model {
 }
 
 #[test]
-fn the_fence_holds_while_liars_and_the_forgetful_have_at_most_a_fifth() {
-    assert!(Model::new(&[1, 40, 40], 1).holds());
-    assert!(Model::new(&[10, 40, 40], 1).holds());
-    assert!(Model::new(&[20, 40, 40], 1).holds());
+fn the_fence_holds_while_liars_have_under_a_fifth_however_many_forget() {
+    for honest in [&[1, 40, 40], &[2, 39, 40], &[10, 40, 40], &[20, 40, 40], &[27, 27, 27]] {
+        assert!(Model::new(honest, 1).holds(), "{honest:?}");
+    }
     assert!(Model::new(&[10, 10, 80], 2).holds());
+    assert!(Model::new(&[27, 27, 27], 3).holds());
+    assert!(Model::new(&[1, 1, 39, 40], 2).holds());
 }
 
 #[test]
@@ -94,13 +117,17 @@ fn a_fence_one_window_nearer_fails() {
 }
 
 #[test]
-fn the_fence_fails_once_liars_and_the_forgetful_have_more() {
-    assert!(!Model::new(&[2, 39, 40], 1).holds());
-    assert!(!Model::new(&[27, 27, 27], 1).holds());
+fn the_fence_fails_once_liars_have_a_fifth() {
+    assert!(!Model::new(&[1, 39, 40], 1).holds());
 }
 
 #[test]
-fn a_lone_asker_of_any_stake_is_safe_if_it_leaves_out_its_own_answer() {
-    assert!(Model { counts_own_answer: false, ..Model::new(&[2, 39, 40], 1) }.holds());
-    assert!(Model { counts_own_answer: false, ..Model::new(&[27, 27, 27], 1) }.holds());
+fn it_fails_if_the_asker_counts_its_own_answer() {
+    assert!(!Model { counted: Counted::VotersAndTheAsker, ..Model::new(&[2, 39, 40], 1) }.holds());
+    assert!(!Model { counted: Counted::VotersAndTheAsker, ..Model::new(&[27, 27, 27], 1) }.holds());
+}
+
+#[test]
+fn it_fails_if_an_answer_counts_from_another_that_has_just_started() {
+    assert!(!Model { counted: Counted::AllButTheAsker, ..Model::new(&[1, 1, 39, 40], 2) }.holds());
 }

@@ -99,20 +99,22 @@ impl<'a> Ballots<'a> {
     fn is_justified(&self, vote: Vote, own: &[Vote], suspect: Stake) -> bool {
         let reaches = |stake: Stake, percent| stake + suspect > self.plan.under(percent);
         let (slot, skip) = (vote.slot(), self.stake(Vote::Skip(vote.slot())));
-        let notarized = own.iter().copied().find(|vote| matches!(vote, Vote::Notar(_)));
+        // There are two only if an old disk has been excused for the second.
+        let notarized = || own.iter().copied().filter(|vote| matches!(vote, Vote::Notar(_)));
+        let has_notarized = notarized().next().is_some();
         match vote {
             Vote::Notar(_) | Vote::Skip(_) => true,
-            Vote::Final(_) => notarized.is_some_and(|notar| reaches(self.stake(notar), 60)),
+            Vote::Final(_) => notarized().any(|notar| reaches(self.stake(notar), 60)),
             Vote::NotarFallback(block) => {
                 let notar = self.stake(Vote::Notar(block));
-                let has_voted = notarized.is_some() || own.contains(&Vote::Skip(slot));
+                let has_voted = has_notarized || own.contains(&Vote::Skip(slot));
                 has_voted && (reaches(notar, 40) || (reaches(notar, 20) && reaches(notar + skip, 60)))
             }
             Vote::SkipFallback(_) => {
                 let notars = self.slots[&slot].voters.keys().filter(|vote| matches!(vote, Vote::Notar(_)));
                 let notars: Vec<_> = notars.map(|&vote| self.stake(vote)).collect();
                 let beside_the_best = notars.iter().sum::<Stake>() - notars.iter().max().unwrap_or(&0);
-                notarized.is_some() && reaches(skip + beside_the_best, 40)
+                has_notarized && reaches(skip + beside_the_best, 40)
             }
         }
     }

@@ -32,7 +32,7 @@ use progress::Progress;
 pub(super) enum Stop {
     /// The check that failed, and how.
     Violation(&'static str, String),
-    /// Validators that forgot their votes have brought the Byzantine stake to a fifth, so nothing is promised.
+    /// Old disks that were trusted have taken the run outside the conditions of a promise, which then broke.
     BeyondPromises,
 }
 
@@ -72,6 +72,8 @@ pub(super) struct Oracle<'a> {
     memory: Memory<'a>,
     progress: Progress<'a>,
     desks: Vec<Desk>,
+    /// Whether an old disk has equivocated while under 80% of the stake may be voting, as in Example 44.
+    cornered: bool,
 }
 
 impl<'a> Oracle<'a> {
@@ -86,6 +88,7 @@ impl<'a> Oracle<'a> {
             memory: Memory::new(plan),
             progress: Progress::new(plan, cluster.chain.clone()),
             desks: plan.stakes.iter().map(|_| Desk::default()).collect(),
+            cornered: false,
         }
     }
 
@@ -145,6 +148,7 @@ impl<'a> Oracle<'a> {
             }
             Entry::Leading(slot) => {
                 self.conduct.on_leading(id, *slot);
+                self.memory.on_leading(id, *slot);
                 self.progress.on_leading(id, *slot);
             }
             Entry::Fence(slot) => self.progress.on_fence(id, *slot),
@@ -199,7 +203,8 @@ impl<'a> Oracle<'a> {
                 self.ballots.check_certificate(certificate)?;
                 let verdict = self.ballots.on_certified(certificate.claim, &mut self.paths);
                 self.unless_outnumbered(verdict)?;
-                self.progress.on_certified(now, id, certificate.claim)?;
+                let verdict = self.progress.on_certified(now, id, certificate.claim);
+                self.unless_cornered(verdict)?;
             }
             Note::Culprit(culprit) => {
                 let lies = self.plan.lie.is_some() && self.plan.byzantine.contains(culprit);
@@ -208,7 +213,7 @@ impl<'a> Oracle<'a> {
             }
             Note::Count(counter, _) => {
                 self.paths.on_count(*counter);
-                let misled = *counter == Counter::OldDisk && !self.plan.forgetful.contains(&id);
+                let misled = *counter == Counter::OldDisk && !self.memory.has_had_old_disk(id);
                 require!(!misled, "old disk", "{id} is talked out of trusting its sound log");
                 if matches!(counter, Counter::Fenced | Counter::ResumedFromLog) {
                     self.check_caught_up(id, "votes")?;
@@ -248,7 +253,8 @@ impl<'a> Oracle<'a> {
         let is_news = header.height > self.history.height();
         let verdict = self.history.on_final(block, &mut self.paths);
         self.unless_outnumbered(verdict)?;
-        self.progress.on_final(now, id, header, is_news)
+        let verdict = self.progress.on_final(now, id, header, is_news);
+        self.unless_cornered(verdict)
     }
 
     pub(super) fn on_admitted(&mut self, id: ValidatorId, batch: &Batch, verdicts: &[Admission]) -> Verdict {
@@ -314,7 +320,8 @@ impl<'a> Oracle<'a> {
                 .or_else(transfer)
                 .or_else(|| disk.rotten.first().map(|block| format!("{id} has not mended {block:?}")))
         };
-        if !self.progress.review(now, idle_liars, running.iter().find_map(owed))? {
+        let verdict = self.progress.review(now, idle_liars, running.iter().find_map(owed));
+        if !self.unless_cornered(verdict)? {
             return Ok(false);
         }
         for &(validator, disk) in running {
@@ -326,16 +333,21 @@ impl<'a> Oracle<'a> {
     }
 
     /// A validator that forgot its votes, in a way that the promises leave out, counts as Byzantine.
-    fn unless_excused(&self, id: ValidatorId, verdict: Verdict) -> Verdict {
+    fn unless_excused(&mut self, id: ValidatorId, verdict: Verdict) -> Verdict {
         match verdict {
             Err(Stop::Violation("no conflict", _)) if self.memory.is_excused(id) => {
-                // With it among the liars, the absent may be too many for the chain to move.
-                let absent = self.plan.stake_of(self.plan.forgetful.iter().chain(&self.plan.doomed));
-                let within = absent + self.plan.stake_of(&self.plan.byzantine) <= self.plan.under(20);
-                if within { Ok(()) } else { Err(Stop::BeyondPromises) }
+                let Plan { forgetful, doomed, byzantine, .. } = self.plan;
+                let unsure = self.plan.stake_of(forgetful.iter().chain(doomed).chain(byzantine));
+                self.cornered |= unsure > self.plan.under(20);
+                Ok(())
             }
             other => other,
         }
+    }
+
+    /// Only time is lost in that corner, so every other check goes on.
+    fn unless_cornered<T>(&self, verdict: Verdict<T>) -> Verdict<T> {
+        verdict.map_err(|stop| if self.cornered { Stop::BeyondPromises } else { stop })
     }
 
     fn unless_outnumbered(&self, verdict: Verdict) -> Verdict {

@@ -1,0 +1,112 @@
+//! When a validator trusts its log, which may be old, and what the oracle then makes of it.
+
+use tidewater_chain::{Vote, Window};
+use tidewater_validator::{Message, Phase};
+
+use super::{script, status};
+use crate::liars::Lie;
+use crate::sim::cluster::Cluster;
+use crate::sim::disk::{Disk, Mishap};
+use crate::sim::faults::Fault;
+use crate::sim::network::Weather;
+use crate::sim::plan::Plan;
+use crate::sim::world::World;
+use crate::sim::{MS, Micros, SECOND};
+
+fn censor(censored: fn(usize, &Message) -> bool) -> Fault {
+    Fault::Weather(Weather { censored: Some(censored), ..Weather::default() })
+}
+
+fn is_of_a_block(message: &Message) -> bool {
+    use Message::{Block, Piece, Relay, RepairedPiece};
+    matches!(message, Relay { .. } | Piece(_) | RepairedPiece(_) | Block(_))
+}
+
+/// Validator 0 votes to skip the first windows, and stops. The rest skip on, until they have dropped those votes. They
+/// then stall, and it comes back with the disk that `init` made. It learns of no early certificate, which would give it
+/// away, so it finds itself ready in the first window.
+#[test]
+fn it_does_not_resume_where_its_peers_no_longer_keep_votes() {
+    let (stall_at, back_at) = (40 * SECOND, 41 * SECOND);
+    let stall = censor(|_, message| match message {
+        Message::Certificate(certificate) => certificate.claim.slot() < 40,
+        _ => matches!(message, Message::Votes(_)) || is_of_a_block(message),
+    });
+    let faults = vec![
+        (0, censor(|_, message| is_of_a_block(message))),
+        (3 * SECOND, Fault::Crash { host: 0, after_commands: 0 }),
+        (stall_at, stall),
+        (back_at, Fault::Restart(0, Some(Mishap::Old))),
+    ];
+    let plan =
+        Plan { faults, forgetful: vec![0], heal_at: 50 * SECOND, ..Plan::calm(0, vec![12, 19, 35, 34]) };
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    assert_eq!(world.run_until(stall_at), Ok(()));
+    let first_votes = |world: &World| world.hosts[0].disk.recover().votes.into_iter().map(|it| it.vote);
+    assert!(first_votes(&world).any(|vote| vote == Vote::Skip(1)));
+    world.hosts[0].disk = Disk::new(cluster.chain.id());
+
+    assert_eq!(world.run_until(plan.heal_at - SECOND), Ok(()));
+    let ours = status(&world, 0);
+    assert_eq!((ours.phase, ours.window), (Phase::Voting, Window::of(1)));
+    assert_eq!(first_votes(&world).next(), None);
+    assert_eq!(world.run_until(Micros::MAX), Ok(()));
+}
+
+/// The risk that remains. The first leader votes for its block, and nobody else sees either. All lose power, and it comes
+/// back with the disk that `init` made, so it makes another block and votes for that. It counts as Byzantine for this,
+/// but every other rule still binds it, and with 11% it breaks no promise.
+#[test]
+fn one_whose_lost_votes_nobody_holds_may_vote_twice_and_the_chain_stays_whole() {
+    let (cut_at, heal_at) = (1_150 * MS, 2 * SECOND);
+    let unheard = censor(|_, message| matches!(message, Message::Votes(_)) || is_of_a_block(message));
+    let mut faults = vec![(0, unheard)];
+    for host in 0..5 {
+        faults.push((cut_at, Fault::Crash { host, after_commands: 0 }));
+        faults.push((heal_at, Fault::Restart(host, (host == 0).then_some(Mishap::Old))));
+    }
+    let plan = |seed| Plan {
+        faults: faults.clone(),
+        forgetful: vec![0],
+        heal_at,
+        transfers_per_s: 100,
+        ..Plan::calm(seed, vec![11, 22, 22, 22, 23])
+    };
+    let plan = (0..).map(plan).find(|plan| Cluster::new(plan).chain.leader(1) == 0).unwrap();
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    assert_eq!(world.run_until(cut_at + 100 * MS), Ok(()));
+    let lost = world.hosts[0].disk.recover().votes.into_iter().find_map(|signed| match signed.vote {
+        Vote::Notar(block) => Some(block),
+        _ => None,
+    });
+    world.hosts[0].disk = Disk::new(cluster.chain.id());
+    assert_eq!(world.run_until(Micros::MAX), Ok(()));
+    let (lost, kept) = (lost.expect("it voted"), world.hosts[1].disk.finals()[0].block.id());
+    assert!(lost.slot == kept.slot && lost != kept, "{lost:?} and {kept:?}");
+}
+
+/// The others that answer hold 54%, and the liar's votes keep the chain moving, so neither a fence nor a stall comes.
+#[test]
+fn a_liar_that_votes_but_never_answers_cannot_keep_a_log_out() {
+    let heal_at = 4 * SECOND;
+    let faults =
+        vec![(3 * SECOND, Fault::Crash { host: 1, after_commands: 0 }), (heal_at, Fault::Restart(1, None))];
+    let plan = Plan {
+        lie: Some(Lie::WithholdRepair),
+        byzantine: vec![0],
+        faults,
+        heal_at,
+        ..Plan::calm(0, vec![19, 27, 27, 27])
+    };
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    assert_eq!(world.run_until(2 * SECOND), Ok(()));
+    let mute = |_, _: &_, message| Some(message).filter(|it| !matches!(it, Message::Welcome(_)));
+    script(&mut world, 0, Box::new(mute), Box::new(|_, _, _, _| ()));
+    assert_eq!(world.run_until(heal_at + 5 * SECOND), Ok(()));
+    assert_eq!(status(&world, 1).phase, Phase::Observing);
+    assert_eq!(world.run_until(heal_at + 20 * SECOND), Ok(()));
+    assert_eq!(status(&world, 1).phase, Phase::Voting);
+}
