@@ -31,6 +31,8 @@ pub struct Scenario {
     pub drain_seconds: f64,
     /// How many clients share the load.
     pub clients: Option<u64>,
+    /// Whether a client knows more than one validator. If so, it leaves a slow one, and its waits do not show that.
+    pub failover: bool,
     /// How many blocks ahead a transfer expires.
     pub expiry_blocks: u64,
     /// The time from one block to the next.
@@ -73,6 +75,7 @@ impl Default for Scenario {
             seconds: 30.0,
             drain_seconds: 30.0,
             clients: None,
+            failover: true,
             expiry_blocks: 150,
             slot_ms: 400,
             relay_cap_percent: None,

@@ -2,6 +2,8 @@
 //! the simulators, and strike real processes only.
 
 mod client;
+mod crowd;
+mod old_receipts;
 mod overspender;
 mod stranger;
 mod stuffer;
@@ -37,6 +39,12 @@ pub enum Flood {
     Stranger,
     /// A client sends requests to that validator on many connections, and reads no answer.
     Client,
+    /// 8,000 connections send that validator cheap requests, and read the answers.
+    Crowd,
+    /// 2,400 connections hold silent streams there, or send costly requests.
+    Squatters,
+    /// A client looks up old transfers there.
+    OldReceipts,
 }
 
 impl Flood {
@@ -65,6 +73,9 @@ pub(crate) fn begin(plan: &Arc<Plan>, out: &Path, start_us: Micros) -> Result<Ve
             thread::sleep(until(start_us));
             let sent = match flood {
                 Flood::Stranger => stranger::flood(address, chain.committee(0).size() as u16, end_us),
+                Flood::Crowd => crowd::HASTY.flood(address, end_us),
+                Flood::Squatters => crowd::SQUATTERS.flood(address, end_us),
+                Flood::OldReceipts => old_receipts::flood(address, chain.id(), end_us),
                 _ => client::flood(address, chain.id(), end_us),
             };
             let bytes = sent.with_context(|| format!("the {flood:?} flood failed"))?;

@@ -111,7 +111,7 @@ pub(super) fn merchants(
         for turn in 0..count as usize {
             let home = members[region][turn % members[region].len()];
             let mut validators = vec![home];
-            for &other in &by_distance {
+            for &other in by_distance.iter().filter(|_| scenario.failover) {
                 let mut known: Vec<_> = members[other].iter().copied().filter(|id| *id != home).collect();
                 known.shuffle(&mut rng);
                 validators.extend(known.iter().take(if other == region {
