@@ -87,5 +87,5 @@ Not built: a limit for each address, for the lab's flooder and merchants share o
 funds before signatures, for a flooder would then forge transfers of the rich. A thread for the checks, which would give a
 flood one more core and every batch two more wake-ups.
 
-Not fixed, and not measured: a flooder with funds, and one that sends other requests and reads the answers.
+Not fixed, and not measured: a flooder with funds. One that sends other requests and reads the answers is in [crowds.md](crowds.md).
 [docs/node.md](../docs/node.md#limits) still advises a proxy.

@@ -123,7 +123,8 @@ impl Archive {
         *self.reader.tip.write() = *block.header();
     }
 
-    fn cached(&self, height: Height) -> Option<Arc<Block>> {
+    /// A final block, if it is in memory. This never waits for the disk.
+    pub fn cached(&self, height: Height) -> Option<Arc<Block>> {
         self.cache.lock().iter().find(|block| block.header().height == height).cloned()
     }
 

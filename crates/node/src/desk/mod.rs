@@ -6,6 +6,7 @@
 //! answer can fall between the two. All else, a transfer that was final already or seems to have expired, is
 //! [`settle`]d from the archive.
 
+mod credit;
 mod intake;
 mod settle;
 mod standing;
@@ -20,6 +21,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+pub(crate) use self::credit::Credit;
 pub(crate) use self::intake::MAX_BATCH;
 pub(crate) use self::settle::receipt;
 use self::standing::{Seat, Seats};

@@ -29,7 +29,10 @@ pub(super) async fn settle(node: Arc<Handle>, height: Height, waiters: Vec<Waite
             None => waiter.answer(Outcome::rejected(Code::Unavailable)),
         }
     }
-    for (height, found) in blocks {
+    // Once one block is refused as busy, waiting as long for each of the others would only hold the seats.
+    let mut blocks =
+        blocks.into_iter().filter(|(_, found)| found.iter().any(|(it, _)| !it.client.is_closed()));
+    while let Some((height, found)) = blocks.next() {
         match proven_block(&node, height).await {
             Ok((block, proof)) => found.into_iter().for_each(|(waiter, index)| {
                 let outcome = match block.body().ids().get(index as usize) == Some(&waiter.id) {
@@ -38,6 +41,10 @@ pub(super) async fn settle(node: Arc<Handle>, height: Height, waiters: Vec<Waite
                 };
                 waiter.answer(outcome);
             }),
+            Err(problem) if problem.code == Code::Busy => {
+                let rest = found.into_iter().chain(blocks.flat_map(|(_, found)| found));
+                return reject(rest.map(|(waiter, _)| waiter), &problem);
+            }
             Err(problem) => reject(found.into_iter().map(|(waiter, _)| waiter), &problem),
         }
     }
@@ -57,10 +64,12 @@ pub(crate) async fn receipt(
     Ok(Some(Placed::new(&transfer, &block, &proof, index as usize).into_receipt(transfer)))
 }
 
+/// A block in memory costs nothing, so a merchant who asks again for a fresh receipt waits behind no reader of old ones.
 async fn proven_block(node: &Handle, height: Height) -> Result<(Arc<Block>, Arc<FinalityProof>), Problem> {
-    let found =
-        node.read(height, move |archive| Ok(archive.block(height)?.zip(archive.proof(height)?))).await?;
-    found.map(|(block, proof)| (block, Arc::new(proof))).ok_or(Code::Unavailable.into())
+    match node.cached_block(height) {
+        Some(block) => Ok((block, node.proof(height).await?.into())),
+        None => node.read_block(height, |block, proof| (block, proof.into())).await,
+    }
 }
 
 fn reject(waiters: impl IntoIterator<Item = Waiter>, problem: &Problem) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use super::Credit;
 use crate::limit::{self, Limit};
 
 /// While checks are scarce, a connection in good standing gets this many for each that one in the worst gets.
@@ -16,11 +17,12 @@ const MODEST_SEATS: usize = 64;
 /// A connection begins in the worst standing, so that a flooder gains nothing by opening another.
 pub(super) struct Standing {
     stride: AtomicU32,
+    pub(super) credit: Arc<Credit>,
 }
 
 impl Default for Standing {
     fn default() -> Self {
-        Self { stride: LONGEST_STRIDE.into() }
+        Self { stride: LONGEST_STRIDE.into(), credit: Arc::default() }
     }
 }
 
@@ -38,6 +40,7 @@ impl Standing {
     /// One of its transfers was fit to be admitted.
     pub(super) fn raise(&self) {
         self.stride.store((self.stride() / 2).max(1), Relaxed);
+        self.credit.earn();
     }
 
     /// One of its transfers was checked in vain.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use super::standing::Standing;
-use super::{MAX_BATCH, Waiter};
+use super::{Credit, MAX_BATCH, Waiter};
 
 /// With this many transfers unchecked, a connection's input waits.
 const MAX_UNCHECKED: usize = 4 * MAX_BATCH;
@@ -25,6 +25,12 @@ pub(crate) struct Caller {
 impl Default for Caller {
     fn default() -> Self {
         Self { standing: Arc::default(), unchecked: Mutex::default(), room: Semaphore::new(MAX_UNCHECKED) }
+    }
+}
+
+impl Caller {
+    pub(crate) fn credit(&self) -> Arc<Credit> {
+        self.standing.credit.clone()
     }
 }
 

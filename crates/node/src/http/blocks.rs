@@ -18,34 +18,26 @@ use super::failure::Reply;
 use super::{Api, Shared, streaming};
 use crate::runtime::RETRY_AFTER;
 
-/// Fewer than the threads that read the archive, so that block readers cannot keep a merchant from a receipt.
-const MAX_READS: usize = 2;
 const MAX_UNSENT_BYTES: usize = 256 << 20;
 /// More than a full block takes as JSON.
 const RESERVED_BYTES: u32 = 12 << 20;
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// Bounds the processor time and the memory that go to serving whole blocks.
-pub(super) struct BlockBudget {
-    reads: Arc<Semaphore>,
-    unsent_bytes: Arc<Semaphore>,
-}
+/// Bounds the memory of whole blocks that are read and not yet sent.
+pub(super) struct UnsentBlocks(Arc<Semaphore>);
 
-impl BlockBudget {
+impl UnsentBlocks {
     pub(super) fn new() -> Self {
-        Self {
-            reads: Semaphore::new(MAX_READS).into(),
-            unsent_bytes: Semaphore::new(MAX_UNSENT_BYTES).into(),
-        }
+        Self(Semaphore::new(MAX_UNSENT_BYTES).into())
     }
 
-    async fn reserve(&self) -> Option<(OwnedSemaphorePermit, OwnedSemaphorePermit)> {
-        let bytes = self.unsent_bytes.clone().acquire_many_owned(RESERVED_BYTES).await.ok()?;
-        Some((self.reads.clone().acquire_owned().await.ok()?, bytes))
+    async fn reserve(&self) -> Result<OwnedSemaphorePermit, Code> {
+        let room = timeout(PATIENCE, self.0.clone().acquire_many_owned(RESERVED_BYTES)).await;
+        room.ok().and_then(Result::ok).ok_or(Code::Busy)
     }
 }
 
-/// Counts against the budget until the socket has taken it.
+/// Counts against [`UnsentBlocks`] until the socket has taken it.
 struct Unsent {
     bytes: Vec<u8>,
     _counted: Option<OwnedSemaphorePermit>,
@@ -120,8 +112,8 @@ pub(super) async fn follow(
     State(api): Shared,
     Query(query): Query<BlocksQuery>,
     headers: HeaderMap,
-) -> Reply<Response> {
-    let (seat, form) = (api.stream_seat()?, Form::new(&headers, query.transfers));
+) -> Response {
+    let form = Form::new(&headers, query.transfers);
     let blocks = unfold((api, query.from.max(1)), move |(api, height)| async move {
         api.node.archived(height).await;
         loop {
@@ -132,23 +124,17 @@ pub(super) async fn follow(
             }
         }
     });
-    Ok(streaming(form.media_type(NDJSON), seat, blocks))
+    streaming(form.media_type(NDJSON), blocks)
 }
 
 async fn read(api: &Api, height: Height, form: Form) -> Result<Bytes, Problem> {
-    let reserved = match form.transfers {
-        true => Some(timeout(PATIENCE, api.blocks.reserve()).await.ok().flatten().ok_or(Code::Busy)?),
-        false => None,
-    };
-    let unsent = api.node.read(height, move |archive| {
-        let (_turn, room) = reserved.unzip();
-        let block = if form.transfers { archive.block(height)? } else { None };
-        let proof = archive.proof(height)?.filter(|_| block.is_some() == form.transfers);
-        Ok(proof.map(|proof| {
-            let bytes = form.write(proof, block.as_deref());
-            let counted = room.and_then(|mut room| room.split(bytes.len().min(room.num_permits())));
-            Unsent { bytes, _counted: counted }
-        }))
+    if !form.transfers {
+        return Ok(form.write(api.node.proof(height).await?, None).into());
+    }
+    let mut room = api.unsent_blocks.reserve().await?;
+    let unsent = api.node.read_block(height, move |block, proof| {
+        let bytes = form.write(proof, Some(&block));
+        Unsent { _counted: room.split(bytes.len().min(room.num_permits())), bytes }
     });
-    Ok(Bytes::from_owner(unsent.await?.ok_or(Code::Unavailable)?))
+    Ok(Bytes::from_owner(unsent.await?))
 }

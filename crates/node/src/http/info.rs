@@ -8,8 +8,8 @@ use tidewater_api::{Code, Health, Phase, Problem, Stall, Status, Tally, Validato
 use tidewater_chain::{Chain, Genesis};
 use tidewater_validator::{self as validator, Validator};
 
-use super::Shared;
 use super::failure::{Reply, explain};
+use super::{Shared, json};
 
 /// A validator is near the tip within this many slots, both of the highest that it knows to be final and of time.
 const NEAR_TIP_SLOTS: u32 = 25;
@@ -71,14 +71,14 @@ pub(super) async fn metrics(State(api): Shared) -> Response {
 #[utoipa::path(get, path = "/v1/genesis", tag = "chain",
     responses((status = 200, description = "The genesis", body = Genesis)))]
 pub(super) async fn genesis(State(api): Shared) -> Response {
-    Json(api.node.chain.genesis()).into_response()
+    json(&api.genesis)
 }
 
 /// The validators and their stake.
 #[utoipa::path(get, path = "/v1/validators", tag = "chain",
     responses((status = 200, description = "The committee", body = Validators)))]
-pub(super) async fn validators(State(api): Shared) -> Json<Validators> {
-    Json(Validators::from(&*api.node.chain))
+pub(super) async fn validators(State(api): Shared) -> Response {
+    json(&api.validators)
 }
 
 fn check_health(status: &validator::Status, chain: &Chain) -> Result<(), Problem> {

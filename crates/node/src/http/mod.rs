@@ -4,8 +4,10 @@ mod blocks;
 mod dashboard;
 mod description;
 mod failure;
+mod floor;
 mod info;
 mod lines;
+mod parameters;
 mod queries;
 mod server;
 mod stream;
@@ -23,28 +25,30 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures_util::{Stream, StreamExt};
-use tidewater_api::{Code, MAX_TRANSFER_JSON_BYTES, Problem};
+use serde::Serialize;
+use tidewater_api::{Code, MAX_TRANSFER_JSON_BYTES, Problem, Validators};
 use tower_http::cors::CorsLayer;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::blocks::BlockBudget;
-use self::failure::{Failure, Reply};
+use self::blocks::UnsentBlocks;
+use self::failure::Reply;
+use self::parameters::Known;
 pub(crate) use self::server::{Listener, Server};
 use crate::desk::Desk;
-use crate::limit::{Limit, Seat};
 use crate::runtime::Handle;
 
-const MAX_STREAMS: usize = 1024;
 const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(86_400);
 
 /// What the handlers share.
 struct Api {
     node: Arc<Handle>,
     desk: Desk,
-    streams: Limit,
-    blocks: BlockBudget,
+    unsent_blocks: UnsentBlocks,
+    /// The answers that never change, which for a large committee take milliseconds to write.
+    genesis: Bytes,
+    validators: Bytes,
 }
 
 type Shared = State<Arc<Api>>;
@@ -60,7 +64,8 @@ type Shared = State<Arc<Api>>;
 struct Description;
 
 fn router(node: Arc<Handle>, desk: Desk) -> Router {
-    let api = Arc::new(Api { node, desk, streams: Limit::new(MAX_STREAMS), blocks: BlockBudget::new() });
+    let (genesis, validators) = (to_json(node.chain.genesis()), to_json(&Validators::from(&*node.chain)));
+    let api = Arc::new(Api { node, desk, unsent_blocks: UnsentBlocks::new(), genesis, validators });
     let of_the_chain = OpenApiRouter::new()
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::look_up))
@@ -85,13 +90,12 @@ fn router(node: Arc<Handle>, desk: Desk) -> Router {
         .merge(live)
         .split_for_parts();
     failure::describe(&mut description);
+    let known = Arc::new(Known::new(&description));
     let description = Bytes::from(description::to_json(&description));
     router
         .merge(dashboard::routes())
-        .route(
-            "/openapi.json",
-            get(async move || ([(CONTENT_TYPE, "application/json")], description.clone())),
-        )
+        .route("/openapi.json", get(async move || json(&description)))
+        .route_layer(middleware::from_fn_with_state(known, parameters::refuse_unknown))
         .layer(DefaultBodyLimit::max(MAX_TRANSFER_JSON_BYTES))
         .layer(middleware::map_response(failure::make_uniform))
         .layer(CorsLayer::permissive().max_age(PREFLIGHT_LIFETIME))
@@ -114,22 +118,18 @@ async fn once_caught_up(State(api): Shared, request: Request, next: Next) -> Rep
     Ok(next.run(request).await)
 }
 
-impl Api {
-    fn stream_seat(&self) -> Result<Seat, Failure> {
-        Ok(self.streams.take().ok_or(Code::Busy)?)
-    }
+fn to_json(answer: &impl Serialize) -> Bytes {
+    serde_json::to_vec(answer).expect("an answer is JSON").into()
 }
 
-/// A response that sends `chunks` as they come, and holds `seat` until it ends.
-fn streaming(
-    media_type: &'static str,
-    seat: Seat,
-    chunks: impl Stream<Item = Bytes> + Send + 'static,
-) -> Response {
-    let body = Body::from_stream(chunks.map(move |chunk| {
-        let _held = &seat;
-        Ok::<_, Infallible>(chunk)
-    }));
+/// A response of JSON that is written already.
+fn json(text: &Bytes) -> Response {
+    ([(CONTENT_TYPE, "application/json")], text.clone()).into_response()
+}
+
+/// A response that sends `chunks` as they come.
+fn streaming(media_type: &'static str, chunks: impl Stream<Item = Bytes> + Send + 'static) -> Response {
+    let body = Body::from_stream(chunks.map(Ok::<_, Infallible>));
     // The last header keeps nginx from holding receipts back.
     ([(CONTENT_TYPE, media_type), (CACHE_CONTROL, "no-store")], [("x-accel-buffering", "no")], body)
         .into_response()

@@ -65,11 +65,11 @@ pub(super) async fn evidence(State(api): Shared) -> Json<EvidenceList> {
 /// It opens once the validator has caught up, which may be before it serves.
 #[utoipa::path(get, path = "/v1/events", tag = "validator",
     responses((status = 200, description = "One event a line, without end", body = Event, content_type = NDJSON)))]
-pub(super) async fn events(State(api): Shared) -> Reply<Response> {
+pub(super) async fn events(State(api): Shared) -> Response {
     let lines = unfold(api.node.events(), async |mut events| {
         let mut line = Vec::new();
         write_line(&*events.recv().await.ok()?, &mut line);
         Some((line.into(), events))
     });
-    Ok(streaming(NDJSON, api.stream_seat()?, lines))
+    streaming(NDJSON, lines)
 }

@@ -1,29 +1,33 @@
 //! The API's thread and its connections.
 
-use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
+use axum::body::HttpBody;
+use futures_util::future::BoxFuture;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tidewater_api::{Code, PROBLEM_JSON, Problem};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::yield_now;
 use tokio_io_timeout::TimeoutStream;
 
+use super::floor::{Connection, Floor};
 use crate::desk::{Caller, Desk};
 use crate::halt::Halt;
-use crate::limit::Limit;
-use crate::runtime::{Handle, Notice, RETRY_AFTER};
+use crate::runtime::{Handle, Notice};
 
 const MAX_CONNECTIONS: u64 = 8192;
+/// How many connections are taken in for each round of the floor: about as many as it can serve in one.
+const ARRIVALS_PER_ROUND: usize = 16;
 /// Clients must never use up the file descriptors that the log needs.
 const RESERVED_FILES: u64 = 512;
 /// A connection's buffer each way, and so the longest request head.
@@ -73,7 +77,9 @@ impl Server {
             runtime.thread_name("http-read").max_blocking_threads(READ_THREADS);
             runtime.thread_keep_alive(READ_THREAD_LIFETIME).enable_all().build()?.block_on(async {
                 let router = super::router(node.clone(), Desk::open(&node, notices));
-                tokio::spawn(accept(TcpListener::from_std(socket)?, router, node));
+                let (arrive, arrivals) = mpsc::channel(ARRIVALS_PER_ROUND);
+                tokio::spawn(Floor::new(connection_limit(), node.metrics.clone()).serve(arrivals));
+                tokio::spawn(accept(TcpListener::from_std(socket)?, router, arrive));
                 let _ = stopped.await;
                 Ok(())
             })
@@ -96,25 +102,16 @@ impl Drop for Server {
     }
 }
 
-async fn accept(listener: TcpListener, router: Router, node: Arc<Handle>) {
-    let connections = Limit::new(connection_limit());
-    loop {
+async fn accept(listener: TcpListener, router: Router, arrive: mpsc::Sender<Connection>) {
+    while let Ok(arrival) = arrive.reserve().await {
         let Ok((socket, _)) = listener.accept().await else {
             tokio::time::sleep(PAUSE_AFTER_ERROR).await;
             continue;
         };
-        let Some(seat) = connections.take() else {
-            node.metrics.count_drops("connections", 1);
-            turn_away(socket);
-            continue;
-        };
-        let (router, open) = (router.clone(), node.metrics.connections.clone());
-        tokio::spawn(async move {
-            open.inc();
-            converse(socket, router).await;
-            open.dec();
-            drop(seat);
-        });
+        let (caller, is_streaming) = (Arc::<Caller>::default(), Arc::<AtomicBool>::default());
+        let credit = caller.credit();
+        let work = Box::pin(converse(socket, router.clone(), caller, is_streaming.clone()));
+        arrival.send(Connection { credit, is_streaming, work });
     }
 }
 
@@ -126,32 +123,47 @@ fn connection_limit() -> usize {
     files.saturating_sub(RESERVED_FILES).max(files / 4).min(MAX_CONNECTIONS) as usize
 }
 
+/// Lets a handler do work beside its answer. That work is the connection's: it runs in its turns, and ends with it.
+#[derive(Clone)]
+pub(super) struct Alongside(mpsc::UnboundedSender<BoxFuture<'static, ()>>);
+
+impl Alongside {
+    /// `work` must end when the answer does, for the next request's waits for it.
+    pub(super) fn run(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let _ = self.0.send(Box::pin(work));
+    }
+}
+
 /// Errors here are the client's own affair: it has left, or does not speak HTTP.
-async fn converse(socket: TcpStream, router: Router) {
+async fn converse(socket: TcpStream, router: Router, caller: Arc<Caller>, is_streaming: Arc<AtomicBool>) {
     let _ = socket.set_nodelay(true);
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
-    let (router, caller) = (TowerToHyperService::new(router), Arc::<Caller>::default());
+    let (router, (alongside, mut side_work)) = (TowerToHyperService::new(router), mpsc::unbounded_channel());
     let service = service_fn(move |mut request: hyper::Request<_>| {
         request.extensions_mut().insert(caller.clone());
-        router.call(request)
+        request.extensions_mut().insert(Alongside(alongside.clone()));
+        let (response, is_streaming) = (router.call(request), is_streaming.clone());
+        is_streaming.store(false, Relaxed);
+        async move {
+            // One request a turn, however many the client has sent ahead.
+            yield_now().await;
+            response.await.inspect(|it| is_streaming.store(it.body().size_hint().exact().is_none(), Relaxed))
+        }
     });
-    let _ = http1::Builder::new()
+    let http = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(Box::pin(socket)), service)
-        .await;
-}
-
-/// Says "busy" without reading the request or waiting for the client, for either would hold a connection.
-fn turn_away(socket: TcpStream) {
-    let problem = Problem::from(Code::Busy).retry_after(RETRY_AFTER);
-    let (Ok(mut socket), Ok(body)) = (socket.into_std(), serde_json::to_string(&problem)) else { return };
-    let response = format!(
-        "HTTP/1.1 429 Too Many Requests\r\ncontent-type: {PROBLEM_JSON}\r\ncontent-length: {}\r\nretry-after: 1\r\n\
-         access-control-allow-origin: *\r\nconnection: close\r\n\r\n{body}",
-        body.len()
-    );
-    let _ = socket.write_all(response.as_bytes());
+        .serve_connection(TokioIo::new(Box::pin(socket)), service);
+    let beside = async {
+        while let Some(work) = side_work.recv().await {
+            work.await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = http => {}
+        () = beside => {}
+    }
 }

@@ -16,15 +16,15 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::yield_now;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
-use super::failure::Reply;
 use super::lines::{Line, Lines};
+use super::server::Alongside;
 use super::{Api, Shared, streaming};
 use crate::desk::{Answer, Caller, MAX_BATCH, Outcome, Placed, Waiter};
 
 /// With this many transfers unanswered, or their answers unread, a stream's input waits.
-const CREDIT: usize = 65_536;
+const MAX_UNANSWERED: usize = 65_536;
 /// A line refused before it got a seat is outside the desk's limit, so a stream may have far fewer of those.
-const UNSEATED_COST: usize = 64;
+const UNSEATED_COST: usize = 256;
 /// Small enough that the client checks one chunk while the next is written.
 const CHUNK_BYTES: usize = 48 << 10;
 
@@ -38,13 +38,13 @@ const CHUNK_BYTES: usize = 48 << 10;
 pub(super) async fn submit_many(
     State(api): Shared,
     Extension(caller): Extension<Arc<Caller>>,
+    Extension(alongside): Extension<Alongside>,
     body: Body,
-) -> Reply<Response> {
-    let seat = api.stream_seat()?;
-    let (credit, (client, answers)) = (Arc::new(Semaphore::new(CREDIT)), mpsc::unbounded_channel());
-    let input = Input { api: api.clone(), caller, credit: credit.clone(), client };
-    // A task of its own keeps reading while a client that is still sending reads nothing.
-    tokio::spawn(async move {
+) -> Response {
+    let (room, (client, answers)) = (Arc::new(Semaphore::new(MAX_UNANSWERED)), mpsc::unbounded_channel());
+    let input = Input { api: api.clone(), caller, room: room.clone(), client };
+    // Apart from the answer, it keeps reading while a client that is still sending reads nothing.
+    alongside.run(async move {
         tokio::select! {
             () = input.read(body) => {}
             () = input.client.closed() => {}
@@ -55,14 +55,14 @@ pub(super) async fn submit_many(
 
     let mut heartbeat = interval(HEARTBEAT_INTERVAL);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let output = Output { api, credit, answers, heartbeat, proven: None };
-    Ok(streaming(NDJSON, seat, unfold(output, async |mut output| Some((output.next_chunk().await?, output)))))
+    let output = Output { api, room, answers, heartbeat, proven: None };
+    streaming(NDJSON, unfold(output, async |mut output| Some((output.next_chunk().await?, output))))
 }
 
 struct Input {
     api: Arc<Api>,
     caller: Arc<Caller>,
-    credit: Arc<Semaphore>,
+    room: Arc<Semaphore>,
     client: mpsc::UnboundedSender<Answer>,
 }
 
@@ -95,8 +95,8 @@ impl Input {
                 }
             }
         }
-        if let Ok(credit) = self.credit.acquire_many((cost + waiters.len()) as u32).await {
-            credit.forget();
+        if let Ok(room) = self.room.acquire_many((cost + waiters.len()) as u32).await {
+            room.forget();
         }
         if !waiters.is_empty() {
             self.api.desk.submit(&self.caller, waiters).await;
@@ -106,7 +106,7 @@ impl Input {
 
 struct Output {
     api: Arc<Api>,
-    credit: Arc<Semaphore>,
+    room: Arc<Semaphore>,
     answers: mpsc::UnboundedReceiver<Answer>,
     heartbeat: Interval,
     /// The block whose proof was sent last.
@@ -128,9 +128,9 @@ impl Output {
     }
 
     fn write_answers(&mut self, first: Answer, chunk: &mut Vec<u8>) {
-        let (mut next, mut credit, mut final_at, mut names) = (Some(first), 0, None, Vec::new());
+        let (mut next, mut room, mut final_at, mut names) = (Some(first), 0, None, Vec::new());
         while let Some(answer) = next {
-            credit += if answer.seat.is_some() { 1 } else { UNSEATED_COST };
+            room += if answer.seat.is_some() { 1 } else { UNSEATED_COST };
             names.push(answer.outcome.name());
             if let Outcome::Final(placed) = &answer.outcome {
                 final_at = final_at.or(placed.final_at);
@@ -138,7 +138,7 @@ impl Output {
             self.write_answer(answer, chunk);
             next = if chunk.len() < CHUNK_BYTES { self.answers.try_recv().ok() } else { None };
         }
-        self.credit.add_permits(credit);
+        self.room.add_permits(room);
 
         let metrics = &self.api.node.metrics;
         names.chunk_by(PartialEq::eq).for_each(|same| metrics.count_answers(same[0], same.len()));

@@ -9,7 +9,7 @@ use tidewater_chain::{Batch, Block, Chain, Evidence, FinalityProof, Height, Tran
 use tidewater_net::Network;
 use tidewater_store::Archive;
 use tidewater_validator::{Admission, Event, Time, Validator};
-use tokio::sync::{broadcast, oneshot, watch};
+use tokio::sync::{Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout;
 
 use super::disk::Disk;
@@ -23,6 +23,8 @@ use crate::metrics::{Gauges, Metrics};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// When to come back, where nothing better is known.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// Fewer than the threads that read the archive, so that readers of whole blocks cannot hold up every other read.
+pub(super) const MAX_BLOCK_READS: usize = 2;
 /// How far a watcher of events may fall behind before it is cut off.
 const MAX_UNREAD_EVENTS: usize = 256;
 
@@ -57,6 +59,7 @@ pub(crate) struct Handle {
     pub(crate) me: ValidatorId,
     pub(crate) metrics: Arc<Metrics>,
     pub(super) archive: Archive,
+    pub(super) block_reads: Arc<Semaphore>,
     pub(super) network: Network,
     pub(super) progress: Progress,
     pub(super) inbox: Arc<Inbox>,
@@ -110,7 +113,8 @@ impl Handle {
         archived.wait_for(|&reached| reached >= height).await.map_or(0, |reached| *reached)
     }
 
-    /// Runs `read` on a thread that may block, once the archive holds the block at `height`.
+    /// Runs `read` on a thread that may block, once the archive holds the block at `height`. Whole blocks are for
+    /// [`Self::read_block`].
     pub(crate) async fn read<T: Send + 'static>(
         &self,
         height: Height,
@@ -125,6 +129,32 @@ impl Handle {
             report_failure(&error, &self.inbox);
             Code::Unavailable.into()
         })
+    }
+
+    /// The proof of the final block at `height`.
+    pub(crate) async fn proof(&self, height: Height) -> Result<FinalityProof, Problem> {
+        self.read(height, move |archive| archive.proof(height)).await?.ok_or(Code::Unavailable.into())
+    }
+
+    /// The final block at `height`, if the archive has it in memory.
+    pub(crate) fn cached_block(&self, height: Height) -> Option<Arc<Block>> {
+        self.archive.cached(height)
+    }
+
+    /// Reads a whole final block and its proof, and runs `then` on the same thread. A full block takes many
+    /// milliseconds to rebuild, so only a few are read at once.
+    pub(crate) async fn read_block<T: Send + 'static>(
+        &self,
+        height: Height,
+        then: impl FnOnce(Arc<Block>, FinalityProof) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let turn = timeout(PATIENCE, self.block_reads.clone().acquire_owned()).await;
+        let turn = turn.ok().and_then(Result::ok).ok_or(Code::Busy)?;
+        let outcome = self.read(height, move |archive| {
+            let _held = turn;
+            Ok(archive.block(height)?.zip(archive.proof(height)?).map(|(block, proof)| then(block, proof)))
+        });
+        outcome.await?.ok_or(Code::Unavailable.into())
     }
 
     /// The metrics, as Prometheus reads them. They are served even if the core does not answer.

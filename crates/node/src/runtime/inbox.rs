@@ -80,11 +80,12 @@ impl Inbox {
         self.queues.put(|queues| queues.results.push(result));
     }
 
-    /// Queues a client's input, if there is room.
+    /// Queues a client's input, if there is room. Questions, which anyone can ask, leave half of it to transfers.
     pub(super) fn offer(&self, input: Input) -> bool {
-        let taken = self.queues.put(|Queues { clients, .. }| {
-            (clients.len() < CLIENTS.capacity).then(|| clients.push_back(input)).is_some()
-        });
+        let room = if matches!(input, Input::Question(_)) { CLIENTS.capacity / 2 } else { CLIENTS.capacity };
+        let taken = self
+            .queues
+            .put(|Queues { clients, .. }| (clients.len() < room).then(|| clients.push_back(input)).is_some());
         self.metrics.count_drops(CLIENTS.label, usize::from(!taken));
         taken
     }
@@ -105,5 +106,17 @@ impl Inbox {
 
     pub(super) fn close(&self) {
         self.queues.close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn questions_leave_room_for_transfers() {
+        let inbox = Inbox::new(1, Arc::new(Metrics::new()));
+        while inbox.offer(Input::Question(Box::new(|_, _| {}))) {}
+        assert!(inbox.offer(Input::Event(Event::Submit { ticket: 0, batch: Arc::default() })));
     }
 }

@@ -20,12 +20,12 @@ use tidewater_chain::{Chain, ValidatorId};
 use tidewater_net::{Network, Wire};
 use tidewater_store::{Archive, Log};
 use tidewater_validator::Machine;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use self::core::Core;
 use self::disk::Disk;
-use self::handle::Progress;
 pub(crate) use self::handle::{Handle, Notice, RETRY_AFTER};
+use self::handle::{MAX_BLOCK_READS, Progress};
 use self::inbox::Inbox;
 use self::jobs::Jobs;
 use self::reader::Reader;
@@ -77,6 +77,7 @@ impl Runtime {
             verifier,
             me,
             archive,
+            block_reads: Semaphore::new(MAX_BLOCK_READS).into(),
             metrics,
             network,
             progress,

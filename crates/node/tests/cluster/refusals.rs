@@ -3,6 +3,7 @@
 use std::io::{ErrorKind, Write};
 use std::process::{Command, Stdio};
 
+use axum::body::Body;
 use serde_json::Value;
 use tidewater_api::{Code, TransferStatus};
 use tidewater_chain::Transfer;
@@ -41,6 +42,30 @@ async fn every_error_is_a_problem() {
     ];
     for (transfer, code) in transfers {
         assert_eq!(cluster.submit(0, &transfer).await.code(), code);
+    }
+}
+
+#[tokio::test]
+async fn every_route_refuses_a_query_parameter_that_it_does_not_know() {
+    let cluster = Cluster::running(1).await;
+    let description: Value = cluster.get(0, "/openapi.json").await.json();
+    let hex = "00".repeat(32);
+    for (route, operations) in description["paths"].as_object().unwrap() {
+        let path = route.replace("{address}", &hex).replace("{id}", &hex);
+        let path = path.replace("{height}", "1").replace("{slot}", "1");
+        for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
+            // `height` names a part of one route's path, which does not make it a query parameter.
+            let query = if route == "/v1/blocks" { "from=1&height=2" } else { "height=2" };
+            let path = format!("{path}?{query}");
+            assert_eq!(cluster.open(0, &method, &path, Body::empty()).await.status(), 400, "{path}");
+            let reply = cluster.send(0, &method, &path, ()).await;
+            assert_eq!(reply.code(), Code::Malformed, "{path}");
+            assert!(String::from_utf8_lossy(reply.0.body()).contains("`height`"), "{reply:?}");
+        }
+    }
+    assert_eq!(cluster.get(0, "/v1/blocks/1?from=1").await.code(), Code::Malformed);
+    for path in ["/v1/blocks/1?transfers=false", "/v1/blocks/1?%74ransfers=false&", "/v1/status?"] {
+        assert_eq!(cluster.get(0, path).await.0.status(), 200, "{path}");
     }
 }
 

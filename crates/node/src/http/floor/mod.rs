@@ -1,0 +1,263 @@
+//! Which connection has the API's thread next, and which one goes when there are too many.
+//!
+//! Were each connection a task of the runtime, all that are ready would run once before any ran again. Thousands of
+//! busy ones would make that round last seconds, and the desk, which takes one final block a round, would fall behind
+//! the chain. So they all run within one task, which gives way to the desk every few milliseconds.
+//!
+//! There are three lanes, which get equal time: for connections that have [`Credit`], for others whose answer is a
+//! stream, and for the rest. So a crowd of requests holds up neither merchants nor those who follow the chain.
+
+mod lane;
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Wake, Waker};
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::{unconstrained, yield_now};
+
+use self::lane::{Lane, Used};
+use crate::desk::Credit;
+use crate::metrics::Metrics;
+
+/// For how long one lane is served before the next lane, or the desk, has the thread.
+const SLICE: Duration = Duration::from_millis(1);
+/// For how long after a turn a connection with credit has a claim to its seat. So a merchant outlasts any crowd while it
+/// waits for a receipt, but cannot keep a seat for ever with one transfer.
+const CLAIM_WITH_CREDIT: Duration = Duration::from_secs(10);
+/// Any other's claim lasts as long as it has been open, up to this. So newcomers do not unseat those who follow the chain.
+const LONGEST_CLAIM_WITHOUT: Duration = Duration::from_secs(5);
+/// The latest arrivals keep their seats, up to one seat in this many, so that they have time to earn credit.
+const SEATS_PER_NEWCOMER: usize = 8;
+
+const WITH_CREDIT: usize = 0;
+const STREAMING: usize = 1;
+const ASKING: usize = 2;
+const LANES: usize = 3;
+
+type Id = u64;
+
+pub(super) struct Connection {
+    pub(super) credit: Arc<Credit>,
+    /// Whether its latest answer is a stream.
+    pub(super) is_streaming: Arc<AtomicBool>,
+    /// All that is done for it. Dropping this closes it.
+    pub(super) work: BoxFuture<'static, ()>,
+}
+
+struct Seated {
+    connection: Connection,
+    waker: Waker,
+    /// For each lane.
+    used: [Used; LANES],
+    opened: Instant,
+    /// When there are too many, the one whose claim to its seat ends first is closed.
+    claim_ends: Instant,
+}
+
+pub(super) struct Floor {
+    seats: usize,
+    seated: HashMap<Id, Seated>,
+    next_id: Id,
+    lanes: [Lane; LANES],
+    by_claim: BTreeSet<(Instant, Id)>,
+    woken: Arc<Woken>,
+    metrics: Arc<Metrics>,
+}
+
+/// The connections that have asked for a turn, and are yet to be put in a lane.
+#[derive(Default)]
+struct Woken {
+    ids: Mutex<Vec<Id>>,
+    any: Notify,
+}
+
+struct Bell {
+    id: Id,
+    woken: Arc<Woken>,
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.woken.ids.lock().push(self.id);
+        self.woken.any.notify_one();
+    }
+}
+
+impl Floor {
+    pub(super) fn new(seats: usize, metrics: Arc<Metrics>) -> Self {
+        let (seated, lanes, by_claim, woken) = Default::default();
+        Self { seats, seated, next_id: 0, lanes, by_claim, woken, metrics }
+    }
+
+    /// Runs the connections that arrive, until it is dropped.
+    pub(super) async fn serve(mut self, mut arrivals: mpsc::Receiver<Connection>) {
+        // The runtime's own limit on a task's work would be shared by all connections.
+        unconstrained(async {
+            loop {
+                if self.lanes.iter().all(Lane::is_empty) {
+                    tokio::select! {
+                        Some(connection) = arrivals.recv() => self.seat(connection),
+                        () = self.woken.any.notified() => {}
+                    }
+                }
+                while let Ok(connection) = arrivals.try_recv() {
+                    self.seat(connection);
+                }
+                self.round();
+                yield_now().await;
+            }
+        })
+        .await
+    }
+
+    /// A newcomer always gets a seat, for those who hold them all may be doing nothing with them.
+    fn seat(&mut self, connection: Connection) {
+        let newcomers_from = self.next_id.saturating_sub((self.seats / SEATS_PER_NEWCOMER) as Id);
+        if self.seated.len() >= self.seats
+            && let Some(&(_, weakest)) = self.by_claim.iter().find(|(_, id)| *id < newcomers_from)
+        {
+            self.close(weakest);
+            self.metrics.count_drops("connections", 1);
+        }
+        let (id, opened) = (self.next_id, Instant::now());
+        self.next_id += 1;
+        let waker = Waker::from(Arc::new(Bell { id, woken: self.woken.clone() }));
+        waker.wake_by_ref();
+        self.by_claim.insert((opened, id));
+        self.seated
+            .insert(id, Seated { connection, waker, used: Default::default(), opened, claim_ends: opened });
+        self.metrics.connections.inc();
+    }
+
+    fn close(&mut self, id: Id) {
+        let Some(seated) = self.seated.remove(&id) else { return };
+        self.by_claim.remove(&(seated.claim_ends, id));
+        self.lanes.iter_mut().zip(seated.used).for_each(|(lane, used)| lane.leave(id, used));
+        self.metrics.connections.dec();
+    }
+
+    fn round(&mut self) {
+        for lane in 0..LANES {
+            let mut spent = Duration::ZERO;
+            self.line_up();
+            while spent < SLICE
+                && let Some(id) = self.lanes[lane].next()
+            {
+                spent += self.turn(lane, id);
+                self.line_up();
+            }
+        }
+    }
+
+    /// Earning credit wakes a connection too, so one that is far back without it moves over at once.
+    fn line_up(&mut self) {
+        let woken = mem::take(&mut *self.woken.ids.lock());
+        for id in woken {
+            let Some(Seated { connection, waker, used, .. }) = self.seated.get_mut(&id) else { continue };
+            let lane = match (connection.credit.is_left(waker), connection.is_streaming.load(Relaxed)) {
+                (true, _) => WITH_CREDIT,
+                (false, true) => STREAMING,
+                (false, false) => ASKING,
+            };
+            (0..LANES)
+                .filter(|&other| other != lane)
+                .for_each(|other| self.lanes[other].leave(id, used[other]));
+            self.lanes[lane].enter(id, &mut used[lane]);
+        }
+    }
+
+    /// Returns how long it took.
+    fn turn(&mut self, lane: usize, id: Id) -> Duration {
+        let seated = self.seated.get_mut(&id).expect("a closed connection has left the lanes");
+        let Seated { connection: Connection { credit, work, .. }, waker, used, opened, claim_ends } = seated;
+        let began = Instant::now();
+        let is_over = work.as_mut().poll(&mut Context::from_waker(waker)).is_ready();
+        let time = began.elapsed();
+        self.lanes[lane].charge(&mut used[lane], time);
+        credit.spend(time);
+        self.by_claim.remove(&(*claim_ends, id));
+        *claim_ends = began
+            + match credit.is_left(waker) {
+                true => CLAIM_WITH_CREDIT,
+                false => (began - *opened).min(LONGEST_CLAIM_WITHOUT),
+            };
+        self.by_claim.insert((*claim_ends, id));
+        if is_over {
+            self.close(id);
+        }
+        time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, poll_fn};
+    use std::task::Poll;
+
+    use super::*;
+
+    /// Gives a connection that does nothing its first turn, `age_s` after it opened. It is open for as long as somebody
+    /// else holds the credit.
+    fn seat_idle(floor: &mut Floor, transfers: usize, age_s: u64) -> Arc<Credit> {
+        let credit = Arc::<Credit>::default();
+        (0..transfers).for_each(|_| credit.earn());
+        floor.seat(Connection {
+            credit: credit.clone(),
+            is_streaming: Arc::default(),
+            work: Box::pin(pending()),
+        });
+        floor.seated.get_mut(&(floor.next_id - 1)).unwrap().opened -= Duration::from_secs(age_s);
+        floor.round();
+        credit
+    }
+
+    fn is_open(credit: &Arc<Credit>) -> bool {
+        Arc::strong_count(credit) > 1
+    }
+
+    #[test]
+    fn newcomers_unseat_each_other_and_neither_a_merchant_nor_a_follower() {
+        let mut floor = Floor::new(3, Arc::new(Metrics::new()));
+        let clients = [(1000, 0), (0, 5), (0, 0), (0, 0), (0, 0)];
+        let credits = clients.map(|(transfers, age_s)| seat_idle(&mut floor, transfers, age_s));
+        assert_eq!(credits.each_ref().map(is_open), [true, true, false, false, true]);
+    }
+
+    #[test]
+    fn a_newcomer_outlasts_the_next_even_if_all_others_have_credit() {
+        let mut floor = Floor::new(SEATS_PER_NEWCOMER, Arc::new(Metrics::new()));
+        (0..SEATS_PER_NEWCOMER).for_each(|_| drop(seat_idle(&mut floor, 1000, 0)));
+        assert!([(); 2].map(|()| seat_idle(&mut floor, 0, 0)).iter().all(is_open));
+    }
+
+    #[test]
+    fn a_round_ends_among_the_ever_busy_and_serves_streams_and_merchants() {
+        let (mut floor, turns) =
+            (Floor::new(1000, Arc::new(Metrics::new())), Arc::new(Mutex::new(Vec::new())));
+        let seat_busy = |name| {
+            let (credit, turns) = (Arc::<Credit>::default(), turns.clone());
+            let work = poll_fn(move |context| {
+                turns.lock().push(name);
+                std::thread::sleep(SLICE);
+                context.waker().wake_by_ref();
+                Poll::Pending
+            });
+            let is_streaming = Arc::new((name == 998).into());
+            floor.seat(Connection { credit: credit.clone(), is_streaming, work: Box::pin(work) });
+            credit
+        };
+        let credits: Vec<_> = (0..1000).map(seat_busy).collect();
+        floor.round();
+        credits[999].earn();
+        floor.round();
+        floor.round();
+        assert_eq!(*turns.lock(), [998, 0, 999, 998, 1, 998, 2]);
+    }
+}

@@ -1,0 +1,32 @@
+//! Clients that hold connections open must not shut others out.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
+use axum::body::Body;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidewater_api::StreamEvent;
+
+use crate::harness::Cluster;
+
+#[tokio::test]
+async fn silent_streams_shut_out_no_other() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let cluster = Cluster::running(1).await;
+    let open_silent = |_| {
+        let mut socket = TcpStream::connect(cluster.node(0).api_address()).unwrap();
+        socket.write_all(b"GET /v1/blocks?from=1000000000 HTTP/1.1\r\nhost: x\r\n\r\n").unwrap();
+        let status = BufReader::new(&socket).lines().next().unwrap().unwrap();
+        assert_eq!(status, "HTTP/1.1 200 OK");
+        socket
+    };
+    let _silent: Vec<_> = (0..1024).map(open_silent).collect();
+
+    for path in ["/v1/events", "/v1/blocks?from=1"] {
+        assert_eq!(cluster.open(0, "GET", path, Body::empty()).await.status(), 200, "{path}");
+    }
+    let line = serde_json::to_vec(&cluster.transfer(0, 0, 1).await).unwrap();
+    let events: Vec<StreamEvent> = cluster.send(0, "POST", "/v1/transfers/stream", line).await.lines();
+    assert!(events.iter().any(|event| matches!(event, StreamEvent::Final(_))), "{events:?}");
+}

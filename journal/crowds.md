@@ -1,0 +1,47 @@
+# A crowd of connections
+
+**The problem.** 8,000 connections that each kept 64 `GET /x` unanswered made a validator's memory grow until it exited. It took
+no key and no money. [The first client flood](floods.md#one-clients-flood) missed it, for it read no answers, so its connections soon stood still.
+
+Nothing leaked. Each connection was a task of the runtime, which runs every ready task once before it runs any again, and the HTTP
+library serves up to 16 requests in one run. The desk takes one final block for each such round, and the rounds became longer than slots.
+So blocks piled up in the channel from the core, which stops the validator when it is full. A merchant's stream, read one chunk
+a round, all but stopped. This is from reading the code; the rounds were not timed.
+
+**The options.** Only the last was built, so the others have no figures.
+
+| option | why not |
+|---|---|
+| The desk takes all waiting blocks in each round | Memory holds, but merchants still wait seconds for each chunk. |
+| Fewer connections, or a limit for each address | The first shuts clients out sooner. Behind a proxy all have one address. |
+| A thread for the desk | The merchants' connections still queue with the crowd. |
+| One request a turn, first come first served | The crowd chooses the request, and so the length of a round. |
+| Connections in good standing go first | One transfer would buy a connection that place for ever. |
+| **Time each turn; transfers earn time** | [Chosen](../docs/node.md#sharing-the-thread). |
+
+The limit of 1,024 streams went with it. A connection carries one stream at most, so that limit only let 1,024 silent streams shut out
+all others. The limit on connections had the same fault, and now a newcomer always gets a seat.
+
+**What ran.** Seven validators as real processes on 12 cores of a shared Xeon, whose other cores were compiling. 20,000 transfers a
+second for 45 s, one run each. The limits were set before the first run. The rise is from the run's middle third to its last.
+
+| scenario | code | p99 | in the victim's region | most memory | rise |
+|---|---|---|---|---|---|
+| `crowd.toml` | before | none: 55,713 unanswered | none; p50 29 s | 418 MB | 93 MB |
+| `crowd.toml` | two lanes | 760 ms | 769 ms | 337 MB | 30.001 MB, which misses the limit of 30 |
+| `crowd-overflow.toml` | two lanes, age does not count | 2,506 ms, a miss: all validators were slow for 7 s | 2,449 ms | 349 MB | 25 MB |
+| `crowd-overflow.toml` | two lanes | 762 ms | 772 ms | 342 MB | 24 MB |
+
+Validators that are not flooded rise by about as much as the victim now does, for in 45 s their tables of recent transfers are still filling.
+
+**Wrong guesses.**
+
+- The first scenario let merchants fail over. They left the victim within seconds, and the p99 was 1.8 s on the old code, though the victim gave only
+  317 receipts. So `failover = false` now ties each to its validator.
+- A lane's share first grew at the fair pace. Then a crowd that arrives together never uses its head start up, and a newcomer has none. A unit test found that.
+- A newcomer first replaced whichever connection had been quiet longest. Among busy connections that is anyone, and the lab's watcher
+  of events lost its stream. So a connection's age now counts.
+- There were two lanes at first. That watcher then shared one with the crowd, and heard of certificates up to 3.5 s late. So streams have their own.
+
+**Not fixed.** A follower of blocks gets one stream's share, which among 8,000 busy streams is too little. A crowd with funds earns
+credit like anyone else. Answers that a client does not read wait in the kernel, up to a socket's send buffer each, for 20 s.
