@@ -24,6 +24,14 @@ pub(crate) fn address(words: Words) -> Address {
     Address(std::array::from_fn(|index| words[index / 8].to_ne_bytes()[index % 8]))
 }
 
+/// A balance, with the number that its account had when it was read. That saves looking for it again, unless the account
+/// has since been opened or removed.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Holding {
+    pub(crate) balance: u64,
+    pub(crate) number: Option<Number>,
+}
+
 /// A number that has no account has a balance of zero.
 pub(crate) struct Accounts {
     keys: Keys,
@@ -49,8 +57,13 @@ impl Accounts {
         self.shards.iter().map(HashTable::len).sum()
     }
 
-    pub(crate) fn balance(&self, address: &Address) -> u64 {
-        self.find(address).map_or(0, |number| self.balances.get(number)[0])
+    pub(crate) fn get(&self, address: &Address) -> Holding {
+        let number = self.find(address);
+        Holding { balance: number.map_or(0, |number| self.balances.get(number)[0]), number }
+    }
+
+    fn is_number_of(&self, number: Number, address: &Address) -> bool {
+        self.balances.get(number) != [0] && self.addresses.get(number) == words(address)
     }
 
     fn find(&self, address: &Address) -> Option<Number> {
@@ -65,18 +78,25 @@ impl Accounts {
         let places: Vec<_> = hashes.map(|hash| (&self.shards[shard(hash, SHARDS)], hash)).collect();
         let likely: Vec<_> =
             places.into_iter().filter_map(|(table, hash)| table.find(hash, |_| true).copied()).collect();
-        for number in likely {
+        self.touch(likely.into_iter());
+    }
+
+    fn touch(&self, numbers: impl Iterator<Item = Number>) {
+        for number in numbers {
             std::hint::black_box((self.addresses.get(number), self.balances.get(number)));
         }
     }
 
     /// Gives each address its new balance. One that is left with nothing is removed.
-    pub(crate) fn write<'a>(&mut self, changes: impl Iterator<Item = (&'a Address, &'a u64)>) {
+    pub(crate) fn write<'a>(&mut self, changes: impl Iterator<Item = (&'a Address, &'a Holding)>) {
         let (changes, mut known, mut new) = (Vec::from_iter(changes), Vec::new(), Vec::new());
         for batch in changes.chunks(BATCH) {
-            self.warm(batch.iter().map(|&(address, _)| address));
-            for &(address, &balance) in batch {
-                match self.find(address) {
+            self.touch(batch.iter().filter_map(|(_, holding)| holding.number));
+            for &(address, &Holding { balance, number }) in batch {
+                match number
+                    .filter(|&number| self.is_number_of(number, address))
+                    .or_else(|| self.find(address))
+                {
                     Some(number) => known.push((number, [balance])),
                     None if balance > 0 => new.push((address, balance)),
                     None => {}
@@ -142,7 +162,8 @@ mod tests {
         let mut accounts = Accounts::new(1, 1, keys(1));
         accounts.open(&address([0; 4]), 5);
         for hop in 0..1000 {
-            accounts.write([(&address([hop + 1; 4]), &5), (&address([hop; 4]), &0)].into_iter());
+            let [full, empty] = [5, 0].map(|balance| Holding { balance, number: None });
+            accounts.write([(&address([hop + 1; 4]), &full), (&address([hop; 4]), &empty)].into_iter());
         }
         assert_eq!((accounts.count(), accounts.balances.len(), accounts.addresses.len()), (1, 2, 2));
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{Address, BlockId, Height};
 
+use crate::accounts::Holding;
 use crate::hashing::{Keys, Map, Set};
 use crate::replay::Fingerprint;
 
@@ -39,7 +40,7 @@ pub(crate) struct Changes {
     pub(crate) height: Height,
     pub(crate) spent: Set<Fingerprint>,
     /// By address, for an ancestor that becomes final may remove an account and give its number to another.
-    pub(crate) balances: Map<Address, u64>,
+    pub(crate) balances: Map<Address, Holding>,
 }
 
 impl Changes {

@@ -8,7 +8,7 @@ use tidewater_chain::{
     TransferId,
 };
 
-use crate::accounts::{Accounts, BATCH};
+use crate::accounts::{Accounts, BATCH, Holding};
 use crate::draft::Changes;
 use crate::hashing::{Keys, keys};
 use crate::replay::{ReplayWindow, fingerprint};
@@ -126,7 +126,7 @@ impl Ledger {
 
     /// An account's final balance.
     pub fn balance(&self, address: &Address) -> u64 {
-        self.accounts.balance(address)
+        self.accounts.get(address).balance
     }
 
     /// How many accounts hold money in the final state.
@@ -186,11 +186,10 @@ impl Ledger {
         {
             return Err(Rejection::Replay);
         }
-        let parties = [payment.sender, payment.receiver];
-        let [sender, receiver] = parties.each_ref().map(|address| self.balance_in(draft, address));
-        for (address, balance) in parties.into_iter().zip(self.balances_after(payment, sender, receiver)?) {
-            draft.changes.balances.insert(address, balance);
-        }
+        let [sender, receiver] = [&payment.sender, &payment.receiver].map(|it| self.holding_in(draft, it));
+        let [left, received] = self.balances_after(payment, sender.balance, receiver.balance)?;
+        draft.changes.balances.insert(payment.sender, Holding { balance: left, ..sender });
+        draft.changes.balances.insert(payment.receiver, Holding { balance: received, ..receiver });
         draft.changes.spent.insert(id);
         Ok(())
     }
@@ -215,9 +214,9 @@ impl Ledger {
         Ok(())
     }
 
-    fn balance_in(&self, draft: &Draft, address: &Address) -> u64 {
+    fn holding_in(&self, draft: &Draft, address: &Address) -> Holding {
         let changed = draft.layers(self.tip.height).find_map(|layer| layer.balances.get(address));
-        changed.copied().unwrap_or_else(|| self.balance(address))
+        changed.copied().unwrap_or_else(|| self.accounts.get(address))
     }
 
     /// Keeps `draft` as the state after `block`, unless it is stale or is not that block's.

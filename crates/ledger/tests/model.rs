@@ -268,6 +268,21 @@ fn a_transfer_is_refused_again_at_every_later_height() {
     assert_eq!(ledger.balance(&address(0)), BALANCE - 5, "a refused block must change nothing");
 }
 
+#[test]
+fn a_block_pays_the_right_account_though_its_parent_gave_that_number_to_another() {
+    let mut ledger = genesis(1);
+    ledger.finalize(&block(&Header::GENESIS, vec![transfer(0, 3, LEAST, 9)])).unwrap();
+    let handing_over = block(ledger.tip(), vec![transfer(3, 4, LEAST, 9)]);
+    let reopening = block(handing_over.header(), vec![transfer(0, 3, 2 * LEAST, 9)]);
+    for block in [&handing_over, &reopening] {
+        let mut draft = ledger.begin(block.header().parent).unwrap();
+        ledger.apply_all(&mut draft, block.body().ids(), block.body().transfers()).unwrap();
+        ledger.insert(draft, block);
+    }
+    [handing_over, reopening].iter().try_for_each(|block| ledger.finalize(block)).unwrap();
+    assert_eq!([3, 4].map(|account| ledger.balance(&address(account))), [2 * LEAST, LEAST]);
+}
+
 /// The same money goes from thirty accounts to thirty new ones in each block, so their numbers are used again.
 #[test]
 fn a_snapshot_holds_still_and_stays_small_while_another_thread_finalizes() {

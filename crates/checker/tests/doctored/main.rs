@@ -262,16 +262,14 @@ fn money_that_does_not_add_up() {
         altered[64] = 2;
         vec![altered]
     });
-    last_block_breaks_money(|forge, _| vec![forge.transfer(2, 3, FUNDS - LEAST_BALANCE + 1, 0, 200)]);
-    last_block_breaks_money(|forge, _| vec![forge.transfer(2, 9, LEAST_BALANCE - 1, 0, 200)]);
+    let (spare, least) = (FUNDS - LEAST_BALANCE, LEAST_BALANCE);
+    last_block_breaks_money(|forge, _| vec![forge.transfer(2, 3, spare + 1, 0, 200)]);
+    last_block_breaks_money(|forge, _| vec![forge.transfer(2, 9, least - 1, 0, 200)]);
     let at_the_limits = |forge: &Forge, _: &[Block]| {
-        vec![
-            forge.transfer(2, 3, FUNDS, 0, 40),
-            forge.transfer(3, 2, 2 * FUNDS, 0, 40 + 255),
-            forge.transfer(2, 3, LEAST_BALANCE, 0, 200),
-            forge.transfer(3, 3, 1, 0, 200),
-            forge.transfer(2, 3, 2 * FUNDS - 2 * LEAST_BALANCE, 0, 200),
-        ]
+        let emptying = [(2, 3, FUNDS, 40), (3, 2, 2 * FUNDS, 40 + 255)];
+        let to_the_least = [(2, 3, least, 200), (3, 3, 1, 200), (2, 3, 2 * spare, 200)];
+        let pay = |(from, to, amount, expires)| forge.transfer(from, to, amount, 0, expires);
+        emptying.into_iter().chain(to_the_least).map(pay).collect()
     };
     assert_eq!(with_verdict(Run::new(at_the_limits).write().path(), Verdict::Violated), [""; 0]);
 }
@@ -308,14 +306,12 @@ fn probes_that_take_effect() {
         forged[100] ^= 1;
         run.probe("forged", &forged, json!({"status": "pending"}));
     });
-    breaks(&["bad_transfers_fail"], |run| {
-        let paid = run.blocks[30].transfers[0];
-        run.probe("dust", &paid, json!({"code": "below_least_balance"}));
-    });
-    breaks(&["bad_transfers_fail"], |run| {
-        let paid = run.blocks[30].transfers[0];
-        run.probe("unfunded", &paid, json!({"code": "insufficient_funds"}));
-    });
+    for (purpose, code) in [("unfunded", "insufficient_funds"), ("dust", "below_least_balance")] {
+        breaks(&["bad_transfers_fail"], |run| {
+            let paid = run.blocks[30].transfers[0];
+            run.probe(purpose, &paid, json!({"code": code}));
+        });
+    }
     breaks(&["bad_transfers_fail"], |run| {
         for transfer in &run.blocks[30].transfers.clone()[..2] {
             run.probe("overspend", transfer, json!({"status": "pending"}));
