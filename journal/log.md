@@ -49,3 +49,15 @@ far it had once gone on.
 After 1,400 full blocks on a million accounts (5.4 GB of log, in the page cache), a restart took 1.8 s. The replay
 window is read back from the last 256 blocks. Keeping it in each checkpoint would add about 100 MB to each. The price is
 that damage to one of those blocks sends the restart back to an older checkpoint.
+
+## Pages that cannot be read
+
+We had thought of damage as wrong bytes, but a drive more often refuses to give any. One such page in the newest checkpoint failed every
+start, and one in an old block was an error that named no block to fetch.
+
+Ending the read at the bad page would have been the smaller change, but the search for the next frame would then pass over sound ones.
+So the read is tried again page by page, and a bad page comes as zeros. That repeats no old mistake: a file that ends early still reads short.
+
+Reading was half of it. To write part of a page the kernel reads the rest, so a bad page in `synced`, in `heights` or at the log's end
+would still have stopped every start. Such a write is now made again as whole pages. The tests stand in for the C library's calls and
+behave in that way. No failing drive was tried.

@@ -32,3 +32,6 @@ log itself calls decided. The simulator's disk calls the same function.
 
 **What ran.** `recovered_weight` in the simulator, with power cuts after 50 and 147 s, and the store's `unfinalized`. Both fail with the
 planted bug `recovery-limited`. No real processes were run through this attack.
+
+Of 300 drawn sieges, only 2 found that bug by its outcome, a stall after the power cut, and seeds 0 to 999 did not. So the oracle now asks
+at each notar vote whether a restart would give back the block and its ancestors. That needs no power cut, and 3 of those 1,000 seeds fail.
