@@ -60,3 +60,11 @@ WireGuard refuses a replayed hello by its timestamp. We have no clock to trust, 
 The first harness gave each Noise peer a thread, while the QUIC peers shared eight. Noise then seemed to take
 0.28 cores and to lose on latency (votes p99 22 ms, against 9 to 19). On loopback the sender pays for waking the
 receiver, so we were measuring 1,199 wake-ups. With eight threads on both sides the order reversed.
+
+## A copy of the key
+
+A settled link had no timer and ignored sessions that it did not hold. So once a copy of a validator's key had shaken hands
+with a peer, the peer sent on the copy's session for ever, and the original was deaf to it. The peer could notice data on its
+previous session, which is authenticated, but after two lives of the copy it no longer holds that one. Heartbeats would cost
+1,199 datagrams a beat, always. So an unknown session, forged or not, starts the usual probing, at most once a second. In
+`tests/links.rs` the link mends within 5 s of simulated time, for either end and after one life or two.

@@ -9,6 +9,8 @@
 //! 3. Whenever we begin to send on a session we *doubt* it, and probe until the peer says that it holds
 //!    it too. If it never does, we shake hands again. So no order of losses, delays and restarts leaves
 //!    us sending on a dead session. A session that is not in doubt has no timer and never expires.
+//!    We doubt it again when a datagram names a session that we do not hold: a copy of either end's key may
+//!    have drawn the other end away.
 
 use std::{mem, time::Duration};
 
@@ -26,6 +28,8 @@ use crate::{
 const OFFER_PROTECTION: Duration = Duration::from_secs(5);
 /// How long probes go unanswered before we also shake hands again (rule 3).
 const DOUBT_PATIENCE: Duration = Duration::from_secs(4);
+/// The least time between the starts of two doubts that a stranger could have caused (rule 3).
+const DOUBT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long we hold back our first hello after answering the peer's, for one handshake is enough.
 const COURTESY: Duration = Duration::from_millis(150);
 
@@ -36,6 +40,8 @@ pub(crate) struct Link {
     /// Kept for receiving: the peer may not have switched yet.
     previous: Option<Box<Session>>,
     doubt: Option<Doubt>,
+    /// When the latest doubt began.
+    doubted_at: Duration,
     initiation: Option<Box<Initiation>>,
     offer: Option<Offer>,
     /// The hello behind the latest offer.
@@ -54,7 +60,6 @@ struct Offer {
 }
 
 struct Doubt {
-    since: Duration,
     /// An ack for an earlier probe than this says nothing about the present.
     first_counter: u64,
 }
@@ -74,6 +79,7 @@ impl Link {
             current: None,
             previous: None,
             doubt: None,
+            doubted_at: Duration::ZERO,
             initiation: None,
             offer: None,
             answered: None,
@@ -110,7 +116,7 @@ impl Link {
         }
         self.retry.tried(step.now);
         self.send_probe(step);
-        let patient = self.doubt.as_ref().is_some_and(|doubt| step.now < doubt.since + DOUBT_PATIENCE);
+        let patient = self.doubt.is_some() && step.now < self.doubted_at + DOUBT_PATIENCE;
         let begin = !patient && self.initiation.is_none();
         if begin {
             self.initiation = self.pair.initiate(step.config);
@@ -194,9 +200,7 @@ impl Link {
         let offered = self.offer.as_mut().map(|offer| &mut offer.session);
         let Some(session) = self.current.iter_mut().chain(offered).chain(&mut self.previous).find(named)
         else {
-            // The peer still speaks to our earlier self, so it can be reached.
-            self.retry.hurry();
-            return Err(DropReason::UnknownSession);
+            return Err(self.on_unknown_session(step));
         };
         let mut scratch = [0; MAX_DATAGRAM_BYTES];
         let opened = session.open(datagram, &mut scratch)?;
@@ -215,6 +219,16 @@ impl Link {
             _ => {}
         }
         Ok(None)
+    }
+
+    fn on_unknown_session(&mut self, step: &mut Step) -> DropReason {
+        if self.is_settled() && step.now >= self.doubted_at + DOUBT_INTERVAL {
+            self.begin_doubt(step);
+            return DropReason::RivalSession;
+        }
+        // The peer still speaks to our earlier self, so it can be reached.
+        self.retry.hurry();
+        DropReason::UnknownSession
     }
 
     fn on_ack(&mut self, body: &[u8]) -> Result<(), DropReason> {
@@ -245,7 +259,7 @@ impl Link {
     }
 
     fn begin_doubt(&mut self, step: &mut Step) {
-        self.doubt = Some(Doubt { since: step.now, first_counter: 0 });
+        (self.doubt, self.doubted_at) = (Some(Doubt { first_counter: 0 }), step.now);
         self.renew_doubt();
         self.retry = Retry::at(step.now);
         self.retry.tried(step.now);

@@ -17,7 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::moderator::Moderator;
 use crate::{
     Config, DropReason, Endpoint, MAX_MESSAGE_BYTES, Outbox, Priority, Recipients, Stats, Traffic, Wire,
-    packet::OVERHEAD_BYTES,
+    packet::{OVERHEAD_BYTES, parse_prefix},
     queue::{Run, SendQueue},
 };
 
@@ -25,6 +25,9 @@ use crate::{
 const POLL_AFTER_HANDSHAKE: Duration = Duration::from_millis(25);
 /// Keeps a socket that fails every time from spinning a core.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(1);
+
+/// Strangers can cause the warning of a rival session, so they must not fill the log with it.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A validator's links to all the others. Dropping it stops its threads, and discards what is queued.
 pub struct Network {
@@ -131,6 +134,7 @@ impl Drop for Network {
 impl Shared {
     fn receive_until_stopped(&self, mut deliver: impl FnMut(Vec<(u16, Bytes)>)) {
         let (mut batch, mut outbox) = (Vec::new(), Outbox::new());
+        let mut next_warning = Duration::ZERO;
         let mut moderator = Moderator::new(self.endpoint.config().peers.len());
         while !self.stopping.load(Ordering::Relaxed) {
             let (mut now, mut datagrams, mut bytes) = (None, 0, 0);
@@ -139,7 +143,13 @@ impl Shared {
                 let now = *now.get_or_insert_with(|| self.started.elapsed());
                 match self.endpoint.receive(now, datagram, &mut outbox) {
                     Ok(message) => batch.extend(message),
-                    Err(reason) => self.count_drops(reason, 1),
+                    Err(reason) => {
+                        self.count_drops(reason, 1);
+                        if reason == DropReason::RivalSession && now >= next_warning {
+                            next_warning = now + WARNING_INTERVAL;
+                            warn_of_rival(datagram);
+                        }
+                    }
                 }
             });
             self.stats.lock().received.add(datagrams, bytes);
@@ -240,4 +250,12 @@ impl Shared {
     fn count_drops(&self, reason: DropReason, datagrams: usize) {
         self.stats.lock().count_drops(reason, datagrams);
     }
+}
+
+fn warn_of_rival(datagram: &[u8]) {
+    tracing::warn!(
+        peer = parse_prefix(datagram).map(|(_, peer)| peer),
+        "a peer seems to send on a session that we do not hold, so we are checking the link; \
+         unless that is forged, our link key or the peer's has run on a second machine"
+    );
 }

@@ -11,6 +11,9 @@ pub enum DropReason {
     UnknownPeer,
     /// Received on a session that we do not hold, as just after we restart.
     UnknownSession,
+    /// Received on a session that we do not hold, long after the link was settled on another. Either a copy of one end's
+    /// key has run elsewhere, or it is forged. At most one a second for each link counts here, and the rest as unknown.
+    RivalSession,
     /// Received, and failed authentication.
     Forged,
     /// Received before, or too far behind to tell.
@@ -31,10 +34,11 @@ pub enum DropReason {
 
 impl DropReason {
     /// Every reason, with its name as a metric's label.
-    const LABELS: [(Self, &'static str); 11] = [
+    const LABELS: [(Self, &'static str); 12] = [
         (Self::Malformed, "malformed"),
         (Self::UnknownPeer, "unknown_peer"),
         (Self::UnknownSession, "unknown_session"),
+        (Self::RivalSession, "rival_session"),
         (Self::Forged, "forged"),
         (Self::Replayed, "replayed"),
         (Self::Unsolicited, "unsolicited"),

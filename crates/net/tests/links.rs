@@ -271,6 +271,44 @@ fn a_validator_that_shakes_hands_without_end_is_limited() {
     assert!(world.works());
 }
 
+/// After a copy's first life the peer still hears the original. After its second it holds neither end of that session.
+#[test]
+fn a_validator_hears_again_after_a_copy_of_its_key_has_run() {
+    for (who, lives) in [(A, 1), (A, 2), (B, 1), (B, 2)] {
+        let mut world = World::linked();
+        world.wait_ms(10_000);
+        let copy = Endpoint::new(config(who)).unwrap();
+        let original = std::mem::replace(&mut world.endpoints[usize::from(who)], copy);
+        for _ in 0..lives {
+            world.restart(who);
+            world.settle();
+        }
+        world.endpoints[usize::from(who)] = original;
+        let mut refusals = Vec::new();
+        for _ in 0..50 {
+            refusals.extend(world.receive(who, &world.seal(1 - who, b"vote")).err());
+            world.settle();
+            world.wait_ms(100);
+        }
+        assert!(world.works(), "{who} after {lives}");
+        assert_eq!(refusals[0], DropReason::RivalSession);
+    }
+}
+
+#[test]
+fn forged_sessions_cost_a_probe_a_second_and_displace_nothing() {
+    let mut world = World::linked();
+    let (mut forged, before) = (world.seal(B, b"vote"), world.recording.len());
+    forged[3] ^= 1;
+    for _ in 0..1000 {
+        world.wait_ms(10);
+        assert!(world.receive(A, &forged).is_err());
+        world.settle();
+    }
+    assert_eq!(world.recording.len() - before, 2 * 10, "each probe has its ack");
+    assert!(world.works() && world.endpoints[0].handshakes() == 1);
+}
+
 #[derive(Clone, Debug)]
 enum Mischief {
     Deliver(Index),
