@@ -53,27 +53,28 @@ impl Session {
         self.finals.get(self.finals.partition_point(|(decided, _)| *decided < slot)).copied()
     }
 
-    fn is_promised(&self, now: &Period) -> bool {
-        now.calm && now.members[self.validator].is_voting()
+    /// A slot whose votes are `split` is promised nothing until enough stake is back.
+    fn is_promised(&self, now: &Period, split: bool) -> bool {
+        now.calm && (now.unsplittable || !split) && now.members[self.validator].is_voting()
     }
 
     /// The start and length of a wait, and of what was left of it each time that the promise came to apply again.
-    fn waits_us(&self, case: &Case, from_us: u64, done_us: Option<u64>) -> Vec<(u64, u64)> {
+    fn waits_us(&self, case: &Case, from_us: u64, done_us: Option<u64>, split: bool) -> Vec<(u64, u64)> {
         let during = case.timeline.during(from_us, done_us.unwrap_or(case.timeline.end_us));
         let resumed =
-            during.windows(2).filter(|pair| !self.is_promised(&pair[0])).map(|pair| pair[1].from_us);
-        let timed = |from_us| Some((from_us, self.wait_us(case, from_us, done_us)?));
+            during.windows(2).filter(|pair| !self.is_promised(&pair[0], split)).map(|pair| pair[1].from_us);
+        let timed = |from_us| Some((from_us, self.wait_us(case, from_us, done_us, split)?));
         resumed.chain([from_us]).filter_map(timed).collect()
     }
 
     /// How long it took from `from_us` until `done_us`, if the promise applied for that long or for all of its limit.
-    fn wait_us(&self, case: &Case, from_us: u64, done_us: Option<u64>) -> Option<u64> {
+    fn wait_us(&self, case: &Case, from_us: u64, done_us: Option<u64>, split: bool) -> Option<u64> {
         let timeline = case.timeline;
         let wait_us = done_us.unwrap_or(timeline.end_us).saturating_sub(from_us);
         let until_us = from_us + wait_us.min(timeline.limit_us);
         let watched = self.from_us.max(timeline.start_us) <= from_us
             && (done_us.is_some() || wait_us > timeline.limit_us);
-        let applied = timeline.throughout(from_us, until_us, |now| self.is_promised(now));
+        let applied = timeline.throughout(from_us, until_us, |now| self.is_promised(now, split));
         (watched && applied).then_some(wait_us)
     }
 }
@@ -236,13 +237,12 @@ impl Waits {
                     )
                 });
             };
-            if !stalled.contains(&slot) {
-                for (from_us, wait_us) in session.waits_us(case, start_us, certified_us) {
-                    self.certified_max_us = self.certified_max_us.max(wait_us);
-                    judge(Rule::TwoSecondsCertified, from_us, wait_us);
-                }
+            let split = stalled.contains(&slot);
+            for (from_us, wait_us) in session.waits_us(case, start_us, certified_us, split) {
+                self.certified_max_us = self.certified_max_us.max(wait_us);
+                judge(Rule::TwoSecondsCertified, from_us, wait_us);
             }
-            for (from_us, wait_us) in session.waits_us(case, start_us, final_us) {
+            for (from_us, wait_us) in session.waits_us(case, start_us, final_us, false) {
                 self.final_max_us = self.final_max_us.max(wait_us);
                 self.resumed_max_us = self.resumed_max_us.max((from_us > start_us).then_some(wait_us));
                 if wait_us > timeline.limit_us && held_up_by_liar(case, session, slot, from_us) {
@@ -277,7 +277,7 @@ fn check_heals(case: &Case, sessions: &[Session]) {
         let next = known.map(|(slot, _)| slot.saturating_add(1)).max().unwrap_or(1);
         for session in sessions {
             let Some(wait_us) =
-                session.wait_us(case, heal_us, session.deciding(next).map(|(_, at_us)| at_us))
+                session.wait_us(case, heal_us, session.deciding(next).map(|(_, at_us)| at_us), false)
             else {
                 continue;
             };

@@ -116,12 +116,13 @@ fn check_one_round_is_kept(case: &Case) {
     for request in record.log.requests().filter(|request| request.purpose == Purpose::Audit) {
         let Answer::Block(proof) = &request.answer else { continue };
         let block = proof.header.id(&record.committee.chain);
-        let restarted = timeline.at(request.at_us).members[request.validator].restart.is_some();
-        let held = announced
-            .get(&(request.validator, block))
-            .is_some_and(|at_us| at_us + timeline.limit_us < request.sent_us);
+        let restart = timeline.at(request.at_us).members[request.validator].restart;
+        let held = announced.get(&(request.validator, block)).is_some_and(|&at_us| {
+            at_us + timeline.limit_us < request.sent_us
+                && restart.is_none_or(|(restart_us, _)| restart_us < at_us)
+        });
         let kept = proof.descendants.is_empty() && matches!(proof.finality, Finality::OneRound(_));
-        if held && !kept && !restarted && record.is_honest(request.validator) {
+        if held && !kept && record.is_honest(request.validator) {
             findings.violate(
                 Rule::OneRound,
                 format!("{request}, did not keep the one-round certificate that it had announced"),

@@ -1,5 +1,6 @@
 //! Every check can fail: each test doctors a faultless record in one way, and names all the promises that break.
 
+mod excuses;
 mod forge;
 mod run;
 
@@ -198,35 +199,6 @@ fn a_slow_heal_and_a_long_stall() {
         run.line(3_400, "fault", json!({"action": "pause", "validators": [2]}));
         stall(run, 4_300..15_000);
     });
-}
-
-#[test]
-fn example_44_excuses_a_stall_only_with_its_tally_and_evidence() {
-    let corner = |run: &mut Run, largest: u64, proven: bool| {
-        run.line(3_400, "fault", json!({"action": "pause", "validators": [2]}));
-        stall(run, 4_300..15_000);
-        let (slot, evidence) = run.forge.equivocation(4);
-        let tally =
-            |height: usize, stake| json!({"vote": {"notar": run.blocks[height].id()}, "stake": stake});
-        let report = json!({"slot": slot, "first_round": [tally(1, largest), tally(2, 63 - largest)]});
-        run.ask(9_000, 0, "/v1/status", json!({"phase": "voting", "height": 10, "stall": report}));
-        run.ask(AUDIT_MS, 0, "/v1/evidence", json!({"evidence": Vec::from_iter(proven.then_some(evidence))}));
-    };
-    breaks(&[], |run| corner(run, 39, true));
-    breaks(&["finality_resumes"], |run| corner(run, 40, true));
-    breaks(&["finality_resumes"], |run| corner(run, 39, false));
-}
-
-#[test]
-fn only_an_old_disk_in_a_stall_excuses_a_double_vote() {
-    let restart = |run: &mut Run, disk: &str, at_ms: u64| {
-        run.line(at_ms, "fault", json!({"action": "restart", "validators": [3], "disk": disk}));
-        run.ask(at_ms + 10, 3, "/v1/status", json!({"phase": "voting", "height": 22}));
-        run.evidence(3, ["notar", "skip"]);
-    };
-    breaks(&[], |run| restart(run, "old", 1_500));
-    breaks(&["evidence_is_sound"], |run| restart(run, "empty", 1_500));
-    breaks(&["evidence_is_sound"], |run| restart(run, "old", 9_000));
 }
 
 #[test]

@@ -1,0 +1,70 @@
+//! An excuse must be earned from the record, and ends when its cause does.
+
+use serde_json::json;
+
+use crate::run::{AUDIT_MS, Run, final_ms};
+use crate::{breaks, stall};
+
+#[test]
+fn example_44_excuses_a_stall_only_with_its_tally_and_evidence() {
+    let corner = |run: &mut Run, largest: u64, proven: bool| {
+        run.line(3_400, "fault", json!({"action": "pause", "validators": [2]}));
+        stall(run, 4_300..15_000);
+        let (slot, evidence) = run.forge.equivocation(4);
+        let tally =
+            |height: usize, stake| json!({"vote": {"notar": run.blocks[height].id()}, "stake": stake});
+        let report = json!({"slot": slot, "first_round": [tally(1, largest), tally(2, 63 - largest)]});
+        run.ask(9_000, 0, "/v1/status", json!({"phase": "voting", "height": 10, "stall": report}));
+        run.ask(AUDIT_MS, 0, "/v1/evidence", json!({"evidence": Vec::from_iter(proven.then_some(evidence))}));
+    };
+    breaks(&[], |run| corner(run, 39, true));
+    breaks(&["finality_resumes"], |run| corner(run, 40, true));
+    breaks(&["finality_resumes"], |run| corner(run, 39, false));
+}
+
+#[test]
+fn only_an_old_disk_in_a_stall_excuses_a_double_vote() {
+    let restart = |run: &mut Run, disk: &str, at_ms: u64| {
+        run.line(at_ms, "fault", json!({"action": "restart", "validators": [3], "disk": disk}));
+        run.ask(at_ms + 10, 3, "/v1/status", json!({"phase": "voting", "height": 22}));
+        run.evidence(3, ["notar", "skip"]);
+    };
+    breaks(&[], |run| restart(run, "old", 1_500));
+    breaks(&["evidence_is_sound"], |run| restart(run, "empty", 1_500));
+    breaks(&["evidence_is_sound"], |run| restart(run, "old", 9_000));
+}
+
+#[test]
+fn a_split_slot_has_two_seconds_from_when_the_stake_returns() {
+    let split = |run: &mut Run, wait_ms: u64| {
+        let (slot, evidence) = run.forge.equivocation(4);
+        let block = run.blocks.iter().find(|block| block.id()["slot"] == slot).unwrap();
+        let split_ms = final_ms(block) - 200;
+        let back_ms = split_ms + 3_000;
+        run.line(split_ms, "fault", json!({"action": "pause", "validators": [2]}));
+        run.line(back_ms, "fault", json!({"action": "resume", "validators": [2]}));
+        stall(run, split_ms..back_ms + wait_ms);
+        let tally =
+            |height: usize, stake| json!({"vote": {"notar": run.blocks[height].id()}, "stake": stake});
+        let report = json!({"slot": slot, "first_round": [tally(1, 32), tally(2, 31)]});
+        run.ask(back_ms - 100, 0, "/v1/status", json!({"phase": "voting", "height": 1, "stall": report}));
+        run.ask(AUDIT_MS, 0, "/v1/evidence", json!({"evidence": [evidence]}));
+    };
+    breaks(&[], |run| split(run, 2_000));
+    breaks(&["two_seconds_certified"], |run| split(run, 2_001));
+}
+
+/// Validator 3 is restarted at 3 s.
+#[test]
+fn a_restart_excuses_only_the_one_round_certificates_from_before_it() {
+    let loses = |run: &mut Run, height: usize| {
+        let block = run.blocks[height].clone();
+        let certificate = run.forge.certificate("fast_final", &block, &[0, 1, 2, 3]);
+        let event = json!({"type": "certificate", "certificate": certificate});
+        run.line(final_ms(&block), "event", json!({"validator": 3, "event": event}));
+        let proof = json!({"proof": run.forge.two_rounds(&block)});
+        run.ask(AUDIT_MS, 3, &format!("/v1/blocks/{height}"), proof);
+    };
+    breaks(&[], |run| loses(run, 2));
+    breaks(&["one_round"], |run| loses(run, 20));
+}
