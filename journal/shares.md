@@ -33,3 +33,20 @@ What we do is in [the protocol](../docs/protocol.md#from-a-transfer-to-a-receipt
 The price is that the room is no longer one number. The forwarder with the k-th most holds at most 72,000 / k. So one liar
 can make a leader hold 72,000 transfers, ten can make it hold 211,000, and 240 can make it hold 436,000. And liars with
 many small validators get turns by their number, not by their stake.
+
+## Measured
+
+Real processes on twelve cores of one machine, five continents, 300 honest transfers a second for 60 s. One run each.
+
+| scenario | before | after |
+|---|---|---|
+| `overspender`, 4 validators | The chain stood at height 60 from second 60 on, where 150 was due. The run was ended without a report. | p99 671 ms, nobody told "busy", at most 184 MB |
+| `junk`, 16 validators | p99 3,656 ms, and 29 transfers were kept out until they expired | p99 731 ms, none kept out, at most 104 MB |
+| `junk-funded`, 16 validators | not run | none kept out, but **p99 2,502 ms**, which fails |
+
+Turns do not help in a block that is already full. The funded junk filled each small block as it began, so whatever came during
+its slot waited for the next block, or missed the window.
+
+An honest overload fares as before, in `forecast`: at 90,000 a second on 40 validators, p99 was 21.6 s before and 22.1 s after.
+But a leader now refuses, unchecked, what its full queue used to drop after the check. So 400,000 transfers counted as
+lost and were sent again, against 4,500.
