@@ -71,6 +71,9 @@ fn sound_report(out: &Path) -> Value {
         assert_eq!(promise.unwrap()["verdict"], "held", "{name}: {}", report["violations"]);
     }
     assert!(report["final"].as_u64() > Some(0) && report["split_transfers"].is_u64());
+    for key in ["received_bytes_per_transfer", "received_datagrams_per_transfer", "disk_mb_max"] {
+        assert!(report[key].as_f64() > Some(0.0), "{key}");
+    }
     assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("kill 1"));
     report
 }

@@ -133,7 +133,7 @@ impl Cluster {
         command.stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output).process_group(0);
         let mut process = command.spawn().with_context(|| format!("cannot start validator {id}"))?;
         self.link_faults.iter().for_each(|fault| tell(&mut process, fault));
-        self.sampler.follow(id, Some(process.id()));
+        self.sampler.follow(id, Some((process.id(), self.members[&id].data.clone())));
         self.member(id).process = Some(process);
         Ok(())
     }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
@@ -41,13 +42,16 @@ pub struct Sample {
     pub rss_mb: f64,
     /// The most resident memory that it has had.
     pub peak_rss_mb: f64,
+    /// What its data folder takes on the disk.
+    pub disk_mb: f64,
     /// Processor time by the name of the thread, less any number.
     pub thread_ms: BTreeMap<String, f64>,
     /// The counters of `/metrics` that are not zero, if it answered.
     pub counters: Option<BTreeMap<String, f64>>,
 }
 
-type Pids = Mutex<BTreeMap<ValidatorId, u32>>;
+/// Each running validator's process and data folder.
+type Pids = Mutex<BTreeMap<ValidatorId, (u32, PathBuf)>>;
 
 /// Samples a host's validators until it is dropped.
 pub(super) struct Sampler(Arc<Pids>);
@@ -65,11 +69,11 @@ impl Sampler {
         Ok(Self(pids))
     }
 
-    /// Says which process is now that validator.
-    pub(super) fn follow(&self, validator: ValidatorId, pid: Option<u32>) {
+    /// Says which process is now that validator, and where it keeps its data.
+    pub(super) fn follow(&self, validator: ValidatorId, process: Option<(u32, PathBuf)>) {
         let mut pids = self.0.lock();
         pids.remove(&validator);
-        pids.extend(pid.map(|pid| (validator, pid)));
+        pids.extend(process.map(|process| (validator, process)));
     }
 }
 
@@ -77,9 +81,9 @@ async fn sample_while_wanted(api: Api, pids: Weak<Pids>, period_us: Micros, mut 
     while let Some(running) = pids.upgrade().map(|pids| pids.lock().clone()) {
         let (round_us, gap_us) = (now_us(), period_us / running.len().max(1) as u64);
         let mut samples = tokio::task::JoinSet::new();
-        for (turn, (validator, pid)) in (0..).zip(running) {
+        for (turn, (validator, (pid, data))) in (0..).zip(running) {
             tokio::time::sleep(until(round_us + turn * gap_us)).await;
-            samples.spawn(sample(api.clone(), validator, pid));
+            samples.spawn(sample(api.clone(), validator, pid, data));
         }
         let mut lines = Vec::new();
         samples.join_all().await.iter().flatten().for_each(|one| tidewater_api::write_line(one, &mut lines));
@@ -90,7 +94,7 @@ async fn sample_while_wanted(api: Api, pids: Weak<Pids>, period_us: Micros, mut 
     }
 }
 
-async fn sample(api: Api, validator: ValidatorId, pid: u32) -> Option<Sample> {
+async fn sample(api: Api, validator: ValidatorId, pid: u32, data: PathBuf) -> Option<Sample> {
     let (at_us, dir) = (now_us(), Path::new("/proc").join(pid.to_string()));
     let (_, cpu_ms) = name_and_cpu_ms(&dir)?;
     let status = fs::read_to_string(dir.join("status")).ok()?;
@@ -107,7 +111,14 @@ async fn sample(api: Api, validator: ValidatorId, pid: u32) -> Option<Sample> {
     }
     let scrape = async { api.get(validator, "/metrics").timeout(SCRAPE_PATIENCE).send().await?.text().await };
     let counters = scrape.await.ok().map(|text| counters(&text));
-    Some(Sample { at_us, validator, pid, cpu_ms, rss_mb, peak_rss_mb, thread_ms, counters })
+    let disk_mb = bytes_on_disk(&data) as f64 / 1e6;
+    Some(Sample { at_us, validator, pid, cpu_ms, rss_mb, peak_rss_mb, disk_mb, thread_ms, counters })
+}
+
+/// Blocks are counted, not lengths, as by du(1). A file that goes meanwhile counts for nothing.
+fn bytes_on_disk(path: &Path) -> u64 {
+    let inside = fs::read_dir(path).into_iter().flatten().flatten().map(|entry| bytes_on_disk(&entry.path()));
+    fs::metadata(path).map_or(0, |metadata| metadata.blocks() * 512) + inside.sum::<u64>()
 }
 
 /// Reads the `stat` file of a process or a thread: see proc(5).

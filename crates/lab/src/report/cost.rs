@@ -1,4 +1,4 @@
-//! Processor, memory and the validators' own counters, over the time of the load.
+//! Processor, memory, disk, traffic and the validators' own counters, over the time of the load.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use serde::Serialize;
-use tidewater_chain::ValidatorId;
+use tidewater_chain::{Header, ValidatorId};
 
 use crate::clock::{Micros, SECOND};
 use crate::cluster::usage::{self, Sample};
@@ -26,6 +26,11 @@ pub(super) struct Cost {
     pub(super) honest_rss_mb_max: Option<f64>,
     /// The most that an honest validator's mean memory rose from the load's middle third to its last.
     pub(super) honest_rss_growth_mb: Option<f64>,
+    /// The largest data folder, each as it was last seen.
+    pub(super) disk_mb_max: Option<f64>,
+    /// The UDP payload that the mean honest validator received during the load, for each transfer made final in it.
+    pub(super) received_bytes_per_transfer: Option<f64>,
+    pub(super) received_datagrams_per_transfer: Option<f64>,
     /// Cores by the name of the thread, for the mean validator.
     pub(super) cores_by_thread: Named,
     /// How much each counter rose, over all validators.
@@ -89,7 +94,13 @@ pub(super) fn total(counters: &Named, prefix: &str) -> f64 {
     counters.iter().filter(|(name, _)| name.starts_with(prefix)).fold(0.0, |sum, (_, value)| sum + value)
 }
 
-pub(super) fn measure(plan: &Plan, dir: &Path, load: &Range<Micros>) -> Result<Cost> {
+/// `finals` are the blocks that became final during the load.
+pub(super) fn measure(
+    plan: &Plan,
+    dir: &Path,
+    load: &Range<Micros>,
+    finals: &[(Micros, Header)],
+) -> Result<Cost> {
     let samples = read_samples(dir)?;
     let (mut spenders, mut moments, mut threads) = (BTreeMap::new(), BTreeMap::new(), Named::new());
     let during = |pair: &&[Sample]| {
@@ -128,7 +139,20 @@ pub(super) fn measure(plan: &Plan, dir: &Path, load: &Range<Micros>) -> Result<C
     };
     let peak_mb = |sample: &Sample| sample.rss_mb.max(sample.peak_rss_mb);
     let honest = || samples.chunk_by(|a, b| a.pid == b.pid).filter(|life| plan.is_honest(life[0].validator));
+    let transfers: f64 = finals.iter().map(|(_, header)| f64::from(header.transfers)).sum();
+    let final_per_s = transfers * SECOND as f64 / (load.end - load.start) as f64;
+    // By rates, so that one that crashes counts for as long as it ran.
+    let per_transfer = |counter| {
+        let honest = || by_validator.iter().filter(|spender| plan.is_honest(spender.validator));
+        let count: f64 = honest().map(|spender| total(&spender.counters, counter)).sum();
+        let seconds: f64 = honest().map(|spender| spender.seconds).sum();
+        Some(count / seconds / final_per_s).filter(|each| each.is_finite())
+    };
+    let last_seen = samples.chunk_by(|a, b| a.validator == b.validator).filter_map(<[_]>::last);
     Ok(Cost {
+        disk_mb_max: last_seen.map(|sample| sample.disk_mb).reduce(f64::max),
+        received_bytes_per_transfer: per_transfer("net_received_bytes"),
+        received_datagrams_per_transfer: per_transfer("net_received_datagrams"),
         cores_per_validator: (seconds > 0.0).then(|| busy_s / seconds),
         cores_max: by_validator.iter().map(|spender| spender.cores).reduce(f64::max),
         rss_mb_max: samples.iter().map(peak_mb).reduce(f64::max),

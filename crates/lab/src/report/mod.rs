@@ -97,7 +97,7 @@ impl Report {
         let killed: BTreeSet<_> = killed.flat_map(|(_, fault)| fault.victims()).collect();
         let slots = slots::measure(plan, &history);
         let times: Vec<_> = history.traces.par_iter().map(|trace| split::Times::new(trace)).collect();
-        let cost = cost::measure(plan, dir, load)?;
+        let cost = cost::measure(plan, dir, load, &slots.finals)?;
         let (split, split_transfers) = split::measure(&chain, &times, &traffic.traced);
         let (seconds, checked) = (traffic.seconds(load.start), tidewater_checker::check(dir)?);
         let mut report = Self {

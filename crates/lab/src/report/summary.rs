@@ -62,10 +62,13 @@ impl Report {
             healed.unwrap_or_default()
         );
         let spent = format!(
-            "{} cores a validator (most {}), {} MB at most",
+            "{} cores a validator (most {}), {} MB at most, {} MB of disk; received {} bytes and {} datagrams a transfer",
             figure(cost.cores_per_validator, 2),
             figure(cost.cores_max, 2),
-            ms(cost.rss_mb_max)
+            ms(cost.rss_mb_max),
+            ms(cost.disk_mb_max),
+            ms(cost.received_bytes_per_transfer),
+            figure(cost.received_datagrams_per_transfer, 3)
         );
         [
             ("cluster", cluster),

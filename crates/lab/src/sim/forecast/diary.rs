@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_chain::{Claim, Slot, ValidatorId};
 use tidewater_validator::{Counter, Message, Note, Phase};
 
+use super::received::Received;
 use super::{Nanos, SECOND};
 
 /// Others give up on a silent leader before its window comes up, so one that is back must have been so for this long.
@@ -92,6 +93,7 @@ pub(super) struct Diary {
     pub(super) served: BTreeMap<(u64, ValidatorId), u64>,
     /// Sends for which the queue had no room.
     pub(super) overflows: u64,
+    pub(super) received: Received,
     pub(super) offered: usize,
     /// When each final transfer was scheduled, and how long it took.
     pub(super) waits: Vec<(Nanos, Nanos)>,

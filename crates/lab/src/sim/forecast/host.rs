@@ -14,8 +14,9 @@ use tidewater_validator::{
 use super::costs::{self, Meter};
 use super::diary::{Diary, Thread};
 use super::link::{Arrival, Departure, Link};
+use super::received::Received;
 use super::stage::Stage;
-use super::{BATCHES, MS, Nanos, SECOND, clients};
+use super::{BATCHES, MS, Nanos, SECOND, clients, nanos};
 use crate::sim::agenda::Agenda;
 use crate::sim::crypto::{StandInSigner, StandInVerifier};
 use crate::sim::disk::Disk;
@@ -136,6 +137,8 @@ impl<'a> Host<'a> {
 
     pub(super) fn open_to_clients(&mut self, start: Nanos) {
         if self.stage.steady.contains(&self.id) {
+            self.diary.received =
+                Received::new(start..start + nanos(self.stage.plan.scenario.load_seconds()));
             for at in clients::schedule(self.stage, start, &mut self.rng) {
                 self.orders.add(at + self.stage.wire(self.id, self.id), at);
                 self.diary.offered += 1;
@@ -192,6 +195,7 @@ impl<'a> Host<'a> {
         let abroad = plan.role(from).region != plan.role(self.id).region;
         for datagram in run.messages() {
             if !(abroad && self.rng.random_bool(plan.scenario.profile.loss_percent / 100.0)) {
+                self.diary.received.count(process.core, &datagram.message, datagram.udp_payload_bytes());
                 self.handle(process, Event::Message { from, message: datagram.message.clone() }, out);
             }
         }

@@ -13,12 +13,21 @@ use super::stage::Stage;
 use super::{MS, Nanos, costs};
 use crate::sim::agenda::Agenda;
 
-/// The link's own header and tag, and those of UDP, IPv4 and Ethernet.
-const OVERHEAD_BYTES: usize = net::MAX_DATAGRAM_BYTES - net::MAX_MESSAGE_BYTES + 8 + 20 + 38;
+/// The link's own header and tag.
+const LINK_BYTES: usize = net::MAX_DATAGRAM_BYTES - net::MAX_MESSAGE_BYTES;
+
+/// Those, and the headers of UDP, IPv4 and Ethernet.
+const OVERHEAD_BYTES: usize = LINK_BYTES + 8 + 20 + 38;
 
 pub(super) struct Datagram {
     pub(super) message: Message,
     bytes: usize,
+}
+
+impl Datagram {
+    pub(super) fn udp_payload_bytes(&self) -> usize {
+        self.bytes + LINK_BYTES
+    }
 }
 
 impl Payload for Datagram {

@@ -9,6 +9,7 @@ mod costs;
 mod diary;
 mod host;
 mod link;
+mod received;
 mod report;
 mod slots;
 mod stage;

@@ -9,7 +9,7 @@ use tidewater_rotor::Relays;
 use super::diary::{Diary, Second, Thread, Traffic};
 use super::slots::{self, Row, Spread};
 use super::stage::Stage;
-use super::{MS, Nanos, SECOND, nanos, storm};
+use super::{MS, Nanos, SECOND, nanos, received, storm};
 use crate::stake;
 
 /// The promise of two seconds.
@@ -48,7 +48,11 @@ impl Forecast {
         let (skipped, in_a_row) = slots::honest_leaders_skipped(&rows);
         let unanswered = diaries.iter().map(|diary| diary.offered.abs_diff(diary.waits.len())).sum();
 
-        let mut lines = [seconds(diaries), relays(stage, diaries), counts(diaries)].concat();
+        let load_end = run.start + nanos(stage.plan.scenario.load_seconds());
+        let steady: Vec<_> = stage.steady.iter().map(|&id| &diaries[usize::from(id)].received).collect();
+        let received = received::table(&steady, waits().filter(|(at, wait)| at + wait < load_end).count());
+
+        let mut lines = [seconds(diaries), received, relays(stage, diaries), counts(diaries)].concat();
         lines.extend(
             (dropped > 0).then(|| format!("Machines dropped {dropped} datagrams from their queues.")),
         );
