@@ -31,8 +31,15 @@ second for 45 s, one run each. The limits were set before the first run. The ris
 | `crowd.toml` | two lanes | 760 ms | 769 ms | 337 MB | 30.001 MB, which misses the limit of 30 |
 | `crowd-overflow.toml` | two lanes, age does not count | 2,506 ms, a miss: all validators were slow for 7 s | 2,449 ms | 349 MB | 25 MB |
 | `crowd-overflow.toml` | two lanes | 762 ms | 772 ms | 342 MB | 24 MB |
+| `crowd.toml` | **three lanes** | 758 ms | 760 ms | 316 MB | 31.7 MB, a miss |
+| `crowd-overflow.toml` | **three lanes** | 758 ms | 767 ms | 333 MB | 29 MB |
+| `old-receipts.toml` | before | 12.5 s: all validators were slow, and we do not know why | 13.7 s | 287 MB | 35 MB |
+| `old-receipts.toml` | after | 783 ms | 786 ms | 245 MB | 30.8 MB, a miss |
 
-Validators that are not flooded rise by about as much as the victim now does, for in 45 s their tables of recent transfers are still filling.
+With `old-receipts.toml`, the victim's threads for reading took 107 s of processor time before, and 69 s after.
+
+The rise is the worst validator's. In the three runs that just missed its limit, that was not the victim, which rose by about 17 to 22 MB. We think that
+45 s are too few for the tables of recent transfers to fill at this rate. No longer run has checked that.
 
 **Wrong guesses.**
 
