@@ -2,9 +2,10 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use tidewater_chain::testing::BALANCE;
 use tidewater_chain::{Address, Height, MAX_VALIDITY_BLOCKS, Payment, Reference, Transfer};
 
-use super::cluster::{ACCOUNTS, Cluster, NEWCOMERS, RICH_ACCOUNTS};
+use super::cluster::{ACCOUNTS, Cluster, NEWCOMERS, RICH_ACCOUNTS, SPENDTHRIFT};
 use super::plan::pick;
 
 #[derive(Default)]
@@ -59,4 +60,19 @@ fn account(rng: &mut impl Rng) -> usize {
         rich @ ..RICH_ACCOUNTS => rich,
         _ => rng.random_range(RICH_ACCOUNTS..ACCOUNTS + NEWCOMERS),
     }
+}
+
+/// A transfer of all that the spendthrift has, and `count` small ones that it could pay for instead.
+pub(super) fn overspend(cluster: &Cluster, height: Height, count: usize) -> (Transfer, Vec<Transfer>) {
+    let pay = |amount, reference: usize| {
+        let payment = Payment {
+            sender: cluster.address(SPENDTHRIFT),
+            receiver: cluster.address(0),
+            amount,
+            reference: Reference((reference as u128).to_le_bytes()),
+            expires: height + MAX_VALIDITY_BLOCKS * 3 / 4,
+        };
+        cluster.sign(SPENDTHRIFT, payment)
+    };
+    (pay(BALANCE, count), (0..count).map(|reference| pay(1, reference)).collect())
 }

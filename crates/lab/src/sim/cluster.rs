@@ -19,6 +19,9 @@ pub(super) const POOR_BALANCE: u64 = 20;
 /// So many more accounts, numbered on from those, have nothing at genesis.
 pub(super) const NEWCOMERS: usize = 2;
 
+/// The account that pays for a pile, in a plan that has one.
+pub(super) const SPENDTHRIFT: usize = ACCOUNTS + NEWCOMERS;
+
 /// Making keys takes longer than a whole run, so all chains share them.
 static TEMPLATE: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(&[1; MAX_VALIDATORS]));
 
@@ -33,6 +36,7 @@ impl Cluster {
     pub(super) fn new(plan: &Plan) -> Self {
         let mut allocations = TEMPLATE.allocations[..ACCOUNTS].to_vec();
         allocations[RICH_ACCOUNTS..].iter_mut().for_each(|poor| poor.balance = POOR_BALANCE);
+        allocations.extend(plan.has_pile().then(|| TEMPLATE.allocations[SPENDTHRIFT]));
         let members = TEMPLATE.chain.genesis().validators.iter().zip(&plan.stakes);
         let genesis = Genesis {
             name: format!("sim-{}", plan.seed),

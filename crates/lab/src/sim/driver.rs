@@ -9,8 +9,9 @@ use tidewater_validator::{Command, Event, MAX_MESSAGE_BYTES, Message};
 use super::faults::HostId;
 use super::host::Input;
 use super::oracle::{Stop, Verdict, require};
+use super::withholding::Withholding;
 use super::world::{Happening, World};
-use super::{MS, Micros, trace};
+use super::{MS, Micros, meter, trace};
 
 /// The runs of datagrams that a paused validator's socket holds.
 const SOCKET_RUNS: usize = 300;
@@ -67,7 +68,8 @@ impl World<'_> {
         }
         let (mut commands, clock) = (std::mem::take(&mut self.commands), self.hosts[index].clock(self.now));
         if let Some(process) = &mut self.hosts[index].process {
-            process.machine.handle(clock, event, &mut commands);
+            let steps = meter::count(|| process.machine.handle(clock, event, &mut commands));
+            self.charge(index, steps);
         }
         for command in commands.drain(..) {
             let Some(process) = &mut self.hosts[index].process else { break };
@@ -84,6 +86,25 @@ impl World<'_> {
         self.commands = commands;
         self.ticks[index] = self.hosts[index].next_tick();
         Ok(())
+    }
+
+    /// A slow event keeps an honest validator from its next ones. Liars have all the machines that they want.
+    fn charge(&mut self, index: HostId, steps: u64) {
+        if !self.hosts[index].honest {
+            return;
+        }
+        self.most_steps = self.most_steps.max(steps);
+        let duration = meter::duration(steps);
+        if duration > 0 {
+            self.trace(format_args!("{index} takes {duration} µs"));
+            self.oracle.paths.reach("event: slow");
+            self.pause(index, self.free_at(index) + duration);
+        }
+    }
+
+    /// When the event in hand is over, and its commands leave.
+    fn free_at(&self, index: HostId) -> Micros {
+        self.now.max(self.hosts[index].paused_until)
     }
 
     fn execute(&mut self, index: HostId, command: Command) -> Verdict {
@@ -131,7 +152,7 @@ impl World<'_> {
     fn work(&mut self, index: HostId) -> Micros {
         let (usual, slowness) = (self.rng.random_range(20..4 * MS), self.hosts[index].slowness);
         let delay = if slowness > 0 { self.rng.random_range(0..slowness) } else { 0 };
-        self.late(self.now + usual, delay)
+        self.late(self.free_at(index) + usual, delay)
     }
 
     fn answer(&mut self, index: HostId, event: Event) {
@@ -156,10 +177,23 @@ impl World<'_> {
                 && to.contains(&id)
                 && let Some((wire, delay)) = self.network.transit(index, receiver, &mut self.rng)
             {
-                let input = Input::Datagrams { from, messages: messages.clone(), spared: false };
-                self.agenda.add(self.late(self.now + wire, delay), Happening::Input(receiver, None, input));
+                let input = Input::Datagrams {
+                    from,
+                    messages: self.share(index, receiver, &messages),
+                    spared: false,
+                };
+                let arrives_at = self.late(self.free_at(index) + wire, delay);
+                self.agenda.add(arrives_at, Happening::Input(receiver, None, input));
             }
         }
         Ok(())
+    }
+
+    /// Those of `messages` that one host does not withhold from the other.
+    fn share(&self, from: HostId, to: HostId, messages: &Rc<[Message]>) -> Rc<[Message]> {
+        if self.hosts[from].honest || !self.hosts[to].honest || self.withholding == Withholding::NOTHING {
+            return messages.clone();
+        }
+        messages.iter().filter_map(|message| self.withholding.censor(to, message)).collect()
     }
 }

@@ -1,10 +1,12 @@
 //! What goes wrong, and when.
 
 use rand::Rng;
+use tidewater_chain::{MAX_BLOCK_TRANSFERS, ValidatorId};
 
 use super::disk::Mishap;
 use super::network::Weather;
 use super::plan::{Plan, pick};
+use super::withholding::Withholding;
 use super::{MS, Micros, SECOND};
 
 /// A machine. There is one for each validator, and one more for each twin.
@@ -28,6 +30,20 @@ pub(super) enum Fault {
     Rot(HostId),
     /// Clients hand it this many transfers at once.
     Surge(HostId, usize),
+    /// A client hands `host` so many transfers. It spends all its money through another, before `host` can know.
+    Pile { host: HostId, spent_at: HostId, transfers: usize },
+    /// What the liars keep back, until the next such policy. The healing does not end it.
+    Withhold(Box<Withholding>),
+}
+
+/// As many transfers as a real validator takes in, for a smaller pile would not slow even one that scans it all the time.
+pub(super) fn draw_pile(plan: &Plan, rng: &mut impl Rng) -> (Micros, Fault) {
+    let hosts = plan.stakes.len();
+    let honest: Vec<_> =
+        (0..hosts).filter(|&host| !plan.byzantine.contains(&(host as ValidatorId))).collect();
+    let host = pick(rng, &honest);
+    let transfers = 3 * MAX_BLOCK_TRANSFERS;
+    (rng.random_range(1500 * MS..2 * SECOND), Fault::Pile { host, spent_at: (host + 1) % hosts, transfers })
 }
 
 struct Script<'a, R> {

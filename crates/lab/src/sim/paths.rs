@@ -6,6 +6,7 @@ use std::fmt;
 use tidewater_chain::{Claim, Finality, FinalityProof, Vote};
 use tidewater_validator::{Counter, Message};
 
+use super::SECOND;
 use super::plan::Plan;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -25,6 +26,11 @@ impl Paths {
             (plan.lie.is_some(), "plan: liars"),
             (plan.lie.is_none() && !plan.byzantine.is_empty(), "plan: twins"),
             (!plan.doomed.is_empty(), "plan: some stay down"),
+            (plan.is_siege, "plan: a siege"),
+            (plan.heal_at > 120 * SECOND, "plan: faults for over two minutes"),
+            (plan.has_pile(), "plan: a pile of transfers"),
+            (plan.stakes.len() > 2 * usize::from(plan.tuning.vote_collectors), "plan: collectors"),
+            (plan.has_long_fan_outs(), "plan: long fan-outs"),
             (plan.real_signatures, "plan: real signatures"),
             (plan.real_decoding, "plan: real decoding"),
         ];

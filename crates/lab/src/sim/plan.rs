@@ -3,6 +3,8 @@
 //! Faults come until the time of healing, and may be anything. What lasts beyond it stays within the conditions of the
 //! promises, so that every seed must be safe throughout and live in the end.
 
+use std::ops::Range;
+
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidewater_chain::{Stake, ValidatorId};
@@ -10,15 +12,21 @@ use tidewater_validator::Tuning;
 
 use super::cluster::POOR_BALANCE;
 use super::faults::{self, Fault};
-use super::{MS, Micros, SECOND};
+use super::{MS, Micros, SECOND, siege};
 use crate::liars::Lie;
 use crate::{seed, stake};
 
 pub(super) const MAX_VALIDATORS: usize = 24;
 
-/// Clusters this small never use the usual number of vote collectors. Seeds from here on have so few that they do, and
-/// so few that often all of them are dead or lying.
+/// Clusters this small never use the usual number of vote collectors. Some seeds, and all from here on, have so few that
+/// they do, and so few that often all of them are dead or lying.
 pub(super) const FIRST_SEED_WITH_COLLECTORS: u64 = 1_000_000;
+
+/// One seed in twenty is a [`siege`], and all of these are.
+pub(super) const SIEGE_SEEDS: Range<u64> = 900_000..FIRST_SEED_WITH_COLLECTORS;
+
+/// In one seed in two hundred a client piles up transfers that cannot be paid, and in all of these.
+const PILE_SEEDS: Range<u64> = 890_000..SIEGE_SEEDS.start;
 
 /// Everything about a run that is drawn before it begins.
 #[derive(Debug, Clone)]
@@ -45,6 +53,7 @@ pub(super) struct Plan {
 
     pub(super) faults: Vec<(Micros, Fault)>,
     pub(super) heal_at: Micros,
+    pub(super) is_siege: bool,
 }
 
 impl Plan {
@@ -66,10 +75,33 @@ impl Plan {
             doomed: Vec::new(),
             faults: Vec::new(),
             heal_at: 2 * SECOND,
+            is_siege: false,
         }
     }
 
+    /// Each choice has a random stream of its own, so that a new one leaves the plans of most seeds as they were.
     pub(super) fn draw(seed: u64) -> Self {
+        let mut plan = Self::draw_ordinary(seed);
+        let rng = &mut seed::rng(seed, "siege", 0);
+        if rng.random_ratio(1, 20) || SIEGE_SEEDS.contains(&seed) {
+            plan = siege::draw(plan, rng);
+        }
+        let rng = &mut seed::rng(seed, "large committee", 0);
+        if rng.random_ratio(1, 4) {
+            plan.tuning.longest_short_fan_out = 0;
+            plan.draw_collectors(rng);
+        } else if rng.random_ratio(1, 8) || (plan.is_siege && seed >= FIRST_SEED_WITH_COLLECTORS) {
+            plan.draw_collectors(rng);
+        }
+        let rng = &mut seed::rng(seed, "pile", 0);
+        if (rng.random_ratio(1, 200) || PILE_SEEDS.contains(&seed)) && !plan.real_signatures {
+            plan.faults.push(faults::draw_pile(&plan, rng));
+        }
+        plan
+    }
+
+    /// Any cluster, with brief faults that fall at random.
+    pub(super) fn draw_ordinary(seed: u64) -> Self {
         let rng = &mut seed::rng(seed, "plan", 0);
         let mut plan = Self::calm(seed, draw_stakes(rng));
         plan.relay_cap_percent = rng.random_ratio(1, 5).then_some(150);
@@ -87,9 +119,26 @@ impl Plan {
         plan.cast_roles(rng);
         plan.faults = faults::draw(&plan, rng);
         if seed >= FIRST_SEED_WITH_COLLECTORS {
-            plan.tuning.vote_collectors = rng.random_range(1..=((plan.stakes.len() as u16 - 1) / 2).max(1));
+            plan.draw_collectors(rng);
         }
         plan
+    }
+
+    fn draw_collectors(&mut self, rng: &mut impl Rng) {
+        self.tuning.vote_collectors = rng.random_range(1..=((self.stakes.len() as u16 - 1) / 2).max(1));
+    }
+
+    /// How long the promises let a vote wait for others to leave with: eight slots, in a large committee.
+    pub(super) fn longest_vote_wait(&self) -> Micros {
+        if self.has_long_fan_outs() { 8 * 400 * MS } else { 0 }
+    }
+
+    pub(super) fn has_long_fan_outs(&self) -> bool {
+        self.tuning.has_long_fan_outs(self.stakes.len())
+    }
+
+    pub(super) fn has_pile(&self) -> bool {
+        self.faults.iter().any(|(_, fault)| matches!(fault, Fault::Pile { .. }))
     }
 
     fn cast_roles(&mut self, rng: &mut impl Rng) {

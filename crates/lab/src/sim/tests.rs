@@ -32,7 +32,7 @@ fn the_first_seeds_are_safe_and_live() {
 fn seeds_that_once_failed_pass() {
     let with_collectors = [1_001_163, 1_001_751, 1_009_184, 1_025_428, 1_038_040];
     for seed in [320, 31_975, 50_021, 51_508, 73_910, 89_066, 109_803].into_iter().chain(with_collectors) {
-        assert_eq!(play_seed(seed, false).failures, BTreeMap::new(), "seed {seed}");
+        assert_eq!(play(&Plan::draw_ordinary(seed), false).0, Ok(()), "seed {seed}");
     }
 }
 

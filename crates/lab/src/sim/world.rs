@@ -5,11 +5,11 @@ use std::sync::Arc;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use tidewater_chain::Batch;
+use tidewater_chain::{Batch, Transfer};
 use tidewater_validator::{Command, Event, Phase};
 
 use super::agenda::Agenda;
-use super::clients::Clients;
+use super::clients::{self, Clients};
 use super::cluster::Cluster;
 use super::disk::Mishap;
 use super::faults::{Fault, HostId};
@@ -17,6 +17,7 @@ use super::host::{Host, Input};
 use super::network::Network;
 use super::oracle::{Oracle, Verdict, require};
 use super::plan::Plan;
+use super::withholding::Withholding;
 use super::workers::Workers;
 use super::{MS, Micros, SECOND};
 use crate::seed;
@@ -50,7 +51,10 @@ pub(super) struct World<'a> {
     /// [`Host::next_tick`] of each.
     pub(super) ticks: Vec<Micros>,
     pub(super) network: Network,
+    pub(super) withholding: Withholding,
     pub(super) workers: Workers,
+    /// The most steps that an honest validator has taken in one event.
+    pub(super) most_steps: u64,
     pub(super) oracle: Oracle<'a>,
     /// Kept to save an allocation for each event.
     pub(super) commands: Vec<Command>,
@@ -82,7 +86,9 @@ impl<'a> World<'a> {
             network: Network::new(hosts.len(), plan.diameter, &mut rng),
             hosts,
             rng,
+            withholding: Withholding::NOTHING,
             workers: Workers::default(),
+            most_steps: 0,
             oracle: Oracle::new(plan, cluster),
             commands: Vec::new(),
             clients: Clients::default(),
@@ -167,6 +173,10 @@ impl<'a> World<'a> {
         let (height, balance) = (self.oracle.height(), |address: &_| self.oracle.balance(address));
         let transfers =
             (0..count).map(|_| self.clients.next(self.cluster, height, balance, &mut self.rng)).collect();
+        self.hand_in(host, transfers)
+    }
+
+    fn hand_in(&mut self, host: HostId, transfers: Vec<Transfer>) -> Verdict {
         let batch = Arc::new(Batch::new(&self.cluster.chain.id(), transfers));
         self.oracle.on_issued(&batch);
         let Some(process) = &mut self.hosts[host].process else { return Ok(()) };
@@ -180,12 +190,7 @@ impl<'a> World<'a> {
         match fault {
             Fault::Weather(weather) => self.network.weather = weather,
             Fault::Partition(cuts) => self.network.cuts = cuts,
-            Fault::Pause(host, length) => {
-                let until = (self.now + length).min(self.plan.heal_at).max(self.hosts[host].paused_until);
-                self.hosts[host].paused_until = until;
-                self.ticks[host] = self.hosts[host].next_tick();
-                self.agenda.add(until, Happening::Wake(host));
-            }
+            Fault::Pause(host, length) => self.pause(host, (self.now + length).min(self.plan.heal_at)),
             Fault::Slow(host, slowness) => self.hosts[host].slowness = slowness,
             Fault::Crash { host, after_commands: 0 } => self.crash(host)?,
             Fault::Crash { host, after_commands } => {
@@ -204,8 +209,23 @@ impl<'a> World<'a> {
                 }
             }
             Fault::Surge(host, count) => self.submit(host, count)?,
+            Fault::Pile { host, spent_at, transfers } => {
+                let (all, pile) = clients::overspend(self.cluster, self.oracle.height(), transfers);
+                self.pause(host, (self.now + SECOND).min(self.plan.heal_at));
+                self.hand_in(spent_at, vec![all])?;
+                self.hand_in(host, pile)?;
+            }
+            Fault::Withhold(withholding) => self.withholding = *withholding,
         }
         Ok(())
+    }
+
+    /// Until then it handles nothing, and what comes for it waits.
+    pub(super) fn pause(&mut self, host: HostId, until: Micros) {
+        let until = until.max(self.hosts[host].paused_until);
+        self.hosts[host].paused_until = until;
+        self.ticks[host] = self.hosts[host].next_tick();
+        self.agenda.add(until, Happening::Wake(host));
     }
 
     pub(super) fn crash(&mut self, index: HostId) -> Verdict {

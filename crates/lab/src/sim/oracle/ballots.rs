@@ -165,11 +165,11 @@ impl<'a> Ballots<'a> {
 
     /// Promise 5, for the final blocks that were voted on while all was `steady`.
     pub(super) fn check_one_round(&self, id: ValidatorId, disk: &Disk, steady: Range<Micros>) -> Verdict {
+        let time = SECOND + self.plan.longest_vote_wait();
         let is_owed = |block: BlockId| {
             let times =
                 self.slots.get(&block.slot).and_then(|tally| tally.first_vote_at.zip(tally.eighty_at));
-            times
-                .is_some_and(|(first, eighty)| steady.contains(&first) && steady.contains(&(eighty + SECOND)))
+            times.is_some_and(|(first, eighty)| steady.contains(&first) && steady.contains(&(eighty + time)))
         };
         for stored in disk.finals().iter().filter(|stored| is_owed(stored.block.id())) {
             let kept = matches!(stored.finality, Some(Finality::OneRound(_)));

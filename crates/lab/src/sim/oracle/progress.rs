@@ -235,7 +235,9 @@ impl<'a> Progress<'a> {
         });
         let unsteady = self.cornerless_since.is_none().then(|| "too much stake does not vote".to_owned());
         let Some(missing) = lagging.or(owed).or(unsteady) else {
-            return Ok(self.cornerless_since.is_some_and(|since| now >= since + STEADY_RUN));
+            // So that as many blocks are owed a one-round certificate by the end, however long votes may wait.
+            let length = STEADY_RUN + self.plan.longest_vote_wait();
+            return Ok(self.cornerless_since.is_some_and(|since| now >= since + length));
         };
         require!(now < self.plan.heal_at + PATIENCE, "live once healed", "{missing}");
         Ok(false)
