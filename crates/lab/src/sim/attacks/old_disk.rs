@@ -73,18 +73,20 @@ fn one_whose_lost_votes_nobody_holds_may_vote_twice_and_the_chain_stays_whole() 
         transfers_per_s: 100,
         ..Plan::calm(seed, vec![11, 22, 22, 22, 23])
     };
-    let plan = (0..).map(plan).find(|plan| Cluster::new(plan).chain.leader(1) == 0).unwrap();
-    let cluster = Cluster::new(&plan);
-    let mut world = World::new(&plan, &cluster, false);
-    assert_eq!(world.run_until(cut_at + 100 * MS), Ok(()));
-    let lost = world.hosts[0].disk.recover().votes.into_iter().find_map(|signed| match signed.vote {
-        Vote::Notar(block) => Some(block),
-        _ => None,
-    });
-    world.hosts[0].disk = Disk::new(cluster.chain.id());
-    assert_eq!(world.run_until(Micros::MAX), Ok(()));
-    let (lost, kept) = (lost.expect("it voted"), world.hosts[1].disk.finals()[0].block.id());
-    assert!(lost.slot == kept.slot && lost != kept, "{lost:?} and {kept:?}");
+    // Several, so that either block's hash is the lower.
+    for plan in (0..).map(plan).filter(|plan| Cluster::new(plan).chain.leader(1) == 0).take(6) {
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        assert_eq!(world.run_until(cut_at + 100 * MS), Ok(()));
+        let lost = world.hosts[0].disk.recover().votes.into_iter().find_map(|signed| match signed.vote {
+            Vote::Notar(block) => Some(block),
+            _ => None,
+        });
+        world.hosts[0].disk = Disk::new(cluster.chain.id());
+        assert_eq!(world.run_until(Micros::MAX), Ok(()));
+        let (lost, kept) = (lost.expect("it voted"), world.hosts[1].disk.finals()[0].block.id());
+        assert!(lost.slot == kept.slot && lost != kept, "{lost:?} and {kept:?}");
+    }
 }
 
 /// The others that answer hold 54%, and the liar's votes keep the chain moving, so neither a fence nor a stall comes.
