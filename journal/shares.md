@@ -44,8 +44,10 @@ Real processes on twelve cores of one machine, five continents, 300 honest trans
 | `junk`, 16 validators | p99 3,656 ms, and 29 transfers were kept out until they expired | p99 731 ms, none kept out, at most 104 MB |
 | `junk-funded`, 16 validators | not run | none kept out, but **p99 2,502 ms**, which fails |
 
-Turns do not help in a block that is already full. The funded junk filled each small block as it began, so whatever came during
-its slot waited for the next block, or missed the window.
+That failure seems to have two causes. Turns do not help in a block that is already full: the funded junk filled each small block
+as it began, so whatever came during its slot waited for the next block, or missed the window. And the slowest were in the liar's
+region (2,708 ms, against 1,425 to 1,906 elsewhere). Probably they are its own clients, whose transfers wait behind its junk until,
+after 1.5 s, they are sent to another validator. No leader can help those.
 
 An honest overload fares as before, in `forecast`: at 90,000 a second on 40 validators, p99 was 21.6 s before and 22.1 s after.
 But a leader now refuses, unchecked, what its full queue used to drop after the check. So 400,000 transfers counted as
