@@ -14,6 +14,7 @@ mod genesis;
 mod hash;
 mod keys;
 pub mod merkle;
+mod numbers;
 mod receipt;
 mod record;
 mod signers;
@@ -35,6 +36,7 @@ pub use genesis::{
 };
 pub use hash::{Domain, Hash};
 pub use keys::{AccountKey, Address, LinkKey, Signature, ValidatorKeys, VoteKey, VoteSignature};
+pub use numbers::{AccountNumber, AccountNumbers, MAX_NUMBERING_AGE};
 pub use receipt::{FinalityProof, ProofError, Receipt, SlotOutcome};
 pub use record::{PartId, Record, Recovered};
 pub use signers::Signers;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use crate::{
-    AccountKey, Accounts, Aggregate, Allocation, Certificate, Chain, Claim, Entry, Genesis, Hash, Height,
-    KeySigner, LinkKey, Member, Parameters, Payment, Reference, Signer, Stake, Transfer, ValidatorId,
-    ValidatorKeys, Verifier, Vote,
+    AccountKey, AccountNumber, AccountNumbers, Accounts, Address, Aggregate, Allocation, Certificate, Chain,
+    Claim, Entry, Genesis, Hash, Height, KeySigner, LinkKey, Member, Parameters, Payment, Reference, Signer,
+    Stake, Transfer, ValidatorId, ValidatorKeys, Verifier, Vote,
 };
 
 /// How many accounts a [`TestChain`] funds.
@@ -73,6 +73,37 @@ impl TestChain {
         let (sender, receiver) = (key.address(), account_key(receiver).address());
         let reference = Reference(reference.to_le_bytes());
         key.sign(&self.chain.id(), Payment { sender, receiver, amount, reference, expires })
+    }
+}
+
+/// A numbering that needs no ledger: each number below `accounts` has the address that spells it.
+#[derive(Debug, Clone, Copy)]
+pub struct TestNumbering {
+    /// The height that it claims.
+    pub height: Height,
+    /// How many accounts have a number.
+    pub accounts: AccountNumber,
+}
+
+impl TestNumbering {
+    /// The address that spells `number`.
+    pub fn address(number: AccountNumber) -> Address {
+        Address(std::array::from_fn(|index| number.to_le_bytes()[index % 4]))
+    }
+}
+
+impl AccountNumbers for TestNumbering {
+    fn height(&self) -> Height {
+        self.height
+    }
+
+    fn number(&self, address: &Address) -> Option<AccountNumber> {
+        let number = AccountNumber::from_le_bytes(*address.0.first_chunk()?);
+        (number < self.accounts && Self::address(number) == *address).then_some(number)
+    }
+
+    fn addresses(&self, numbers: &[AccountNumber]) -> Option<Vec<Address>> {
+        numbers.iter().map(|&number| (number < self.accounts).then(|| Self::address(number))).collect()
     }
 }
 

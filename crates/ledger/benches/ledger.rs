@@ -1,4 +1,5 @@
-//! Full blocks on a large ledger: `cargo bench -p tidewater-ledger -- [ACCOUNTS] [BLOCKS]`.
+//! Full blocks on a large ledger: `cargo bench -p tidewater-ledger -- [ACCOUNTS] [BLOCKS] [NEW]`.
+//! `NEW` of each block's transfers open an account.
 //!
 //! The worst block matters as much as the mean, and the state has to build up, so this is one long run.
 
@@ -12,21 +13,28 @@ use tidewater_chain::*;
 use tidewater_ledger::Ledger;
 
 const BLOCKS_PER_SNAPSHOT: u64 = 100;
+const LEAST_BALANCE: u64 = 1 << 26;
 const SLICE_TRANSFERS: usize = 1500;
 
 fn address(account: u64) -> Address {
     Address(Hash::of(&[&account.to_le_bytes()]).0)
 }
 
-fn block(chain: &Chain, parent: &Header, random: &mut SmallRng) -> Block {
+fn block(chain: &Chain, parent: &Header, new: usize, random: &mut SmallRng) -> Block {
     let accounts = chain.genesis().accounts.count;
     let [senders, receivers] = [0.6, 1.1].map(|skew| Zipf::new(accounts as f64, skew).unwrap());
     // Scatters the ranks, so that busy accounts are not neighbours in memory.
     let account = |rank: f64| address(rank as u64 * 2_654_435_761 % accounts);
-    let transfers = (0..MAX_BLOCK_TRANSFERS).map(|_| {
-        let (sender, receiver) = (account(random.sample(senders)), account(random.sample(receivers)));
+    let transfers = (0..MAX_BLOCK_TRANSFERS).map(|index| {
+        // Accounts take turns to pay for the new ones, so that none runs dry.
+        let turn = (parent.height * new as u64 + index as u64) % accounts;
+        let (sender, receiver, amount) = if index < new {
+            (address(turn), Address(random.random()), LEAST_BALANCE)
+        } else {
+            (account(random.sample(senders)), account(random.sample(receivers)), 1)
+        };
         let expires = parent.height + MAX_VALIDITY_BLOCKS - random.random_range(0..3);
-        let payment = Payment { sender, receiver, amount: 1, reference: Reference(random.random()), expires };
+        let payment = Payment { sender, receiver, amount, reference: Reference(random.random()), expires };
         Transfer { payment, signature: Signature([0; 64]) }
     });
     let body = Body::from(&Batch::new(&chain.id(), transfers.collect()));
@@ -48,23 +56,36 @@ fn memory() -> String {
 fn main() {
     let mut numbers = std::env::args().filter_map(|argument| argument.parse::<u64>().ok());
     let (count, blocks) = (numbers.next().unwrap_or(10_000_000), numbers.next().unwrap_or(600));
+    let new = numbers.next().unwrap_or(0) as usize;
     let allocations: Vec<_> =
         (0..count).map(|n| Allocation { address: address(n), balance: 1 << 30 }).collect();
     let accounts = Accounts::of(allocations.iter().copied()).unwrap();
-    let parameters = Parameters { least_balance: 1 << 26, ..Parameters::default() };
+    let parameters = Parameters { least_balance: LEAST_BALANCE, ..Parameters::default() };
     let chain =
         Chain::reopen(Genesis { accounts, parameters, ..TestChain::new(&[1]).chain.genesis().clone() })
             .unwrap();
 
     let [mut opening, mut singly, mut together, mut finalizing, mut after_snapshot] =
         [const { Vec::new() }; 5];
+    let [mut to_numbers, mut to_addresses] = [const { Vec::new() }; 2];
     let mut ledger = timed(&mut opening, || Ledger::genesis(&chain, allocations, 1).unwrap());
     let mut random = SmallRng::seed_from_u64(1);
     // Each block is executed on a parent that is not yet final, as in a validator.
-    let mut parent = block(&chain, &Header::GENESIS, &mut random);
+    let mut parent = block(&chain, &Header::GENESIS, new, &mut random);
     ledger.finalize(&parent).unwrap();
     for height in 2..=blocks {
-        let child = block(&chain, parent.header(), &mut random);
+        let child = block(&chain, parent.header(), new, &mut random);
+        // Other accounts than the child's, so that no step warms the cache for another.
+        let numbering = ledger.numbering(ledger.tip().height.saturating_sub(2)).unwrap();
+        let other = block(&chain, parent.header(), new, &mut random);
+        let parties =
+            other.body().transfers().iter().flat_map(|it| [&it.payment.sender, &it.payment.receiver]);
+        timed(&mut to_numbers, || std::hint::black_box(parties.filter_map(|it| numbering.number(it)).max()));
+        let numbers =
+            Vec::from_iter((0..2 * MAX_BLOCK_TRANSFERS).map(|_| random.random_range(0..count as u32)));
+        let mut slices = numbers.chunks(2 * SLICE_TRANSFERS);
+        assert!(timed(&mut to_addresses, || slices.all(|numbers| numbering.addresses(numbers).is_some())));
+
         let (mut draft, body) = (ledger.begin(parent.id()).unwrap(), child.body());
         if height % 2 == 0 {
             let apply = |(id, transfer): (_, &Transfer)| ledger.apply(&mut draft, id, &transfer.payment);
@@ -87,6 +108,8 @@ fn main() {
     for (name, mut times) in [
         ("apply", singly),
         ("apply_all", together),
+        ("numbers of addresses", to_numbers),
+        ("addresses of numbers", to_addresses),
         ("finalize", finalizing),
         ("snapshot + finalize", after_snapshot),
     ] {

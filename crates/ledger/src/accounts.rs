@@ -1,11 +1,21 @@
-//! The final accounts: the addresses that hold money, and no others.
+//! The final accounts, and their numbers.
+//!
+//! An account's number is its place in the columns, and follows from the final blocks alone:
+//!
+//! - The accounts of the genesis are numbered in its order.
+//! - An emptied account keeps its number for `MAX_NUMBERING_AGE` blocks, and for good if it is paid before then.
+//! - The other accounts that a block opens take the lowest free numbers, in the order of their addresses.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use hashbrown::HashTable;
-use tidewater_chain::{Address, Header};
+use tidewater_chain::{AccountNumber as Number, Address, Header, Height, MAX_NUMBERING_AGE};
 
-use crate::Snapshot;
-use crate::column::{Column, Number};
+use crate::column::Column;
 use crate::hashing::{Keys, shard, share};
+use crate::turnover::Turnover;
+use crate::{OpeningError, RecentNumbers, Snapshot};
 
 const SHARDS: usize = 256;
 
@@ -32,29 +42,49 @@ pub(crate) struct Holding {
     pub(crate) number: Option<Number>,
 }
 
-/// A number that has no account has a balance of zero.
+/// A number that has no account, or an emptied one, has a balance of zero.
 pub(crate) struct Accounts {
     keys: Keys,
+    /// The accounts that hold money, and the emptied ones that are still in `turnover`.
     shards: Vec<HashTable<Number>>,
     addresses: Column<4>,
     balances: Column<1>,
+    /// How many hold money.
+    count: usize,
     /// The numbers below this go to the accounts of the genesis and never to another, so that a snapshot need not
     /// hold their addresses.
     genesis: usize,
-    /// The other numbers whose accounts were emptied. Using them first keeps the columns from growing for ever.
-    vacant: Vec<Number>,
+    /// The other numbers that were given up. Using them first keeps the columns from growing for ever.
+    vacant: BinaryHeap<Reverse<Number>>,
+    turnover: Turnover,
 }
 
 impl Accounts {
     /// None yet, with room for `capacity`. The first `genesis` to be opened are those of the genesis.
     pub(crate) fn new(genesis: usize, capacity: usize, keys: Keys) -> Self {
-        let shards = (0..SHARDS).map(|shard| HashTable::with_capacity(share(capacity, shard, SHARDS)));
-        let (addresses, balances) = Default::default();
-        Self { keys, shards: shards.collect(), addresses, balances, genesis, vacant: Vec::new() }
+        let shards =
+            (0..SHARDS).map(|shard| HashTable::with_capacity(share(capacity, shard, SHARDS))).collect();
+        let (addresses, balances, vacant) = Default::default();
+        let turnover = Turnover::new(0, keys.clone());
+        Self { keys, shards, addresses, balances, count: 0, genesis, vacant, turnover }
     }
 
     pub(crate) fn count(&self) -> usize {
-        self.shards.iter().map(HashTable::len).sum()
+        self.count
+    }
+
+    pub(crate) fn address(&self, number: Number) -> Address {
+        address(self.addresses.get(number))
+    }
+
+    fn holds_money(&self, number: Number) -> bool {
+        self.balances.get(number) != [0]
+    }
+
+    /// Takes any number at all, and a height at most `MAX_NUMBERING_AGE` below the tip.
+    pub(crate) fn held_money(&self, height: Height, number: Number) -> bool {
+        (number as usize) < self.balances.len()
+            && self.holds_money(number) != self.turnover.differs_since(height, number)
     }
 
     pub(crate) fn get(&self, address: &Address) -> Holding {
@@ -63,10 +93,10 @@ impl Accounts {
     }
 
     fn is_number_of(&self, number: Number, address: &Address) -> bool {
-        self.balances.get(number) != [0] && self.addresses.get(number) == words(address)
+        self.holds_money(number) && self.addresses.get(number) == words(address)
     }
 
-    fn find(&self, address: &Address) -> Option<Number> {
+    pub(crate) fn find(&self, address: &Address) -> Option<Number> {
         let words = words(address);
         let hash = self.keys.hash_one(words);
         self.shards[shard(hash, SHARDS)].find(hash, |&number| self.addresses.get(number) == words).copied()
@@ -81,15 +111,21 @@ impl Accounts {
         self.touch(likely.into_iter());
     }
 
-    fn touch(&self, numbers: impl Iterator<Item = Number>) {
-        for number in numbers {
+    /// The last step of [`Self::warm`], for any numbers at all.
+    pub(crate) fn touch(&self, numbers: impl Iterator<Item = Number>) {
+        for number in numbers.filter(|&number| (number as usize) < self.balances.len()) {
             std::hint::black_box((self.addresses.get(number), self.balances.get(number)));
         }
     }
 
-    /// Gives each address its new balance. One that is left with nothing is removed.
+    /// Gives each address its balance after the next block.
     pub(crate) fn write<'a>(&mut self, changes: impl Iterator<Item = (&'a Address, &'a Holding)>) {
+        for batch in self.turnover.make_room().chunks(BATCH) {
+            self.touch(batch.iter().copied());
+            batch.iter().for_each(|&number| self.release_if_empty(number));
+        }
         let (changes, mut known, mut new) = (Vec::from_iter(changes), Vec::new(), Vec::new());
+        let mut flips = Vec::new();
         for batch in changes.chunks(BATCH) {
             self.touch(batch.iter().filter_map(|(_, holding)| holding.number));
             for &(address, &Holding { balance, number }) in batch {
@@ -97,48 +133,102 @@ impl Accounts {
                     .filter(|&number| self.is_number_of(number, address))
                     .or_else(|| self.find(address))
                 {
-                    Some(number) => known.push((number, [balance])),
-                    None if balance > 0 => new.push((address, balance)),
+                    Some(number) => {
+                        known.push((number, [balance]));
+                        flips.extend((self.holds_money(number) != (balance > 0)).then_some(number));
+                    }
+                    None if balance > 0 => new.push((*address, balance)),
                     None => {}
                 }
             }
         }
-        self.update(known.into_iter());
-        for (address, balance) in new {
-            self.open(address, balance);
+        self.balances.write(known.into_iter());
+        for &number in &flips {
+            self.count = if self.holds_money(number) { self.count + 1 } else { self.count - 1 };
         }
+        // The changes come in an order that differs from one validator to the next.
+        new.sort_unstable();
+        flips.extend(new.iter().filter_map(|(address, balance)| self.open(address, *balance)));
+        flips.sort_unstable();
+        self.turnover.push(flips.into());
     }
 
-    /// Gives new balances to accounts that exist, and removes those left with nothing.
-    pub(crate) fn update(&mut self, changes: impl Iterator<Item = (Number, [u64; 1])> + Clone) {
-        self.balances.write(changes.clone());
-        for (number, _) in changes.filter(|&(_, [balance])| balance == 0) {
+    /// For a number that is not in `turnover`: if its account is empty, no numbering that we answer for has it.
+    fn release_if_empty(&mut self, number: Number) {
+        if !self.holds_money(number) {
             let hash = self.keys.hash_one(self.addresses.get(number));
             let entry = self.shards[shard(hash, SHARDS)].find_entry(hash, |&other| other == number);
-            entry.expect("an account that exists is in its shard").remove();
-            self.vacant.extend((number as usize >= self.genesis).then_some(number));
+            entry.expect("an account that has a number is in its shard").remove();
+            self.vacant.extend((number as usize >= self.genesis).then_some(Reverse(number)));
         }
     }
 
-    /// Opens an account, and says whether it is new. If not, nothing changes.
-    pub(crate) fn open(&mut self, address: &Address, balance: u64) -> bool {
+    /// Gives an address the lowest free number. If it has one already, nothing changes.
+    pub(crate) fn open(&mut self, address: &Address, balance: u64) -> Option<Number> {
         if self.find(address).is_some() {
-            return false;
+            return None;
         }
-        let Self { keys, shards, addresses, balances, vacant, .. } = self;
         let words = words(address);
-        let number = if let Some(number) = vacant.pop() {
-            addresses.write(std::iter::once((number, words)));
-            balances.write(std::iter::once((number, [balance])));
+        let number = if let Some(Reverse(number)) = self.vacant.pop() {
+            self.addresses.write(std::iter::once((number, words)));
+            self.balances.write(std::iter::once((number, [balance])));
             number
         } else {
-            addresses.push(words);
-            balances.push([balance]);
-            Number::try_from(balances.len() - 1).expect("no more than twice MAX_ACCOUNTS numbers are in use")
+            self.append(words, balance)
         };
+        let Self { keys, shards, addresses, .. } = self;
         let hash = keys.hash_one(words);
         shards[shard(hash, SHARDS)].insert_unique(hash, number, |&other| keys.hash_one(addresses.get(other)));
-        true
+        self.count += usize::from(balance > 0);
+        Some(number)
+    }
+
+    fn append(&mut self, address: Words, balance: u64) -> Number {
+        self.addresses.push(address);
+        self.balances.push([balance]);
+        Number::try_from(self.balances.len() - 1).expect("memory runs out before the numbers do")
+    }
+
+    /// Moves from genesis to what [`Snapshot::read`] gave at the height `tip`.
+    pub(crate) fn restore(
+        &mut self,
+        tip: Height,
+        opened: &[Address],
+        balances: &[u64],
+        recent: &RecentNumbers,
+    ) -> Result<(), OpeningError> {
+        let (of_genesis, of_others) =
+            balances.split_at_checked(self.genesis).ok_or(OpeningError::Mismatch)?;
+        let is_known = |&number: &Number| (number as usize) < balances.len();
+        let blocks = tip.min(MAX_NUMBERING_AGE);
+        if recent.flips.len() as Height != blocks
+            || !recent.flips.iter().all(|flips| flips.iter().all(is_known))
+        {
+            return Err(OpeningError::Mismatch);
+        }
+        self.turnover = Turnover::new(tip - blocks, self.keys.clone());
+        recent.flips.iter().for_each(|flips| self.turnover.push(flips.clone()));
+
+        self.balances.write((0..).zip(of_genesis.iter().map(|&balance| [balance])));
+        for (number, _) in (0..).zip(of_genesis).filter(|&(_, &balance)| balance == 0) {
+            self.count -= 1;
+            if !self.turnover.contains(number) {
+                self.release_if_empty(number);
+            }
+        }
+        // Free numbers are set aside until the end, so that each account opens in its old place.
+        let (mut opened, mut emptied, mut vacant) = (opened.iter(), recent.emptied.iter(), BinaryHeap::new());
+        for (number, &balance) in (self.genesis as Number..).zip(of_others) {
+            if balance > 0 || self.turnover.contains(number) {
+                let address = if balance > 0 { opened.next() } else { emptied.next() };
+                let address = address.ok_or(OpeningError::Mismatch)?;
+                self.open(address, balance).ok_or(OpeningError::Duplicate(*address))?;
+            } else {
+                vacant.push(Reverse(self.append(Words::default(), 0)));
+            }
+        }
+        self.vacant = vacant;
+        opened.chain(emptied).next().map_or(Ok(()), |_| Err(OpeningError::Mismatch))
     }
 
     pub(crate) fn snapshot(&self, tip: Header) -> Snapshot {
@@ -146,6 +236,7 @@ impl Accounts {
             tip,
             count: self.count(),
             genesis: self.genesis,
+            flips: self.turnover.blocks(),
             addresses: self.addresses.view(&self.keys),
             balances: self.balances.view(&self.keys),
         }
@@ -165,6 +256,9 @@ mod tests {
             let [full, empty] = [5, 0].map(|balance| Holding { balance, number: None });
             accounts.write([(&address([hop + 1; 4]), &full), (&address([hop; 4]), &empty)].into_iter());
         }
-        assert_eq!((accounts.count(), accounts.balances.len(), accounts.addresses.len()), (1, 2, 2));
+        // One number of the genesis, one in use, and one for each account that a slice could still name.
+        let room = 2 + MAX_NUMBERING_AGE as usize;
+        assert_eq!((accounts.count(), accounts.balances.len(), accounts.addresses.len()), (1, room, room));
+        assert_eq!(accounts.shards.iter().map(HashTable::len).sum::<usize>(), room - 1);
     }
 }

@@ -8,11 +8,9 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use tidewater_chain::AccountNumber as Number;
 
 use crate::hashing::{Keys, Map};
-
-/// An account's place in the columns. It is private to one validator.
-pub(crate) type Number = u32;
 
 const CHUNK: usize = 1 << 12;
 

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Address, Allocation, Block, BlockId, Chain, Hash, Header, Height, MAX_VALIDITY_BLOCKS, Payment, Transfer,
-    TransferId,
+    Address, Allocation, Block, BlockId, Chain, Hash, Header, Height, MAX_NUMBERING_AGE, MAX_VALIDITY_BLOCKS,
+    Payment, Transfer, TransferId,
 };
 
 use crate::accounts::{Accounts, BATCH, Holding};
 use crate::draft::Changes;
 use crate::hashing::{Keys, keys};
 use crate::replay::{ReplayWindow, fingerprint};
-use crate::{Draft, Rejection, Snapshot};
+use crate::{Draft, Numbering, RecentNumbers, Rejection, Snapshot};
 
 /// Room is made in advance for at most this many accounts, whatever a genesis claims.
 const MAX_RESERVED_ACCOUNTS: u64 = 1 << 26;
@@ -63,7 +63,7 @@ impl Ledger {
             for &Allocation { address, balance } in &batch {
                 if balance < least_balance {
                     flaw.get_or_insert(OpeningError::BelowLeastBalance(address));
-                } else if !accounts.open(&address, balance) {
+                } else if accounts.open(&address, balance).is_none() {
                     flaw.get_or_insert(OpeningError::Duplicate(address));
                 }
             }
@@ -95,19 +95,13 @@ impl Ledger {
         tip: Header,
         opened: &[Address],
         balances: &[u64],
+        recent: &RecentNumbers,
     ) -> Result<Self, OpeningError> {
         let supply = balances.iter().try_fold(0u64, |sum, &balance| sum.checked_add(balance));
-        let complete = balances.len() == self.genesis.count as usize + opened.len();
-        if self.tip.height != 0 || !complete || supply != Some(self.genesis.supply) {
+        if self.tip.height != 0 || supply != Some(self.genesis.supply) {
             return Err(OpeningError::Mismatch);
         }
-        let (of_genesis, of_opened) = balances.split_at(self.genesis.count as usize);
-        self.accounts.update((0..).zip(of_genesis.iter().map(|&balance| [balance])));
-        for (address, &balance) in opened.iter().zip(of_opened) {
-            if !self.accounts.open(address, balance) {
-                return Err(OpeningError::Duplicate(*address));
-            }
-        }
+        self.accounts.restore(tip.height, opened, balances, recent)?;
         (self.tip, self.tip_id) = (tip, tip.id(&self.chain_id));
         Ok(self)
     }
@@ -132,6 +126,13 @@ impl Ledger {
     /// How many accounts hold money in the final state.
     pub fn account_count(&self) -> usize {
         self.accounts.count()
+    }
+
+    /// The accounts' numbers as they were when `height` was the tip. `None` if it is above the tip, or more than
+    /// `MAX_NUMBERING_AGE` below.
+    pub fn numbering(&self, height: Height) -> Option<Numbering<'_>> {
+        let age = self.tip.height.checked_sub(height)?;
+        (age <= MAX_NUMBERING_AGE).then_some(Numbering { accounts: &self.accounts, height })
     }
 
     /// Whether the final balances allow `payment`, once its sender has paid out the `promised` sum.

@@ -2,19 +2,24 @@
 //!
 //! The [`Ledger`] holds the final state, and above it a tree of states that are not yet final. A block is executed
 //! in a [`Draft`] while it streams in, kept with [`Ledger::insert`], and merged by [`Ledger::finalize`].
+//!
+//! Each final account also has a number, the same at every validator, by which a slice can name it: see [`Numbering`].
 
 mod accounts;
 mod column;
 mod draft;
 mod hashing;
 mod ledger;
+mod numbering;
 mod queue;
 mod replay;
 mod snapshot;
+mod turnover;
 mod turns;
 
 pub use draft::{Draft, Rejection};
 pub use ledger::{Ledger, OpeningError};
+pub use numbering::Numbering;
 pub use queue::{Forwarded, Queue};
-pub use snapshot::Snapshot;
+pub use snapshot::{RecentNumbers, Snapshot};
 pub use turns::Turns;

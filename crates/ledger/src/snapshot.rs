@@ -1,11 +1,23 @@
 //! The final accounts at one height, for another thread to write out.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_chain::{Address, Header};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_chain::{AccountNumber, Address, Header};
 
 use crate::accounts::address;
-use crate::column::{Number, View};
+use crate::column::View;
+use crate::turnover::Flips;
+
+/// What a restored ledger needs, beyond the balances, to answer for the numberings below its tip.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecentNumbers {
+    /// For each of the last `MAX_NUMBERING_AGE` blocks, the oldest first, the accounts that it opened or emptied.
+    pub(crate) flips: Vec<Flips>,
+    /// Those of them that are empty now and not of the genesis, by number.
+    pub(crate) emptied: Vec<Address>,
+}
 
 /// What [`crate::Ledger::restore`] needs. Later blocks do not change it, but each costs a little more while it
 /// is held.
@@ -15,6 +27,7 @@ pub struct Snapshot {
     pub(crate) count: usize,
     /// How many accounts the genesis has.
     pub(crate) genesis: usize,
+    pub(crate) flips: Vec<Flips>,
     pub(crate) addresses: Arc<View<4>>,
     pub(crate) balances: Arc<View<1>>,
 }
@@ -30,18 +43,19 @@ impl Snapshot {
         self.count
     }
 
-    /// The accounts opened since genesis that still hold money; and the balances, first of the genesis accounts
-    /// (zero for one that was emptied) and then of those. This copies the balances.
-    pub fn read(self) -> (impl ExactSizeIterator<Item = Address>, Vec<u64>) {
-        let Self { genesis, addresses, balances, .. } = self;
-        let (mut balances, mut opened) = (balances.to_vec().into_flattened(), Vec::new());
-        for number in genesis..balances.len() {
-            if balances[number] > 0 {
-                balances[genesis + opened.len()] = balances[number];
-                opened.push(number as Number);
-            }
-        }
-        balances.truncate(genesis + opened.len());
-        (opened.into_iter().map(move |number| address(addresses.get(number))), balances)
+    /// The accounts opened since genesis that still hold money, by number; the balance of every number, which is
+    /// zero if it has no account; and the recent changes. This copies the balances.
+    pub fn read(self) -> (impl ExactSizeIterator<Item = Address>, Vec<u64>, RecentNumbers) {
+        let Self { genesis, flips, addresses, balances, .. } = self;
+        let balances = balances.to_vec().into_flattened();
+        let address = move |number| address(addresses.get(number));
+        let is_emptied =
+            |&number: &AccountNumber| number as usize >= genesis && balances[number as usize] == 0;
+        let emptied: BTreeSet<_> =
+            flips.iter().flat_map(|flips| flips.iter().copied()).filter(is_emptied).collect();
+        let recent = RecentNumbers { flips, emptied: emptied.into_iter().map(&address).collect() };
+        let opened = (genesis..balances.len()).filter(|&number| balances[number] > 0);
+        let opened: Vec<_> = opened.map(|number| number as AccountNumber).collect();
+        (opened.into_iter().map(address), balances, recent)
     }
 }

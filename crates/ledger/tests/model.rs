@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use tidewater_chain::testing::{BALANCE, TestChain};
 use tidewater_chain::*;
-use tidewater_ledger::{Draft, Ledger, OpeningError, Rejection, Snapshot};
+use tidewater_ledger::{Draft, Ledger, OpeningError, RecentNumbers, Rejection, Snapshot};
 
 /// A tenth of an opening balance, so that a few transfers take an account to either side of it.
 const LEAST: u64 = BALANCE / 10;
@@ -38,9 +38,9 @@ fn genesis(seed: u64) -> Ledger {
     Ledger::genesis(&TEST.chain, TEST.allocations.iter().copied(), seed).unwrap()
 }
 
-fn contents(snapshot: &Snapshot) -> (Vec<Address>, Vec<u64>) {
-    let (opened, balances) = snapshot.clone().read();
-    (opened.collect(), balances)
+fn contents(snapshot: &Snapshot) -> (Vec<Address>, Vec<u64>, RecentNumbers) {
+    let (opened, balances, recent) = snapshot.clone().read();
+    (opened.collect(), balances, recent)
 }
 
 /// The whole state after a block, or in the middle of one.
@@ -242,8 +242,8 @@ proptest! {
             }
         }
         for (snapshot, model) in run.snapshots {
-            let (opened, balances) = contents(&snapshot);
-            model.check(&genesis(!seed).restore(*snapshot.tip(), &opened, &balances).unwrap());
+            let (opened, balances, recent) = contents(&snapshot);
+            model.check(&genesis(!seed).restore(*snapshot.tip(), &opened, &balances, &recent).unwrap());
         }
     }
 }
@@ -272,8 +272,11 @@ fn a_transfer_is_refused_again_at_every_later_height() {
 fn a_block_pays_the_right_account_though_its_parent_gave_that_number_to_another() {
     let mut ledger = genesis(1);
     ledger.finalize(&block(&Header::GENESIS, vec![transfer(0, 3, LEAST, 9)])).unwrap();
-    let handing_over = block(ledger.tip(), vec![transfer(3, 4, LEAST, 9)]);
-    let reopening = block(handing_over.header(), vec![transfer(0, 3, 2 * LEAST, 9)]);
+    let number = ledger.numbering(1).unwrap().number(&address(3));
+    ledger.finalize(&block(ledger.tip(), vec![transfer(3, 0, LEAST, 9)])).unwrap();
+    (1..MAX_NUMBERING_AGE).for_each(|_| ledger.finalize(&block(ledger.tip(), vec![])).unwrap());
+    let handing_over = block(ledger.tip(), vec![transfer(0, 4, LEAST, 99)]);
+    let reopening = block(handing_over.header(), vec![transfer(0, 3, 2 * LEAST, 99)]);
     for block in [&handing_over, &reopening] {
         let mut draft = ledger.begin(block.header().parent).unwrap();
         ledger.apply_all(&mut draft, block.body().ids(), block.body().transfers()).unwrap();
@@ -281,6 +284,7 @@ fn a_block_pays_the_right_account_though_its_parent_gave_that_number_to_another(
     }
     [handing_over, reopening].iter().try_for_each(|block| ledger.finalize(block)).unwrap();
     assert_eq!([3, 4].map(|account| ledger.balance(&address(account))), [2 * LEAST, LEAST]);
+    assert_eq!(ledger.numbering(ledger.tip().height).unwrap().number(&address(4)), number);
 }
 
 /// The same money goes from thirty accounts to thirty new ones in each block, so their numbers are used again.
@@ -305,6 +309,7 @@ fn a_snapshot_holds_still_and_stays_small_while_another_thread_finalizes() {
         });
         assert!(contents(&snapshot) == expected);
         assert_eq!(expected.0.len(), if height == 1 { 0 } else { 30 });
+        assert_eq!(expected.1.len() as u64, testing::ACCOUNTS + 30 * (height - 1).min(MAX_NUMBERING_AGE + 1));
         assert_eq!(expected.1.iter().sum::<u64>(), TEST.chain.genesis().accounts.supply);
     }
 }
@@ -325,5 +330,8 @@ fn only_the_committed_balances_open_a_ledger() {
         Ledger::genesis(&dusty, allocations, 0).unwrap_err(),
         OpeningError::BelowLeastBalance(address(0))
     );
-    assert_eq!(genesis(0).restore(Header::GENESIS, &[], &[1; 16]).unwrap_err(), OpeningError::Mismatch);
+    assert_eq!(
+        genesis(0).restore(Header::GENESIS, &[], &[1; 16], &RecentNumbers::default()).unwrap_err(),
+        OpeningError::Mismatch
+    );
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{Address, Header, Height, MAX_VALIDITY_BLOCKS};
-use tidewater_ledger::Snapshot;
+use tidewater_ledger::{RecentNumbers, Snapshot};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{Context, Result};
@@ -21,6 +21,7 @@ pub(crate) struct Checkpoint {
     /// Where the log ended.
     pub(crate) end: Position,
     pub(crate) live: Live,
+    pub(crate) recent: RecentNumbers,
     pub(crate) opened: Vec<Address>,
     pub(crate) balances: Vec<u64>,
 }
@@ -63,14 +64,14 @@ impl Checkpoints {
         live: &Live,
         closing: Closing,
     ) -> Result<()> {
-        let (tip, (opened, balances)) = (*snapshot.tip(), snapshot.read());
+        let (tip, (opened, balances, recent)) = (*snapshot.tip(), snapshot.read());
         let mut file = PacedFile::create(&self.dir, "checkpoint", closing)?;
         let mut hasher = Xxh3::with_seed(self.salt ^ tip.height);
         let mut put = |bytes: &[u8]| {
             hasher.update(bytes);
             file.append(bytes)
         };
-        put(&encode(&(tip, end, live, opened.len() as u32)))?;
+        put(&encode(&(tip, end, live, recent, opened.len() as u32)))?;
         opened.into_iter().try_for_each(|address| put(&address.0))?;
         put(&encode(&(balances.len() as u32)))?;
         for chunk in balances.chunks(1 << 12) {

@@ -122,9 +122,11 @@ fn find_base(
 ) -> Result<Base> {
     let checkpoints = Checkpoints::of(folder);
     for height in checkpoints.newest_first()? {
-        if let Some(Checkpoint { tip, end: start, live, opened, balances }) = checkpoints.read(height)? {
+        if let Some(Checkpoint { tip, end: start, live, recent, opened, balances }) =
+            checkpoints.read(height)?
+        {
             let end = index_log(reader, tip, start, synced)?;
-            if let Ok(mut ledger) = genesis()?.restore(tip, &opened, &balances)
+            if let Ok(mut ledger) = genesis()?.restore(tip, &opened, &balances, &recent)
                 && refill_replay_window(reader, &mut ledger)?
             {
                 return Ok(Base { ledger, live, start, end });

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::*;
+use tidewater_ledger::Ledger;
 use tidewater_store::{Archive, Error, Limits, Opened};
 
 /// Small enough that a test sees many runs and merges.
@@ -160,6 +161,21 @@ impl World {
         }
         for (address, balance) in balances {
             assert_eq!(store.ledger.balance(&address), balance);
+        }
+        self.check_numbers(&store.ledger);
+    }
+
+    /// Checks the oldest and the newest numbering against a ledger that never restarted.
+    fn check_numbers(&self, ledger: &Ledger) {
+        let mut unbroken =
+            Ledger::genesis(&self.test.chain, self.test.allocations.iter().copied(), 2).unwrap();
+        let transfers = self.blocks.iter().flat_map(|block| block.body().transfers());
+        let receivers: Vec<_> = transfers.map(|transfer| transfer.payment.receiver).collect();
+        for height in [ledger.tip().height.saturating_sub(MAX_NUMBERING_AGE), ledger.tip().height] {
+            (unbroken.tip().height + 1..=height)
+                .for_each(|next| unbroken.finalize(self.block(next)).unwrap());
+            let [found, expected] = [ledger, &unbroken].map(|ledger| ledger.numbering(height).unwrap());
+            receivers.iter().for_each(|address| assert_eq!(found.number(address), expected.number(address)));
         }
     }
 

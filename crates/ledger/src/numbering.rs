@@ -1,0 +1,40 @@
+//! The accounts' numbers as they were at one final height.
+
+use tidewater_chain::{AccountNumber, AccountNumbers, Address, Height};
+
+use crate::accounts::{Accounts, BATCH};
+
+/// What [`crate::Ledger::numbering`] gives: the same answers at every validator, whatever its tip.
+#[derive(Clone, Copy)]
+pub struct Numbering<'a> {
+    pub(crate) accounts: &'a Accounts,
+    pub(crate) height: Height,
+}
+
+impl AccountNumbers for Numbering<'_> {
+    fn height(&self) -> Height {
+        self.height
+    }
+
+    fn number(&self, address: &Address) -> Option<AccountNumber> {
+        self.accounts.find(address).filter(|&number| self.accounts.held_money(self.height, number))
+    }
+
+    fn addresses(&self, numbers: &[AccountNumber]) -> Option<Vec<Address>> {
+        let mut addresses = Vec::with_capacity(numbers.len());
+        for batch in numbers.chunks(BATCH) {
+            self.accounts.touch(batch.iter().copied());
+            for &number in batch {
+                let held_money = self.accounts.held_money(self.height, number);
+                addresses.push(held_money.then(|| self.accounts.address(number))?);
+            }
+        }
+        Some(addresses)
+    }
+}
+
+impl std::fmt::Debug for Numbering<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Numbering").field("height", &self.height).finish_non_exhaustive()
+    }
+}
