@@ -26,6 +26,7 @@ libFuzzer without a sanitizer, one core each, on a shared 32-core Xeon that was 
 | `frame` | a block in binary | one spelling; its proof is verified | 60 | 2.7 million | |
 | `config` | a config file | round trip | 60 | 2.6 million | |
 | `store` | every decoder of disk bytes, with good checksums | | 60 | 4.5 million | |
+| `packed` | a run of packed transfers | packing again loses nothing and is no longer | not run | | |
 | `pieces` | a script for a leader and a relay | two subsets agree; nothing changed is relayed | 60 | 32,000 | |
 | `links` | a script for an attacker on the wire | nothing forged or replayed is delivered | 210 | 4,800 | |
 | `validator` | a script for a liar with 19%, among three real validators | no fork, loop, false blame or oversized message; the chain goes on | about 850, over 7 processes | 28,000, many of them replays of the corpus | one stall |

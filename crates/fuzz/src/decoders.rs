@@ -5,9 +5,10 @@ use std::sync::LazyLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api as api;
+use tidewater_chain::testing::TestNumbering;
 use tidewater_chain::{Certificate, Chain, Evidence, FinalityProof, Genesis, Receipt, Transfer, Verifier};
 use tidewater_node::Config;
-use tidewater_rotor::Relays;
+use tidewater_rotor::{Packed, Packer, Relays};
 use tidewater_validator::Message;
 
 use crate::seeds;
@@ -20,6 +21,19 @@ static CHAIN: LazyLock<Chain> =
 pub fn message(bytes: &[u8]) -> bool {
     let message = Message::decode(bytes.to_vec().into());
     message.inspect(|message| assert_eq!(message.encode(), bytes)).is_some()
+}
+
+/// A slice's transfers. Whatever they resolve to, an honest leader can pack it in no more bytes.
+pub fn packed(bytes: &[u8]) -> bool {
+    let Some(packed) = Packed::parse(bytes) else { return false };
+    let numbering = packed.numbering().map(|height| TestNumbering { height, ..seeds::NUMBERING });
+    let Some(transfers) = packed.clone().resolve(numbering.as_ref()) else { return false };
+    let mut packer = Packer::new(packed.height());
+    transfers.iter().for_each(|transfer| packer.push(transfer, numbering.as_ref()));
+    assert!(packer.bytes() <= bytes.len());
+    let again = Packed::parse(&packer.finish()).expect("what was written can be read");
+    assert_eq!(again.resolve(numbering.as_ref()), Some(transfers));
+    true
 }
 
 /// Any body or stream line that a node or a client reads.

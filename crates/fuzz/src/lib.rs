@@ -24,11 +24,12 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 10] = [
     Target { name: "links", run: links::run, seeds: seeds::scripts, test_runs: 500 },
     Target { name: "message", run: decoders::message, seeds: seeds::messages, test_runs: 100_000 },
     Target { name: "validator", run: live::run, seeds: seeds::scripts, test_runs: 200 },
     Target { name: "pieces", run: pieces::run, seeds: seeds::scripts, test_runs: 1_000 },
+    Target { name: "packed", run: decoders::packed, seeds: seeds::packed, test_runs: 50_000 },
     Target { name: "json", run: decoders::json, seeds: seeds::json, test_runs: 10_000 },
     Target { name: "genesis", run: decoders::genesis, seeds: seeds::genesis, test_runs: 5_000 },
     Target { name: "frame", run: decoders::frame, seeds: seeds::frames, test_runs: 2_000 },

@@ -7,9 +7,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use tidewater_api::{Code, FinalBlock, Problem};
-use tidewater_chain::testing::TestChain;
-use tidewater_chain::{Header, Receipt};
+use tidewater_chain::testing::{TestChain, TestNumbering};
+use tidewater_chain::{Header, Receipt, Transfer};
 use tidewater_node::Config;
+use tidewater_rotor::Packer;
+
+pub(crate) const NUMBERING: TestNumbering = TestNumbering { height: 1000, accounts: 1 << 24 };
 
 fn vectors() -> Value {
     serde_json::from_str(include_str!("../../../docs/vectors.json")).expect("it is tested")
@@ -97,4 +100,24 @@ fn files(path: &Path) -> Vec<Vec<u8>> {
     found.iter_mut().for_each(|file| file.truncate(4096));
     found.sort();
     found
+}
+
+/// Runs of a few transfers, with integers of many lengths and accounts in both forms.
+pub(crate) fn packed() -> Vec<Vec<u8>> {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let run = |count| {
+        let mut packer = Packer::new(NUMBERING.height);
+        for _ in 0..count {
+            let mut transfer = Transfer::from_bytes(&rng.random());
+            let [sender, receiver, amount, expires] =
+                [(); 4].map(|()| rng.random::<u64>() >> rng.random_range(0..64));
+            let payment = &mut transfer.payment;
+            [payment.sender, payment.receiver] =
+                [sender, receiver].map(|it| TestNumbering::address(it as u32));
+            (payment.amount, payment.expires) = (amount, expires);
+            packer.push(&transfer, Some(&NUMBERING));
+        }
+        [packer.finish(), vec![0; 16]].concat()
+    };
+    (0..6).map(run).collect()
 }

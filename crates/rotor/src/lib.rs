@@ -15,6 +15,7 @@ mod code;
 mod contents;
 mod fetch;
 mod fetcher;
+mod packed;
 mod paths;
 mod reed_solomon;
 mod relays;
@@ -27,6 +28,7 @@ pub use code::{CodedSlice, MAX_NEEDED, MAX_NEEDED_TRIPLED, Piece, Rebuild};
 pub use contents::Contents;
 pub use fetch::Want;
 pub use fetcher::{Fetched, Fetcher};
+pub use packed::{Packed, Packer};
 pub use relays::{Relays, Seating};
 pub use repair::{BlockReply, BlockRequest, PieceRequest, PieceSet};
 

@@ -1,0 +1,167 @@
+//! Transfers as a live slice carries them: about 89 bytes each, and not 160. `docs/distribution.md` has the layout.
+//!
+//! The leader fills a [`Packer`]. A receiver parses the bytes to a [`Packed`] on any thread, and then resolves its
+//! account numbers where the ledger is. What comes out is what was signed, byte for byte.
+
+use borsh::BorshDeserialize;
+use tidewater_chain::{
+    AccountNumber, AccountNumbers, Address, Height, Payment, Reference, Signature, Transfer,
+};
+
+/// Stands for an account whose address follows. Any other value is one more than an account's number.
+const IN_FULL: u64 = 0;
+
+/// The most that 64 bits take in LEB128.
+const MAX_VARINT_BYTES: usize = 10;
+
+/// What nothing can shorten.
+const RANDOM_BYTES: usize = size_of::<Reference>() + size_of::<Signature>();
+
+/// Two accounts, an amount and an expiry take a byte each at the least.
+const MIN_TRANSFER_BYTES: usize = 4 + RANDOM_BYTES;
+
+const IN_MEMORY: &str = "writing to memory cannot fail";
+
+/// Packs a run of transfers, one at a time.
+#[derive(Debug, Clone)]
+pub struct Packer {
+    height: Height,
+    count: u32,
+    /// What the next expiry is counted from.
+    expires: Height,
+    /// With room at the start for the height and the count.
+    bytes: Vec<u8>,
+}
+
+impl Packer {
+    /// The size of a run with no transfers.
+    pub const EMPTY_BYTES: usize = size_of::<Height>() + size_of::<u32>();
+
+    /// The most that one transfer adds, whatever is in it.
+    pub const MAX_TRANSFER_BYTES: usize =
+        2 * (1 + size_of::<Address>()) + 2 * MAX_VARINT_BYTES + RANDOM_BYTES;
+
+    /// Begins a run that names the final `height`.
+    pub fn new(height: Height) -> Self {
+        Self { height, count: 0, expires: height, bytes: vec![0; Self::EMPTY_BYTES] }
+    }
+
+    /// The height that the run names.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// Exactly how many bytes [`Self::finish`] would give now.
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Adds any transfer. An account that has no number, and every account if there is no `numbering`, goes in full.
+    ///
+    /// # Panics
+    ///
+    /// If the numbering is not of the run's height, for the run would then spell other transfers.
+    pub fn push(&mut self, transfer: &Transfer, numbering: Option<&impl AccountNumbers>) {
+        assert!(
+            numbering.is_none_or(|numbering| numbering.height() == self.height),
+            "another height's numbers"
+        );
+        let Payment { sender, receiver, amount, reference, expires } = &transfer.payment;
+        for address in [sender, receiver] {
+            let number = numbering.and_then(|numbering| numbering.number(address));
+            let tag = number.map_or(IN_FULL, |number| u64::from(number) + 1);
+            leb128::write::unsigned(&mut self.bytes, tag).expect(IN_MEMORY);
+            if tag == IN_FULL {
+                self.bytes.extend_from_slice(&address.0);
+            }
+        }
+        leb128::write::unsigned(&mut self.bytes, *amount).expect(IN_MEMORY);
+        leb128::write::signed(&mut self.bytes, expires.wrapping_sub(self.expires).cast_signed())
+            .expect(IN_MEMORY);
+        self.bytes.extend_from_slice(&reference.0);
+        self.bytes.extend_from_slice(&transfer.signature.0);
+        (self.count, self.expires) = (self.count + 1, *expires);
+    }
+
+    /// The run's bytes.
+    pub fn finish(mut self) -> Vec<u8> {
+        borsh::to_writer(&mut self.bytes[..Self::EMPTY_BYTES], &(self.height, self.count)).expect(IN_MEMORY);
+        self.bytes
+    }
+}
+
+/// A parsed run, whose account numbers are yet to be looked up.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Packed {
+    height: Height,
+    /// With blanks for the accounts that came as numbers.
+    transfers: Vec<Transfer>,
+    /// For each transfer's sender, and then its receiver, whether it is a blank.
+    blanks: Vec<bool>,
+    /// One for each blank.
+    numbers: Vec<AccountNumber>,
+}
+
+impl Packed {
+    /// Reads a run, after which there may be only zeros. It takes memory in proportion to `bytes`, whatever they claim.
+    pub fn parse(mut bytes: &[u8]) -> Option<Self> {
+        let (height, count) = <(Height, u32)>::deserialize(&mut bytes).ok()?;
+        let count = usize::try_from(count).ok().filter(|&count| count <= bytes.len() / MIN_TRANSFER_BYTES)?;
+        let mut packed = Self {
+            height,
+            transfers: Vec::with_capacity(count),
+            blanks: Vec::with_capacity(2 * count),
+            numbers: Vec::with_capacity(2 * count),
+        };
+        let mut expires = height;
+        for _ in 0..count {
+            let (sender, receiver) = (packed.read_account(&mut bytes)?, packed.read_account(&mut bytes)?);
+            let amount = leb128::read::unsigned(&mut bytes).ok()?;
+            expires = expires.wrapping_add_signed(leb128::read::signed(&mut bytes).ok()?);
+            let (reference, signature) = BorshDeserialize::deserialize(&mut bytes).ok()?;
+            let payment = Payment { sender, receiver, amount, reference, expires };
+            packed.transfers.push(Transfer { payment, signature });
+        }
+        bytes.iter().all(|&byte| byte == 0).then_some(packed)
+    }
+
+    fn read_account(&mut self, bytes: &mut &[u8]) -> Option<Address> {
+        let tag = leb128::read::unsigned(bytes).ok()?;
+        self.blanks.push(tag != IN_FULL);
+        if tag == IN_FULL {
+            return Address::deserialize(bytes).ok();
+        }
+        self.numbers.push(AccountNumber::try_from(tag - 1).ok()?);
+        Some(Address([0; 32]))
+    }
+
+    /// The height that the run names. Nothing has checked it.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// The height whose numbering the run needs, or `None` if it has no account by number.
+    pub fn numbering(&self) -> Option<Height> {
+        (!self.numbers.is_empty()).then_some(self.height)
+    }
+
+    /// How many transfers it holds.
+    pub fn count(&self) -> usize {
+        self.transfers.len()
+    }
+
+    /// The transfers. `None` if a number has no account, or the run [needs](Self::numbering) another numbering than
+    /// this. Given the one that it needs, every validator gets the same answer.
+    pub fn resolve(mut self, numbering: Option<&impl AccountNumbers>) -> Option<Vec<Transfer>> {
+        if let Some(height) = self.numbering() {
+            let addresses =
+                numbering.filter(|numbering| numbering.height() == height)?.addresses(&self.numbers)?;
+            let payments = self.transfers.iter_mut().map(|transfer| &mut transfer.payment);
+            let accounts = payments.flat_map(|payment| [&mut payment.sender, &mut payment.receiver]);
+            let blanks =
+                accounts.zip(self.blanks).filter_map(|(account, is_blank)| is_blank.then_some(account));
+            blanks.zip(addresses).for_each(|(blank, address)| *blank = address);
+        }
+        Some(self.transfers)
+    }
+}
