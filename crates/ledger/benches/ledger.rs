@@ -67,7 +67,7 @@ fn main() {
 
     let [mut opening, mut singly, mut together, mut finalizing, mut after_snapshot] =
         [const { Vec::new() }; 5];
-    let [mut to_numbers, mut to_addresses] = [const { Vec::new() }; 2];
+    let [mut numbered, mut to_addresses] = [const { Vec::new() }; 2];
     let mut ledger = timed(&mut opening, || Ledger::genesis(&chain, allocations, 1).unwrap());
     let mut random = SmallRng::seed_from_u64(1);
     // Each block is executed on a parent that is not yet final, as in a validator.
@@ -75,21 +75,24 @@ fn main() {
     ledger.finalize(&parent).unwrap();
     for height in 2..=blocks {
         let child = block(&chain, parent.header(), new, &mut random);
-        // Other accounts than the child's, so that no step warms the cache for another.
         let numbering = ledger.numbering(ledger.tip().height.saturating_sub(2)).unwrap();
-        let other = block(&chain, parent.header(), new, &mut random);
-        let parties =
-            other.body().transfers().iter().flat_map(|it| [&it.payment.sender, &it.payment.receiver]);
-        timed(&mut to_numbers, || std::hint::black_box(parties.filter_map(|it| numbering.number(it)).max()));
+        // Other accounts than the child's, so that this does not warm the cache for it.
         let numbers =
             Vec::from_iter((0..2 * MAX_BLOCK_TRANSFERS).map(|_| random.random_range(0..count as u32)));
         let mut slices = numbers.chunks(2 * SLICE_TRANSFERS);
         assert!(timed(&mut to_addresses, || slices.all(|numbers| numbering.addresses(numbers).is_some())));
 
         let (mut draft, body) = (ledger.begin(parent.id()).unwrap(), child.body());
-        if height % 2 == 0 {
+        if height % 3 == 0 {
             let apply = |(id, transfer): (_, &Transfer)| ledger.apply(&mut draft, id, &transfer.payment);
             timed(&mut singly, || body.ids().iter().zip(body.transfers()).try_for_each(apply)).unwrap();
+        } else if height % 3 == 1 {
+            // As a leader does, which packs each transfer that it takes.
+            let apply = |(id, Transfer { payment, .. }): (_, &Transfer)| {
+                ledger.apply(&mut draft, id, payment).unwrap();
+                std::hint::black_box([&payment.sender, &payment.receiver].map(|it| numbering.number(it)));
+            };
+            timed(&mut numbered, || body.ids().iter().zip(body.transfers()).for_each(apply));
         } else {
             let mut slices = body.ids().chunks(SLICE_TRANSFERS).zip(body.transfers().chunks(SLICE_TRANSFERS));
             let apply_all = |(ids, transfers)| ledger.apply_all(&mut draft, ids, transfers);
@@ -108,7 +111,7 @@ fn main() {
     for (name, mut times) in [
         ("apply", singly),
         ("apply_all", together),
-        ("numbers of addresses", to_numbers),
+        ("apply + number", numbered),
         ("addresses of numbers", to_addresses),
         ("finalize", finalizing),
         ("snapshot + finalize", after_snapshot),
