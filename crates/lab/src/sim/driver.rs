@@ -11,7 +11,7 @@ use super::host::Input;
 use super::oracle::{Stop, Verdict, require};
 use super::withholding::Withholding;
 use super::world::{Happening, World};
-use super::{MS, Micros, meter, trace};
+use super::{MS, Micros, digest, meter, trace};
 
 /// The runs of datagrams that a paused validator's socket holds.
 const SOCKET_RUNS: usize = 300;
@@ -71,6 +71,7 @@ impl World<'_> {
             let steps = meter::count(|| process.machine.handle(clock, event, &mut commands));
             self.charge(index, steps);
         }
+        self.digest = self.digest.map(|so_far| digest::extend(so_far, self.now, index, &commands));
         for command in commands.drain(..) {
             let Some(process) = &mut self.hosts[index].process else { break };
             let counts = matches!(command, Command::Write(_) | Command::Sync(_) | Command::Send { .. });

@@ -44,6 +44,8 @@ pub(super) struct World<'a> {
     pub(super) plan: &'a Plan,
     pub(super) cluster: &'a Cluster,
     pub(super) tracing: bool,
+    /// Of the commands so far, if one is wanted.
+    pub(super) digest: Option<u64>,
     pub(super) now: Micros,
     pub(super) rng: ChaCha8Rng,
     pub(super) agenda: Agenda<Happening>,
@@ -80,6 +82,7 @@ impl<'a> World<'a> {
             plan,
             cluster,
             tracing,
+            digest: None,
             now: 0,
             agenda,
             ticks: vec![Micros::MAX; hosts.len()],
