@@ -15,6 +15,7 @@ mod hash;
 mod keys;
 pub mod merkle;
 mod numbers;
+pub mod quorum;
 mod receipt;
 mod record;
 mod signers;

@@ -53,6 +53,15 @@ impl Budget {
         allowed
     }
 
+    /// Charges `peer` for `bytes` if its request may be served now, and says whether it may.
+    pub fn spend(&mut self, now: Time, peer: ValidatorId, bytes: usize) -> bool {
+        let allowed = self.allows(now, peer);
+        if allowed {
+            self.charge(now, peer, bytes);
+        }
+        allowed
+    }
+
     /// Charges `peer` for `bytes`.
     pub fn charge(&mut self, now: Time, peer: ValidatorId, bytes: usize) {
         let drawn = |full_at: Time, bytes_per_s: u64| {

@@ -7,22 +7,10 @@ use std::time::Duration;
 use tidewater_chain::{Batch, Block, BlockId, Finality, FinalityProof, Height, Record, ValidatorId};
 use tidewater_ledger::Rejection;
 
-use crate::{Job, Message, Note, Outcome, Priority, Recipients, Time, Validator};
+use crate::{Job, Message, Note, Outcome, Priority, Recipients};
 
 /// The most proofs that answer one [`Query::Proofs`].
 pub const PROOFS_PER_QUERY: usize = 48;
-
-/// What a node drives. [`Validator`] is the honest one; the lab's liars wrap it.
-pub trait Machine: Send {
-    /// Handles one event, and appends what should be done about it to `out`.
-    fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>);
-
-    /// When [`Event::Tick`] is due, if nothing else comes first.
-    fn deadline(&self) -> Time;
-
-    /// The validator inside, for questions.
-    fn validator(&self) -> &Validator;
-}
 
 /// Something that happened.
 #[derive(Debug)]

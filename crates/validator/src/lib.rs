@@ -3,22 +3,48 @@
 //! There are no sockets, disks, clocks, threads or unseeded randomness here, so the real node and the simulator drive
 //! the very same code. Heavy work is a [`Job`] whose [`Outcome`] comes back as an event.
 //!
-//! [`Validator`] owns Votor, Rotor and the ledger, and some small `parts` that each keep one kind of state. The modules
-//! under `flow` join them, one module for each thing that a validator does. `docs/protocol.md` tells the story.
+//! [`Validator`] holds the components below, and routes between them. Each owns its state, reads only those listed before
+//! it, and says what others need to know in its return values. `docs/architecture.md` draws them.
+//!
+//! | component | what it is for |
+//! |---|---|
+//! | `peers` | who is heard, how far away, and who is banned |
+//! | `consensus` | Votor, timeouts, collectors, and lost votes |
+//! | `blocks` | assembling, relaying, fetching and executing blocks; the ledger |
+//! | `lifecycle` | from a start to a first vote |
+//! | `finality` | announcing and logging final blocks; old certificates |
+//! | `repair` | serving pieces and blocks to peers |
+//! | `capacity` | how large a block may be |
+//! | `leader` | taking transfers in, building our blocks, and dealing their pieces |
+//! | `forwarder` | our clients' transfers, until they are final |
 
-mod flow;
+mod blocks;
+mod capacity;
+mod consensus;
+mod context;
+mod effects;
+mod finality;
+mod forwarder;
 mod io;
 mod job;
+mod leader;
+mod lifecycle;
 mod machine;
 mod message;
 mod note;
-mod parts;
+mod peers;
+mod policy;
+mod progress;
+mod repair;
 mod status;
+#[cfg(test)]
+mod testing;
 mod tuning;
+mod view;
 
-pub use io::{Admission, Answer, Command, Event, Halt, Machine, PROOFS_PER_QUERY, Query};
+pub use io::{Admission, Answer, Command, Event, Halt, PROOFS_PER_QUERY, Query};
 pub use job::{Job, Lane, Outcome};
-pub use machine::{Setup, Validator};
+pub use machine::{Machine, Setup, Validator};
 pub use message::{
     Ask, CLAIMS_PER_MESSAGE, Hello, Message, SLICES_PER_MESSAGE, TRANSFERS_PER_MESSAGE, VOTES_PER_MESSAGE,
     Welcome,

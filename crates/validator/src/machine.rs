@@ -1,49 +1,42 @@
-//! The validator's state, and the dispatch of events.
+//! Holds the components, and carries what each puts out to those that need it. It decides nothing itself.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{
-    Block, BlockId, Chain, Committee, Recovered, SignedVote, Signer, Signers, Slot, Stake, TransferId,
+    Batch, Block, BlockId, Certificate, Chain, Finality, Recovered, Signer, Slot, Stake, TransferId,
     ValidatorId, Verifier,
 };
 use tidewater_ledger::Ledger;
-use tidewater_rotor::{Assembler, Budget, Fetcher, Piece, Relays};
-use tidewater_votor::Votor;
+use tidewater_rotor::{CodedSlice, Piece, Relays};
 
-use crate::flow::announcing::Heartbeat;
-use crate::flow::committing::{Committed, Unapplied};
-use crate::flow::fetching::ProofSearch;
-use crate::flow::leading::Leadership;
-use crate::flow::recovery::Recovery;
-use crate::flow::throttling::Gauged;
-use crate::parts::bans::Bans;
-use crate::parts::blocks::Blocks;
-use crate::parts::courier::Courier;
-use crate::parts::dealer::Dealer;
-use crate::parts::early::{Arrival, Early};
-use crate::parts::echoes::Echoes;
-use crate::parts::effects::Effects;
-use crate::parts::household::household;
-use crate::parts::incoming::Incoming;
-use crate::parts::intake::Intake;
-use crate::parts::library::Library;
-use crate::parts::outbox::Outbox;
-use crate::parts::pacemaker::Pacemaker;
-use crate::parts::presence::Presence;
-use crate::parts::rejoin::Rejoin;
-use crate::parts::throttle::Throttle;
-use crate::tuning::Timing;
-use crate::{Command, Event, Machine, Message, Note, Outcome, Phase, Stall, Status, Time, Tuning};
+use crate::blocks::{self, Arrival, Blocks};
+use crate::capacity::Capacity;
+use crate::consensus::{self, Consensus};
+use crate::context::Context;
+use crate::effects::Effects;
+use crate::finality::Committer;
+use crate::forwarder::Forwarder;
+use crate::leader::{self, Leader};
+use crate::lifecycle::{Joined, Lifecycle};
+use crate::peers::Peers;
+use crate::policy::Timing;
+use crate::repair::Repair;
+use crate::view::View;
+use crate::{Admission, Answer, Command, Event, Halt, Message, Outcome, Phase, Stall, Status, Time, Tuning};
 
-/// How often one peer is answered about votes and certificates. A correct one asks less than ten times a second.
-const ANSWERS_PER_PEER_PER_S: u64 = 16;
+/// What a node drives. [`Validator`] is the honest one; the lab's liars wrap it.
+pub trait Machine: Send {
+    /// Handles one event, and appends what should be done about it to `out`.
+    fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>);
 
-/// How often one peer gets a pong or is told that we are busy. These go ahead of blocks, so a flood of them would stop
-/// us leading and relaying. All peers together get four times as many, and a few more for each.
-const WORDS_PER_PEER_PER_S: u64 = 1_000;
+    /// When [`Event::Tick`] is due, if nothing else comes first.
+    fn deadline(&self) -> Time;
+
+    /// The validator inside, for questions.
+    fn validator(&self) -> &Validator;
+}
 
 /// What a validator starts from.
 pub struct Setup {
@@ -67,339 +60,463 @@ pub struct Setup {
 
 /// One validator, without I/O.
 pub struct Validator {
-    pub(crate) chain: Arc<Chain>,
-    pub(crate) me: ValidatorId,
-    pub(crate) signer: Arc<dyn Signer>,
-    pub(crate) verifier: Arc<dyn Verifier>,
-    pub(crate) tuning: Tuning,
-    pub(crate) timing: Timing,
-    /// Everyone else, in the order in which we send to them: see [`Self::order_peers`].
-    pub(crate) peers: Arc<[ValidatorId]>,
-    pub(crate) nearest_peers: Arc<[ValidatorId]>,
-    pub(crate) bans: Bans,
-    pub(crate) rng: ChaCha8Rng,
-    pub(crate) now: Time,
+    cx: Context,
     next_tick: Time,
-    pub(crate) effects: Effects,
+    peers: Peers,
+    consensus: Consensus,
+    blocks: Blocks,
+    lifecycle: Lifecycle,
+    committer: Committer,
+    repair: Repair,
+    capacity: Capacity,
+    leader: Leader,
+    forwarder: Forwarder,
+}
 
-    // Voting.
-    pub(crate) votor: Votor,
-    pub(crate) pacemaker: Pacemaker,
-    pub(crate) presence: Presence,
-    pub(crate) heartbeat: Heartbeat,
-    /// Our votes that only collectors have been sent, and when.
-    pub(crate) with_collectors: Vec<(Time, SignedVote)>,
-    pub(crate) recovery: Recovery,
-    /// Counts answers, not bytes.
-    pub(crate) vote_budget: Budget,
-    /// Until we vote. From then on, `voting_from` is the first slot that we may vote or lead in.
-    pub(crate) rejoin: Option<Rejoin>,
-    pub(crate) voting_from: Option<Slot>,
-    pub(crate) phase: Phase,
-    /// Clients are not answered until the final chain has reached this slot, once it is known.
-    pub(crate) last_receipt: Option<Slot>,
-    pub(crate) serving: bool,
-
-    // Blocks on their way in.
-    pub(crate) early: Early,
-    pub(crate) assembler: Assembler,
-    pub(crate) incoming: BTreeMap<Slot, Incoming>,
-    /// Pieces that we are about to relay together, and since when.
-    pub(crate) relaying: Option<(Time, Vec<Piece>)>,
-    pub(crate) next_piece_repair: Time,
-    pub(crate) blocks: Blocks,
-    pub(crate) fetcher: Fetcher,
-    pub(crate) proof_search: ProofSearch,
-    pub(crate) damaged: BTreeSet<BlockId>,
-
-    // The final chain.
-    pub(crate) ledger: Ledger,
-    pub(crate) unapplied: Option<Unapplied>,
-    /// After a [`Command::Halt`], nothing more is done.
-    pub(crate) halted: bool,
-    pub(crate) committed: VecDeque<Committed>,
-    pub(crate) library: Library,
-    pub(crate) budget: Budget,
-    /// Counts pongs and refusals.
-    pub(crate) word_budget: Budget,
-
-    // Transfers on their way into blocks.
-    pub(crate) outbox: Outbox,
-    pub(crate) courier: Courier,
-    pub(crate) intake: Intake,
-    pub(crate) relays: Relays,
-    pub(crate) household: Signers,
-    pub(crate) dealer: Dealer,
-    pub(crate) echoes: Echoes,
-    pub(crate) leadership: Leadership,
-    pub(crate) throttle: Throttle,
-    pub(crate) gauged: Gauged,
+/// Lends a [`View`] while another field is borrowed to be changed, which a method could not.
+macro_rules! view {
+    ($validator:ident) => {
+        View { peers: &$validator.peers, consensus: &$validator.consensus, blocks: &$validator.blocks }
+    };
 }
 
 impl Validator {
     /// A validator that is yet to catch up. Its clock starts at zero.
     pub fn new(setup: Setup) -> Self {
         let Setup { chain, me, signer, verifier, ledger, recovered, seed, tuning } = setup;
-        let mut rng = ChaCha8Rng::from_seed(seed);
-        let tip = ledger.tip().id(&chain.id());
-        let committee = chain.committee(tip.slot);
-        let (size, timing) = (committee.size(), Timing::new(chain.slot_time()));
-        let peers: Vec<_> = committee.ids().filter(|&id| id != me).collect();
-        let relays = Relays::new(committee, chain.genesis().parameters.relay_cap_percent);
-        let addresses: Vec<_> =
-            chain.genesis().validators.iter().map(|it| it.entry.address.as_str()).collect();
-        let has_long_fan_outs = tuning.has_long_fan_outs(size);
-        let bytes_per_s = |mb_per_s: u32| u64::from(mb_per_s) * 1_000_000;
-        let mut validator = Self {
-            votor: Votor::new(chain.clone(), me, signer.clone(), tip),
-            pacemaker: Pacemaker::new(timing, timing.tick.mul_f32(rng.random())),
-            presence: Presence::new(size, timing.silence),
-            heartbeat: Heartbeat::new(timing.silence),
-            with_collectors: Vec::new(),
-            recovery: Recovery::default(),
-            vote_budget: Budget::new(size, ANSWERS_PER_PEER_PER_S, ANSWERS_PER_PEER_PER_S * size as u64),
-            rejoin: Some(Rejoin::new(me, size, timing, rng.random(), tip.slot, &recovered)),
-            voting_from: None,
-            phase: Phase::CatchingUp,
-            last_receipt: None,
-            serving: false,
-            early: Early::new(
-                committee.ids().map(|id| relays.allowance(id) + relays.allowance(me)).collect(),
-            ),
-            assembler: Assembler::new(relays.allowance(me)),
-            incoming: BTreeMap::new(),
-            relaying: None,
-            next_piece_repair: Time::ZERO,
-            blocks: Blocks::new(tip.slot),
-            fetcher: Fetcher::new(chain.id()),
-            proof_search: ProofSearch::default(),
-            damaged: BTreeSet::new(),
-            unapplied: None,
-            halted: false,
-            committed: VecDeque::new(),
-            library: Library::default(),
-            budget: Budget::new(
-                size,
-                bytes_per_s(tuning.repair_peer_mb_per_s),
-                bytes_per_s(tuning.repair_total_mb_per_s),
-            ),
-            word_budget: Budget::new(size, WORDS_PER_PEER_PER_S, 4 * WORDS_PER_PEER_PER_S + 8 * size as u64),
-            outbox: Outbox::new(rng.random()),
-            courier: Courier::new(size, timing, rng.random()),
-            intake: Intake::new(size, rng.random()),
-            household: household(me, &addresses, |id| relays.share(id)),
-            dealer: Dealer::new(has_long_fan_outs),
-            echoes: Echoes::default(),
-            leadership: Leadership::new(recovered.led),
-            throttle: Throttle::new(timing, has_long_fan_outs, ledger.tip().transfers as usize),
-            gauged: Gauged::default(),
-            peers: peers.into(),
-            nearest_peers: Arc::default(),
-            bans: Bans::default(),
-            now: Time::ZERO,
-            next_tick: Time::ZERO,
-            effects: Effects::default(),
+        let (tip, timing) = (ledger.tip().id(&chain.id()), Timing::new(chain.slot_time()));
+        let relays = Relays::new(chain.committee(tip.slot), chain.genesis().parameters.relay_cap_percent);
+        let (mut rng, effects) = (ChaCha8Rng::from_seed(seed), Effects::default());
+        let (spread, nonce) = (timing.tick.mul_f32(rng.random()), rng.random());
+        let (outbox_seed, first_number, intake_seed) = (rng.random(), rng.random(), rng.random());
+        let mut cx = Context {
             chain,
+            tip_slot: tip.slot,
             me,
             signer,
             verifier,
             tuning,
             timing,
+            now: Time::ZERO,
             rng,
-            ledger,
-            relays,
+            effects,
         };
-        validator.order_peers();
-        validator.restore(recovered);
+        let mut validator = Self {
+            next_tick: Time::ZERO,
+            peers: Peers::new(&mut cx, &relays),
+            consensus: Consensus::new(&cx, tip, spread, &recovered),
+            lifecycle: Lifecycle::new(&cx, nonce, &recovered),
+            committer: Committer::default(),
+            repair: Repair::new(&cx),
+            capacity: Capacity::new(&cx, ledger.tip().transfers as usize),
+            forwarder: Forwarder::new(&cx, outbox_seed, first_number),
+            blocks: Blocks::new(&mut cx, &relays, ledger, recovered.blocks),
+            leader: Leader::new(&cx, relays, intake_seed, recovered.led),
+            cx,
+        };
+        validator.route_blocks();
+        validator.blocks.follow_head(&validator.cx, validator.consensus.votor());
         validator
     }
 
     /// Which validator this is.
     pub fn id(&self) -> ValidatorId {
-        self.me
+        self.cx.me
     }
 
     /// The final state.
     pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+        self.blocks.ledger()
     }
 
     /// A block above the ledger's tip, if it is here.
     pub fn held_block(&self, block: BlockId) -> Option<&Arc<Block>> {
-        self.blocks.get(block).map(|(block, _)| block)
+        self.blocks.held().block(block)
     }
 
     /// Whether a client's transfer is being looked after here.
     pub fn is_pending(&self, id: &TransferId) -> bool {
-        self.outbox.is_pending(id, self.ledger.tip().height)
+        self.forwarder.is_pending(id, self.ledger().tip().height)
     }
 
     /// How many entries it keeps for slots and blocks. That must not grow with the chain, or with what peers send.
     pub fn footprint(&self) -> usize {
-        let arriving = self.assembler.footprint() + self.incoming.len() + self.fetcher.footprint();
-        self.votor.footprint() + arriving + self.blocks.footprint()
+        self.consensus.votor().footprint() + self.blocks.footprint()
     }
 
     /// How the validator is doing.
     pub fn status(&self, now: Time) -> Status {
-        let stalled = self.is_stalled(now);
-        let (slot, silent) = (self.first_uncertified(), self.silent(now, stalled));
-        let silent_stake: Stake = silent.iter().map(|&id| self.committee().stake(id)).sum();
+        let (votor, progress, committee) =
+            (self.consensus.votor(), self.consensus.progress(), self.cx.committee());
+        let (slot, stalled) = (self.consensus.first_uncertified(), progress.is_stalled(now));
+        let silent = self.peers.silent(&self.cx, now, stalled);
         Status {
-            phase: self.phase,
-            serving: self.serving,
-            tip: *self.ledger.tip(),
-            finalized_slot: self.votor.finalized().slot,
-            window: self.votor.ready_window(),
-            heard_stake: self.committee().total() - silent_stake,
+            phase: self.lifecycle.phase(),
+            serving: self.lifecycle.is_serving(),
+            tip: *self.ledger().tip(),
+            finalized_slot: votor.finalized().slot,
+            window: votor.ready_window(),
+            heard_stake: committee.total() - silent.iter().map(|&id| committee.stake(id)).sum::<Stake>(),
             silent,
-            pending: self.outbox.len(),
-            since_final: now.saturating_sub(self.pacemaker.finalized_at()),
-            stall: stalled.then(|| Stall { slot, first_round: self.votor.first_round(slot) }),
+            pending: self.forwarder.pending(),
+            since_final: progress.since_final(now),
+            stall: stalled.then(|| Stall { slot, first_round: votor.first_round(slot) }),
         }
-    }
-
-    /// The committee of the slots in play.
-    pub(crate) fn committee(&self) -> &Committee {
-        self.chain.committee(self.ledger.tip().slot)
-    }
-
-    /// The peers that are voting.
-    pub(crate) fn heard_peers(&self) -> Vec<ValidatorId> {
-        self.peers.iter().copied().filter(|&peer| self.presence.is_heard(self.now, peer)).collect()
-    }
-
-    /// Stops taking pieces, transfers and proofs from `peer`. Correct validators check those before they pass them on.
-    pub(crate) fn blame(&mut self, peer: ValidatorId) {
-        if self.bans.ban(self.now, peer) {
-            self.effects.note(Note::Culprit(peer));
-        }
-    }
-
-    fn on_message(&mut self, from: ValidatorId, message: Message) {
-        match message {
-            Message::Votes(votes) => self.on_votes(from, votes),
-            Message::Ready => self.presence.hear(self.now, from),
-            Message::Returning(slot) => self.presence.on_returning(self.now, from, slot),
-            Message::Certificate(certificate) => self.votor.on_certificate(from, *certificate),
-            Message::Ask(ask) => self.answer_ask(from, &ask),
-            Message::WantOneRound(slot) => self.answer_one_round(from, slot),
-            Message::Hello(hello) => self.answer_hello(from, &hello),
-            Message::Ping(sent_us) => self.answer_ping(from, sent_us),
-            Message::Pong(sent_us) => self.presence.on_pong(self.now, from, Time::from_micros(sent_us)),
-            Message::Taken { number, congested } => self.on_taken(from, number, congested),
-            Message::Echo { slot, slice } => self.echoes.hear(self.now, from, slot, slice),
-            Message::WantPieces(request) => self.serve_pieces(from, &request),
-            Message::WantBlock(request) => self.serve_block(from, request),
-            Message::WantFinality(height) => self.serve_finality(from, height),
-            _ if self.bans.contains(from) => {}
-            Message::Welcome(welcome) => self.on_welcome(from, &welcome),
-            Message::Relay { piece, ends_run } => {
-                self.on_arrival(Arrival { from, piece: *piece, ends_run: Some(ends_run) })
-            }
-            Message::Piece(piece) | Message::RepairedPiece(piece) => {
-                self.on_arrival(Arrival { from, piece: *piece, ends_run: None })
-            }
-            Message::Slices(slices) => self.compare_slices(from, &slices),
-            Message::Block(reply) => self.on_block_reply(from, reply),
-            Message::Finality(finality) => self.on_finality(from, finality),
-            Message::Forward { number, transfers } => self.on_forward(from, number, transfers),
-        }
-    }
-
-    fn on_outcome(&mut self, outcome: Outcome) {
-        match outcome {
-            Outcome::Votes(checked) => self.votor.on_checked(*checked),
-            Outcome::Encoded(coded) => self.on_encoded(coded),
-            Outcome::Rebuilt { slice, coded, contents } => self.on_rebuilt(&slice.header, coded, contents),
-            Outcome::Signatures(block, good) => self.on_signatures(block, good),
-            Outcome::Forwarded { genuine, forgers } => self.on_forwarded_checked(genuine, forgers),
-            Outcome::Finality(from, finality) => self.on_finality_checked(from, finality),
-        }
-    }
-
-    /// The work that is due a few dozen times a second.
-    fn tick(&mut self) {
-        if self.now > self.next_tick + self.timing.silence / 2 {
-            self.pacemaker.on_paused(self.now);
-        }
-        self.next_tick = self.now + self.timing.tick;
-        self.presence.survey(self.now, self.chain.committee(self.ledger.tip().slot));
-        self.bans.lift(self.now).for_each(|peer| self.votor.pardon(peer));
-        self.advance_rejoin();
-        self.probe_network();
-        self.measure_peers();
-        self.hail_leaders();
-        self.watch_leaders();
-        self.drain_votor();
-        self.recover_votes();
-        self.bypass_collectors();
-        self.seek_one_round();
-        self.announce();
-        self.repeat_lost_slices();
-        self.repair_pieces();
-        self.fetch_blocks();
-        self.search_proofs();
-        self.chase_transfers();
-        self.library.expire(self.now);
-        self.leadership.wake();
-    }
-
-    /// The work that cannot wait for a tick.
-    fn settle(&mut self) {
-        self.take_up_early_pieces();
-        self.flush_dealt();
-        self.flush_relayed();
-        self.flush_outbox();
-        self.check_forwarded();
-        self.drain_votor();
-        self.lead();
-        self.drain_votor();
-        self.commit_next();
     }
 }
 
 impl Machine for Validator {
     fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
-        self.now = self.now.max(now);
-        self.apply_committed();
-        if self.halted {
-            return self.effects.drain_into(out);
-        }
-        match event {
-            Event::Tick => {}
-            Event::Message { from, message } if from != self.me && self.committee().stake(from) > 0 => {
-                self.on_message(from, message);
+        self.cx.now = self.cx.now.max(now);
+        self.apply_announced();
+        if !self.lifecycle.is_halted() {
+            self.on_event(event);
+            self.route_blocks();
+            if self.cx.now >= self.next_tick {
+                self.tick();
             }
-            Event::Message { .. } => {}
-            Event::Submit { ticket, batch } => self.on_submit(ticket, &batch),
-            Event::Done(outcome) => self.on_outcome(outcome),
-            Event::Synced(sync) => self.on_synced(sync),
-            Event::Loaded { query, answer } => self.on_loaded(query, answer),
-            Event::Damaged(block) => self.on_damaged(block),
+            self.settle();
         }
-        if self.now >= self.next_tick {
-            self.tick();
-        }
-        self.settle();
-        self.effects.drain_into(out);
+        self.cx.effects.drain_into(out);
     }
 
     fn deadline(&self) -> Time {
-        let apply = self.unapplied.as_ref().map(|_| self.now);
         let timers = [
-            apply,
-            self.early_slot_due().map(|_| self.now),
-            self.relay_deadline(),
-            self.courier.deadline(),
-            self.intake.deadline(),
-            self.dealer.deadline(),
-            self.leadership.due,
+            self.committer.has_announced().then_some(self.cx.now),
+            self.blocks.live().deadline(&self.cx, &self.peers, &self.consensus),
+            self.forwarder.deadline(),
+            self.leader.deadline(),
         ];
         timers.into_iter().flatten().fold(self.next_tick, Time::min)
     }
 
     fn validator(&self) -> &Validator {
         self
+    }
+}
+
+/// What comes in.
+impl Validator {
+    fn on_event(&mut self, event: Event) {
+        let cx = &mut self.cx;
+        match event {
+            Event::Tick => {}
+            Event::Message { from, message } if from != cx.me && cx.committee().stake(from) > 0 => {
+                self.on_message(from, message);
+            }
+            Event::Message { .. } => {}
+            Event::Submit { ticket, batch } => self.on_submit(ticket, &batch),
+            Event::Done(outcome) => self.on_outcome(outcome),
+            Event::Synced(sync) => {
+                self.consensus.on_synced(cx, &self.peers, sync);
+                self.leader.wake();
+            }
+            Event::Loaded { query, answer } => {
+                if let Answer::Block(block) = &answer {
+                    self.blocks.share(block);
+                }
+                self.repair.on_loaded(cx, query, answer);
+            }
+            Event::Damaged(block) => self.blocks.on_damaged(block),
+        }
+    }
+
+    fn on_submit(&mut self, ticket: u64, batch: &Batch) {
+        let verdicts = match self.lifecycle.is_serving() {
+            true => self.forwarder.admit(&self.cx, self.blocks.ledger(), self.block_limit(), batch),
+            false => vec![Admission::CatchingUp; batch.ids().len()],
+        };
+        self.cx.effects.push(Command::Admitted { ticket, verdicts });
+    }
+
+    fn on_message(&mut self, from: ValidatorId, message: Message) {
+        let Self { cx, peers, consensus, blocks, lifecycle, .. } = self;
+        match message {
+            Message::Votes(votes) => {
+                peers.hear(cx.now, from);
+                consensus.on_votes(from, votes);
+            }
+            Message::Ready => peers.hear(cx.now, from),
+            Message::Returning(slot) => peers.on_returning(cx.now, from, slot),
+            Message::Certificate(certificate) => consensus.on_certificate(from, *certificate),
+            Message::Ask(ask) if peers.may_inform(cx.now, from) => consensus.answer_ask(cx, from, &ask),
+            Message::Hello(hello) if lifecycle.can_answer_hellos() && peers.may_inform(cx.now, from) => {
+                lifecycle.answer_hello(cx, consensus.votor(), from, &hello);
+            }
+            Message::Ask(_) | Message::Hello(_) => {}
+            Message::WantOneRound(slot) => self.answer_one_round(from, slot),
+            Message::Ping(sent_us) => self.answer_ping(from, sent_us),
+            Message::Pong(sent_us) => peers.on_pong(cx.now, from, sent_us),
+            Message::Taken { number, congested } => self.forwarder.on_taken(cx, from, number, congested),
+            Message::Echo { slot, slice } => self.leader.on_echo(cx.now, from, slot, slice),
+            Message::WantPieces(request) => self.repair.serve_pieces(cx, blocks, from, &request),
+            Message::WantBlock(request) => {
+                let refusal = self.repair.serve_block(cx, blocks, from, request);
+                refusal.into_iter().for_each(|busy| peers.reply_briefly(cx, from, busy));
+            }
+            Message::WantFinality(height) => self.repair.serve_proofs(cx, blocks, from, height),
+            _ if peers.is_banned(from) => {}
+            Message::Welcome(welcome) => {
+                lifecycle.on_welcome(cx, from, &welcome).unwrap_or_else(|_| peers.ban(cx, from));
+            }
+            Message::Relay { piece, ends_run } => self.on_piece(from, *piece, Some(ends_run)),
+            Message::Piece(piece) | Message::RepairedPiece(piece) => self.on_piece(from, *piece, None),
+            Message::Slices(slices) => blocks.compare_slices(cx, from, &slices),
+            Message::Block(reply) => {
+                if blocks.on_reply(cx, from, reply) {
+                    self.route_blocks();
+                    self.blocks.fetch(&mut self.cx, &self.peers, &self.consensus);
+                }
+            }
+            Message::Finality(finality) => self.committer.on_proof(cx, blocks, from, finality),
+            Message::Forward { number, transfers } => {
+                let limit = self.block_limit();
+                self.leader.on_forward(&mut self.cx, from, (number, transfers), limit);
+            }
+        }
+    }
+
+    fn on_piece(&mut self, from: ValidatorId, piece: Piece, ends_run: Option<bool>) {
+        self.blocks.on_arrival(&mut self.cx, &self.peers, &self.consensus, Arrival { from, piece, ends_run });
+    }
+
+    fn answer_one_round(&mut self, peer: ValidatorId, slot: Slot) {
+        if let Some(certificate) = self.consensus.votor().one_round_certificate(slot)
+            && self.peers.may_inform(self.cx.now, peer)
+        {
+            self.cx.effects.send(peer, Message::Certificate(Box::new(certificate.clone())));
+        }
+    }
+
+    /// A pong does not say that we are voting, so a coming leader adds the word that does.
+    fn answer_ping(&mut self, peer: ValidatorId, sent_us: u64) {
+        self.peers.reply_briefly(&mut self.cx, peer, Message::Pong(sent_us));
+        if self.lifecycle.phase() == Phase::Voting && self.consensus.is_watched(&self.cx) {
+            self.peers.reply_briefly(&mut self.cx, peer, Message::Ready);
+        }
+    }
+
+    fn on_outcome(&mut self, outcome: Outcome) {
+        let cx = &mut self.cx;
+        match outcome {
+            Outcome::Votes(checked) => self.consensus.on_checked(*checked),
+            Outcome::Encoded(coded) => self.on_encoded(coded),
+            Outcome::Rebuilt { slice, coded, contents } => {
+                self.blocks.on_rebuilt(cx, &slice.header, coded, contents)
+            }
+            Outcome::Signatures(block, good) => self.blocks.on_signatures(cx, block, good),
+            Outcome::Forwarded { genuine, forgers } => {
+                forgers.into_iter().for_each(|forger| self.peers.ban(cx, forger));
+                self.leader.on_checked(cx, genuine);
+                self.mind_own_queue();
+            }
+            Outcome::Finality(_, Some(finality)) => self.prove(*finality),
+            Outcome::Finality(from, None) => self.peers.ban(cx, from),
+        }
+    }
+
+    fn on_encoded(&mut self, coded: CodedSlice) {
+        let ours = self.leader.on_encoded(&mut self.cx, &self.peers, coded.clone());
+        blocks::relay(&mut self.cx, &self.peers, &self.consensus, ours);
+        self.blocks.keep_slice(self.cx.now, coded);
+    }
+}
+
+/// What is due.
+impl Validator {
+    /// The work that is due a few dozen times a second.
+    fn tick(&mut self) {
+        if self.cx.now > self.next_tick + self.cx.timing.pause {
+            self.consensus.on_paused(self.cx.now);
+        }
+        self.next_tick = self.cx.now + self.cx.timing.tick;
+        self.peers.survey(&self.cx).into_iter().for_each(|peer| self.consensus.on_pardoned(peer));
+        self.advance_lifecycle();
+        self.consensus.probe_network(&mut self.cx, &mut self.peers);
+        self.peers.measure_in_turn(&mut self.cx);
+        self.consensus.hail_leaders(&mut self.cx, &self.peers);
+        if let Some(from) = self.lifecycle.voting_from() {
+            self.consensus
+                .watch_leaders(&mut self.cx, &self.peers, from, |cx, slot| self.blocks.arriving(cx, slot));
+        }
+        self.route_consensus();
+        self.recover_votes();
+        self.committer.seek_one_round(&mut self.cx);
+        self.announce();
+        self.leader.repeat_lost_slices(&mut self.cx, &self.peers);
+        self.blocks.repair_pieces(&mut self.cx, &self.peers, &self.consensus);
+        self.blocks.fetch(&mut self.cx, &self.peers, &self.consensus);
+        self.committer.search_proofs(&mut self.cx, view!(self));
+        self.chase_transfers();
+        self.repair.expire(self.cx.now);
+        self.leader.wake();
+    }
+
+    fn advance_lifecycle(&mut self) {
+        match self.lifecycle.advance(&mut self.cx, view!(self)) {
+            Some(Joined::AtFence(slot)) => self.consensus.vote_from(slot),
+            Some(Joined::FromLog(slot)) => {
+                self.consensus.vote_from(slot);
+                self.consensus.on_resumed(&self.cx, self.leader.on_resumed(&self.cx));
+            }
+            None => {}
+        }
+    }
+
+    fn recover_votes(&mut self) {
+        let Self { cx, peers, consensus, blocks, .. } = self;
+        let slot = consensus.votor().ready_window().first();
+        consensus.recover(cx, peers, blocks.parent_in(slot).or_else(|| self.leader.parent_in(slot)));
+        if self.lifecycle.phase() == Phase::Voting
+            && let Some((slot, rivals)) = consensus.resend(cx, peers)
+        {
+            blocks.live().show_slices(cx, slot, &rivals);
+        }
+        consensus.bypass_collectors(cx, peers);
+    }
+
+    fn announce(&mut self) {
+        if let Some(fence) = self.lifecycle.awaited_fence() {
+            self.consensus.announce_return(&mut self.cx, &self.peers, fence);
+        } else if self.lifecycle.phase() == Phase::Voting {
+            self.peers.hear(self.cx.now, self.cx.me);
+            self.consensus.announce_ready(&mut self.cx, &self.peers);
+        }
+    }
+
+    fn chase_transfers(&mut self) {
+        let current = self.consensus.votor().ready_window();
+        for leader in [current, view!(self).next_live_window(&self.cx, current)].map(|it| self.cx.leader(it))
+        {
+            self.peers.measure(&mut self.cx, leader);
+        }
+        self.leader.expect_transfers(&self.cx, view!(self));
+        self.forwarder.chase(&mut self.cx, view!(self), self.capacity.carried());
+    }
+
+    /// The work that cannot wait for a tick.
+    fn settle(&mut self) {
+        for arrival in self.blocks.take_early(&self.cx, &self.peers, &self.consensus) {
+            if !self.peers.is_banned(arrival.from) {
+                self.blocks.on_arrival(&mut self.cx, &self.peers, &self.consensus, arrival);
+                self.route_blocks();
+            }
+        }
+        self.leader.flush_dealt(&mut self.cx);
+        self.blocks.flush_run(&mut self.cx, &self.peers, &self.consensus);
+        if let Some(ours) = self.forwarder.flush(&mut self.cx, view!(self), self.capacity.carried()) {
+            self.leader.on_own(&mut self.cx, ours);
+            self.mind_own_queue();
+        }
+        self.leader.check_forwarded(&mut self.cx);
+        self.route_consensus();
+        self.lead();
+        self.route_consensus();
+        self.committer.announce_next(&mut self.cx, &self.blocks);
+    }
+}
+
+/// What passes between the components.
+impl Validator {
+    fn route_consensus(&mut self) {
+        while let Some(output) = self.consensus.poll(&mut self.cx) {
+            match output {
+                consensus::Output::Certified(certificate) => self.on_certified(certificate),
+                consensus::Output::Finalized(finality) => {
+                    self.capacity.on_finalized(&self.cx, view!(self));
+                    self.consensus.on_finalized(self.cx.now);
+                    self.prove(finality);
+                    self.blocks.follow_head(&self.cx, self.consensus.votor());
+                }
+                // If we do not have it, it is being fetched.
+                consensus::Output::WantHeader(block) => {
+                    let header = self.blocks.held().header(block);
+                    header.inspect(|header| self.consensus.on_header(block, header.parent));
+                }
+                consensus::Output::Forger(peer) => self.peers.ban(&mut self.cx, peer),
+            }
+        }
+    }
+
+    fn on_certified(&mut self, certificate: Certificate) {
+        self.lifecycle.on_certified(&mut self.cx, &certificate);
+        self.capacity.on_certified(&self.cx, view!(self), certificate.claim);
+        if self.lifecycle.is_news(certificate.claim.slot()) {
+            self.peers.hear_signers(&self.cx, &certificate);
+        }
+        let collects = self.lifecycle.phase() != Phase::CatchingUp;
+        self.consensus.on_certified(&mut self.cx, &self.peers, certificate, collects);
+        self.blocks.follow_head(&self.cx, self.consensus.votor());
+        self.leader.wake();
+    }
+
+    fn route_blocks(&mut self) {
+        while let Some(output) = self.blocks.poll() {
+            match output {
+                blocks::Output::SliceSeen(slot, batch) => self.forwarder.on_seen(slot, batch.ids()),
+                blocks::Output::BlockSeen(block) => {
+                    self.forwarder.on_seen(block.id().slot, block.body().ids())
+                }
+                blocks::Output::Header { block, parent } => self.consensus.on_header(block, parent),
+                blocks::Output::Executed { block, parent } => {
+                    self.consensus.on_block(block, parent);
+                    self.leader.wake();
+                }
+                blocks::Output::Forger(peer) => self.peers.ban(&mut self.cx, peer),
+            }
+        }
+    }
+
+    fn lead(&mut self) {
+        let limit = self.capacity.limit_for_new_block(&self.cx, view!(self));
+        let cut = self.leader.poll(&mut self.cx, view!(self), self.lifecycle.voting_from(), limit);
+        let Some(leader::Output { slot, batch, closed }) = cut else { return };
+        self.forwarder.on_seen(slot, batch.ids());
+        if let Some((made, due)) = closed {
+            let block = made.block.id();
+            self.blocks.on_closed(&mut self.cx, made, due);
+            self.route_blocks();
+            self.leader.go_on(&mut self.cx, view!(self), block, due, limit);
+        }
+    }
+
+    /// Takes verified certificates.
+    fn prove(&mut self, finality: Finality) {
+        if let Some((block, finality)) = self.committer.upgrade(&mut self.cx, finality) {
+            self.blocks.prove(block, finality);
+        }
+    }
+
+    /// The ledger and the log follow a call after the receipts, so that merchants do not wait for them.
+    fn apply_announced(&mut self) {
+        let Some(announced) = self.committer.take_announced() else { return };
+        let block = announced.block.clone();
+        if let Err(rejection) = self.blocks.finalize(&block) {
+            self.lifecycle.halt();
+            return self.cx.effects.push(Command::Halt(Halt { block: block.id(), rejection }));
+        }
+        self.cx.tip_slot = block.id().slot;
+        self.committer.commit(&mut self.cx, &self.peers, announced);
+        // Without a vote for this block we could not vote for the rest of its window (Algorithm 2, line 10). One that
+        // was fetched has only now been executed, with all its ancestors in the log.
+        self.consensus.on_block(block.id(), block.header().parent);
+        self.forwarder.on_final(&block);
+        self.repair.on_final(block);
+        self.blocks.follow_head(&self.cx, self.consensus.votor());
+        self.blocks.execute_waiting(&mut self.cx);
+        self.route_blocks();
+        self.forwarder.review(&mut self.cx, view!(self));
+        self.leader.wake();
+    }
+
+    /// As a leader we tell ourselves what we would tell another forwarder.
+    fn mind_own_queue(&mut self) {
+        if self.leader.is_congested(&self.cx, self.block_limit()) {
+            self.forwarder.on_congestion(&self.cx);
+        }
+    }
+
+    fn block_limit(&self) -> usize {
+        self.capacity.block_limit(&self.cx, view!(self))
     }
 }

@@ -1,11 +1,15 @@
 //! What validators say to each other. Each message is one datagram, in Borsh.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_chain::{Certificate, Claim, Finality, Height, SignedSlice, SignedVote, Slot, Transfer, Vote};
+use tidewater_chain::{
+    Certificate, Claim, Finality, Height, SignedSlice, SignedVote, SliceHeader, Slot, Transfer, Vote,
+};
 use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest};
 
-use crate::{MAX_MESSAGE_BYTES, Priority};
+use crate::{MAX_MESSAGE_BYTES, Priority, Time};
 
 /// How many votes fit a message.
 pub const VOTES_PER_MESSAGE: usize = 10;
@@ -126,7 +130,25 @@ pub struct Welcome {
     pub forgotten: Option<SignedVote>,
 }
 
+/// How many echoes there are for each `needed` pieces that are sent.
+const ECHOES_PER_NEEDED: usize = 16;
+
+/// Whether the relay of these `pieces` of a slice is to send the leader a [`Message::Echo`].
+pub(crate) fn is_echoed(header: &SliceHeader, mut pieces: Range<usize>) -> bool {
+    let stride = usize::from(header.needed).div_ceil(ECHOES_PER_NEEDED);
+    pieces.any(|index| index.is_multiple_of(stride))
+}
+
 impl Message {
+    pub(crate) fn ping(now: Time) -> Self {
+        Self::Ping(now.as_micros() as u64)
+    }
+
+    /// Packs votes into as few messages as they fit.
+    pub(crate) fn votes(votes: &[SignedVote]) -> Vec<Self> {
+        votes.chunks(VOTES_PER_MESSAGE).map(|votes| Self::Votes(votes.to_vec())).collect()
+    }
+
     /// The bytes to send.
     pub fn encode(&self) -> Bytes {
         let mut bytes = Vec::with_capacity(self.size());

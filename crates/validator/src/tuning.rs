@@ -1,8 +1,7 @@
-//! What an operator may tune, and the waits that follow from the slot time.
+//! What an operator may tune.
 
 use std::fmt::Display;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -93,51 +92,4 @@ where
     value.ok_or_else(|| {
         D::Error::custom(format!("{given} is out of range; it must be from {least} to {most}"))
     })
-}
-
-/// The protocol's waits. They are sized for round trips of up to about 320 ms. A chain with slots longer than 400 ms is
-/// taken to run on slower wires or machines, and they stretch with it; a shorter slot does not shorten the wires.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Timing {
-    /// Δ_block.
-    pub(crate) slot: Duration,
-    /// How often timeouts and retries are looked at.
-    pub(crate) tick: Duration,
-    /// Δ_timeout: how late a block may be.
-    pub(crate) late: Duration,
-    /// How long after closing a block may be certified, before it is taken for a sign of overload.
-    pub(crate) lag: Duration,
-    /// How long a leader may go without starting a slice.
-    pub(crate) quiet: Duration,
-    /// How often a leader sends a slice when it has none to fill.
-    pub(crate) slice_interval: Duration,
-    /// How long a validator may go unheard before it counts as silent.
-    pub(crate) silence: Duration,
-    /// The least time after which an answer that has not come is taken for lost.
-    pub(crate) patience: Duration,
-    /// How long after one certificate the next is overdue: a slot, and `patience`.
-    pub(crate) overdue: Duration,
-    /// The time between retries.
-    pub(crate) retry: Duration,
-    /// How long without a new certificate is a standstill.
-    pub(crate) standstill: Duration,
-}
-
-impl Timing {
-    pub(crate) fn new(slot: Duration) -> Self {
-        let unit = slot.max(Duration::from_millis(400)) / 400;
-        Self {
-            slot,
-            tick: unit * 20,
-            late: unit * 600,
-            lag: unit * 450,
-            quiet: unit * 480,
-            slice_interval: unit * 110,
-            silence: unit * 800,
-            patience: unit * 260,
-            overdue: slot + unit * 260,
-            retry: unit * 140,
-            standstill: unit * 1100,
-        }
-    }
 }

@@ -235,6 +235,11 @@ impl Votor {
         self.pool.certificates(slot).into_iter().flat_map(|held| held.iter())
     }
 
+    /// The one-round certificate of `slot`, while it is kept.
+    pub fn one_round_certificate(&self, slot: Slot) -> Option<&Certificate> {
+        self.certificates(slot).find(|held| matches!(held.claim, Claim::FastFinal(_)))
+    }
+
     /// Whether a certificate for `claim` would add anything.
     pub fn wants(&self, claim: &Claim) -> bool {
         self.pool.wants(*claim)

@@ -1,0 +1,129 @@
+//! Chooses which blocks to fetch by their hash, and from whom: those that votes have named and Rotor did not bring, and
+//! those that our disk has lost.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewater_chain::{BlockId, Height, Signers, ValidatorId, Vote};
+use tidewater_rotor::{BlockReply, Fetched, Fetcher, Want};
+
+use super::held::{Held, Standing, Wanted};
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::peers::Peers;
+use crate::policy::blocks::{
+    CANDIDATES_RECENT, FETCH_BLOCKS, MAX_DAMAGED, RECENT_SLOTS, SOURCES_OLD, SOURCES_RECENT,
+    SPARE_SEGMENTS_RECENT, SPARE_SEGMENTS_TO_LEAD, UNPROVEN_BLOCKS,
+};
+use crate::{Message, Time};
+
+/// A block that we lack, and how far Rotor has come with its slot.
+pub(super) struct Missing {
+    pub(super) block: BlockId,
+    pub(super) since: Time,
+    /// Pieces are still coming.
+    pub(super) is_streaming: bool,
+    /// All its slices seem to be here, and to wait only for work or for their parent.
+    pub(super) has_arrived: bool,
+}
+
+pub(super) struct Fetching {
+    fetcher: Fetcher,
+    damaged: BTreeSet<BlockId>,
+}
+
+impl Fetching {
+    pub(super) fn new(cx: &Context) -> Self {
+        Self { fetcher: Fetcher::new(cx.chain.id()), damaged: BTreeSet::new() }
+    }
+
+    pub(super) fn footprint(&self) -> usize {
+        self.fetcher.footprint()
+    }
+
+    pub(super) fn on_damaged(&mut self, block: BlockId) {
+        if self.damaged.len() < MAX_DAMAGED {
+            self.damaged.insert(block);
+        }
+    }
+
+    /// Says whether `block` was damaged.
+    pub(super) fn on_mended(&mut self, block: BlockId) -> bool {
+        self.damaged.remove(&block)
+    }
+
+    pub(super) fn on_reply(&mut self, now: Time, from: ValidatorId, reply: BlockReply) -> Option<Fetched> {
+        self.fetcher.on_reply(now, from, reply)
+    }
+
+    pub(super) fn ask(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        consensus: &Consensus,
+        missing: &[Missing],
+    ) {
+        let damaged = self.damaged.iter().map(|&block| Want {
+            block,
+            body: true,
+            sources: 1,
+            candidates: 1,
+            spare_segments: 0,
+            likely: Arc::new([]),
+        });
+        let wants: Vec<_> =
+            missing.iter().filter_map(|it| plan(cx, peers, consensus, it)).chain(damaged).collect();
+        for (peer, request) in self.fetcher.poll(cx.now, &wants, peers.all(), &mut cx.rng) {
+            cx.effects.send(peer, Message::WantBlock(request));
+        }
+    }
+}
+
+/// Final blocks come first, in order, and some honest peer holds each. The others may be lost for good, with a
+/// leader that has died or with peers that have moved on. So the newest go next, and the rest take turns.
+pub(super) fn next_to_fetch(cx: &Context, held: &Held, final_height: Height) -> Vec<(BlockId, Wanted)> {
+    let executed = held.with(Standing::Executed).map(|block| block.header().height);
+    let horizon = executed.fold(final_height, u64::max) + FETCH_BLOCKS as u64;
+    let within_reach =
+        held.wanted().filter(|(_, it)| it.header.is_none_or(|header| header.height <= horizon));
+    let (mut chosen, mut others): (Vec<_>, Vec<_>) =
+        within_reach.partition(|&(block, _)| held.is_proven(block));
+    chosen.truncate(FETCH_BLOCKS);
+    others.retain(|(_, it)| it.header.is_none_or(|header| held.has_room_for(&header)));
+    chosen.extend(others.drain(others.len().saturating_sub(UNPROVEN_BLOCKS)..));
+    let turn = (cx.now.as_millis() / cx.timing.standstill.as_millis()) as usize;
+    let turns = others.len().div_ceil(UNPROVEN_BLOCKS).max(1);
+    chosen.extend(others.chunks(UNPROVEN_BLOCKS).nth(turn % turns).unwrap_or_default());
+    chosen
+}
+
+/// Holds back while the block may be about to come by Rotor, for votes often outrun the last slice's checks.
+fn plan(cx: &Context, peers: &Peers, consensus: &Consensus, missing: &Missing) -> Option<Want> {
+    let (block, waited, votor) = (missing.block, cx.now - missing.since, consensus.votor());
+    if missing.is_streaming && waited < cx.timing.patience {
+        return None;
+    }
+    let recent = block.slot + RECENT_SLOTS >= votor.finalized().slot;
+    let voters = if recent { votor.voters(&Vote::Notar(block)) } else { Signers::default() };
+    let mut likely = peers.nearest_first().to_vec();
+    likely.retain(|&peer| peers.presence().is_heard(cx.now, peer) && !peers.is_banned(peer));
+    if likely.iter().any(|&peer| voters.contains(peer)) {
+        likely.retain(|&peer| voters.contains(peer));
+    }
+    let sources = if recent { SOURCES_RECENT } else { SOURCES_OLD };
+    let body = !missing.has_arrived || waited >= cx.timing.standstill;
+    let candidates = if recent && body { CANDIDATES_RECENT } else { 1 };
+    let spare_segments = match recent {
+        true if holds_up_our_window(cx, peers, consensus, block) => SPARE_SEGMENTS_TO_LEAD,
+        true => SPARE_SEGMENTS_RECENT,
+        false => 0,
+    };
+    Some(Want { block, body, sources, candidates, spare_segments, likely: likely.into() })
+}
+
+fn holds_up_our_window(cx: &Context, peers: &Peers, consensus: &Consensus, block: BlockId) -> bool {
+    let current = consensus.votor().ready_window();
+    let waiting =
+        if block.slot == current.last() { consensus.next_live_window(cx, peers, current) } else { current };
+    block.slot < waiting.first() && cx.leader(waiting) == cx.me
+}

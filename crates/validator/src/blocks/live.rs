@@ -1,0 +1,217 @@
+//! The slots whose pieces are coming in: checks pieces, relays ours, and asks for those that are overdue.
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tidewater_chain::{Evidence, SLOTS_PER_WINDOW, SignedSlice, SliceHeader, Slot, ValidatorId, Window};
+use tidewater_rotor::{Assembler, CodedSlice, Piece, Rebuild, Refusal, Relays};
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
+
+use super::early::{Arrival, Early};
+use super::relay::{Run, relay};
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::message::{SLICES_PER_MESSAGE, is_echoed};
+use crate::peers::Peers;
+use crate::policy::blocks::{EARLY_PIECES_AT_ONCE, MAX_PIECE_REQUESTS, PEERS_DRAWN, RIVALS_SHOWN};
+use crate::{Counter, Job, Message, Note, Recipients, Time};
+
+/// What pieces have shown.
+#[derive(Debug)]
+pub(super) enum Finding {
+    /// A slice of this slot is being rebuilt.
+    Rebuilding(Slot),
+    /// This slot's leader has signed two versions.
+    Equivocation(Slot),
+    Forger(ValidatorId),
+}
+
+pub(crate) struct Live {
+    early: Early,
+    assembler: Assembler,
+    run: Run,
+    next_repair: Time,
+    findings: VecDeque<Finding>,
+}
+
+impl Live {
+    pub(super) fn new(cx: &Context, relays: &Relays) -> Self {
+        let ours = relays.allowance(cx.me);
+        Self {
+            early: Early::new(cx.committee().ids().map(|id| relays.allowance(id) + ours).collect()),
+            assembler: Assembler::new(ours),
+            run: Run::default(),
+            next_repair: Time::ZERO,
+            findings: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn assembler(&self) -> &Assembler {
+        &self.assembler
+    }
+
+    pub(super) fn poll(&mut self) -> Option<Finding> {
+        self.findings.pop_front()
+    }
+
+    /// Slots are live from a little before the ready `window` up to the last leader that could be building, unless we
+    /// are far behind. Returns the first.
+    pub(super) fn move_to(&mut self, cx: &Context, window: Window, is_behind: bool) -> Slot {
+        // One certificate can carry the head past all the windows that were skipped ahead, and come before its block does.
+        let behind = (SKIP_AHEAD_WINDOWS + 2) * SLOTS_PER_WINDOW;
+        let first = window.first().saturating_sub(behind).max(cx.tip_slot.saturating_sub(1)).max(1);
+        let last = if is_behind { 0 } else { window.plus(SKIP_AHEAD_WINDOWS + 1).last() };
+        self.assembler.set_live(first..=last);
+        first
+    }
+
+    /// Keeps a slice that we rebuilt or made, to serve repairs from.
+    pub(super) fn keep(&mut self, now: Time, coded: CodedSlice) {
+        self.assembler.keep(now, coded);
+    }
+
+    /// Whether an honest leader could be at work on `slot`, as far as we have seen the chain come.
+    fn has_begun(&self, cx: &Context, peers: &Peers, consensus: &Consensus, slot: Slot) -> bool {
+        let votor = consensus.votor();
+        let has_ended = |slot| {
+            self.assembler.latest_slice(slot).is_some_and(|(_, last)| last)
+                || (votor.is_certified(slot) && !votor.is_skip_certified(slot))
+        };
+        let current = votor.ready_window();
+        if self.assembler.latest_slice(slot).is_some() || slot <= consensus.first_uncertified() {
+            true
+        } else if Window::starts_at(slot) {
+            has_ended(current.last()) && Window::of(slot) == consensus.next_live_window(cx, peers, current)
+        } else {
+            has_ended(slot - 1)
+        }
+    }
+
+    pub(super) fn on_arrival(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus, it: Arrival) {
+        let SliceHeader { slot, index: slice, .. } = it.piece.slice.header;
+        if !self.assembler.is_live(slot) {
+            return;
+        } else if !self.has_begun(cx, peers, consensus, slot) {
+            return self.early.keep(it);
+        }
+        let Arrival { from, piece, ends_run } = it;
+        // Votes may overtake a slot's last pieces, but what is older can only be a liar's, spent on another's time.
+        let to_relay =
+            ends_run.is_some() && from == cx.chain.leader(slot) && slot + 1 >= consensus.first_uncertified();
+        if self.take(cx, from, &piece, to_relay) {
+            let index = usize::from(piece.index);
+            if is_echoed(&piece.slice.header, index..index + 1) {
+                cx.effects.send(from, Message::Echo { slot, slice });
+            }
+            self.run.push(cx.now, piece);
+        }
+        if let Some(run) = ends_run.and_then(|has_ended| self.run.take_whole(has_ended)) {
+            relay(cx, peers, consensus, run);
+        }
+    }
+
+    /// Takes a piece, and says whether to forward it.
+    fn take(&mut self, cx: &mut Context, from: ValidatorId, piece: &Piece, to_relay: bool) -> bool {
+        match self.assembler.insert(cx.now, piece, to_relay, &*cx.verifier) {
+            Ok(accepted) => {
+                accepted.rebuild.into_iter().for_each(|rebuild| self.rebuild(cx, rebuild));
+                accepted.forward
+            }
+            Err(refusal) => {
+                self.on_refusal(cx, from, refusal);
+                false
+            }
+        }
+    }
+
+    fn rebuild(&mut self, cx: &mut Context, rebuild: Rebuild) {
+        let SliceHeader { slot, last, .. } = rebuild.slice().header;
+        if slot > cx.tip_slot {
+            self.findings.push_back(Finding::Rebuilding(slot));
+            cx.effects.run(Job::Rebuild(rebuild));
+            if last {
+                cx.effects.note(Note::Rebuilt(slot));
+            }
+        }
+    }
+
+    fn on_refusal(&mut self, cx: &mut Context, from: ValidatorId, refusal: Refusal) {
+        match refusal {
+            Refusal::Unwanted => {}
+            Refusal::Forged => self.findings.push_back(Finding::Forger(from)),
+            Refusal::Equivocation(evidence) => {
+                self.findings.push_back(Finding::Equivocation(Evidence::slot(&evidence)));
+                cx.effects.keep_evidence(*evidence);
+            }
+        }
+    }
+
+    fn early_slot_due(&self, cx: &Context, peers: &Peers, consensus: &Consensus) -> Option<Slot> {
+        self.early.slots().find(|&slot| self.has_begun(cx, peers, consensus, slot))
+    }
+
+    /// Some of the early pieces whose slot has now begun.
+    pub(super) fn take_early(&mut self, cx: &Context, peers: &Peers, consensus: &Consensus) -> Vec<Arrival> {
+        let due = self.early_slot_due(cx, peers, consensus);
+        due.map(|slot| self.early.take(slot, EARLY_PIECES_AT_ONCE)).unwrap_or_default()
+    }
+
+    pub(crate) fn deadline(&self, cx: &Context, peers: &Peers, consensus: &Consensus) -> Option<Time> {
+        let early = self.early_slot_due(cx, peers, consensus).map(|_| cx.now);
+        early.into_iter().chain(self.run.deadline()).min()
+    }
+
+    pub(super) fn flush_run(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus) {
+        if let Some(run) = self.run.take_overdue(cx.now) {
+            relay(cx, peers, consensus, run);
+        }
+    }
+
+    /// A leader can give each half of the network a block of its own, so that nobody sees it equivocate (white paper
+    /// Example 44). The stall would then have no evidence, so we show our slices to some who voted for another block.
+    pub(crate) fn show_slices(&self, cx: &mut Context, slot: Slot, rivals: &[ValidatorId]) {
+        if !rivals.is_empty() {
+            let slices: Vec<_> = self.assembler.signed_slices(slot).collect();
+            let messages =
+                slices.chunks(SLICES_PER_MESSAGE).map(|some| Message::Slices(some.to_vec())).collect();
+            let to = rivals.choose_multiple(&mut cx.rng, RIVALS_SHOWN).copied().collect();
+            cx.effects.send_all(Recipients::Many(to), messages);
+        }
+    }
+
+    pub(super) fn compare_slices(&mut self, cx: &mut Context, from: ValidatorId, slices: &[SignedSlice]) {
+        if let Err(refusal) = slices.iter().try_for_each(|slice| self.assembler.compare(slice, &*cx.verifier))
+        {
+            self.on_refusal(cx, from, refusal);
+        }
+    }
+
+    /// Asks for the pieces of slices that should have been whole by now, each time of other peers. `lacking` are the slots
+    /// that matter, each with its first slice that does.
+    pub(super) fn repair(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        lacking: impl Iterator<Item = (Slot, u8)>,
+    ) {
+        if cx.now < self.next_repair {
+            return;
+        }
+        let overdue =
+            lacking.flat_map(|(slot, start)| self.assembler.overdue(cx.now, slot, start, cx.timing.patience));
+        let requests: Vec<_> = overdue.take(MAX_PIECE_REQUESTS).collect();
+        if requests.is_empty() {
+            return;
+        }
+        self.next_repair = cx.now + cx.timing.retry + cx.timing.retry.mul_f32(cx.rng.random()) / 2;
+        cx.effects.count(Counter::PieceRequests, requests.len());
+        let heard = peers.heard(cx.now);
+        for request in requests {
+            let drawn = heard.choose_multiple(&mut cx.rng, PEERS_DRAWN).copied();
+            if let Some(peer) = drawn.min_by_key(|&peer| peers.presence().steps_to(peer)) {
+                cx.effects.send(peer, Message::WantPieces(request));
+            }
+        }
+    }
+}

@@ -1,0 +1,388 @@
+//! From pieces and fetched segments to executed blocks, and the ledger that they are executed on.
+
+mod early;
+mod fetching;
+mod held;
+mod incoming;
+mod live;
+mod relay;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidewater_chain::{Batch, Block, BlockId, Finality, Record, SignedSlice, SliceHeader, Slot, ValidatorId};
+use tidewater_ledger::{Ledger, Rejection};
+use tidewater_rotor::{BlockReply, CodedSlice, Contents, Fetched, Relays};
+use tidewater_votor::Votor;
+
+pub(crate) use self::early::Arrival;
+use self::fetching::{Fetching, Missing, next_to_fetch};
+use self::held::{Held, Standing, Wanted};
+use self::incoming::Incoming;
+pub(crate) use self::incoming::{Made, Making};
+use self::live::{Finding, Live};
+pub(crate) use self::relay::relay;
+use crate::consensus::{Arriving, Consensus};
+use crate::context::Context;
+use crate::peers::Peers;
+use crate::policy::blocks::BEHIND_SLOTS;
+use crate::{Counter, Job, Note, Time};
+
+/// What the other components need to know.
+#[derive(Debug)]
+pub(crate) enum Output {
+    /// A live slice of this slot holds these transfers.
+    SliceSeen(Slot, Arc<Batch>),
+    /// A block that did not come in live slices holds its transfers.
+    BlockSeen(Arc<Block>),
+    /// The block's parent is known.
+    Header { block: BlockId, parent: BlockId },
+    /// The block is valid, and in the log with its ancestors.
+    Executed { block: BlockId, parent: BlockId },
+    /// This peer sent something forged.
+    Forger(ValidatorId),
+}
+
+pub(crate) struct Blocks {
+    ledger: Ledger,
+    held: Held,
+    live: Live,
+    incoming: BTreeMap<Slot, Incoming>,
+    fetching: Fetching,
+    /// Our own last block's slot, and when it was due to close.
+    closed_by_us: Option<(Slot, Time)>,
+    outputs: VecDeque<Output>,
+}
+
+/// Live slices.
+impl Blocks {
+    /// `logged` are the blocks above the ledger's tip that the log gave back.
+    pub(crate) fn new(cx: &mut Context, relays: &Relays, ledger: Ledger, logged: Vec<Arc<Block>>) -> Self {
+        let mut blocks = Self {
+            held: Held::new(ledger.tip().slot),
+            ledger,
+            live: Live::new(cx, relays),
+            incoming: BTreeMap::new(),
+            fetching: Fetching::new(cx),
+            closed_by_us: None,
+            outputs: VecDeque::new(),
+        };
+        for block in logged {
+            blocks.outputs.push_back(Output::Header { block: block.id(), parent: block.header().parent });
+            blocks.held.hold(block, Standing::Signed);
+        }
+        blocks.execute_waiting(cx);
+        blocks
+    }
+
+    pub(crate) fn poll(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// To be called whenever a certificate or a final block may have moved the chain's head.
+    pub(crate) fn follow_head(&mut self, cx: &Context, votor: &Votor) {
+        let first = self.live.move_to(cx, votor.ready_window(), self.is_behind(votor));
+        self.incoming.retain(|&slot, _| slot >= first && slot > cx.tip_slot);
+    }
+
+    pub(crate) fn on_arrival(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus, it: Arrival) {
+        self.live.on_arrival(cx, peers, consensus, it);
+        self.take_findings(cx);
+    }
+
+    pub(crate) fn compare_slices(&mut self, cx: &mut Context, from: ValidatorId, slices: &[SignedSlice]) {
+        self.live.compare_slices(cx, from, slices);
+        self.take_findings(cx);
+    }
+
+    fn take_findings(&mut self, cx: &Context) {
+        while let Some(finding) = self.live.poll() {
+            match finding {
+                Finding::Rebuilding(slot) => self.incoming.entry(slot).or_default().on_rebuilding(),
+                Finding::Equivocation(slot) if slot > cx.tip_slot && cx.tuning.skip_on_equivocation => {
+                    self.incoming.entry(slot).or_default().condemn();
+                }
+                Finding::Equivocation(_) => {}
+                Finding::Forger(peer) => self.outputs.push_back(Output::Forger(peer)),
+            }
+        }
+    }
+
+    /// Some of the pieces that came before their slot began, to be handed in again now that it has.
+    pub(crate) fn take_early(&mut self, cx: &Context, peers: &Peers, consensus: &Consensus) -> Vec<Arrival> {
+        self.live.take_early(cx, peers, consensus)
+    }
+
+    /// Relays the pieces that have waited long enough for the rest of their run.
+    pub(crate) fn flush_run(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus) {
+        self.live.flush_run(cx, peers, consensus);
+    }
+
+    /// Keeps a slice of ours, to serve repairs from.
+    pub(crate) fn keep_slice(&mut self, now: Time, coded: CodedSlice) {
+        self.live.keep(now, coded);
+    }
+
+    pub(crate) fn on_rebuilt(
+        &mut self,
+        cx: &mut Context,
+        header: &SliceHeader,
+        coded: Option<CodedSlice>,
+        contents: Option<Contents>,
+    ) {
+        if let Some(coded) = coded {
+            self.live.keep(cx.now, coded);
+        }
+        let Some(incoming) = self.incoming.get_mut(&header.slot) else { return };
+        self.outputs.extend(contents.as_ref().map(|it| Output::SliceSeen(header.slot, it.batch.clone())));
+        incoming.on_rebuilt(header, contents);
+        if self.advance_incoming(cx, header.slot) {
+            self.execute_waiting(cx);
+        }
+    }
+
+    /// Asks for the pieces of slices that should have been whole by now. To be called on every tick.
+    pub(crate) fn repair_pieces(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus) {
+        let window = consensus.votor().ready_window();
+        let last = consensus.next_live_window(cx, peers, window).last();
+        // A slice of which too little came has no entry in `incoming` yet.
+        let lacking = ((cx.tip_slot + 1).max(window.first() - 1)..=last)
+            .filter(|&slot| !consensus.is_doubtful(slot) && self.held.in_slot(slot).next().is_none())
+            .filter_map(|slot| {
+                Some((slot, self.incoming.get(&slot).map_or(Some(0), Incoming::repair_from)?))
+            });
+        self.live.repair(cx, peers, lacking);
+    }
+}
+
+/// Executing.
+impl Blocks {
+    /// Takes a block of ours, which was `due` to close at that time.
+    pub(crate) fn on_closed(&mut self, cx: &mut Context, made: Made, due: Time) {
+        self.closed_by_us = Some((made.block.id().slot, due));
+        self.on_made(cx, made);
+    }
+
+    /// Says whether a block came of it.
+    fn advance_incoming(&mut self, cx: &mut Context, slot: Slot) -> bool {
+        let Self { incoming, ledger, held, .. } = self;
+        let begin = |parent| begin_on(parent, ledger, held);
+        let made = incoming
+            .get_mut(&slot)
+            .and_then(|it| it.advance((&cx.chain.id(), slot), ledger, begin, &mut cx.effects));
+        made.map(|made| self.on_made(cx, made)).is_some()
+    }
+
+    /// Takes a live block, ours or another's, that has been executed to its end.
+    fn on_made(&mut self, cx: &mut Context, Made { block, draft, parts }: Made) {
+        cx.effects.write(Record::Block { header: *block.header(), parts });
+        self.ledger.insert(draft, &block);
+        self.on_executed(cx, &block);
+        self.held.hold(block, Standing::Executed);
+    }
+
+    fn on_executed(&mut self, cx: &mut Context, block: &Block) {
+        cx.effects.note(Note::Executed(block.id()));
+        self.outputs.push_back(Output::Executed { block: block.id(), parent: block.header().parent });
+    }
+
+    /// Executes all that was waiting for its parent, in the order of slots, so that parents come first.
+    pub(crate) fn execute_waiting(&mut self, cx: &mut Context) {
+        let held = self.held.with(Standing::Signed).map(|block| (block.id().slot, Some(block.clone())));
+        let mut waiting: Vec<_> = held.chain(self.incoming.keys().map(|&slot| (slot, None))).collect();
+        waiting.sort_by_key(|&(slot, _)| slot);
+        for (slot, block) in waiting {
+            match block {
+                Some(block) => self.execute_whole(cx, &block),
+                None => drop(self.advance_incoming(cx, slot)),
+            }
+        }
+    }
+
+    fn execute_whole(&mut self, cx: &mut Context, block: &Arc<Block>) {
+        let (header, body) = (block.header(), block.body());
+        let Some(mut draft) = self.ledger.begin(header.parent) else { return };
+        let valid = draft.height() == header.height
+            && header.parent.slot < header.slot
+            && self.ledger.apply_all(&mut draft, body.ids(), body.transfers()).is_ok();
+        self.held.set_standing(block.id(), if valid { Standing::Executed } else { Standing::Invalid });
+        if valid {
+            self.ledger.insert(draft, block);
+            self.outputs.push_back(Output::BlockSeen(block.clone()));
+            self.on_executed(cx, block);
+        }
+    }
+
+    /// Takes verified certificates.
+    pub(crate) fn prove(&mut self, block: BlockId, finality: Finality) {
+        self.held.prove(block, finality);
+    }
+
+    /// Makes `block` the ledger's tip, and forgets all up to it.
+    pub(crate) fn finalize(&mut self, block: &Block) -> Result<(), Rejection> {
+        self.ledger.finalize(block)?;
+        self.held.advance(block.id().slot);
+        Ok(())
+    }
+
+    /// Keeps `block` in place of the copy that we hold, for one is enough.
+    pub(crate) fn share(&mut self, block: &Arc<Block>) {
+        self.held.swap(block);
+    }
+}
+
+/// Fetching.
+impl Blocks {
+    /// The one place where blocks become wanted. It reads the pool afresh, so no order of events can make us miss one.
+    ///
+    /// A block is wanted before its certificate forms, for that needs the farthest voters and would waste 100 ms. A
+    /// validator that is far behind wants the final chain alone.
+    pub(crate) fn fetch(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus) {
+        let votor = consensus.votor();
+        if !self.held.has_certificates(votor.finalized())
+            && let Some(finality) = votor.finality()
+        {
+            // It was dropped while there were too many proofs to keep.
+            self.held.prove(votor.finalized(), finality);
+        }
+        let named = (!self.is_behind(votor)).then(|| votor.blocks_after(cx.tip_slot));
+        self.held.want_only(cx.now, named.into_iter().flatten());
+        let next = next_to_fetch(cx, &self.held, self.ledger.tip().height);
+        let missing: Vec<_> =
+            next.into_iter().map(|(block, wanted)| self.missing(cx, block, wanted)).collect();
+        self.fetching.ask(cx, peers, consensus, &missing);
+    }
+
+    fn missing(&self, cx: &Context, block: BlockId, wanted: Wanted) -> Missing {
+        // Slices on another parent are another block's, and would wait for that parent in vain.
+        let is_other = |parent| wanted.header.is_some_and(|header| header.parent != parent);
+        let latest_piece_at = self.live.assembler().latest_piece_at(block.slot);
+        let incoming = self.incoming.get(&block.slot);
+        Missing {
+            block,
+            since: wanted.since,
+            is_streaming: latest_piece_at.is_some_and(|at| cx.now < at + cx.timing.retry),
+            has_arrived: incoming.is_some_and(|it| it.has_all_slices() && !it.parent().is_some_and(is_other)),
+        }
+    }
+
+    pub(crate) fn on_damaged(&mut self, block: BlockId) {
+        self.fetching.on_damaged(block);
+    }
+
+    /// Says whether there is now more to [fetch](Self::fetch).
+    pub(crate) fn on_reply(&mut self, cx: &mut Context, from: ValidatorId, reply: BlockReply) -> bool {
+        match self.fetching.on_reply(cx.now, from, reply) {
+            None => {}
+            Some(Fetched::Lie) => self.outputs.push_back(Output::Forger(from)),
+            Some(Fetched::Block(block, batches)) => self.on_fetched(cx, block, batches),
+            Some(Fetched::Header(header)) => {
+                let block = header.id(&cx.chain.id());
+                self.outputs.push_back(Output::Header { block, parent: header.parent });
+                self.held.on_header(block, header);
+                return true;
+            }
+        }
+        false
+    }
+
+    fn on_fetched(&mut self, cx: &mut Context, block: Arc<Block>, batches: Vec<Arc<Batch>>) {
+        let (id, header) = (block.id(), *block.header());
+        if !self.fetching.on_mended(id) && (id.slot <= cx.tip_slot || self.held.get(id).is_some()) {
+            return;
+        }
+        cx.effects.count(Counter::BlocksFetched, 1);
+        cx.effects.note(Note::Fetched(id));
+        let parts = batches.iter().filter_map(|batch| cx.effects.write_part(id.slot, batch)).collect();
+        cx.effects.write(Record::Block { header, parts });
+        if id.slot <= cx.tip_slot {
+            return;
+        }
+        if self.held.is_proven(id) {
+            return self.held.hold(block, Standing::Final);
+        }
+        self.outputs.push_back(Output::Header { block: id, parent: header.parent });
+        self.held.hold(block, Standing::Checking(batches.len() + 1));
+        batches.into_iter().for_each(|batch| cx.effects.run(Job::Signatures(id, batch)));
+        self.on_signatures(cx, id, true);
+    }
+
+    pub(crate) fn on_signatures(&mut self, cx: &mut Context, block: BlockId, good: bool) {
+        let Some((_, Standing::Checking(left))) = self.held.get(block) else { return };
+        let standing = match (good, left) {
+            (false, _) => Standing::Invalid,
+            (true, 1) => Standing::Signed,
+            (true, _) => Standing::Checking(left - 1),
+        };
+        self.held.set_standing(block, standing);
+        if standing == Standing::Signed {
+            self.execute_waiting(cx);
+        }
+    }
+}
+
+/// Questions.
+impl Blocks {
+    pub(crate) fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub(crate) fn held(&self) -> &Held {
+        &self.held
+    }
+
+    pub(crate) fn live(&self) -> &Live {
+        &self.live
+    }
+
+    pub(crate) fn footprint(&self) -> usize {
+        self.live.assembler().footprint()
+            + self.incoming.len()
+            + self.fetching.footprint()
+            + self.held.footprint()
+    }
+
+    /// Whether the ledger is so far behind finality that we stop serving, and only catch up.
+    pub(crate) fn is_behind(&self, votor: &Votor) -> bool {
+        votor.finalized().slot > self.ledger.tip().slot + BEHIND_SLOTS
+    }
+
+    /// Starts a block on `parent`, if that has been executed.
+    pub(crate) fn begin_on(&self, parent: BlockId) -> Option<Making> {
+        begin_on(parent, &self.ledger, &self.held)
+    }
+
+    /// What the block of `slot` builds on, by the block or by its slices so far.
+    pub(crate) fn parent_in(&self, slot: Slot) -> Option<BlockId> {
+        let held = self.held.in_slot(slot).next().map(|block| block.header().parent);
+        held.or_else(|| self.incoming.get(&slot)?.parent())
+    }
+
+    pub(crate) fn arriving(&self, cx: &Context, slot: Slot) -> Arriving {
+        let (incoming, assembler) = (self.incoming.get(&slot), self.live.assembler());
+        Arriving {
+            is_hopeless: incoming.is_some_and(|incoming| incoming.is_hopeless(slot)),
+            is_being_checked: incoming.is_some_and(Incoming::is_being_checked),
+            // Slices take different ways, so a gap that has only just opened proves nothing.
+            has_gap: assembler.has_gap(slot, cx.now.saturating_sub(cx.timing.retry)),
+            latest_slice: assembler.latest_slice(slot),
+        }
+    }
+
+    /// When the block of `slot` closed, by our own clock: when its last slice was first heard of, less the way here.
+    pub(crate) fn closed_at(&self, cx: &Context, peers: &Peers, slot: Slot) -> Option<Time> {
+        match self.closed_by_us {
+            Some((ours, at)) if ours == slot => Some(at),
+            _ => {
+                let (heard_at, _) = self.live.assembler().latest_slice(slot).filter(|&(_, last)| last)?;
+                Some(heard_at.saturating_sub(peers.one_way(cx, cx.chain.leader(slot))))
+            }
+        }
+    }
+}
+
+fn begin_on(parent: BlockId, ledger: &Ledger, held: &Held) -> Option<Making> {
+    let draft = ledger.begin(parent)?;
+    let header = if parent.slot == ledger.tip().slot { *ledger.tip() } else { held.header(parent)? };
+    Some(Making::new(header, draft))
+}

@@ -1,0 +1,92 @@
+//! Lets the others know that we are here, so that our window is not skipped and we are seated as a relay.
+//!
+//! Votes say so by themselves. A word that we are ready fills the gaps between them, and reaches those whom they do not.
+
+use tidewater_chain::{Slot, ValidatorId, Window};
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
+
+use super::collectors;
+use super::outlook::Outlook;
+use crate::context::Context;
+use crate::peers::Peers;
+use crate::policy::consensus::{ANNOUNCED_WINDOWS, HAIL_TICKS, ROLL_CALL_TICKS};
+use crate::{Message, Recipients, Time};
+
+/// When to say that we are ready, if no vote has said it by then.
+#[derive(Debug, Default)]
+pub(super) struct Heartbeat {
+    to_all_at: Time,
+    to_collectors_at: Time,
+}
+
+impl Heartbeat {
+    pub(super) fn on_sent_to_all(&mut self, cx: &Context, outlook: Outlook) {
+        // One who is watched is hailed by all if its next word is at all late.
+        let wait =
+            if is_watched(cx, outlook) { cx.timing.word_after_word } else { cx.timing.word_after_vote };
+        self.to_all_at = cx.now + wait;
+        self.on_sent_to_collectors(cx);
+    }
+
+    pub(super) fn on_sent_to_collectors(&mut self, cx: &Context) {
+        self.to_collectors_at = cx.now + cx.timing.word_after_vote;
+    }
+
+    pub(super) fn announce_ready(&mut self, cx: &mut Context, peers: &Peers, outlook: Outlook) {
+        let (slot, next) = (outlook.votor.ready_window().first(), cx.now + cx.timing.word_after_word);
+        let is_collected = outlook.relies_on_collectors(cx);
+        if cx.now >= self.to_all_at && (!is_collected || leads_soon(cx, slot)) {
+            (self.to_all_at, self.to_collectors_at) = (next, next);
+            cx.effects.send_all(peers.everyone(), vec![Message::Ready]);
+        } else if cx.now >= self.to_collectors_at && is_collected {
+            self.to_collectors_at = next;
+            cx.effects.send_all(Recipients::Many(collectors::of(cx, peers, slot)), vec![Message::Ready]);
+        }
+        if is_collected {
+            call_roll(cx, peers);
+        }
+    }
+
+    /// We are silent until our fence, so the windows just after it would be skipped before we had voted again.
+    pub(super) fn announce_return(&mut self, cx: &mut Context, peers: &Peers, outlook: Outlook, fence: Slot) {
+        let is_near = Window::of(fence) <= outlook.votor.ready_window().plus(ANNOUNCED_WINDOWS);
+        if is_near && cx.now >= self.to_all_at && leads_soon(cx, fence) {
+            self.to_all_at = cx.now + cx.timing.word_after_word;
+            cx.effects.send_all(peers.everyone(), vec![Message::Returning(fence)]);
+        }
+    }
+}
+
+/// Pings the coming leaders whose last word is overdue.
+///
+/// A busy machine can lose three words running to a good part of the stake, and a vote to skip cannot be taken back.
+pub(super) fn hail_leaders(cx: &mut Context, peers: &Peers, outlook: Outlook) {
+    if !outlook.relies_on_collectors(cx) || !peers.presence().turn().is_multiple_of(HAIL_TICKS) {
+        return;
+    }
+    let is_overdue = |&leader: &ValidatorId| {
+        let heard_within = |time| peers.presence().is_heard_within(cx.now, leader, time);
+        heard_within(cx.timing.silence) && !heard_within(cx.timing.word_after_word + cx.timing.jitter)
+    };
+    let coming = cx.coming_leaders(outlook.votor.ready_window().first(), SKIP_AHEAD_WINDOWS + 1);
+    for leader in coming.filter(is_overdue).collect::<Vec<_>>() {
+        cx.effects.send(leader, Message::ping(cx.now));
+    }
+}
+
+pub(super) fn is_watched(cx: &Context, outlook: Outlook) -> bool {
+    cx.has_collectors() && leads_soon(cx, outlook.votor.ready_window().first())
+}
+
+fn leads_soon(cx: &Context, from: Slot) -> bool {
+    cx.coming_leaders(from, ANNOUNCED_WINDOWS).any(|leader| leader == cx.me)
+}
+
+fn call_roll(cx: &mut Context, peers: &Peers) {
+    let first = (peers.presence().turn() + usize::from(cx.me)) % ROLL_CALL_TICKS;
+    let called = cx.committee().ids().skip(first).step_by(ROLL_CALL_TICKS);
+    let called: Vec<_> = called.filter(|&peer| peer != cx.me).collect();
+    if !called.is_empty() {
+        cx.effects.send_all(Recipients::Many(called.into()), vec![Message::Ready]);
+    }
+}

@@ -1,0 +1,327 @@
+//! Our voting: feeds Votor, sends its votes once they are durable, and decides when to give up on a leader.
+
+mod collectors;
+mod heartbeat;
+mod outlook;
+mod pacemaker;
+mod recovery;
+
+use rand::seq::IndexedRandom;
+use tidewater_chain::{
+    BlockId, Certificate, Finality, Record, Recovered, SignedVote, Slot, ValidatorId, Verified, Window,
+    quorum,
+};
+use tidewater_votor::{Checked, SKIP_AHEAD_WINDOWS, Votor};
+
+use self::collectors::Collectors;
+use self::heartbeat::Heartbeat;
+pub(crate) use self::outlook::Arriving;
+use self::outlook::Outlook;
+use self::pacemaker::Pacemaker;
+use self::recovery::Recovery;
+use crate::context::Context;
+use crate::peers::Peers;
+use crate::policy::consensus::GOSSIP_PEERS;
+use crate::progress::Progress;
+use crate::{Ask, Counter, Job, Message, Note, Recipients, Time};
+
+/// What the other components need to know.
+#[expect(clippy::large_enum_variant, reason = "a few are made each slot, and consumed at once")]
+pub(crate) enum Output {
+    /// A new certificate, to be handed back through [`Consensus::on_certified`].
+    Certified(Certificate),
+    /// A block is final.
+    Finalized(Finality),
+    /// `SafeToNotar` needs this block's parent (Definition 16).
+    WantHeader(BlockId),
+    /// This peer sent a bad signature.
+    Forger(ValidatorId),
+}
+
+pub(crate) struct Consensus {
+    votor: Votor,
+    progress: Progress,
+    pacemaker: Pacemaker,
+    collectors: Collectors,
+    heartbeat: Heartbeat,
+    recovery: Recovery,
+    /// The last window that an earlier life of ours claimed, and when to tell the others not to wait for it.
+    forfeit: Option<(Window, Time)>,
+}
+
+/// Lends the parts a view of Votor and the progress, while one of them is borrowed to be changed.
+macro_rules! outlook {
+    ($consensus:ident) => {
+        Outlook { votor: &$consensus.votor, progress: &$consensus.progress }
+    };
+}
+
+/// Events.
+impl Consensus {
+    /// `spread` is added to each of our timeouts.
+    pub(crate) fn new(cx: &Context, tip: BlockId, spread: std::time::Duration, log: &Recovered) -> Self {
+        let mut votor = Votor::new(cx.chain.clone(), cx.me, cx.signer.clone(), tip);
+        for certificate in log.finality.iter().flat_map(Finality::certificates) {
+            votor.on_verified(Verified::assume(certificate.clone()));
+        }
+        votor.restore(&log.votes, &log.certificates);
+        let mut recovery = Recovery::default();
+        log.votes.iter().for_each(|signed| recovery.on_own_vote(cx.now, signed.vote.slot()));
+        Self {
+            votor,
+            progress: Progress::new(cx.timing),
+            pacemaker: Pacemaker::new(cx.timing, spread),
+            collectors: Collectors::default(),
+            heartbeat: Heartbeat::default(),
+            recovery,
+            forfeit: None,
+        }
+    }
+
+    pub(crate) fn vote_from(&mut self, slot: Slot) {
+        self.votor.vote_from(slot);
+    }
+
+    /// We vote again straight from our log, by which we may have begun every window of ours up to `claimed`.
+    pub(crate) fn on_resumed(&mut self, cx: &Context, claimed: Window) {
+        self.forfeit = Some((claimed, cx.now + cx.timing.quiet));
+        self.progress.on_resumed(cx.now);
+    }
+
+    pub(crate) fn on_votes(&mut self, from: ValidatorId, votes: Vec<SignedVote>) {
+        votes.into_iter().for_each(|vote| self.votor.on_vote(from, vote));
+    }
+
+    pub(crate) fn on_certificate(&mut self, from: ValidatorId, certificate: Certificate) {
+        self.votor.on_certificate(from, certificate);
+    }
+
+    pub(crate) fn on_checked(&mut self, checked: Checked) {
+        self.votor.on_checked(checked);
+    }
+
+    /// Algorithm 1's Block event. The block and its ancestors are in the log, so the vote's sync covers them.
+    pub(crate) fn on_block(&mut self, block: BlockId, parent: BlockId) {
+        self.votor.on_block(block, parent);
+    }
+
+    pub(crate) fn on_header(&mut self, block: BlockId, parent: BlockId) {
+        self.votor.on_header(block, parent);
+    }
+
+    pub(crate) fn on_pardoned(&mut self, peer: ValidatorId) {
+        self.votor.pardon(peer);
+    }
+
+    /// We have not been running. The leader may have been just as frozen, or its slices may be waiting to be read.
+    pub(crate) fn on_paused(&mut self, now: Time) {
+        self.pacemaker.restart(now);
+    }
+
+    /// Sends the votes that `sync` has made durable, and counts them.
+    pub(crate) fn on_synced(&mut self, cx: &mut Context, peers: &Peers, sync: u64) {
+        let votes = cx.effects.on_synced(sync);
+        if self.collectors.take(cx, peers, outlook!(self), &votes) {
+            self.heartbeat.on_sent_to_collectors(cx);
+        } else {
+            self.broadcast(cx, peers, &votes);
+        }
+        for vote in votes {
+            self.recovery.on_own_vote(cx.now, vote.vote.slot());
+            cx.effects.note(Note::Voted(vote.vote));
+            self.votor.on_vote(cx.me, vote);
+        }
+    }
+
+    /// Logs a new certificate and passes it on. One who is catching up `collects` for nobody.
+    pub(crate) fn on_certified(&mut self, cx: &mut Context, peers: &Peers, it: Certificate, collects: bool) {
+        // Logged ahead of the votes that it leads to: a restarting peer relies on our knowing how far we had come.
+        cx.effects.write(Record::Certificate(it.clone()));
+        // Those near us come first, for the others have nearer collectors.
+        let to = if collects && collectors::publishes(cx, peers, outlook!(self), it.claim) {
+            peers.nearest_first().clone()
+        } else {
+            peers.all().choose_multiple(&mut cx.rng, GOSSIP_PEERS).copied().collect()
+        };
+        let certificate = Box::new(it);
+        cx.effects.send_all(Recipients::Many(to), vec![Message::Certificate(certificate.clone())]);
+        cx.effects.note(Note::Certified(certificate));
+    }
+
+    /// To be called once the other components have seen [`Output::Finalized`].
+    pub(crate) fn on_finalized(&mut self, now: Time) {
+        self.progress.on_finalized(now);
+        self.pacemaker.on_finalized();
+    }
+
+    pub(crate) fn poll(&mut self, cx: &mut Context) -> Option<Output> {
+        use tidewater_votor::Output as Votor;
+        loop {
+            match self.votor.poll()? {
+                Votor::Cast(vote) => cx.effects.cast(vote),
+                Votor::Check(check) => cx.effects.run(Job::Votes(Box::new(check))),
+                Votor::Evidence(evidence) => cx.effects.keep_evidence(evidence),
+                Votor::Certified(certificate) => {
+                    self.progress.on_certified(cx.now);
+                    return Some(Output::Certified(certificate.into_inner()));
+                }
+                Votor::Finalized(finality) => return Some(Output::Finalized(finality)),
+                Votor::Fetch(block) => return Some(Output::WantHeader(block)),
+                Votor::Culprit(culprit) => return Some(Output::Forger(culprit)),
+            }
+        }
+    }
+
+    pub(crate) fn answer_ask(&self, cx: &mut Context, peer: ValidatorId, ask: &Ask) {
+        recovery::answer(cx, outlook!(self), peer, ask);
+    }
+
+    fn broadcast(&mut self, cx: &mut Context, peers: &Peers, votes: &[SignedVote]) {
+        if !votes.is_empty() {
+            self.heartbeat.on_sent_to_all(cx, outlook!(self));
+            cx.effects.send_all(peers.everyone(), Message::votes(votes));
+        }
+    }
+}
+
+/// What is due on every tick.
+impl Consensus {
+    /// In a standstill, finds out when the network heals.
+    pub(crate) fn probe_network(&mut self, cx: &mut Context, peers: &mut Peers) {
+        let since_final = self.progress.since_final(cx.now);
+        if self.pacemaker.is_in_standstill(since_final) {
+            peers.probe(cx);
+            let committee = cx.committee();
+            let prompt = peers.presence().prompt_stake(cx.now, committee) + committee.stake(cx.me);
+            self.pacemaker.on_probe(since_final, committee.reaches(prompt, quorum::CERTIFICATE));
+        }
+    }
+
+    pub(crate) fn hail_leaders(&self, cx: &mut Context, peers: &Peers) {
+        heartbeat::hail_leaders(cx, peers, outlook!(self));
+    }
+
+    /// Raises Algorithm 1's Timeout when it is due, and skips the windows of absent leaders before it is.
+    pub(crate) fn watch_leaders(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        voting_from: Slot,
+        arriving: impl FnOnce(&Context, Slot) -> Arriving,
+    ) {
+        let window = self.votor.ready_window();
+        let open_from = voting_from.max(self.votor.finalized().slot + 1);
+        if let Some(slot) =
+            window.slots().find(|&slot| slot >= open_from && self.votor.first_vote(slot).is_none())
+        {
+            self.pacemaker.wait_for(cx.now, slot);
+            let block = arriving(cx, slot);
+            if block.is_hopeless
+                || self.is_led_by_absentee(cx, peers, window)
+                || outlook!(self).is_abandoned(cx, slot, block.has_gap)
+                || self.pacemaker.has_expired(cx.now, block.latest_slice, block.is_being_checked)
+            {
+                cx.effects.count(Counter::Timeouts, 1);
+                self.pacemaker.on_timeout(self.progress.since_final(cx.now));
+                self.votor.on_timeout(slot);
+            }
+        }
+        // Only as far as the next leader that is present: those after it have time to come back.
+        for ahead in (1..=SKIP_AHEAD_WINDOWS).map(|count| window.plus(count)) {
+            if self.is_given_up(ahead) {
+                continue;
+            } else if !self.is_led_by_absentee(cx, peers, ahead) {
+                break;
+            }
+            cx.effects.count(Counter::SkippedAhead, 1);
+            self.votor.skip_ahead(ahead);
+        }
+    }
+
+    /// Asks for what the pool lacks. `parent` is what the ready window's first block builds on, if that is known.
+    pub(crate) fn recover(&mut self, cx: &mut Context, peers: &Peers, parent: Option<BlockId>) {
+        self.progress.tick(cx.now, self.first_uncertified());
+        self.recovery.ask_for_overdue(cx, peers, outlook!(self), parent);
+    }
+
+    /// In a standstill, sends our open votes to all again. Returns the slot that the chain is stuck in, and those who
+    /// voted for another block there than we did.
+    pub(crate) fn resend(&mut self, cx: &mut Context, peers: &Peers) -> Option<(Slot, Vec<ValidatorId>)> {
+        let votes = self.recovery.due_again(cx, outlook!(self))?;
+        self.broadcast(cx, peers, &votes);
+        Some((self.progress.awaited(), outlook!(self).rivals(self.progress.awaited())))
+    }
+
+    /// Sends to all the votes that the collectors have made nothing of.
+    pub(crate) fn bypass_collectors(&mut self, cx: &mut Context, peers: &Peers) {
+        let votes = self.collectors.take_overdue(cx, outlook!(self));
+        cx.effects.count(Counter::CollectorsBypassed, votes.len());
+        self.broadcast(cx, peers, &votes);
+    }
+
+    /// Says that we are voting, to those whom no vote has lately told.
+    pub(crate) fn announce_ready(&mut self, cx: &mut Context, peers: &Peers) {
+        self.heartbeat.announce_ready(cx, peers, outlook!(self));
+    }
+
+    /// Says that we will vote again from `fence` on.
+    pub(crate) fn announce_return(&mut self, cx: &mut Context, peers: &Peers, fence: Slot) {
+        self.heartbeat.announce_return(cx, peers, outlook!(self), fence);
+    }
+}
+
+/// Questions.
+impl Consensus {
+    pub(crate) fn votor(&self) -> &Votor {
+        &self.votor
+    }
+
+    pub(crate) fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    /// The slot that the chain is waiting for. One before the ready window may never get a certificate, and needs none.
+    pub(crate) fn first_uncertified(&self) -> Slot {
+        let from = self.votor.ready_window().first().max(self.votor.finalized().slot + 1);
+        (from..).find(|&slot| !self.votor.is_certified(slot)).expect("only so many slots are certified")
+    }
+
+    /// Since when we have been waiting to vote in `window`, if we are.
+    pub(crate) fn waiting_since(&self, window: Window) -> Option<Time> {
+        self.pacemaker.waiting_since(window)
+    }
+
+    /// Whether all are listening for our words, where most validators are heard only by collectors.
+    pub(crate) fn is_watched(&self, cx: &Context) -> bool {
+        heartbeat::is_watched(cx, outlook!(self))
+    }
+
+    /// Whether we expect no block to stand in `slot`.
+    pub(crate) fn is_doubtful(&self, slot: Slot) -> bool {
+        outlook!(self).is_doubtful(slot)
+    }
+
+    /// Whether we expect no more blocks from the leader of `window`.
+    pub(crate) fn is_given_up(&self, window: Window) -> bool {
+        self.is_doubtful(window.last())
+    }
+
+    /// The first window after `window` from which we expect blocks.
+    pub(crate) fn next_live_window(&self, cx: &Context, peers: &Peers, window: Window) -> Window {
+        let mut ahead = (1..=SKIP_AHEAD_WINDOWS).map(|count| window.plus(count));
+        let live =
+            ahead.find(|&ahead| !self.is_given_up(ahead) && !self.is_led_by_absentee(cx, peers, ahead));
+        live.unwrap_or(window.plus(SKIP_AHEAD_WINDOWS + 1))
+    }
+
+    /// A leader that is here but will not lead says so with a vote to skip its own window.
+    fn is_led_by_absentee(&self, cx: &Context, peers: &Peers, window: Window) -> bool {
+        let (slot, leader) = (window.first(), cx.leader(window));
+        if leader == cx.me {
+            return self.forfeit.is_some_and(|(last, from)| window <= last && cx.now >= from);
+        }
+        cx.tuning.skip_ahead
+            && (peers.presence().is_absent(cx.now, cx.committee(), leader, slot)
+                || outlook!(self).has_voted_skip(leader, slot))
+    }
+}

@@ -1,0 +1,60 @@
+//! What the votes and certificates so far say of the chain.
+
+use tidewater_chain::{Slot, ValidatorId, Vote, quorum};
+use tidewater_votor::Votor;
+
+use crate::Time;
+use crate::context::Context;
+use crate::progress::Progress;
+
+/// What has come of a slot's block.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Arriving {
+    /// No valid block can come of it.
+    pub(crate) is_hopeless: bool,
+    /// Slices are waiting for our own workers.
+    pub(crate) is_being_checked: bool,
+    /// The leader has left a slice out.
+    pub(crate) has_gap: bool,
+    /// When its highest slice was first heard of, and whether that is the last.
+    pub(crate) latest_slice: Option<(Time, bool)>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Outlook<'a> {
+    pub(super) votor: &'a Votor,
+    pub(super) progress: &'a Progress,
+}
+
+impl Outlook<'_> {
+    /// A late slot may need the fallback votes, and for those each validator must see the first round for itself
+    /// (Definition 16). Or its collectors may be gone.
+    pub(super) fn relies_on_collectors(self, cx: &Context) -> bool {
+        cx.has_collectors() && !self.progress.is_overdue(cx.now)
+    }
+
+    pub(super) fn is_doubtful(self, slot: Slot) -> bool {
+        self.votor.first_vote(slot) == Some(Vote::Skip(slot)) || self.votor.is_skip_certified(slot)
+    }
+
+    pub(super) fn has_voted_skip(self, voter: ValidatorId, slot: Slot) -> bool {
+        self.votor.votes_of(voter, slot).iter().any(|signed| signed.vote == Vote::Skip(slot))
+    }
+
+    /// Whether to follow those who have given up on `slot`. While a fifth is down, its skip certificate needs us too.
+    ///
+    /// Over 40% leave too few to notarize a block. Over 20% include an honest validator, and that is enough if we have
+    /// seen for ourselves that the leader left a slice out.
+    pub(super) fn is_abandoned(self, cx: &Context, slot: Slot, has_gap: bool) -> bool {
+        let exceeds = |percent| cx.committee().exceeds(self.votor.skip_stake(slot), percent);
+        exceeds(quorum::SOME_ALIVE) || (exceeds(quorum::SOME_HONEST) && has_gap)
+    }
+
+    /// Those who voted for another block in `slot` than we did.
+    pub(super) fn rivals(self, slot: Slot) -> Vec<ValidatorId> {
+        let ours = self.votor.first_vote(slot);
+        let votes = self.votor.first_round(slot).into_iter().map(|(vote, _)| vote);
+        let rivals = votes.filter(|&vote| matches!(vote, Vote::Notar(_)) && Some(vote) != ours);
+        rivals.flat_map(|vote| self.votor.voters(&vote).iter().collect::<Vec<_>>()).collect()
+    }
+}

@@ -1,0 +1,192 @@
+//! Recovers lost votes and certificates in about a round trip, where the white paper waits ten seconds (3.3).
+//!
+//! With 39% of the stake silent, every remaining vote is needed. So on every tick a validator works out what its pool
+//! [lacks](Lack), and when that should have come. For what is overdue it asks the voters that it has not heard from, and
+//! a few others who may have the certificate. If nothing has been certified for a second, it also sends its own votes to
+//! all again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tidewater_chain::{BlockId, Claim, SignedVote, Signers, Slot, ValidatorId, Vote, Window, quorum};
+use tidewater_votor::{SKIP_AHEAD_WINDOWS, Votor};
+
+use super::collectors;
+use super::outlook::Outlook;
+use crate::context::Context;
+use crate::message::CLAIMS_PER_MESSAGE;
+use crate::peers::Peers;
+use crate::policy::consensus::{
+    ASK_SLOTS, FURTHER_ASKS, MISSING_VOTERS_ASKED, OTHERS_ASKED, TRAILING_SLOTS, VOTES_RESENT,
+};
+use crate::{Ask, Counter, Message, Recipients, Time};
+
+#[derive(Debug, Default)]
+pub(super) struct Recovery {
+    /// The slots that we voted in and that are not settled, with the time of our last vote in each.
+    open: BTreeMap<Slot, Time>,
+    next_ask: Time,
+    next_resend: Time,
+}
+
+/// An overdue certificate.
+struct Lack {
+    /// The first slot whose votes or certificates would help.
+    slot: Slot,
+    /// The vote that we await from others, if we could make the certificate ourselves.
+    awaited: Option<Vote>,
+}
+
+impl Recovery {
+    pub(super) fn on_own_vote(&mut self, now: Time, slot: Slot) {
+        self.open.insert(slot, now);
+    }
+
+    pub(super) fn ask_for_overdue(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        outlook: Outlook,
+        parent: Option<BlockId>,
+    ) {
+        let Outlook { votor, progress } = outlook;
+        // Once the chain has left a window, its slots are made final by a later block and need no more votes.
+        let settled_below = (votor.finalized().slot + 1).max(votor.ready_window().first() - 1);
+        self.open.retain(|&slot, _| slot >= settled_below && !votor.is_skip_certified(slot));
+        if cx.now < self.next_ask {
+            return;
+        }
+        let of_parent = parent.and_then(|parent| lack_of_parent(votor, parent));
+        let lacks = [self.lack_of_outcome(cx, outlook), lack_of_progress(cx, outlook), of_parent];
+        let Some(earliest) = lacks.iter().flatten().map(|lack| lack.slot).min() else { return };
+        // One question covers them all, and the window in play with the slot before it.
+        let in_play = Window::of(progress.awaited()).first() - 1;
+        let from = earliest.min(in_play).max(votor.finalized().slot + 1);
+        let awaited = lacks.iter().flatten().filter_map(|lack| lack.awaited);
+        let missing: Vec<_> =
+            awaited.flat_map(|vote| missing_voters(votor, peers.heard(cx.now), vote)).collect();
+
+        self.next_ask = cx.now + cx.timing.retry + cx.timing.tick.mul_f32(cx.rng.random());
+        let mut asked: Signers =
+            missing.choose_multiple(&mut cx.rng, MISSING_VOTERS_ASKED).copied().collect();
+        asked.extend(peers.all().choose_multiple(&mut cx.rng, OTHERS_ASKED).copied());
+        cx.effects.count(Counter::Asks, 1);
+        cx.effects.send_all(Recipients::Many(asked.iter().collect()), vec![ask_from(votor, from)]);
+        if is_trailing(outlook) {
+            ask_beyond(cx, peers, votor, from);
+        }
+    }
+
+    /// Our open votes, if nothing has been certified for so long that they should go to all again.
+    pub(super) fn due_again(&mut self, cx: &mut Context, outlook: Outlook) -> Option<Vec<SignedVote>> {
+        let Outlook { votor, progress } = outlook;
+        if cx.now < (progress.certified_at() + cx.timing.standstill).max(self.next_resend) {
+            return None;
+        }
+        // As often as we would otherwise say that we are ready, so it costs no more datagrams.
+        self.next_resend = cx.now + cx.timing.patience;
+        cx.effects.count(Counter::Standstills, 1);
+        let first = Window::of(progress.awaited()).first().max(votor.finalized().slot + 1);
+        Some(own_votes(cx, votor, first..votor.ready_window().plus(SKIP_AHEAD_WINDOWS).last() + 1))
+    }
+
+    /// The certificate that our earliest unanswered vote should have led to.
+    fn lack_of_outcome(&self, cx: &Context, outlook: Outlook) -> Option<Lack> {
+        let (&slot, _) = self.open.iter().find(|&(_, &at)| cx.now >= at + cx.timing.patience)?;
+        let ours = outlook.votor.votes_of(cx.me, slot).into_iter().map(|signed| signed.vote).max();
+        let gets_all_votes = || !outlook.relies_on_collectors(cx) || collectors::include_us(cx, slot);
+        Some(Lack { slot, awaited: ours.filter(|_| gets_all_votes()) })
+    }
+}
+
+/// The chain's next certificate. It is due at once if others seem to have it.
+fn lack_of_progress(cx: &Context, outlook: Outlook) -> Option<Lack> {
+    let is_due = is_left_out(cx, outlook) || is_trailing(outlook) || outlook.progress.is_overdue(cx.now);
+    is_due.then(|| Lack { slot: outlook.progress.awaited(), awaited: None })
+}
+
+/// Whether the others are skipping our window without us, and a certificate may have passed us by. We have no vote
+/// there to grow overdue, and if we lead next they are already waiting.
+fn is_left_out(cx: &Context, Outlook { votor, progress }: Outlook) -> bool {
+    let slot = progress.awaited();
+    let is_skipping = || cx.committee().reaches(votor.skip_stake(slot), quorum::SOME_ALIVE);
+    let has_skipped = |other| other != slot && votor.is_skip_certified(other);
+    votor.first_vote(slot).is_none() && (Window::of(slot).slots().any(has_skipped) || is_skipping())
+}
+
+/// Whether the chain has gone far past a slot that we have no certificate for, with nothing final to jump to.
+fn is_trailing(outlook: Outlook) -> bool {
+    outlook.votor.highest_certified() >= outlook.progress.awaited() + TRAILING_SLOTS
+}
+
+/// The current leader, who may be us, has built on `parent`. If that is not ready here, this is the first certificate
+/// that we lack between it and the window.
+fn lack_of_parent(votor: &Votor, parent: BlockId) -> Option<Lack> {
+    let window = votor.ready_window();
+    if votor.first_vote(window.first()).is_some()
+        || votor.is_parent_ready(window, parent)
+        || parent.slot < votor.finalized().slot
+    {
+        return None;
+    }
+    let is_certified = parent == votor.finalized() || !votor.wants(&Claim::NotarFallback(parent));
+    let unskipped = (parent.slot..window.first()).skip(1).find(|&slot| !votor.is_skip_certified(slot));
+    Some(Lack { slot: if is_certified { unskipped? } else { parent.slot }, awaited: None })
+}
+
+/// Asks one peer each for the stretches after the one that begins at `from`.
+fn ask_beyond(cx: &mut Context, peers: &Peers, votor: &Votor, from: Slot) {
+    let further = (from..=votor.highest_certified()).step_by(ASK_SLOTS as usize).skip(1);
+    let heard = peers.heard(cx.now);
+    for from in further.take(FURTHER_ASKS) {
+        let Some(&peer) = heard.choose(&mut cx.rng) else { return };
+        cx.effects.send(peer, ask_from(votor, from));
+    }
+}
+
+fn ask_from(votor: &Votor, from: Slot) -> Message {
+    let held = (from..from + ASK_SLOTS).flat_map(|slot| votor.certificates(slot));
+    let held = held.map(|certificate| certificate.claim).take(CLAIMS_PER_MESSAGE).collect();
+    Message::Ask(Ask { finalized: votor.finalized().slot, from, held })
+}
+
+/// Those of `peers` that have not cast the like of `vote`.
+fn missing_voters(votor: &Votor, mut peers: Vec<ValidatorId>, vote: Vote) -> Vec<ValidatorId> {
+    let alike = match vote {
+        Vote::NotarFallback(block) => vec![Vote::Notar(block), vote],
+        Vote::Skip(slot) | Vote::SkipFallback(slot) => vec![Vote::Skip(slot), Vote::SkipFallback(slot)],
+        Vote::Notar(_) | Vote::Final(_) => vec![vote],
+    };
+    let voters: Vec<_> = alike.iter().map(|vote| votor.voters(vote)).collect();
+    peers.retain(|&peer| !voters.iter().any(|voters| voters.contains(peer)));
+    peers
+}
+
+/// Our synced votes in `slots`, the earliest first.
+fn own_votes(cx: &Context, votor: &Votor, slots: Range<Slot>) -> Vec<SignedVote> {
+    slots.flat_map(|slot| votor.votes_of(cx.me, slot)).take(VOTES_RESENT).collect()
+}
+
+pub(super) fn answer(cx: &mut Context, Outlook { votor, .. }: Outlook, peer: ValidatorId, ask: &Ask) {
+    let finalized = votor.finalized().slot;
+    let slots = ask.from.max(finalized + 1)..ask.from.saturating_add(ASK_SLOTS);
+    let lacking = slots.clone().flat_map(|slot| votor.certificates(slot));
+    let mut certificates: Vec<_> = lacking.filter(|held| !ask.held.contains(&held.claim)).cloned().collect();
+    if finalized > ask.finalized {
+        certificates.extend(votor.finality().iter().flat_map(|finality| finality.certificates()).cloned());
+    }
+    // So that the asker learns how much more it lacks.
+    let highest = votor.highest_certified();
+    if highest >= slots.end.saturating_add(ASK_SLOTS) && highest > finalized {
+        certificates.extend(votor.certificates(highest).next().cloned());
+    }
+    // A skip certificate does not end the need for a slot's votes: a later slot of its window may be waiting for a
+    // notar-fallback certificate in it (Definition 16).
+    let open = slots.clone().find(|&slot| !ask.held.contains(&Claim::Skip(slot)));
+    let open_from = open.map_or(slots.end, |slot| Window::of(slot).first().max(slots.start));
+    let mut messages = Message::votes(&own_votes(cx, votor, open_from..slots.end));
+    messages.extend(certificates.into_iter().map(|certificate| Message::Certificate(Box::new(certificate))));
+    cx.effects.send_all(Recipients::One(peer), messages);
+}

@@ -1,0 +1,51 @@
+//! What every component works with: who we are, the time, chance, and the commands so far.
+
+use std::sync::Arc;
+
+use rand_chacha::ChaCha8Rng;
+use tidewater_chain::{Chain, Committee, Signer, Slot, ValidatorId, Verifier, Window};
+
+use crate::effects::Effects;
+use crate::policy::Timing;
+use crate::{Time, Tuning};
+
+/// It holds no state of the protocol, so no component can reach another through it.
+pub(crate) struct Context {
+    pub(crate) chain: Arc<Chain>,
+    /// The last final block's slot, which says whose committee it is.
+    pub(crate) tip_slot: Slot,
+    pub(crate) me: ValidatorId,
+    pub(crate) signer: Arc<dyn Signer>,
+    pub(crate) verifier: Arc<dyn Verifier>,
+    pub(crate) tuning: Tuning,
+    pub(crate) timing: Timing,
+    pub(crate) now: Time,
+    pub(crate) rng: ChaCha8Rng,
+    pub(crate) effects: Effects,
+}
+
+impl Context {
+    /// The committee of the slots in play.
+    pub(crate) fn committee(&self) -> &Committee {
+        self.chain.committee(self.tip_slot)
+    }
+
+    pub(crate) fn leader(&self, window: Window) -> ValidatorId {
+        self.chain.leader(window.first())
+    }
+
+    /// The leaders of so many windows, from that of `slot` on.
+    pub(crate) fn coming_leaders(&self, slot: Slot, windows: u64) -> impl Iterator<Item = ValidatorId> {
+        (0..windows).map(move |count| self.leader(Window::of(slot).plus(count)))
+    }
+
+    /// Whether the committee is large enough to gain from sending its votes through collectors.
+    pub(crate) fn has_collectors(&self) -> bool {
+        let collectors = usize::from(self.tuning.vote_collectors);
+        collectors > 0 && self.committee().size() > 2 * collectors
+    }
+
+    pub(crate) fn has_long_fan_outs(&self) -> bool {
+        self.tuning.has_long_fan_outs(self.committee().size())
+    }
+}

@@ -1,0 +1,101 @@
+//! Collects commands, and holds back votes until they are durable.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidewater_chain::{Batch, Evidence, PartId, Record, SignedVote, Slot, ValidatorId};
+
+use crate::{Command, Counter, Job, Message, Note, Recipients};
+
+#[derive(Debug, Default)]
+pub(crate) struct Effects {
+    commands: Vec<Command>,
+    next_part: PartId,
+    /// The last sync asked for, whether another is wanted, and the last one answered.
+    requested: u64,
+    sync_wanted: bool,
+    synced: u64,
+    /// Our votes, each with the sync that it waits for.
+    unsynced_votes: VecDeque<(u64, SignedVote)>,
+}
+
+impl Effects {
+    pub(crate) fn push(&mut self, command: Command) {
+        self.commands.push(command);
+    }
+
+    /// Sends messages of one priority.
+    pub(crate) fn send_all(&mut self, to: Recipients, messages: Vec<Message>) {
+        if let Some(priority) = messages.first().map(Message::priority) {
+            self.push(Command::Send { to, priority, messages });
+        }
+    }
+
+    pub(crate) fn send(&mut self, to: ValidatorId, message: Message) {
+        self.send_all(Recipients::One(to), vec![message]);
+    }
+
+    pub(crate) fn run(&mut self, job: Job) {
+        self.push(Command::Run(job));
+    }
+
+    pub(crate) fn note(&mut self, note: Note) {
+        self.push(Command::Note(note));
+    }
+
+    pub(crate) fn count(&mut self, counter: Counter, amount: usize) {
+        if amount > 0 {
+            self.note(Note::Count(counter, amount as u64));
+        }
+    }
+
+    pub(crate) fn write(&mut self, record: Record) {
+        self.push(Command::Write(record));
+    }
+
+    pub(crate) fn keep_evidence(&mut self, evidence: Evidence) {
+        self.count(Counter::Evidence, 1);
+        self.write(Record::Evidence(evidence));
+    }
+
+    /// Writes a run of a block's transfers, unless it is empty.
+    pub(crate) fn write_part(&mut self, slot: Slot, batch: &Arc<Batch>) -> Option<PartId> {
+        (!batch.transfers().is_empty()).then(|| {
+            self.next_part += 1;
+            self.write(Record::Part { id: self.next_part, slot, batch: batch.clone() });
+            self.next_part
+        })
+    }
+
+    /// Writes a record, and returns the number of the sync that will make it durable.
+    pub(crate) fn write_durably(&mut self, record: Record) -> u64 {
+        self.write(record);
+        self.sync_wanted = true;
+        self.requested + 1
+    }
+
+    pub(crate) fn is_synced(&self, sync: u64) -> bool {
+        self.synced >= sync
+    }
+
+    /// Logs a vote. As the log is one sequence, its sync also covers the block and certificates that it rests on.
+    pub(crate) fn cast(&mut self, vote: SignedVote) {
+        let sync = self.write_durably(Record::Vote(vote));
+        self.unsynced_votes.push_back((sync, vote));
+    }
+
+    /// The votes that may now leave.
+    pub(crate) fn on_synced(&mut self, sync: u64) -> Vec<SignedVote> {
+        self.synced = self.synced.max(sync);
+        let durable = self.unsynced_votes.partition_point(|&(needed, _)| needed <= sync);
+        self.unsynced_votes.drain(..durable).map(|(_, vote)| vote).collect()
+    }
+
+    pub(crate) fn drain_into(&mut self, out: &mut Vec<Command>) {
+        if std::mem::take(&mut self.sync_wanted) {
+            self.requested += 1;
+            self.push(Command::Sync(self.requested));
+        }
+        out.append(&mut self.commands);
+    }
+}

@@ -1,0 +1,146 @@
+//! From certificates to receipts and the log, one block at a time and in order.
+//!
+//! A validator that is far behind asks for the certificates of the next few dozen blocks. Each proves a hash, and from
+//! there catching up is the same as any other fetch.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use tidewater_chain::{Block, BlockId, Finality, Height, Record, Signers, ValidatorId};
+
+use crate::blocks::Blocks;
+use crate::context::Context;
+use crate::peers::Peers;
+use crate::policy::blocks::RECENT_SLOTS;
+use crate::policy::finality::{ONE_ROUND_ASKS, ONE_ROUND_PEERS, PROOF_SOURCES, UPGRADABLE_BLOCKS};
+use crate::view::View;
+use crate::{Command, Job, Message, PROOFS_PER_QUERY, Recipients, Time};
+
+/// A block that has been announced final, with its own certificates if it has any.
+#[derive(Debug)]
+pub(crate) struct Announced {
+    pub(crate) block: Arc<Block>,
+    finality: Option<Finality>,
+}
+
+/// A recent final block that has no one-round certificate in the log.
+#[derive(Debug)]
+struct Upgradable {
+    block: BlockId,
+    height: Height,
+    /// When to ask whether others have one, and whom, in order.
+    ask_at: Time,
+    to_ask: Vec<ValidatorId>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Committer {
+    /// The block that the ledger takes next.
+    announced: Option<Announced>,
+    upgradable: VecDeque<Upgradable>,
+    next_proof_ask: Time,
+    /// The last few peers asked for old certificates, and how many more each may make us check.
+    proof_credit: Vec<(ValidatorId, usize)>,
+}
+
+impl Committer {
+    /// Logs verified certificates that better those of a block already committed. Gives any others back.
+    pub(crate) fn upgrade(&mut self, cx: &mut Context, finality: Finality) -> Option<(BlockId, Finality)> {
+        let block = finality.block()?;
+        let Some(place) = self.upgradable.iter().position(|it| it.block == block) else {
+            return Some((block, finality));
+        };
+        let height = self.upgradable[place].height;
+        if matches!(finality, Finality::OneRound(_)) {
+            self.upgradable.remove(place);
+        }
+        cx.effects.write(Record::Upgrade { height, finality });
+        None
+    }
+
+    /// Lets merchants have their receipts for the next final block, if it is here. The ledger and the log follow later.
+    pub(crate) fn announce_next(&mut self, cx: &mut Context, blocks: &Blocks) {
+        if let Some((block, proof)) = blocks.held().next_final(&cx.chain.id(), blocks.ledger().tip()) {
+            let finality = proof.descendants.is_empty().then(|| proof.finality.clone());
+            cx.effects.push(Command::Final { block: block.clone(), proof: Arc::new(proof) });
+            self.announced = Some(Announced { block, finality });
+        }
+    }
+
+    pub(crate) fn has_announced(&self) -> bool {
+        self.announced.is_some()
+    }
+
+    pub(crate) fn take_announced(&mut self) -> Option<Announced> {
+        self.announced.take()
+    }
+
+    /// Logs a block that the ledger has taken.
+    pub(crate) fn commit(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        Announced { block, finality }: Announced,
+    ) {
+        if !matches!(finality, Some(Finality::OneRound(_))) {
+            // After two rounds the certificate may be on its way. If a descendant has overtaken it, it is not.
+            let wait = if finality.is_some() { cx.timing.patience } else { Duration::ZERO };
+            let count = ONE_ROUND_ASKS * ONE_ROUND_PEERS;
+            let drawn: Vec<_> = peers.all().choose_multiple(&mut cx.rng, count).copied().collect();
+            self.upgradable.truncate(UPGRADABLE_BLOCKS - 1);
+            self.upgradable.push_front(Upgradable {
+                block: block.id(),
+                height: block.header().height,
+                ask_at: cx.now + wait,
+                to_ask: drawn.into_iter().cycle().take(count).collect(),
+            });
+        }
+        cx.effects.write(Record::Final { block, finality });
+    }
+
+    /// Others may have made a one-round certificate from votes that never reached us. To be called on every tick.
+    pub(crate) fn seek_one_round(&mut self, cx: &mut Context) {
+        for it in self.upgradable.iter_mut().filter(|it| !it.to_ask.is_empty() && cx.now >= it.ask_at) {
+            it.ask_at = cx.now + cx.timing.patience;
+            let some: Signers = it.to_ask.drain(..ONE_ROUND_PEERS).collect();
+            cx.effects.send_all(
+                Recipients::Many(some.iter().collect()),
+                vec![Message::WantOneRound(it.block.slot)],
+            );
+        }
+    }
+
+    /// Asks for the certificates just above our tip, while finality is too far ahead to walk back from. To be called on
+    /// every tick.
+    pub(crate) fn search_proofs(&mut self, cx: &mut Context, view: View) {
+        let tip = view.ledger().tip();
+        if view.votor().finalized().slot <= tip.slot + RECENT_SLOTS || cx.now < self.next_proof_ask {
+            return;
+        }
+        let heard = view.peers.heard(cx.now);
+        let candidates = if heard.is_empty() { &view.peers.all()[..] } else { &heard[..] };
+        let Some(&peer) = candidates.choose(&mut cx.rng) else { return };
+        self.next_proof_ask = cx.now + cx.timing.retry;
+        self.proof_credit.truncate(PROOF_SOURCES - 1);
+        self.proof_credit.insert(0, (peer, PROOFS_PER_QUERY));
+        cx.effects.send(peer, Message::WantFinality(tip.height + 1));
+    }
+
+    /// Has an old block's certificates checked, if we asked `from` for them and still lack them.
+    pub(crate) fn on_proof(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        from: ValidatorId,
+        it: Box<Finality>,
+    ) {
+        let is_news = |block: BlockId| block.slot > cx.tip_slot && !blocks.held().has_certificates(block);
+        let credit = self.proof_credit.iter_mut().find(|&&mut (peer, left)| peer == from && left > 0);
+        if let Some((_, left)) = credit.filter(|_| it.block().is_some_and(is_news)) {
+            *left -= 1;
+            cx.effects.run(Job::Finality(from, it));
+        }
+    }
+}

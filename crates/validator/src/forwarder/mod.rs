@@ -1,0 +1,205 @@
+//! Takes our clients' transfers to whoever will be building when they arrive, and again when they go missing.
+
+mod courier;
+mod outbox;
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use tidewater_chain::{
+    Batch, Block, Height, MAX_VALIDITY_BLOCKS, Slot, Transfer, TransferId, ValidatorId, Window,
+};
+use tidewater_ledger::{Forwarded, Ledger, Rejection};
+
+use self::courier::Courier;
+use self::outbox::{Outbox, Review};
+use crate::context::Context;
+use crate::message::TRANSFERS_PER_MESSAGE;
+use crate::view::View;
+use crate::{Admission, Counter, Message, Note, Recipients, Time};
+
+/// A leader to forward to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Route {
+    window: Window,
+    leader: ValidatorId,
+}
+
+pub(crate) struct Forwarder {
+    outbox: Outbox,
+    courier: Courier,
+}
+
+impl Forwarder {
+    pub(crate) fn new(cx: &Context, seed: u64, first_number: u32) -> Self {
+        Self {
+            outbox: Outbox::new(seed),
+            courier: Courier::new(cx.committee().size(), cx.timing, first_number),
+        }
+    }
+
+    pub(crate) fn pending(&self) -> usize {
+        self.outbox.len()
+    }
+
+    /// Whether the transfer is looked after here, and has not expired by the final `height`.
+    pub(crate) fn is_pending(&self, id: &TransferId, height: Height) -> bool {
+        self.outbox.is_pending(id, height)
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Time> {
+        self.courier.deadline()
+    }
+
+    /// The verdict on each transfer, while blocks hold up to `block_limit`.
+    pub(crate) fn admit(
+        &mut self,
+        cx: &Context,
+        ledger: &Ledger,
+        block_limit: usize,
+        batch: &Batch,
+    ) -> Vec<Admission> {
+        let equal_share = (block_limit / cx.committee().size()).max(TRANSFERS_PER_MESSAGE);
+        let admit = |(id, transfer): (&TransferId, &Transfer)| {
+            let (payment, height) = (&transfer.payment, ledger.tip().height);
+            if payment.amount == 0 {
+                Admission::ZeroAmount
+            } else if payment.expires <= height || ledger.is_spent(id, payment.expires) {
+                Admission::Settled { height }
+            } else if payment.expires > height + MAX_VALIDITY_BLOCKS {
+                Admission::TooEarly
+            } else if self.outbox.is_pending(id, height) {
+                Admission::Pending
+            } else if let Err(rejection) =
+                ledger.check_funds(payment, self.outbox.promised_by(&payment.sender))
+            {
+                match rejection {
+                    Rejection::BelowLeastBalance => Admission::BelowLeastBalance,
+                    _ => Admission::InsufficientFunds,
+                }
+            } else if !self.outbox.has_room(cx.now, &payment.sender, equal_share) {
+                Admission::Busy { retry_after: cx.timing.slot }
+            } else {
+                self.outbox.insert(*id, *transfer, height);
+                self.courier.push_new(*id);
+                Admission::Pending
+            }
+        };
+        batch.iter().map(admit).collect()
+    }
+
+    /// A block of `slot` holds these transfers.
+    pub(crate) fn on_seen(&mut self, slot: Slot, ids: &[TransferId]) {
+        self.outbox.see(slot, ids);
+    }
+
+    pub(crate) fn on_final(&mut self, block: &Block) {
+        self.outbox.on_final(block);
+    }
+
+    pub(crate) fn on_taken(&mut self, cx: &Context, from: ValidatorId, number: u32, congested: bool) {
+        if self.courier.on_taken(cx.now, from, number, congested) && congested {
+            self.on_congestion(cx);
+        }
+    }
+
+    /// The leader, who may be us, has more waiting than it can take.
+    pub(crate) fn on_congestion(&mut self, cx: &Context) {
+        self.outbox.on_congestion(cx.now + cx.timing.congestion);
+    }
+
+    /// Sends what is due. If we are the leader to send to, returns it instead.
+    pub(crate) fn flush(&mut self, cx: &mut Context, view: View, carried: usize) -> Option<Vec<Forwarded>> {
+        self.courier.deadline().filter(|&due| cx.now >= due)?;
+        let (route, also) = routes(cx, view);
+        self.courier.aim(route.leader, self.outbox.usual_per_block(), carried);
+        let transfers = self.outbox.dispatch(cx.now, route.window, &self.courier.take(cx.now));
+        // The copy for the old leader is worth one try, so its answer is not waited for.
+        let copies = also.map(|old| (old.leader, false)).into_iter().chain([(route.leader, true)]);
+        let mut ours = None;
+        for (leader, is_tracked) in copies {
+            if leader == cx.me {
+                ours = Some(
+                    transfers
+                        .iter()
+                        .map(|&(id, transfer)| Forwarded { forwarder: leader, id, transfer })
+                        .collect(),
+                );
+                continue;
+            }
+            let expected_at = cx.now + view.peers.one_way(cx, leader) * 2;
+            let message = |bundle: &[(TransferId, Transfer)]| {
+                let (ids, transfers) = bundle.iter().copied().unzip();
+                let number = if is_tracked { self.courier.track(leader, ids, expected_at) } else { 0 };
+                Message::Forward { number, transfers }
+            };
+            cx.effects.send_all(
+                Recipients::One(leader),
+                transfers.chunks(TRANSFERS_PER_MESSAGE).map(message).collect(),
+            );
+        }
+        ours
+    }
+
+    /// Sends again what was lost or left out. To be called on every tick.
+    pub(crate) fn chase(&mut self, cx: &mut Context, view: View, carried: usize) {
+        self.courier.aim(routes(cx, view).0.leader, self.outbox.usual_per_block(), carried);
+        let mut lost = self.courier.take_lost(cx.now);
+        lost.retain(|id| !self.outbox.is_seen(id));
+        cx.effects.count(Counter::ForwardsLost, lost.len());
+        self.courier.push_old(self.outbox.recall(lost));
+        self.review(cx, view);
+    }
+
+    /// Goes through the next part of the outbox. A transfer is missing if it was sent for a window other than the one
+    /// that we now send for, and is not expected in any of its blocks.
+    pub(crate) fn review(&mut self, cx: &mut Context, view: View) {
+        let (target, current) = (routes(cx, view).0.window, view.votor().ready_window());
+        let (mut standing, mut over) = (BTreeMap::new(), BTreeMap::new());
+        let may_stand = |slot| {
+            *standing.entry(slot).or_insert_with(|| slot > cx.tip_slot && !view.consensus.is_doubtful(slot))
+        };
+        let is_over = |window: Window| {
+            window < current
+                || view.consensus.is_given_up(window)
+                || view.blocks.held().in_slot(window.last()).next().is_some()
+        };
+        // What an earlier leader still has is left with it to the end, for the oldest are just what it is including.
+        let missed = |window: Window, sent_at| match window.cmp(&target) {
+            Ordering::Less => *over.entry(window).or_insert_with(|| is_over(window)),
+            Ordering::Equal => false,
+            Ordering::Greater => cx.now >= sent_at + cx.timing.patience,
+        };
+        let missing = self.outbox.missing(may_stand, missed);
+        cx.effects.count(Counter::Reforwarded, missing.len());
+        self.courier.push_old(self.outbox.recall(missing));
+        let Review { expired, dropped } = self.outbox.review(view.ledger());
+        if !expired.is_empty() {
+            cx.effects.note(Note::Expired(expired));
+        }
+        if !dropped.is_empty() {
+            cx.effects.note(Note::Dropped(dropped));
+        }
+    }
+}
+
+/// Where a transfer sent now should go. Around a change of leader, when it may or may not be in time for the old
+/// one, it goes to both: missing a window's end would cost it a round trip.
+fn routes(cx: &Context, view: View) -> (Route, Option<Route>) {
+    let window = view.votor().ready_window();
+    let [current, next] =
+        [window, view.next_live_window(cx, window)].map(|window| Route { window, leader: cx.leader(window) });
+    if view.consensus.is_given_up(window) {
+        return (next, None);
+    }
+    let ends_from = |slot| {
+        Some(view.blocks.closed_at(cx, view.peers, slot)? + cx.timing.slot * (window.last() - slot) as u32)
+    };
+    let Some(ends_at) = window.slots().rev().find_map(ends_from) else { return (current, None) };
+    let (arrival, doubt) = (cx.now + view.peers.one_way(cx, current.leader), cx.timing.jitter);
+    if arrival + doubt < ends_at {
+        (current, None)
+    } else {
+        (next, Some(current).filter(|_| arrival < ends_at + doubt && current.leader != next.leader))
+    }
+}

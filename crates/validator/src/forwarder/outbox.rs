@@ -1,0 +1,257 @@
+//! Our clients' transfers, looked after until each is final or expired.
+//!
+//! One that can no longer be paid is *set aside*: it takes no room from others and troubles no leader, until the funds
+//! are back. Clients decide how many transfers there are, so they are gone through a part at a time.
+
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+use tidewater_chain::{
+    Address, Block, Height, MAX_BLOCK_TRANSFERS, Payment, Slot, Transfer, TransferId, Window,
+};
+use tidewater_ledger::Ledger;
+
+use crate::Time;
+use crate::policy::forwarder::{
+    EQUAL_BLOCKS, LIGHT_SENDER, MAX_ASIDE, MAX_PENDING, REVIEWED_AT_ONCE, THROUGHPUT_BLOCKS, USUAL_BLOCKS,
+};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// On its way to a block.
+    Waiting,
+    /// A block of this slot, not yet final, holds it.
+    Seen(Slot),
+    /// It cannot be paid, by itself or beside its sender's others.
+    Aside,
+}
+
+#[derive(Debug)]
+struct Pending {
+    transfer: Transfer,
+    stage: Stage,
+    /// The last window whose leader was sent it, and when. `None` while the courier has it.
+    sent: Option<(Window, Time)>,
+    /// The final height at which the ledger was last asked about it.
+    judged_at: Height,
+}
+
+/// The transfers that a review has taken out.
+#[derive(Debug, Default)]
+pub(super) struct Review {
+    pub(super) expired: Vec<TransferId>,
+    pub(super) dropped: Vec<TransferId>,
+}
+
+/// The sums over the pending transfers.
+#[derive(Debug)]
+struct Tally {
+    /// For each sender, how many are not set aside, and what those add up to.
+    senders: HashMap<Address, (usize, u128), FixedState>,
+    waiting: usize,
+    aside: usize,
+}
+
+impl Tally {
+    fn add(&mut self, payment: &Payment, stage: Stage) {
+        if stage == Stage::Aside {
+            return self.aside += 1;
+        }
+        self.waiting += usize::from(stage == Stage::Waiting);
+        let (count, amount) = self.senders.entry(payment.sender).or_default();
+        (*count, *amount) = (*count + 1, *amount + u128::from(payment.amount));
+    }
+
+    fn subtract(&mut self, payment: &Payment, stage: Stage) {
+        if stage == Stage::Aside {
+            return self.aside -= 1;
+        }
+        self.waiting -= usize::from(stage == Stage::Waiting);
+        match self.senders.get_mut(&payment.sender) {
+            Some((count @ 2.., amount)) => {
+                (*count, *amount) = (*count - 1, *amount - u128::from(payment.amount))
+            }
+            _ => drop(self.senders.remove(&payment.sender)),
+        }
+    }
+
+    fn restage(&mut self, pending: &mut Pending, stage: Stage) {
+        self.add(&pending.transfer.payment, stage);
+        self.subtract(&pending.transfer.payment, std::mem::replace(&mut pending.stage, stage));
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Outbox {
+    pending: IndexMap<TransferId, Pending, FixedState>,
+    tally: Tally,
+    /// Where the last review began. They go from the end down, for a removal moves the last transfer into the gap: so
+    /// none is ever passed over.
+    reviewed_from: usize,
+    finals_by_block: VecDeque<usize>,
+    congested_until: Time,
+}
+
+impl Outbox {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            pending: IndexMap::with_hasher(FixedState::with_seed(seed)),
+            tally: Tally { senders: HashMap::with_hasher(FixedState::with_seed(seed)), waiting: 0, aside: 0 },
+            reviewed_from: 0,
+            finals_by_block: VecDeque::new(),
+            congested_until: Time::ZERO,
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Whether the transfer is here, and has not expired by the final `height`.
+    pub(super) fn is_pending(&self, id: &TransferId, height: Height) -> bool {
+        self.pending.get(id).is_some_and(|pending| pending.transfer.payment.expires > height)
+    }
+
+    /// What the sender's transfers add up to, but for those set aside.
+    pub(super) fn promised_by(&self, sender: &Address) -> u128 {
+        self.tally.senders.get(sender).map_or(0, |&(_, amount)| amount)
+    }
+
+    /// `equal_share` is a block's transfers, divided among all validators.
+    pub(super) fn has_room(&self, now: Time, sender: &Address, equal_share: usize) -> bool {
+        let room = match now < self.congested_until {
+            true => self.usual_per_block() * USUAL_BLOCKS + equal_share * EQUAL_BLOCKS,
+            false => 3 * MAX_BLOCK_TRANSFERS,
+        };
+        let waiting = self.tally.waiting;
+        let is_light = || self.tally.senders.get(sender).is_none_or(|&(count, _)| count < LIGHT_SENDER);
+        self.pending.len() < MAX_PENDING && (waiting < room * 3 / 4 || (waiting < room && is_light()))
+    }
+
+    /// Takes a transfer that could be paid at the final `height`.
+    pub(super) fn insert(&mut self, id: TransferId, transfer: Transfer, height: Height) {
+        self.tally.add(&transfer.payment, Stage::Waiting);
+        self.pending.insert(id, Pending { transfer, stage: Stage::Waiting, sent: None, judged_at: height });
+    }
+
+    /// How many of our transfers a block has lately held.
+    pub(super) fn usual_per_block(&self) -> usize {
+        self.finals_by_block.iter().sum::<usize>() / THROUGHPUT_BLOCKS
+    }
+
+    /// The transfers among `ids` that still wait for a block, which are now being sent for `window`.
+    pub(super) fn dispatch(
+        &mut self,
+        now: Time,
+        window: Window,
+        ids: &[TransferId],
+    ) -> Vec<(TransferId, Transfer)> {
+        let dispatch = |id: &TransferId| {
+            let pending = self.pending.get_mut(id)?;
+            pending.sent = Some((window, now));
+            (pending.stage == Stage::Waiting).then_some((*id, pending.transfer))
+        };
+        ids.iter().filter_map(dispatch).collect()
+    }
+
+    /// Takes back the transfers among `ids` that were sent, and returns them to be sent again.
+    pub(super) fn recall(&mut self, mut ids: Vec<TransferId>) -> Vec<TransferId> {
+        ids.retain(|id| {
+            let Some(pending) = self.pending.get_mut(id) else { return false };
+            if let Stage::Seen(_) = pending.stage {
+                self.tally.restage(pending, Stage::Waiting);
+            }
+            pending.sent.take().is_some()
+        });
+        ids
+    }
+
+    pub(super) fn is_seen(&self, id: &TransferId) -> bool {
+        self.pending.get(id).is_some_and(|pending| matches!(pending.stage, Stage::Seen(_)))
+    }
+
+    pub(super) fn on_congestion(&mut self, until: Time) {
+        self.congested_until = until;
+    }
+
+    /// Notes the transfers that a block in `slot` holds.
+    pub(super) fn see(&mut self, slot: Slot, ids: &[TransferId]) {
+        for id in ids {
+            if let Some(pending) = self.pending.get_mut(id) {
+                let earlier = if let Stage::Seen(earlier) = pending.stage { earlier } else { slot };
+                self.tally.restage(pending, Stage::Seen(slot.max(earlier)));
+            }
+        }
+    }
+
+    /// Of the transfers up for review, those that are in no block that `may_stand`, and whose last sending has `missed`.
+    pub(super) fn missing(
+        &self,
+        mut may_stand: impl FnMut(Slot) -> bool,
+        mut missed: impl FnMut(Window, Time) -> bool,
+    ) -> Vec<TransferId> {
+        let missing = self.pending[self.up_for_review()].iter().filter(|(_, pending)| {
+            let needs_block = match pending.stage {
+                Stage::Waiting => true,
+                Stage::Seen(slot) => !may_stand(slot),
+                Stage::Aside => false,
+            };
+            needs_block && pending.sent.is_some_and(|(window, at)| missed(window, at))
+        });
+        missing.map(|(id, _)| *id).collect()
+    }
+
+    /// Holds the transfers up for review against the final state, and moves on to the next ones.
+    pub(super) fn review(&mut self, ledger: &Ledger) -> Review {
+        let (mut review, places, height) = (Review::default(), self.up_for_review(), ledger.tip().height);
+        self.reviewed_from = places.start;
+        for place in places.rev() {
+            let Some((&id, pending)) = self.pending.get_index_mut(place) else { continue };
+            let (payment, stage) = (pending.transfer.payment, pending.stage);
+            if payment.expires <= height {
+                review.expired.push(id);
+                self.remove(&id);
+            } else if !matches!(stage, Stage::Seen(_))
+                && std::mem::replace(&mut pending.judged_at, height) < height
+            {
+                let own = if stage == Stage::Waiting { payment.amount } else { 0 };
+                let others = self.promised_by(&payment.sender) - u128::from(own);
+                let is_payable = [0, others].iter().all(|&first| ledger.check_funds(&payment, first).is_ok());
+                match (stage, is_payable) {
+                    (Stage::Aside, true) => self.tally.restage(&mut self.pending[place], Stage::Waiting),
+                    (Stage::Waiting, false) if self.tally.aside < MAX_ASIDE => {
+                        self.tally.restage(&mut self.pending[place], Stage::Aside);
+                    }
+                    (Stage::Waiting, false) => {
+                        review.dropped.push(id);
+                        self.remove(&id);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        review
+    }
+
+    fn up_for_review(&self) -> Range<usize> {
+        let end = if (1..self.len()).contains(&self.reviewed_from) { self.reviewed_from } else { self.len() };
+        end.saturating_sub(REVIEWED_AT_ONCE)..end
+    }
+
+    /// Forgets the transfers that the final `block` holds.
+    pub(super) fn on_final(&mut self, block: &Block) {
+        let finals = block.body().ids().iter().filter(|id| self.remove(id)).count();
+        self.finals_by_block.truncate(THROUGHPUT_BLOCKS - 1);
+        self.finals_by_block.push_front(finals);
+    }
+
+    fn remove(&mut self, id: &TransferId) -> bool {
+        let removed = self.pending.swap_remove(id);
+        removed.inspect(|pending| self.tally.subtract(&pending.transfer.payment, pending.stage)).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests;

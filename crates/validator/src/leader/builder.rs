@@ -1,0 +1,197 @@
+//! Builds one of our blocks, and says when each slice is due (white paper Algorithm 3).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_chain::{Batch, BlockId, Hash, MAX_BLOCK_TRANSFERS, Slot, ValidatorId, takes_transfers};
+use tidewater_ledger::{Forwarded, Ledger, Rejection};
+use tidewater_rotor::{Contents, MAX_NEEDED_TRIPLED, MAX_SLICES};
+
+use super::dealer::Manner;
+use super::intake::Intake;
+use crate::blocks::{Made, Making};
+use crate::effects::Effects;
+use crate::policy::Timing;
+use crate::policy::leader::{
+    CLOSING, DRAIN_SPEEDUP, LIMITED_DRAIN_SPEEDUP, MAX_OPTIMISTIC_SLICES, MAX_TRIES, MAX_TRIPLED_EIGHTHS,
+};
+use crate::{Time, Tuning};
+
+/// A slice, ready to be coded.
+#[derive(Debug)]
+pub(super) struct Cut {
+    pub(super) index: u8,
+    pub(super) last: bool,
+    pub(super) manner: Manner,
+    pub(super) contents: Contents,
+}
+
+#[derive(Debug)]
+pub(super) struct Builder {
+    slot: Slot,
+    making: Making,
+    close_at: Time,
+    timing: Timing,
+    slice_pieces: u8,
+    most_transfers: usize,
+    /// Whether closing slices are to be hurried, and whether the one being filled is.
+    hurry_close: bool,
+    hurried: bool,
+    unsent: Batch,
+    /// Who brought each transfer of the block so far.
+    forwarders: Vec<ValidatorId>,
+    start: u8,
+    next: u8,
+    switched: bool,
+    /// When the last slice went out, if one has.
+    cut_at: Option<Time>,
+}
+
+impl Builder {
+    pub(super) fn new(slot: Slot, making: Making, close_at: Time, timing: Timing, tuning: &Tuning) -> Self {
+        Self {
+            slot,
+            making,
+            close_at,
+            timing,
+            slice_pieces: tuning.slice_pieces,
+            most_transfers: tuning.block_transfers,
+            hurry_close: tuning.hurry_close,
+            hurried: false,
+            unsent: Batch::default(),
+            forwarders: Vec::new(),
+            start: 0,
+            next: 0,
+            switched: false,
+            cut_at: None,
+        }
+    }
+
+    pub(super) fn parent(&self) -> BlockId {
+        self.making.parent()
+    }
+
+    pub(super) fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    pub(super) fn may_switch(&self) -> bool {
+        !self.switched
+    }
+
+    /// Whether it has been open through a stall. Its slices were missed by just those who will come back to end that.
+    pub(super) fn is_stale(&self, now: Time) -> bool {
+        now >= self.close_at + self.timing.standstill
+    }
+
+    /// Starts again on another parent (line 9) and with a new limit, and puts the transfers so far back in the queue.
+    pub(super) fn switch(
+        &mut self,
+        making: Making,
+        cadence: Time,
+        most_transfers: usize,
+        intake: &mut Intake,
+    ) {
+        self.close_at = self.close_at.max(cadence);
+        let (abandoned, unsent) =
+            (std::mem::replace(&mut self.making, making), std::mem::take(&mut self.unsent));
+        let transfers = abandoned.body().ids().iter().zip(abandoned.body().transfers()).chain(unsent.iter());
+        for ((&id, &transfer), forwarder) in transfers.zip(self.forwarders.drain(..)) {
+            intake.push(Forwarded { forwarder, id, transfer });
+        }
+        (self.start, self.switched, self.most_transfers) = (self.next, true, most_transfers);
+    }
+
+    /// Executes transfers from the queue until the slice is full. Those that fail are dropped: whoever forwarded them
+    /// looks after them. Says whether it broke off, and is to be called again at once.
+    pub(super) fn fill(&mut self, now: Time, intake: &mut Intake, ledger: &Ledger) -> bool {
+        if !takes_transfers(ledger.tip().slot, self.slot) {
+            return false;
+        }
+        // Judged by the pace so far, for a block that will be full is not yet so when its closing slices begin.
+        let to_come = self.close_at.saturating_sub(now).div_duration_f32(self.timing.slot);
+        let limit = (self.most_transfers * MAX_TRIPLED_EIGHTHS / 8) as f32 * (1.0 - to_come);
+        let roomy = self.making.body().transfers().len() + intake.queued() < limit as usize;
+        self.hurried = self.hurry_close && roomy && now + CLOSING >= self.close_at;
+        for _ in 0..MAX_TRIES {
+            let has_room = !self.is_slice_full() && !self.is_block_full();
+            let Some(next) = has_room.then(|| intake.pop()).flatten() else { return false };
+            match self.making.apply(ledger, &next.id, &next.transfer.payment) {
+                Ok(()) => {
+                    self.unsent.push(next.id, next.transfer);
+                    self.forwarders.push(next.forwarder);
+                }
+                Err(Rejection::Stale) => {
+                    intake.push(next);
+                    return false;
+                }
+                Err(_) => {}
+            }
+        }
+        true
+    }
+
+    /// When the next slice is due, if nothing changes. The block cannot close before its parent is `ready`.
+    pub(super) fn deadline(&self, ready: bool) -> Option<Time> {
+        let Some(cut_at) = self.cut_at else { return Some(Time::ZERO) };
+        let limit = if ready { MAX_SLICES - 1 } else { MAX_OPTIMISTIC_SLICES };
+        let wait = if self.is_slice_full() { self.pace(cut_at) } else { self.timing.slice_interval };
+        let slice = (self.next < limit).then_some(cut_at + wait);
+        let close = ready.then_some(self.close_at + self.grace());
+        slice.into_iter().chain(close).min()
+    }
+
+    /// The next slice, if it is due.
+    pub(super) fn poll(&mut self, now: Time, ready: bool, effects: &mut Effects) -> Option<Cut> {
+        self.deadline(ready).filter(|&due| now >= due)?;
+        let last = ready && now >= self.close_at + self.grace();
+        let batch = Arc::new(std::mem::take(&mut self.unsent));
+        self.making.add_slice(self.slot, &batch, effects);
+        let cut = Cut {
+            index: self.next,
+            last,
+            manner: Manner { hurried: self.hurried, gone_by: if last { now } else { self.close_at } },
+            contents: Contents { parent: self.parent(), start: self.start, batch },
+        };
+        (self.next, self.cut_at) = (self.next + 1, Some(now));
+        Some(cut)
+    }
+
+    /// Seals the block after its last slice. Returns it, and the time from which to count the next one's slot: each
+    /// deadline follows from the last and not from the clock, so a little lateness does not add up.
+    pub(super) fn close(self, chain_id: &Hash, now: Time) -> (Made, Time) {
+        (self.making.seal(chain_id, self.slot), self.close_at.max(now.saturating_sub(self.timing.grace)))
+    }
+
+    /// The time between full slices. A backlog is spread over what is left of the slot, which delays nobody, because
+    /// every validator checks it at the same time as it is sent.
+    fn pace(&self, cut_at: Time) -> Duration {
+        let speedup =
+            if self.most_transfers < MAX_BLOCK_TRANSFERS { LIMITED_DRAIN_SPEEDUP } else { DRAIN_SPEEDUP };
+        let fastest =
+            (self.timing.slot * self.capacity() as u32 / self.most_transfers as u32).div_f64(speedup);
+        let room = self.most_transfers.saturating_sub(self.making.body().transfers().len());
+        let time = self.close_at.saturating_sub(cut_at + CLOSING);
+        fastest.max(time / room.div_ceil(self.capacity()).max(1) as u32)
+    }
+
+    fn grace(&self) -> Duration {
+        if self.is_slice_full() && !self.is_block_full() { self.timing.grace } else { Duration::ZERO }
+    }
+
+    fn capacity(&self) -> usize {
+        Contents::capacity(if self.hurried {
+            self.slice_pieces.min(MAX_NEEDED_TRIPLED)
+        } else {
+            self.slice_pieces
+        })
+    }
+
+    fn is_slice_full(&self) -> bool {
+        self.unsent.transfers().len() >= self.capacity()
+    }
+
+    fn is_block_full(&self) -> bool {
+        self.making.body().transfers().len() + self.unsent.transfers().len() >= self.most_transfers
+    }
+}

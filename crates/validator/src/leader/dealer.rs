@@ -1,0 +1,177 @@
+//! Sends the pieces of our slices to their relays, and again when they do not arrive (white paper 2.2).
+//!
+//! The code is made for losses that are spread out, but a full queue drops all that comes for some milliseconds. And in
+//! a large committee, relays that all begin their long fan-outs at once are what fills such queues. So a slice that has
+//! time to spare leaves a part at a time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use tidewater_chain::{SliceHeader, Slot, ValidatorId, quorum};
+use tidewater_rotor::{CodedSlice, Piece, Relays, Seating};
+
+use super::echoes::Echoes;
+use crate::context::Context;
+use crate::message::is_echoed;
+use crate::peers::Peers;
+use crate::policy::leader::{LONGEST_SPREAD, PARTS};
+use crate::{Counter, Message, Recipients, Time};
+
+/// How a slice is to be sent.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Manner {
+    /// With all its pieces, the extra ones through near relays.
+    pub(super) hurried: bool,
+    /// By when it must have left.
+    pub(super) gone_by: Time,
+}
+
+/// One relay's pieces, and when they leave.
+#[derive(Debug)]
+struct Hand {
+    relay: ValidatorId,
+    pieces: Range<usize>,
+    at: Time,
+}
+
+#[derive(Debug)]
+pub(super) struct Dealer {
+    relays: Relays,
+    /// All relays, and those near us.
+    seating: Option<(Seating, Seating)>,
+    /// How many more of this block's pieces the near relays may be given.
+    near_room: usize,
+    being_coded: BTreeMap<(Slot, u8), Manner>,
+    waiting: BTreeMap<Time, Vec<(ValidatorId, Vec<Message>)>>,
+    echoes: Echoes,
+}
+
+impl Dealer {
+    pub(super) fn new(relays: Relays) -> Self {
+        let (being_coded, waiting, echoes) = Default::default();
+        Self { relays, seating: None, near_room: 0, being_coded, waiting, echoes }
+    }
+
+    /// Lines up the relays for a new block.
+    pub(super) fn seat(&mut self, cx: &mut Context, peers: &Peers) {
+        let (presence, me, now) = (peers.presence(), cx.me, cx.now);
+        // Having heard few, we may be the one who is cut off, and a block through few relays would overload them.
+        let informed = cx.committee().reaches(presence.heard_stake(), quorum::CERTIFICATE);
+        let others_can = peers.heard(now).iter().any(|&peer| !peers.is_in_household(peer));
+        let present = |relay| {
+            let is_spared = others_can && peers.is_in_household(relay);
+            !is_spared && (relay == me || !informed || presence.is_heard(now, relay))
+        };
+        let steps = |relay| if relay == me { 0 } else { presence.steps_to(relay) };
+        let near = self.relays.seat_near(|relay| present(relay).then(|| steps(relay)), &mut cx.rng);
+        // A few relays next to us, each with many long fan-outs, would overflow the queues that our slices pass through.
+        self.near_room = if cx.has_long_fan_outs() { near.relays() / 2 } else { usize::MAX };
+        self.seating = Some((self.relays.seat(present, &mut cx.rng), near));
+    }
+
+    /// Says how to deal a slice once it is coded.
+    pub(super) fn expect(&mut self, slot: Slot, index: u8, manner: Manner) {
+        self.being_coded.insert((slot, index), manner);
+    }
+
+    /// Has each piece sent to its relay, and returns our own share.
+    pub(super) fn deal(&mut self, cx: &mut Context, peers: &Peers, coded: CodedSlice) -> Vec<Piece> {
+        let SliceHeader { slot, index, .. } = coded.slice().header;
+        let manner = self.being_coded.remove(&(slot, index)).unwrap_or_default();
+        self.deal_as(cx, peers, coded, manner)
+    }
+
+    /// Deals again, to other relays, the slices that did not reach theirs. Our own share is left out, for no
+    /// validator relays a piece twice.
+    pub(super) fn repeat_lost(&mut self, cx: &mut Context, peers: &Peers) {
+        for coded in self.echoes.take_lost(cx.now) {
+            cx.effects.count(Counter::SlicesRepeated, 1);
+            self.deal_as(
+                cx,
+                peers,
+                coded,
+                Manner { hurried: false, gone_by: cx.now + cx.timing.repeat_spread },
+            );
+        }
+    }
+
+    pub(super) fn on_echo(&mut self, now: Time, from: ValidatorId, slot: Slot, slice: u8) {
+        self.echoes.hear(now, from, slot, slice);
+    }
+
+    pub(super) fn deadline(&self) -> Option<Time> {
+        self.waiting.first_key_value().map(|(&at, _)| at)
+    }
+
+    pub(super) fn flush(&mut self, cx: &mut Context) {
+        for (relay, messages) in self.waiting.extract_if(..=cx.now, |_, _| true).flat_map(|(_, hands)| hands)
+        {
+            cx.effects.send_all(Recipients::One(relay), messages);
+        }
+    }
+
+    fn deal_as(&mut self, cx: &mut Context, peers: &Peers, coded: CodedSlice, manner: Manner) -> Vec<Piece> {
+        let (mut ours, mut echoing) = (Vec::new(), Vec::new());
+        for Hand { relay, pieces, at } in self.hands(cx, &coded, manner) {
+            if relay == cx.me {
+                ours.extend(pieces.map(|index| coded.piece(index)));
+                continue;
+            }
+            if is_echoed(&coded.slice().header, pieces.clone()) {
+                echoing.extend(
+                    peers.presence().round_trip(relay).map(|it| (relay, at + it + cx.timing.echo_margin)),
+                );
+            }
+            let message = |index| Message::Relay {
+                piece: Box::new(coded.piece(index)),
+                ends_run: index + 1 == pieces.end,
+            };
+            let messages: Vec<_> = pieces.clone().map(message).collect();
+            cx.effects.count(Counter::LeaderBytes, messages.iter().map(Message::size).sum());
+            self.waiting.entry(at).or_default().push((relay, messages));
+        }
+        self.echoes.expect(coded, echoing);
+        ours
+    }
+
+    fn hands(&mut self, cx: &mut Context, coded: &CodedSlice, manner: Manner) -> Vec<Hand> {
+        let Some((all, near)) = &self.seating else { return Vec::new() };
+        let needed = usize::from(coded.slice().header.needed);
+        let hands = if manner.hurried && self.near_room >= needed {
+            self.near_room -= needed;
+            // Enough to rebuild it go through relays near us, which is hardly a detour on the way to anyone.
+            let at_large = coded.total() - needed;
+            [all.deal(0..at_large, &mut cx.rng), near.deal(at_large..coded.total(), &mut cx.rng)].concat()
+        } else {
+            all.deal(0..coded.usual(), &mut cx.rng)
+        };
+        let longest = if cx.has_long_fan_outs() { LONGEST_SPREAD } else { Duration::ZERO };
+        let (step, count) = (manner.gone_by.saturating_sub(cx.now).min(longest) / PARTS as u32, hands.len());
+        let at = |place: usize| cx.now + step * (place * PARTS / count) as u32;
+        (0..).zip(hands).map(|(place, (relay, pieces))| Hand { relay, pieces, at: at(place) }).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Bench;
+
+    /// When each hand of a full slice leaves, in milliseconds.
+    fn departures(validators: usize, gone_by_ms: u64) -> Vec<u128> {
+        let Bench { mut cx, peers, relays, .. } = Bench::new(&vec![1; validators]);
+        let mut dealer = Dealer::new(relays);
+        dealer.seat(&mut cx, &peers);
+        let coded = CodedSlice::encode(1, 0, false, vec![0; 128 << 10], &*cx.signer);
+        let manner = Manner { hurried: false, gone_by: Time::from_millis(gone_by_ms) };
+        dealer.hands(&mut cx, &coded, manner).iter().map(|hand| hand.at.as_millis()).collect()
+    }
+
+    #[test]
+    fn a_slice_is_spread_only_in_a_large_committee_and_only_over_the_time_that_it_has() {
+        let last = |validators, gone_by_ms| departures(validators, gone_by_ms).into_iter().max().unwrap();
+        assert_eq!([last(200, 400), last(200, 16), last(200, 0), last(16, 400)], [42, 14, 0, 0]);
+        assert_eq!(departures(200, 400).into_iter().filter(|&at| at == 0).count(), 128 / PARTS);
+    }
+}

@@ -1,0 +1,139 @@
+//! Transfers that were forwarded to a leader, on their way through the signature check and its queue to a block.
+//!
+//! Forwarders take turns at the check and in the queue, and each is judged by what stands *ahead of its own* next
+//! transfer. So whatever one sends, funded or not, it spends only its own share, and what the others leave unused.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use tidewater_chain::{Hash, MAX_BLOCK_TRANSFERS, Transfer, ValidatorId, Window};
+use tidewater_ledger::{Forwarded, Queue, Turns};
+
+use crate::Time;
+use crate::policy::leader::{
+    BACKLOG_JOB_TRANSFERS, CONGESTED, DISCARDS_PER_TICK, HEAVY_EVERY, INTAKE_ROOM, JOB_TRANSFERS, JOB_WAIT,
+    MAX_JOBS, MAX_REMEMBERED,
+};
+
+pub(super) struct Intake {
+    unchecked: Turns<ValidatorId, Transfer>,
+    queue: Queue,
+    /// For each forwarder, how many it has in those two.
+    held: Vec<u32>,
+    served: usize,
+    /// What each forwarder sent for `window`, so that a repeat costs no second check.
+    taken: HashSet<(ValidatorId, Hash), FixedState>,
+    window: Option<Window>,
+    waiting_since: Time,
+    jobs: usize,
+}
+
+impl Intake {
+    pub(super) fn new(validators: usize, seed: u64) -> Self {
+        Self {
+            unchecked: Turns::new(seed),
+            queue: Queue::new(seed),
+            held: vec![0; validators],
+            served: 0,
+            taken: HashSet::with_hasher(FixedState::with_seed(seed)),
+            window: None,
+            waiting_since: Time::ZERO,
+            jobs: 0,
+        }
+    }
+
+    /// Says which window of ours is the next or the current one, if any is near. A transfer that was dropped in one may
+    /// succeed in another, and what is left over when none is near is being sent to other leaders. Once a tick.
+    pub(super) fn expect(&mut self, window: Option<Window>) {
+        if std::mem::replace(&mut self.window, window) != window {
+            self.taken.clear();
+            self.taken.shrink_to(MAX_BLOCK_TRANSFERS);
+        }
+        if window.is_none() {
+            let unchecked = self.take_unchecked(DISCARDS_PER_TICK).len();
+            std::iter::from_fn(|| self.pop()).take(DISCARDS_PER_TICK - unchecked).for_each(drop);
+        }
+    }
+
+    /// Takes transfers whose signatures are yet to be checked, and says whether it did.
+    pub(super) fn take(&mut self, now: Time, from: ValidatorId, transfers: Vec<Transfer>) -> bool {
+        if self.window.is_none() || !self.has_room(from) {
+            return false;
+        }
+        if self.unchecked.is_empty() {
+            self.waiting_since = now;
+        }
+        if self.taken.len() >= MAX_REMEMBERED {
+            self.taken.clear();
+        }
+        for transfer in transfers.into_iter().filter(|transfer| self.taken.insert((from, transfer.leaf()))) {
+            self.held[usize::from(from)] += 1;
+            self.unchecked.push(from, transfer);
+        }
+        true
+    }
+
+    pub(super) fn has_room(&self, forwarder: ValidatorId) -> bool {
+        !self.is_behind(forwarder, INTAKE_ROOM)
+    }
+
+    /// What waits at the end of our window was checked in vain, so with smaller blocks less may wait.
+    pub(super) fn is_congested(&self, forwarder: ValidatorId, block_transfers: usize) -> bool {
+        self.is_behind(forwarder, CONGESTED.min(2 * block_transfers))
+    }
+
+    /// Whether `count` transfers have their turns before the next one from `forwarder` would.
+    fn is_behind(&self, forwarder: ValidatorId, count: usize) -> bool {
+        let own = self.held[usize::from(forwarder)];
+        self.unchecked.len() + self.queue.len() >= count
+            && self.held.iter().map(|&held| held.min(own)).sum::<u32>() as usize >= count
+    }
+
+    /// When the next job can start, if there is one.
+    pub(super) fn deadline(&self) -> Option<Time> {
+        let wait = if self.unchecked.len() >= *JOB_TRANSFERS.start() { Duration::ZERO } else { JOB_WAIT };
+        let is_wanted = self.window.is_some() && !self.unchecked.is_empty();
+        (is_wanted && self.jobs < MAX_JOBS).then_some(self.waiting_since + wait)
+    }
+
+    pub(super) fn poll_job(&mut self, now: Time) -> Option<Vec<(ValidatorId, Transfer)>> {
+        self.deadline().filter(|&due| now >= due)?;
+        self.jobs += 1;
+        // Small jobs keep a slice from waiting behind them; a backlog needs large ones, which spend less time in queues.
+        let size = (self.unchecked.len() / 8).clamp(*JOB_TRANSFERS.end(), BACKLOG_JOB_TRANSFERS);
+        Some(self.take_unchecked(size))
+    }
+
+    fn take_unchecked(&mut self, most: usize) -> Vec<(ValidatorId, Transfer)> {
+        let taken: Vec<_> = std::iter::from_fn(|| self.unchecked.pop()).take(most).collect();
+        taken.iter().for_each(|&(from, _)| self.held[usize::from(from)] -= 1);
+        taken
+    }
+
+    pub(super) fn on_job_done(&mut self) {
+        self.jobs -= 1;
+    }
+
+    /// Queues a transfer whose signature is good.
+    pub(super) fn push(&mut self, forwarded: Forwarded) {
+        self.held[usize::from(forwarded.forwarder)] += u32::from(self.queue.push(forwarded));
+    }
+
+    /// The transfer to try next. One that then fails has used its turn all the same.
+    pub(super) fn pop(&mut self) -> Option<Forwarded> {
+        let is_heavy_turn = (self.served + 1).is_multiple_of(HEAVY_EVERY);
+        let next = if is_heavy_turn { self.queue.pop_heaviest() } else { self.queue.pop() }?;
+        self.served += 1;
+        self.held[usize::from(next.forwarder)] -= 1;
+        Some(next)
+    }
+
+    /// How many are ready for a block.
+    pub(super) fn queued(&self) -> usize {
+        self.queue.len()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,89 @@
+use std::ops::Range;
+
+use tidewater_chain::{Address, Payment, Reference, Signature};
+
+use super::*;
+
+const LIAR: ValidatorId = 0;
+const HONEST: ValidatorId = 9;
+
+/// Each number has a sender of its own.
+fn transfer(number: usize) -> Transfer {
+    let mut sender = Address([0; 32]);
+    sender.0[..8].copy_from_slice(&(number as u64).to_le_bytes());
+    let payment = Payment { sender, receiver: sender, amount: 1, reference: Reference([0; 16]), expires: 1 };
+    Transfer { payment, signature: Signature([0; 64]) }
+}
+
+fn next_leader() -> Intake {
+    let mut intake = Intake::new(10, 1);
+    intake.expect(Some(Window(1)));
+    intake
+}
+
+/// Returns how many were taken before the first refusal.
+fn forward(intake: &mut Intake, from: ValidatorId, numbers: Range<usize>) -> usize {
+    numbers.take_while(|&number| intake.take(Time::ZERO, from, vec![transfer(number)])).count()
+}
+
+fn check(intake: &mut Intake) -> Option<Vec<(ValidatorId, Transfer)>> {
+    let job = intake.poll_job(JOB_WAIT)?;
+    intake.on_job_done();
+    for &(forwarder, transfer) in &job {
+        intake.push(Forwarded { forwarder, id: transfer.id(&Hash::ZERO), transfer });
+    }
+    Some(job)
+}
+
+#[test]
+fn a_transfer_is_checked_and_tried_at_once_though_a_liar_has_put_a_copy_behind_its_junk() {
+    let mut intake = next_leader();
+    forward(&mut intake, LIAR, 0..INTAKE_ROOM / 2);
+    while check(&mut intake).is_some() {}
+    let victim = INTAKE_ROOM / 2 + forward(&mut intake, LIAR, INTAKE_ROOM / 2..usize::MAX) - 1;
+    assert_eq!(forward(&mut intake, HONEST, victim..victim + 1), 1);
+    assert_eq!(check(&mut intake).unwrap()[1], (HONEST, transfer(victim)));
+    let tried = [(); 2].map(|()| intake.pop().unwrap().transfer);
+    assert_eq!(tried[1], transfer(victim));
+}
+
+#[test]
+fn only_those_who_would_wait_long_hear_of_congestion() {
+    let mut intake = next_leader();
+    forward(&mut intake, LIAR, 0..CONGESTED);
+    forward(&mut intake, HONEST, 0..CONGESTED / 2 - 1);
+    assert!(intake.is_congested(LIAR, MAX_BLOCK_TRANSFERS));
+    assert!(!intake.is_congested(HONEST, MAX_BLOCK_TRANSFERS));
+    forward(&mut intake, HONEST, CONGESTED..CONGESTED + 1);
+    assert!(intake.is_congested(HONEST, MAX_BLOCK_TRANSFERS));
+}
+
+#[test]
+fn each_forwarder_finds_its_share_of_the_room_and_no_more() {
+    let mut intake = next_leader();
+    let taken = [0, 1, 2, 3].map(|from| forward(&mut intake, from, 0..usize::MAX));
+    assert_eq!(taken, [INTAKE_ROOM, INTAKE_ROOM / 2, INTAKE_ROOM / 3, INTAKE_ROOM / 4]);
+}
+
+#[test]
+fn the_heaviest_sender_gets_one_turn_in_eight_beyond_its_forwarders() {
+    let mut intake = next_leader();
+    let heavy = |amount| Transfer { payment: Payment { amount, ..transfer(0).payment }, ..transfer(0) };
+    intake.take(Time::ZERO, LIAR, (1..=200).map(heavy).collect());
+    forward(&mut intake, HONEST, 1..200);
+    while check(&mut intake).is_some() {}
+    let tried = std::iter::from_fn(|| intake.pop()).take(160);
+    assert_eq!(tried.filter(|it| it.forwarder == LIAR).count(), 20 + 70);
+}
+
+#[test]
+fn with_no_window_near_nothing_is_taken_or_checked_and_leftovers_go_a_part_at_a_time() {
+    let mut intake = next_leader();
+    forward(&mut intake, LIAR, 0..3 * DISCARDS_PER_TICK);
+    check(&mut intake);
+    for parts_left in [2, 1, 0] {
+        intake.expect(None);
+        assert_eq!(intake.held[usize::from(LIAR)] as usize, parts_left * DISCARDS_PER_TICK);
+        assert_eq!((forward(&mut intake, HONEST, 0..1), intake.deadline()), (0, None));
+    }
+}

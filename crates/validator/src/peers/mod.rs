@@ -1,0 +1,186 @@
+//! The other validators: who is heard, how far away each is, and who is banned.
+//!
+//! Sending to 1,200 peers takes tens of milliseconds. A near peer has that time to spare, and a far one has not. So the
+//! way to every peer is measured, and what goes to all leaves for the farthest first.
+
+mod bans;
+mod household;
+mod presence;
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use tidewater_chain::{Certificate, Signers, Slot, ValidatorId};
+use tidewater_rotor::{Budget, Relays};
+
+use self::bans::Bans;
+use self::household::household;
+pub(crate) use self::presence::Presence;
+use crate::context::Context;
+use crate::policy::consensus::ROLL_CALL_TICKS;
+use crate::policy::peers::{
+    ANSWERS_PER_PEER_PER_S, MISSED_ROLL_CALLS, NEWCOMERS_PER_TURN, TURNS_PER_ORDERING, WORDS_PER_PEER_PER_S,
+    words_per_s,
+};
+use crate::{Message, Note, Recipients, Time};
+
+pub(crate) struct Peers {
+    presence: Presence,
+    bans: Bans,
+    household: Signers,
+    farthest_first: Arc<[ValidatorId]>,
+    nearest_first: Arc<[ValidatorId]>,
+    /// Counts answers about votes and certificates. They have a budget of their own, for the chain may hang on them
+    /// just when repair has used up the other.
+    answers: Budget,
+    /// Counts pongs and refusals.
+    words: Budget,
+}
+
+impl Peers {
+    pub(crate) fn new(cx: &mut Context, relays: &Relays) -> Self {
+        let size = cx.committee().size();
+        let addresses =
+            Vec::from_iter(cx.chain.genesis().validators.iter().map(|it| it.entry.address.as_str()));
+        let mut peers = Self {
+            presence: Presence::new(size, cx.timing),
+            bans: Bans::default(),
+            household: household(cx.me, &addresses, |id| relays.share(id)),
+            farthest_first: cx.committee().ids().filter(|&id| id != cx.me).collect(),
+            nearest_first: Arc::default(),
+            answers: Budget::new(size, ANSWERS_PER_PEER_PER_S, ANSWERS_PER_PEER_PER_S * size as u64),
+            words: Budget::new(size, WORDS_PER_PEER_PER_S, words_per_s(size)),
+        };
+        peers.order(cx);
+        peers
+    }
+
+    pub(crate) fn presence(&self) -> &Presence {
+        &self.presence
+    }
+
+    /// Everyone else, in the order in which to send to all.
+    pub(crate) fn all(&self) -> &Arc<[ValidatorId]> {
+        &self.farthest_first
+    }
+
+    pub(crate) fn everyone(&self) -> Recipients {
+        Recipients::Many(self.farthest_first.clone())
+    }
+
+    pub(crate) fn nearest_first(&self) -> &Arc<[ValidatorId]> {
+        &self.nearest_first
+    }
+
+    /// The peers that are voting.
+    pub(crate) fn heard(&self, now: Time) -> Vec<ValidatorId> {
+        self.all().iter().copied().filter(|&peer| self.presence.is_heard(now, peer)).collect()
+    }
+
+    /// The validators to report as silent at `now`. In a stall all should be speaking to all.
+    pub(crate) fn silent(&self, cx: &Context, now: Time, is_stalled: bool) -> Vec<ValidatorId> {
+        let mut within = cx.timing.silence;
+        if cx.has_collectors() && !is_stalled {
+            within += cx.timing.tick * ROLL_CALL_TICKS as u32 * MISSED_ROLL_CALLS;
+        }
+        cx.committee().ids().filter(|&id| !self.presence.is_heard_within(now, id, within)).collect()
+    }
+
+    pub(crate) fn one_way(&self, cx: &Context, to: ValidatorId) -> Duration {
+        if to == cx.me { Duration::ZERO } else { self.presence.one_way(to) }
+    }
+
+    /// Whether `validator` is spared long fan-outs while we lead, and we while it does.
+    pub(crate) fn is_in_household(&self, validator: ValidatorId) -> bool {
+        self.household.contains(validator)
+    }
+
+    pub(crate) fn is_banned(&self, peer: ValidatorId) -> bool {
+        self.bans.contains(peer)
+    }
+
+    pub(crate) fn hear(&mut self, now: Time, peer: ValidatorId) {
+        self.presence.hear(now, peer);
+    }
+
+    /// Takes a new certificate's word for those whose votes went to collectors.
+    pub(crate) fn hear_signers(&mut self, cx: &Context, certificate: &Certificate) {
+        let votes = certificate.votes.iter().filter(|_| cx.has_collectors());
+        votes.flat_map(|votes| votes.signers.iter()).for_each(|signer| self.hear(cx.now, signer));
+    }
+
+    pub(crate) fn on_returning(&mut self, now: Time, peer: ValidatorId, from: Slot) {
+        self.presence.on_returning(now, peer, from);
+    }
+
+    pub(crate) fn on_pong(&mut self, now: Time, peer: ValidatorId, sent_us: u64) {
+        self.presence.on_pong(now, peer, Time::from_micros(sent_us));
+    }
+
+    /// For a peer that has sent something forged. Correct validators check what they pass on.
+    pub(crate) fn ban(&mut self, cx: &mut Context, peer: ValidatorId) {
+        if self.bans.ban(cx.now, peer) {
+            cx.effects.note(Note::Culprit(peer));
+        }
+    }
+
+    /// Adds up who is heard, and returns those whose ban has ended. To be called on every tick.
+    pub(crate) fn survey(&mut self, cx: &Context) -> Vec<ValidatorId> {
+        self.presence.survey(cx.now, cx.committee());
+        self.bans.lift(cx.now).collect()
+    }
+
+    /// Whether to answer `peer` about votes and certificates.
+    pub(crate) fn may_inform(&mut self, now: Time, peer: ValidatorId) -> bool {
+        self.answers.spend(now, peer, 1)
+    }
+
+    pub(crate) fn reply_briefly(&mut self, cx: &mut Context, peer: ValidatorId, message: Message) {
+        if self.words.spend(cx.now, peer, 1) {
+            cx.effects.send(peer, message);
+        }
+    }
+
+    /// Measures the way to `peer`, unless that has lately been done.
+    pub(crate) fn measure(&mut self, cx: &mut Context, peer: ValidatorId) {
+        if peer != cx.me && self.presence.start_ping(cx.now, peer) {
+            cx.effects.send(peer, Message::ping(cx.now));
+        }
+    }
+
+    /// Pings all, unless that has lately been done.
+    pub(crate) fn probe(&mut self, cx: &mut Context) {
+        if self.presence.start_probe(cx.now) {
+            cx.effects.send_all(self.everyone(), vec![Message::ping(cx.now)]);
+        }
+    }
+
+    /// Measures one peer, in turn, and some that are heard and never have been. To be called on every tick.
+    pub(crate) fn measure_in_turn(&mut self, cx: &mut Context) {
+        let (turn, size, me) = (self.presence.turn(), cx.committee().size(), usize::from(cx.me));
+        self.measure(cx, ((turn + me) % size) as ValidatorId);
+        let first = turn * NEWCOMERS_PER_TURN + me;
+        for peer in (first..first + NEWCOMERS_PER_TURN.min(size)).map(|place| (place % size) as ValidatorId) {
+            if self.presence.is_heard(cx.now, peer) && !self.presence.is_measured(peer) {
+                self.measure(cx, peer);
+            }
+        }
+        if turn.is_multiple_of(TURNS_PER_ORDERING) {
+            self.order(cx);
+        }
+    }
+
+    /// The farthest first, and among those about as far, by falling stake: so a quorum is reached soonest.
+    fn order(&mut self, cx: &mut Context) {
+        let distance = |peer| self.presence.steps_to(peer);
+        let mut peers = self.farthest_first.to_vec();
+        peers.sort_by_cached_key(|&peer| Reverse((distance(peer), cx.committee().stake(peer))));
+        self.farthest_first = peers.as_slice().into();
+        // Shuffled, so that collectors who are near each other do not all begin with the same peers.
+        peers.shuffle(&mut cx.rng);
+        peers.sort_by_cached_key(|&peer| distance(peer));
+        self.nearest_first = peers.into();
+    }
+}

@@ -1,0 +1,169 @@
+//! Who is voting, and how far away they are.
+
+use std::time::Duration;
+
+use tidewater_chain::{Committee, Slot, Stake, ValidatorId, quorum};
+
+use crate::Time;
+use crate::policy::Timing;
+use crate::policy::peers::ROUND_TRIP_LIFE;
+
+#[derive(Debug, Clone, Copy, Default)]
+struct Peer {
+    heard_at: Option<Time>,
+    /// From which slot it last said that it would be back, and when.
+    returning: Option<(Slot, Time)>,
+    round_trip: Option<(Duration, Time)>,
+    pinged_at: Option<Time>,
+    /// When a ping last came back as soon as it should on a healthy network.
+    prompt_at: Option<Time>,
+}
+
+/// A voting validator is heard from in each slot: a vote, a word that it is ready, or its place in a certificate.
+#[derive(Debug)]
+pub(crate) struct Presence {
+    peers: Vec<Peer>,
+    timing: Timing,
+    heard_stake: Stake,
+    /// Since when 60% of the stake has been heard without a break.
+    quorum_since: Option<Time>,
+    surveyed_at: Time,
+    next_probe: Time,
+    turn: usize,
+}
+
+impl Presence {
+    pub(super) fn new(validators: usize, timing: Timing) -> Self {
+        let peers = vec![Peer::default(); validators];
+        Self {
+            peers,
+            timing,
+            heard_stake: 0,
+            quorum_since: None,
+            surveyed_at: Time::ZERO,
+            next_probe: Time::ZERO,
+            turn: 0,
+        }
+    }
+
+    pub(super) fn hear(&mut self, now: Time, peer: ValidatorId) {
+        self.peers[usize::from(peer)].heard_at = Some(now);
+    }
+
+    pub(crate) fn is_heard(&self, now: Time, peer: ValidatorId) -> bool {
+        self.is_heard_within(now, peer, self.timing.silence)
+    }
+
+    pub(crate) fn is_heard_within(&self, now: Time, peer: ValidatorId, within: Duration) -> bool {
+        self.peers[usize::from(peer)].heard_at.is_some_and(|at| now < at + within)
+    }
+
+    pub(super) fn on_returning(&mut self, now: Time, peer: ValidatorId, from: Slot) {
+        self.peers[usize::from(peer)].returning = Some((from, now));
+    }
+
+    /// Adds up the stake that is heard. To be called on every tick.
+    pub(super) fn survey(&mut self, now: Time, committee: &Committee) {
+        self.heard_stake =
+            committee.ids().filter(|&id| self.is_heard(now, id)).map(|id| committee.stake(id)).sum();
+        let was_paused = now > self.surveyed_at + self.timing.pause;
+        let unbroken_since = self.quorum_since.filter(|_| !was_paused).unwrap_or(now);
+        self.quorum_since =
+            committee.reaches(self.heard_stake, quorum::CERTIFICATE).then_some(unbroken_since);
+        self.surveyed_at = now;
+        self.turn += 1;
+    }
+
+    pub(crate) fn heard_stake(&self) -> Stake {
+        self.heard_stake
+    }
+
+    /// Whether `peer` is silent and the fault is not ours: we have heard 60% of the stake for as long as we have not
+    /// heard it. Otherwise the first moments after a partition heals would condemn the leaders who are far away.
+    /// One that is on its way back is not absent from `slot` if it will be back by then.
+    pub(crate) fn is_absent(&self, now: Time, committee: &Committee, peer: ValidatorId, slot: Slot) -> bool {
+        let returning = self.peers[usize::from(peer)].returning;
+        let is_expected = returning.is_some_and(|(from, at)| from <= slot && now < at + self.timing.silence);
+        let watched = |since| {
+            self.surveyed_at >= since + self.timing.silence && now <= self.surveyed_at + self.timing.pause
+        };
+        self.quorum_since.is_some_and(watched)
+            && !self.is_heard(now, peer)
+            && !is_expected
+            && self.is_outlived(committee, peer)
+    }
+
+    /// Whether 60% of the stake has been heard well after `peer` was.
+    fn is_outlived(&self, committee: &Committee, peer: ValidatorId) -> bool {
+        let after = self.peers[usize::from(peer)].heard_at.map(|at| at + self.timing.outlived_by);
+        committee.reaches(self.stake_where(committee, |other| other.heard_at > after), quorum::CERTIFICATE)
+    }
+
+    fn stake_where(&self, committee: &Committee, holds: impl Fn(&Peer) -> bool) -> Stake {
+        (0..).zip(&self.peers).filter(|(_, peer)| holds(peer)).map(|(id, _)| committee.stake(id)).sum()
+    }
+
+    pub(crate) fn is_measured(&self, peer: ValidatorId) -> bool {
+        self.peers[usize::from(peer)].round_trip.is_some()
+    }
+
+    /// Whether to ping `peer` now.
+    pub(super) fn start_ping(&mut self, now: Time, peer: ValidatorId) -> bool {
+        let peer = &mut self.peers[usize::from(peer)];
+        let wait =
+            if peer.round_trip.is_some() { self.timing.remeasure } else { self.timing.longest_round_trip };
+        let due = peer.pinged_at.is_none_or(|at| now >= at + wait);
+        if due {
+            peer.pinged_at = Some(now);
+        }
+        due
+    }
+
+    /// Counts the ticks, for what is done to each peer in turn.
+    pub(crate) fn turn(&self) -> usize {
+        self.turn
+    }
+
+    /// Whether to ping all peers now.
+    pub(super) fn start_probe(&mut self, now: Time) -> bool {
+        let due = now >= self.next_probe;
+        if due {
+            self.next_probe = now + self.timing.longest_round_trip;
+        }
+        due
+    }
+
+    /// The stake of the peers that have lately answered a ping promptly.
+    pub(crate) fn prompt_stake(&self, now: Time, committee: &Committee) -> Stake {
+        self.stake_where(committee, |peer| {
+            peer.prompt_at.is_some_and(|at| now < at + self.timing.outlived_by)
+        })
+    }
+
+    /// Keeps the shortest recent round trip, for a longer one has only met a queue.
+    pub(super) fn on_pong(&mut self, now: Time, peer: ValidatorId, sent_at: Time) {
+        if now <= sent_at.saturating_add(self.timing.longest_round_trip) {
+            self.peers[usize::from(peer)].prompt_at = Some(now);
+        }
+        let (kept, sample) = (&mut self.peers[usize::from(peer)].round_trip, now.saturating_sub(sent_at));
+        if kept.is_none_or(|(best, at)| sample <= best || now >= at + ROUND_TRIP_LIFE) {
+            *kept = Some((sample, now));
+        }
+    }
+
+    /// How far `peer` is, in steps so coarse that those in one region are equally far.
+    pub(crate) fn steps_to(&self, peer: ValidatorId) -> u32 {
+        self.one_way(peer).div_duration_f32(self.timing.distance_step) as u32
+    }
+
+    /// The round trip to `peer`, if it has been measured. It is capped as [`Self::one_way`] is.
+    pub(crate) fn round_trip(&self, peer: ValidatorId) -> Option<Duration> {
+        self.peers[usize::from(peer)].round_trip.map(|_| self.one_way(peer) * 2)
+    }
+
+    /// Half the round trip to `peer`. It is capped, because a peer can pretend to be far.
+    pub(crate) fn one_way(&self, peer: ValidatorId) -> Duration {
+        let measured = self.peers[usize::from(peer)].round_trip.map(|(round_trip, _)| round_trip / 2);
+        measured.unwrap_or(self.timing.presumed_one_way).min(self.timing.longest_round_trip / 2)
+    }
+}

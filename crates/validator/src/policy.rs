@@ -1,0 +1,405 @@
+//! Every wait, ratio and threshold of a validator, with the reason for its value.
+//!
+//! Shares of the stake are in [`tidewater_chain::quorum`]. What an operator may choose is in [`crate::Tuning`].
+
+use std::time::Duration;
+
+/// The protocol's waits. They are sized for round trips of up to about 320 ms. A chain with slots longer than 400 ms is
+/// taken to run on slower wires or machines, and they stretch with it; a shorter slot does not shorten the wires.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Timing {
+    /// Δ_block.
+    pub(crate) slot: Duration,
+    /// How often timeouts and retries are looked at.
+    pub(crate) tick: Duration,
+    /// How far off an expected arrival may be, for ticks and queues.
+    pub(crate) jitter: Duration,
+    /// Δ_timeout: how late a block may be.
+    pub(crate) late: Duration,
+    /// How long after closing a block may be certified, before it is taken for a sign of overload.
+    pub(crate) lag: Duration,
+    /// How long a leader may go without starting a slice.
+    pub(crate) quiet: Duration,
+    /// How often a leader sends a slice when it has none to fill.
+    pub(crate) slice_interval: Duration,
+    /// The least time after which an answer that has not come is taken for lost.
+    pub(crate) patience: Duration,
+    /// How long after one certificate the next is overdue: a slot, and `patience`.
+    pub(crate) overdue: Duration,
+    /// The time between retries.
+    pub(crate) retry: Duration,
+    /// How long without a new certificate before our votes go to all again.
+    pub(crate) standstill: Duration,
+    /// How long without a new certificate is a stall: longer than any slot may take.
+    pub(crate) stall: Duration,
+    /// How long with nothing final before timeouts grow.
+    pub(crate) timeouts_grow_after: Duration,
+    /// While pings come back promptly, slots are owed their two seconds, and a fault that spares pings would end
+    /// unnoticed. So timeouts then stay short, until after this long a slow chain is better than none.
+    pub(crate) last_resort: Duration,
+
+    /// How long a validator may go unheard before it counts as silent.
+    pub(crate) silence: Duration,
+    /// A little more than the time between votes, after which a word says that we are still here.
+    pub(crate) word_after_vote: Duration,
+    /// The time between such words: one may be lost, and we are still not silent.
+    pub(crate) word_after_word: Duration,
+    /// How much longer than a silent peer the others must have been heard. When a partition begins, all beyond it fall
+    /// silent together, though not in the same instant.
+    pub(crate) outlived_by: Duration,
+    /// A gap this long between ticks means that we have not been running, and know nothing of who was silent.
+    pub(crate) pause: Duration,
+    /// The longest round trip of a healthy network, with some to spare. A peer that seems farther is not believed.
+    pub(crate) longest_round_trip: Duration,
+    /// How often a peer is pinged once it has been measured.
+    pub(crate) remeasure: Duration,
+    /// The way to a peer that has not been measured.
+    pub(crate) presumed_one_way: Duration,
+    /// Distances are told apart in steps so coarse that the validators of one region are equally far.
+    pub(crate) distance_step: Duration,
+    /// How long a hello waits for its answers before it is sent again.
+    pub(crate) hello_interval: Duration,
+    /// How long an answer to a hello shows that we are in touch with its sender.
+    pub(crate) answer_life: Duration,
+
+    /// A block that began late stays open this much longer for its backlog, rather than leave it to wait a whole slot.
+    pub(crate) grace: Duration,
+    /// The least time for which a window's first block is open, so that it holds what has been waiting.
+    pub(crate) shortest_block: Duration,
+    /// How much sooner than a slot after the last block ours may close, to make up for that one's lateness.
+    pub(crate) cadence_catch_up: Duration,
+    /// How much later than its round trip a relay's echo is overdue.
+    pub(crate) echo_margin: Duration,
+    /// A slice that is dealt again is overdue, but the queue that dropped it may still be full. It leaves over this long.
+    pub(crate) repeat_spread: Duration,
+    /// How long a leader's word that it is congested holds: its whole window.
+    pub(crate) congestion: Duration,
+    /// How long a congested leader is left alone.
+    pub(crate) congestion_pause: Duration,
+    /// How long a leader takes to get through the transfers that all may have on their way to it at first.
+    pub(crate) intake_drain: Duration,
+}
+
+impl Timing {
+    pub(crate) fn new(slot: Duration) -> Self {
+        let ms = slot.max(Duration::from_millis(400)) / 400;
+        let (patience, silence) = (ms * 260, ms * 800);
+        Self {
+            slot,
+            tick: ms * 20,
+            jitter: ms * 40,
+            late: ms * 600,
+            lag: ms * 450,
+            quiet: ms * 480,
+            slice_interval: ms * 110,
+            patience,
+            overdue: slot + patience,
+            retry: ms * 140,
+            standstill: ms * 1_100,
+            stall: ms * 2_200,
+            timeouts_grow_after: slot * 25,
+            last_resort: slot * 1_500,
+            silence,
+            word_after_vote: ms * 450,
+            word_after_word: silence / 3,
+            outlived_by: ms * 600,
+            pause: ms * 400,
+            longest_round_trip: ms * 400,
+            remeasure: ms * 3_200,
+            presumed_one_way: ms * 50,
+            distance_step: ms * 20,
+            hello_interval: ms * 390,
+            answer_life: ms * 1_600,
+            grace: slot / 4,
+            shortest_block: slot / 16,
+            cadence_catch_up: slot / 8,
+            echo_margin: ms * 60,
+            repeat_spread: ms * 32,
+            congestion: slot * 4,
+            congestion_pause: slot / 8,
+            intake_drain: slot / 4,
+        }
+    }
+}
+
+pub(crate) mod peers {
+    use std::time::Duration;
+
+    /// How often one peer is answered about votes and certificates. A correct one asks less than ten times a second.
+    pub(crate) const ANSWERS_PER_PEER_PER_S: u64 = 16;
+
+    /// How often one peer gets a pong or is told that we are busy. These go ahead of blocks, so a flood of them would stop
+    /// us leading and relaying.
+    pub(crate) const WORDS_PER_PEER_PER_S: u64 = 1_000;
+
+    /// All peers together get four times as many, and a few more for each.
+    pub(crate) const fn words_per_s(peers: usize) -> u64 {
+        4 * WORDS_PER_PEER_PER_S + 8 * peers as u64
+    }
+
+    /// The order of sending is renewed each time that this many peers have had their turn to be measured.
+    pub(crate) const TURNS_PER_ORDERING: usize = 16;
+
+    /// How many peers are looked at in each turn in case they have never been measured. In turn alone, 1,200 would take 24 s.
+    pub(crate) const NEWCOMERS_PER_TURN: usize = 32;
+
+    /// It takes two missed roll calls before an operator is told that a peer is silent.
+    pub(crate) const MISSED_ROLL_CALLS: u32 = 2;
+
+    /// A forgery may come of a faulty machine or a stolen key, which get mended. One in this long costs us next to nothing.
+    pub(crate) const BAN_TERM: Duration = Duration::from_secs(600);
+
+    /// Others hardly notice taking over less than this share of the relaying.
+    pub(crate) const NEGLIGIBLE_SHARE: f64 = 0.02;
+
+    /// How long a measured round trip is believed.
+    pub(crate) const ROUND_TRIP_LIFE: Duration = Duration::from_secs(30);
+}
+
+pub(crate) mod consensus {
+    use crate::message::VOTES_PER_MESSAGE;
+    use tidewater_votor::SKIP_AHEAD_WINDOWS;
+
+    /// Definition 13 sends each new certificate to all, but nearly all have made their own or had a collector's. We pass
+    /// it to a few, who do the same if it is news to them, and whoever is still without it asks.
+    pub(crate) const GOSSIP_PEERS: usize = 3;
+
+    /// In a large committee, notar votes that only a one-round certificate could still use wait to go to all together, for
+    /// this many slots and less than the stagger more, so that not all send in one slot. Peers count them for sixteen.
+    pub(crate) const BUNDLED_SLOTS: u64 = 5;
+    pub(crate) const BUNDLE_STAGGER_SLOTS: u64 = 4;
+
+    /// A slot is contested if more than one collector in so many has sent its vote to all, which liars can seldom feign.
+    pub(crate) const ALARMED_ONE_IN: usize = 3;
+
+    /// Others look [`SKIP_AHEAD_WINDOWS`] ahead for absent leaders, and each skipped run of windows brings that much more
+    /// into view at once. A leader makes itself heard by all from this many windows before its own.
+    pub(crate) const ANNOUNCED_WINDOWS: u64 = 3 * (SKIP_AHEAD_WINDOWS + 1);
+
+    /// Where votes go to collectors, each peer still gets a word from us once in so many ticks, for its operator to see.
+    pub(crate) const ROLL_CALL_TICKS: usize = 256;
+
+    /// A coming leader whose word is overdue is pinged once in so many ticks.
+    pub(crate) const HAIL_TICKS: usize = 3;
+
+    /// How many slots one [`crate::Ask`] covers.
+    pub(crate) const ASK_SLOTS: u64 = 16;
+
+    /// One who lacks a certificate this far below the highest asks for so many more stretches at once.
+    pub(crate) const TRAILING_SLOTS: u64 = 2 * ASK_SLOTS;
+    pub(crate) const FURTHER_ASKS: usize = 4;
+
+    /// How many are asked at a time, of those whose vote is missing and of all.
+    pub(crate) const MISSING_VOTERS_ASKED: usize = 12;
+    pub(crate) const OTHERS_ASKED: usize = 2;
+
+    /// The most votes sent again at a time: two datagrams.
+    pub(crate) const VOTES_RESENT: usize = 2 * VOTES_PER_MESSAGE;
+
+    /// In a long standstill each timeout is this much longer than the last (white paper 3.4), up to a limit.
+    pub(crate) const TIMEOUT_GROWTH: f64 = 1.05;
+    pub(crate) const MAX_STRETCH: f64 = 100.0;
+}
+
+pub(crate) mod lifecycle {
+
+    /// A validator that is catching up is done when its ledger is this near finality.
+    pub(crate) const CAUGHT_UP_SLOTS: u64 = 4;
+}
+
+pub(crate) mod blocks {
+    use std::time::Duration;
+
+    /// A validator whose ledger is this many slots behind finality stops serving and catches up. It is more than a run of
+    /// skipped windows.
+    pub(crate) const BEHIND_SLOTS: u64 = 32;
+
+    /// How long a relay waits for the rest of a run, and the most pieces that it sends together.
+    pub(crate) const RUN_WAIT: Duration = Duration::from_millis(1);
+    pub(crate) const MAX_RUN: usize = 16;
+
+    /// The most early pieces taken up in one call, so that no vote waits for long.
+    pub(crate) const EARLY_PIECES_AT_ONCE: usize = 128;
+
+    /// The most requests for pieces at a time. Beyond that, fetching the block by its hash is the better way.
+    pub(crate) const MAX_PIECE_REQUESTS: usize = 32;
+
+    /// A request goes to the nearest of so many peers drawn at random. The very nearest have lost the same pieces as we have.
+    pub(crate) const PEERS_DRAWN: usize = 3;
+
+    /// How many voters for other blocks are shown our slices at a time.
+    pub(crate) const RIVALS_SHOWN: usize = 4;
+
+    /// How many final blocks are fetched at once, and how far above the last executed one.
+    pub(crate) const FETCH_BLOCKS: usize = 24;
+
+    /// Of the blocks not known to be final, this many of the newest are fetched at once, and this many of the rest.
+    pub(crate) const UNPROVEN_BLOCKS: usize = 8;
+
+    /// A recent block is in every peer's memory and is wanted at once. An old one must be read by each source.
+    pub(crate) const SOURCES_RECENT: usize = 8;
+    pub(crate) const SOURCES_OLD: usize = 1;
+    pub(crate) const RECENT_SLOTS: u64 = 6;
+
+    /// Peers asked for each source of a recent block, so that the sources are near ones, and liars who keep silent cost
+    /// no second search.
+    pub(crate) const CANDIDATES_RECENT: usize = 6;
+
+    /// How many segments of a recent block may be asked for again, of other sources, before the first has failed. A leader
+    /// who waits for its parent has no time to try liars one by one, and asks for up to two more copies of a full block.
+    pub(crate) const SPARE_SEGMENTS_RECENT: usize = 2;
+    pub(crate) const SPARE_SEGMENTS_TO_LEAD: usize = 192;
+
+    /// The most damaged blocks being fetched again at a time.
+    pub(crate) const MAX_DAMAGED: usize = 8;
+
+    /// While catching up, later proofs are dropped beyond this many, and asked for again when their turn comes.
+    pub(crate) const MAX_PROVEN: usize = 1024;
+}
+
+pub(crate) mod finality {
+
+    /// How many committed blocks are remembered in case better certificates form for them.
+    pub(crate) const UPGRADABLE_BLOCKS: usize = 32;
+
+    /// How often we ask for a block's one-round certificate, and how many peers each time. Few may have it, so nobody is
+    /// asked twice while there are others.
+    pub(crate) const ONE_ROUND_ASKS: usize = 5;
+    pub(crate) const ONE_ROUND_PEERS: usize = 3;
+
+    /// Old certificates are taken from the last so many peers that were asked, which is about a second's worth.
+    pub(crate) const PROOF_SOURCES: usize = 8;
+}
+
+pub(crate) mod repair {
+    use std::time::Duration;
+
+    /// What a request is charged besides its answer, so that a flood of small ones is bounded too: at 24 MB/s, to 6,000
+    /// requests or 750 reads of the disk a second.
+    pub(crate) const REQUEST_COST_BYTES: usize = 4_000;
+    pub(crate) const READ_COST_BYTES: usize = 32_000;
+
+    /// What reading and hashing a transfer is charged.
+    pub(crate) const READ_TRANSFER_COST_BYTES: usize = 40;
+
+    /// The latest final blocks, which those just behind will want.
+    pub(crate) const RECENT_BLOCKS: usize = 6;
+
+    /// Blocks read from disk, and how long each is kept after it was last asked for.
+    pub(crate) const MAX_LOADED: usize = 20;
+    pub(crate) const LOADED_LIFE: Duration = Duration::from_secs(2);
+
+    /// Blocks being read, and requests waiting for each.
+    pub(crate) const MAX_LOADING: usize = 24;
+    pub(crate) const MAX_WAITING: usize = 128;
+}
+
+pub(crate) mod leader {
+    use std::time::Duration;
+    use tidewater_chain::MAX_BLOCK_TRANSFERS;
+
+    /// A slice leaves in this many parts, over this long at most.
+    pub(crate) const PARTS: usize = 8;
+    pub(crate) const LONGEST_SPREAD: Duration = Duration::from_millis(48);
+
+    /// Traces follow the transfers whose id's first byte is below this.
+    pub(crate) const SAMPLED_OF_256: u8 = 4;
+
+    /// The most slices sent while the parent is not ready.
+    pub(crate) const MAX_OPTIMISTIC_SLICES: u8 = 48;
+
+    /// A backlog goes out at no more than this many times the rate of full blocks, and not in one burst that would overflow
+    /// sockets. A lower limit on blocks says what the machines carry in a slot, and they cannot carry it much faster.
+    pub(crate) const DRAIN_SPEEDUP: f64 = 3.0;
+    pub(crate) const LIMITED_DRAIN_SPEEDUP: f64 = 1.125;
+
+    /// A block's closing slices are sent with three pieces for each one needed, the extra third through relays near the
+    /// leader, so that they travel almost directly. Earlier slices have a head start anyway. A block that is nearly full
+    /// goes without, so that no block costs more upload than a full one.
+    pub(crate) const CLOSING: Duration = Duration::from_millis(70);
+    pub(crate) const MAX_TRIPLED_EIGHTHS: usize = 7;
+
+    /// The most transfers tried in one go. Those that fail fill no slice, so nothing else would end a run of them.
+    pub(crate) const MAX_TRIES: usize = 2048;
+
+    /// A slice is dealt again once this many echoes are overdue, if they are two fifths of those that should have come.
+    pub(crate) const LEAST_MISSING: usize = 5;
+
+    /// Bounds what lying relays, or a machine that is merely slow, can add to a block's upload.
+    pub(crate) const MAX_REPEATS_PER_SLOT: u8 = 8;
+
+    /// How many echoes' lateness is remembered, and for how long a late one is listened for.
+    pub(crate) const LATENESS_SAMPLES: usize = 32;
+    pub(crate) const LONGEST_LATENESS: Duration = Duration::from_secs(1);
+
+    /// With this many ahead of it, a forwarder is told to take in no more than it gets through.
+    pub(crate) const CONGESTED: usize = MAX_BLOCK_TRANSFERS * 5 / 4;
+
+    /// With this many ahead of it, a forwarder is refused. So the one with the k-th most holds at most a k-th of this.
+    pub(crate) const INTAKE_ROOM: usize = 3 * MAX_BLOCK_TRANSFERS;
+
+    /// The most transfers remembered in order to spot repeats.
+    pub(crate) const MAX_REMEMBERED: usize = 8 * MAX_BLOCK_TRANSFERS;
+
+    /// Signatures are checked eight at a time, and a job costs two wake-ups, so a few wait a moment for more.
+    pub(crate) const JOB_TRANSFERS: std::ops::RangeInclusive<usize> = 64..=256;
+    pub(crate) const BACKLOG_JOB_TRANSFERS: usize = 1024;
+    pub(crate) const JOB_WAIT: Duration = Duration::from_millis(1);
+    pub(crate) const MAX_JOBS: usize = 3;
+
+    /// Forwarders and senders take turns, but one turn in so many goes to the sender with the most waiting. In a long
+    /// overload an exchange would otherwise get a transfer a second, like anyone else, and the rest of its own would expire.
+    pub(crate) const HEAVY_EVERY: usize = 8;
+
+    /// How many of those left over after our window are thrown away in one tick.
+    pub(crate) const DISCARDS_PER_TICK: usize = 4096;
+}
+
+pub(crate) mod forwarder {
+    use crate::message::TRANSFERS_PER_MESSAGE;
+    use std::time::Duration;
+    use tidewater_chain::MAX_BLOCK_TRANSFERS;
+
+    /// A leader pays for a datagram, and for its answer, whether it holds one transfer or eight. So each validator leaves
+    /// this gap, times the number of validators, before it sends one that is not full: 8,000 a second between them.
+    pub(crate) const GAP_PER_VALIDATOR: Duration = Duration::from_micros(125);
+
+    /// The most transfers sent in one go, however much credit there is.
+    pub(crate) const MAX_AT_ONCE: usize = 256 * TRANSFERS_PER_MESSAGE;
+
+    pub(crate) const MAX_PENDING: usize = 8 * MAX_BLOCK_TRANSFERS;
+
+    /// One transfer elsewhere can leave any number here unpayable. Beyond this many, they are dropped.
+    pub(crate) const MAX_ASIDE: usize = MAX_BLOCK_TRANSFERS;
+
+    /// How many transfers one review looks at. Even a full outbox is gone through in under a second.
+    pub(crate) const REVIEWED_AT_ONCE: usize = 4096;
+
+    /// While leaders are congested, we hold only this many times what a block has lately taken from us, and this many times
+    /// an equal share of a block. Every validator does so, which bounds the whole chain's backlog however many there are.
+    /// Without the equal share, one whose transfers wait a little longer than the others' would get less and less in.
+    pub(crate) const USUAL_BLOCKS: usize = 2;
+    pub(crate) const EQUAL_BLOCKS: usize = 2;
+    pub(crate) const THROUGHPUT_BLOCKS: usize = 6;
+
+    /// The last quarter of the room is for senders with fewer pending transfers than this.
+    pub(crate) const LIGHT_SENDER: usize = 4;
+}
+
+pub(crate) mod capacity {
+    use tidewater_chain::MAX_BLOCK_TRANSFERS;
+
+    /// A late block no larger than this is not blamed for its size.
+    pub(crate) const SMALL_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 24;
+
+    /// What any machines are expected to carry, until they show otherwise.
+    pub(crate) const PRESUMED_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 6;
+
+    pub(crate) const LEAST_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 96;
+
+    /// How much of the usual growth is dared beyond the proven size.
+    pub(crate) const UNPROVEN_GROWTH: f32 = 0.3;
+
+    /// How many blocks' lags are remembered.
+    pub(crate) const HISTORY_BLOCKS: usize = 64;
+}

@@ -1,0 +1,127 @@
+//! Answers peers' requests for pieces, blocks and old certificates, within a budget.
+
+mod library;
+
+use std::sync::Arc;
+
+use tidewater_chain::{Block, Height, ValidatorId};
+use tidewater_rotor::{BlockReply, BlockRequest, Budget, PieceRequest};
+
+use self::library::Library;
+use crate::blocks::Blocks;
+use crate::context::Context;
+use crate::policy::repair::{READ_COST_BYTES, READ_TRANSFER_COST_BYTES, REQUEST_COST_BYTES};
+use crate::{Answer, Command, Counter, Message, Query, Recipients, Time};
+
+pub(crate) struct Repair {
+    library: Library,
+    budget: Budget,
+}
+
+impl Repair {
+    pub(crate) fn new(cx: &Context) -> Self {
+        let [to_one, to_all] = [cx.tuning.repair_peer_mb_per_s, cx.tuning.repair_total_mb_per_s];
+        let bytes = |mb: u32| u64::from(mb) * 1_000_000;
+        Self {
+            library: Library::default(),
+            budget: Budget::new(cx.committee().size(), bytes(to_one), bytes(to_all)),
+        }
+    }
+
+    pub(crate) fn on_final(&mut self, block: Arc<Block>) {
+        self.library.on_final(block);
+    }
+
+    /// To be called on every tick.
+    pub(crate) fn expire(&mut self, now: Time) {
+        self.library.expire(now);
+    }
+
+    pub(crate) fn serve_pieces(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        peer: ValidatorId,
+        it: &PieceRequest,
+    ) {
+        if self.may_serve(cx, peer) {
+            let pieces = blocks.live().assembler().answer(it).into_iter();
+            self.serve(cx, peer, pieces.map(|piece| Message::RepairedPiece(Box::new(piece))).collect());
+        }
+    }
+
+    /// Returns what to tell a peer that is over its budget, if anything.
+    pub(crate) fn serve_block(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        peer: ValidatorId,
+        request: BlockRequest,
+    ) -> Option<Message> {
+        if !self.may_serve(cx, peer) {
+            let BlockRequest::Segment { block, segment, .. } = request else { return None };
+            return Some(Message::Block(BlockReply::Busy { block, segment }));
+        }
+        let id = request.block();
+        match blocks.held().unless_invalid(id).cloned().or_else(|| self.library.get(cx.now, id)) {
+            Some(block) => self.serve_from(cx, &block, peer, &request),
+            None if id.slot <= cx.tip_slot && self.library.wait(peer, request) => {
+                self.load(cx, peer, Query::Block(id))
+            }
+            None => {}
+        }
+        None
+    }
+
+    pub(crate) fn serve_proofs(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        peer: ValidatorId,
+        from: Height,
+    ) {
+        if from <= blocks.ledger().tip().height && self.may_serve(cx, peer) {
+            self.load(cx, peer, Query::Proofs { from, peer });
+        }
+    }
+
+    pub(crate) fn on_loaded(&mut self, cx: &mut Context, query: Query, answer: Answer) {
+        match (query, answer) {
+            (Query::Block(id), Answer::Block(block)) if block.id() == id => {
+                let waiting = self.library.on_loaded(cx.now, id, Some(block.clone()));
+                if let Some(&(cause, _)) = waiting.first() {
+                    self.budget.charge(cx.now, cause, block.body().ids().len() * READ_TRANSFER_COST_BYTES);
+                }
+                waiting.iter().for_each(|(peer, request)| self.serve_from(cx, &block, *peer, request));
+            }
+            (Query::Block(id), _) => drop(self.library.on_loaded(cx.now, id, None)),
+            (Query::Proofs { peer, .. }, Answer::Proofs(proofs)) => {
+                self.serve(cx, peer, proofs.into_iter().map(|it| Message::Finality(Box::new(it))).collect());
+            }
+            (Query::Proofs { .. }, _) => {}
+        }
+    }
+
+    /// Whether to answer a request from `peer`, who is charged for it.
+    fn may_serve(&mut self, cx: &mut Context, peer: ValidatorId) -> bool {
+        let allowed = self.budget.spend(cx.now, peer, REQUEST_COST_BYTES);
+        cx.effects.count(Counter::RepairsRefused, usize::from(!allowed));
+        allowed
+    }
+
+    fn serve(&mut self, cx: &mut Context, peer: ValidatorId, messages: Vec<Message>) {
+        let bytes = messages.iter().map(Message::size).sum();
+        self.budget.charge(cx.now, peer, bytes);
+        cx.effects.count(Counter::RepairBytes, bytes);
+        cx.effects.send_all(Recipients::One(peer), messages);
+    }
+
+    fn serve_from(&mut self, cx: &mut Context, block: &Block, peer: ValidatorId, request: &BlockRequest) {
+        self.serve(cx, peer, request.answer(block).into_iter().map(Message::Block).collect());
+    }
+
+    fn load(&mut self, cx: &mut Context, peer: ValidatorId, query: Query) {
+        self.budget.charge(cx.now, peer, READ_COST_BYTES);
+        cx.effects.push(Command::Load(query));
+    }
+}

@@ -1,0 +1,32 @@
+//! The chain as this validator sees it, for the components that act on it.
+
+use tidewater_chain::Window;
+use tidewater_ledger::Ledger;
+use tidewater_votor::Votor;
+
+use crate::blocks::Blocks;
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::peers::Peers;
+
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    pub(crate) peers: &'a Peers,
+    pub(crate) consensus: &'a Consensus,
+    pub(crate) blocks: &'a Blocks,
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn votor(self) -> &'a Votor {
+        self.consensus.votor()
+    }
+
+    pub(crate) fn ledger(self) -> &'a Ledger {
+        self.blocks.ledger()
+    }
+
+    /// See [`Consensus::next_live_window`].
+    pub(crate) fn next_live_window(self, cx: &Context, window: Window) -> Window {
+        self.consensus.next_live_window(cx, self.peers, window)
+    }
+}
