@@ -185,9 +185,12 @@ pub(crate) mod consensus {
     /// How many slots one [`crate::Ask`] covers.
     pub(crate) const ASK_SLOTS: u64 = 16;
 
-    /// One who lacks a certificate this far below the highest asks for so many more stretches at once.
+    /// One who lacks a certificate this far below the highest has been left behind.
     pub(crate) const TRAILING_SLOTS: u64 = 2 * ASK_SLOTS;
-    pub(crate) const FURTHER_ASKS: usize = 4;
+
+    /// How many stretches of slots are searched for missing certificates at a time, and how many are asked for.
+    pub(crate) const STRETCHES_SEARCHED: u64 = 32;
+    pub(crate) const GAPS_ASKED: usize = 5;
 
     /// How many are asked at a time, of those whose vote is missing and of all.
     pub(crate) const MISSING_VOTERS_ASKED: usize = 12;

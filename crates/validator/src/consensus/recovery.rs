@@ -19,7 +19,8 @@ use crate::context::Context;
 use crate::message::CLAIMS_PER_MESSAGE;
 use crate::peers::Peers;
 use crate::policy::consensus::{
-    ASK_SLOTS, FURTHER_ASKS, MISSING_VOTERS_ASKED, OTHERS_ASKED, TRAILING_SLOTS, VOTES_RESENT,
+    ASK_SLOTS, GAPS_ASKED, MISSING_VOTERS_ASKED, OTHERS_ASKED, STRETCHES_SEARCHED, TRAILING_SLOTS,
+    VOTES_RESENT,
 };
 use crate::{Ask, Counter, Message, Recipients, Time};
 
@@ -28,6 +29,7 @@ pub(super) struct Recovery {
     /// The slots that we voted in and that are not settled, with the time of our last vote in each.
     open: BTreeMap<Slot, Time>,
     next_ask: Time,
+    next_gap_search: Time,
     next_resend: Time,
 }
 
@@ -55,6 +57,10 @@ impl Recovery {
         // Once the chain has left a window, its slots are made final by a later block and need no more votes.
         let settled_below = (votor.finalized().slot + 1).max(votor.ready_window().first() - 1);
         self.open.retain(|&slot, _| slot >= settled_below && !votor.is_skip_certified(slot));
+        if cx.now >= self.next_gap_search {
+            self.next_gap_search = cx.now + cx.timing.retry;
+            ask_for_gaps(cx, peers, outlook);
+        }
         if cx.now < self.next_ask {
             return;
         }
@@ -74,9 +80,6 @@ impl Recovery {
         asked.extend(peers.all().choose_multiple(&mut cx.rng, OTHERS_ASKED).copied());
         cx.effects.count(Counter::Asks, 1);
         cx.effects.send_all(Recipients::Many(asked.iter().collect()), vec![ask_from(votor, from)]);
-        if is_trailing(outlook) {
-            ask_beyond(cx, peers, votor, from);
-        }
     }
 
     /// Our open votes, if nothing has been certified for so long that they should go to all again.
@@ -136,12 +139,20 @@ fn lack_of_parent(votor: &Votor, parent: BlockId) -> Option<Lack> {
     Some(Lack { slot: if is_certified { unskipped? } else { parent.slot }, awaited: None })
 }
 
-/// Asks one peer each for the stretches after the one that begins at `from`.
-fn ask_beyond(cx: &mut Context, peers: &Peers, votor: &Votor, from: Slot) {
-    let further = (from..=votor.highest_certified()).step_by(ASK_SLOTS as usize).skip(1);
-    let heard = peers.heard(cx.now);
-    for from in further.take(FURTHER_ASKS) {
-        let Some(&peer) = heard.choose(&mut cx.rng) else { return };
+/// Asks one peer each for some stretches that lack certificates, outside the slots in play. Those beyond let us catch
+/// up. Those before name all the blocks that we lack at once, where headers would name one to a round trip. Liars can
+/// leave slots that never get one, so the search begins at random.
+fn ask_for_gaps(cx: &mut Context, peers: &Peers, outlook: Outlook) {
+    let votor = outlook.votor;
+    let end = if is_trailing(outlook) { votor.highest_certified() } else { votor.ready_window().first() - 1 };
+    let first = votor.finalized().slot + 1;
+    let stretches = end.saturating_sub(first).div_ceil(ASK_SLOTS);
+    let start = cx.rng.random_range(0..stretches.max(1));
+    let looked_at =
+        (0..stretches.min(STRETCHES_SEARCHED)).map(|it| first + (start + it) % stretches * ASK_SLOTS);
+    let has_gap = |&from: &Slot| (from..end.min(from + ASK_SLOTS)).any(|slot| !votor.is_certified(slot));
+    for from in looked_at.filter(has_gap).take(GAPS_ASKED) {
+        let Some(&peer) = peers.heard(cx.now).choose(&mut cx.rng) else { return };
         cx.effects.send(peer, ask_from(votor, from));
     }
 }

@@ -91,6 +91,12 @@ impl Courier {
         (!blocked).then(|| due.max(self.paused_until))
     }
 
+    /// Takes from the front those that need no sending after all. They use no credit, so it must not pace them.
+    pub(super) fn take_needless(&mut self, is_needless: impl Fn(&TransferId) -> bool) -> Vec<TransferId> {
+        let count = self.unsent.iter().take(MAX_AT_ONCE).take_while(|id| is_needless(id)).count();
+        self.unsent.drain(..count).collect()
+    }
+
     /// As many as may be sent now.
     pub(super) fn take(&mut self, now: Time) -> Vec<TransferId> {
         let waiting = self.unsent.len();

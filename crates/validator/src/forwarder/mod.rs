@@ -113,7 +113,9 @@ impl Forwarder {
         self.courier.deadline().filter(|&due| cx.now >= due)?;
         let (route, also) = routes(cx, view);
         self.courier.aim(route.leader, self.outbox.usual_per_block(), carried);
-        let transfers = self.outbox.dispatch(cx.now, route.window, &self.courier.take(cx.now));
+        let mut ids = self.courier.take_needless(|id| !self.outbox.is_waiting(id));
+        ids.extend(self.courier.take(cx.now));
+        let transfers = self.outbox.dispatch(cx.now, route.window, &ids);
         // The copy for the old leader is worth one try, so its answer is not waited for.
         let copies = also.map(|old| (old.leader, false)).into_iter().chain([(route.leader, true)]);
         let mut ours = None;

@@ -168,6 +168,10 @@ impl Outbox {
         ids
     }
 
+    pub(super) fn is_waiting(&self, id: &TransferId) -> bool {
+        self.pending.get(id).is_some_and(|pending| pending.stage == Stage::Waiting)
+    }
+
     pub(super) fn is_seen(&self, id: &TransferId) -> bool {
         self.pending.get(id).is_some_and(|pending| matches!(pending.stage, Stage::Seen(_)))
     }
