@@ -1,5 +1,7 @@
 # More pieces for a block's closing slices
 
+This has since been taken out: see [lean pieces](lean-pieces.md).
+
 **The problem.** With everything else near the floor, distribution was the largest part of the wait that the wires did not
 fix: 100 to 113 ms. A validator needs half of a slice's pieces, so it waits for the *median* relay. With 40% of the stake in
 Frankfurt, even a Frankfurt block for a Frankfurt validator goes by way of Washington.

@@ -70,7 +70,15 @@ export type Receipt = Value<typeof Receipt>;
 export const Block = struct({ proof: FinalityProof, transfers: list(Transfer) });
 export type Block = Value<typeof Block>;
 
-export const SliceHeader = struct({ slot: u64, index: u8, last: bool, needed: u8, piece_bytes: u16, root: Hash });
+export const SliceHeader = struct({
+  slot: u64,
+  index: u8,
+  last: bool,
+  needed: u8,
+  spare: u8,
+  piece_bytes: u16,
+  root: Hash,
+});
 export type SliceHeader = Value<typeof SliceHeader>;
 
 export const Evidence = choice({

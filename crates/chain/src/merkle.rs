@@ -1,4 +1,4 @@
-//! Merkle trees, over a block's transfers and over a slice's pieces.
+//! The Merkle tree over a block's transfers.
 //!
 //! A leaf is `SHA-256(0x00 ‖ data)` and an inner node is `SHA-256(0x01 ‖ left ‖ right)`. A node with no right
 //! child uses [`Hash::ZERO`] in its place, so every path in a tree of `n` leaves has exactly `⌈log2 n⌉` hashes.

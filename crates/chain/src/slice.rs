@@ -17,10 +17,19 @@ pub struct SliceHeader {
     pub last: bool,
     /// How many pieces rebuild the slice: γ.
     pub needed: u8,
+    /// How many more there are. The leader chooses.
+    pub spare: u8,
     /// The size of each piece.
     pub piece_bytes: u16,
     /// The Merkle root of the pieces.
     pub root: Hash,
+}
+
+impl SliceHeader {
+    /// How many pieces the slice has: Γ.
+    pub fn pieces(&self) -> usize {
+        usize::from(self.needed) + usize::from(self.spare)
+    }
 }
 
 /// A slice header and its leader's signature.

@@ -1,8 +1,6 @@
 //! A leader that signs whatever the script says, a relay that tampers, and two receivers that must agree.
 
-use tidewater_chain::merkle::{self, Tree};
-use tidewater_chain::{Signer, SliceHeader};
-use tidewater_rotor::{Assembler, CodedSlice, Contents, Piece, Time};
+use tidewater_rotor::{Assembler, CodedSlice, Contents, Piece, Redundancy, Time, Via};
 
 use crate::live::stamps::{Checker, Stamp, TEST};
 use crate::script::Script;
@@ -24,26 +22,20 @@ fn lead(script: &mut Script) -> Vec<Piece> {
     let leader = Stamp(TEST.chain.leader(SLOT));
     let mut payload = script.bytes(64).to_vec();
     payload.resize(script.below(1 << 16) >> script.below(8) << 1, script.byte());
-    let coded = CodedSlice::encode(SLOT, 0, script.flag(), payload, &leader);
+    let redundancy = Redundancy::from_percent(150 + script.below(51));
+    let coded = CodedSlice::encode(SLOT, 0, script.flag(), payload, redundancy, &leader);
     let mut data: Vec<_> = (0..coded.total()).map(|index| coded.piece(index).data.to_vec()).collect();
     let spoiled = script.below(data.len());
     script.tamper(&mut data[spoiled]);
-    let tree = Tree::new(&data.iter().map(|data| merkle::leaf(data)).collect::<Vec<_>>());
-    let mut header = SliceHeader { root: tree.root(), ..coded.slice().header };
+    let mut header = coded.slice().header;
     match script.below(16) {
         0 => header.needed = script.byte(),
         1 => header.piece_bytes = script.near(header.piece_bytes.into()) as u16,
         2 => header.index = script.byte(),
+        3 => header.spare = script.near(header.spare.into()) as u8,
         _ => {}
     }
-    let slice = leader.sign_slice(header);
-    let piece = |(index, data): (usize, Vec<u8>)| Piece {
-        slice,
-        index: index as u8,
-        path: tree.path(index),
-        data: data.into(),
-    };
-    data.into_iter().enumerate().map(piece).collect()
+    Piece::sign_all(header, &data.into_iter().map(Into::into).collect::<Vec<_>>(), &leader)
 }
 
 /// If enough pieces were taken, the payload that they gave, if they gave one.
@@ -57,7 +49,7 @@ fn receive(pieces: &[Piece], script: &mut Script) -> Option<Option<Vec<u8>>> {
             script.tamper(&mut bytes);
         }
         let Ok(piece) = borsh::from_slice::<Piece>(&bytes) else { continue };
-        let Ok(accepted) = assembler.insert(Time::ZERO, &piece, true, &Checker) else { continue };
+        let Ok(accepted) = assembler.insert(Time::ZERO, &piece, Via::Leader, &Checker) else { continue };
         assert!(!accepted.forward || pieces.contains(&piece), "a changed piece was forwarded");
         if let Some(rebuild) = accepted.rebuild {
             let payload = rebuild.run().map(|coded| coded.payload().to_vec());

@@ -21,7 +21,6 @@ const TUNING_COMMENTS: &[(&str, &str)] = &[
         "Among over twice this many validators, send routine votes only to this many. 0 is to all.",
     ),
     ("slice_pieces", "How many pieces rebuild a full slice of ours, from 32 to 128."),
-    ("hurry_close", "Send more spare pieces of the slices that close a block."),
     (
         "block_transfers",
         "The most transfers in a block of ours, from 1 to 24000. It holds fewer while recent blocks have been late.",

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{Batch, MAX_BLOCK_TRANSFERS, Transfer};
-use tidewater_rotor::{Assembler, CodedSlice, Contents, MAX_NEEDED, Piece, Rebuild, Time};
+use tidewater_rotor::{Assembler, CodedSlice, Contents, MAX_NEEDED, Piece, Rebuild, Redundancy, Time, Via};
 
 const SLOT: u64 = 1;
 
@@ -22,7 +22,7 @@ fn main() {
 struct Sample {
     test: TestChain,
     contents: Vec<Contents>,
-    pieces: Vec<Piece>,
+    datagrams: Vec<Vec<u8>>,
 }
 
 impl Sample {
@@ -34,25 +34,33 @@ impl Sample {
             start: 0,
             batch: Arc::new(Batch::new(&test.chain.id(), run.to_vec())),
         });
-        let mut sample = Self { contents: contents.collect(), test, pieces: Vec::new() };
+        let mut sample = Self { contents: contents.collect(), test, datagrams: Vec::new() };
         for coded in sample.encode(&sample.test.signer(0)) {
             let mut pieces: Vec<_> = (0..coded.total()).map(|index| coded.piece(index)).collect();
             pieces.shuffle(&mut rng);
-            sample.pieces.extend(pieces.into_iter().take(coded.slice().header.needed.into()));
+            let enough = &pieces[..coded.slice().header.needed.into()];
+            sample.datagrams.extend(enough.iter().map(|piece| borsh::to_vec(piece).unwrap()));
         }
         sample
     }
 
     fn encode(&self, signer: &dyn tidewater_chain::Signer) -> Vec<CodedSlice> {
         let slices = (0..).zip(&self.contents);
-        slices.map(|(index, it)| CodedSlice::encode(SLOT, index, false, it.to_payload(), signer)).collect()
+        slices
+            .map(|(index, it)| {
+                CodedSlice::encode(SLOT, index, false, it.to_payload(), Redundancy::MOST, signer)
+            })
+            .collect()
     }
 
     fn check(&self) -> Vec<Rebuild> {
         let mut assembler = Assembler::new(0);
         assembler.set_live(SLOT..=SLOT);
-        let insert = |piece| assembler.insert(Time::ZERO, piece, false, &*self.test.chain).unwrap().rebuild;
-        let rebuilds: Vec<_> = self.pieces.iter().filter_map(insert).collect();
+        let insert = |piece: Piece| {
+            assembler.insert(Time::ZERO, &piece, Via::Relay, &*self.test.chain).unwrap().rebuild
+        };
+        let pieces = self.datagrams.iter().map(|bytes| borsh::from_slice(bytes).unwrap());
+        let rebuilds: Vec<_> = pieces.filter_map(insert).collect();
         assert_eq!(rebuilds.len(), self.contents.len());
         rebuilds
     }
@@ -84,7 +92,7 @@ fn receive_full_block(bencher: Bencher, width: u8) {
     bencher.bench(|| sample.receive());
 }
 
-#[divan::bench(args = [1, 10, 100, 818])]
+#[divan::bench(args = [1, 10, 100, 970])]
 fn receive_one_slice(bencher: Bencher, transfers: usize) {
     let sample = Sample::new(transfers, MAX_NEEDED);
     bencher.bench(|| sample.receive());

@@ -13,7 +13,7 @@ use tidewater_chain::{Committee, MAX_BLOCK_TRANSFERS, Stake};
 use tidewater_rotor::{Contents, Relays};
 
 const VALIDATORS: f64 = 1200.0;
-const BLOCKS: u32 = 20_000;
+const BLOCKS: u32 = 4_000;
 
 #[derive(Debug, Clone, Copy)]
 enum Silent {
@@ -28,19 +28,24 @@ fn main() {
     println!(
         "| needed / sent | cap | silent | busiest relay | 20% | and loss | 25% | and loss | 40% | and loss |"
     );
-    let codes =
-        [(32, 64), (64, 128), (128, 192), (128, 256), (96, 256)].map(|code| (code, None, Silent::Random));
+    let codes = [(32, 64), (64, 128), (128, 192), (128, 208), (128, 224), (128, 256)]
+        .map(|code| (code, None, Silent::Random));
     let caps = [None, Some(400), Some(200), Some(100)].map(|cap| ((128, 256), cap, Silent::Smallest));
-    for ((needed, sent), cap, who) in codes.into_iter().chain(caps) {
+    let lean = [Some(400), Some(120)].map(|cap| ((128, 192), cap, Silent::Smallest));
+    let row = |((needed, sent), cap, who)| {
         let relays = Relays::new(committee, cap);
         let busiest = committee.ids().map(|id| relays.share(id)).fold(0.0, f64::max);
-        print!("| {needed} / {sent} | {cap:?} | {who:?} | {:.2}% |", busiest * 100.0);
-        for percent in [20, 25, 40] {
+        let cells = [20, 25, 40].map(|percent| {
             let [lossless, lossy] = failure(committee, &relays, (needed, sent), who, percent);
-            print!(" {lossless:.0e} | {lossy:.0e} |");
-        }
-        println!();
-    }
+            format!(" {lossless:.0e} | {lossy:.0e} |")
+        });
+        format!("| {needed} / {sent} | {cap:?} | {who:?} | {:.2}% |{}", busiest * 100.0, cells.concat())
+    };
+    std::thread::scope(|scope| {
+        let cases = codes.into_iter().chain(caps).chain(lean);
+        let rows: Vec<_> = cases.map(|case| scope.spawn(move || row(case))).collect();
+        rows.into_iter().for_each(|row| println!("{}", row.join().unwrap()));
+    });
 }
 
 fn stakes() -> Vec<Stake> {
@@ -68,9 +73,9 @@ fn failure(
     let mut failure = [0.0; 2];
     for _ in 0..BLOCKS {
         let silent = silence(committee, who, percent, &mut rng);
-        let seating = relays.seat(|_| true, &mut rng);
+        let mut seating = relays.seat(|_| true, &mut rng);
         let relayed: Vec<usize> = (0..MAX_BLOCK_TRANSFERS.div_ceil(Contents::capacity(needed)))
-            .map(|_| seating.deal(0..sent, &mut rng))
+            .map(|_| seating.deal(sent, &mut rng))
             .map(|hands| {
                 hands.iter().filter(|(id, _)| !silent[usize::from(*id)]).map(|(_, run)| run.len()).sum()
             })

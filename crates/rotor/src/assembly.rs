@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_chain::{Evidence, SignedSlice, SliceHeader, Slot, Verifier, merkle};
+use tidewater_chain::{Evidence, SignedSlice, SliceHeader, Slot, Verifier};
 
-use crate::code::{Checked, Shape};
-use crate::paths::Paths;
+use crate::code::Shape;
 use crate::{CodedSlice, Piece, PieceRequest, PieceSet, Rebuild, Time, reed_solomon};
 
 /// The most slices in a slot, those before a switch of parent included.
@@ -19,6 +18,26 @@ const MAX_SLOT_BYTES: usize = 9 << 20;
 /// A repair sends two pieces beyond what is needed, and one more for each this many, so that a little loss does not cost
 /// another round trip.
 const PIECES_PER_SPARE: usize = 16;
+
+/// How a piece came.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Via {
+    /// From the slot's leader, who asks us to forward it.
+    Leader,
+    /// From a relay.
+    Relay,
+    /// In answer to a request.
+    Repair,
+}
+
+/// How well a slice's relays did, as seen from here.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Arrivals {
+    /// The distinct genuine pieces that came without repair, ours to relay included.
+    pub relayed: usize,
+    /// The pieces that the slice has.
+    pub total: usize,
+}
 
 /// What came of a genuine piece.
 #[derive(Debug, Default)]
@@ -34,7 +53,7 @@ pub struct Accepted {
 pub enum Refusal {
     /// Out of range, over a limit, or part of an equivocation that is already known.
     Unwanted,
-    /// The signature or the path is wrong. Correct peers check before they send, so the sender is faulty.
+    /// The leader did not sign the header that it leads to. Correct peers check before they send, so the sender is faulty.
     Forged,
     /// The leader has signed something that conflicts with it.
     Equivocation(Box<Evidence>),
@@ -42,7 +61,7 @@ pub enum Refusal {
 
 #[derive(Debug)]
 enum Stage {
-    Collecting(Vec<Checked>),
+    Collecting(Vec<Piece>),
     /// Being rebuilt, or found not to be a codeword.
     Collected,
     Rebuilt(CodedSlice),
@@ -51,8 +70,8 @@ enum Stage {
 #[derive(Debug)]
 struct Slice {
     signed: SignedSlice,
-    paths: Paths,
     held: PieceSet,
+    relayed: PieceSet,
     forwarded: PieceSet,
     stage: Stage,
     first_piece_at: Time,
@@ -99,38 +118,33 @@ impl Assembler {
         self.live.contains(&slot)
     }
 
-    /// Checks and keeps a piece. `to_relay` says that the slot's leader itself asked us to forward it.
+    /// Checks and keeps a piece.
     pub fn insert(
         &mut self,
         now: Time,
         piece: &Piece,
-        to_relay: bool,
+        via: Via,
         verifier: &dyn Verifier,
     ) -> Result<Accepted, Refusal> {
         let header = &piece.slice.header;
         if !self.live.contains(&header.slot) {
             return Err(Refusal::Unwanted);
         }
-        let shape = Shape::of(header).filter(|_| header.index < MAX_SLICES).ok_or(Refusal::Forged)?;
+        let shape = Shape::of(piece).filter(|_| header.index < MAX_SLICES).ok_or(Refusal::Forged)?;
         let assembly = self.slots.entry(header.slot).or_default();
         assembly.admit(now, &piece.slice, shape, verifier)?;
         let slice = assembly.slices.get_mut(&header.index).expect("it was just admitted");
 
+        if via != Via::Repair {
+            slice.relayed.insert(piece.index);
+        }
         // A leader can sign one header in many ways, and we check only the first. The root vouches for a piece that
         // comes under another, but we do not pass that one on.
-        let forward = to_relay
+        let forward = via == Via::Leader
             && piece.slice.signature == slice.signed.signature
             && !slice.forwarded.contains(piece.index)
             && assembly.forwarded < self.relay_allowance;
         let needed = matches!(slice.stage, Stage::Collecting(_)) && !slice.held.contains(piece.index);
-        if !forward && !needed {
-            return Ok(Accepted::default());
-        }
-        let leaf = merkle::leaf(&piece.data);
-        if piece.data.len() != shape.piece_bytes || !slice.paths.check(leaf, piece.index.into(), &piece.path)
-        {
-            return Err(Refusal::Forged);
-        }
         if forward {
             slice.forwarded.insert(piece.index);
             assembly.forwarded += 1;
@@ -138,7 +152,7 @@ impl Assembler {
         let mut rebuild = None;
         if needed {
             assembly.latest_piece_at = now;
-            rebuild = slice.collect(Checked { index: piece.index, leaf, data: piece.data.clone() }, shape);
+            rebuild = slice.collect(piece, shape);
         }
         Ok(Accepted { forward, rebuild })
     }
@@ -148,12 +162,19 @@ impl Assembler {
         let signed = *coded.slice();
         if self.live.contains(&signed.header.slot) {
             let slices = &mut self.slots.entry(signed.header.slot).or_default().slices;
-            let slice =
-                slices.entry(signed.header.index).or_insert_with(|| Slice::new(now, signed, coded.total()));
+            let slice = slices.entry(signed.header.index).or_insert_with(|| Slice::new(now, signed));
             if slice.signed.header == signed.header {
                 slice.stage = Stage::Rebuilt(coded);
             }
         }
+    }
+
+    /// How many pieces of a slice have come from relays so far, if it has had enough to be rebuilt. Later ones still count,
+    /// for as long as the slot is live. Any peer can raise the count, by sending pieces that were not its own to relay.
+    pub fn arrivals(&self, slot: Slot, index: u8) -> Option<Arrivals> {
+        let slice = self.slots.get(&slot)?.slices.get(&index)?;
+        let arrivals = Arrivals { relayed: slice.relayed.count(), total: slice.signed.header.pieces() };
+        (!matches!(slice.stage, Stage::Collecting(_))).then_some(arrivals)
     }
 
     /// When the highest slice of `slot` so far was first heard of, and whether it is the last.
@@ -223,7 +244,7 @@ impl Assembler {
     /// datagrams are lost, each validator lacks different ones.
     pub fn answer(&self, request: &PieceRequest) -> Vec<Piece> {
         let slice = self.slots.get(&request.slot).and_then(|assembly| assembly.slices.get(&request.slice));
-        let Some(Slice { stage, signed, paths, .. }) = slice else { return Vec::new() };
+        let Some(Slice { stage, signed, .. }) = slice else { return Vec::new() };
         let short = usize::from(signed.header.needed).saturating_sub(request.held.count());
         let count = if short == 0 { 0 } else { short + 2 + short / PIECES_PER_SPARE };
         match stage {
@@ -232,13 +253,9 @@ impl Assembler {
                 lacking.take(count).map(|index| coded.piece(index)).collect()
             }
             Stage::Collecting(pieces) => {
-                let piece = |Checked { index, data, .. }: &Checked| Piece {
-                    slice: *signed,
-                    index: *index,
-                    path: paths.of(usize::from(*index)),
-                    data: data.clone(),
-                };
-                pieces.iter().filter(|it| !request.held.contains(it.index)).take(count).map(piece).collect()
+                // Only the signature that we checked is passed on.
+                let lacking = pieces.iter().filter(|it| !request.held.contains(it.index));
+                lacking.take(count).map(|piece| piece.signed_with(signed.signature)).collect()
             }
             Stage::Collected => Vec::new(),
         }
@@ -280,28 +297,28 @@ impl Assembly {
             return Err(Refusal::Forged);
         }
         self.bytes += shape.payload_bytes();
-        self.slices.insert(signed.header.index, Slice::new(now, *signed, shape.total()));
+        self.slices.insert(signed.header.index, Slice::new(now, *signed));
         Ok(())
     }
 }
 
 impl Slice {
-    fn new(now: Time, signed: SignedSlice, pieces: usize) -> Self {
+    fn new(now: Time, signed: SignedSlice) -> Self {
         let none = PieceSet::default();
         Self {
             signed,
-            paths: Paths::new(signed.header.root, pieces),
             held: none,
+            relayed: none,
             forwarded: none,
             stage: Stage::Collecting(Vec::new()),
             first_piece_at: now,
         }
     }
 
-    fn collect(&mut self, piece: Checked, shape: Shape) -> Option<Rebuild> {
+    fn collect(&mut self, piece: &Piece, shape: Shape) -> Option<Rebuild> {
         let Stage::Collecting(pieces) = &mut self.stage else { return None };
         self.held.insert(piece.index);
-        pieces.push(piece);
+        pieces.push(piece.clone());
         if pieces.len() < shape.needed {
             return None;
         }

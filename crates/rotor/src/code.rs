@@ -1,77 +1,89 @@
 //! Erasure coding under a Merkle root: `encode` and `decode` of white paper 1.6.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_chain::merkle::{self, Tree};
-use tidewater_chain::{Hash, SignedSlice, Signer, SliceHeader, Slot};
+use tidewater_chain::{Hash, SignedSlice, Signer, SliceHeader, Slot, merkle};
 
-use crate::reed_solomon;
+use crate::tree::{self, Tree};
+use crate::{MAX_PIECE_BYTES, Piece, reed_solomon};
 
-/// The most data in a piece. With its header and its path, a piece then fills a datagram.
-pub(crate) const MAX_PIECE_BYTES: usize = 1024;
-
-/// The widest slice: 128 pieces needed of 256 sent.
+/// The most pieces that rebuild a slice.
 pub const MAX_NEEDED: u8 = 128;
 
-/// The widest slice that has three pieces for each one needed.
-pub const MAX_NEEDED_TRIPLED: u8 = (MAX_PIECES / 3) as u8;
-
-const MAX_PIECES: usize = 256;
+pub(crate) const MAX_PIECES: usize = 2 * MAX_NEEDED as usize;
 
 /// A small slice is still cut this fine, and gets this many spare pieces, so that it has many relays and no few of
 /// them can lose it. The last slice of a block is often small, and the vote waits for it.
 const MIN_NEEDED: usize = 8;
 const MIN_SPARE: usize = 24;
 
+pub(crate) const MIN_PIECES: usize = MIN_NEEDED + MIN_SPARE;
+
+/// How many pieces a slice has for each that is needed. Its leader chooses.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Redundancy {
+    percent: usize,
+}
+
+impl Redundancy {
+    /// Three pieces for every two that are needed: a third may be lost.
+    pub const LEAST: Self = Self { percent: 150 };
+    /// Two for each: half may be lost.
+    pub const MOST: Self = Self { percent: 200 };
+
+    /// So many pieces for every hundred that are needed, or the nearest that is allowed.
+    pub fn from_percent(percent: usize) -> Self {
+        Self { percent }.clamp(Self::LEAST, Self::MOST)
+    }
+
+    fn spare(self, needed: usize) -> usize {
+        (needed * (self.percent - 100)).div_ceil(100).max(MIN_SPARE)
+    }
+}
+
 /// How a slice is cut.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Shape {
     pub(crate) needed: usize,
+    pub(crate) spare: usize,
     pub(crate) piece_bytes: usize,
 }
 
 impl Shape {
-    fn for_payload(bytes: usize) -> Self {
+    fn for_payload(bytes: usize, redundancy: Redundancy) -> Self {
         let needed = bytes.div_ceil(MAX_PIECE_BYTES).max(MIN_NEEDED);
         assert!(needed <= MAX_NEEDED.into(), "a slice cannot carry {bytes} bytes");
         // The code works on 16-bit symbols.
-        Self { needed, piece_bytes: bytes.div_ceil(needed).next_multiple_of(2).max(2) }
+        let piece_bytes = bytes.div_ceil(needed).next_multiple_of(2).max(2);
+        Self { needed, spare: redundancy.spare(needed), piece_bytes }
     }
 
-    /// The shape that `header` claims, if it is a legal one.
-    pub(crate) fn of(header: &SliceHeader) -> Option<Self> {
-        let (needed, piece_bytes) = (usize::from(header.needed), usize::from(header.piece_bytes));
+    /// The shape that `piece` claims for its slice, if it is a legal one and the piece fits it.
+    pub(crate) fn of(piece: &Piece) -> Option<Self> {
+        let header = &piece.slice.header;
+        let shape = Self {
+            needed: header.needed.into(),
+            spare: header.spare.into(),
+            piece_bytes: header.piece_bytes.into(),
+        };
+        let Self { needed, spare, piece_bytes } = shape;
         let legal = (MIN_NEEDED..=MAX_NEEDED.into()).contains(&needed)
+            && (Redundancy::LEAST.spare(needed)..=Redundancy::MOST.spare(needed)).contains(&spare)
             && (2..=MAX_PIECE_BYTES).contains(&piece_bytes)
             && piece_bytes.is_multiple_of(2);
-        legal.then_some(Self { needed, piece_bytes })
-    }
-
-    pub(crate) fn spare(self) -> usize {
-        (2 * self.needed).clamp(MIN_SPARE, MAX_PIECES - self.needed)
+        let fits = usize::from(piece.index) < shape.total()
+            && piece.path.len() == merkle::depth(shape.total())
+            && piece.data.len() == piece_bytes;
+        (legal && fits).then_some(shape)
     }
 
     /// How many pieces there are: Γ.
     pub(crate) fn total(self) -> usize {
-        self.needed + self.spare()
+        self.needed + self.spare
     }
 
     pub(crate) fn payload_bytes(self) -> usize {
         self.needed * self.piece_bytes
     }
-}
-
-/// One datagram's worth of a slice: the white paper's shred (Definition 1).
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Piece {
-    /// The slice that it is a piece of.
-    pub slice: SignedSlice,
-    /// Its place among the slice's pieces.
-    pub index: u8,
-    /// The Merkle path from `data` to the slice's root.
-    pub path: Vec<Hash>,
-    /// The coded bytes.
-    pub data: Bytes,
 }
 
 /// A slice with all its pieces.
@@ -85,14 +97,20 @@ pub struct CodedSlice {
 
 impl CodedSlice {
     /// Codes and signs `payload` as slice `index` of `slot`.
-    pub fn encode(slot: Slot, index: u8, last: bool, payload: Vec<u8>, signer: &dyn Signer) -> Self {
-        let shape = Shape::for_payload(payload.len());
+    pub fn encode(
+        slot: Slot,
+        index: u8,
+        last: bool,
+        payload: Vec<u8>,
+        redundancy: Redundancy,
+        signer: &dyn Signer,
+    ) -> Self {
+        let shape = Shape::for_payload(payload.len(), redundancy);
         let pieces = Bytes::from(reed_solomon::extend(shape, payload));
-        let tree = Tree::new(&pieces.chunks(shape.piece_bytes).map(merkle::leaf).collect::<Vec<_>>());
-        let (needed, piece_bytes) = (shape.needed as u8, shape.piece_bytes as u16);
-        let slice =
-            signer.sign_slice(SliceHeader { slot, index, last, needed, piece_bytes, root: tree.root() });
-        Self { slice, shape, pieces, tree }
+        let (needed, spare, piece_bytes) = (shape.needed as u8, shape.spare as u8, shape.piece_bytes as u16);
+        let header = SliceHeader { slot, index, last, needed, spare, piece_bytes, root: Hash::ZERO };
+        let tree = Tree::over(&header, pieces.chunks(shape.piece_bytes));
+        Self { slice: signer.sign_slice(SliceHeader { root: tree.root(), ..header }), shape, pieces, tree }
     }
 
     /// What the leader signed.
@@ -110,36 +128,23 @@ impl CodedSlice {
         self.shape.total()
     }
 
-    /// How many of them a leader sends unless it is in a hurry: about twice as many as are needed.
-    pub fn usual(&self) -> usize {
-        self.shape.needed + self.shape.needed.max(MIN_SPARE)
-    }
-
     /// The piece at `index`, which must be below [`Self::total`].
     pub fn piece(&self, index: usize) -> Piece {
         let data = self.pieces.slice(index * self.shape.piece_bytes..(index + 1) * self.shape.piece_bytes);
-        Piece { slice: self.slice, index: index as u8, path: self.tree.path(index), data }
+        Piece::in_tree(self.slice, &self.tree, index, data)
     }
 }
 
-/// A piece whose path has been checked.
-#[derive(Debug, Clone)]
-pub(crate) struct Checked {
-    pub(crate) index: u8,
-    pub(crate) leaf: Hash,
-    pub(crate) data: Bytes,
-}
-
-/// Just enough checked pieces of a slice. Rebuilding it is heavy work, for another thread.
+/// Just enough genuine pieces of a slice. Rebuilding it is heavy work, for another thread.
 #[derive(Debug, Clone)]
 pub struct Rebuild {
     pub(crate) slice: SignedSlice,
     pub(crate) shape: Shape,
-    pub(crate) pieces: Vec<Checked>,
+    pub(crate) pieces: Vec<Piece>,
 }
 
 impl Rebuild {
-    /// The slice to be rebuilt. The result depends on nothing else.
+    /// The slice to be rebuilt. The result depends on nothing else, unless its leader has found a collision.
     pub fn slice(&self) -> &SignedSlice {
         &self.slice
     }
@@ -147,20 +152,20 @@ impl Rebuild {
     /// Decodes, encodes again and compares the root, so that every subset of a slice's pieces gives the same slice,
     /// or every subset gives none.
     pub fn run(&self) -> Option<CodedSlice> {
+        let Self { slice, shape, .. } = *self;
         let held = self.pieces.iter().map(|piece| (usize::from(piece.index), &piece.data[..]));
-        let pieces = Bytes::from(reed_solomon::extend(self.shape, reed_solomon::decode(self.shape, held)?));
-        let mut received = vec![None; self.shape.total()];
+        let pieces = Bytes::from(reed_solomon::extend(shape, reed_solomon::decode(shape, held)?));
+        let mut received = vec![None; shape.total()];
         for piece in &self.pieces {
             received[usize::from(piece.index)] = Some(piece);
         }
-        // Comparing is far cheaper than hashing, and half of the pieces were hashed as they came.
-        let leaf = |(data, received): (&[u8], Option<&Checked>)| match received {
-            Some(piece) if piece.data == data => piece.leaf,
-            _ => merkle::leaf(data),
+        // Comparing is far cheaper than hashing, and those that came have been hashed.
+        let leaf = |(index, data): (usize, &[u8])| match received[index] {
+            Some(piece) if piece.data == data => piece.leaf(),
+            _ => tree::leaf(&slice.header, merkle::depth(shape.total()), index, data),
         };
-        let tree =
-            Tree::new(&pieces.chunks(self.shape.piece_bytes).zip(received).map(leaf).collect::<Vec<_>>());
-        let Self { slice, shape, .. } = *self;
+        let leaves: Vec<_> = pieces.chunks(shape.piece_bytes).enumerate().map(leaf).collect();
+        let tree = Tree::new(&slice.header, &leaves);
         (tree.root() == slice.header.root).then_some(CodedSlice { slice, shape, pieces, tree })
     }
 }

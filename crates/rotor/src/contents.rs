@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use tidewater_chain::{Batch, BlockId, Hash, TRANSFER_BYTES, Transfer};
 
-use crate::code::MAX_PIECE_BYTES;
+use crate::MAX_PIECE_BYTES;
 
 /// The parent, `start`, and the count of transfers.
 const PREFIX_BYTES: usize = 40 + 1 + 4;

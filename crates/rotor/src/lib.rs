@@ -16,21 +16,24 @@ mod contents;
 mod fetch;
 mod fetcher;
 mod packed;
-mod paths;
+mod piece;
 mod reed_solomon;
 mod relays;
 mod repair;
 mod segment;
+mod tree;
 
-pub use assembly::{Accepted, Assembler, MAX_SLICES, Refusal};
+pub use assembly::{Accepted, Arrivals, Assembler, MAX_SLICES, Refusal, Via};
 pub use budget::Budget;
-pub use code::{CodedSlice, MAX_NEEDED, MAX_NEEDED_TRIPLED, Piece, Rebuild};
+pub use code::{CodedSlice, MAX_NEEDED, Rebuild, Redundancy};
 pub use contents::Contents;
 pub use fetch::Want;
 pub use fetcher::{Fetched, Fetcher};
 pub use packed::{Packed, Packer};
+pub use piece::{MAX_PIECE_BYTES, Parts, Piece};
 pub use relays::{Relays, Seating};
 pub use repair::{BlockReply, BlockRequest, PieceRequest, PieceSet};
+pub use tree::Node;
 
 /// Time since some fixed moment, on the validator's own clock.
 pub type Time = std::time::Duration;

@@ -17,7 +17,7 @@ use crate::code::Shape;
 const LEGAL: &str = "the coder supports every legal shape";
 
 thread_local! {
-    // Scratch space, 384 KB at most. Fresh memory would be faulted in and zeroed for every slice.
+    // Scratch space, a few hundred KB. Fresh memory would be faulted in and zeroed for every slice.
     static ENCODER_WORK: Cell<Option<EncoderWork>> = const { Cell::new(None) };
     static DECODER_WORK: Cell<Option<DecoderWork>> = const { Cell::new(None) };
 }
@@ -29,11 +29,11 @@ pub(crate) fn prepare() {
 
 /// Pads `payload` and appends the spare pieces.
 pub(crate) fn extend(shape: Shape, mut payload: Vec<u8>) -> Vec<u8> {
-    let Shape { needed, piece_bytes } = shape;
+    let Shape { needed, spare, piece_bytes } = shape;
     payload.reserve_exact((shape.total() * piece_bytes).saturating_sub(payload.len()));
     payload.resize(shape.payload_bytes(), 0);
     let (engine, work) = (DefaultEngine::new(), ENCODER_WORK.take());
-    let mut encoder = HighRateEncoder::new(needed, shape.spare(), piece_bytes, engine, work).expect(LEGAL);
+    let mut encoder = HighRateEncoder::new(needed, spare, piece_bytes, engine, work).expect(LEGAL);
     for piece in payload.chunks(piece_bytes) {
         encoder.add_original_shard(piece).expect(LEGAL);
     }
@@ -44,14 +44,14 @@ pub(crate) fn extend(shape: Shape, mut payload: Vec<u8>) -> Vec<u8> {
 
 /// The payload behind `shape.needed` distinct pieces of the right size, each given with its index.
 pub(crate) fn decode<'a>(shape: Shape, pieces: impl Iterator<Item = (usize, &'a [u8])>) -> Option<Vec<u8>> {
-    let Shape { needed, piece_bytes } = shape;
+    let Shape { needed, spare, piece_bytes } = shape;
     // With room for `extend`, which always follows.
     let mut payload = Vec::with_capacity(shape.total() * piece_bytes);
     payload.resize(shape.payload_bytes(), 0);
     let mut place =
         |index: usize, data: &[u8]| payload[index * piece_bytes..][..piece_bytes].copy_from_slice(data);
     let (engine, work) = (FewPieces(DefaultEngine::new()), DECODER_WORK.take());
-    let mut decoder = HighRateDecoder::new(needed, shape.spare(), piece_bytes, engine, work).expect(LEGAL);
+    let mut decoder = HighRateDecoder::new(needed, spare, piece_bytes, engine, work).expect(LEGAL);
     for (index, data) in pieces {
         if index < needed {
             decoder.add_original_shard(index, data).ok()?;

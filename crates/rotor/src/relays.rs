@@ -7,17 +7,31 @@ use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidewater_chain::{Committee, Stake, ValidatorId};
+use tidewater_chain::{Committee, MAX_BLOCK_TRANSFERS, Stake, TRANSFER_BYTES, ValidatorId};
 
-/// A slice has at most this many relays. The widest gives each a run of two pieces, which costs it little more than
-/// one. Longer runs are cheaper still, but a few silent relays then lose the slice: see `journal/slices.md`.
-const SEATS: usize = 128;
+use crate::MAX_PIECE_BYTES;
+use crate::code::{MAX_PIECES, MIN_PIECES};
 
-/// The relays near a leader have at least one part in this many of all the weight, so that none is overloaded.
-const NEAR_PARTS: Stake = 20;
+/// How many pieces of a wide slice a relay gets at a time: 1 or 2. A run of two costs it little more than one piece.
+/// Longer runs are cheaper still, but a few silent relays then lose the slice: see `journal/slices.md`.
+const RUN_PIECES: usize = 2;
 
-/// The pieces of a full block.
-const FULL_BLOCK_PIECES: f64 = 7_680.0;
+/// A slice of up to this many pieces is dealt one piece at a time, so that it too has many relays.
+const NARROW_PIECES: usize = MAX_PIECES / 2;
+
+/// The pieces of a full block, at twice those needed.
+const FULL_BLOCK_PIECES: usize = 2 * (MAX_BLOCK_TRANSFERS * TRANSFER_BYTES).div_ceil(MAX_PIECE_BYTES);
+
+/// An honest leader cuts fewer slices than this that are not full, and deals at most this many again.
+const SHORT_SLICES: usize = 64;
+const REPEATED_SLICES: usize = 8;
+
+/// The most that an honest leader deals for a slot: a full block, and another after a switch of parent.
+const WORST_SLOT_PIECES: usize =
+    2 * FULL_BLOCK_PIECES + SHORT_SLICES * MIN_PIECES + REPEATED_SLICES * MAX_PIECES;
+
+/// The least part of the weight that a leader is taken to seat.
+const LEAST_SEATED: f64 = 0.6;
 
 /// Each validator's weight as a relay: its stake, up to a cap.
 #[derive(Debug, Clone)]
@@ -48,10 +62,10 @@ impl Relays {
         self.weights[usize::from(relay)] as f64 / self.weights.iter().sum::<Stake>() as f64
     }
 
-    /// The most pieces that `relay` forwards for one slot: three times its share of a full block, which covers
-    /// absent relays and a switch of parent, and some more for the luck of the draw.
+    /// The most pieces that `relay` forwards for one slot: its share of the worst honest one with two fifths of the
+    /// weight absent, and a run of each length for rounding.
     pub fn allowance(&self, relay: ValidatorId) -> usize {
-        (3.0 * FULL_BLOCK_PIECES * self.share(relay)) as usize + 64
+        (WORST_SLOT_PIECES as f64 * self.share(relay) / LEAST_SEATED).ceil() as usize + 1 + RUN_PIECES
     }
 
     /// Lines up the relays that are `present`, of which there must be one at least, in a random order.
@@ -59,62 +73,63 @@ impl Relays {
         let mut line: Vec<_> =
             (0..).zip(self.weights.iter().copied()).filter(|&(id, _)| present(id)).collect();
         line.shuffle(rng);
-        let mut end = 0;
-        for (_, weight) in &mut line {
-            end += *weight;
-            *weight = end;
-        }
-        Seating { line }
-    }
-
-    /// Lines up only the relays nearest to the leader. `distance` is in coarse steps, and `None` for one that is absent.
-    pub fn seat_near(&self, distance: impl Fn(ValidatorId) -> Option<u32>, rng: &mut impl Rng) -> Seating {
-        let mut present: Vec<_> =
-            (0..).zip(&self.weights).filter_map(|(id, &weight)| Some((distance(id)?, weight))).collect();
-        present.sort_unstable();
-        let (enough, mut sum) = (self.weights.iter().sum::<Stake>() / NEAR_PARTS, 0);
-        let farthest = present.into_iter().find(|&(_, weight)| {
-            sum += weight;
-            sum >= enough
-        });
-        let radius = farthest.map_or(u32::MAX, |(steps, _)| steps);
-        self.seat(|id| distance(id).is_some_and(|steps| steps <= radius), rng)
+        Seating { line, credits: Default::default() }
     }
 }
 
-/// Relays side by side on a line, each as wide as its weight.
+/// The relays of one block.
 #[derive(Debug, Clone)]
 pub struct Seating {
-    /// Each relay, and where its stretch ends.
+    /// Each relay and its weight.
     line: Vec<(ValidatorId, Stake)>,
+    /// For each length of run, how near each relay is to its next extra one, which is due at 1.
+    credits: [Option<Vec<f64>>; RUN_PIECES],
 }
 
 impl Seating {
-    /// How many relays are seated.
-    pub fn relays(&self) -> usize {
-        self.line.len()
-    }
-
-    /// Deals out some of a slice's `pieces` in runs.
+    /// Deals out the block's next slice, which has so many `pieces`.
     ///
-    /// The seats are evenly spaced along the line from a random offset, so each relay gets its exact share, rounded
-    /// up or down. This is the partition sampling of Definition 46, with one draw for all the bins.
-    pub fn deal(&self, pieces: Range<usize>, rng: &mut impl Rng) -> Vec<(ValidatorId, Range<usize>)> {
-        let length = u128::from(self.line.last().expect("some relay is present").1);
-        let run = pieces.len().div_ceil(SEATS);
-        let seats = pieces.len().div_ceil(run);
-        let offset = rng.random_range(0..length);
-        let mut hands: Vec<(ValidatorId, Range<usize>)> = Vec::new();
-        for seat in 0..seats {
-            let point = ((seat as u128 * length + offset) / seats as u128) as Stake;
-            let (relay, _) = self.line[self.line.partition_point(|&(_, end)| end <= point)];
-            let start = pieces.start + seat * run;
-            let end = pieces.end.min(start + run);
-            match hands.last_mut() {
-                Some((same, hand)) if *same == relay => hand.end = end,
-                _ => hands.push((relay, start..end)),
-            }
+    /// Each relay gets its exact share of the runs, rounded up or down. The fraction is carried to the next slice, so that
+    /// its share of the whole block is nearly exact too.
+    pub fn deal(&mut self, pieces: usize, rng: &mut impl Rng) -> Vec<(ValidatorId, Range<usize>)> {
+        let run = if pieces > NARROW_PIECES { RUN_PIECES } else { 1 };
+        let runs = pieces.div_ceil(run);
+        let all: u128 = self.line.iter().map(|&(_, weight)| u128::from(weight)).sum();
+        let share = |&(_, weight): &(ValidatorId, Stake)| {
+            let scaled = u128::from(weight) * runs as u128;
+            ((scaled / all) as usize, (scaled % all) as f64 / all as f64)
+        };
+        let (mut counts, fractions): (Vec<_>, Vec<_>) = self.line.iter().map(share).unzip();
+        let credits = self.credits[run - 1].get_or_insert_with(|| first_credits(&fractions, rng));
+
+        // What is left goes to those who are due soonest. Reckoned in slices, that gives a tiny stake only a tiny chance.
+        let due = |place: usize| match fractions[place] {
+            0.0 => f64::INFINITY,
+            fraction => (1.0 - credits[place]) / fraction,
+        };
+        let mut queue: Vec<_> = (0..counts.len()).map(|place| (due(place), place)).collect();
+        let left = runs - counts.iter().sum::<usize>();
+        let (soonest, ..) =
+            queue.select_nth_unstable_by(left, |a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+        for &(_, place) in &*soonest {
+            counts[place] += 1;
+            credits[place] -= 1.0;
         }
-        hands
+        credits.iter_mut().zip(fractions).for_each(|(credit, fraction)| *credit += fraction);
+
+        let mut end = 0;
+        let hand = |(&(relay, _), count): (&(ValidatorId, Stake), usize)| {
+            let start = end;
+            end = pieces.min(start + count * run);
+            (relay, start..end)
+        };
+        self.line.iter().zip(counts).filter(|&(_, count)| count > 0).map(hand).collect()
     }
+}
+
+/// Lays the fractions end to end from a random offset. Each credit is then uniform, and just as many come due in the first
+/// slice as it has runs left. This is the partition sampling of Definition 46, with one draw for all the bins.
+fn first_credits(fractions: &[f64], rng: &mut impl Rng) -> Vec<f64> {
+    let next = |at: &mut f64, fraction: &f64| Some(std::mem::replace(at, (*at + fraction).fract()));
+    fractions.iter().scan(rng.random(), next).collect()
 }

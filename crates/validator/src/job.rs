@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{Batch, BlockId, Finality, SignedSlice, Signer, Slot, Transfer, ValidatorId, Verifier};
 use tidewater_ledger::Forwarded;
-use tidewater_rotor::{CodedSlice, Contents, Rebuild};
+use tidewater_rotor::{CodedSlice, Contents, Rebuild, Redundancy};
 use tidewater_votor::{Check, Checked};
 
 /// Which threads a job belongs on.
@@ -94,9 +94,14 @@ impl Job {
         let all_signed = |batch: &Batch| verifier.check_all_transfers(batch.transfers());
         match self {
             Self::Votes(check) => Outcome::Votes(Box::new(check.run(verifier))),
-            Self::Encode { slot, index, last, contents, signer } => {
-                Outcome::Encoded(CodedSlice::encode(slot, index, last, contents.to_payload(), &*signer))
-            }
+            Self::Encode { slot, index, last, contents, signer } => Outcome::Encoded(CodedSlice::encode(
+                slot,
+                index,
+                last,
+                contents.to_payload(),
+                Redundancy::MOST,
+                &*signer,
+            )),
             Self::Rebuild(rebuild) => {
                 let coded = rebuild.run();
                 let contents =

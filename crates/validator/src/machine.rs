@@ -9,7 +9,7 @@ use tidewater_chain::{
     ValidatorId, Verifier,
 };
 use tidewater_ledger::Ledger;
-use tidewater_rotor::{CodedSlice, Piece, Relays};
+use tidewater_rotor::{CodedSlice, Piece, Relays, Via};
 
 use crate::blocks::{self, Arrival, Blocks};
 use crate::capacity::Capacity;
@@ -259,8 +259,9 @@ impl Validator {
             Message::Welcome(welcome) => {
                 lifecycle.on_welcome(cx, from, &welcome).unwrap_or_else(|_| peers.ban(cx, from));
             }
-            Message::Relay { piece, ends_run } => self.on_piece(from, *piece, Some(ends_run)),
-            Message::Piece(piece) | Message::RepairedPiece(piece) => self.on_piece(from, *piece, None),
+            Message::Relay { piece, ends_run } => self.on_piece(from, *piece, Via::Leader, ends_run),
+            Message::Piece(piece) => self.on_piece(from, *piece, Via::Relay, false),
+            Message::RepairedPiece(piece) => self.on_piece(from, *piece, Via::Repair, false),
             Message::Slices(slices) => blocks.compare_slices(cx, from, &slices),
             Message::Block(reply) => {
                 if blocks.on_reply(cx, from, reply) {
@@ -276,8 +277,13 @@ impl Validator {
         }
     }
 
-    fn on_piece(&mut self, from: ValidatorId, piece: Piece, ends_run: Option<bool>) {
-        self.blocks.on_arrival(&mut self.cx, &self.peers, &self.consensus, Arrival { from, piece, ends_run });
+    fn on_piece(&mut self, from: ValidatorId, piece: Piece, via: Via, ends_run: bool) {
+        self.blocks.on_arrival(
+            &mut self.cx,
+            &self.peers,
+            &self.consensus,
+            Arrival { from, piece, via, ends_run },
+        );
     }
 
     fn answer_one_round(&mut self, peer: ValidatorId, slot: Slot) {

@@ -316,11 +316,8 @@ pub(crate) mod leader {
     pub(crate) const DRAIN_SPEEDUP: f64 = 3.0;
     pub(crate) const LIMITED_DRAIN_SPEEDUP: f64 = 1.125;
 
-    /// A block's closing slices are sent with three pieces for each one needed, the extra third through relays near the
-    /// leader, so that they travel almost directly. Earlier slices have a head start anyway. A block that is nearly full
-    /// goes without, so that no block costs more upload than a full one.
+    /// A backlog is paced to have left this long before its block closes, so that the vote waits only for the last slice.
     pub(crate) const CLOSING: Duration = Duration::from_millis(70);
-    pub(crate) const MAX_TRIPLED_EIGHTHS: usize = 7;
 
     /// The most transfers tried in one go. Those that fail fill no slice, so nothing else would end a run of them.
     pub(crate) const MAX_TRIES: usize = 2048;

@@ -26,8 +26,6 @@ pub struct Tuning {
     /// How many pieces rebuild a full slice of ours, from 32 to 128.
     #[serde(deserialize_with = "slice_pieces")]
     pub slice_pieces: u8,
-    /// Send the slices that close a block with three pieces for each one needed, instead of two.
-    pub hurry_close: bool,
     /// The most transfers in a block of ours. It holds fewer while recent blocks have been late.
     #[serde(deserialize_with = "block_transfers")]
     pub block_transfers: usize,
@@ -59,7 +57,6 @@ impl Default for Tuning {
             skip_on_equivocation: true,
             vote_collectors: 48,
             slice_pieces: MAX_NEEDED,
-            hurry_close: true,
             block_transfers: MAX_BLOCK_TRANSFERS,
             repair_peer_mb_per_s: 24,
             repair_total_mb_per_s: 32,

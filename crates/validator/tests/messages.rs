@@ -10,7 +10,9 @@ use tidewater_chain::{
     Aggregate, Batch, Block, Body, Certificate, Claim, Finality, Header, MAX_BLOCK_TRANSFERS, MAX_VALIDATORS,
     Signer, ValidatorId, Vote,
 };
-use tidewater_rotor::{BlockReply, BlockRequest, CodedSlice, Contents, MAX_NEEDED, PieceRequest, PieceSet};
+use tidewater_rotor::{
+    BlockReply, BlockRequest, CodedSlice, Contents, MAX_NEEDED, PieceRequest, PieceSet, Redundancy,
+};
 use tidewater_validator::{
     Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, SLICES_PER_MESSAGE, TRANSFERS_PER_MESSAGE,
     VOTES_PER_MESSAGE, Welcome,
@@ -67,7 +69,8 @@ fn about_blocks(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)>
     let transfers = block.body().transfers();
     let batch = Batch::new(&test.chain.id(), transfers[..Contents::capacity(MAX_NEEDED)].to_vec()).into();
     let payload = Contents { parent: block.header().parent, start: 1, batch }.to_payload();
-    let piece = Box::new(CodedSlice::encode(7, 2, true, payload, &test.signer(0)).piece(255));
+    let piece =
+        Box::new(CodedSlice::encode(7, 2, true, payload, Redundancy::MOST, &test.signer(0)).piece(255));
     let header = BlockRequest::Header(block.id());
     let segment = BlockRequest::Segment { block: block.id(), segment: 3, chunks: 1 << 5 };
     let answer = |request: BlockRequest, place| Message::Block(request.answer(block).remove(place));

@@ -12,7 +12,8 @@ fn votes(first: Vote, second: Vote) -> Evidence {
 }
 
 pub(crate) fn slice(slot: Slot, index: u8, last: bool, root: u8) -> SignedSlice {
-    let header = SliceHeader { slot, index, last, needed: 32, piece_bytes: 1024, root: Hash([root; 32]) };
+    let header =
+        SliceHeader { slot, index, last, needed: 32, spare: 24, piece_bytes: 1024, root: Hash([root; 32]) };
     TEST.signer(chain().leader(slot)).sign_slice(header)
 }
 

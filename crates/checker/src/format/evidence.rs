@@ -17,6 +17,7 @@ struct SliceHeader {
     index: u8,
     last: bool,
     needed: u8,
+    spare: u8,
     piece_bytes: u16,
     root: Hex<32>,
 }
@@ -29,7 +30,7 @@ pub(crate) struct SignedSlice {
 
 impl SliceHeader {
     fn bytes(&self) -> Vec<u8> {
-        let small = [self.index, self.last.into(), self.needed];
+        let small = [self.index, self.last.into(), self.needed, self.spare];
         [&self.slot.to_le_bytes()[..], &small, &self.piece_bytes.to_le_bytes(), &self.root.0].concat()
     }
 

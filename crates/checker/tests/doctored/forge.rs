@@ -183,8 +183,8 @@ impl Forge {
     pub(crate) fn equivocation(&self, leader: u8) -> (u64, Value) {
         let slot = (1..).find(|&window| self.leader(window) == usize::from(leader)).unwrap() * 4;
         let slices = [1, 2].map(|byte| {
-let signed = self.message("slice", &[&slot.to_le_bytes()[..], &[0, 1, 1, 2, 0], &[byte; 32]].concat());
-let header = json!({"slot": slot, "index": 0, "last": true, "needed": 1, "piece_bytes": 2, "root": hex([byte; 32])});
+let signed = self.message("slice", &[&slot.to_le_bytes()[..], &[0, 1, 1, 1, 2, 0], &[byte; 32]].concat());
+let header = json!({"slot": slot, "index": 0, "last": true, "needed": 1, "spare": 1, "piece_bytes": 2, "root": hex([byte; 32])});
 json!({"header": header, "signature": hex(key(leader).sign(&signed).to_bytes())})
 });
         (slot, json!({"slices": slices}))

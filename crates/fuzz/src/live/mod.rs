@@ -12,7 +12,7 @@ use tidewater_chain::{
     Batch, Block, BlockId, Body, Hash, Header, Payment, Reference, Signature, Signer, Slot, Transfer,
     Verifier, Vote,
 };
-use tidewater_rotor::{BlockReply, BlockRequest, CodedSlice, Contents, PieceRequest};
+use tidewater_rotor::{BlockReply, BlockRequest, CodedSlice, Contents, PieceRequest, Redundancy};
 use tidewater_validator::{Ask, Event, Hello, Message, Time, Welcome};
 
 use self::cluster::Cluster;
@@ -155,8 +155,14 @@ impl Liar<'_> {
         let block = Block::seal(&TEST.chain.id(), slot, &parent, 1, Body::from(&*contents.batch));
         self.cluster.headers.push(*block.header());
         self.blocks.push(block);
-        let coded =
-            CodedSlice::encode(slot, index, last, Contents { start, ..contents }.to_payload(), &Stamp(LIAR));
+        let coded = CodedSlice::encode(
+            slot,
+            index,
+            last,
+            Contents { start, ..contents }.to_payload(),
+            Redundancy::MOST,
+            &Stamp(LIAR),
+        );
         let (relayed, count) = (self.script.flag(), if self.script.below(4) == 0 { 5 } else { 9 });
         let pieces = (self.script.below(20)..).take(count).map(|index| Box::new(coded.piece(index)));
         pieces

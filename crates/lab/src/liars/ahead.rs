@@ -6,9 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use rand::Rng;
-use tidewater_chain::merkle::{self, Tree};
 use tidewater_chain::{Domain, Hash, Signature, SliceHeader, Slot, ValidatorId, Window};
-use tidewater_rotor::{MAX_SLICES, Piece, Relays};
+use tidewater_rotor::{MAX_PIECE_BYTES, MAX_SLICES, Piece, Relays};
 use tidewater_validator::{Command, Event, Machine, Message, Phase, Time, Validator};
 
 use super::Lie;
@@ -69,14 +68,10 @@ impl Ahead {
         Some((slot, std::mem::replace(spent, *spent + count)))
     }
 
-    fn junk(&mut self, (slot, index): (Slot, u8), needed: u8, total: usize, piece_bytes: u16) -> Vec<Piece> {
+    fn junk(&mut self, (slot, index): (Slot, u8), needed: u8, spare: u8, piece_bytes: u16) -> Vec<Piece> {
         let data: Bytes = (0..piece_bytes).map(|_| self.plot.rng.random::<u8>()).collect();
-        let tree = Tree::new(&vec![merkle::leaf(&data); total]);
-        let header = SliceHeader { slot, index, last: false, needed, piece_bytes, root: tree.root() };
-        let slice = self.plot.signer.sign_slice(header);
-        (0..total)
-            .map(|at| Piece { slice, index: at as u8, path: tree.path(at), data: data.clone() })
-            .collect()
+        let header = SliceHeader { slot, index, last: false, needed, spare, piece_bytes, root: Hash::ZERO };
+        Piece::sign_all(header, &vec![data; header.pieces()], &*self.plot.signer)
     }
 
     /// A good signature under a fresh nonce. The simulator's stand-ins have none, so there it counts as forged.
@@ -95,13 +90,13 @@ impl Ahead {
         for _ in 0..self.slices_in_hand.min(10) {
             let Some(place) = self.spend(window, 1) else { return };
             self.slices_in_hand -= 1;
-            let mut pieces = self.junk(place, 128, 256, 2);
+            let mut pieces = self.junk(place, 128, 128, 2);
             pieces.truncate(127);
             let signatures: Vec<_> =
                 (0..SIGNATURES).map(|_| self.sign_again(&pieces[0].slice.header)).collect();
-            pieces.iter_mut().zip(signatures.iter().cycle()).for_each(|(it, way)| it.slice.signature = *way);
-            let seating = self.relays.seat(|id| !self.plot.gang.contains(&id), &mut self.plot.rng);
-            for (relay, run) in seating.deal(0..pieces.len(), &mut self.plot.rng) {
+            pieces.iter_mut().zip(signatures.iter().cycle()).for_each(|(it, way)| *it = it.signed_with(*way));
+            let mut seating = self.relays.seat(|id| !self.plot.gang.contains(&id), &mut self.plot.rng);
+            for (relay, run) in seating.deal(pieces.len(), &mut self.plot.rng) {
                 send(&[relay], to_relay(&pieces[run]), out);
             }
         }
@@ -112,10 +107,12 @@ impl Ahead {
         if self.runs.is_empty()
             && let Some((slot, _)) = self.spend(window, MAX_SLICES)
         {
-            let pieces: Vec<_> = (0..32).flat_map(|index| self.junk((slot, index), 8, 32, 1024)).collect();
-            for (count, run) in (1..).zip(pieces.chunks(RUN)) {
-                let willing = self.plot.peers().filter(|&id| self.relays.allowance(id) >= count * RUN);
-                self.runs.extend(willing.map(|relay| (relay, to_relay(run))));
+            let pieces: Vec<_> =
+                (0..32).flat_map(|index| self.junk((slot, index), 8, 24, MAX_PIECE_BYTES as u16)).collect();
+            for (sent, run) in (0..).step_by(RUN).zip(pieces.chunks(RUN)) {
+                let room = self.plot.peers().map(|id| (id, self.relays.allowance(id).saturating_sub(sent)));
+                let willing = room.filter(|&(_, room)| room > 0);
+                self.runs.extend(willing.map(|(relay, room)| (relay, to_relay(&run[..room.min(RUN)]))));
             }
         }
         for (relay, messages) in self.runs.drain(..RUNS_PER_STEP.min(self.runs.len())) {

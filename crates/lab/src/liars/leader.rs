@@ -176,8 +176,8 @@ impl Post<'_> {
 
     fn by_relays(&mut self, pieces: Vec<Piece>, plot: &mut Plot) {
         let (me, peers) = (plot.me, plot.peers().collect::<Vec<_>>());
-        let seating = self.relays.seat(|id| id == me || !self.silent.contains(&id), &mut plot.rng);
-        for (relay, run) in seating.deal(0..pieces.len(), &mut plot.rng) {
+        let mut seating = self.relays.seat(|id| id == me || !self.silent.contains(&id), &mut plot.rng);
+        for (relay, run) in seating.deal(pieces.len(), &mut plot.rng) {
             self.hand(relay, &pieces[run], me, &peers);
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewater_chain::{Finality, Hash, Header, SignedVote, Slot, ValidatorId, Vote, Window};
-use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest, PieceSet};
+use tidewater_rotor::{BlockReply, BlockRequest, Parts, Piece, PieceRequest, PieceSet};
 use tidewater_validator::{Ask, Command, Message, Time, Welcome};
 
 use super::lie::{Lie, Role};
@@ -112,21 +112,25 @@ pub(super) fn on_relayed(plot: &mut Plot, mut piece: Box<Piece>) -> Fate {
     match plot.lie_as(Role::Relay, slot) {
         Some(Lie::DropPieces) if plot.draw(slot, 3) == 0 => return Fate::Favour(slot, Message::Piece(piece)),
         Some(Lie::DropPieces | Lie::RepairStorm) => return Fate::Drop,
-        Some(Lie::CorruptPieces) => corrupt(plot, &mut piece),
+        Some(Lie::CorruptPieces) => *piece = piece.altered(|parts| corrupt(plot, parts)),
         _ => {}
     }
     Fate::Send(Message::Piece(piece))
 }
 
 /// Changes one field, for no byte of a piece may be left unauthenticated.
-fn corrupt(plot: &mut Plot, piece: &mut Piece) {
+fn corrupt(plot: &mut Plot, piece: &mut Parts) {
     match plot.rng.random_range(0..8) {
         0 => piece.index ^= 1,
         1 => piece.slice.header.last ^= true,
         2 => piece.slice.header.index ^= 1,
-        3 => piece.slice.header.root = Hash::ZERO,
+        3 => piece.path[0][0] ^= 1,
         4 => piece.slice.signature.0[0] ^= 1,
-        5 => drop(piece.path.pop()),
+        5 => {
+            // As many pieces as before, or the path would not parse.
+            let header = &mut piece.slice.header;
+            (header.needed, header.spare) = (header.needed + 1, header.spare - 1);
+        }
         _ => spoil(piece),
     }
 }
@@ -148,7 +152,7 @@ pub(super) fn on_served(plot: &mut Plot, present: Slot, mut message: Message) ->
 
 fn falsify(plot: &mut Plot, message: &mut Message) {
     match message {
-        Message::RepairedPiece(piece) => corrupt(plot, piece),
+        Message::RepairedPiece(piece) => **piece = piece.altered(|parts| corrupt(plot, parts)),
         // Mostly true, or nobody would come for the rest.
         Message::Block(BlockReply::Header(header)) if plot.rng.random_ratio(1, 4) => header.transfers += 1,
         Message::Block(BlockReply::Path { path, .. }) if plot.rng.random() => path.push(Hash::ZERO),

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewater_chain::merkle::{self, Tree};
-use tidewater_chain::{Batch, SliceHeader, Slot, Transfer};
-use tidewater_rotor::{CodedSlice, Contents, Piece};
+use tidewater_chain::{Batch, Slot, Transfer};
+use tidewater_rotor::{CodedSlice, Contents, Parts, Piece, Redundancy};
 
 use super::plot::Plot;
 
@@ -27,7 +26,8 @@ impl Slice {
     }
 
     fn code(&self, plot: &Plot, payload: Vec<u8>) -> Vec<Piece> {
-        let coded = CodedSlice::encode(self.slot, self.index, self.last, payload, &*plot.signer);
+        let coded =
+            CodedSlice::encode(self.slot, self.index, self.last, payload, Redundancy::MOST, &*plot.signer);
         (0..coded.total()).map(|index| coded.piece(index)).collect()
     }
 
@@ -61,18 +61,14 @@ impl Slice {
     pub(super) fn miscoded(&self, plot: &mut Plot) -> Vec<Piece> {
         let mut pieces = self.pieces(plot);
         let place = plot.rng.random_range(0..pieces.len());
-        spoil(&mut pieces[place]);
-        let tree = Tree::new(&pieces.iter().map(|piece| merkle::leaf(&piece.data)).collect::<Vec<_>>());
-        let slice = plot.signer.sign_slice(SliceHeader { root: tree.root(), ..pieces[0].slice.header });
-        for (index, piece) in pieces.iter_mut().enumerate() {
-            (piece.slice, piece.path) = (slice, tree.path(index));
-        }
-        pieces
+        pieces[place] = pieces[place].altered(spoil);
+        let data: Vec<_> = pieces.iter().map(|piece| piece.data.clone()).collect();
+        Piece::sign_all(pieces[0].slice.header, &data, &*plot.signer)
     }
 }
 
 /// Changes a byte of the piece's data.
-pub(super) fn spoil(piece: &mut Piece) {
+pub(super) fn spoil(piece: &mut Parts) {
     let mut data = piece.data.to_vec();
     data.iter_mut().rev().take(1).for_each(|byte| *byte ^= 1);
     piece.data = data.into();

@@ -37,8 +37,8 @@ fn signature(tag: u64) -> Signature {
 }
 
 fn slice_signature(signer: ValidatorId, header: SliceHeader) -> Signature {
-    let SliceHeader { slot, index, last, needed, piece_bytes, root } = header;
-    signature(tag((signer, slot, index, last, needed, piece_bytes, root)))
+    let SliceHeader { slot, index, last, needed, spare, piece_bytes, root } = header;
+    signature(tag((signer, slot, index, last, needed, spare, piece_bytes, root)))
 }
 
 /// Signs as the payment's sender.

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
-use tidewater_chain::merkle::{self, Tree};
-use tidewater_chain::{Batch, Signer, SliceHeader};
-use tidewater_rotor::{CodedSlice, Contents, MAX_NEEDED, Piece};
+use tidewater_chain::Batch;
+use tidewater_rotor::{CodedSlice, Contents, MAX_NEEDED, MAX_PIECE_BYTES, Piece, Redundancy};
 
-use crate::fixture::{Receiver, SLOT, TEST, leader, noise, pieces, rng, slice};
+use crate::fixture::{FULL, Receiver, SLOT, TEST, leader, noise, pieces, rng, slice};
 
 /// Each run of neighbours, which includes the plain pieces alone and spare ones alone, and some random subsets.
 fn subsets(pieces: &[Piece], step: usize) -> Vec<Vec<&Piece>> {
@@ -20,15 +19,28 @@ fn subsets(pieces: &[Piece], step: usize) -> Vec<Vec<&Piece>> {
 #[test]
 fn any_enough_pieces_give_the_same_slice_in_every_shape() {
     let small = [0, 1, 45, 205, 511, 513, 8191];
-    for bytes in small.into_iter().chain((8..=128).map(|needed| needed * 1024 - needed % 3 * 100)) {
-        let coded = slice(0, false, bytes);
-        let pieces = pieces(&coded);
-        assert_eq!(coded.payload()[..bytes], noise(bytes, 0));
-        for subset in subsets(&pieces, coded.total() / 2 + 51) {
-            let rebuilt = Receiver::new().take_all(subset).unwrap().run().unwrap();
-            assert!(self::pieces(&rebuilt) == pieces, "{bytes} bytes");
+    for bytes in small.into_iter().chain((8..=128).map(|needed| needed * MAX_PIECE_BYTES - needed % 3 * 100))
+    {
+        for redundancy in [150, 151 + bytes % 49, 200].map(Redundancy::from_percent) {
+            let coded = CodedSlice::encode(SLOT, 0, false, noise(bytes, 0), redundancy, &leader());
+            let pieces = pieces(&coded);
+            assert_eq!(coded.payload()[..bytes], noise(bytes, 0));
+            for subset in subsets(&pieces, coded.total() / 2 + 51) {
+                let rebuilt = Receiver::new().take_all(subset).unwrap().run().unwrap();
+                assert!(self::pieces(&rebuilt) == pieces, "{bytes} bytes");
+            }
         }
     }
+}
+
+#[test]
+fn the_leader_chooses_the_spare_pieces_within_bounds() {
+    let total = |bytes, percent| {
+        CodedSlice::encode(SLOT, 0, false, vec![0; bytes], Redundancy::from_percent(percent), &leader())
+            .total()
+    };
+    assert_eq!([0, 150, 175, 200, 300].map(|percent| total(FULL, percent)), [192, 192, 224, 256, 256]);
+    assert_eq!([150, 200].map(|percent| total(200, percent)), [32, 32]);
 }
 
 #[test]
@@ -39,16 +51,14 @@ fn one_piece_too_few_gives_nothing_however_often_they_come() {
 
 /// The pieces with one of them changed, under a root that the leader has signed all the same.
 fn spoiled(coded: &CodedSlice, index: usize) -> Vec<Piece> {
-    let mut pieces = pieces(coded);
-    pieces[index].data = noise(pieces[index].data.len(), 99).into();
-    let tree = Tree::new(&pieces.iter().map(|piece| merkle::leaf(&piece.data)).collect::<Vec<_>>());
-    let slice = leader().sign_slice(SliceHeader { root: tree.root(), ..coded.slice().header });
-    pieces.into_iter().map(|piece| Piece { slice, path: tree.path(piece.index.into()), ..piece }).collect()
+    let mut data: Vec<_> = pieces(coded).iter().map(|piece| piece.data.clone()).collect();
+    data[index] = noise(data[index].len(), 99).into();
+    Piece::sign_all(coded.slice().header, &data, &leader())
 }
 
 #[test]
 fn pieces_that_do_not_encode_again_give_no_slice_from_any_subset() {
-    for (bytes, step) in [(200, 1), (128 * 1024, 32)] {
+    for (bytes, step) in [(200, 1), (FULL, 32)] {
         let coded = slice(0, false, bytes);
         for index in [0, 7, coded.total() / 2, coded.total() - 1] {
             for subset in subsets(&spoiled(&coded, index), step) {
@@ -62,16 +72,20 @@ fn pieces_that_do_not_encode_again_give_no_slice_from_any_subset() {
 #[test]
 fn the_code_is_pinned() {
     let root = |bytes| {
-        let payload = (0..bytes).map(|place: u32| (place % 251) as u8).collect();
-        CodedSlice::encode(SLOT, 0, false, payload, &leader()).slice().header.root.to_string()
+        let payload = (0..bytes).map(|place: usize| (place % 251) as u8).collect();
+        CodedSlice::encode(SLOT, 0, false, payload, Redundancy::MOST, &leader())
+            .slice()
+            .header
+            .root
+            .to_string()
     };
     assert_eq!(
-        [205, 20_000, 100 * 1024, 128 * 1024].map(root),
+        [205, 20_000, 100 * 1024, FULL].map(root),
         [
-            "3ba20094dacde2cccedcfb6012c13ed3b70b9a5cb7c18a2496407b31457ef6ae",
-            "feefa1759de499a807fc7fa3acc62e6d0b6441a4f8393a284b9afe9d2afda805",
-            "1b88574920aff60cb6b922efd14c130fe1903f1d60650a4bb33d4cd22403e0a5",
-            "50937d7df51d445943f7b02a4c1074859762e92737d8f285cae7d3d5a3d20753"
+            "c39a3dcef629ae5df001a94474ff209b07e9615bd2a6d200fb9326f40909d5a9",
+            "f972a9369e90197dbae504287c94d19c3deb223ff12eb58a9e0af96f27631b7a",
+            "92cbec7369cda8deabbdec002f75dce4f827e050a5ccd8704f703678bd226570",
+            "fc2c446f0849258cd67dff6f05f8d7a70e876a1fe1c66cde54680dd6cbb82ac8"
         ]
     );
 }
@@ -84,7 +98,7 @@ fn contents(transfers: usize) -> Contents {
 #[test]
 fn contents_survive_coding_up_to_a_full_slice() {
     for contents in [0, 1, Contents::capacity(MAX_NEEDED)].map(contents) {
-        let coded = CodedSlice::encode(SLOT, 3, true, contents.to_payload(), &leader());
+        let coded = CodedSlice::encode(SLOT, 3, true, contents.to_payload(), Redundancy::MOST, &leader());
         assert_eq!(Contents::from_payload(&TEST.chain.id(), coded.payload()), Some(contents));
     }
 }

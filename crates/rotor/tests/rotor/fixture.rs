@@ -6,9 +6,14 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{KeySigner, Slot};
-use tidewater_rotor::{Accepted, Assembler, CodedSlice, Piece, Rebuild, Refusal, Time};
+use tidewater_rotor::{
+    Accepted, Assembler, CodedSlice, MAX_PIECE_BYTES, Piece, Rebuild, Redundancy, Refusal, Time, Via,
+};
 
 pub(crate) const SLOT: Slot = 1;
+
+/// The payload of the widest slice.
+pub(crate) const FULL: usize = 128 * MAX_PIECE_BYTES;
 
 pub(crate) static TEST: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(&[1; 4]));
 
@@ -28,9 +33,9 @@ pub(crate) fn noise(bytes: usize, seed: u64) -> Vec<u8> {
     rng(seed).random_iter().take(bytes).collect()
 }
 
-/// A slice of [`SLOT`]. Up to 8 KB, it has 32 pieces of which 8 are needed.
+/// A slice of [`SLOT`]. Up to 9 KB, it has 32 pieces of which 8 are needed.
 pub(crate) fn slice(index: u8, last: bool, bytes: usize) -> CodedSlice {
-    CodedSlice::encode(SLOT, index, last, noise(bytes, index.into()), &leader())
+    CodedSlice::encode(SLOT, index, last, noise(bytes, index.into()), Redundancy::MOST, &leader())
 }
 
 pub(crate) fn pieces(coded: &CodedSlice) -> Vec<Piece> {
@@ -52,12 +57,12 @@ impl Receiver {
     }
 
     pub(crate) fn take(&mut self, piece: &Piece) -> Result<Accepted, Refusal> {
-        self.0.insert(Time::ZERO, piece, false, &*TEST.chain)
+        self.0.insert(Time::ZERO, piece, Via::Relay, &*TEST.chain)
     }
 
     /// Takes a piece from the leader, and says whether it is forwarded.
     pub(crate) fn relays(&mut self, piece: &Piece) -> bool {
-        self.0.insert(Time::ZERO, piece, true, &*TEST.chain).is_ok_and(|accepted| accepted.forward)
+        self.0.insert(Time::ZERO, piece, Via::Leader, &*TEST.chain).is_ok_and(|accepted| accepted.forward)
     }
 
     /// Takes genuine pieces of one slice.

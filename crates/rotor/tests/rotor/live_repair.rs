@@ -1,8 +1,8 @@
 //! Asking for the missing pieces of a live slice.
 
-use tidewater_rotor::{CodedSlice, PieceRequest};
+use tidewater_rotor::{Arrivals, CodedSlice, PieceRequest, Via};
 
-use crate::fixture::{Receiver, SLOT, ms, pieces, slice};
+use crate::fixture::{FULL, Receiver, SLOT, TEST, ms, pieces, slice};
 
 fn overdue(receiver: &Receiver, now_ms: u64, start: u8) -> Vec<PieceRequest> {
     receiver.0.overdue(ms(now_ms), SLOT, start, ms(100))
@@ -29,7 +29,7 @@ fn repair_asks_only_for_slices_that_are_late_and_short() {
 
 #[test]
 fn an_answer_holds_only_missing_pieces_and_survives_a_little_loss() {
-    let coded = slice(0, false, 128 * 1024);
+    let coded = slice(0, false, FULL);
     for (held, sent) in [(1, 136), (100, 31), (127, 3)] {
         let (mut receiver, held) =
             (Receiver::new(), pieces(&coded).into_iter().step_by(2).take(held).collect::<Vec<_>>());
@@ -47,18 +47,33 @@ fn a_false_answer_is_refused_and_the_request_stands() {
     let (coded, mut receiver) = (slice(0, false, 200), Receiver::new());
     receiver.take_all(&pieces(&coded)[..7]);
     let request = overdue(&receiver, 100, 0)[0];
-    let mut lie = holder(&coded).0.answer(&request).remove(0);
-    lie.data = coded.piece(0).data;
+    let lie = holder(&coded).0.answer(&request)[0].altered(|lie| lie.data = coded.piece(0).data.clone());
     assert!(receiver.take(&lie).is_err());
     assert_eq!(overdue(&receiver, 200, 0), [request]);
 }
 
 #[test]
 fn two_who_each_lack_pieces_can_rebuild_a_slice_between_them() {
-    let (coded, mut asker, mut peer) = (slice(0, false, 128 * 1024), Receiver::new(), Receiver::new());
+    let (coded, mut asker, mut peer) = (slice(0, false, FULL), Receiver::new(), Receiver::new());
     asker.take_all(&pieces(&coded)[..100]);
     peer.take_all(&pieces(&coded)[60..180]);
     let answer = peer.0.answer(&overdue(&asker, 100, 0)[0]);
     assert_eq!(answer, pieces(&coded)[100..131]);
     assert_eq!(asker.take_all(&answer).unwrap().run().unwrap().payload(), coded.payload());
+}
+
+#[test]
+fn arrivals_count_late_pieces_but_no_repairs_copies_or_forgeries() {
+    let (coded, mut receiver) = (slice(0, false, 200), Receiver::new());
+    let pieces = pieces(&coded);
+    receiver.take_all(&pieces[..6]);
+    assert_eq!(receiver.0.arrivals(SLOT, 0), None);
+    for piece in &pieces[6..10] {
+        receiver.0.insert(ms(0), piece, Via::Repair, &*TEST.chain).unwrap();
+    }
+    assert_eq!(receiver.0.arrivals(SLOT, 0), Some(Arrivals { relayed: 6, total: 32 }));
+    receiver.0.keep(ms(0), coded);
+    receiver.take_all(pieces[..7].iter().chain(&pieces[20..25]));
+    assert!(receiver.take(&pieces[30].altered(|parts| parts.index = 31)).is_err());
+    assert_eq!(receiver.0.arrivals(SLOT, 0), Some(Arrivals { relayed: 12, total: 32 }));
 }

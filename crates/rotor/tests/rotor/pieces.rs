@@ -1,12 +1,15 @@
 //! What a piece proves, and what a leader cannot get away with.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tidewater_chain::testing::{TestChain, validator_keys};
-use tidewater_chain::{Evidence, Hash, KeySigner, SignedSlice, Signer, SliceHeader, Verifier};
-use tidewater_rotor::{Assembler, CodedSlice, MAX_SLICES, Piece, Refusal, Time};
+use tidewater_chain::{Evidence, KeySigner, SignedSlice, Signer, SliceHeader, Verifier};
+use tidewater_rotor::{
+    Assembler, CodedSlice, MAX_PIECE_BYTES, MAX_SLICES, Piece, PieceRequest, Redundancy, Refusal, Time, Via,
+};
 
-use crate::fixture::{Receiver, SLOT, TEST, leader, noise, pieces, slice};
+use crate::fixture::{FULL, Receiver, SLOT, TEST, leader, noise, pieces, slice};
 
 fn is_forged(receiver: &mut Receiver, piece: &Piece) -> bool {
     matches!(receiver.take(piece), Err(Refusal::Forged))
@@ -32,19 +35,26 @@ fn every_byte_of_a_piece_is_authenticated() {
 
 #[test]
 fn the_signature_binds_slot_index_last_flag_shape_and_root() {
-    let changes: [fn(&mut SliceHeader); 6] = [
+    let changes: [fn(&mut SliceHeader); 7] = [
         |header| header.slot += 1,
         |header| header.index += 1,
         |header| header.last ^= true,
         |header| header.needed += 1,
+        |header| header.spare += 1,
         |header| header.piece_bytes += 2,
         |header| header.root.0[0] ^= 1,
     ];
     for change in changes {
-        let mut piece = slice(0, false, 200).piece(0);
-        change(&mut piece.slice.header);
-        assert!(!TEST.chain.check_slice(&piece.slice));
-        assert!(is_forged(&mut Receiver::new(), &piece));
+        let piece = slice(0, false, 200).piece(0);
+        let mut signed = piece.slice;
+        change(&mut signed.header);
+        assert!(!TEST.chain.check_slice(&signed));
+        // Only a change of path or data gives a piece another root.
+        let changed = piece.altered(|parts| {
+            parts.path[0][0] ^= u8::from(signed.header.root != parts.slice.header.root);
+            parts.slice = signed;
+        });
+        assert!(is_forged(&mut Receiver::new(), &changed));
     }
 }
 
@@ -53,7 +63,7 @@ fn the_signature_binds_the_chain_and_the_leader() {
     let leader = TEST.chain.leader(SLOT);
     let other_chain = KeySigner::new(TestChain::new(&[2; 4]).chain.id(), validator_keys(leader));
     for signer in [other_chain, TEST.signer((leader + 1) % 4)] {
-        let piece = CodedSlice::encode(SLOT, 0, false, noise(200, 0), &signer).piece(0);
+        let piece = CodedSlice::encode(SLOT, 0, false, noise(200, 0), Redundancy::MOST, &signer).piece(0);
         assert!(is_forged(&mut Receiver::new(), &piece));
     }
 }
@@ -62,9 +72,8 @@ fn the_signature_binds_the_chain_and_the_leader() {
 fn a_path_has_an_exact_length() {
     let (coded, mut receiver) = (slice(0, false, 200), Receiver::new());
     for index in [0, 1] {
-        let (mut short, mut long) = (coded.piece(index), coded.piece(index));
-        short.path.pop();
-        long.path.push(Hash::ZERO);
+        let short = coded.piece(index).altered(|parts| parts.path.truncate(4));
+        let long = coded.piece(index).altered(|parts| parts.path.push([0; 16]));
         assert!(is_forged(&mut receiver, &short) && is_forged(&mut receiver, &long));
         receiver.take(&coded.piece(index)).unwrap();
     }
@@ -72,42 +81,61 @@ fn a_path_has_an_exact_length() {
 
 #[test]
 fn an_inner_node_cannot_pass_for_a_piece() {
-    let coded = slice(0, false, 8 * 64);
+    let coded = slice(0, false, 8 * 32);
     let (first, second) = (coded.piece(0), coded.piece(1));
-    let data = [second.path[0].0, first.path[0].0].concat().into();
-    let inner = Piece { data, path: first.path[1..].to_vec(), ..first };
+    let data = [second.path[0], first.path[0]].concat().into();
+    let inner = first.altered(|parts| (parts.data, parts.path) = (data, first.path[1..].to_vec()));
     assert!(is_forged(&mut Receiver::new(), &inner));
 }
 
 #[test]
 fn an_index_beyond_the_slice_is_forged() {
-    let mut piece = slice(0, false, 200).piece(0);
-    piece.index = 32;
+    let piece = slice(0, false, 200).piece(0).altered(|parts| parts.index = 32);
     assert!(is_forged(&mut Receiver::new(), &piece));
+}
+
+/// The first of pieces that are all that `header` says, and signed.
+fn signed_as(header: SliceHeader) -> Piece {
+    let data = vec![vec![0; header.piece_bytes.into()].into(); header.pieces()];
+    Piece::sign_all(header, &data, &leader()).swap_remove(0)
 }
 
 #[test]
 fn a_signed_header_of_an_illegal_shape_is_refused() {
-    let piece = slice(0, false, 200).piece(0);
-    let header = piece.slice.header;
-    let needed = [0, 7, 129, 255].map(|needed| SliceHeader { needed, ..header });
-    let sizes = [0, 25, 1026].map(|piece_bytes| SliceHeader { piece_bytes, ..header });
-    for header in needed.into_iter().chain(sizes).chain([SliceHeader { index: MAX_SLICES, ..header }]) {
-        assert!(is_forged(
-            &mut Receiver::new(),
-            &Piece { slice: leader().sign_slice(header), ..piece.clone() }
-        ));
+    let header = slice(0, false, 200).slice().header;
+    assert!(Receiver::new().take(&signed_as(header)).is_ok());
+    let codes = [(0, 24), (7, 24), (129, 127), (255, 128), (8, 23), (8, 25), (127, 63), (127, 128)];
+    let codes = codes.map(|(needed, spare)| SliceHeader { needed, spare, ..header });
+    let sizes = [0, 25, MAX_PIECE_BYTES as u16 + 2].map(|piece_bytes| SliceHeader { piece_bytes, ..header });
+    for header in codes.into_iter().chain(sizes).chain([SliceHeader { index: MAX_SLICES, ..header }]) {
+        assert!(is_forged(&mut Receiver::new(), &signed_as(header)), "{header:?}");
     }
 }
 
 #[test]
 fn a_leader_cannot_make_us_hold_more_than_two_full_blocks() {
-    let (piece, mut receiver) = (slice(0, false, 128 * 1024).piece(0), Receiver::new());
-    let taken = (0..MAX_SLICES).filter(|&index| {
-        let slice = leader().sign_slice(SliceHeader { index, ..piece.slice.header });
-        receiver.take(&Piece { slice, ..piece.clone() }).is_ok()
-    });
+    let header = SliceHeader { piece_bytes: 1024, ..slice(0, false, FULL).slice().header };
+    let mut receiver = Receiver::new();
+    let taken =
+        (0..MAX_SLICES).filter(|&index| receiver.take(&signed_as(SliceHeader { index, ..header })).is_ok());
     assert_eq!(taken.count(), 72, "9 MB");
+}
+
+#[test]
+fn the_same_data_has_other_hashes_in_every_slot_slice_and_place() {
+    let header = slice(0, false, 200).slice().header;
+    let headers = [header, SliceHeader { slot: 2, ..header }, SliceHeader { index: 1, ..header }];
+    let pieces = headers.map(|header| Piece::sign_all(header, &vec![vec![0; 26].into(); 32], &leader()));
+    let nodes: BTreeSet<_> = pieces.iter().flatten().flat_map(|piece| piece.path.clone()).collect();
+    assert_eq!(nodes.len(), 3 * 62);
+}
+
+#[test]
+fn a_repair_passes_on_only_the_signature_that_was_checked() {
+    let (coded, mut receiver) = (slice(0, false, 200), Receiver::new());
+    receiver.take_all(&[coded.piece(0), coded.piece(1).altered(|parts| parts.slice.signature.0[0] ^= 1)]);
+    let request = PieceRequest { slot: SLOT, slice: 0, held: Default::default() };
+    assert_eq!(receiver.0.answer(&request), pieces(&coded)[..2]);
 }
 
 fn evidence_from(first: &CodedSlice, second: &CodedSlice) -> Evidence {
@@ -147,8 +175,7 @@ fn a_slice_beyond_the_last_is_evidence() {
 fn a_forgery_does_not_frame_the_leader() {
     let (coded, mut receiver) = (slice(0, false, 200), Receiver::new());
     receiver.take(&coded.piece(0)).unwrap();
-    let mut framed = coded.piece(1);
-    framed.slice.header.last = true;
+    let framed = coded.piece(1).altered(|parts| parts.slice.header.last = true);
     assert!(is_forged(&mut receiver, &framed));
 }
 
@@ -185,9 +212,9 @@ impl Verifier for ManySignatures {
 fn many_signatures_over_one_header_neither_split_its_pieces_nor_cost_a_check_each() {
     let (mut assembler, verifier) = (Assembler::new(0), ManySignatures::default());
     assembler.set_live(SLOT..=SLOT);
-    let rebuilds = pieces(&slice(0, false, 200)).into_iter().filter_map(|mut piece| {
-        piece.slice.signature.0[0] = piece.index;
-        assembler.insert(Time::ZERO, &piece, false, &verifier).unwrap().rebuild
+    let rebuilds = pieces(&slice(0, false, 200)).into_iter().filter_map(|piece| {
+        let piece = piece.altered(|parts| parts.slice.signature.0[0] = parts.index);
+        assembler.insert(Time::ZERO, &piece, Via::Relay, &verifier).unwrap().rebuild
     });
     assert_eq!(rebuilds.count(), 1);
     assert_eq!(verifier.checks.into_inner(), 1);

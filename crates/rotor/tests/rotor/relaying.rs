@@ -22,8 +22,7 @@ fn a_relay_that_has_the_slice_still_checks_and_forwards() {
     let rebuilt = relay.take_all(&pieces(&coded)[..8]).unwrap().run().unwrap();
     relay.0.keep(Default::default(), rebuilt);
     for index in [0, 20] {
-        let mut forged = coded.piece(index);
-        forged.data = coded.piece(21).data;
+        let forged = coded.piece(index).altered(|parts| parts.data = coded.piece(21).data.clone());
         assert!(!relay.relays(&forged));
         assert!(relay.relays(&coded.piece(index)));
     }

@@ -1,8 +1,8 @@
 //! Who gets which pieces to relay.
 
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{Stake, ValidatorId};
-use tidewater_rotor::Relays;
+use tidewater_chain::{MAX_BLOCK_TRANSFERS, Stake, ValidatorId};
+use tidewater_rotor::{Contents, Relays};
 
 use crate::fixture::rng;
 
@@ -13,7 +13,7 @@ fn relays(stakes: &[Stake], cap_percent: Option<u32>) -> Relays {
 /// How many of a slice's pieces each of the first eight validators gets.
 fn deal(relays: &Relays, present: impl Fn(ValidatorId) -> bool, total: usize, seed: u64) -> [usize; 8] {
     let (mut rng, mut counts, mut next) = (rng(seed), [0; 8], 0);
-    for (relay, run) in relays.seat(present, &mut rng).deal(0..total, &mut rng) {
+    for (relay, run) in relays.seat(present, &mut rng).deal(total, &mut rng) {
         assert_eq!(std::mem::replace(&mut next, run.end), run.start, "each piece is sent once");
         counts[usize::from(relay)] += run.len();
     }
@@ -65,29 +65,52 @@ fn no_relay_carries_more_than_the_cap() {
     }
 }
 
-#[test]
-fn the_allowance_covers_a_full_block_with_two_fifths_absent_and_no_flood() {
-    let relays = relays(&[400, 300, 200, 90, 9, 1], None);
-    let slices: Vec<_> = (0..30).map(|seed| deal(&relays, |relay| relay != 0, 256, seed)).collect();
-    for relay in 1..6 {
-        assert!(
-            slices.iter().map(|counts| counts[usize::from(relay)]).sum::<usize>() <= relays.allowance(relay)
-        );
-    }
-    assert!(relays.allowance(5) < 100);
+/// A full block in wide or in narrow slices, twice over, among small slices, and eight slices again.
+fn worst_slot(width: usize) -> Vec<usize> {
+    let block = vec![2 * width; MAX_BLOCK_TRANSFERS.div_ceil(Contents::capacity(width as u8))];
+    [&block[..], &[32; 48], &block, &[32; 6], &[2 * width; 8]].concat()
+}
+
+/// Stakes of 1,200 validators, the first far above the last.
+fn skewed() -> Vec<Stake> {
+    (1..=1200).map(|rank| 1_000_000 / rank).collect()
 }
 
 #[test]
-fn the_near_relays_are_the_nearest_that_have_a_twentieth_of_the_weight() {
-    let relays = relays(&[1, 2, 2, 10, 85], None);
-    let seated = |steps: [Option<u32>; 5]| {
-        let hands = relays.seat_near(|id| steps[usize::from(id)], &mut rng(1)).deal(0..128, &mut rng(2));
-        let mut ids: Vec<_> = hands.into_iter().map(|(id, _)| id).collect();
-        ids.sort_unstable();
-        ids
-    };
-    assert_eq!(seated([0, 0, 1, 2, 3].map(Some)), [0, 1, 2]);
-    assert_eq!(seated([0, 0, 1, 1, 3].map(Some)), [0, 1, 2, 3]);
-    assert_eq!(seated([Some(0), Some(0), None, Some(2), Some(3)]), [0, 1, 3]);
-    assert_eq!(seated([Some(0), None, None, None, None]), [0]);
+fn the_allowance_covers_the_worst_slot_with_two_fifths_absent_and_no_flood() {
+    for (stakes, cap) in [(vec![400, 300, 200, 90, 9, 1], None), (skewed(), None), (skewed(), Some(120))] {
+        let (relays, ids) = (relays(&stakes, cap), 0..stakes.len() as ValidatorId);
+        let allowances: Vec<_> = ids.clone().map(|id| relays.allowance(id)).collect();
+        let left_out = |share: &mut f64, id| {
+            *share += relays.share(id);
+            (*share <= 0.4).then_some(id)
+        };
+        let absent = ids.scan(0.0, left_out).count();
+        for (seed, width) in (0..30).zip([128, 32, 80].into_iter().cycle()) {
+            let (mut rng, mut counts) = (rng(seed), vec![0; stakes.len()]);
+            let mut seating = relays.seat(|id| usize::from(id) >= absent, &mut rng);
+            for (relay, run) in
+                worst_slot(width).into_iter().flat_map(|pieces| seating.deal(pieces, &mut rng))
+            {
+                counts[usize::from(relay)] += run.len();
+            }
+            assert_eq!(counts.iter().zip(&allowances).find(|(count, allowance)| count > allowance), None);
+        }
+        assert!(allowances[stakes.len() - 1] < 100);
+        assert!(allowances.iter().sum::<usize>() < 33_000, "five full blocks");
+    }
+}
+
+#[test]
+fn carrying_fractions_gives_many_tiny_stakes_no_more_than_their_share() {
+    let stakes: Vec<Stake> = (0..1200).map(|id| if id < 200 { 9_500 + id } else { 101 }).collect();
+    let (relays, mut rng, mut tiny) = (relays(&stakes, None), rng(1), [0; 25]);
+    for _ in 0..100 {
+        let mut seating = relays.seat(|_| true, &mut rng);
+        for pieces in &mut tiny {
+            let hands = seating.deal(256, &mut rng);
+            *pieces += hands.iter().filter(|(id, _)| *id >= 200).map(|(_, run)| run.len()).sum::<usize>();
+        }
+    }
+    assert!(tiny.iter().all(|&pieces| pieces < 100 * 256 * 6 / 100), "{tiny:?} for a twentieth of the stake");
 }

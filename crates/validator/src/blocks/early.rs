@@ -6,15 +6,17 @@
 use std::collections::BTreeMap;
 
 use tidewater_chain::{Slot, ValidatorId};
-use tidewater_rotor::Piece;
+use tidewater_rotor::{Piece, Via};
 
 /// A piece as it came.
 #[derive(Debug)]
 pub(crate) struct Arrival {
     pub(crate) from: ValidatorId,
     pub(crate) piece: Piece,
-    /// Set if we are asked to relay it: whether it ends its run.
-    pub(crate) ends_run: Option<bool>,
+    /// As its message claims.
+    pub(crate) via: Via,
+    /// We are asked to relay it, and no more of its run follows.
+    pub(crate) ends_run: bool,
 }
 
 #[derive(Debug)]

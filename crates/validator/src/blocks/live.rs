@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewater_chain::{Evidence, SLOTS_PER_WINDOW, SignedSlice, SliceHeader, Slot, ValidatorId, Window};
-use tidewater_rotor::{Assembler, CodedSlice, Piece, Rebuild, Refusal, Relays};
+use tidewater_rotor::{Assembler, CodedSlice, Piece, Rebuild, Refusal, Relays, Via};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::early::{Arrival, Early};
@@ -95,25 +95,25 @@ impl Live {
         } else if !self.has_begun(cx, peers, consensus, slot) {
             return self.early.keep(it);
         }
-        let Arrival { from, piece, ends_run } = it;
+        let Arrival { from, piece, via, ends_run } = it;
         // Votes may overtake a slot's last pieces, but what is older can only be a liar's, spent on another's time.
-        let to_relay =
-            ends_run.is_some() && from == cx.chain.leader(slot) && slot + 1 >= consensus.first_uncertified();
-        if self.take(cx, from, &piece, to_relay) {
+        let may_ask = || from == cx.chain.leader(slot) && slot + 1 >= consensus.first_uncertified();
+        let via = if via == Via::Leader && !may_ask() { Via::Relay } else { via };
+        if self.take(cx, from, &piece, via) {
             let index = usize::from(piece.index);
             if is_echoed(&piece.slice.header, index..index + 1) {
                 cx.effects.send(from, Message::Echo { slot, slice });
             }
             self.run.push(cx.now, piece);
         }
-        if let Some(run) = ends_run.and_then(|has_ended| self.run.take_whole(has_ended)) {
+        if let Some(run) = self.run.take_whole(ends_run) {
             relay(cx, peers, consensus, run);
         }
     }
 
     /// Takes a piece, and says whether to forward it.
-    fn take(&mut self, cx: &mut Context, from: ValidatorId, piece: &Piece, to_relay: bool) -> bool {
-        match self.assembler.insert(cx.now, piece, to_relay, &*cx.verifier) {
+    fn take(&mut self, cx: &mut Context, from: ValidatorId, piece: &Piece, via: Via) -> bool {
+        match self.assembler.insert(cx.now, piece, via, &*cx.verifier) {
             Ok(accepted) => {
                 accepted.rebuild.into_iter().for_each(|rebuild| self.rebuild(cx, rebuild));
                 accepted.forward

@@ -5,15 +5,14 @@ use std::time::Duration;
 
 use tidewater_chain::{Batch, BlockId, Hash, MAX_BLOCK_TRANSFERS, Slot, ValidatorId, takes_transfers};
 use tidewater_ledger::{Forwarded, Ledger, Rejection};
-use tidewater_rotor::{Contents, MAX_NEEDED_TRIPLED, MAX_SLICES};
+use tidewater_rotor::{Contents, MAX_SLICES};
 
-use super::dealer::Manner;
 use super::intake::Intake;
 use crate::blocks::{Made, Making};
 use crate::effects::Effects;
 use crate::policy::Timing;
 use crate::policy::leader::{
-    CLOSING, DRAIN_SPEEDUP, LIMITED_DRAIN_SPEEDUP, MAX_OPTIMISTIC_SLICES, MAX_TRIES, MAX_TRIPLED_EIGHTHS,
+    CLOSING, DRAIN_SPEEDUP, LIMITED_DRAIN_SPEEDUP, MAX_OPTIMISTIC_SLICES, MAX_TRIES,
 };
 use crate::{Time, Tuning};
 
@@ -22,7 +21,8 @@ use crate::{Time, Tuning};
 pub(super) struct Cut {
     pub(super) index: u8,
     pub(super) last: bool,
-    pub(super) manner: Manner,
+    /// By when its pieces must have left.
+    pub(super) gone_by: Time,
     pub(super) contents: Contents,
 }
 
@@ -34,9 +34,6 @@ pub(super) struct Builder {
     timing: Timing,
     slice_pieces: u8,
     most_transfers: usize,
-    /// Whether closing slices are to be hurried, and whether the one being filled is.
-    hurry_close: bool,
-    hurried: bool,
     unsent: Batch,
     /// Who brought each transfer of the block so far.
     forwarders: Vec<ValidatorId>,
@@ -56,8 +53,6 @@ impl Builder {
             timing,
             slice_pieces: tuning.slice_pieces,
             most_transfers: tuning.block_transfers,
-            hurry_close: tuning.hurry_close,
-            hurried: false,
             unsent: Batch::default(),
             forwarders: Vec::new(),
             start: 0,
@@ -104,15 +99,10 @@ impl Builder {
 
     /// Executes transfers from the queue until the slice is full. Those that fail are dropped: whoever forwarded them
     /// looks after them. Says whether it broke off, and is to be called again at once.
-    pub(super) fn fill(&mut self, now: Time, intake: &mut Intake, ledger: &Ledger) -> bool {
+    pub(super) fn fill(&mut self, intake: &mut Intake, ledger: &Ledger) -> bool {
         if !takes_transfers(ledger.tip().slot, self.slot) {
             return false;
         }
-        // Judged by the pace so far, for a block that will be full is not yet so when its closing slices begin.
-        let to_come = self.close_at.saturating_sub(now).div_duration_f32(self.timing.slot);
-        let limit = (self.most_transfers * MAX_TRIPLED_EIGHTHS / 8) as f32 * (1.0 - to_come);
-        let roomy = self.making.body().transfers().len() + intake.queued() < limit as usize;
-        self.hurried = self.hurry_close && roomy && now + CLOSING >= self.close_at;
         for _ in 0..MAX_TRIES {
             let has_room = !self.is_slice_full() && !self.is_block_full();
             let Some(next) = has_room.then(|| intake.pop()).flatten() else { return false };
@@ -150,7 +140,7 @@ impl Builder {
         let cut = Cut {
             index: self.next,
             last,
-            manner: Manner { hurried: self.hurried, gone_by: if last { now } else { self.close_at } },
+            gone_by: if last { now } else { self.close_at },
             contents: Contents { parent: self.parent(), start: self.start, batch },
         };
         (self.next, self.cut_at) = (self.next + 1, Some(now));
@@ -180,11 +170,7 @@ impl Builder {
     }
 
     fn capacity(&self) -> usize {
-        Contents::capacity(if self.hurried {
-            self.slice_pieces.min(MAX_NEEDED_TRIPLED)
-        } else {
-            self.slice_pieces
-        })
+        Contents::capacity(self.slice_pieces)
     }
 
     fn is_slice_full(&self) -> bool {

@@ -18,15 +18,6 @@ use crate::peers::Peers;
 use crate::policy::leader::{LONGEST_SPREAD, PARTS};
 use crate::{Counter, Message, Recipients, Time};
 
-/// How a slice is to be sent.
-#[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Manner {
-    /// With all its pieces, the extra ones through near relays.
-    pub(super) hurried: bool,
-    /// By when it must have left.
-    pub(super) gone_by: Time,
-}
-
 /// One relay's pieces, and when they leave.
 #[derive(Debug)]
 struct Hand {
@@ -38,11 +29,9 @@ struct Hand {
 #[derive(Debug)]
 pub(super) struct Dealer {
     relays: Relays,
-    /// All relays, and those near us.
-    seating: Option<(Seating, Seating)>,
-    /// How many more of this block's pieces the near relays may be given.
-    near_room: usize,
-    being_coded: BTreeMap<(Slot, u8), Manner>,
+    seating: Option<Seating>,
+    /// By when each must have left.
+    being_coded: BTreeMap<(Slot, u8), Time>,
     waiting: BTreeMap<Time, Vec<(ValidatorId, Vec<Message>)>>,
     echoes: Echoes,
 }
@@ -50,7 +39,7 @@ pub(super) struct Dealer {
 impl Dealer {
     pub(super) fn new(relays: Relays) -> Self {
         let (being_coded, waiting, echoes) = Default::default();
-        Self { relays, seating: None, near_room: 0, being_coded, waiting, echoes }
+        Self { relays, seating: None, being_coded, waiting, echoes }
     }
 
     /// Lines up the relays for a new block.
@@ -63,23 +52,19 @@ impl Dealer {
             let is_spared = others_can && peers.is_in_household(relay);
             !is_spared && (relay == me || !informed || presence.is_heard(now, relay))
         };
-        let steps = |relay| if relay == me { 0 } else { presence.steps_to(relay) };
-        let near = self.relays.seat_near(|relay| present(relay).then(|| steps(relay)), &mut cx.rng);
-        // A few relays next to us, each with many long fan-outs, would overflow the queues that our slices pass through.
-        self.near_room = if cx.has_long_fan_outs() { near.relays() / 2 } else { usize::MAX };
-        self.seating = Some((self.relays.seat(present, &mut cx.rng), near));
+        self.seating = Some(self.relays.seat(present, &mut cx.rng));
     }
 
-    /// Says how to deal a slice once it is coded.
-    pub(super) fn expect(&mut self, slot: Slot, index: u8, manner: Manner) {
-        self.being_coded.insert((slot, index), manner);
+    /// Says by when a slice that is being coded must have left.
+    pub(super) fn expect(&mut self, slot: Slot, index: u8, gone_by: Time) {
+        self.being_coded.insert((slot, index), gone_by);
     }
 
     /// Has each piece sent to its relay, and returns our own share.
     pub(super) fn deal(&mut self, cx: &mut Context, peers: &Peers, coded: CodedSlice) -> Vec<Piece> {
         let SliceHeader { slot, index, .. } = coded.slice().header;
-        let manner = self.being_coded.remove(&(slot, index)).unwrap_or_default();
-        self.deal_as(cx, peers, coded, manner)
+        let gone_by = self.being_coded.remove(&(slot, index)).unwrap_or_default();
+        self.deal_by(cx, peers, coded, gone_by)
     }
 
     /// Deals again, to other relays, the slices that did not reach theirs. Our own share is left out, for no
@@ -87,12 +72,7 @@ impl Dealer {
     pub(super) fn repeat_lost(&mut self, cx: &mut Context, peers: &Peers) {
         for coded in self.echoes.take_lost(cx.now) {
             cx.effects.count(Counter::SlicesRepeated, 1);
-            self.deal_as(
-                cx,
-                peers,
-                coded,
-                Manner { hurried: false, gone_by: cx.now + cx.timing.repeat_spread },
-            );
+            self.deal_by(cx, peers, coded, cx.now + cx.timing.repeat_spread);
         }
     }
 
@@ -111,9 +91,9 @@ impl Dealer {
         }
     }
 
-    fn deal_as(&mut self, cx: &mut Context, peers: &Peers, coded: CodedSlice, manner: Manner) -> Vec<Piece> {
+    fn deal_by(&mut self, cx: &mut Context, peers: &Peers, coded: CodedSlice, gone_by: Time) -> Vec<Piece> {
         let (mut ours, mut echoing) = (Vec::new(), Vec::new());
-        for Hand { relay, pieces, at } in self.hands(cx, &coded, manner) {
+        for Hand { relay, pieces, at } in self.hands(cx, &coded, gone_by) {
             if relay == cx.me {
                 ours.extend(pieces.map(|index| coded.piece(index)));
                 continue;
@@ -135,19 +115,11 @@ impl Dealer {
         ours
     }
 
-    fn hands(&mut self, cx: &mut Context, coded: &CodedSlice, manner: Manner) -> Vec<Hand> {
-        let Some((all, near)) = &self.seating else { return Vec::new() };
-        let needed = usize::from(coded.slice().header.needed);
-        let hands = if manner.hurried && self.near_room >= needed {
-            self.near_room -= needed;
-            // Enough to rebuild it go through relays near us, which is hardly a detour on the way to anyone.
-            let at_large = coded.total() - needed;
-            [all.deal(0..at_large, &mut cx.rng), near.deal(at_large..coded.total(), &mut cx.rng)].concat()
-        } else {
-            all.deal(0..coded.usual(), &mut cx.rng)
-        };
+    fn hands(&mut self, cx: &mut Context, coded: &CodedSlice, gone_by: Time) -> Vec<Hand> {
+        let Some(seating) = &mut self.seating else { return Vec::new() };
+        let hands = seating.deal(coded.total(), &mut cx.rng);
         let longest = if cx.has_long_fan_outs() { LONGEST_SPREAD } else { Duration::ZERO };
-        let (step, count) = (manner.gone_by.saturating_sub(cx.now).min(longest) / PARTS as u32, hands.len());
+        let (step, count) = (gone_by.saturating_sub(cx.now).min(longest) / PARTS as u32, hands.len());
         let at = |place: usize| cx.now + step * (place * PARTS / count) as u32;
         (0..).zip(hands).map(|(place, (relay, pieces))| Hand { relay, pieces, at: at(place) }).collect()
     }
@@ -155,6 +127,8 @@ impl Dealer {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_rotor::{MAX_PIECE_BYTES, Redundancy};
+
     use super::*;
     use crate::testing::Bench;
 
@@ -163,9 +137,10 @@ mod tests {
         let Bench { mut cx, peers, relays, .. } = Bench::new(&vec![1; validators]);
         let mut dealer = Dealer::new(relays);
         dealer.seat(&mut cx, &peers);
-        let coded = CodedSlice::encode(1, 0, false, vec![0; 128 << 10], &*cx.signer);
-        let manner = Manner { hurried: false, gone_by: Time::from_millis(gone_by_ms) };
-        dealer.hands(&mut cx, &coded, manner).iter().map(|hand| hand.at.as_millis()).collect()
+        let coded =
+            CodedSlice::encode(1, 0, false, vec![0; 128 * MAX_PIECE_BYTES], Redundancy::MOST, &*cx.signer);
+        let gone_by = Time::from_millis(gone_by_ms);
+        dealer.hands(&mut cx, &coded, gone_by).iter().map(|hand| hand.at.as_millis()).collect()
     }
 
     #[test]

@@ -128,11 +128,6 @@ impl Intake {
         self.held[usize::from(next.forwarder)] -= 1;
         Some(next)
     }
-
-    /// How many are ready for a block.
-    pub(super) fn queued(&self) -> usize {
-        self.queue.len()
-    }
 }
 
 #[cfg(test)]

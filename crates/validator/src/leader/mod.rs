@@ -156,14 +156,15 @@ impl Leader {
         // Once another parent is ready, or in a stall, whatever goes into this block will most likely be thrown away.
         let may_stand =
             ready || (Window::of(slot) > view.votor().ready_window() && !builder.is_stale(cx.now));
-        let has_more = may_stand && builder.fill(cx.now, &mut self.intake, view.ledger());
-        let Some(Cut { index, last, manner, contents }) = builder.poll(cx.now, ready, &mut cx.effects) else {
+        let has_more = may_stand && builder.fill(&mut self.intake, view.ledger());
+        let Some(Cut { index, last, gone_by, contents }) = builder.poll(cx.now, ready, &mut cx.effects)
+        else {
             self.due = if has_more { Some(cx.now) } else { builder.deadline(ready) };
             self.builder = Some(builder);
             return None;
         };
         let batch = contents.batch.clone();
-        self.dealer.expect(slot, index, manner);
+        self.dealer.expect(slot, index, gone_by);
         cx.effects.run(Job::Encode { slot, index, last, contents, signer: cx.signer.clone() });
         // The next slice is filled in a call of its own, so that this one leaves first.
         self.wake();

@@ -1,7 +1,7 @@
 //! A liar sends a relay pieces of a slot of its own that is still windows away.
 
 use tidewater_chain::{Slot, Window};
-use tidewater_rotor::CodedSlice;
+use tidewater_rotor::{CodedSlice, Redundancy};
 use tidewater_validator::{Command, Event, Job, Message};
 
 use super::status;
@@ -34,7 +34,7 @@ fn nothing_is_relayed_or_rebuilt_for_a_slot_that_has_not_begun() {
     while status(&world, RELAY).window.plus(2) < Window::of(slot) {
         assert_eq!(world.run_until(world.now + 50 * MS), Ok(()));
     }
-    let junk = CodedSlice::encode(slot, 0, false, vec![7; 4_000], &*cluster.signer(LIAR));
+    let junk = CodedSlice::encode(slot, 0, false, vec![7; 4_000], Redundancy::MOST, &*cluster.signer(LIAR));
     let (now, mut commands) = (world.hosts[RELAY].clock(world.now), Vec::new());
     let relay = &mut world.hosts[RELAY].process.as_mut().unwrap().machine;
     for index in 0..junk.total() {

@@ -25,10 +25,11 @@ const PAIRINGS_PER_CULPRIT: Nanos = 4;
 const SIGNATURE: Nanos = 47_000;
 const EIGHT_SIGNATURES: Nanos = 78_000;
 
-/// `slices`: a piece's path takes 1.6 µs, but half of them come too late to need it. Coding is for each needed piece.
-const PIECE: Nanos = 800;
-const ENCODE_PIECE: Nanos = 2_700;
-const REBUILD_PIECE: Nanos = 3_500;
+/// `lean-pieces`; encoding is scaled from `slices`. The receiving thread hashes each piece as it parses it. Coding is for
+/// each needed piece, and is charged as at twice the pieces.
+const HASH_PIECE: Nanos = 2_700;
+const ENCODE_PIECE: Nanos = 3_200;
+const REBUILD_PIECE: Nanos = 4_600;
 const HASH_TRANSFER: Nanos = 500;
 
 /// `ledger`: with ten million accounts. A leader applies transfers one by one. The block's tree is included.
@@ -41,6 +42,7 @@ pub(super) const SYNC: Nanos = 3_200_000;
 
 /// Estimates, not measurements.
 const EVENT: Nanos = 500;
+const FILE_PIECE: Nanos = 200;
 const TICK: Nanos = 5_000;
 const JOB: Nanos = 30_000;
 const SIGN_VOTE: Nanos = 200_000;
@@ -51,14 +53,21 @@ pub(super) fn of_run(datagrams: usize) -> Nanos {
     RUN + DATAGRAM * datagrams as Nanos
 }
 
+/// On the receiving thread, apart from [`of_run`].
+pub(super) fn of_parsing(message: &Message) -> Nanos {
+    match message {
+        Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) => HASH_PIECE,
+        _ => 0,
+    }
+}
+
 /// On the core thread, apart from what [`of_record`] and the [`Meter`] tell.
 pub(super) fn of_event(event: &Event) -> Nanos {
     let Event::Message { message, .. } = event else { return TICK };
     EVENT
         + match message {
             Message::Votes(votes) => VOTE * votes.len() as Nanos,
-            Message::Relay { .. } | Message::Piece(_) => PIECE,
-            Message::RepairedPiece(_) => 2 * PIECE,
+            Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) => FILE_PIECE,
             Message::Block(BlockReply::Chunk { transfers, .. }) => HASH_TRANSFER * transfers.len() as Nanos,
             _ => 0,
         }

@@ -115,7 +115,8 @@ impl Link {
     /// What comes faster than the link or the receiving thread can take it waits, and is never dropped.
     pub(super) fn receive(&mut self, diary: &mut Diary) -> Option<Arrival> {
         let (at, (_, arrival)) = (self.next_arrival_at(), self.arrivals.pop_by(Nanos::MAX)?);
-        let cost = costs::of_run(arrival.run.messages().len());
+        let parsing: Nanos = arrival.run.messages().iter().map(|it| costs::of_parsing(&it.message)).sum();
+        let cost = costs::of_run(arrival.run.messages().len()) + parsing;
         diary.on_work(at, Thread::Receiver, cost);
         self.receiving_until = at + cost.max(wire_bytes(&arrival.run) * 8_000 / self.mbit);
         Some(arrival)

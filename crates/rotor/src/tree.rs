@@ -1,0 +1,86 @@
+//! The Merkle tree over a slice's pieces. Its nodes are cut to 16 bytes, and only its root is whole.
+//!
+//! Every hash takes in its slot, its slice and its place in the tree. So a forger's guess can hit one node only, and a
+//! false piece costs 2¹²⁸ hashes however many slices there have been. `docs/distribution.md` says what a leader gains by
+//! a collision among its own pieces.
+
+use tidewater_chain::{Hash, SliceHeader, merkle};
+
+/// The size of a [`Node`].
+pub(crate) const NODE_BYTES: usize = 16;
+
+/// A hash on a piece's path.
+pub type Node = [u8; NODE_BYTES];
+
+/// The root's place. The children of `k` are at `2k` and `2k + 1`.
+const ROOT: usize = 1;
+
+/// The first byte that is hashed. [`merkle`] has 0 and 1.
+const LEAF: u8 = 2;
+const INNER: u8 = 3;
+
+/// An inner node takes 44 bytes, which is one block of SHA-256.
+fn hash(kind: u8, header: &SliceHeader, place: usize, [left, right]: [&[u8]; 2]) -> Hash {
+    let [low, high, ..] = place.to_le_bytes();
+    Hash::of(&[&[kind, header.index, low, high], &header.slot.to_le_bytes(), left, right])
+}
+
+fn cut(hash: Hash) -> Node {
+    std::array::from_fn(|at| hash.0[at])
+}
+
+/// The leaf for piece `index`, in a tree of `depth` levels.
+pub(crate) fn leaf(header: &SliceHeader, depth: usize, index: usize, data: &[u8]) -> Node {
+    cut(hash(LEAF, header, (1 << depth) + index, [data, &[]]))
+}
+
+/// The root that `path` leads to from the leaf of piece `index`.
+pub(crate) fn climb(header: &SliceHeader, index: usize, leaf: Node, path: &[Node]) -> Hash {
+    let (mut place, mut node, mut top) = ((1 << path.len()) + index, leaf, Hash::ZERO);
+    for sibling in path {
+        let children: [&[u8]; 2] = if place % 2 == 0 { [&node, sibling] } else { [sibling, &node] };
+        place /= 2;
+        top = hash(INNER, header, place, children);
+        node = cut(top);
+    }
+    top
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Tree {
+    /// By place. Leaves beyond the last piece are zeros.
+    nodes: Vec<Node>,
+    root: Hash,
+}
+
+impl Tree {
+    pub(crate) fn new(header: &SliceHeader, leaves: &[Node]) -> Self {
+        let width = 1 << merkle::depth(leaves.len());
+        let (mut nodes, mut root) = (vec![Node::default(); 2 * width], Hash::ZERO);
+        nodes[width..][..leaves.len()].copy_from_slice(leaves);
+        for place in (ROOT..width).rev() {
+            root = hash(INNER, header, place, [&nodes[2 * place], &nodes[2 * place + 1]]);
+            nodes[place] = cut(root);
+        }
+        Self { nodes, root }
+    }
+
+    /// The tree over these pieces' data.
+    pub(crate) fn over<'a>(header: &SliceHeader, pieces: impl ExactSizeIterator<Item = &'a [u8]>) -> Self {
+        let depth = merkle::depth(pieces.len());
+        let leaves: Vec<_> =
+            pieces.enumerate().map(|(index, data)| leaf(header, depth, index, data)).collect();
+        Self::new(header, &leaves)
+    }
+
+    pub(crate) fn root(&self) -> Hash {
+        self.root
+    }
+
+    /// The leaf of piece `index`, and the siblings on its way to the root.
+    pub(crate) fn branch(&self, index: usize) -> (Node, Vec<Node>) {
+        let width = self.nodes.len() / 2;
+        let siblings = (0..merkle::depth(width)).map(|level| self.nodes[((width + index) >> level) ^ 1]);
+        (self.nodes[width + index], siblings.collect())
+    }
+}
