@@ -1,6 +1,8 @@
 //! Who votes, with what stake, and who leads.
 
-use crate::{Domain, Hash, Signers, Slot, Window};
+use borsh::BorshSerialize;
+
+use crate::{Domain, Hash, Signers, Slot, WITNESS_SEATS, Window};
 
 /// A validator's place in the committee.
 pub type ValidatorId = u16;
@@ -67,9 +69,25 @@ impl Committee {
 
     /// The leader of the window that holds `slot`, drawn by stake.
     pub fn leader(&self, slot: Slot) -> ValidatorId {
-        let draw = Domain::Leader.hash(&self.chain_id, &Window::of(slot).0).0;
-        let draw = u128::from_le_bytes(*draw.first_chunk().expect("a hash has 32 bytes"));
-        let point = (draw % u128::from(self.total())) as Stake;
+        self.owner(self.draw(Domain::Leader, &Window::of(slot).0))
+    }
+
+    /// Who has `seat` on the panel of `slot`. The stake is laid end to end and cut into one equal stretch for each seat,
+    /// which is drawn from that stretch alone. So a later seat never goes to a lower id.
+    pub(crate) fn witness(&self, slot: Slot, seat: u64) -> ValidatorId {
+        let point = u128::from(seat) * u128::from(self.total())
+            + u128::from(self.draw(Domain::Witness, &(slot, seat)));
+        self.owner((point / u128::from(WITNESS_SEATS)) as Stake)
+    }
+
+    /// A number below the total stake.
+    fn draw(&self, domain: Domain, key: &impl BorshSerialize) -> Stake {
+        let hash = domain.hash(&self.chain_id, key).0;
+        (u128::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")) % u128::from(self.total()))
+            as Stake
+    }
+
+    fn owner(&self, point: Stake) -> ValidatorId {
         self.ends.partition_point(|&end| end <= point) as ValidatorId
     }
 }

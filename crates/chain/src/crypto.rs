@@ -1,12 +1,13 @@
 //! Signing and checking, behind two traits so that a simulator can afford millions of slots.
 
 use blst::{BLST_ERROR, min_sig as bls};
+use borsh::BorshSerialize;
 use tidewater_ed25519::Signed;
 
 use crate::keys::{VOTE_SUITE, parse_point};
 use crate::{
-    Aggregate, Chain, Domain, Hash, Signature, SignedSlice, SignedVote, SliceHeader, Transfer, ValidatorId,
-    ValidatorKeys, Vote, VoteSignature,
+    Aggregate, BlockId, Chain, Domain, Hash, Seal, Signature, SignedSlice, SignedVote, SliceHeader, Slot,
+    Transfer, ValidatorId, ValidatorKeys, Vote, VoteSignature,
 };
 
 /// A value whose signatures have been checked.
@@ -50,6 +51,11 @@ pub trait Verifier: Send + Sync {
     /// Whether the slot's leader signed `slice`.
     fn check_slice(&self, slice: &SignedSlice) -> bool;
 
+    /// Whether the slot's leader signed `seal`.
+    fn check_seal(&self, seal: &Seal) -> bool {
+        self.chain().has_leader_signed(seal.block.slot, Domain::Seal, &seal.block, &seal.signature)
+    }
+
     /// For each transfer, whether its sender signed it.
     fn check_transfers(&self, transfers: &[Transfer]) -> Vec<bool>;
 
@@ -85,6 +91,25 @@ pub trait Signer: Send + Sync {
 
     /// Signs a slice.
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice;
+
+    /// Signs a block's id.
+    fn seal(&self, block: BlockId) -> Seal;
+}
+
+impl Chain {
+    fn has_leader_signed(
+        &self,
+        slot: Slot,
+        domain: Domain,
+        value: &impl BorshSerialize,
+        signature: &Signature,
+    ) -> bool {
+        tidewater_ed25519::verify(&Signed {
+            key: &self.genesis().validators[usize::from(self.leader(slot))].entry.slice_key.0,
+            message: &domain.message(&self.id(), value),
+            signature: &signature.0,
+        })
+    }
 }
 
 impl Verifier for Chain {
@@ -119,12 +144,7 @@ impl Verifier for Chain {
     }
 
     fn check_slice(&self, slice: &SignedSlice) -> bool {
-        let leader = self.leader(slice.header.slot);
-        tidewater_ed25519::verify(&Signed {
-            key: &self.genesis().validators[usize::from(leader)].entry.slice_key.0,
-            message: &Domain::Slice.message(&self.id(), &slice.header),
-            signature: &slice.signature.0,
-        })
+        self.has_leader_signed(slice.header.slot, Domain::Slice, &slice.header, &slice.signature)
     }
 
     fn check_transfers(&self, transfers: &[Transfer]) -> Vec<bool> {
@@ -169,5 +189,12 @@ impl Signer for KeySigner {
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {
         let signature = self.keys.slice.sign(&Domain::Slice.message(&self.chain_id, &header));
         SignedSlice { header, signature: Signature(signature) }
+    }
+
+    fn seal(&self, block: BlockId) -> Seal {
+        Seal {
+            block,
+            signature: Signature(self.keys.slice.sign(&Domain::Seal.message(&self.chain_id, &block))),
+        }
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, ProofError, SignedSlice, SignedVote, Slot, ValidatorId, Verifier};
+use crate::{Chain, ProofError, Seal, SignedSlice, SignedVote, Slot, ValidatorId, Verifier};
 
 /// Two conflicting signed messages.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub enum Evidence {
     },
     /// Two different slices in one place, or a slice beyond the one marked last.
     Slices([SignedSlice; 2]),
+    /// Seals of two different blocks in one slot.
+    Seals([Seal; 2]),
 }
 
 impl Evidence {
@@ -27,6 +29,7 @@ impl Evidence {
         match self {
             Self::Votes { votes, .. } => votes[0].vote.slot(),
             Self::Slices(slices) => slices[0].header.slot,
+            Self::Seals(seals) => seals[0].block.slot,
         }
     }
 
@@ -34,7 +37,7 @@ impl Evidence {
     pub fn culprit(&self, chain: &Chain) -> ValidatorId {
         match self {
             Self::Votes { voter, .. } => *voter,
-            Self::Slices(_) => chain.leader(self.slot()),
+            Self::Slices(_) | Self::Seals(_) => chain.leader(self.slot()),
         }
     }
 
@@ -42,6 +45,7 @@ impl Evidence {
     pub fn conflicts(&self) -> bool {
         match self {
             Self::Votes { votes: [a, b], .. } => a.vote.conflicts_with(&b.vote),
+            Self::Seals([a, b]) => a.block.slot == b.block.slot && a.block != b.block,
             Self::Slices([a, b]) => {
                 let (a, b) = (a.header, b.header);
                 let beyond_last = (a.last && b.index > a.index) || (b.last && a.index > b.index);
@@ -58,6 +62,7 @@ impl Evidence {
         let signed = match self {
             Self::Votes { voter, votes } => votes.iter().all(|vote| verifier.check_vote(*voter, vote)),
             Self::Slices(slices) => slices.iter().all(|slice| verifier.check_slice(slice)),
+            Self::Seals(seals) => seals.iter().all(|seal| verifier.check_seal(seal)),
         };
         signed.then(|| self.culprit(verifier.chain())).ok_or(ProofError::BadSignature)
     }

@@ -37,6 +37,10 @@ pub enum Domain {
     Leader,
     /// The chain's id.
     Genesis,
+    /// A leader's signature over a block's id.
+    Seal,
+    /// The draw of a slot's witnesses.
+    Witness,
 }
 
 impl Domain {
@@ -49,6 +53,8 @@ impl Domain {
             Self::Slice => b"tidewater/slice",
             Self::Leader => b"tidewater/leader",
             Self::Genesis => b"tidewater/genesis",
+            Self::Seal => b"tidewater/seal",
+            Self::Witness => b"tidewater/witness",
         }
     }
 

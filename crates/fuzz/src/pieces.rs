@@ -9,7 +9,7 @@ const SLOT: u64 = 1;
 
 /// Plays the script.
 pub fn run(bytes: &[u8]) -> bool {
-    Contents::from_payload(&TEST.chain.id(), bytes);
+    Contents::parse(bytes);
     let mut script = Script(bytes);
     let pieces = lead(&mut script);
     let [first, second] = [(); 2].map(|()| receive(&pieces, &mut script));
@@ -53,7 +53,7 @@ fn receive(pieces: &[Piece], script: &mut Script) -> Option<Option<Vec<u8>>> {
         assert!(!accepted.forward || pieces.contains(&piece), "a changed piece was forwarded");
         if let Some(rebuild) = accepted.rebuild {
             let payload = rebuild.run().map(|coded| coded.payload().to_vec());
-            return Some(payload.inspect(|payload| drop(Contents::from_payload(&TEST.chain.id(), payload))));
+            return Some(payload.inspect(|payload| drop(Contents::parse(payload))));
         }
     }
     None

@@ -2,15 +2,15 @@
 //!
 //! `cargo bench -p tidewater-rotor`. See `journal/slices.md`.
 
-use std::sync::Arc;
-
 use divan::Bencher;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_chain::testing::TestChain;
+use tidewater_chain::testing::{TestChain, TestNumbering};
 use tidewater_chain::{Batch, MAX_BLOCK_TRANSFERS, Transfer};
-use tidewater_rotor::{Assembler, CodedSlice, Contents, MAX_NEEDED, Piece, Rebuild, Redundancy, Time, Via};
+use tidewater_rotor::{
+    Assembler, CodedSlice, Contents, MAX_NEEDED, Packer, Piece, Rebuild, Redundancy, Time, Via,
+};
 
 const SLOT: u64 = 1;
 
@@ -21,20 +21,22 @@ fn main() {
 /// A block's slices, and for each just enough of its pieces, drawn at random.
 struct Sample {
     test: TestChain,
-    contents: Vec<Contents>,
+    payloads: Vec<Vec<u8>>,
     datagrams: Vec<Vec<u8>>,
 }
 
 impl Sample {
     fn new(transfers: usize, width: u8) -> Self {
         let (test, mut rng) = (TestChain::new(&[1]), ChaCha8Rng::seed_from_u64(1));
-        let transfers: Vec<_> = (0..transfers).map(|_| Transfer::from_bytes(&rng.random())).collect();
-        let contents = transfers.chunks(Contents::capacity(width)).map(|run| Contents {
-            parent: test.chain.genesis_block(),
-            start: 0,
-            batch: Arc::new(Batch::new(&test.chain.id(), run.to_vec())),
-        });
-        let mut sample = Self { contents: contents.collect(), test, datagrams: Vec::new() };
+        let (mut payloads, mut packer) = (Vec::new(), Packer::new(0));
+        for left in (0..transfers).rev() {
+            packer.push(&Transfer::from_bytes(&rng.random()), None::<&TestNumbering>);
+            if left == 0 || !Contents::has_room(&packer, width) {
+                let full = std::mem::replace(&mut packer, Packer::new(0));
+                payloads.push(Contents::payload(test.chain.genesis_block(), 0, full));
+            }
+        }
+        let mut sample = Self { payloads, test, datagrams: Vec::new() };
         for coded in sample.encode(&sample.test.signer(0)) {
             let mut pieces: Vec<_> = (0..coded.total()).map(|index| coded.piece(index)).collect();
             pieces.shuffle(&mut rng);
@@ -45,11 +47,9 @@ impl Sample {
     }
 
     fn encode(&self, signer: &dyn tidewater_chain::Signer) -> Vec<CodedSlice> {
-        let slices = (0..).zip(&self.contents);
+        let slices = (0..).zip(&self.payloads);
         slices
-            .map(|(index, it)| {
-                CodedSlice::encode(SLOT, index, false, it.to_payload(), Redundancy::MOST, signer)
-            })
+            .map(|(index, it)| CodedSlice::encode(SLOT, index, false, it.clone(), Redundancy::MOST, signer))
             .collect()
     }
 
@@ -61,15 +61,16 @@ impl Sample {
         };
         let pieces = self.datagrams.iter().map(|bytes| borsh::from_slice(bytes).unwrap());
         let rebuilds: Vec<_> = pieces.filter_map(insert).collect();
-        assert_eq!(rebuilds.len(), self.contents.len());
+        assert_eq!(rebuilds.len(), self.payloads.len());
         rebuilds
     }
 
-    fn parse(&self, coded: &CodedSlice) -> Contents {
-        Contents::from_payload(&self.test.chain.id(), coded.payload()).unwrap()
+    fn parse(&self, coded: &CodedSlice) -> Batch {
+        let packed = Contents::parse(coded.payload()).unwrap().packed;
+        Batch::new(&self.test.chain.id(), packed.resolve(None::<&TestNumbering>).unwrap())
     }
 
-    fn receive(&self) -> Vec<(Contents, CodedSlice)> {
+    fn receive(&self) -> Vec<(Batch, CodedSlice)> {
         rebuild(&self.check()).into_iter().map(|coded| (self.parse(&coded), coded)).collect()
     }
 }

@@ -10,7 +10,10 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{Committee, MAX_BLOCK_TRANSFERS, Stake};
-use tidewater_rotor::{Contents, Relays};
+use tidewater_rotor::{MAX_PIECE_BYTES, Relays};
+
+/// Packed, with every account named by its number.
+const FULL_BLOCK_BYTES: usize = MAX_BLOCK_TRANSFERS * 90;
 
 const VALIDATORS: f64 = 1200.0;
 const BLOCKS: u32 = 4_000;
@@ -74,7 +77,7 @@ fn failure(
     for _ in 0..BLOCKS {
         let silent = silence(committee, who, percent, &mut rng);
         let mut seating = relays.seat(|_| true, &mut rng);
-        let relayed: Vec<usize> = (0..MAX_BLOCK_TRANSFERS.div_ceil(Contents::capacity(needed)))
+        let relayed: Vec<usize> = (0..FULL_BLOCK_BYTES.div_ceil(usize::from(needed) * MAX_PIECE_BYTES))
             .map(|_| seating.deal(sent, &mut rng))
             .map(|hands| {
                 hands.iter().filter(|(id, _)| !silent[usize::from(*id)]).map(|(_, run)| run.len()).sum()

@@ -183,14 +183,6 @@ impl Assembler {
         Some((slice.first_piece_at, slice.signed.header.last))
     }
 
-    /// What the leader signed for the slices of `slot` that we have pieces of.
-    pub fn signed_slices(&self, slot: Slot) -> impl Iterator<Item = SignedSlice> {
-        self.slots
-            .get(&slot)
-            .into_iter()
-            .flat_map(|assembly| assembly.slices.values().map(|slice| slice.signed))
-    }
-
     /// The headers of the slices of `slot` that were first heard of at `since` or later.
     pub fn slices_since(&self, slot: Slot, since: Time) -> impl Iterator<Item = SliceHeader> {
         let slices = self.slots.get(&slot).into_iter().flat_map(|assembly| assembly.slices.values());
@@ -201,15 +193,6 @@ impl Assembler {
     pub fn has_gap(&self, slot: Slot, since: Time) -> bool {
         let slices = self.slots.get(&slot).into_iter().flat_map(|assembly| &assembly.slices);
         (0..).zip(slices).any(|(place, (&index, slice))| index != place && slice.first_piece_at <= since)
-    }
-
-    /// Compares a slice that a peer was sent with what we were sent. Nothing of it is kept.
-    pub fn compare(&mut self, signed: &SignedSlice, verifier: &dyn Verifier) -> Result<(), Refusal> {
-        let unsuspected = self.slots.get_mut(&signed.header.slot).filter(|assembly| !assembly.equivocated);
-        let Some(assembly) = unsuspected else { return Ok(()) };
-        assembly
-            .conflict_with(signed)
-            .map_or(Ok(()), |evidence| Err(assembly.accuse(signed, evidence, verifier)))
     }
 
     /// When a piece that we needed last came for `slot`.

@@ -1,14 +1,12 @@
 //! What a slice says, once it is decoded.
 
-use std::sync::Arc;
-
 use borsh::BorshDeserialize;
-use tidewater_chain::{Batch, BlockId, Hash, TRANSFER_BYTES, Transfer};
+use tidewater_chain::BlockId;
 
-use crate::MAX_PIECE_BYTES;
+use crate::{MAX_PIECE_BYTES, Packed, Packer};
 
-/// The parent, `start`, and the count of transfers.
-const PREFIX_BYTES: usize = 40 + 1 + 4;
+/// The parent and `start`.
+const PREFIX_BYTES: usize = 40 + 1;
 
 /// A slice's payload.
 ///
@@ -21,26 +19,24 @@ pub struct Contents {
     /// The index of the block's first slice: 0, unless the leader has switched parent.
     pub start: u8,
     /// The transfers.
-    pub batch: Arc<Batch>,
+    pub packed: Packed,
 }
 
 impl Contents {
-    /// How many transfers fit a slice of `needed` full pieces.
-    pub fn capacity(needed: u8) -> usize {
-        (usize::from(needed) * MAX_PIECE_BYTES - PREFIX_BYTES) / TRANSFER_BYTES
+    /// Whether any transfer that is added to `packer` still fits a slice of `needed` pieces.
+    pub fn has_room(packer: &Packer, needed: u8) -> bool {
+        PREFIX_BYTES + packer.bytes() + Packer::MAX_TRANSFER_BYTES <= usize::from(needed) * MAX_PIECE_BYTES
     }
 
     /// The bytes to be coded.
-    pub fn to_payload(&self) -> Vec<u8> {
-        borsh::to_vec(&(self.parent, self.start, self.batch.transfers()))
-            .expect("writing to memory cannot fail")
+    pub fn payload(parent: BlockId, start: u8, transfers: Packer) -> Vec<u8> {
+        let prefix = borsh::to_vec(&(parent, start)).expect("writing to memory cannot fail");
+        [prefix, transfers.finish()].concat()
     }
 
-    /// Parses a decoded payload, and hashes its transfers.
-    pub fn from_payload(chain_id: &Hash, mut payload: &[u8]) -> Option<Self> {
-        let (parent, start, count) = <(BlockId, u8, u32)>::deserialize(&mut payload).ok()?;
-        let (transfers, _) = payload.as_chunks::<TRANSFER_BYTES>();
-        let transfers = transfers.get(..count as usize)?.iter().map(Transfer::from_bytes).collect();
-        Some(Self { parent, start, batch: Arc::new(Batch::new(chain_id, transfers)) })
+    /// Parses a decoded payload.
+    pub fn parse(mut payload: &[u8]) -> Option<Self> {
+        let (parent, start) = BorshDeserialize::deserialize(&mut payload).ok()?;
+        Some(Self { parent, start, packed: Packed::parse(payload)? })
     }
 }

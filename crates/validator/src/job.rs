@@ -18,6 +18,17 @@ pub enum Lane {
     Background,
 }
 
+/// Which transfers of a live block a [`Job::Check`] is about.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SlicePart {
+    /// The block's slot.
+    pub slot: Slot,
+    /// The slice's place in the slot.
+    pub slice: u8,
+    /// The part's place in the slice.
+    pub index: usize,
+}
+
 /// A piece of heavy work.
 pub enum Job {
     /// Check votes or a certificate.
@@ -31,12 +42,16 @@ pub enum Job {
         /// Whether it ends the block.
         last: bool,
         /// What it says.
-        contents: Contents,
+        payload: Vec<u8>,
+        /// How many pieces to make.
+        redundancy: Redundancy,
         /// Our keys.
         signer: Arc<dyn Signer>,
     },
-    /// Rebuild a slice, and check its transfers' signatures.
+    /// Rebuild a slice.
     Rebuild(Rebuild),
+    /// Hash some of a live slice's transfers, and check their signatures.
+    Check(SlicePart, Vec<Transfer>),
     /// Check the signatures in part of a fetched block.
     Signatures(BlockId, Arc<Batch>),
     /// Check transfers that were forwarded to us, each with its forwarder.
@@ -47,6 +62,7 @@ pub enum Job {
 
 /// What came of a [`Job`].
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "moved once; a box would cost more")]
 pub enum Outcome {
     /// For Votor.
     Votes(Box<Checked>),
@@ -58,9 +74,11 @@ pub enum Outcome {
         slice: SignedSlice,
         /// Its pieces, unless they are not a codeword.
         coded: Option<CodedSlice>,
-        /// What it says, unless that is malformed or holds a forged transfer.
+        /// What it says, unless that is malformed.
         contents: Option<Contents>,
     },
+    /// That part of the slice, unless it holds a forged transfer.
+    Checked(SlicePart, Option<Arc<Batch>>),
     /// Whether all signatures in that part of the block are good.
     Signatures(BlockId, bool),
     /// The forwarded transfers, sorted out.
@@ -81,9 +99,11 @@ impl Job {
             // There are several threads for blocks, and only one for votes.
             Self::Votes(check) if check.is_search() => Lane::Blocks,
             Self::Votes(_) => Lane::Votes,
-            Self::Encode { .. } | Self::Rebuild(_) | Self::Signatures(..) | Self::Forwarded(_) => {
-                Lane::Blocks
-            }
+            Self::Encode { .. }
+            | Self::Rebuild(_)
+            | Self::Check(..)
+            | Self::Signatures(..)
+            | Self::Forwarded(_) => Lane::Blocks,
             Self::Finality(..) => Lane::Background,
         }
     }
@@ -94,21 +114,18 @@ impl Job {
         let all_signed = |batch: &Batch| verifier.check_all_transfers(batch.transfers());
         match self {
             Self::Votes(check) => Outcome::Votes(Box::new(check.run(verifier))),
-            Self::Encode { slot, index, last, contents, signer } => Outcome::Encoded(CodedSlice::encode(
-                slot,
-                index,
-                last,
-                contents.to_payload(),
-                Redundancy::MOST,
-                &*signer,
-            )),
+            Self::Encode { slot, index, last, payload, redundancy, signer } => {
+                Outcome::Encoded(CodedSlice::encode(slot, index, last, payload, redundancy, &*signer))
+            }
             Self::Rebuild(rebuild) => {
                 let coded = rebuild.run();
-                let contents =
-                    coded.as_ref().and_then(|coded| Contents::from_payload(&chain_id, coded.payload()));
-                let contents = contents.filter(|contents| all_signed(&contents.batch));
+                let contents = coded.as_ref().and_then(|coded| Contents::parse(coded.payload()));
                 Outcome::Rebuilt { slice: *rebuild.slice(), coded, contents }
             }
+            Self::Check(part, transfers) => Outcome::Checked(
+                part,
+                Some(Batch::new(&chain_id, transfers)).filter(all_signed).map(Arc::new),
+            ),
             Self::Signatures(block, batch) => Outcome::Signatures(block, all_signed(&batch)),
             Self::Forwarded(forwarded) => {
                 let transfers: Vec<_> = forwarded.iter().map(|&(_, transfer)| transfer).collect();
@@ -137,6 +154,7 @@ impl std::fmt::Debug for Job {
             Self::Votes(check) => check.fmt(f),
             Self::Encode { slot, index, last, .. } => write!(f, "Encode({slot}.{index}, last: {last})"),
             Self::Rebuild(rebuild) => write!(f, "Rebuild({:?})", rebuild.slice().header),
+            Self::Check(part, _) => write!(f, "Check({part:?})"),
             Self::Signatures(block, _) => write!(f, "Signatures({block:?})"),
             Self::Forwarded(transfers) => write!(f, "Forwarded({} transfers)", transfers.len()),
             Self::Finality(from, finality) => write!(f, "Finality({:?} from {from})", finality.block()),

@@ -11,6 +11,7 @@
 //! | `peers` | who is heard, how far away, and who is banned |
 //! | `consensus` | Votor, timeouts, collectors, and lost votes |
 //! | `blocks` | assembling, relaying, fetching and executing blocks; the ledger |
+//! | `witnesses` | seals, and when a block may have our notar vote |
 //! | `lifecycle` | from a start to a first vote |
 //! | `finality` | announcing and logging final blocks; old certificates |
 //! | `repair` | serving pieces and blocks to peers |
@@ -41,16 +42,20 @@ mod status;
 mod testing;
 mod tuning;
 mod view;
+mod witnesses;
 
 pub use io::{Admission, Answer, Command, Event, Halt, PROOFS_PER_QUERY, Query};
-pub use job::{Job, Lane, Outcome};
+pub use job::{Job, Lane, Outcome, SlicePart};
 pub use machine::{Machine, Setup, Validator};
 pub use message::{
-    Ask, CLAIMS_PER_MESSAGE, Hello, Message, SLICES_PER_MESSAGE, TRANSFERS_PER_MESSAGE, VOTES_PER_MESSAGE,
-    Welcome,
+    Ask, CLAIMS_PER_MESSAGE, Hello, Message, Report, TRANSFERS_PER_MESSAGE, VOTES_PER_MESSAGE, Welcome,
 };
 pub use note::{Counter, Note};
 pub use status::{Phase, Stall, Status};
 pub use tidewater_chain::{MAX_MESSAGE_BYTES, Priority, Recipients};
 pub use tidewater_rotor::Time;
 pub use tuning::Tuning;
+
+/// A peer has sent something that does not verify.
+#[derive(Debug)]
+struct Forged;

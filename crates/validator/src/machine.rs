@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{
-    Batch, Block, BlockId, Certificate, Chain, Finality, Recovered, Signer, Slot, Stake, TransferId,
+    Batch, Block, BlockId, Certificate, Chain, Finality, Recovered, Seal, Signer, Slot, Stake, TransferId,
     ValidatorId, Verifier,
 };
 use tidewater_ledger::Ledger;
@@ -23,7 +23,8 @@ use crate::lifecycle::{Joined, Lifecycle};
 use crate::peers::Peers;
 use crate::policy::Timing;
 use crate::repair::Repair;
-use crate::view::View;
+use crate::view::view;
+use crate::witnesses::Witnesses;
 use crate::{Admission, Answer, Command, Event, Halt, Message, Outcome, Phase, Stall, Status, Time, Tuning};
 
 /// What a node drives. [`Validator`] is the honest one; the lab's liars wrap it.
@@ -65,19 +66,13 @@ pub struct Validator {
     peers: Peers,
     consensus: Consensus,
     blocks: Blocks,
+    witnesses: Witnesses,
     lifecycle: Lifecycle,
     committer: Committer,
     repair: Repair,
     capacity: Capacity,
     leader: Leader,
     forwarder: Forwarder,
-}
-
-/// Lends a [`View`] while another field is borrowed to be changed, which a method could not.
-macro_rules! view {
-    ($validator:ident) => {
-        View { peers: &$validator.peers, consensus: &$validator.consensus, blocks: &$validator.blocks }
-    };
 }
 
 impl Validator {
@@ -106,6 +101,7 @@ impl Validator {
             peers: Peers::new(&mut cx, &relays),
             consensus: Consensus::new(&cx, tip, spread, &recovered),
             lifecycle: Lifecycle::new(&cx, nonce, &recovered),
+            witnesses: Witnesses::default(),
             committer: Committer::default(),
             repair: Repair::new(&cx),
             capacity: Capacity::new(&cx, ledger.tip().transfers as usize),
@@ -141,7 +137,7 @@ impl Validator {
 
     /// How many entries it keeps for slots and blocks. That must not grow with the chain, or with what peers send.
     pub fn footprint(&self) -> usize {
-        self.consensus.votor().footprint() + self.blocks.footprint()
+        self.consensus.votor().footprint() + self.blocks.footprint() + self.witnesses.footprint()
     }
 
     /// How the validator is doing.
@@ -184,6 +180,7 @@ impl Machine for Validator {
         let timers = [
             self.committer.has_announced().then_some(self.cx.now),
             self.blocks.live().deadline(&self.cx, &self.peers, &self.consensus),
+            self.witnesses.deadline(&self.cx),
             self.forwarder.deadline(),
             self.leader.deadline(),
         ];
@@ -262,7 +259,9 @@ impl Validator {
             Message::Relay { piece, ends_run } => self.on_piece(from, *piece, Via::Leader, ends_run),
             Message::Piece(piece) => self.on_piece(from, *piece, Via::Relay, false),
             Message::RepairedPiece(piece) => self.on_piece(from, *piece, Via::Repair, false),
-            Message::Slices(slices) => blocks.compare_slices(cx, from, &slices),
+            Message::Witnessed(seal) => self.on_seal(from, seal, Some(from)),
+            Message::Seal(seal) => self.on_seal(from, seal, None),
+            Message::Report(_) => {}
             Message::Block(reply) => {
                 if blocks.on_reply(cx, from, reply) {
                     self.route_blocks();
@@ -284,6 +283,11 @@ impl Validator {
             &self.consensus,
             Arrival { from, piece, via, ends_run },
         );
+    }
+
+    fn on_seal(&mut self, from: ValidatorId, seal: Seal, witness: Option<ValidatorId>) {
+        let taken = self.witnesses.on_seal(&mut self.cx, view!(self), seal, witness);
+        taken.unwrap_or_else(|_| self.peers.ban(&mut self.cx, from));
     }
 
     fn answer_one_round(&mut self, peer: ValidatorId, slot: Slot) {
@@ -310,6 +314,7 @@ impl Validator {
             Outcome::Rebuilt { slice, coded, contents } => {
                 self.blocks.on_rebuilt(cx, &slice.header, coded, contents)
             }
+            Outcome::Checked(part, batch) => self.blocks.on_checked(cx, part, batch),
             Outcome::Signatures(block, good) => self.blocks.on_signatures(cx, block, good),
             Outcome::Forwarded { genuine, forgers } => {
                 forgers.into_iter().for_each(|forger| self.peers.ban(cx, forger));
@@ -342,8 +347,9 @@ impl Validator {
         self.peers.measure_in_turn(&mut self.cx);
         self.consensus.hail_leaders(&mut self.cx, &self.peers);
         if let Some(from) = self.lifecycle.voting_from() {
-            self.consensus
-                .watch_leaders(&mut self.cx, &self.peers, from, |cx, slot| self.blocks.arriving(cx, slot));
+            self.consensus.watch_leaders(&mut self.cx, &self.peers, from, |cx, slot| {
+                self.witnesses.judge(cx, &self.blocks, slot)
+            });
         }
         self.route_consensus();
         self.recover_votes();
@@ -354,15 +360,20 @@ impl Validator {
         self.blocks.fetch(&mut self.cx, &self.peers, &self.consensus);
         self.committer.search_proofs(&mut self.cx, view!(self));
         self.chase_transfers();
+        self.witnesses.forget(&self.cx, view!(self));
         self.repair.expire(self.cx.now);
         self.leader.wake();
     }
 
     fn advance_lifecycle(&mut self) {
         match self.lifecycle.advance(&mut self.cx, view!(self)) {
-            Some(Joined::AtFence(slot)) => self.consensus.vote_from(slot),
+            Some(Joined::AtFence(slot)) => {
+                self.consensus.vote_from(slot);
+                self.witnesses.begin_at(slot);
+            }
             Some(Joined::FromLog(slot)) => {
                 self.consensus.vote_from(slot);
+                self.witnesses.on_resumed(self.consensus.votor());
                 self.consensus.on_resumed(&self.cx, self.leader.on_resumed(&self.cx));
             }
             None => {}
@@ -370,15 +381,15 @@ impl Validator {
     }
 
     fn recover_votes(&mut self) {
-        let Self { cx, peers, consensus, blocks, .. } = self;
-        let slot = consensus.votor().ready_window().first();
-        consensus.recover(cx, peers, blocks.parent_in(slot).or_else(|| self.leader.parent_in(slot)));
+        let slot = self.consensus.votor().ready_window().first();
+        let parent = self.blocks.parent_in(slot).or_else(|| self.leader.parent_in(slot));
+        self.consensus.recover(&mut self.cx, &self.peers, parent);
         if self.lifecycle.phase() == Phase::Voting
-            && let Some((slot, rivals)) = consensus.resend(cx, peers)
+            && let Some(slot) = self.consensus.resend(&mut self.cx, &self.peers)
         {
-            blocks.live().show_slices(cx, slot, &rivals);
+            self.witnesses.show_rivals(&mut self.cx, view!(self), slot);
         }
-        consensus.bypass_collectors(cx, peers);
+        self.consensus.bypass_collectors(&mut self.cx, &self.peers);
     }
 
     fn announce(&mut self) {
@@ -417,6 +428,10 @@ impl Validator {
         self.leader.check_forwarded(&mut self.cx);
         self.route_consensus();
         self.lead();
+        self.witnesses.bear_witness(&mut self.cx, view!(self));
+        while let Some((block, parent)) = self.witnesses.poll(&mut self.cx, view!(self)) {
+            self.consensus.on_block(block, parent);
+        }
         self.route_consensus();
         self.committer.announce_next(&mut self.cx, &self.blocks);
     }
@@ -465,7 +480,8 @@ impl Validator {
                 }
                 blocks::Output::Header { block, parent } => self.consensus.on_header(block, parent),
                 blocks::Output::Executed { block, parent } => {
-                    self.consensus.on_block(block, parent);
+                    self.consensus.on_held(block, parent);
+                    self.witnesses.on_executed(block, parent);
                     self.leader.wake();
                 }
                 blocks::Output::Forger(peer) => self.peers.ban(&mut self.cx, peer),
@@ -475,11 +491,17 @@ impl Validator {
 
     fn lead(&mut self) {
         let limit = self.capacity.limit_for_new_block(&self.cx, view!(self));
-        let cut = self.leader.poll(&mut self.cx, view!(self), self.lifecycle.voting_from(), limit);
+        let cut = self.leader.poll(
+            &mut self.cx,
+            view!(self),
+            self.lifecycle.voting_from(),
+            (limit, tidewater_rotor::Redundancy::LEAST),
+        );
         let Some(leader::Output { slot, batch, closed }) = cut else { return };
         self.forwarder.on_seen(slot, batch.ids());
         if let Some((made, due)) = closed {
             let block = made.block.id();
+            self.witnesses.seal(&mut self.cx, &self.peers, block);
             self.blocks.on_closed(&mut self.cx, made, due);
             self.route_blocks();
             self.leader.go_on(&mut self.cx, view!(self), block, due, limit);

@@ -5,7 +5,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_chain::{
-    Certificate, Claim, Finality, Height, SignedSlice, SignedVote, SliceHeader, Slot, Transfer, Vote,
+    Certificate, Claim, Finality, Height, MAX_BLOCK_TRANSFERS, Seal, SignedVote, SliceHeader, Slot, Transfer,
+    Vote,
 };
 use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest};
 
@@ -19,8 +20,6 @@ pub const CLAIMS_PER_MESSAGE: usize = 32;
 
 /// How many transfers fit a message.
 pub const TRANSFERS_PER_MESSAGE: usize = 8;
-/// How many signed slice headers fit a message.
-pub const SLICES_PER_MESSAGE: usize = 12;
 
 /// One datagram.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,8 +75,8 @@ pub enum Message {
     Hello(Hello),
     /// Answers a hello.
     Welcome(Box<Welcome>),
-    /// What a leader signed for the sender, for one who voted for another block to compare.
-    Slices(Vec<SignedSlice>),
+    /// A seal, for one who may have seen another. The sender does not vouch for it.
+    Seal(Seal),
     /// The sender has restarted, and will vote and lead again from this slot on.
     Returning(Slot),
     /// Asks for the one-round certificate of a recent slot, if it has one.
@@ -89,6 +88,24 @@ pub enum Message {
         /// Its place in the slot.
         slice: u8,
     },
+    /// The first seal that the sender saw for its slot: from a leader to its witnesses, and from a witness to all.
+    Witnessed(Seal),
+    /// To the coming leaders, from one who is short of pieces or of time.
+    Report(Report),
+}
+
+/// How a validator is coping. One that has sent none lately is taken to be [`Report::WELL`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// How many transfers a slot it can keep up with.
+    pub room: u16,
+    /// The share of relayed pieces that do not reach it.
+    pub lost_percent: u8,
+}
+
+impl Report {
+    /// Nothing is wrong.
+    pub const WELL: Self = Self { room: MAX_BLOCK_TRANSFERS as u16, lost_percent: 0 };
 }
 
 /// Asks for the certificates that the sender lacks, and for the receiver's own votes.
@@ -172,10 +189,11 @@ impl Message {
             Self::Votes(_) | Self::Ready | Self::Certificate(_) | Self::Ask(_) => Priority::Urgent,
             Self::Ping(_) | Self::Pong(_) | Self::Echo { .. } | Self::WantOneRound(_) => Priority::Urgent,
             Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) => Priority::Urgent,
+            Self::Witnessed(_) | Self::Seal(_) | Self::Report(_) => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,
             Self::Block(BlockReply::Busy { .. }) => Priority::Live,
-            Self::RepairedPiece(_) | Self::Slices(_) | Self::Block(_) | Self::Finality(_) => Priority::Bulk,
+            Self::RepairedPiece(_) | Self::Block(_) | Self::Finality(_) => Priority::Bulk,
         }
     }
 }

@@ -20,6 +20,9 @@ pub(crate) struct Timing {
     pub(crate) lag: Duration,
     /// How long a leader may go without starting a slice.
     pub(crate) quiet: Duration,
+    /// How long a vote waits if too few witnesses have decided for its block: there and back, the longest way. It is a
+    /// constant, for whatever is measured can be steered.
+    pub(crate) witness_wait: Duration,
     /// How often a leader sends a slice when it has none to fill.
     pub(crate) slice_interval: Duration,
     /// The least time after which an answer that has not come is taken for lost.
@@ -91,6 +94,7 @@ impl Timing {
             late: ms * 600,
             lag: ms * 450,
             quiet: ms * 480,
+            witness_wait: ms * 320,
             slice_interval: ms * 110,
             patience,
             overdue: slot + patience,
@@ -230,8 +234,8 @@ pub(crate) mod blocks {
     /// A request goes to the nearest of so many peers drawn at random. The very nearest have lost the same pieces as we have.
     pub(crate) const PEERS_DRAWN: usize = 3;
 
-    /// How many voters for other blocks are shown our slices at a time.
-    pub(crate) const RIVALS_SHOWN: usize = 4;
+    /// A slice's signatures are checked in parts of this many, so that several threads can share a block's last slice.
+    pub(crate) const CHECKED_AT_ONCE: usize = 256;
 
     /// How many final blocks are fetched at once, and how far above the last executed one.
     pub(crate) const FETCH_BLOCKS: usize = 24;
@@ -258,6 +262,11 @@ pub(crate) mod blocks {
 
     /// While catching up, later proofs are dropped beyond this many, and asked for again when their turn comes.
     pub(crate) const MAX_PROVEN: usize = 1024;
+}
+
+pub(crate) mod witnesses {
+    /// How many voters for other blocks are shown our seal at a time.
+    pub(crate) const RIVALS_SHOWN: usize = 4;
 }
 
 pub(crate) mod finality {
@@ -304,6 +313,9 @@ pub(crate) mod leader {
     /// A slice leaves in this many parts, over this long at most.
     pub(crate) const PARTS: usize = 8;
     pub(crate) const LONGEST_SPREAD: Duration = Duration::from_millis(48);
+
+    /// Our slices name accounts as they were numbered this many blocks below our tip, which others may not have reached.
+    pub(crate) const NUMBERING_LAG: u64 = 2;
 
     /// Traces follow the transfers whose id's first byte is below this.
     pub(crate) const SAMPLED_OF_256: u8 = 4;

@@ -16,6 +16,14 @@ pub(crate) struct View<'a> {
     pub(crate) blocks: &'a Blocks,
 }
 
+/// Lends a [`View`] while another field is borrowed to be changed, which a method could not.
+macro_rules! view {
+    ($holder:ident) => {
+        $crate::view::View { peers: &$holder.peers, consensus: &$holder.consensus, blocks: &$holder.blocks }
+    };
+}
+pub(crate) use view;
+
 impl<'a> View<'a> {
     pub(crate) fn votor(self) -> &'a Votor {
         self.consensus.votor()

@@ -11,10 +11,10 @@ use tidewater_chain::{
     Signer, ValidatorId, Vote,
 };
 use tidewater_rotor::{
-    BlockReply, BlockRequest, CodedSlice, Contents, MAX_NEEDED, PieceRequest, PieceSet, Redundancy,
+    BlockReply, BlockRequest, CodedSlice, MAX_NEEDED, MAX_PIECE_BYTES, PieceRequest, PieceSet, Redundancy,
 };
 use tidewater_validator::{
-    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, SLICES_PER_MESSAGE, TRANSFERS_PER_MESSAGE,
+    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, Report, TRANSFERS_PER_MESSAGE,
     VOTES_PER_MESSAGE, Welcome,
 };
 
@@ -66,9 +66,8 @@ fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> 
 }
 
 fn about_blocks(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> {
-    let transfers = block.body().transfers();
-    let batch = Batch::new(&test.chain.id(), transfers[..Contents::capacity(MAX_NEEDED)].to_vec()).into();
-    let payload = Contents { parent: block.header().parent, start: 1, batch }.to_payload();
+    let payload = vec![7; usize::from(MAX_NEEDED) * MAX_PIECE_BYTES];
+    let (transfers, seal) = (block.body().transfers(), test.signer(0).seal(block.id()));
     let piece =
         Box::new(CodedSlice::encode(7, 2, true, payload, Redundancy::MOST, &test.signer(0)).piece(255));
     let header = BlockRequest::Header(block.id());
@@ -76,7 +75,9 @@ fn about_blocks(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)>
     let answer = |request: BlockRequest, place| Message::Block(request.answer(block).remove(place));
     vec![
         ("relay", Message::Relay { piece: piece.clone(), ends_run: true }),
-        ("slices", Message::Slices(vec![piece.slice; SLICES_PER_MESSAGE])),
+        ("seal", Message::Seal(seal)),
+        ("witnessed", Message::Witnessed(seal)),
+        ("report", Message::Report(Report::WELL)),
         ("piece", Message::Piece(piece.clone())),
         ("want_pieces", Message::WantPieces(PieceRequest { slot: 7, slice: 2, held: PieceSet::default() })),
         ("repaired_piece", Message::RepairedPiece(piece)),

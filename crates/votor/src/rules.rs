@@ -103,11 +103,17 @@ impl Rules {
         }
     }
 
-    /// Algorithm 1, lines 4 and 5.
-    pub(crate) fn on_block(&mut self, pool: &Pool, block: BlockId, parent: BlockId) {
+    pub(crate) fn on_held(&mut self, pool: &Pool, block: BlockId, parent: BlockId) {
         self.on_header(pool, block, parent);
         let state = self.slots.entry(block.slot).or_default();
-        if state.parents.contains_key(&block) && state.held.insert(block) && state.first_vote().is_none() {
+        state.held.extend(state.parents.contains_key(&block).then_some(block));
+    }
+
+    /// Algorithm 1, lines 4 and 5.
+    pub(crate) fn on_block(&mut self, pool: &Pool, block: BlockId, parent: BlockId) {
+        self.on_held(pool, block, parent);
+        let state = self.slots.entry(block.slot).or_default();
+        if state.held.contains(&block) && state.first_vote().is_none() && !state.pending.contains(&block) {
             state.pending.push(block);
         }
     }

@@ -77,6 +77,14 @@ impl Votor {
         self.apply_rules_everywhere();
     }
 
+    /// `block` is valid, executed and written, but is not to get our notar vote yet. That is enough for `SafeToNotar`.
+    pub fn on_held(&mut self, block: BlockId, parent: BlockId) {
+        if self.pool.is_open(block.slot) {
+            self.rules.on_held(&self.pool, block, parent);
+            self.apply_rules(Window::of(block.slot));
+        }
+    }
+
     /// Algorithm 1's `Block`: `block` is valid, executed and written. A slot may have several, in any order.
     pub fn on_block(&mut self, block: BlockId, parent: BlockId) {
         if self.pool.is_open(block.slot) {
@@ -267,6 +275,16 @@ impl Votor {
             }
         }
         voters
+    }
+
+    /// The stake that has voted for `block` in the first round.
+    pub fn notar_stake(&self, block: BlockId) -> Stake {
+        self.pool.votes.get(&block.slot).map_or(0, |votes| votes.claimed(Vote::Notar(block)))
+    }
+
+    /// Whether `block` has a notar-fallback certificate or better.
+    pub fn is_block_certified(&self, block: BlockId) -> bool {
+        self.pool.parent_ready().is_certified(block)
     }
 
     /// The stake that has voted to skip `slot` in the first round.

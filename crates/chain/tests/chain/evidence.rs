@@ -48,6 +48,7 @@ fn evidence_gets_its_verdict_in_either_order() {
     check(cases(), |mut evidence| {
         match &mut evidence {
             Evidence::Votes { votes, .. } => votes.reverse(),
+            Evidence::Seals(seals) => seals.reverse(),
             Evidence::Slices(slices) => slices.reverse(),
         }
         evidence.verify(chain())

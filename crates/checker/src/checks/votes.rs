@@ -41,7 +41,7 @@ pub(super) fn check_evidence(case: &Case) -> BTreeSet<u64> {
             Ok(culprit) if must_be_consistent(case, culprit) => {
                 format!("convicts honest validator {culprit}")
             }
-            Ok(_) => return matches!(evidence, Evidence::Slices(_)).then_some(slot),
+            Ok(_) => return matches!(evidence, Evidence::Slices(_) | Evidence::Seals(_)).then_some(slot),
             Err(why) => format!("does not verify: {why}"),
         };
         findings.violate(Rule::Evidence, format!("validator {server}'s evidence for slot {slot} {flaw}"));

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use super::{Committee, Hex, Vote, ed25519_holds, message};
+use super::{BlockId, Committee, Hex, Vote, ed25519_holds, message};
 
 #[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
 pub(crate) struct SignedVote {
@@ -28,6 +28,12 @@ pub(crate) struct SignedSlice {
     signature: Hex<64>,
 }
 
+#[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
+pub(crate) struct Seal {
+    block: BlockId,
+    signature: Hex<64>,
+}
+
 impl SliceHeader {
     fn bytes(&self) -> Vec<u8> {
         let small = [self.index, self.last.into(), self.needed, self.spare];
@@ -46,6 +52,7 @@ impl SliceHeader {
 pub(crate) enum Evidence {
     Votes { voter: u16, votes: [SignedVote; 2] },
     Slices([SignedSlice; 2]),
+    Seals([Seal; 2]),
 }
 
 impl Evidence {
@@ -53,6 +60,7 @@ impl Evidence {
         match self {
             Evidence::Votes { votes, .. } => votes[0].vote.slot(),
             Evidence::Slices(slices) => slices[0].header.slot,
+            Evidence::Seals(seals) => seals[0].block.slot,
         }
     }
 
@@ -70,6 +78,19 @@ impl Evidence {
                     );
                 }
                 Ok(voter)
+            }
+            Evidence::Seals(seals @ [a, b]) => {
+                let leader = committee.leader(self.slot());
+                ensure!(a.block.slot == b.block.slot && a.block != b.block, "NoConflict");
+                for Seal { block, signature } in seals {
+                    let signed =
+                        message("seal", chain, &[&block.slot.to_le_bytes()[..], &block.hash.0].concat());
+                    ensure!(
+                        ed25519_holds(committee.slice_keys[leader], signature.0, &signed),
+                        "BadSignature"
+                    );
+                }
+                Ok(leader)
             }
             Evidence::Slices(slices) => {
                 let leader = committee.leader(self.slot());

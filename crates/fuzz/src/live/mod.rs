@@ -8,11 +8,12 @@ pub(crate) mod stamps;
 
 use std::sync::Arc;
 
+use tidewater_chain::testing::TestNumbering;
 use tidewater_chain::{
     Batch, Block, BlockId, Body, Hash, Header, Payment, Reference, Signature, Signer, Slot, Transfer,
     Verifier, Vote,
 };
-use tidewater_rotor::{BlockReply, BlockRequest, CodedSlice, Contents, PieceRequest, Redundancy};
+use tidewater_rotor::{BlockReply, BlockRequest, CodedSlice, Contents, Packer, PieceRequest, Redundancy};
 use tidewater_validator::{Ask, Event, Hello, Message, Time, Welcome};
 
 use self::cluster::Cluster;
@@ -138,10 +139,10 @@ impl Liar<'_> {
     fn slice(&mut self) -> Vec<Message> {
         let (parent, batch) = (self.header(), self.batch());
         let (mut slot, mut index, mut start, mut last) = (parent.slot.saturating_add(1), 0, 0, true);
-        let mut contents = Contents { parent: parent.id(&TEST.chain.id()), start, batch: Arc::new(batch) };
+        let mut named = parent.id(&TEST.chain.id());
         match self.script.below(8) {
             0 => slot = self.slot(),
-            1 => contents.parent = self.block_id(),
+            1 => named = self.block_id(),
             2 | 3 => {
                 (index, start, last) =
                     (self.script.near(1) as u8, self.script.near(0) as u8, self.script.flag())
@@ -152,14 +153,16 @@ impl Liar<'_> {
         if TEST.chain.leader(slot) != LIAR {
             return vec![Message::Ready];
         }
-        let block = Block::seal(&TEST.chain.id(), slot, &parent, 1, Body::from(&*contents.batch));
+        let block = Block::seal(&TEST.chain.id(), slot, &parent, 1, Body::from(&batch));
+        let (seal, mut packer) = (Stamp(LIAR).seal(block.id()), Packer::new(0));
+        batch.transfers().iter().for_each(|transfer| packer.push(transfer, None::<&TestNumbering>));
         self.cluster.headers.push(*block.header());
         self.blocks.push(block);
         let coded = CodedSlice::encode(
             slot,
             index,
             last,
-            Contents { start, ..contents }.to_payload(),
+            Contents::payload(named, start, packer),
             Redundancy::MOST,
             &Stamp(LIAR),
         );
@@ -171,6 +174,7 @@ impl Liar<'_> {
                     if relayed { Message::Relay { piece, ends_run: false } } else { Message::Piece(piece) }
                 },
             )
+            .chain(self.script.flag().then_some(Message::Witnessed(seal)))
             .collect()
     }
 

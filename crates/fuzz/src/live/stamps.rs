@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Aggregate, Chain, Hash, Signature, SignedSlice, SignedVote, Signer, SliceHeader, Transfer, ValidatorId,
-    Verifier, Vote, VoteSignature,
+    Aggregate, BlockId, Chain, Hash, Seal, Signature, SignedSlice, SignedVote, Signer, SliceHeader, Transfer,
+    ValidatorId, Verifier, Vote, VoteSignature,
 };
 
 /// The validator that the script plays. It has just under a fifth of the stake.
@@ -47,6 +47,10 @@ impl Signer for Stamp {
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {
         SignedSlice { header, signature: Signature(write(mark(self.0, &header))) }
     }
+
+    fn seal(&self, block: BlockId) -> Seal {
+        Seal { block, signature: Signature(write(mark(self.0, &block))) }
+    }
 }
 
 pub(crate) struct Checker;
@@ -69,6 +73,10 @@ impl Verifier for Checker {
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
         let sum = votes.signers.iter().map(|signer| mark(signer, vote)).reduce(u128::wrapping_add);
         sum.is_some_and(|sum| same(&write::<96>(sum), &votes.signature.0))
+    }
+
+    fn check_seal(&self, seal: &Seal) -> bool {
+        same(&Stamp(TEST.chain.leader(seal.block.slot)).seal(seal.block).signature.0, &seal.signature.0)
     }
 
     fn check_slice(&self, slice: &SignedSlice) -> bool {

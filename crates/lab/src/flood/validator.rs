@@ -100,9 +100,8 @@ impl Flooder {
         let replays =
             self.overheard.values().filter(move |message| forges || !matches!(message, Message::Votes(_)));
         let carried = replays.clone().flat_map(|message| match message {
-            Message::Piece(piece) => {
-                vec![Message::RepairedPiece(piece.clone()), Message::Slices(vec![piece.slice])]
-            }
+            Message::Piece(piece) => vec![Message::RepairedPiece(piece.clone())],
+            Message::Witnessed(seal) => vec![Message::Seal(*seal)],
             _ => Vec::new(),
         });
         let messages =

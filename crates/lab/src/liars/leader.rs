@@ -88,13 +88,13 @@ impl Leader {
             Lie::StaleParent => {
                 let known = self.stale.filter(|&(slot, _)| slot == slice.slot);
                 let stale = known.unwrap_or_else(|| (slice.slot, stale_parent(plot, validator, &slice)));
-                (self.stale, slice.contents.parent) = (Some(stale), stale.1);
+                (self.stale, slice.parent) = (Some(stale), stale.1);
                 post.by_relays(slice.pieces(plot), plot);
             }
             Lie::RepairStorm => post.by_accomplices(slice.pieces(plot), plot),
             _ => {
                 let bad = self.hoard.bad(lie, plot, validator.ledger());
-                post.by_relays(slice.with(plot, &bad).pieces(plot), plot);
+                post.by_relays(slice.with(&bad).pieces(plot), plot);
             }
         }
         if lie == Lie::Drip {
@@ -128,7 +128,7 @@ fn strikes(lie: Lie, plot: &Plot, slice: &Slice) -> bool {
 
 fn stale_parent(plot: &Plot, validator: &Validator, slice: &Slice) -> BlockId {
     let tip = validator.ledger().tip();
-    Some(tip.id(&plot.chain().id())).filter(|&tip| tip != slice.contents.parent).unwrap_or(tip.parent)
+    Some(tip.id(&plot.chain().id())).filter(|&tip| tip != slice.parent).unwrap_or(tip.parent)
 }
 
 /// The ways in which a liar gets pieces to others.

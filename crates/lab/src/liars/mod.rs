@@ -15,7 +15,7 @@ mod voter;
 use std::sync::Arc;
 
 use tidewater_chain::{Signer, Slot, ValidatorId, Verifier};
-use tidewater_validator::{Command, Event, Job, Machine, Message, Time, Validator};
+use tidewater_validator::{Command, Event, Machine, Message, Time, Validator};
 
 use leader::Leader;
 pub use lie::Lie;
@@ -112,10 +112,10 @@ impl Liar {
 
     fn watch(&mut self, now: Time, command: &Command, out: &mut Vec<Command>) {
         match command {
-            Command::Run(Job::Encode { slot, index, last, contents, .. }) => {
-                let slice =
-                    slices::Slice { slot: *slot, index: *index, last: *last, contents: contents.clone() };
-                self.leader.on_slice(now, &mut self.plot, &self.validator, slice, out);
+            Command::Run(job) => {
+                if let Some(slice) = slices::Slice::of(job, self.validator.ledger()) {
+                    self.leader.on_slice(now, &mut self.plot, &self.validator, slice, out);
+                }
             }
             Command::Final { block, .. } => self.leader.hoard.on_final(block),
             _ => {}

@@ -1,10 +1,13 @@
 //! The slices that a lying leader makes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewater_chain::{Batch, Slot, Transfer};
-use tidewater_rotor::{CodedSlice, Contents, Parts, Piece, Redundancy};
+use tidewater_chain::{AccountNumber, AccountNumbers, Address, BlockId, Height, Slot, Transfer};
+use tidewater_ledger::Ledger;
+use tidewater_rotor::{CodedSlice, Contents, Packer, Parts, Piece, Redundancy};
+use tidewater_validator::Job;
 
 use super::plot::Plot;
 
@@ -17,12 +20,63 @@ pub(super) struct Slice {
     pub(super) slot: Slot,
     pub(super) index: u8,
     pub(super) last: bool,
-    pub(super) contents: Contents,
+    pub(super) parent: BlockId,
+    pub(super) start: u8,
+    pub(super) transfers: Vec<Transfer>,
+    numbers: Arc<Numbers>,
+}
+
+/// The numbers of the accounts in one slice.
+#[derive(Debug)]
+struct Numbers {
+    height: Height,
+    known: BTreeMap<Address, AccountNumber>,
+}
+
+impl AccountNumbers for Numbers {
+    fn height(&self) -> Height {
+        self.height
+    }
+
+    fn number(&self, address: &Address) -> Option<AccountNumber> {
+        self.known.get(address).copied()
+    }
+
+    fn addresses(&self, _: &[AccountNumber]) -> Option<Vec<Address>> {
+        None
+    }
 }
 
 impl Slice {
+    /// The slice that an honest validator with this `ledger` has asked to be coded.
+    pub(super) fn of(job: &Job, ledger: &Ledger) -> Option<Self> {
+        let &Job::Encode { slot, index, last, ref payload, .. } = job else { return None };
+        let Contents { parent, start, packed } = Contents::parse(payload)?;
+        let (height, numbering) =
+            (packed.height(), packed.numbering().and_then(|height| ledger.numbering(height)));
+        let transfers = packed.resolve(numbering.as_ref())?;
+        let accounts = transfers.iter().flat_map(|it| [it.payment.sender, it.payment.receiver]);
+        let known =
+            accounts.filter_map(|address| Some((address, numbering.as_ref()?.number(&address)?))).collect();
+        Some(Self {
+            slot,
+            index,
+            last,
+            parent,
+            start,
+            transfers,
+            numbers: Arc::new(Numbers { height, known }),
+        })
+    }
+
+    fn payload(&self) -> Vec<u8> {
+        let mut packer = Packer::new(self.numbers.height);
+        self.transfers.iter().for_each(|transfer| packer.push(transfer, Some(&*self.numbers)));
+        Contents::payload(self.parent, self.start, packer)
+    }
+
     pub(super) fn pieces(&self, plot: &Plot) -> Vec<Piece> {
-        self.code(plot, self.contents.to_payload())
+        self.code(plot, self.payload())
     }
 
     fn code(&self, plot: &Plot, payload: Vec<u8>) -> Vec<Piece> {
@@ -31,29 +85,29 @@ impl Slice {
         (0..coded.total()).map(|index| coded.piece(index)).collect()
     }
 
-    fn holding(&self, plot: &Plot, transfers: Vec<Transfer>) -> Self {
-        let batch = Arc::new(Batch::new(&plot.chain().id(), transfers));
-        Self { contents: Contents { batch, ..self.contents.clone() }, ..self.clone() }
+    fn holding(&self, transfers: Vec<Transfer>) -> Self {
+        Self { transfers, ..self.clone() }
     }
 
-    pub(super) fn with(&self, plot: &Plot, bad: &[Transfer]) -> Self {
-        let good = self.contents.batch.transfers();
-        let kept = if good.len() > SURELY_NOT_FULL { good.len() - bad.len() } else { good.len() };
-        self.holding(plot, [&good[..kept], bad].concat())
+    pub(super) fn with(&self, bad: &[Transfer]) -> Self {
+        let good = &self.transfers;
+        // One in full takes the room of two that are packed.
+        let kept = if good.len() > SURELY_NOT_FULL { good.len() - 2 * bad.len() } else { good.len() };
+        self.holding([&good[..kept], bad].concat())
     }
 
     /// Another version, with a transfer less. An empty slice differs in its padding, and so gives the same block.
     pub(super) fn other_contents(&self, plot: &Plot) -> Vec<Vec<Piece>> {
-        vec![match self.contents.batch.transfers().split_last() {
-            Some((_, fewer)) => self.holding(plot, fewer.to_vec()).pieces(plot),
-            None => self.code(plot, [self.contents.to_payload(), vec![1]].concat()),
+        vec![match self.transfers.split_last() {
+            Some((_, fewer)) => self.holding(fewer.to_vec()).pieces(plot),
+            None => self.code(plot, [self.payload(), vec![0; 64]].concat()),
         }]
     }
 
     /// The same pieces under the other flag, and an empty slice to end the block if it now needs one.
     pub(super) fn other_flag(&self, plot: &Plot) -> Vec<Vec<Piece>> {
         let flipped = Self { last: !self.last, ..self.clone() };
-        let end = self.last.then(|| Self { index: self.index + 1, ..self.holding(plot, Vec::new()) });
+        let end = self.last.then(|| Self { index: self.index + 1, ..self.holding(Vec::new()) });
         std::iter::once(flipped).chain(end).map(|slice| slice.pieces(plot)).collect()
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 use tidewater_chain::{
-    Aggregate, Chain, Payment, Signature, SignedSlice, SignedVote, Signer, SliceHeader, Transfer,
-    ValidatorId, Verifier, Vote, VoteSignature,
+    Aggregate, BlockId, Chain, Payment, Seal, Signature, SignedSlice, SignedVote, Signer, SliceHeader,
+    Transfer, ValidatorId, Verifier, Vote, VoteSignature,
 };
 
 /// Where a vote's signature keeps its tag. A real point and its negative agree in these bytes, so a liar's offsets
@@ -57,6 +57,10 @@ impl Signer for StandInSigner {
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {
         SignedSlice { header, signature: slice_signature(self.0, header) }
     }
+
+    fn seal(&self, block: BlockId) -> Seal {
+        Seal { block, signature: signature(tag((self.0, block))) }
+    }
 }
 
 pub(super) struct StandInVerifier(pub(super) Arc<Chain>);
@@ -74,6 +78,10 @@ impl Verifier for StandInVerifier {
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
         let expected = votes.signers.iter().fold(0, |sum, signer| sum ^ tag((signer, *vote)));
         votes.signers.fits(self.0.committee(vote.slot()).size()) && tag_of(&votes.signature) == Some(expected)
+    }
+
+    fn check_seal(&self, seal: &Seal) -> bool {
+        *seal == StandInSigner(self.0.leader(seal.block.slot)).seal(seal.block)
     }
 
     fn check_slice(&self, slice: &SignedSlice) -> bool {

@@ -32,7 +32,8 @@ fn kind(message: &Message) -> u8 {
         Message::RepairedPiece(_) | Message::Block(_) | Message::Finality(_) => 3,
         Message::Hello(_) | Message::Welcome(_) => 4,
         Message::Forward { .. } | Message::Taken { .. } => 5,
-        _ => 6,
+        Message::Witnessed(_) | Message::Seal(_) => 6,
+        _ => 7,
     }
 }
 

@@ -1,7 +1,7 @@
 //! One short line for each thing worth reading in a replay.
 
 use tidewater_chain::{Record, SliceHeader};
-use tidewater_rotor::BlockReply;
+use tidewater_rotor::{BlockReply, Contents};
 use tidewater_validator::{Command, Counter, Event, Job, Message, Note};
 
 fn slice(header: &SliceHeader) -> String {
@@ -15,6 +15,7 @@ fn message(message: &Message) -> Option<String> {
         Message::Ping(_) | Message::Pong(_) | Message::Block(BlockReply::Chunk { .. }) => return None,
         Message::Votes(votes) => format!("{:?}", Vec::from_iter(votes.iter().map(|signed| signed.vote))),
         Message::Certificate(certificate) => format!("Certificate({:?})", certificate.claim),
+        Message::Witnessed(seal) => format!("Witnessed({:?})", seal.block),
         Message::Finality(finality) => format!("Finality({:?})", finality.block()),
         Message::Forward { number, transfers } => format!("Forward({number}, {} transfers)", transfers.len()),
         other => format!("{other:?}"),
@@ -33,8 +34,9 @@ pub(super) fn event(event: &Event) -> Option<String> {
 pub(super) fn command(command: &Command) -> Option<String> {
     Some(match command {
         Command::Run(Job::Rebuild(rebuild)) => format!("rebuilds {}", slice(&rebuild.slice().header)),
-        Command::Run(Job::Encode { slot, index, contents, .. }) => {
-            format!("cuts {slot}.{index} on {:?} with {:?}", contents.parent, contents.batch.ids())
+        Command::Run(Job::Encode { slot, index, payload, .. }) => {
+            let Contents { parent, packed, .. } = Contents::parse(payload)?;
+            format!("cuts {slot}.{index} on {parent:?} with {} transfers", packed.count())
         }
         Command::Write(Record::Vote(signed)) => format!("casts {:?}", signed.vote),
         Command::Write(record @ (Record::Leading(_) | Record::Fence(_))) => format!("writes {record:?}"),

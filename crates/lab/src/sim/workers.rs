@@ -1,10 +1,11 @@
 //! Runs jobs, and saves the decoding of honest leaders' slices, which would be most of a run's cost.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tidewater_chain::{Hash, SignedSlice, Slot, Verifier};
+use tidewater_chain::{Batch, Hash, SignedSlice, Slot, Verifier};
 use tidewater_rotor::{CodedSlice, Contents};
-use tidewater_validator::{Job, Outcome};
+use tidewater_validator::{Job, Outcome, SlicePart};
 
 use super::oracle::{Verdict, require};
 
@@ -14,6 +15,8 @@ pub(super) struct Workers {
     coded: BTreeMap<(Slot, u8, Hash), (CodedSlice, Contents)>,
     /// What each slice was first rebuilt as.
     rebuilt: BTreeMap<(Slot, u8, Hash), Option<Contents>>,
+    /// The parts that have passed their check.
+    checked: BTreeMap<SlicePart, Arc<Batch>>,
 }
 
 fn key(slice: &SignedSlice) -> (Slot, u8, Hash) {
@@ -37,7 +40,13 @@ impl Workers {
                 }
                 None
             }
-            Job::Encode { contents, .. } => Some(contents.clone()),
+            Job::Check(part, transfers) if !real_decoding => {
+                if let Some(batch) = self.checked.get(part).filter(|batch| batch.transfers() == transfers) {
+                    return Ok(Outcome::Checked(*part, Some(batch.clone())));
+                }
+                None
+            }
+            Job::Encode { payload, .. } => Contents::parse(payload),
             _ => None,
         };
         let outcome = job.run(verifier);
@@ -50,6 +59,7 @@ impl Workers {
                 let first = self.rebuilt.entry(key(slice)).or_insert_with(|| contents.clone());
                 require!(first == contents, "one slice", "{:?} is rebuilt in two ways", slice.header);
             }
+            (Outcome::Checked(part, Some(batch)), _) => drop(self.checked.insert(*part, batch.clone())),
             _ => {}
         }
         Ok(outcome)

@@ -1,10 +1,8 @@
 //! Every subset of a slice's pieces gives the same slice, or every subset gives none.
 
-use std::sync::Arc;
-
 use rand::seq::IndexedRandom;
-use tidewater_chain::Batch;
-use tidewater_rotor::{CodedSlice, Contents, MAX_NEEDED, MAX_PIECE_BYTES, Piece, Redundancy};
+use tidewater_chain::testing::TestNumbering;
+use tidewater_rotor::{CodedSlice, Contents, MAX_NEEDED, MAX_PIECE_BYTES, Packer, Piece, Redundancy};
 
 use crate::fixture::{FULL, Receiver, SLOT, TEST, leader, noise, pieces, rng, slice};
 
@@ -90,23 +88,29 @@ fn the_code_is_pinned() {
     );
 }
 
-fn contents(transfers: usize) -> Contents {
-    let batch = Batch::new(&TEST.chain.id(), vec![TEST.transfer(0, 1, 1, 0, 9); transfers]);
-    Contents { parent: TEST.chain.genesis_block(), start: 3, batch: Arc::new(batch) }
+/// A payload of so many transfers, or of as many as fit.
+fn payload(transfers: usize) -> Vec<u8> {
+    let (mut packer, transfer) = (Packer::new(0), TEST.transfer(0, 1, 1, 0, 9));
+    for _ in 0..transfers {
+        if Contents::has_room(&packer, MAX_NEEDED) {
+            packer.push(&transfer, None::<&TestNumbering>);
+        }
+    }
+    Contents::payload(TEST.chain.genesis_block(), 3, packer)
 }
 
 #[test]
 fn contents_survive_coding_up_to_a_full_slice() {
-    for contents in [0, 1, Contents::capacity(MAX_NEEDED)].map(contents) {
-        let coded = CodedSlice::encode(SLOT, 3, true, contents.to_payload(), Redundancy::MOST, &leader());
-        assert_eq!(Contents::from_payload(&TEST.chain.id(), coded.payload()), Some(contents));
+    for payload in [0, 1, 10_000].map(payload) {
+        let contents = Contents::parse(&payload).unwrap();
+        assert_eq!((contents.parent, contents.start), (TEST.chain.genesis_block(), 3));
+        let coded = CodedSlice::encode(SLOT, 3, true, payload, Redundancy::MOST, &leader());
+        assert_eq!(Contents::parse(coded.payload()), Some(contents));
     }
 }
 
 #[test]
 fn contents_that_claim_more_than_they_hold_are_refused() {
-    let payload = contents(2).to_payload();
-    assert!(
-        (0..payload.len()).all(|end| Contents::from_payload(&TEST.chain.id(), &payload[..end]).is_none())
-    );
+    let payload = payload(2);
+    assert!((0..payload.len()).all(|end| Contents::parse(&payload[..end]).is_none()));
 }

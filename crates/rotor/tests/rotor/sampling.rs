@@ -1,8 +1,8 @@
 //! Who gets which pieces to relay.
 
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{MAX_BLOCK_TRANSFERS, Stake, ValidatorId};
-use tidewater_rotor::{Contents, Relays};
+use tidewater_chain::{MAX_BLOCK_TRANSFERS, Stake, TRANSFER_BYTES, ValidatorId};
+use tidewater_rotor::{MAX_PIECE_BYTES, Relays};
 
 use crate::fixture::rng;
 
@@ -67,7 +67,7 @@ fn no_relay_carries_more_than_the_cap() {
 
 /// A full block in wide or in narrow slices, twice over, among small slices, and eight slices again.
 fn worst_slot(width: usize) -> Vec<usize> {
-    let block = vec![2 * width; MAX_BLOCK_TRANSFERS.div_ceil(Contents::capacity(width as u8))];
+    let block = vec![2 * width; MAX_BLOCK_TRANSFERS.div_ceil(width * MAX_PIECE_BYTES / TRANSFER_BYTES - 1)];
     [&block[..], &[32; 48], &block, &[32; 6], &[2 * width; 8]].concat()
 }
 

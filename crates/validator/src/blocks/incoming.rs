@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Batch, Block, BlockId, Body, Hash, Header, MAX_BLOCK_TRANSFERS, PartId, Payment, SliceHeader, Slot,
-    TransferId, Window, takes_transfers,
+    Batch, Block, BlockId, Body, Hash, Header, Height, MAX_BLOCK_TRANSFERS, MAX_NUMBERING_AGE, PartId,
+    Payment, SliceHeader, Slot, TransferId, Window, takes_transfers,
 };
 use tidewater_ledger::{Draft, Ledger, Rejection};
-use tidewater_rotor::Contents;
+use tidewater_rotor::{Contents, Packed};
 
+use crate::context::Context;
 use crate::effects::Effects;
+use crate::policy::blocks::CHECKED_AT_ONCE;
+use crate::{Job, SlicePart};
 
 /// A block in the making, on a parent whose state is known. The leader makes one as well as those who check it.
 #[derive(Debug)]
@@ -53,16 +56,45 @@ impl Making {
         &self.body
     }
 
+    pub(crate) fn height(&self) -> Height {
+        self.draft.height()
+    }
+
     /// Adds a slice whose transfers are already in the draft.
-    pub(crate) fn add_slice(&mut self, slot: Slot, batch: &Arc<Batch>, effects: &mut Effects) {
-        self.body.extend(batch);
-        self.parts.extend(effects.write_part(slot, batch));
+    pub(crate) fn add_slice(&mut self, slot: Slot, batches: &[Arc<Batch>], effects: &mut Effects) {
+        for batch in batches {
+            self.body.extend(batch);
+            self.parts.extend(effects.write_part(slot, batch));
+        }
         self.slices += 1;
     }
 
     pub(crate) fn seal(self, chain_id: &Hash, slot: Slot) -> Made {
         let block = Arc::new(Block::seal(chain_id, slot, &self.parent, self.slices, self.body));
         Made { block, draft: self.draft, parts: self.parts }
+    }
+}
+
+/// A slice on its way from its payload to the ledger.
+#[derive(Debug)]
+struct Slice {
+    parent: BlockId,
+    start: u8,
+    /// The final height whose account numbers it uses, if any.
+    numbering: Option<Height>,
+    /// Its transfers as they came, until the ledger has reached that height.
+    packed: Option<Packed>,
+    /// Then its parts, each once its signatures have been checked.
+    parts: Vec<Option<Arc<Batch>>>,
+}
+
+impl Slice {
+    fn is_checked(&self) -> bool {
+        self.packed.is_none() && self.parts.iter().all(Option::is_some)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.packed.as_ref().map_or(self.parts.is_empty(), |packed| packed.count() == 0)
     }
 }
 
@@ -83,7 +115,7 @@ enum State {
 #[derive(Debug, Default)]
 pub(crate) struct Incoming {
     /// Slices not yet executed. `None` is one that turned out invalid.
-    slices: BTreeMap<u8, Option<Contents>>,
+    slices: BTreeMap<u8, Option<Slice>>,
     start: u8,
     next: u8,
     last: Option<u8>,
@@ -114,7 +146,41 @@ impl Incoming {
             self.slices.retain(|&index, _| index >= start);
         }
         if header.index >= self.next {
-            self.slices.insert(header.index, contents);
+            let slice = |Contents { parent, start, packed }| Slice {
+                parent,
+                start,
+                numbering: packed.numbering(),
+                packed: Some(packed),
+                parts: Vec::new(),
+            };
+            self.slices.insert(header.index, contents.map(slice));
+        }
+    }
+
+    pub(crate) fn on_checked(&mut self, part: SlicePart, batch: Option<Arc<Batch>>) {
+        let Some(place) = self.slices.get_mut(&part.slice) else { return };
+        match (&mut *place, batch) {
+            (Some(slice), Some(batch)) => slice.parts[part.index] = Some(batch),
+            _ => *place = None,
+        }
+    }
+
+    /// Looks up the account numbers of the slices whose numbering the ledger has, and has their signatures checked.
+    fn resolve(&mut self, cx: &mut Context, slot: Slot, ledger: &Ledger) {
+        for (&slice, place) in &mut self.slices {
+            let Some(waiting) = place.as_mut().filter(|it| it.numbering <= Some(ledger.tip().height)) else {
+                continue;
+            };
+            let Some(packed) = waiting.packed.take() else { continue };
+            let numbering = waiting.numbering.and_then(|height| ledger.numbering(height));
+            let Some(transfers) = packed.resolve(numbering.as_ref()) else {
+                *place = None;
+                continue;
+            };
+            for (index, transfers) in transfers.chunks(CHECKED_AT_ONCE).enumerate() {
+                waiting.parts.push(None);
+                cx.effects.run(Job::Check(SlicePart { slot, slice, index }, transfers.to_vec()));
+            }
         }
     }
 
@@ -147,7 +213,9 @@ impl Incoming {
 
     /// Whether slices are waiting for our own workers.
     pub(crate) fn is_being_checked(&self) -> bool {
-        self.rebuilding > 0 && self.repair_from().is_some()
+        let is_checking = |slice: &Slice| slice.parts.contains(&None);
+        (self.rebuilding > 0 || self.slices.values().flatten().any(is_checking))
+            && self.repair_from().is_some()
     }
 
     /// Whether all slices are here, and only work or the parent is awaited.
@@ -162,11 +230,13 @@ impl Incoming {
     /// on a parent, if the parent has been executed.
     pub(crate) fn advance(
         &mut self,
-        (chain_id, slot): (&Hash, Slot),
+        cx: &mut Context,
+        slot: Slot,
         ledger: &Ledger,
         begin: impl Fn(BlockId) -> Option<Making>,
-        effects: &mut Effects,
     ) -> Option<Made> {
+        self.repair_from()?;
+        self.resolve(cx, slot, ledger);
         loop {
             if let (State::Waiting, Some(first)) = (&self.state, self.slices.get(&self.next)) {
                 self.state = match first {
@@ -178,33 +248,37 @@ impl Incoming {
             }
             let State::Executing(making) = &mut self.state else { return None };
             // The leader may know a later final block than we do, so its transfers wait and are not refused.
-            let is_filled =
-                self.slices.get(&self.next)?.as_ref().is_some_and(|it| !it.batch.ids().is_empty());
-            if is_filled && !takes_transfers(ledger.tip().slot, slot) {
+            let must_wait =
+                |it: &Slice| !it.is_checked() || !(it.is_empty() || takes_transfers(cx.tip_slot, slot));
+            if self.slices.get(&self.next)?.as_ref().is_some_and(must_wait) {
                 return None;
             }
-            let contents = self.slices.remove(&self.next)?;
-            let Some(contents) = contents.filter(|contents| execute(making, self.start, contents, ledger))
-            else {
+            let slice = self.slices.remove(&self.next)?;
+            let Some(batches) = slice.and_then(|slice| execute(making, self.start, slice, ledger)) else {
                 self.state = State::Failed;
                 return None;
             };
-            making.add_slice(slot, &contents.batch, effects);
+            making.add_slice(slot, &batches, &mut cx.effects);
             if self.last == Some(self.next) {
                 let State::Executing(making) = std::mem::replace(&mut self.state, State::Sealed) else {
                     return None;
                 };
-                return Some(making.seal(chain_id, slot));
+                return Some(making.seal(&cx.chain.id(), slot));
             }
             self.next += 1;
         }
     }
 }
 
-/// Included means paid: a slice is valid only if every transfer in it succeeds.
-fn execute(making: &mut Making, start: u8, contents: &Contents, ledger: &Ledger) -> bool {
-    contents.start == start
-        && contents.parent == making.draft.parent()
-        && making.body.transfers().len() + contents.batch.transfers().len() <= MAX_BLOCK_TRANSFERS
-        && ledger.apply_all(&mut making.draft, contents.batch.ids(), contents.batch.transfers()).is_ok()
+/// Included means paid: a slice is valid only if every transfer in it succeeds. Returns its parts.
+fn execute(making: &mut Making, start: u8, slice: Slice, ledger: &Ledger) -> Option<Vec<Arc<Batch>>> {
+    let batches: Vec<_> = slice.parts.into_iter().flatten().collect();
+    let transfers = making.body.ids().len() + batches.iter().map(|batch| batch.ids().len()).sum::<usize>();
+    let is_valid = slice.start == start
+        && slice.parent == making.parent()
+        // We may still know an older numbering, but others no longer would.
+        && slice.numbering.is_none_or(|height| height + MAX_NUMBERING_AGE >= making.height())
+        && transfers <= MAX_BLOCK_TRANSFERS
+        && batches.iter().all(|it| ledger.apply_all(&mut making.draft, it.ids(), it.transfers()).is_ok());
+    is_valid.then_some(batches)
 }

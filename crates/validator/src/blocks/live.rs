@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidewater_chain::{Evidence, SLOTS_PER_WINDOW, SignedSlice, SliceHeader, Slot, ValidatorId, Window};
+use tidewater_chain::{Evidence, SLOTS_PER_WINDOW, SliceHeader, Slot, ValidatorId, Window};
 use tidewater_rotor::{Assembler, CodedSlice, Piece, Rebuild, Refusal, Relays, Via};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
@@ -12,10 +12,10 @@ use super::early::{Arrival, Early};
 use super::relay::{Run, relay};
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::message::{SLICES_PER_MESSAGE, is_echoed};
+use crate::message::is_echoed;
 use crate::peers::Peers;
-use crate::policy::blocks::{EARLY_PIECES_AT_ONCE, MAX_PIECE_REQUESTS, PEERS_DRAWN, RIVALS_SHOWN};
-use crate::{Counter, Job, Message, Note, Recipients, Time};
+use crate::policy::blocks::{EARLY_PIECES_AT_ONCE, MAX_PIECE_REQUESTS, PEERS_DRAWN};
+use crate::{Counter, Job, Message, Note, Time};
 
 /// What pieces have shown.
 #[derive(Debug)]
@@ -165,25 +165,6 @@ impl Live {
     pub(super) fn flush_run(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus) {
         if let Some(run) = self.run.take_overdue(cx.now) {
             relay(cx, peers, consensus, run);
-        }
-    }
-
-    /// A leader can give each half of the network a block of its own, so that nobody sees it equivocate (white paper
-    /// Example 44). The stall would then have no evidence, so we show our slices to some who voted for another block.
-    pub(crate) fn show_slices(&self, cx: &mut Context, slot: Slot, rivals: &[ValidatorId]) {
-        if !rivals.is_empty() {
-            let slices: Vec<_> = self.assembler.signed_slices(slot).collect();
-            let messages =
-                slices.chunks(SLICES_PER_MESSAGE).map(|some| Message::Slices(some.to_vec())).collect();
-            let to = rivals.choose_multiple(&mut cx.rng, RIVALS_SHOWN).copied().collect();
-            cx.effects.send_all(Recipients::Many(to), messages);
-        }
-    }
-
-    pub(super) fn compare_slices(&mut self, cx: &mut Context, from: ValidatorId, slices: &[SignedSlice]) {
-        if let Err(refusal) = slices.iter().try_for_each(|slice| self.assembler.compare(slice, &*cx.verifier))
-        {
-            self.on_refusal(cx, from, refusal);
         }
     }
 

@@ -10,7 +10,7 @@ mod relay;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidewater_chain::{Batch, Block, BlockId, Finality, Record, SignedSlice, SliceHeader, Slot, ValidatorId};
+use tidewater_chain::{Batch, Block, BlockId, Finality, Record, SliceHeader, Slot, ValidatorId};
 use tidewater_ledger::{Ledger, Rejection};
 use tidewater_rotor::{BlockReply, CodedSlice, Contents, Fetched, Relays};
 use tidewater_votor::Votor;
@@ -26,7 +26,7 @@ use crate::consensus::{Arriving, Consensus};
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::policy::blocks::BEHIND_SLOTS;
-use crate::{Counter, Job, Note, Time};
+use crate::{Counter, Job, Note, SlicePart, Time};
 
 /// What the other components need to know.
 #[derive(Debug)]
@@ -90,11 +90,6 @@ impl Blocks {
         self.take_findings(cx);
     }
 
-    pub(crate) fn compare_slices(&mut self, cx: &mut Context, from: ValidatorId, slices: &[SignedSlice]) {
-        self.live.compare_slices(cx, from, slices);
-        self.take_findings(cx);
-    }
-
     fn take_findings(&mut self, cx: &Context) {
         while let Some(finding) = self.live.poll() {
             match finding {
@@ -134,9 +129,20 @@ impl Blocks {
             self.live.keep(cx.now, coded);
         }
         let Some(incoming) = self.incoming.get_mut(&header.slot) else { return };
-        self.outputs.extend(contents.as_ref().map(|it| Output::SliceSeen(header.slot, it.batch.clone())));
         incoming.on_rebuilt(header, contents);
-        if self.advance_incoming(cx, header.slot) {
+        self.advance(cx, header.slot);
+    }
+
+    /// Takes a part of a slice back from its check. There is no `batch` if a signature was bad.
+    pub(crate) fn on_checked(&mut self, cx: &mut Context, part: SlicePart, batch: Option<Arc<Batch>>) {
+        let Some(incoming) = self.incoming.get_mut(&part.slot) else { return };
+        self.outputs.extend(batch.clone().map(|batch| Output::SliceSeen(part.slot, batch)));
+        incoming.on_checked(part, batch);
+        self.advance(cx, part.slot);
+    }
+
+    fn advance(&mut self, cx: &mut Context, slot: Slot) {
+        if self.advance_incoming(cx, slot) {
             self.execute_waiting(cx);
         }
     }
@@ -167,9 +173,7 @@ impl Blocks {
     fn advance_incoming(&mut self, cx: &mut Context, slot: Slot) -> bool {
         let Self { incoming, ledger, held, .. } = self;
         let begin = |parent| begin_on(parent, ledger, held);
-        let made = incoming
-            .get_mut(&slot)
-            .and_then(|it| it.advance((&cx.chain.id(), slot), ledger, begin, &mut cx.effects));
+        let made = incoming.get_mut(&slot).and_then(|it| it.advance(cx, slot, ledger, begin));
         made.map(|made| self.on_made(cx, made)).is_some()
     }
 

@@ -100,6 +100,11 @@ impl Consensus {
         self.votor.on_checked(checked);
     }
 
+    /// The block is executed, but may not have our notar vote yet.
+    pub(crate) fn on_held(&mut self, block: BlockId, parent: BlockId) {
+        self.votor.on_held(block, parent);
+    }
+
     /// Algorithm 1's Block event. The block and its ancestors are in the log, so the vote's sync covers them.
     pub(crate) fn on_block(&mut self, block: BlockId, parent: BlockId) {
         self.votor.on_block(block, parent);
@@ -244,12 +249,11 @@ impl Consensus {
         self.recovery.ask_for_overdue(cx, peers, outlook!(self), parent);
     }
 
-    /// In a standstill, sends our open votes to all again. Returns the slot that the chain is stuck in, and those who
-    /// voted for another block there than we did.
-    pub(crate) fn resend(&mut self, cx: &mut Context, peers: &Peers) -> Option<(Slot, Vec<ValidatorId>)> {
+    /// In a standstill, sends our open votes to all again. Returns the slot that the chain is stuck in.
+    pub(crate) fn resend(&mut self, cx: &mut Context, peers: &Peers) -> Option<Slot> {
         let votes = self.recovery.due_again(cx, outlook!(self))?;
         self.broadcast(cx, peers, &votes);
-        Some((self.progress.awaited(), outlook!(self).rivals(self.progress.awaited())))
+        Some(self.progress.awaited())
     }
 
     /// Sends to all the votes that the collectors have made nothing of.

@@ -49,12 +49,4 @@ impl Outlook<'_> {
         let exceeds = |percent| cx.committee().exceeds(self.votor.skip_stake(slot), percent);
         exceeds(quorum::SOME_ALIVE) || (exceeds(quorum::SOME_HONEST) && has_gap)
     }
-
-    /// Those who voted for another block in `slot` than we did.
-    pub(super) fn rivals(self, slot: Slot) -> Vec<ValidatorId> {
-        let ours = self.votor.first_vote(slot);
-        let votes = self.votor.first_round(slot).into_iter().map(|(vote, _)| vote);
-        let rivals = votes.filter(|&vote| matches!(vote, Vote::Notar(_)) && Some(vote) != ours);
-        rivals.flat_map(|vote| self.votor.voters(&vote).iter().collect::<Vec<_>>()).collect()
-    }
 }

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, BlockId, Hash, MAX_BLOCK_TRANSFERS, Slot, ValidatorId, takes_transfers};
+use tidewater_chain::{
+    Batch, BlockId, Hash, MAX_BLOCK_TRANSFERS, MAX_NUMBERING_AGE, Slot, ValidatorId, takes_transfers,
+};
 use tidewater_ledger::{Forwarded, Ledger, Rejection};
-use tidewater_rotor::{Contents, MAX_SLICES};
+use tidewater_rotor::{Contents, MAX_SLICES, Packer};
 
 use super::intake::Intake;
 use crate::blocks::{Made, Making};
 use crate::effects::Effects;
 use crate::policy::Timing;
 use crate::policy::leader::{
-    CLOSING, DRAIN_SPEEDUP, LIMITED_DRAIN_SPEEDUP, MAX_OPTIMISTIC_SLICES, MAX_TRIES,
+    CLOSING, DRAIN_SPEEDUP, LIMITED_DRAIN_SPEEDUP, MAX_OPTIMISTIC_SLICES, MAX_TRIES, NUMBERING_LAG,
 };
 use crate::{Time, Tuning};
 
@@ -23,7 +25,10 @@ pub(super) struct Cut {
     pub(super) last: bool,
     /// By when its pieces must have left.
     pub(super) gone_by: Time,
-    pub(super) contents: Contents,
+    /// The vote will wait for it, if any of its pieces must come by way of a far relay.
+    pub(super) is_closing: bool,
+    pub(super) batch: Arc<Batch>,
+    pub(super) payload: Vec<u8>,
 }
 
 #[derive(Debug)]
@@ -34,7 +39,9 @@ pub(super) struct Builder {
     timing: Timing,
     slice_pieces: u8,
     most_transfers: usize,
+    /// The transfers of the slice being filled, in full and packed.
     unsent: Batch,
+    packer: Packer,
     /// Who brought each transfer of the block so far.
     forwarders: Vec<ValidatorId>,
     start: u8,
@@ -54,6 +61,7 @@ impl Builder {
             slice_pieces: tuning.slice_pieces,
             most_transfers: tuning.block_transfers,
             unsent: Batch::default(),
+            packer: Packer::new(0),
             forwarders: Vec::new(),
             start: 0,
             next: 0,
@@ -87,7 +95,7 @@ impl Builder {
         most_transfers: usize,
         intake: &mut Intake,
     ) {
-        self.close_at = self.close_at.max(cadence);
+        (self.close_at, self.packer) = (self.close_at.max(cadence), Packer::new(0));
         let (abandoned, unsent) =
             (std::mem::replace(&mut self.making, making), std::mem::take(&mut self.unsent));
         let transfers = abandoned.body().ids().iter().zip(abandoned.body().transfers()).chain(unsent.iter());
@@ -103,11 +111,17 @@ impl Builder {
         if !takes_transfers(ledger.tip().slot, self.slot) {
             return false;
         }
+        if self.unsent.ids().is_empty() {
+            self.packer = Packer::new(ledger.tip().height.saturating_sub(NUMBERING_LAG));
+        }
+        let is_usable = self.packer.height() + MAX_NUMBERING_AGE >= self.making.height();
+        let numbering = ledger.numbering(self.packer.height()).filter(|_| is_usable);
         for _ in 0..MAX_TRIES {
             let has_room = !self.is_slice_full() && !self.is_block_full();
             let Some(next) = has_room.then(|| intake.pop()).flatten() else { return false };
             match self.making.apply(ledger, &next.id, &next.transfer.payment) {
                 Ok(()) => {
+                    self.packer.push(&next.transfer, numbering.as_ref());
                     self.unsent.push(next.id, next.transfer);
                     self.forwarders.push(next.forwarder);
                 }
@@ -136,12 +150,18 @@ impl Builder {
         self.deadline(ready).filter(|&due| now >= due)?;
         let last = ready && now >= self.close_at + self.grace();
         let batch = Arc::new(std::mem::take(&mut self.unsent));
-        self.making.add_slice(self.slot, &batch, effects);
+        self.making.add_slice(self.slot, std::slice::from_ref(&batch), effects);
         let cut = Cut {
             index: self.next,
             last,
             gone_by: if last { now } else { self.close_at },
-            contents: Contents { parent: self.parent(), start: self.start, batch },
+            is_closing: now + CLOSING >= self.close_at,
+            batch,
+            payload: Contents::payload(
+                self.parent(),
+                self.start,
+                std::mem::replace(&mut self.packer, Packer::new(0)),
+            ),
         };
         (self.next, self.cut_at) = (self.next + 1, Some(now));
         Some(cut)
@@ -159,22 +179,18 @@ impl Builder {
         let speedup =
             if self.most_transfers < MAX_BLOCK_TRANSFERS { LIMITED_DRAIN_SPEEDUP } else { DRAIN_SPEEDUP };
         let fastest =
-            (self.timing.slot * self.capacity() as u32 / self.most_transfers as u32).div_f64(speedup);
+            (self.timing.slot * self.unsent.ids().len() as u32 / self.most_transfers as u32).div_f64(speedup);
         let room = self.most_transfers.saturating_sub(self.making.body().transfers().len());
         let time = self.close_at.saturating_sub(cut_at + CLOSING);
-        fastest.max(time / room.div_ceil(self.capacity()).max(1) as u32)
+        fastest.max(time / room.div_ceil(self.unsent.ids().len()).max(1) as u32)
     }
 
     fn grace(&self) -> Duration {
         if self.is_slice_full() && !self.is_block_full() { self.timing.grace } else { Duration::ZERO }
     }
 
-    fn capacity(&self) -> usize {
-        Contents::capacity(self.slice_pieces)
-    }
-
     fn is_slice_full(&self) -> bool {
-        self.unsent.transfers().len() >= self.capacity()
+        !Contents::has_room(&self.packer, self.slice_pieces)
     }
 
     fn is_block_full(&self) -> bool {

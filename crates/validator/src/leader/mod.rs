@@ -5,9 +5,9 @@ mod dealer;
 mod echoes;
 mod intake;
 
-use tidewater_chain::{BlockId, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Vote, Window};
+use tidewater_chain::{BlockId, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window};
 use tidewater_ledger::Forwarded;
-use tidewater_rotor::{CodedSlice, Piece, Relays};
+use tidewater_rotor::{CodedSlice, Piece, Redundancy, Relays};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use self::builder::{Builder, Cut};
@@ -141,7 +141,7 @@ impl Leader {
         cx: &mut Context,
         view: View,
         voting_from: Option<Slot>,
-        limit: usize,
+        (limit, redundancy): (usize, Redundancy),
     ) -> Option<Output> {
         self.due.take_if(|due| cx.now >= *due)?;
         let may_lead = |slot| {
@@ -157,15 +157,16 @@ impl Leader {
         let may_stand =
             ready || (Window::of(slot) > view.votor().ready_window() && !builder.is_stale(cx.now));
         let has_more = may_stand && builder.fill(&mut self.intake, view.ledger());
-        let Some(Cut { index, last, gone_by, contents }) = builder.poll(cx.now, ready, &mut cx.effects)
+        let Some(Cut { index, last, gone_by, is_closing, batch, payload }) =
+            builder.poll(cx.now, ready, &mut cx.effects)
         else {
             self.due = if has_more { Some(cx.now) } else { builder.deadline(ready) };
             self.builder = Some(builder);
             return None;
         };
-        let batch = contents.batch.clone();
+        let redundancy = if is_closing { Redundancy::MOST } else { redundancy };
         self.dealer.expect(slot, index, gone_by);
-        cx.effects.run(Job::Encode { slot, index, last, contents, signer: cx.signer.clone() });
+        cx.effects.run(Job::Encode { slot, index, last, payload, redundancy, signer: cx.signer.clone() });
         // The next slice is filled in a call of its own, so that this one leaves first.
         self.wake();
         if !last {
@@ -208,12 +209,9 @@ impl Leader {
         if !cx.effects.is_synced(sync) {
             return None;
         }
-        let making = match view.votor().first_vote(current.last()) {
-            _ if window == current => {
-                on_ready_parent(view, window).or_else(|| on_stopgap(cx, view, window))?
-            }
-            Some(Vote::Notar(parent)) => view.blocks.begin_on(parent)?,
-            _ => return None,
+        let making = match window == current {
+            true => on_ready_parent(view, window).or_else(|| on_stopgap(cx, view, window))?,
+            false => on_likely_parent(view, current.last())?,
         };
         self.begun = window;
         // After a skipped window the cadence is already lost, and those who are waiting want a block soon.
@@ -277,6 +275,12 @@ impl Leader {
 
 fn on_ready_parent(view: View, window: Window) -> Option<Making> {
     view.votor().ready_parents(window).into_iter().find_map(|parent| view.blocks.begin_on(parent))
+}
+
+/// We need not have voted for it yet: the wait for its witnesses would come out of our own slot.
+fn on_likely_parent(view: View, slot: Slot) -> Option<Making> {
+    let mut held = view.blocks.held().in_slot(slot).filter(|_| !view.consensus.is_doubtful(slot));
+    held.find_map(|block| view.blocks.begin_on(block.id()))
 }
 
 /// A leader that is still fetching its parent would be taken for dead, and a liar could bring that about by keeping

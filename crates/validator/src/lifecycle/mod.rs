@@ -9,7 +9,7 @@ use self::rejoin::Rejoin;
 use crate::context::Context;
 use crate::policy::lifecycle::CAUGHT_UP_SLOTS;
 use crate::view::View;
-use crate::{Counter, Hello, Message, Note, Phase, Recipients, Welcome};
+use crate::{Counter, Forged, Hello, Message, Note, Phase, Recipients, Welcome};
 
 #[derive(Debug)]
 enum Life {
@@ -170,6 +170,7 @@ impl Lifecycle {
     pub(crate) fn on_certified(&mut self, cx: &mut Context, certificate: &Certificate) {
         let Life::Rejoining(rejoin) = &mut self.life else { return };
         let Certificate { claim, votes, fallback_votes } = certificate;
+        rejoin.on_certified(cx.now, claim.slot());
         let parts =
             [Some(claim.vote()).zip(votes.as_ref()), claim.fallback_vote().zip(fallback_votes.as_ref())];
         if parts.iter().flatten().any(|(vote, it)| it.signers.contains(cx.me) && rejoin.has_forgotten(vote)) {
@@ -202,10 +203,6 @@ impl Lifecycle {
         cx.effects.send_all(Recipients::One(peer), messages);
     }
 }
-
-/// The sender has made something up.
-#[derive(Debug)]
-pub(crate) struct Forged;
 
 fn distrust_log(cx: &mut Context, rejoin: &mut Rejoin) {
     cx.effects.count(Counter::OldDisk, 1);

@@ -62,6 +62,10 @@ pub(super) struct Rejoin {
     last_receipt: Option<Slot>,
     fence: Option<Fence>,
     next_hello: Time,
+    /// The last slot that our log has voted for a block in, and when a later one was last certified. What the others make
+    /// of votes from before a restart of all does not show that the chain moves without us.
+    log_head: Slot,
+    moved_at: Time,
     /// Since when the chain has lacked 60% without us.
     needed_since: Option<Time>,
 }
@@ -76,8 +80,11 @@ impl Rejoin {
         log: &Recovered,
     ) -> Self {
         let notar_votes = log.votes.iter().filter(|signed| matches!(signed.vote, Vote::Notar(_)));
+        let voted = notar_votes.map(|signed| signed.vote.slot()).fold(0, Slot::max);
         Self {
             me,
+            log_head: voted,
+            moved_at: Time::ZERO,
             timing,
             nonce,
             log_fence: log.fence,
@@ -90,7 +97,7 @@ impl Rejoin {
                 .iter()
                 .map(|certificate| certificate.claim.slot())
                 .fold(tip, Slot::max),
-            voted: notar_votes.map(|signed| signed.vote.slot()).fold(0, Slot::max),
+            voted,
             quorum_at: None,
             bearings: None,
             last_receipt: None,
@@ -124,6 +131,12 @@ impl Rejoin {
     /// Whether a certificate in `slot` shows that the chain has moved since the peers answered.
     pub(super) fn is_news(&self, slot: Slot) -> bool {
         self.bearings.is_some() && slot > self.certified
+    }
+
+    pub(super) fn on_certified(&mut self, now: Time, slot: Slot) {
+        if slot > self.log_head {
+            self.moved_at = now;
+        }
     }
 
     pub(super) fn log_fence(&self) -> Option<Slot> {
@@ -239,7 +252,7 @@ impl Rejoin {
         progress_at: Time,
         heard: Stake,
     ) -> bool {
-        self.needed_since = self.needed_since.filter(|&since| since >= progress_at);
+        self.needed_since = self.needed_since.filter(|&since| since >= self.moved_at);
         if self.quorum_at.is_some() && !committee.reaches(heard, quorum::CERTIFICATE) {
             // This latches, so that validators that start together all resume, and not just the first 60%.
             self.needed_since.get_or_insert(now);

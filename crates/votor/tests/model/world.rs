@@ -146,6 +146,10 @@ impl Signer for Trusting {
     fn sign_slice(&self, _: SliceHeader) -> SignedSlice {
         unreachable!("Votor signs only votes")
     }
+
+    fn seal(&self, _: BlockId) -> tidewater_chain::Seal {
+        unreachable!("Votor signs only votes")
+    }
 }
 
 impl Verifier for Trusting {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidewater_chain::{
-    Aggregate, Chain, Record, SignedSlice, Transfer, ValidatorId, Verifier, Vote, VoteSignature,
+    Aggregate, Chain, Record, Seal, SignedSlice, Transfer, ValidatorId, Verifier, Vote, VoteSignature,
 };
 use tidewater_rotor::BlockReply;
 use tidewater_validator::{Answer, Event, Message, Outcome};
@@ -34,6 +34,8 @@ const HASH_TRANSFER: Nanos = 500;
 
 /// `ledger`: with ten million accounts. A leader applies transfers one by one. The block's tree is included.
 const APPLY: Nanos = 800;
+/// `account-numbers`: looking up both of a transfer's accounts.
+const NUMBERS: Nanos = 350;
 const APPLY_AS_LEADER: Nanos = 1_600;
 const FINALIZE: Nanos = 130;
 
@@ -78,7 +80,7 @@ pub(super) fn of_record(record: &Record, leads: impl Fn(u64) -> bool) -> Nanos {
     match record {
         Record::Vote(_) => SIGN_VOTE,
         Record::Part { slot, batch, .. } => {
-            batch.transfers().len() as Nanos * if leads(*slot) { APPLY_AS_LEADER } else { APPLY }
+            batch.transfers().len() as Nanos * (NUMBERS + if leads(*slot) { APPLY_AS_LEADER } else { APPLY })
         }
         Record::Final { block, .. } => FINALIZE * Nanos::from(block.header().transfers),
         _ => 0,
@@ -89,12 +91,10 @@ pub(super) fn of_record(record: &Record, leads: impl Fn(u64) -> bool) -> Nanos {
 pub(super) fn of_job(outcome: &Outcome, metered: Nanos) -> Nanos {
     JOB + match outcome {
         Outcome::Encoded(coded) => ENCODE_PIECE * Nanos::from(coded.slice().header.needed),
-        // Most rebuilds are looked up and not run, so the meter has seen nothing.
-        Outcome::Rebuilt { slice, contents, .. } => {
-            let transfers = contents.as_ref().map_or(0, |contents| contents.batch.transfers().len());
-            REBUILD_PIECE * Nanos::from(slice.header.needed)
-                + HASH_TRANSFER * transfers as Nanos
-                + of_signatures(transfers)
+        Outcome::Rebuilt { slice, .. } => REBUILD_PIECE * Nanos::from(slice.header.needed),
+        // Most checks are looked up and not run, so the meter has seen nothing.
+        Outcome::Checked(_, Some(batch)) => {
+            HASH_TRANSFER * batch.ids().len() as Nanos + of_signatures(batch.ids().len())
         }
         Outcome::Forwarded { genuine, .. } => metered + HASH_TRANSFER * genuine.len() as Nanos,
         _ => metered,
@@ -157,6 +157,10 @@ impl Verifier for Meter {
         let culprits = self.verifier.find_bad_votes(vote, signatures, limit);
         self.charge(PAIRING * (1 + PAIRINGS_PER_CULPRIT * culprits.len() as Nanos));
         culprits
+    }
+
+    fn check_seal(&self, seal: &Seal) -> bool {
+        self.charge(SIGNATURE).check_seal(seal)
     }
 
     fn check_slice(&self, slice: &SignedSlice) -> bool {

@@ -17,17 +17,19 @@ pub(super) enum Traffic {
     Certificates,
     Leader,
     Relay,
+    Witnesses,
     Forwards,
     Repair,
     Other,
 }
 
 impl Traffic {
-    pub(super) const ALL: [Self; 7] = [
+    pub(super) const ALL: [Self; 8] = [
         Self::Votes,
         Self::Certificates,
         Self::Leader,
         Self::Relay,
+        Self::Witnesses,
         Self::Forwards,
         Self::Repair,
         Self::Other,
@@ -35,7 +37,8 @@ impl Traffic {
 
     fn of(message: &Message) -> Self {
         match message {
-            Message::Votes(_) | Message::Ready | Message::Returning(_) => Self::Votes,
+            Message::Votes(_) | Message::Ready | Message::Returning(_) | Message::Report(_) => Self::Votes,
+            Message::Witnessed(_) | Message::Seal(_) => Self::Witnesses,
             Message::Certificate(_) => Self::Certificates,
             Message::Relay { .. } => Self::Leader,
             Message::Piece(_) => Self::Relay,

@@ -261,7 +261,9 @@ impl<'a> Host<'a> {
             _ => (Thread::Workers, process.workers.iter_mut().min().expect("there is a worker")),
         };
         let outcome = match job {
-            Job::Encode { .. } | Job::Rebuild(_) => self.stage.workers.lock().run(job, &*self.meter, false),
+            Job::Encode { .. } | Job::Rebuild(_) | Job::Check(..) => {
+                self.stage.workers.lock().run(job, &*self.meter, false)
+            }
             _ => Ok(job.run(&*self.meter)),
         };
         let Ok(outcome) = outcome else {

@@ -1,0 +1,207 @@
+//! Holds back our notar vote until no honest validator can be voting for another block. `docs/witnesses.md` argues it.
+//!
+//! A leader seals its block by signing its id. Each of the slot's witnesses sends all the first seal that it sees, and
+//! never another. Safety does not rest on any of this: it keeps a leader from splitting the votes beyond repair.
+
+use std::collections::BTreeMap;
+
+use rand::seq::IndexedRandom;
+use tidewater_chain::{
+    BlockId, Evidence, Panel, Seal, Signers, Slot, Stake, ValidatorId, Vote, Window, quorum,
+};
+use tidewater_votor::Votor;
+
+use crate::blocks::Blocks;
+use crate::consensus::Arriving;
+use crate::context::Context;
+use crate::peers::Peers;
+use crate::policy::consensus::GOSSIP_PEERS;
+use crate::policy::witnesses::RIVALS_SHOWN;
+use crate::view::View;
+use crate::{Counter, Forged, Message, Recipients, Time};
+
+/// The first seal that we saw for a slot, and who has borne witness to it.
+#[derive(Debug)]
+struct Sealed {
+    seal: Seal,
+    panel: Panel,
+    witnesses: Signers,
+    weight: Stake,
+    /// Since when an honest witness has surely been among them.
+    credible_since: Option<Time>,
+    /// We are on the panel, and have yet to say so.
+    is_owed: bool,
+    /// The leader has sealed another block too.
+    is_contested: bool,
+}
+
+impl Sealed {
+    fn count(&mut self, now: Time, witness: ValidatorId) {
+        if self.witnesses.insert(witness) {
+            self.weight += self.panel.weight(witness);
+            self.credible_since = self.credible_since.or(self.panel.is_credible(self.weight).then_some(now));
+        }
+    }
+
+    /// From when we may vote for the block, unless another seal comes first.
+    fn cleared_at(&self, cx: &Context) -> Option<Time> {
+        let wait =
+            if self.panel.is_decisive(self.weight) { Default::default() } else { cx.timing.witness_wait };
+        self.credible_since.filter(|_| !self.is_contested).map(|since| since + wait)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Witnesses {
+    slots: BTreeMap<Slot, Sealed>,
+    /// Executed blocks that we may not vote for yet, each with its parent.
+    waiting: BTreeMap<BlockId, BlockId>,
+    /// The first slot in which no earlier life of ours can have been a witness, once we know it.
+    first_slot: Option<Slot>,
+}
+
+impl Witnesses {
+    /// Bears witness from `slot` on.
+    pub(crate) fn begin_at(&mut self, slot: Slot) {
+        self.first_slot = Some(slot);
+    }
+
+    /// We vote again straight from our log, which does not say what we witnessed. That went no further than the ready
+    /// window, so we sit that one out, unless nobody has voted yet and the chain is only now beginning.
+    pub(crate) fn on_resumed(&mut self, votor: &Votor) {
+        let is_beginning = votor.highest_certified() == 0 && votor.first_round(1).is_empty();
+        self.begin_at(votor.ready_window().plus(u64::from(!is_beginning)).first());
+    }
+
+    pub(crate) fn footprint(&self) -> usize {
+        self.slots.len() + self.waiting.len()
+    }
+
+    /// What has come of the block of `slot`. It is hopeless too if its leader has sealed two, or sent us another.
+    pub(crate) fn judge(&self, cx: &Context, blocks: &Blocks, slot: Slot) -> Arriving {
+        let is_belied = |it: &Sealed| {
+            it.is_contested || blocks.held().in_slot(slot).any(|held| held.id() != it.seal.block)
+        };
+        let arriving = blocks.arriving(cx, slot);
+        let has_equivocated = cx.tuning.skip_on_equivocation && self.slots.get(&slot).is_some_and(is_belied);
+        Arriving { is_hopeless: arriving.is_hopeless || has_equivocated, ..arriving }
+    }
+
+    /// Seals a block of ours, and hands the seal to its witnesses.
+    pub(crate) fn seal(&mut self, cx: &mut Context, peers: &Peers, block: BlockId) {
+        let mut sealed = new_sealed(cx, cx.signer.seal(block));
+        // If we are one of them, it is our word as a witness too, which all must have.
+        let is_witness = std::mem::take(&mut sealed.is_owed);
+        let to = peers.all().iter().copied().filter(|&peer| is_witness || sealed.panel.weight(peer) > 0);
+        cx.effects.send_all(Recipients::Many(to.collect()), vec![Message::Witnessed(sealed.seal)]);
+        sealed.count(cx.now, cx.me);
+        self.slots.insert(block.slot, sealed);
+    }
+
+    /// Takes a seal from anyone. `witness` is its sender, if that gave it as its own word.
+    pub(crate) fn on_seal(
+        &mut self,
+        cx: &mut Context,
+        view: View,
+        seal: Seal,
+        witness: Option<ValidatorId>,
+    ) -> Result<(), Forged> {
+        let slot = seal.block.slot;
+        if slot <= cx.tip_slot || !view.blocks.live().assembler().is_live(slot) {
+            return Ok(());
+        }
+        let is_news = self.slots.get(&slot).is_none_or(|it| it.seal.block != seal.block && !it.is_contested);
+        if is_news && !cx.verifier.check_seal(&seal) {
+            return Err(Forged);
+        }
+        let sealed = self.slots.entry(slot).or_insert_with(|| new_sealed(cx, seal));
+        if sealed.seal.block == seal.block {
+            witness.into_iter().for_each(|witness| sealed.count(cx.now, witness));
+        } else if !std::mem::replace(&mut sealed.is_contested, true) {
+            cx.effects.keep_evidence(Evidence::Seals([sealed.seal, seal]));
+            // In case the witnesses' own datagrams were lost.
+            let some = Vec::from_iter(view.peers.all().choose_multiple(&mut cx.rng, GOSSIP_PEERS).copied());
+            cx.effects.send_all(Recipients::Many(some.into()), [sealed.seal, seal].map(Message::Seal).into());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_executed(&mut self, block: BlockId, parent: BlockId) {
+        self.waiting.insert(block, parent);
+    }
+
+    /// Sends all the seals that we owe our word on, once their window is ready.
+    pub(crate) fn bear_witness(&mut self, cx: &mut Context, view: View) {
+        let Some(first_slot) = self.first_slot else { return };
+        // No further than we may vote, for that is what a restart allows for.
+        for (_, sealed) in self.slots.range_mut(..=view.votor().ready_window().last()) {
+            if sealed.seal.block.slot >= first_slot && std::mem::take(&mut sealed.is_owed) {
+                sealed.count(cx.now, cx.me);
+                cx.effects.send_all(view.peers.everyone(), vec![Message::Witnessed(sealed.seal)]);
+            }
+        }
+    }
+
+    /// An executed block that we may now vote for, and its parent.
+    pub(crate) fn poll(&mut self, cx: &mut Context, view: View) -> Option<(BlockId, BlockId)> {
+        // An honest validator that voted for it has had to pass this same test.
+        let is_followed =
+            |block| cx.committee().reaches(view.votor().notar_stake(block), quorum::SOME_HONEST);
+        let is_cleared = |&block: &BlockId| {
+            self.cleared_at(cx, block).is_some_and(|at| cx.now >= at)
+                || is_followed(block)
+                || view.votor().is_block_certified(block)
+        };
+        let block = self.waiting.keys().copied().find(is_cleared)?;
+        let was_slow = self.slots.get(&block.slot).is_none_or(|it| !it.panel.is_decisive(it.weight));
+        cx.effects.count(Counter::UndecidedWitnesses, usize::from(was_slow));
+        self.waiting.remove_entry(&block)
+    }
+
+    pub(crate) fn deadline(&self, cx: &Context) -> Option<Time> {
+        self.waiting.keys().filter_map(|&block| self.cleared_at(cx, block)).min()
+    }
+
+    fn cleared_at(&self, cx: &Context, block: BlockId) -> Option<Time> {
+        self.slots.get(&block.slot).filter(|it| it.seal.block == block)?.cleared_at(cx)
+    }
+
+    /// A partition can keep each side from the other's witnesses. The stall would then have no evidence, so we show our
+    /// seal to some who voted for another block.
+    pub(crate) fn show_rivals(&self, cx: &mut Context, view: View, slot: Slot) {
+        let Some(Sealed { seal, .. }) = self.slots.get(&slot) else { return };
+        let votes = view.votor().first_round(slot).into_iter().map(|(vote, _)| vote);
+        let others = votes.filter(|&vote| matches!(vote, Vote::Notar(block) if block != seal.block));
+        let rivals: Vec<_> =
+            others.flat_map(|vote| Vec::from_iter(view.votor().voters(&vote).iter())).collect();
+        let to = Vec::from_iter(rivals.choose_multiple(&mut cx.rng, RIVALS_SHOWN).copied());
+        if !to.is_empty() {
+            cx.effects.send_all(Recipients::Many(to.into()), vec![Message::Seal(*seal)]);
+        }
+    }
+
+    /// Forgets the slots that can no longer get a notar vote. To be called on every tick.
+    pub(crate) fn forget(&mut self, cx: &Context, view: View) {
+        let is_kept = |slot| slot > cx.tip_slot && view.blocks.live().assembler().is_live(slot);
+        self.slots.retain(|&slot, _| is_kept(slot));
+        self.waiting
+            .retain(|block, _| is_kept(block.slot) || Window::of(block.slot) >= view.votor().ready_window());
+    }
+}
+
+fn new_sealed(cx: &Context, seal: Seal) -> Sealed {
+    let panel = Panel::of(cx.committee(), seal.block.slot);
+    let is_owed = panel.weight(cx.me) > 0;
+    Sealed {
+        seal,
+        panel,
+        witnesses: Signers::default(),
+        weight: 0,
+        credible_since: None,
+        is_owed,
+        is_contested: false,
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,109 @@
+use std::time::Duration;
+
+use tidewater_chain::{Claim, Hash, Record, Signer};
+
+use super::*;
+use crate::Command;
+use crate::testing::Bench;
+use crate::view::view;
+
+const A: BlockId = BlockId { slot: 1, hash: Hash([1; 32]) };
+const B: BlockId = BlockId { slot: 1, hash: Hash([2; 32]) };
+
+/// One of ten equal validators. It has executed `A`, and is not yet a witness.
+struct Voter(Bench, Witnesses);
+
+impl Voter {
+    fn new() -> Self {
+        let (bench, mut witnesses) = (Bench::new(&[10; 10]), Witnesses::default());
+        witnesses.on_executed(A, bench.test.chain.genesis_block());
+        Self(bench, witnesses)
+    }
+
+    fn hear(&mut self, block: BlockId, witnesses: impl IntoIterator<Item = ValidatorId>) {
+        let Self(bench, ours) = self;
+        let seal = bench.test.signer(bench.test.chain.leader(block.slot)).seal(block);
+        for witness in witnesses {
+            ours.on_seal(&mut bench.cx, view!(bench), seal, Some(witness)).unwrap();
+            ours.bear_witness(&mut bench.cx, view!(bench));
+        }
+    }
+
+    fn may_vote_after(&mut self, ms: u64) -> bool {
+        let Self(bench, ours) = self;
+        bench.wait(Duration::from_millis(ms));
+        ours.poll(&mut bench.cx, view!(bench)).is_some()
+    }
+
+    fn witnessed(&mut self) -> Vec<BlockId> {
+        let block = |message| if let Message::Witnessed(seal) = message { Some(seal.block) } else { None };
+        self.0.sent().into_iter().filter_map(block).collect()
+    }
+}
+
+#[test]
+fn three_fifths_of_the_witnesses_decide_at_once_and_none_counts_twice() {
+    let mut voter = Voter::new();
+    voter.hear(A, (1..=5).chain(1..=5));
+    assert!(!voter.may_vote_after(0));
+    voter.hear(A, [6]);
+    assert!(voter.may_vote_after(0));
+}
+
+#[test]
+fn two_fifths_decide_after_the_wait_and_fewer_never() {
+    let mut voter = Voter::new();
+    voter.hear(A, 1..=3);
+    assert!(!voter.may_vote_after(10_000));
+    voter.hear(A, [4]);
+    assert_eq!([319, 1].map(|ms| voter.may_vote_after(ms)), [false, true]);
+}
+
+#[test]
+fn a_second_seal_stops_the_vote_and_is_kept_as_evidence() {
+    let mut voter = Voter::new();
+    voter.hear(B, [9]);
+    voter.hear(A, 1..=8);
+    assert!(!voter.may_vote_after(10_000));
+    let is_evidence = |it: &&Command| matches!(it, Command::Write(Record::Evidence(Evidence::Seals(_))));
+    assert_eq!(voter.0.commands().iter().filter(is_evidence).count(), 1);
+}
+
+#[test]
+fn witnesses_of_another_block_clear_nothing_but_a_certificate_does() {
+    let mut voter = Voter::new();
+    voter.hear(B, 1..=9);
+    assert!(!voter.may_vote_after(10_000));
+    voter.0.certify(Claim::Notar(A));
+    assert!(voter.may_vote_after(0));
+}
+
+#[test]
+fn we_witness_one_seal_a_slot_and_none_before_its_window_is_ready() {
+    let (mut voter, later) = (Voter::new(), BlockId { slot: Window(2).first(), ..A });
+    voter.1.begin_at(1);
+    [A, B, A, later].into_iter().for_each(|block| voter.hear(block, [1]));
+    assert_eq!(voter.witnessed(), [A]);
+    Window(1).slots().for_each(|slot| voter.0.certify(Claim::Skip(slot)));
+    voter.hear(later, [1]);
+    assert_eq!(voter.witnessed(), [later]);
+}
+
+#[test]
+fn after_resuming_from_the_log_we_sit_out_the_ready_window() {
+    let mut voter = Voter::new();
+    Window(1).slots().for_each(|slot| voter.0.certify(Claim::Skip(slot)));
+    voter.1.on_resumed(voter.0.consensus.votor());
+    voter.hear(BlockId { slot: Window(2).last(), ..A }, [1]);
+    assert_eq!(voter.witnessed(), []);
+}
+
+#[test]
+fn a_forged_seal_shuts_out_no_true_one() {
+    let Voter(mut bench, mut ours) = Voter::new();
+    let forged = bench.test.signer((bench.test.chain.leader(1) + 1) % 10).seal(B);
+    assert!(ours.on_seal(&mut bench.cx, view!(bench), forged, Some(9)).is_err());
+    let mut voter = Voter(bench, ours);
+    voter.hear(A, 1..=6);
+    assert!(voter.may_vote_after(0));
+}
