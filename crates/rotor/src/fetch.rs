@@ -181,6 +181,7 @@ impl Fetch {
     /// Frees at once all that was asked of a liar.
     pub(crate) fn disown(&mut self, liar: ValidatorId) {
         self.sources.remove(&liar);
+        self.asked.remove(&liar);
         self.wanted().for_each(|(_, attempts)| attempts.retain(|attempt| attempt.source != liar));
     }
 

@@ -1,14 +1,14 @@
 //! Fetches blocks that are known by their hash (white paper Algorithm 4).
 //!
 //! Each block has a [`Fetch`] of its own. What they learn of a peer is shared here: one that is busy is given a rest, one
-//! that stalls goes to the back of the line, and one that lies is never asked again.
+//! that stalls goes to the back of the line, and one that lies is named to the caller, who keeps the list of the banned.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_chain::{Batch, Block, BlockId, Body, Hash, Header, MAX_BLOCK_TRANSFERS, Signers, ValidatorId};
+use tidewater_chain::{Batch, Block, BlockId, Body, Hash, Header, MAX_BLOCK_TRANSFERS, ValidatorId};
 
 use crate::fetch::{Conduct, Fetch, Requests, Stallers, Tally, Want};
 use crate::{BlockReply, Time};
@@ -27,7 +27,7 @@ pub enum Fetched {
     Header(Header),
     /// A whole block, and its transfers in the runs that they came in. Only its hashes have been checked.
     Block(Arc<Block>, Vec<Arc<Batch>>),
-    /// A segment that was false.
+    /// A segment that was false. Its sender is asked for nothing more, unless it is offered as a peer again.
     Lie,
 }
 
@@ -36,7 +36,6 @@ pub enum Fetched {
 pub struct Fetcher {
     chain_id: Hash,
     fetches: BTreeMap<BlockId, Fetch>,
-    liars: Signers,
     stallers: Stallers,
     /// Sources that are busy, and until when.
     resting: BTreeMap<ValidatorId, Time>,
@@ -46,7 +45,7 @@ impl Fetcher {
     /// A fetcher with nothing to do.
     pub fn new(chain_id: Hash) -> Self {
         let (fetches, stallers, resting) = Default::default();
-        Self { chain_id, fetches, liars: Signers::default(), stallers, resting }
+        Self { chain_id, fetches, stallers, resting }
     }
 
     /// How many fetches are under way.
@@ -80,7 +79,6 @@ impl Fetcher {
             let awake = sources.into_iter().filter(|(peer, _)| !self.resting.contains_key(peer));
             fetch.assign(now, (want, spare), awake, &mut load, &mut requests);
         }
-        requests.retain(|&(peer, _)| !self.liars.contains(peer));
         requests
     }
 
@@ -99,7 +97,6 @@ impl Fetcher {
                 None
             }
             Conduct::Lied => {
-                self.liars.insert(from);
                 self.fetches.values_mut().for_each(|fetch| fetch.disown(from));
                 Some(Fetched::Lie)
             }
@@ -108,7 +105,7 @@ impl Fetcher {
 
     fn on_header(&mut self, now: Time, from: ValidatorId, header: Header) -> Option<Fetched> {
         let block = header.id(&self.chain_id);
-        let credible = header.transfers as usize <= MAX_BLOCK_TRANSFERS && !self.liars.contains(from);
+        let credible = header.transfers as usize <= MAX_BLOCK_TRANSFERS;
         let is_first = credible && self.fetches.get_mut(&block)?.on_header(now, from, header);
         is_first.then(|| self.finish(block).unwrap_or(Fetched::Header(header)))
     }

@@ -229,13 +229,12 @@ impl Validator {
     fn on_message(&mut self, from: ValidatorId, message: Message) {
         let Self { cx, peers, consensus, blocks, lifecycle, .. } = self;
         match message {
-            Message::Votes(votes) => {
+            Message::Votes(votes) if !peers.is_banned(from) => {
                 peers.hear(cx.now, from);
                 consensus.on_votes(from, votes);
             }
-            Message::Ready => peers.hear(cx.now, from),
+            Message::Votes(_) | Message::Ready => peers.hear(cx.now, from),
             Message::Returning(slot) => peers.on_returning(cx.now, from, slot),
-            Message::Certificate(certificate) => consensus.on_certificate(from, *certificate),
             Message::Ask(ask) if peers.may_inform(cx.now, from) => consensus.answer_ask(cx, from, &ask),
             Message::Hello(hello) if lifecycle.can_answer_hellos() && peers.may_inform(cx.now, from) => {
                 lifecycle.answer_hello(cx, consensus.votor(), from, &hello);
@@ -253,6 +252,7 @@ impl Validator {
             }
             Message::WantFinality(height) => self.repair.serve_proofs(cx, blocks, from, height),
             _ if peers.is_banned(from) => {}
+            Message::Certificate(certificate) => consensus.on_certificate(from, *certificate),
             Message::Welcome(welcome) => {
                 lifecycle.on_welcome(cx, from, &welcome).unwrap_or_else(|_| peers.ban(cx, from));
             }
@@ -341,7 +341,7 @@ impl Validator {
             self.consensus.on_paused(self.cx.now);
         }
         self.next_tick = self.cx.now + self.cx.timing.tick;
-        self.peers.survey(&self.cx).into_iter().for_each(|peer| self.consensus.on_pardoned(peer));
+        self.peers.survey(&self.cx);
         self.advance_lifecycle();
         self.consensus.probe_network(&mut self.cx, &mut self.peers);
         self.peers.measure_in_turn(&mut self.cx);

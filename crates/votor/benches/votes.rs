@@ -10,7 +10,7 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{BlockId, Hash, SignedVote, Signer, Slot, ValidatorId, Vote};
+use tidewater_chain::{BlockId, Hash, SignedVote, Signer, Signers, Slot, ValidatorId, Vote};
 use tidewater_votor::{Output, Votor};
 
 const VALIDATORS: ValidatorId = 1200;
@@ -50,10 +50,13 @@ fn measure(name: &str, test: &TestChain, rounds: &[Round], lies: impl Fn(Slot, V
     let bad = signer.sign_vote(Vote::Skip(0)).signature;
     let mut votor = Votor::new(test.chain.clone(), VALIDATORS - 1, signer, test.chain.genesis_block());
     let (mut times, mut checking) = (Vec::new(), Duration::ZERO);
-    let mut longest = Duration::ZERO;
+    let (mut longest, mut banned) = (Duration::ZERO, Signers::default());
     for (slot, round) in (1..).zip(rounds) {
         let start = Instant::now();
         for &(voter, vote) in round {
+            if banned.contains(voter) {
+                continue;
+            }
             votor
                 .on_vote(voter, if lies(slot, voter) { SignedVote { signature: bad, ..vote } } else { vote });
             while let Some(output) = votor.poll() {
@@ -63,6 +66,8 @@ fn measure(name: &str, test: &TestChain, rounds: &[Round], lies: impl Fn(Slot, V
                     checking += start.elapsed();
                     longest = longest.max(start.elapsed());
                     votor.on_checked(checked);
+                } else if let Output::Culprit(culprit) = output {
+                    banned.insert(culprit);
                 }
             }
         }

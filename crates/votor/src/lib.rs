@@ -55,6 +55,7 @@ pub enum Output {
     Fetch(BlockId),
     /// A validator signed two conflicting votes. Reported once for each validator.
     Evidence(Evidence),
-    /// A validator sent a bad signature, and is ignored until [`Votor::pardon`].
+    /// A validator sent a bad signature, and those of its others that awaited a check are struck out. Hand in
+    /// nothing more of its for a time, or it can cost a check again and again. It may be named more than once.
     Culprit(ValidatorId),
 }

@@ -37,9 +37,24 @@ struct Tally {
     doubtful_stake: Stake,
     /// Voters whose signatures were thrown out. Each may send another, once it is listened to again.
     struck: Signers,
+    /// Voters who were caught elsewhere after their signatures had gone to a check. They get no further search.
+    caught: Signers,
     /// The sum of all that verified. It is never taken apart.
     verified: Option<Aggregate>,
     verified_stake: Stake,
+}
+
+impl Tally {
+    /// Keeps `groups`, whose stake counts as doubtful, for a search each.
+    fn suspect(&mut self, committee: &Committee, mut groups: Vec<Vec<ValidatorId>>) {
+        for group in &mut groups {
+            for culprit in group.extract_if(.., |voter| self.caught.contains(*voter)) {
+                self.doubtful_stake -= committee.stake(culprit);
+                self.struck.insert(culprit);
+            }
+        }
+        self.suspects.extend(groups);
+    }
 }
 
 /// The votes of one slot.
@@ -88,6 +103,7 @@ impl SlotVotes {
         let tally = self.tallies.get_mut(&signed.vote).filter(|tally| tally.struck.contains(voter));
         let Some(tally) = tally else { return false };
         tally.struck.remove(voter);
+        tally.caught.remove(voter);
         tally.unchecked.push(voter);
         tally.unchecked_stake += committee.stake(voter);
         let ballot = self.ballots[usize::from(voter)].iter_mut();
@@ -182,7 +198,7 @@ impl SlotVotes {
         tally.verified = sifted.verified;
         tally.doubtful_stake +=
             sifted.suspects.iter().flatten().map(|&id| committee.stake(id)).sum::<Stake>();
-        tally.suspects.extend(sifted.suspects);
+        tally.suspect(committee, sifted.suspects);
     }
 
     /// Takes in the result of a search.
@@ -192,7 +208,7 @@ impl SlotVotes {
         tally.cleared.extend(sifted.verified);
         tally.doubtful_stake -= sifted.culprits.iter().map(|&id| committee.stake(id)).sum::<Stake>();
         tally.struck.extend(sifted.culprits);
-        tally.suspects.extend(sifted.suspects);
+        tally.suspect(committee, sifted.suspects);
     }
 
     /// Stops hoping for those of `culprit`'s signatures that are waiting to be looked at.
@@ -207,6 +223,7 @@ impl SlotVotes {
             } else if tally.suspects.iter_mut().any(remove) {
                 tally.doubtful_stake -= committee.stake(culprit);
             } else {
+                tally.caught.insert(culprit);
                 continue;
             }
             tally.struck.insert(culprit);

@@ -27,8 +27,6 @@ pub struct Votor {
     pool: Pool,
     rules: Rules,
     inbox: Inbox,
-    /// Validators that sent a bad signature.
-    culprits: Signers,
     /// Validators that have been caught, or are being checked, for conflicting votes.
     accused: Signers,
     outputs: VecDeque<Output>,
@@ -46,7 +44,6 @@ impl Votor {
             pool: Pool::new(tip),
             rules: Rules::new(tip.slot),
             inbox: Inbox::default(),
-            culprits: Signers::default(),
             accused: Signers::default(),
             outputs: VecDeque::new(),
         }
@@ -121,7 +118,7 @@ impl Votor {
     /// An unverified vote from the voter's own link, or our own vote once it is synced.
     pub fn on_vote(&mut self, from: ValidatorId, vote: SignedVote) {
         let slot = vote.vote.slot();
-        if self.listens_to(from, slot) && self.pool.is_open(slot) {
+        if self.is_member(from, slot) && self.pool.is_open(slot) {
             self.look_for_conflict(from, vote);
             self.count(from, vote);
         }
@@ -130,7 +127,7 @@ impl Votor {
     /// An unverified certificate for any slot. It costs nothing unless we [want](Self::wants) it. A peer that
     /// sends one that does not verify is a culprit.
     pub fn on_certificate(&mut self, from: ValidatorId, certificate: Certificate) {
-        if self.listens_to(from, certificate.claim.slot()) && self.pool.wants(certificate.claim) {
+        if self.is_member(from, certificate.claim.slot()) && self.pool.wants(certificate.claim) {
             self.inbox.push(from, certificate);
             self.check_inbox();
         }
@@ -164,11 +161,6 @@ impl Votor {
             Finding::Conflict { voter, evidence: None } => self.blame(&[voter]),
         }
         self.check_inbox();
-    }
-
-    /// Listens again to a peer that had forged something.
-    pub fn pardon(&mut self, peer: ValidatorId) {
-        self.culprits.remove(peer);
     }
 
     /// The next thing to do or know.
@@ -302,8 +294,8 @@ impl Votor {
 }
 
 impl Votor {
-    fn listens_to(&self, peer: ValidatorId, slot: Slot) -> bool {
-        self.chain.committee(slot).ids().contains(&peer) && !self.culprits.contains(peer)
+    fn is_member(&self, peer: ValidatorId, slot: Slot) -> bool {
+        self.chain.committee(slot).ids().contains(&peer)
     }
 
     fn count(&mut self, voter: ValidatorId, signed: SignedVote) {
@@ -328,12 +320,7 @@ impl Votor {
     fn on_sifted(&mut self, sifted: Sifted, take_in: fn(&mut SlotVotes, &Committee, Sifted)) {
         let (slot, culprits) = (sifted.vote.slot(), sifted.culprits.clone());
         if let Some(votes) = self.pool.votes.get_mut(&slot) {
-            let committee = self.chain.committee(slot);
-            // Some may have been caught by another check while this one ran.
-            let suspects = sifted.suspects.iter().flatten().copied();
-            let caught: Vec<_> = suspects.filter(|&suspect| self.culprits.contains(suspect)).collect();
-            take_in(votes, committee, sifted);
-            caught.into_iter().for_each(|culprit| votes.distrust(committee, culprit));
+            take_in(votes, self.chain.committee(slot), sifted);
         }
         self.blame(&culprits);
         self.certify(slot);
@@ -341,12 +328,10 @@ impl Votor {
 
     fn blame(&mut self, culprits: &[ValidatorId]) {
         for &culprit in culprits {
-            if self.culprits.insert(culprit) {
-                for (&slot, votes) in &mut self.pool.votes {
-                    votes.distrust(self.chain.committee(slot), culprit);
-                }
-                self.outputs.push_back(Output::Culprit(culprit));
+            for (&slot, votes) in &mut self.pool.votes {
+                votes.distrust(self.chain.committee(slot), culprit);
             }
+            self.outputs.push_back(Output::Culprit(culprit));
         }
         if !culprits.is_empty() {
             // A weaker certificate may have been waiting for a stronger one that is now out of reach.

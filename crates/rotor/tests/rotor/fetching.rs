@@ -80,7 +80,7 @@ fn fetch(block: &Block, peers: &[Peer], loss: f64, seed: u64) -> Report {
 
 /// Fetches `block`, polling every 20 ms and losing each datagram with the chance `loss`.
 fn fetch_as(want: Want, block: &Block, peers: &[Peer], loss: f64, seed: u64) -> Report {
-    let (mut fetcher, wants, mut rng) = (Fetcher::new(TEST.chain.id()), [want], rng(seed));
+    let (mut fetcher, mut wants, mut rng) = (Fetcher::new(TEST.chain.id()), [want], rng(seed));
     let (mut report, mut in_flight) = (Report::default(), BTreeMap::<u64, Vec<_>>::new());
     for now in (0..20_000).step_by(20) {
         for (from, reply) in in_flight.remove(&now).unwrap_or_default() {
@@ -89,7 +89,10 @@ fn fetch_as(want: Want, block: &Block, peers: &[Peer], loss: f64, seed: u64) -> 
                     assert!(*fetched == *block);
                     return Report { took_ms: now, ..report };
                 }
-                Some(Fetched::Lie) => report.liars.push(from),
+                Some(Fetched::Lie) => {
+                    report.liars.push(from);
+                    wants[0].likely = wants[0].likely.iter().copied().filter(|&peer| peer != from).collect();
+                }
                 _ => {}
             }
         }

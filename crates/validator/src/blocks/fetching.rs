@@ -73,7 +73,8 @@ impl Fetching {
         });
         let wants: Vec<_> =
             missing.iter().filter_map(|it| plan(cx, peers, consensus, it)).chain(damaged).collect();
-        for (peer, request) in self.fetcher.poll(cx.now, &wants, peers.all(), &mut cx.rng) {
+        let trusted: Vec<_> = peers.all().iter().copied().filter(|&peer| !peers.is_banned(peer)).collect();
+        for (peer, request) in self.fetcher.poll(cx.now, &wants, &trusted, &mut cx.rng) {
             cx.effects.send(peer, Message::WantBlock(request));
         }
     }

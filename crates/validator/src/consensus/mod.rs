@@ -114,10 +114,6 @@ impl Consensus {
         self.votor.on_header(block, parent);
     }
 
-    pub(crate) fn on_pardoned(&mut self, peer: ValidatorId) {
-        self.votor.pardon(peer);
-    }
-
     /// We have not been running. The leader may have been just as frozen, or its slices may be waiting to be read.
     pub(crate) fn on_paused(&mut self, now: Time) {
         self.pacemaker.restart(now);

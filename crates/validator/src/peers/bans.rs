@@ -1,4 +1,5 @@
-//! The peers that have lately sent something forged.
+//! The peers that have lately sent something forged. It is the only such list: Votor and the fetcher name a forger, and
+//! rely on being handed nothing more of its.
 
 use std::collections::BTreeMap;
 
@@ -22,8 +23,8 @@ impl Bans {
         self.ends_at.contains_key(&peer)
     }
 
-    /// Ends the bans whose term is over, and says whose.
-    pub(super) fn lift(&mut self, now: Time) -> impl Iterator<Item = ValidatorId> {
-        self.ends_at.extract_if(.., move |_, at| now >= *at).map(|(peer, _)| peer)
+    /// Ends the bans whose term is over.
+    pub(super) fn lift(&mut self, now: Time) {
+        self.ends_at.retain(|_, at| now < *at);
     }
 }

@@ -126,10 +126,10 @@ impl Peers {
         }
     }
 
-    /// Adds up who is heard, and returns those whose ban has ended. To be called on every tick.
-    pub(crate) fn survey(&mut self, cx: &Context) -> Vec<ValidatorId> {
+    /// Adds up who is heard, and ends the bans whose term is over. To be called on every tick.
+    pub(crate) fn survey(&mut self, cx: &Context) {
         self.presence.survey(cx.now, cx.committee());
-        self.bans.lift(cx.now).collect()
+        self.bans.lift(cx.now);
     }
 
     /// Whether to answer `peer` about votes and certificates.

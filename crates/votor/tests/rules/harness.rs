@@ -75,7 +75,14 @@ impl Node {
     pub(crate) fn hear(&mut self, voters: RangeInclusive<ValidatorId>, vote: Vote) {
         for voter in voters {
             let signed = self.sign(voter, vote);
-            self.with(|votor| votor.on_vote(voter, signed));
+            self.receive(voter, |votor| votor.on_vote(voter, signed));
+        }
+    }
+
+    /// Hands in something of `peer`'s, unless it has been named as a culprit: so does a validator.
+    pub(crate) fn receive(&mut self, peer: ValidatorId, event: impl FnOnce(&mut Votor)) {
+        if !self.culprits().contains(&peer) {
+            self.with(event);
         }
     }
 

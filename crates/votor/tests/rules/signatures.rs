@@ -17,7 +17,7 @@ const SIX: [ValidatorId; 6] = [1, 2, 3, 4, 5, 6];
 /// `voter` sends `vote` under the signature of `signer`.
 fn hear_forged(node: &mut Node, voter: ValidatorId, signer: ValidatorId, vote: Vote) {
     let signed = node.sign(signer, vote);
-    node.with(|votor| votor.on_vote(voter, signed));
+    node.receive(voter, |votor| votor.on_vote(voter, signed));
 }
 
 fn forged(node: &Node, claim: Claim) -> Certificate {
@@ -25,7 +25,7 @@ fn forged(node: &Node, claim: Claim) -> Certificate {
 }
 
 fn receive(node: &mut Node, from: ValidatorId, certificate: Certificate) {
-    node.with(|votor| votor.on_certificate(from, certificate));
+    node.receive(from, |votor| votor.on_certificate(from, certificate));
 }
 
 #[test]
@@ -64,6 +64,17 @@ fn bad_signatures_are_found_and_their_senders_ignored() {
     node.hear(1..=5, Vote::Skip(2));
     node.hear(5..=9, Vote::Skip(3));
     assert_eq!((node.checks(), node.votor.first_round(3)), (checks, vec![(Vote::Skip(3), 30)]));
+}
+
+#[test]
+fn a_culprit_that_is_let_in_again_counts_again() {
+    let mut node = Node::new();
+    hear_forged(&mut node, 9, 1, SKIP);
+    node.hear(1..=5, SKIP);
+    assert_eq!((node.culprits(), node.certified()), (vec![9], vec![]));
+    let mended = node.sign(9, SKIP);
+    node.with(|votor| votor.on_vote(9, mended));
+    assert_eq!(node.certified(), [Claim::Skip(1)]);
 }
 
 #[test]
