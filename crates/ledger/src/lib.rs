@@ -8,18 +8,19 @@
 mod accounts;
 mod column;
 mod draft;
+mod fair_queue;
 mod hashing;
+mod lanes;
 mod ledger;
 mod numbering;
 mod queue;
 mod replay;
 mod snapshot;
 mod turnover;
-mod turns;
 
 pub use draft::{Draft, Rejection};
+pub use fair_queue::FairQueue;
 pub use ledger::{Ledger, OpeningError};
 pub use numbering::Numbering;
 pub use queue::{Forwarded, Queue};
 pub use snapshot::{RecentNumbers, Snapshot};
-pub use turns::Turns;

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use tidewater_chain::{Address, Transfer, TransferId, ValidatorId};
 
+use crate::fair_queue::FairQueue;
 use crate::hashing::{Set, keys};
-use crate::turns::{Lanes, Turns};
+use crate::lanes::Lanes;
 
 /// A transfer whose signature is good, and who brought it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,7 +33,7 @@ pub struct Queue {
     ids: Set<(ValidatorId, TransferId)>,
     lanes: Lanes<Lane, (TransferId, Transfer)>,
     /// Each lane, once.
-    turns: Turns<ValidatorId, Address>,
+    turns: FairQueue<Address>,
     /// The lanes that have more than one transfer waiting, by how many.
     heavy: BTreeSet<(usize, Lane)>,
 }
@@ -41,7 +42,7 @@ impl Queue {
     /// An empty queue. `seed` keys its hash tables.
     pub fn new(seed: u64) -> Self {
         let ids = Set::with_hasher(keys(seed));
-        Self { ids, lanes: Lanes::new(seed), turns: Turns::new(seed), heavy: BTreeSet::new() }
+        Self { ids, lanes: Lanes::new(seed), turns: FairQueue::unbounded(), heavy: BTreeSet::new() }
     }
 
     /// Adds a transfer, and says whether it is new from that forwarder.

@@ -2,6 +2,7 @@
 //!
 //! This is stride scheduling. Connections take turns, one transfer a turn, and the better a connection's
 //! [`Standing`], the sooner its next turn comes. Nobody waits while the thread has nothing else to check.
+//! The validators' `FairQueue` would not do: it has a fixed set of senders, and they are all equal.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

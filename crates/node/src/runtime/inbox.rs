@@ -7,9 +7,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tidewater_chain::ValidatorId;
+use tidewater_ledger::FairQueue;
 use tidewater_validator::{Event, Message, Priority, Time, Validator};
 
-use super::fair_queue::FairQueue;
 use super::mailbox::Mailbox;
 use crate::metrics::Metrics;
 

@@ -2,7 +2,6 @@
 
 mod core;
 mod disk;
-mod fair_queue;
 mod handle;
 mod inbox;
 mod jobs;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use tidewater_chain::{Hash, MAX_BLOCK_TRANSFERS, Transfer, ValidatorId, Window};
-use tidewater_ledger::{Forwarded, Queue, Turns};
+use tidewater_ledger::{FairQueue, Forwarded, Queue};
 
 use crate::Time;
 use crate::policy::leader::{
@@ -17,7 +17,7 @@ use crate::policy::leader::{
 };
 
 pub(super) struct Intake {
-    unchecked: Turns<ValidatorId, Transfer>,
+    unchecked: FairQueue<Transfer>,
     queue: Queue,
     /// For each forwarder, how many it has in those two.
     held: Vec<u32>,
@@ -32,7 +32,7 @@ pub(super) struct Intake {
 impl Intake {
     pub(super) fn new(validators: usize, seed: u64) -> Self {
         Self {
-            unchecked: Turns::new(seed),
+            unchecked: FairQueue::unbounded(),
             queue: Queue::new(seed),
             held: vec![0; validators],
             served: 0,

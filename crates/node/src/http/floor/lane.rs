@@ -1,4 +1,6 @@
 //! A queue that shares time equally among connections, however much or little each does in one turn.
+//!
+//! Unlike the desk's turns it holds no items, and learns what a turn cost only when it is over.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -1,51 +1,76 @@
-//! A bounded queue that no sender can take for itself.
+//! A queue that no validator can take for itself: for peers' messages, and for the transfers that they forward.
 
 use std::collections::VecDeque;
 
-use tidewater_chain::ValidatorId;
+use tidewater_chain::{MAX_VALIDATORS, ValidatorId};
 
 /// First in, first out for each peer, and peers take turns.
-pub(super) struct FairQueue<T> {
+#[derive(Debug, Clone)]
+pub struct FairQueue<T> {
     peers: Vec<VecDeque<T>>,
     /// The peers that have something waiting.
     turns: VecDeque<ValidatorId>,
-    free: usize,
+    len: usize,
+    capacity: usize,
 }
 
-/// A peer's queue keeps this much room when it empties, so that past bursts do not add up.
+/// A peer's queue gives back room as it drains, down to this much, so that past bursts do not add up.
 const KEPT_CAPACITY: usize = 16;
 
 impl<T> FairQueue<T> {
-    pub(super) fn new(peers: usize, capacity: usize) -> Self {
-        Self { peers: (0..peers).map(|_| VecDeque::new()).collect(), turns: VecDeque::new(), free: capacity }
+    /// An empty queue for validators `0..peers`, with room for `capacity` items in all.
+    pub fn new(peers: usize, capacity: usize) -> Self {
+        Self {
+            peers: (0..peers).map(|_| VecDeque::new()).collect(),
+            turns: VecDeque::new(),
+            len: 0,
+            capacity,
+        }
+    }
+
+    /// A queue that refuses no validator, for a caller that has limits of its own.
+    pub fn unbounded() -> Self {
+        Self::new(MAX_VALIDATORS, usize::MAX)
     }
 
     /// Takes `item` unless its peer already holds as much as is left free (Choudhury and Hahne's dynamic
     /// threshold). One flooder thus gets half the room, and `k` of them leave `1 / (k + 1)` of it for the rest.
-    pub(super) fn push(&mut self, from: ValidatorId, item: T) -> bool {
-        let Some(queue) = self.peers.get_mut(usize::from(from)).filter(|queue| queue.len() < self.free)
-        else {
+    pub fn push(&mut self, from: ValidatorId, item: T) -> bool {
+        let free = self.capacity - self.len;
+        let Some(queue) = self.peers.get_mut(usize::from(from)).filter(|queue| queue.len() < free) else {
             return false;
         };
         if queue.is_empty() {
             self.turns.push_back(from);
         }
         queue.push_back(item);
-        self.free -= 1;
+        self.len += 1;
         true
     }
 
-    pub(super) fn pop(&mut self) -> Option<(ValidatorId, T)> {
+    /// Takes the oldest item of the peer whose turn it is.
+    pub fn pop(&mut self) -> Option<(ValidatorId, T)> {
         let from = self.turns.pop_front()?;
         let queue = &mut self.peers[usize::from(from)];
         let item = queue.pop_front()?;
-        if queue.is_empty() {
-            queue.shrink_to(KEPT_CAPACITY);
-        } else {
+        if queue.len() < queue.capacity() / 4 {
+            queue.shrink_to(KEPT_CAPACITY.max(2 * queue.len()));
+        }
+        if !queue.is_empty() {
             self.turns.push_back(from);
         }
-        self.free += 1;
+        self.len -= 1;
         Some((from, item))
+    }
+
+    /// How many items it holds.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether it holds none.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
     }
 }
 
@@ -64,7 +89,7 @@ mod tests {
         let honest: Vec<_> =
             served[..400].iter().filter(|(from, _)| *from == 3).map(|(_, item)| *item).collect();
         assert_eq!(honest, Vec::from_iter(0..100), "one turn in four, in order");
-        assert_eq!((served.len(), queue.free), (850, 1000));
+        assert_eq!((served.len(), queue.len()), (850, 0));
     }
 
     #[test]
