@@ -110,6 +110,7 @@ impl Validator {
             leader: Leader::new(&cx, relays, intake_seed, recovered.led),
             cx,
         };
+        validator.consensus.votor().claims().for_each(|claim| validator.blocks.on_certified(claim));
         validator.route_blocks();
         validator.blocks.follow_head(&validator.cx, validator.consensus.votor());
         validator
@@ -461,6 +462,7 @@ impl Validator {
 
     fn on_certified(&mut self, certificate: Certificate) {
         self.lifecycle.on_certified(&mut self.cx, &certificate);
+        self.blocks.on_certified(certificate.claim);
         self.capacity.on_certified(&self.cx, view!(self), certificate.claim);
         if self.lifecycle.is_news(certificate.claim.slot()) {
             self.peers.hear_signers(&self.cx, &certificate);

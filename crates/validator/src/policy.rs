@@ -237,11 +237,11 @@ pub(crate) mod blocks {
     /// A slice's signatures are checked in parts of this many, so that several threads can share a block's last slice.
     pub(crate) const CHECKED_AT_ONCE: usize = 256;
 
-    /// How many final blocks are fetched at once, and how far above the last executed one.
+    /// How many final blocks are fetched at once, and how far above the ledger's tip.
     pub(crate) const FETCH_BLOCKS: usize = 24;
 
-    /// Of the blocks not known to be final, this many of the newest are fetched at once, and this many of the rest.
-    pub(crate) const UNPROVEN_BLOCKS: usize = 8;
+    /// How many certified blocks are fetched at once, and how many that only have votes. A round trip brings 13 s of the chain.
+    pub(crate) const UNPROVEN_BLOCKS: usize = 32;
 
     /// A recent block is in every peer's memory and is wanted at once. An old one must be read by each source.
     pub(crate) const SOURCES_RECENT: usize = 8;

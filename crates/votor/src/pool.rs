@@ -64,18 +64,16 @@ impl Pool {
         self.certificates.keys().next_back().map_or(0, |&slot| slot).max(self.finalized.slot)
     }
 
-    /// The blocks after `slot` that have a certificate, or the stake that `SafeToNotar` asks for.
-    pub(crate) fn blocks_after(&self, chain: &Chain, slot: Slot) -> impl Iterator<Item = BlockId> {
-        let certificates = self.certificates.range(slot + 1..).flat_map(|(_, held)| held.iter());
-        let certified = certificates.filter_map(|held| match held.claim {
-            Claim::FastFinal(block) | Claim::Notar(block) | Claim::NotarFallback(block) => Some(block),
-            Claim::Skip(_) | Claim::Final(_) => None,
-        });
-        let supported =
-            self.votes.range(slot.max(self.finalized.slot) + 1..).flat_map(move |(&slot, votes)| {
-                votes.contenders().filter(move |&block| votes.safe_to_notar(chain.committee(slot), block))
-            });
-        certified.chain(supported)
+    pub(crate) fn claims(&self) -> impl Iterator<Item = Claim> {
+        self.certificates.values().flat_map(|held| held.iter()).map(|held| held.claim)
+    }
+
+    /// The blocks that have the stake that `SafeToNotar` asks for, above the final one and not far beyond the ready window.
+    pub(crate) fn supported_blocks(&self, chain: &Chain) -> impl Iterator<Item = BlockId> {
+        let last = self.parent_ready.highest().plus(HORIZON_WINDOWS).last();
+        self.votes.range(self.finalized.slot + 1..=last).flat_map(move |(&slot, votes)| {
+            votes.contenders().filter(move |&block| votes.safe_to_notar(chain.committee(slot), block))
+        })
     }
 
     /// The lowest slot whose votes are kept. It never falls.

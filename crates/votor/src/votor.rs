@@ -199,10 +199,14 @@ impl Votor {
         parents
     }
 
-    /// The blocks after `slot` that the chain may be built on: those with a certificate, and those with enough notar
-    /// votes for `SafeToNotar` (Definition 16). One may be named twice.
-    pub fn blocks_after(&self, slot: Slot) -> impl Iterator<Item = BlockId> {
-        self.pool.blocks_after(&self.chain, slot)
+    /// What the certificates that are kept say.
+    pub fn claims(&self) -> impl Iterator<Item = Claim> {
+        self.pool.claims()
+    }
+
+    /// The blocks in play that have enough notar votes for `SafeToNotar` (Definition 16).
+    pub fn supported_blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.pool.supported_blocks(&self.chain)
     }
 
     /// Definition 15's `ParentReady`.

@@ -4,16 +4,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_chain::{BlockId, Height, Signers, ValidatorId, Vote};
+use tidewater_chain::{BlockId, Signers, ValidatorId, Vote};
 use tidewater_rotor::{BlockReply, Fetched, Fetcher, Want};
 
-use super::held::{Held, Standing, Wanted};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::policy::blocks::{
-    CANDIDATES_RECENT, FETCH_BLOCKS, MAX_DAMAGED, RECENT_SLOTS, SOURCES_OLD, SOURCES_RECENT,
-    SPARE_SEGMENTS_RECENT, SPARE_SEGMENTS_TO_LEAD, UNPROVEN_BLOCKS,
+    CANDIDATES_RECENT, MAX_DAMAGED, RECENT_SLOTS, SOURCES_OLD, SOURCES_RECENT, SPARE_SEGMENTS_RECENT,
+    SPARE_SEGMENTS_TO_LEAD,
 };
 use crate::{Message, Time};
 
@@ -78,24 +77,6 @@ impl Fetching {
             cx.effects.send(peer, Message::WantBlock(request));
         }
     }
-}
-
-/// Final blocks come first, in order, and some honest peer holds each. The others may be lost for good, with a
-/// leader that has died or with peers that have moved on. So the newest go next, and the rest take turns.
-pub(super) fn next_to_fetch(cx: &Context, held: &Held, final_height: Height) -> Vec<(BlockId, Wanted)> {
-    let executed = held.with(Standing::Executed).map(|block| block.header().height);
-    let horizon = executed.fold(final_height, u64::max) + FETCH_BLOCKS as u64;
-    let within_reach =
-        held.wanted().filter(|(_, it)| it.header.is_none_or(|header| header.height <= horizon));
-    let (mut chosen, mut others): (Vec<_>, Vec<_>) =
-        within_reach.partition(|&(block, _)| held.is_proven(block));
-    chosen.truncate(FETCH_BLOCKS);
-    others.retain(|(_, it)| it.header.is_none_or(|header| held.has_room_for(&header)));
-    chosen.extend(others.drain(others.len().saturating_sub(UNPROVEN_BLOCKS)..));
-    let turn = (cx.now.as_millis() / cx.timing.standstill.as_millis()) as usize;
-    let turns = others.len().div_ceil(UNPROVEN_BLOCKS).max(1);
-    chosen.extend(others.chunks(UNPROVEN_BLOCKS).nth(turn % turns).unwrap_or_default());
-    chosen
 }
 
 /// Holds back while the block may be about to come by Rotor, for votes often outrun the last slice's checks.

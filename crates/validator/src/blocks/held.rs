@@ -1,12 +1,19 @@
 //! The blocks above the ledger's tip: those that we hold, those that we want, and those proven final.
+//!
+//! Liars can make the stretch above the tip as long as they like. So nothing here is worked out afresh from all of it:
+//! each piece of news is followed only as far as it changes something.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewater_chain::{Block, BlockId, Finality, FinalityProof, Hash, Header, Slot, takes_transfers};
 
+use super::wanted::{Reason, Wanted, Wants, first_after};
 use crate::Time;
-use crate::policy::blocks::MAX_PROVEN;
+use crate::policy::blocks::{FETCH_BLOCKS, MAX_PROVEN, UNPROVEN_BLOCKS};
+
+/// The greatest id.
+const LAST: BlockId = BlockId { slot: Slot::MAX, hash: Hash([u8::MAX; 32]) };
 
 /// How far a held block has been checked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -22,30 +29,29 @@ pub(crate) enum Standing {
     Invalid,
 }
 
-/// A block that votes have named and that we lack.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Wanted {
-    pub(crate) since: Time,
-    pub(crate) header: Option<Header>,
-}
-
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Held {
     /// Nothing at or below this slot is of interest.
     floor: Slot,
     held: BTreeMap<BlockId, (Arc<Block>, Standing)>,
-    wanted: BTreeMap<BlockId, Wanted>,
+    /// The blocks that stand [`Standing::Signed`] and whose parent has not been executed, each after that parent.
+    waiting: BTreeSet<(BlockId, BlockId)>,
+    /// Those whose parent has been.
+    executable: BTreeSet<BlockId>,
+    wanted: Wants,
+    /// The blocks with a certificate, and their ancestors as far as we know them.
+    certified: BTreeSet<BlockId>,
     /// Each with its own certificates, or else with the next one as its child.
     proven: BTreeMap<BlockId, Option<Finality>>,
 }
 
 impl Held {
     pub(super) fn new(tip: Slot) -> Self {
-        Self { floor: tip, held: BTreeMap::new(), wanted: BTreeMap::new(), proven: BTreeMap::new() }
+        Self { floor: tip, ..Self::default() }
     }
 
     pub(crate) fn footprint(&self) -> usize {
-        self.held.len() + self.wanted.len() + self.proven.len()
+        self.held.len() + self.wanted.len() + self.certified.len() + self.proven.len()
     }
 
     pub(crate) fn get(&self, block: BlockId) -> Option<(&Arc<Block>, Standing)> {
@@ -61,12 +67,7 @@ impl Held {
     }
 
     pub(crate) fn header(&self, block: BlockId) -> Option<Header> {
-        self.get(block).map(|(block, _)| *block.header()).or_else(|| self.wanted.get(&block)?.header)
-    }
-
-    /// The held blocks that stand so, by slot.
-    pub(crate) fn with(&self, standing: Standing) -> impl Iterator<Item = &Arc<Block>> {
-        self.held.values().filter(move |(_, held)| *held == standing).map(|(block, _)| block)
+        self.get(block).map(|(block, _)| *block.header()).or_else(|| self.wanted.header(block))
     }
 
     /// The blocks of `slot` that we hold.
@@ -77,10 +78,6 @@ impl Held {
 
     pub(crate) fn has_certificates(&self, block: BlockId) -> bool {
         self.proven.get(&block).is_some_and(Option::is_some)
-    }
-
-    pub(crate) fn wanted(&self) -> impl Iterator<Item = (BlockId, Wanted)> {
-        self.wanted.iter().map(|(block, wanted)| (*block, *wanted))
     }
 
     pub(crate) fn is_proven(&self, block: BlockId) -> bool {
@@ -96,8 +93,9 @@ impl Held {
         let id = block.id();
         if id.slot > self.floor {
             self.held.insert(id, (block, standing));
-            self.wanted.remove(&id);
-            self.prove_ancestors(id);
+            self.wanted.remove(id);
+            self.set_standing(id, standing);
+            self.follow_parent(id);
         }
     }
 
@@ -107,29 +105,102 @@ impl Held {
     }
 
     pub(super) fn set_standing(&mut self, block: BlockId, standing: Standing) {
-        self.held.entry(block).and_modify(|(_, held)| *held = standing);
+        let Some((held, stands)) = self.held.get_mut(&block) else { return };
+        *stands = standing;
+        let parent = held.header().parent;
+        match standing {
+            Standing::Signed if parent.slot <= self.floor || self.is_executed(parent) => {
+                self.executable.insert(block);
+            }
+            Standing::Signed => drop(self.waiting.insert((parent, block))),
+            Standing::Executed => self.wake_children(block),
+            Standing::Checking(_) | Standing::Final | Standing::Invalid => {}
+        }
     }
 
-    /// Wants the proven blocks, those `named`, and the ancestors of both, as far as we lack them. Forgets any others.
-    pub(super) fn want_only(&mut self, now: Time, named: impl Iterator<Item = BlockId>) {
-        let mut needed = BTreeSet::new();
-        for block in self.proven.keys().copied().chain(named) {
-            let mut next = Some(block).filter(|block| block.slot > self.floor);
-            while let Some(block) = next.filter(|&block| needed.insert(block)) {
-                next = self.parent(block);
+    fn is_executed(&self, block: BlockId) -> bool {
+        self.get(block).is_some_and(|(_, standing)| standing == Standing::Executed)
+    }
+
+    fn wake_children(&mut self, parent: BlockId) {
+        let children = self.waiting.extract_if((parent, first_after(0))..=(parent, LAST), |_| true);
+        self.executable.extend(children.map(|(_, child)| child));
+    }
+
+    /// The next block that is signed and has nothing more to wait for. Each is given once.
+    pub(super) fn take_executable(&mut self) -> Option<Arc<Block>> {
+        loop {
+            let id = self.executable.pop_first()?;
+            if let Some((block, Standing::Signed)) = self.get(id) {
+                return Some(block.clone());
             }
         }
-        needed.retain(|block| !self.held.contains_key(block));
-        self.wanted.retain(|block, _| needed.contains(block));
-        for block in needed {
-            self.wanted.entry(block).or_insert(Wanted { since: now, header: None });
+    }
+
+    /// Wants a block that has a certificate, and its ancestors.
+    pub(super) fn certify(&mut self, block: BlockId) {
+        let mut next = Some(block).filter(|block| block.slot > self.floor);
+        while let Some(block) = next.filter(|&block| self.certified.insert(block)) {
+            self.want(block, Reason::Certified);
+            next = self.parent(block);
         }
+    }
+
+    /// For slots that finality has left far behind: only the final chain matters there.
+    pub(super) fn forget_certified_up_to(&mut self, slot: Slot) {
+        self.certified = self.certified.split_off(&first_after(slot));
+        let wanted = self.wanted.of_mut(Reason::Certified);
+        *wanted = wanted.split_off(&first_after(slot));
+    }
+
+    /// Wants `blocks` for their votes, in place of those that were. Not so their parents: we can vote for a block only
+    /// if its parent has a certificate, or our vote.
+    pub(super) fn support_only(&mut self, blocks: &BTreeSet<BlockId>) {
+        self.wanted.of_mut(Reason::Supported).retain(|block, _| blocks.contains(block));
+        blocks.range(first_after(self.floor)..).for_each(|&block| self.want(block, Reason::Supported));
+    }
+
+    /// The blocks to fetch now, the most needed first. Those that are sure to be had go in the order of their execution.
+    /// The others may be lost, and go newest first, so that they hold up nothing.
+    pub(super) fn next_to_fetch(
+        &mut self,
+        now: Time,
+        tip: &Header,
+        final_only: bool,
+    ) -> Vec<(BlockId, Wanted)> {
+        let is_near = |header: &Header| header.height <= tip.height + FETCH_BLOCKS as u64;
+        let fits = |header: &Header| self.has_room_for(header);
+        let mut chosen = first(FETCH_BLOCKS, self.wanted.of(Reason::Final).iter(), is_near);
+        if !final_only {
+            chosen.extend(first(UNPROVEN_BLOCKS, self.wanted.of(Reason::Certified).iter(), fits));
+            chosen.extend(first(UNPROVEN_BLOCKS, self.wanted.of(Reason::Supported).iter().rev(), fits));
+        }
+        let begin = |block| {
+            let wanted = self.wanted.get_mut(block)?;
+            wanted.since.get_or_insert(now);
+            Some((block, *wanted))
+        };
+        chosen.into_iter().filter_map(begin).collect()
     }
 
     pub(super) fn on_header(&mut self, block: BlockId, header: Header) {
-        if let Some(wanted) = self.wanted.get_mut(&block) {
+        if let Some(wanted) = self.wanted.get_mut(block) {
             wanted.header = Some(header);
-            self.prove_ancestors(block);
+            self.follow_parent(block);
+        }
+    }
+
+    /// Passes on to the parent of `block`, which has just become known, what we know of `block`.
+    fn follow_parent(&mut self, block: BlockId) {
+        if let Some(parent) = self.parent(block).filter(|_| self.certified.contains(&block)) {
+            self.certify(parent);
+        }
+        self.prove_ancestors(block);
+    }
+
+    fn want(&mut self, block: BlockId, reason: Reason) {
+        if !self.held.contains_key(&block) {
+            self.wanted.add(block, reason);
         }
     }
 
@@ -144,13 +215,17 @@ impl Held {
         if !matches!(kept, Some(Finality::OneRound(_))) {
             *kept = Some(finality);
         }
+        self.want(block, Reason::Final);
         self.prove_ancestors(block);
     }
 
     /// Definition 14: the ancestors of a final block are final.
     fn prove_ancestors(&mut self, mut block: BlockId) {
-        while let Some(parent) = self.parent(block).filter(|_| self.is_proven(block)) {
-            self.proven.entry(parent).or_default();
+        while let Some(parent) = self.parent(block).filter(|_| self.is_proven(block))
+            && !self.is_proven(parent)
+        {
+            self.proven.insert(parent, None);
+            self.want(parent, Reason::Final);
             block = parent;
         }
     }
@@ -182,10 +257,27 @@ impl Held {
     }
 
     /// Forgets all up to the new tip.
-    pub(super) fn advance(&mut self, tip: Slot) {
-        self.floor = tip;
-        self.held.retain(|block, _| block.slot > tip);
-        self.wanted.retain(|block, _| block.slot > tip);
-        self.proven.retain(|block, _| block.slot > tip);
+    pub(super) fn advance(&mut self, tip: BlockId) {
+        let first = first_after(tip.slot);
+        self.floor = tip.slot;
+        self.wake_children(tip);
+        self.held = self.held.split_off(&first);
+        self.waiting = self.waiting.split_off(&(first, first_after(0)));
+        self.certified = self.certified.split_off(&first);
+        self.proven = self.proven.split_off(&first);
+        self.wanted.forget_up_to(tip.slot);
     }
 }
+
+/// The first `count` of `wanted`, but for those whose header shows that their turn has not come.
+fn first<'a>(
+    count: usize,
+    wanted: impl Iterator<Item = (&'a BlockId, &'a Wanted)>,
+    is_due: impl Fn(&Header) -> bool,
+) -> Vec<BlockId> {
+    let due = wanted.take(MAX_PROVEN).filter(|(_, it)| it.header.as_ref().is_none_or(&is_due));
+    due.take(count).map(|(&block, _)| block).collect()
+}
+
+#[cfg(test)]
+mod tests;

@@ -6,22 +6,24 @@ mod held;
 mod incoming;
 mod live;
 mod relay;
+mod wanted;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidewater_chain::{Batch, Block, BlockId, Finality, Record, SliceHeader, Slot, ValidatorId};
+use tidewater_chain::{Batch, Block, BlockId, Claim, Finality, Record, SliceHeader, Slot, ValidatorId};
 use tidewater_ledger::{Ledger, Rejection};
 use tidewater_rotor::{BlockReply, CodedSlice, Contents, Fetched, Relays};
 use tidewater_votor::Votor;
 
 pub(crate) use self::early::Arrival;
-use self::fetching::{Fetching, Missing, next_to_fetch};
-use self::held::{Held, Standing, Wanted};
+use self::fetching::{Fetching, Missing};
+use self::held::{Held, Standing};
 use self::incoming::Incoming;
 pub(crate) use self::incoming::{Made, Making};
 use self::live::{Finding, Live};
 pub(crate) use self::relay::relay;
+use self::wanted::Wanted;
 use crate::consensus::{Arriving, Consensus};
 use crate::context::Context;
 use crate::peers::Peers;
@@ -192,14 +194,16 @@ impl Blocks {
 
     /// Executes all that was waiting for its parent, in the order of slots, so that parents come first.
     pub(crate) fn execute_waiting(&mut self, cx: &mut Context) {
-        let held = self.held.with(Standing::Signed).map(|block| (block.id().slot, Some(block.clone())));
-        let mut waiting: Vec<_> = held.chain(self.incoming.keys().map(|&slot| (slot, None))).collect();
-        waiting.sort_by_key(|&(slot, _)| slot);
-        for (slot, block) in waiting {
-            match block {
-                Some(block) => self.execute_whole(cx, &block),
-                None => drop(self.advance_incoming(cx, slot)),
-            }
+        self.execute_held(cx);
+        for slot in Vec::from_iter(self.incoming.keys().copied()) {
+            self.advance_incoming(cx, slot);
+            self.execute_held(cx);
+        }
+    }
+
+    fn execute_held(&mut self, cx: &mut Context) {
+        while let Some(block) = self.held.take_executable() {
+            self.execute_whole(cx, &block);
         }
     }
 
@@ -217,6 +221,13 @@ impl Blocks {
         }
     }
 
+    /// Takes what a certificate says. To be called for every one that the pool holds.
+    pub(crate) fn on_certified(&mut self, claim: Claim) {
+        if let Claim::FastFinal(block) | Claim::Notar(block) | Claim::NotarFallback(block) = claim {
+            self.held.certify(block);
+        }
+    }
+
     /// Takes verified certificates.
     pub(crate) fn prove(&mut self, block: BlockId, finality: Finality) {
         self.held.prove(block, finality);
@@ -225,7 +236,7 @@ impl Blocks {
     /// Makes `block` the ledger's tip, and forgets all up to it.
     pub(crate) fn finalize(&mut self, block: &Block) -> Result<(), Rejection> {
         self.ledger.finalize(block)?;
-        self.held.advance(block.id().slot);
+        self.held.advance(block.id());
         Ok(())
     }
 
@@ -237,7 +248,7 @@ impl Blocks {
 
 /// Fetching.
 impl Blocks {
-    /// The one place where blocks become wanted. It reads the pool afresh, so no order of events can make us miss one.
+    /// Asks for the blocks that are final, certified, or well supported by votes.
     ///
     /// A block is wanted before its certificate forms, for that needs the farthest voters and would waste 100 ms. A
     /// validator that is far behind wants the final chain alone.
@@ -249,9 +260,9 @@ impl Blocks {
             // It was dropped while there were too many proofs to keep.
             self.held.prove(votor.finalized(), finality);
         }
-        let named = (!self.is_behind(votor)).then(|| votor.blocks_after(cx.tip_slot));
-        self.held.want_only(cx.now, named.into_iter().flatten());
-        let next = next_to_fetch(cx, &self.held, self.ledger.tip().height);
+        self.held.forget_certified_up_to(votor.finalized().slot.saturating_sub(BEHIND_SLOTS));
+        self.held.support_only(&votor.supported_blocks().collect());
+        let next = self.held.next_to_fetch(cx.now, self.ledger.tip(), self.is_behind(votor));
         let missing: Vec<_> =
             next.into_iter().map(|(block, wanted)| self.missing(cx, block, wanted)).collect();
         self.fetching.ask(cx, peers, consensus, &missing);
@@ -264,7 +275,7 @@ impl Blocks {
         let incoming = self.incoming.get(&block.slot);
         Missing {
             block,
-            since: wanted.since,
+            since: wanted.since.unwrap_or(cx.now),
             is_streaming: latest_piece_at.is_some_and(|at| cx.now < at + cx.timing.retry),
             has_arrived: incoming.is_some_and(|it| it.has_all_slices() && !it.parent().is_some_and(is_other)),
         }

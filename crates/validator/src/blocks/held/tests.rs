@@ -1,0 +1,62 @@
+use tidewater_chain::Body;
+
+use super::*;
+
+/// Empty blocks in slots 1 to `length`, each on the one before.
+fn chain(length: Slot) -> Vec<Arc<Block>> {
+    let mut parent = Header::GENESIS;
+    let seal = |slot| {
+        let block = Block::seal(&Hash::ZERO, slot, &parent, 1, Body::default());
+        parent = *block.header();
+        Arc::new(block)
+    };
+    (1..=length).map(seal).collect()
+}
+
+fn next_slots(held: &mut Held) -> Vec<Slot> {
+    held.next_to_fetch(Time::ZERO, &Header::GENESIS, false).iter().map(|(block, _)| block.slot).collect()
+}
+
+fn execute(held: &mut Held) -> Vec<Slot> {
+    let next = || {
+        let block = held.take_executable()?.id();
+        held.set_standing(block, Standing::Executed);
+        Some(block.slot)
+    };
+    std::iter::from_fn(next).collect()
+}
+
+#[test]
+fn a_long_stretch_is_fetched_from_its_foot_many_blocks_at_a_time_and_without_pauses() {
+    let (blocks, mut held) = (chain(4 * UNPROVEN_BLOCKS as Slot), Held::new(0));
+    blocks.iter().for_each(|block| held.certify(block.id()));
+    for round in blocks.chunks(UNPROVEN_BLOCKS) {
+        let slots = Vec::from_iter(round.iter().map(|block| block.id().slot));
+        assert_eq!(next_slots(&mut held), slots);
+        round.iter().rev().for_each(|block| held.hold(block.clone(), Standing::Signed));
+        assert_eq!(execute(&mut held), slots);
+    }
+}
+
+#[test]
+fn a_certificate_brings_in_the_ancestors_and_mere_votes_do_not() {
+    let (blocks, mut held) = (chain(3), Held::new(0));
+    held.support_only(&[blocks[2].id()].into());
+    assert_eq!(next_slots(&mut held), [3]);
+    held.hold(blocks[2].clone(), Standing::Signed);
+    assert_eq!(next_slots(&mut held), [0; 0]);
+    held.certify(blocks[2].id());
+    assert_eq!(next_slots(&mut held), [2]);
+    held.on_header(blocks[1].id(), *blocks[1].header());
+    assert_eq!(next_slots(&mut held), [1, 2]);
+}
+
+#[test]
+fn a_block_waits_for_a_parent_that_is_final_until_that_is_the_tip() {
+    let (blocks, mut held) = (chain(2), Held::new(0));
+    held.hold(blocks[1].clone(), Standing::Signed);
+    held.hold(blocks[0].clone(), Standing::Final);
+    assert_eq!(execute(&mut held), [0; 0]);
+    held.advance(blocks[0].id());
+    assert_eq!(execute(&mut held), [2]);
+}
