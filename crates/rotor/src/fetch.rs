@@ -9,11 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
 use tidewater_chain::{Batch, BlockId, Hash, Header, Signers, ValidatorId};
 
 use crate::attempt::{Attempt, Ending};
-use crate::{BlockReply, BlockRequest, Time, segment};
+use crate::{BlockReply, BlockRequest, Time, Urn, segment};
 
 /// Segments of 41 KB under way, from one peer and from all. 50 MB/s across 200 ms takes 250.
 const MAX_SEGMENTS_PER_PEER: usize = 64;
@@ -22,8 +21,8 @@ const MAX_SEGMENTS: usize = 480;
 /// How often a fetch that lacks sources asks further peers.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(150);
 
-/// Of this many peers drawn at random, the one with a part in the fewest fetches is asked. So a fast peer, whose fetches
-/// end soon, gets more blocks.
+/// Up to this many peers are drawn, to find one that has no more than its stake's share of the fetches under way. So a
+/// fast peer, whose fetches end soon, gets more blocks.
 const DRAWS: usize = 8;
 
 /// How long other peers' headers are waited for before a source that has lately stalled is used all the same.
@@ -49,7 +48,7 @@ pub struct Want {
     /// How many requests may be under way for segments that another source has been asked for already.
     pub spare_segments: usize,
     /// Peers that are likely to hold it, the nearest first.
-    pub likely: Arc<[ValidatorId]>,
+    pub likely: Arc<Urn>,
 }
 
 /// Sources that have lately been given up on, and when.
@@ -190,38 +189,60 @@ impl Fetch {
         &mut self,
         now: Time,
         want: &Want,
-        peers: &[ValidatorId],
+        peers: &Urn,
         duties: &mut Tally,
         rng: &mut impl Rng,
         requests: &mut Requests,
     ) {
         let enough = self.header.map_or(want.sources, |header| segment::count(&header).min(want.sources));
         let lacking = enough.saturating_sub(self.sources.values().filter(|source| !source.refusing).count());
-        // Half of the spare candidates are the nearest, as soon as they are known of. The rest are drawn at random,
+        // Half of the spare candidates are the nearest, as soon as they are known of. The rest are drawn by stake,
         // for a liar can pretend to be near.
         let near = if lacking == 0 { 0 } else { want.sources * (want.candidates / 2) };
-        let mut chosen: BTreeSet<_> =
-            want.likely.iter().take(near).copied().filter(|&peer| self.neighbours.insert(peer)).collect();
+        let mut chosen: BTreeSet<_> = want
+            .likely
+            .peers()
+            .iter()
+            .take(near)
+            .copied()
+            .filter(|&peer| self.neighbours.insert(peer))
+            .collect();
         if lacking > 0 && now >= self.next_search {
             self.next_search = now + SEARCH_INTERVAL + SEARCH_INTERVAL.mul_f32(rng.random());
             let widen = if self.sources.is_empty() { self.searches.min(8) } else { 0 };
             self.searches += 1;
             let count = lacking * want.candidates.div_ceil(2) + widen;
-            let mut drawn: Vec<_> = want.likely.choose_multiple(rng, count * DRAWS).copied().collect();
-            drawn.sort_by_cached_key(|peer| {
-                (self.involved().any(|other| other == *peer), duties.get(peer).copied())
-            });
-            drawn.truncate(count);
+            let drawn = self.draw(&want.likely, count, duties, rng);
             drawn.iter().for_each(|&peer| *duties.entry(peer).or_default() += 1);
             chosen.extend(drawn);
-            chosen.extend(
-                peers.choose_multiple(rng, if want.likely.is_empty() { enough + widen } else { widen }),
-            );
+            chosen
+                .extend(peers.draw(rng, if want.likely.peers().is_empty() { enough + widen } else { widen }));
         }
         for peer in chosen.into_iter().filter(|peer| !self.sources.contains_key(peer)) {
             self.asked.entry(peer).or_insert(now);
             requests.push((peer, BlockRequest::Header(want.block)));
         }
+    }
+
+    /// Draws `count` of `likely`, passing over those that have a part in this fetch, or more than their share in all.
+    fn draw(&self, likely: &Urn, count: usize, duties: &Tally, rng: &mut impl Rng) -> Vec<ValidatorId> {
+        let all_duties = duties.values().sum::<usize>() as u128;
+        let (mut free, mut passed_over) = (Vec::new(), Vec::new());
+        let mut draws = likely.draws(rng).take(count * DRAWS);
+        while free.len() < count
+            && let Some((peer, stake)) = draws.next()
+        {
+            let its_duties = duties.get(&peer).copied().unwrap_or(0);
+            let is_involved = self.sources.contains_key(&peer) || self.asked.contains_key(&peer);
+            let is_loaded = its_duties as u128 * u128::from(likely.total()) > all_duties * u128::from(stake);
+            if is_involved || is_loaded {
+                passed_over.push((is_involved, peer));
+            } else {
+                free.push(peer);
+            }
+        }
+        passed_over.sort_by_key(|&(is_involved, _)| is_involved);
+        free.into_iter().chain(passed_over.into_iter().map(|(_, peer)| peer)).take(count).collect()
     }
 
     /// Asks again for what a late segment lacks, or gives up on its source.
@@ -274,8 +295,8 @@ impl Fetch {
     ) {
         let Some(header) = self.header else { return };
         // A third of those who certified the block may be liars, and a second helping costs another round trip.
-        let expected =
-            if want.likely.is_empty() { want.sources } else { want.sources.min(want.likely.len() * 2 / 3) };
+        let likely = want.likely.peers().len();
+        let expected = if likely == 0 { want.sources } else { want.sources.min(likely * 2 / 3) };
         let share = self.segments.len().div_ceil(expected.max(1));
         let racing = self.segments.iter().map(|segment| segment.attempts().len().saturating_sub(1));
         let mut spare = spare.saturating_sub(racing.sum());

@@ -11,7 +11,7 @@ use rand::Rng;
 use tidewater_chain::{Batch, Block, BlockId, Body, Hash, Header, MAX_BLOCK_TRANSFERS, ValidatorId};
 
 use crate::fetch::{Conduct, Fetch, Requests, Stallers, Tally, Want};
-use crate::{BlockReply, Time};
+use crate::{BlockReply, Time, Urn};
 
 /// How long a source that stalled stays at the back of the line. Otherwise each near liar would cost a round trip and
 /// more, for every block anew.
@@ -55,7 +55,7 @@ impl Fetcher {
 
     /// Drops the fetches that are not in `wants`, and returns what to ask now for those that are, the first first.
     /// `peers` are asked as well as the likely ones, in case those have failed.
-    pub fn poll(&mut self, now: Time, wants: &[Want], peers: &[ValidatorId], rng: &mut impl Rng) -> Requests {
+    pub fn poll(&mut self, now: Time, wants: &[Want], peers: &Urn, rng: &mut impl Rng) -> Requests {
         self.fetches.retain(|block, _| wants.iter().any(|want| want.block == *block));
         self.stallers.retain(|_, at| now < *at + DISFAVOUR);
         let mut requests = Vec::new();

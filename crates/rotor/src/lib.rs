@@ -22,6 +22,7 @@ mod relays;
 mod repair;
 mod segment;
 mod tree;
+mod urn;
 
 pub use assembly::{Accepted, Arrivals, Assembler, MAX_SLICES, Refusal, Via};
 pub use budget::Budget;
@@ -34,6 +35,7 @@ pub use piece::{MAX_PIECE_BYTES, Parts, Piece};
 pub use relays::{Relays, Seating};
 pub use repair::{BlockReply, BlockRequest, PieceRequest, PieceSet};
 pub use tree::Node;
+pub use urn::Urn;
 
 /// Time since some fixed moment, on the validator's own clock.
 pub type Time = std::time::Duration;

@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
 use tidewater_chain::{Block, BlockId, Finality, Height, Record, Signers, ValidatorId};
 
 use crate::blocks::Blocks;
@@ -88,7 +87,7 @@ impl Committer {
             // After two rounds the certificate may be on its way. If a descendant has overtaken it, it is not.
             let wait = if finality.is_some() { cx.timing.patience } else { Duration::ZERO };
             let count = ONE_ROUND_ASKS * ONE_ROUND_PEERS;
-            let drawn: Vec<_> = peers.all().choose_multiple(&mut cx.rng, count).copied().collect();
+            let drawn = peers.trusted().draw(&mut cx.rng, count);
             self.upgradable.truncate(UPGRADABLE_BLOCKS - 1);
             self.upgradable.push_front(Upgradable {
                 block: block.id(),
@@ -119,9 +118,9 @@ impl Committer {
         if view.votor().finalized().slot <= tip.slot + RECENT_SLOTS || cx.now < self.next_proof_ask {
             return;
         }
-        let heard = view.peers.heard(cx.now);
-        let candidates = if heard.is_empty() { &view.peers.all()[..] } else { &heard[..] };
-        let Some(&peer) = candidates.choose(&mut cx.rng) else { return };
+        let heard = view.peers.trusted_and_heard(cx.now);
+        let candidates = if heard.peers().is_empty() { view.peers.trusted() } else { &heard };
+        let Some(peer) = candidates.draw(&mut cx.rng, 1).pop() else { return };
         self.next_proof_ask = cx.now + cx.timing.retry;
         self.proof_credit.truncate(PROOF_SOURCES - 1);
         self.proof_credit.insert(0, (peer, PROOFS_PER_QUERY));

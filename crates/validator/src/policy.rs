@@ -231,7 +231,7 @@ pub(crate) mod blocks {
     /// The most requests for pieces at a time. Beyond that, fetching the block by its hash is the better way.
     pub(crate) const MAX_PIECE_REQUESTS: usize = 32;
 
-    /// A request goes to the nearest of so many peers drawn at random. The very nearest have lost the same pieces as we have.
+    /// A request goes to the nearest of so many peers drawn by stake. The very nearest have lost the same pieces as we have.
     pub(crate) const PEERS_DRAWN: usize = 3;
 
     /// A slice's signatures are checked in parts of this many, so that several threads can share a block's last slice.

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use rand::seq::IndexedRandom;
 use tidewater_chain::{
     BlockId, Evidence, Panel, Seal, Signers, Slot, Stake, ValidatorId, Vote, Window, quorum,
 };
@@ -120,7 +119,7 @@ impl Witnesses {
         } else if !std::mem::replace(&mut sealed.is_contested, true) {
             cx.effects.keep_evidence(Evidence::Seals([sealed.seal, seal]));
             // In case the witnesses' own datagrams were lost.
-            let some = Vec::from_iter(view.peers.all().choose_multiple(&mut cx.rng, GOSSIP_PEERS).copied());
+            let some = view.peers.trusted().draw(&mut cx.rng, GOSSIP_PEERS);
             cx.effects.send_all(Recipients::Many(some.into()), [sealed.seal, seal].map(Message::Seal).into());
         }
         Ok(())
@@ -172,9 +171,9 @@ impl Witnesses {
         let Some(Sealed { seal, .. }) = self.slots.get(&slot) else { return };
         let votes = view.votor().first_round(slot).into_iter().map(|(vote, _)| vote);
         let others = votes.filter(|&vote| matches!(vote, Vote::Notar(block) if block != seal.block));
-        let rivals: Vec<_> =
+        let rivals: Signers =
             others.flat_map(|vote| Vec::from_iter(view.votor().voters(&vote).iter())).collect();
-        let to = Vec::from_iter(rivals.choose_multiple(&mut cx.rng, RIVALS_SHOWN).copied());
+        let to = view.peers.trusted().only(|peer| rivals.contains(peer)).draw(&mut cx.rng, RIVALS_SHOWN);
         if !to.is_empty() {
             cx.effects.send_all(Recipients::Many(to.into()), vec![Message::Seal(*seal)]);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use tidewater_chain::{Batch, Block, Body, Header, MAX_BLOCK_TRANSFERS, Transfer, ValidatorId};
-use tidewater_rotor::{BlockReply, BlockRequest, Fetched, Fetcher, Want};
+use tidewater_rotor::{BlockReply, BlockRequest, Fetched, Fetcher, Urn, Want};
 
 use crate::fixture::{SLOT, TEST, ms, rng};
 
@@ -56,7 +56,7 @@ fn want(block: &Block, peers: usize) -> Want {
         sources: 8,
         candidates: 1,
         spare_segments: 0,
-        likely: (0..peers as ValidatorId).collect(),
+        likely: Arc::new((0..peers as ValidatorId).map(|peer| (peer, 1)).collect()),
     }
 }
 
@@ -91,7 +91,7 @@ fn fetch_as(want: Want, block: &Block, peers: &[Peer], loss: f64, seed: u64) -> 
                 }
                 Some(Fetched::Lie) => {
                     report.liars.push(from);
-                    wants[0].likely = wants[0].likely.iter().copied().filter(|&peer| peer != from).collect();
+                    wants[0].likely = Arc::new(wants[0].likely.only(|peer| peer != from));
                 }
                 _ => {}
             }
@@ -215,9 +215,20 @@ fn near_peers_that_are_always_busy_cannot_hold_a_fetch() {
 #[test]
 fn the_nearest_likely_peers_are_always_asked_and_others_too() {
     let wants = [Want { candidates: 6, ..want(&block(8), 1000) }];
-    let asked = Fetcher::new(TEST.chain.id()).poll(ms(0), &wants, &[], &mut rng(0));
+    let asked = Fetcher::new(TEST.chain.id()).poll(ms(0), &wants, &Urn::default(), &mut rng(0));
     assert_eq!(asked.iter().filter(|(peer, _)| *peer < 24).count(), 24);
     assert!((40..=48).contains(&asked.len()));
+}
+
+#[test]
+fn liars_with_most_of_the_heads_are_asked_for_little_more_than_their_stakes_share() {
+    // 190 liars hold 19%, and ten others the rest.
+    let likely = Arc::new(Urn::from_iter((0..200).map(|peer| (peer, if peer < 190 { 1 } else { 81 }))));
+    let old = |size| Want { sources: 1, likely: likely.clone(), ..want(&block(size), 0) };
+    let wants = Vec::from_iter((1..=24).map(old));
+    let ask = |seed| Fetcher::new(TEST.chain.id()).poll(ms(0), &wants, &likely, &mut rng(seed));
+    let of_liars = (0..50).flat_map(ask).filter(|&(peer, _)| peer < 190).count();
+    assert!(of_liars < 50 * 24 * 40 / 100, "{of_liars}");
 }
 
 #[test]
@@ -245,7 +256,9 @@ fn what_was_not_asked_of_a_peer_is_ignored() {
     let (block, mut fetcher, mut rng) = (block(8), Fetcher::new(TEST.chain.id()), rng(0));
     let wants = [want(&block, 1)];
     for _ in ["header", "segment"] {
-        let [(0, request)] = fetcher.poll(ms(0), &wants, &[], &mut rng)[..] else { panic!("one request") };
+        let [(0, request)] = fetcher.poll(ms(0), &wants, &Urn::default(), &mut rng)[..] else {
+            panic!("one request")
+        };
         for reply in Peer::Lying.answer(&request, &block) {
             assert!(fetcher.on_reply(ms(0), 1, reply).is_none());
         }
@@ -260,8 +273,8 @@ fn what_was_not_asked_of_a_peer_is_ignored() {
 #[test]
 fn transfers_are_not_asked_for_while_only_the_header_is_wanted() {
     let (block, mut fetcher) = (block(8), Fetcher::new(TEST.chain.id()));
-    let wants = [Want { body: false, likely: Arc::new([0]), ..want(&block, 1) }];
-    fetcher.poll(ms(0), &wants, &[], &mut rng(0));
+    let wants = [Want { body: false, ..want(&block, 1) }];
+    fetcher.poll(ms(0), &wants, &Urn::default(), &mut rng(0));
     assert!(fetcher.on_reply(ms(20), 0, BlockReply::Header(*block.header())).is_some());
-    assert!(fetcher.poll(ms(1000), &wants, &[], &mut rng(0)).is_empty());
+    assert!(fetcher.poll(ms(1000), &wants, &Urn::default(), &mut rng(0)).is_empty());
 }

@@ -1,11 +1,12 @@
 //! Chooses which blocks to fetch by their hash, and from whom: those that votes have named and Rotor did not bring, and
 //! those that our disk has lost.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_chain::{BlockId, Signers, ValidatorId, Vote};
-use tidewater_rotor::{BlockReply, Fetched, Fetcher, Want};
+use tidewater_rotor::{BlockReply, Fetched, Fetcher, Urn, Want};
 
 use crate::consensus::Consensus;
 use crate::context::Context;
@@ -68,30 +69,35 @@ impl Fetching {
             sources: 1,
             candidates: 1,
             spare_segments: 0,
-            likely: Arc::new([]),
+            likely: Arc::default(),
         });
+        let heard = LazyCell::new(|| Arc::new(peers.trusted_and_heard(cx.now)));
         let wants: Vec<_> =
-            missing.iter().filter_map(|it| plan(cx, peers, consensus, it)).chain(damaged).collect();
-        let trusted: Vec<_> = peers.all().iter().copied().filter(|&peer| !peers.is_banned(peer)).collect();
-        for (peer, request) in self.fetcher.poll(cx.now, &wants, &trusted, &mut cx.rng) {
+            missing.iter().filter_map(|it| plan(cx, peers, consensus, &heard, it)).chain(damaged).collect();
+        for (peer, request) in self.fetcher.poll(cx.now, &wants, peers.trusted(), &mut cx.rng) {
             cx.effects.send(peer, Message::WantBlock(request));
         }
     }
 }
 
 /// Holds back while the block may be about to come by Rotor, for votes often outrun the last slice's checks.
-fn plan(cx: &Context, peers: &Peers, consensus: &Consensus, missing: &Missing) -> Option<Want> {
+fn plan(
+    cx: &Context,
+    peers: &Peers,
+    consensus: &Consensus,
+    heard: &Arc<Urn>,
+    missing: &Missing,
+) -> Option<Want> {
     let (block, waited, votor) = (missing.block, cx.now - missing.since, consensus.votor());
     if missing.is_streaming && waited < cx.timing.patience {
         return None;
     }
     let recent = block.slot + RECENT_SLOTS >= votor.finalized().slot;
     let voters = if recent { votor.voters(&Vote::Notar(block)) } else { Signers::default() };
-    let mut likely = peers.nearest_first().to_vec();
-    likely.retain(|&peer| peers.presence().is_heard(cx.now, peer) && !peers.is_banned(peer));
-    if likely.iter().any(|&peer| voters.contains(peer)) {
-        likely.retain(|&peer| voters.contains(peer));
-    }
+    let likely = match heard.peers().iter().any(|&peer| voters.contains(peer)) {
+        true => Arc::new(heard.only(|peer| voters.contains(peer))),
+        false => heard.clone(),
+    };
     let sources = if recent { SOURCES_RECENT } else { SOURCES_OLD };
     let body = !missing.has_arrived || waited >= cx.timing.standstill;
     let candidates = if recent && body { CANDIDATES_RECENT } else { 1 };
@@ -100,7 +106,7 @@ fn plan(cx: &Context, peers: &Peers, consensus: &Consensus, missing: &Missing) -
         true => SPARE_SEGMENTS_RECENT,
         false => 0,
     };
-    Some(Want { block, body, sources, candidates, spare_segments, likely: likely.into() })
+    Some(Want { block, body, sources, candidates, spare_segments, likely })
 }
 
 fn holds_up_our_window(cx: &Context, peers: &Peers, consensus: &Consensus, block: BlockId) -> bool {

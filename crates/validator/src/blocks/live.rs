@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
 use tidewater_chain::{Evidence, SLOTS_PER_WINDOW, SliceHeader, Slot, ValidatorId, Window};
 use tidewater_rotor::{Assembler, CodedSlice, Piece, Rebuild, Refusal, Relays, Via};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
@@ -187,9 +186,9 @@ impl Live {
         }
         self.next_repair = cx.now + cx.timing.retry + cx.timing.retry.mul_f32(cx.rng.random()) / 2;
         cx.effects.count(Counter::PieceRequests, requests.len());
-        let heard = peers.heard(cx.now);
+        let heard = peers.trusted_and_heard(cx.now);
         for request in requests {
-            let drawn = heard.choose_multiple(&mut cx.rng, PEERS_DRAWN).copied();
+            let drawn = heard.draw(&mut cx.rng, PEERS_DRAWN).into_iter();
             if let Some(peer) = drawn.min_by_key(|&peer| peers.presence().steps_to(peer)) {
                 cx.effects.send(peer, Message::WantPieces(request));
             }

@@ -6,7 +6,6 @@ mod outlook;
 mod pacemaker;
 mod recovery;
 
-use rand::seq::IndexedRandom;
 use tidewater_chain::{
     BlockId, Certificate, Finality, Record, Recovered, SignedVote, Slot, ValidatorId, Verified, Window,
     quorum,
@@ -142,7 +141,7 @@ impl Consensus {
         let to = if collects && collectors::publishes(cx, peers, outlook!(self), it.claim) {
             peers.nearest_first().clone()
         } else {
-            peers.all().choose_multiple(&mut cx.rng, GOSSIP_PEERS).copied().collect()
+            peers.trusted().draw(&mut cx.rng, GOSSIP_PEERS).into()
         };
         let certificate = Box::new(it);
         cx.effects.send_all(Recipients::Many(to), vec![Message::Certificate(certificate.clone())]);

@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
 use tidewater_chain::{BlockId, Claim, SignedVote, Signers, Slot, ValidatorId, Vote, Window, quorum};
 use tidewater_votor::{SKIP_AHEAD_WINDOWS, Votor};
 
@@ -71,13 +70,17 @@ impl Recovery {
         let in_play = Window::of(progress.awaited()).first() - 1;
         let from = earliest.min(in_play).max(votor.finalized().slot + 1);
         let awaited = lacks.iter().flatten().filter_map(|lack| lack.awaited);
-        let missing: Vec<_> =
+        let missing: Signers =
             awaited.flat_map(|vote| missing_voters(votor, peers.heard(cx.now), vote)).collect();
 
         self.next_ask = cx.now + cx.timing.retry + cx.timing.tick.mul_f32(cx.rng.random());
-        let mut asked: Signers =
-            missing.choose_multiple(&mut cx.rng, MISSING_VOTERS_ASKED).copied().collect();
-        asked.extend(peers.all().choose_multiple(&mut cx.rng, OTHERS_ASKED).copied());
+        let mut asked: Signers = peers
+            .trusted()
+            .only(|peer| missing.contains(peer))
+            .draw(&mut cx.rng, MISSING_VOTERS_ASKED)
+            .into_iter()
+            .collect();
+        asked.extend(peers.trusted().draw(&mut cx.rng, OTHERS_ASKED));
         cx.effects.count(Counter::Asks, 1);
         cx.effects.send_all(Recipients::Many(asked.iter().collect()), vec![ask_from(votor, from)]);
     }
@@ -152,7 +155,7 @@ fn ask_for_gaps(cx: &mut Context, peers: &Peers, outlook: Outlook) {
         (0..stretches.min(STRETCHES_SEARCHED)).map(|it| first + (start + it) % stretches * ASK_SLOTS);
     let has_gap = |&from: &Slot| (from..end.min(from + ASK_SLOTS)).any(|slot| !votor.is_certified(slot));
     for from in looked_at.filter(has_gap).take(GAPS_ASKED) {
-        let Some(&peer) = peers.heard(cx.now).choose(&mut cx.rng) else { return };
+        let Some(peer) = peers.trusted_and_heard(cx.now).draw(&mut cx.rng, 1).pop() else { return };
         cx.effects.send(peer, ask_from(votor, from));
     }
 }

@@ -6,6 +6,8 @@
 mod bans;
 mod household;
 mod presence;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -13,7 +15,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use tidewater_chain::{Certificate, Signers, Slot, ValidatorId};
-use tidewater_rotor::{Budget, Relays};
+use tidewater_rotor::{Budget, Relays, Urn};
 
 use self::bans::Bans;
 use self::household::household;
@@ -32,6 +34,8 @@ pub(crate) struct Peers {
     household: Signers,
     farthest_first: Arc<[ValidatorId]>,
     nearest_first: Arc<[ValidatorId]>,
+    /// All who are not banned, the nearest first.
+    trusted: Urn,
     /// Counts answers about votes and certificates. They have a budget of their own, for the chain may hang on them
     /// just when repair has used up the other.
     answers: Budget,
@@ -50,6 +54,7 @@ impl Peers {
             household: household(cx.me, &addresses, |id| relays.share(id)),
             farthest_first: cx.committee().ids().filter(|&id| id != cx.me).collect(),
             nearest_first: Arc::default(),
+            trusted: Urn::default(),
             answers: Budget::new(size, ANSWERS_PER_PEER_PER_S, ANSWERS_PER_PEER_PER_S * size as u64),
             words: Budget::new(size, WORDS_PER_PEER_PER_S, words_per_s(size)),
         };
@@ -72,6 +77,16 @@ impl Peers {
 
     pub(crate) fn nearest_first(&self) -> &Arc<[ValidatorId]> {
         &self.nearest_first
+    }
+
+    /// The peers that are not banned, the nearest first. Every choice of peers at random is drawn from these, by stake.
+    pub(crate) fn trusted(&self) -> &Urn {
+        &self.trusted
+    }
+
+    /// Those of [`Self::trusted`] that are voting.
+    pub(crate) fn trusted_and_heard(&self, now: Time) -> Urn {
+        self.trusted.only(|peer| self.presence.is_heard(now, peer))
     }
 
     /// The peers that are voting.
@@ -122,6 +137,7 @@ impl Peers {
     /// For a peer that has sent something forged. Correct validators check what they pass on.
     pub(crate) fn ban(&mut self, cx: &mut Context, peer: ValidatorId) {
         if self.bans.ban(cx.now, peer) {
+            self.trusted = self.trusted.only(|other| other != peer);
             cx.effects.note(Note::Culprit(peer));
         }
     }
@@ -181,6 +197,8 @@ impl Peers {
         // Shuffled, so that collectors who are near each other do not all begin with the same peers.
         peers.shuffle(&mut cx.rng);
         peers.sort_by_cached_key(|&peer| distance(peer));
+        let trusted = peers.iter().filter(|&&peer| !self.bans.contains(peer));
+        self.trusted = trusted.map(|&peer| (peer, cx.committee().stake(peer))).collect();
         self.nearest_first = peers.into();
     }
 }
