@@ -242,8 +242,8 @@ impl Validator {
             }
             Message::Ask(_) | Message::Hello(_) => {}
             Message::WantOneRound(slot) => self.answer_one_round(from, slot),
-            Message::Ping(sent_us) => self.answer_ping(from, sent_us),
-            Message::Pong(sent_us) => peers.on_pong(cx.now, from, sent_us),
+            Message::Ping(stamp) => self.answer_ping(from, stamp),
+            Message::Pong(stamp) => peers.on_pong(cx.now, from, stamp),
             Message::Taken { number, congested } => self.forwarder.on_taken(cx, from, number, congested),
             Message::Echo { slot, slice } => self.leader.on_echo(cx.now, from, slot, slice),
             Message::WantPieces(request) => self.repair.serve_pieces(cx, blocks, from, &request),
@@ -300,8 +300,8 @@ impl Validator {
     }
 
     /// A pong does not say that we are voting, so a coming leader adds the word that does.
-    fn answer_ping(&mut self, peer: ValidatorId, sent_us: u64) {
-        self.peers.reply_briefly(&mut self.cx, peer, Message::Pong(sent_us));
+    fn answer_ping(&mut self, peer: ValidatorId, stamp: u64) {
+        self.peers.reply_briefly(&mut self.cx, peer, Message::Pong(stamp));
         if self.lifecycle.phase() == Phase::Voting && self.consensus.is_watched(&self.cx) {
             self.peers.reply_briefly(&mut self.cx, peer, Message::Ready);
         }

@@ -10,7 +10,7 @@ use tidewater_chain::{
 };
 use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest};
 
-use crate::{MAX_MESSAGE_BYTES, Priority, Time};
+use crate::{MAX_MESSAGE_BYTES, Priority};
 
 /// How many votes fit a message.
 pub const VOTES_PER_MESSAGE: usize = 10;
@@ -67,9 +67,9 @@ pub enum Message {
         /// It has more waiting than its next block can hold.
         congested: bool,
     },
-    /// Measures the round trip. Carries the sender's clock, in microseconds.
+    /// Measures the round trip. Carries a stamp that only its sender can make or read.
     Ping(u64),
-    /// Returns a ping.
+    /// Returns a ping's stamp.
     Pong(u64),
     /// The sender has just started.
     Hello(Hello),
@@ -157,10 +157,6 @@ pub(crate) fn is_echoed(header: &SliceHeader, mut pieces: Range<usize>) -> bool 
 }
 
 impl Message {
-    pub(crate) fn ping(now: Time) -> Self {
-        Self::Ping(now.as_micros() as u64)
-    }
-
     /// Packs votes into as few messages as they fit.
     pub(crate) fn votes(votes: &[SignedVote]) -> Vec<Self> {
         votes.chunks(VOTES_PER_MESSAGE).map(|votes| Self::Votes(votes.to_vec())).collect()

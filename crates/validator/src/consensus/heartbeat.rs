@@ -70,7 +70,7 @@ pub(super) fn hail_leaders(cx: &mut Context, peers: &Peers, outlook: Outlook) {
     };
     let coming = cx.coming_leaders(outlook.votor.ready_window().first(), SKIP_AHEAD_WINDOWS + 1);
     for leader in coming.filter(is_overdue).collect::<Vec<_>>() {
-        cx.effects.send(leader, Message::ping(cx.now));
+        cx.effects.send(leader, peers.ping(cx.now));
     }
 }
 

@@ -6,6 +6,7 @@
 mod bans;
 mod household;
 mod presence;
+mod stamps;
 #[cfg(test)]
 mod tests;
 
@@ -13,6 +14,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::Rng;
 use rand::seq::SliceRandom;
 use tidewater_chain::{Certificate, Signers, Slot, ValidatorId};
 use tidewater_rotor::{Budget, Relays, Urn};
@@ -20,6 +22,7 @@ use tidewater_rotor::{Budget, Relays, Urn};
 use self::bans::Bans;
 use self::household::household;
 pub(crate) use self::presence::Presence;
+use self::stamps::Stamps;
 use crate::context::Context;
 use crate::policy::consensus::ROLL_CALL_TICKS;
 use crate::policy::peers::{
@@ -31,6 +34,7 @@ use crate::{Message, Note, Recipients, Time};
 pub(crate) struct Peers {
     presence: Presence,
     bans: Bans,
+    stamps: Stamps,
     household: Signers,
     farthest_first: Arc<[ValidatorId]>,
     nearest_first: Arc<[ValidatorId]>,
@@ -51,6 +55,7 @@ impl Peers {
         let mut peers = Self {
             presence: Presence::new(size, cx.timing),
             bans: Bans::default(),
+            stamps: Stamps::new(cx.rng.random()),
             household: household(cx.me, &addresses, |id| relays.share(id)),
             farthest_first: cx.committee().ids().filter(|&id| id != cx.me).collect(),
             nearest_first: Arc::default(),
@@ -130,8 +135,15 @@ impl Peers {
         self.presence.on_returning(now, peer, from);
     }
 
-    pub(crate) fn on_pong(&mut self, now: Time, peer: ValidatorId, sent_us: u64) {
-        self.presence.on_pong(now, peer, Time::from_micros(sent_us));
+    pub(crate) fn ping(&self, now: Time) -> Message {
+        Message::Ping(self.stamps.make(now))
+    }
+
+    /// A false stamp is no forgery: it may answer an earlier life of ours.
+    pub(crate) fn on_pong(&mut self, now: Time, peer: ValidatorId, stamp: u64) {
+        if let Some(sent_at) = self.stamps.read(now, stamp) {
+            self.presence.on_pong(now, peer, sent_at);
+        }
     }
 
     /// For a peer that has sent something forged. Correct validators check what they pass on.
@@ -162,14 +174,14 @@ impl Peers {
     /// Measures the way to `peer`, unless that has lately been done.
     pub(crate) fn measure(&mut self, cx: &mut Context, peer: ValidatorId) {
         if peer != cx.me && self.presence.start_ping(cx.now, peer) {
-            cx.effects.send(peer, Message::ping(cx.now));
+            cx.effects.send(peer, self.ping(cx.now));
         }
     }
 
     /// Pings all, unless that has lately been done.
     pub(crate) fn probe(&mut self, cx: &mut Context) {
         if self.presence.start_probe(cx.now) {
-            cx.effects.send_all(self.everyone(), vec![Message::ping(cx.now)]);
+            cx.effects.send_all(self.everyone(), vec![self.ping(cx.now)]);
         }
     }
 

@@ -30,3 +30,21 @@ fn the_banned_are_not_drawn_until_their_term_is_over() {
     peers.order(&mut cx);
     assert_eq!(peers.trusted().draw(&mut cx.rng, 3).len(), 2);
 }
+
+#[test]
+fn a_peer_cannot_seem_nearer_than_it_is() {
+    let (mut bench, round_trip) = (Bench::new(&[1; 3]), Duration::from_millis(200));
+    // The clock in the stamp goes round on the way.
+    bench.wait(Duration::from_millis(16_700));
+    bench.peers.measure(&mut bench.cx, 1);
+    let [Message::Ping(stamp)] = bench.sent()[..] else { panic!("one ping") };
+    bench.wait(round_trip);
+    let now = bench.cx.now;
+    for guess in [now.as_micros() as u64, u64::MAX, stamp + 1, stamp + 70_000, stamp + 199_000] {
+        bench.peers.on_pong(now, 1, guess);
+    }
+    assert_eq!(bench.peers.presence().round_trip(1), None);
+    assert_eq!(bench.peers.presence().prompt_stake(now, bench.cx.committee()), 0);
+    bench.peers.on_pong(now, 1, stamp);
+    assert_eq!(bench.peers.presence().round_trip(1), Some(round_trip));
+}
