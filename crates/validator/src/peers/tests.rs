@@ -1,3 +1,5 @@
+use tidewater_chain::{BlockId, Claim, Hash};
+
 use super::*;
 use crate::Command;
 use crate::testing::Bench;
@@ -6,7 +8,7 @@ use crate::testing::Bench;
 fn liars_with_most_of_the_heads_get_only_their_stakes_share_of_the_gossip() {
     // Validators 1 to 19 hold 19%.
     let mut bench = Bench::new(&[&[1; 20][..], &[10; 8]].concat());
-    let certificate = bench.test.certificate(tidewater_chain::Claim::Skip(1), &[0]);
+    let certificate = bench.test.certificate(Claim::Skip(1), &[0]);
     for _ in 0..200 {
         bench.consensus.on_certified(&mut bench.cx, &bench.peers, certificate.clone(), false);
     }
@@ -47,4 +49,20 @@ fn a_peer_cannot_seem_nearer_than_it_is() {
     assert_eq!(bench.peers.presence().prompt_stake(now, bench.cx.committee()), 0);
     bench.peers.on_pong(now, 1, stamp);
     assert_eq!(bench.peers.presence().round_trip(1), Some(round_trip));
+}
+
+#[test]
+fn a_banned_peer_is_asked_for_no_block() {
+    let mut bench = Bench::new(&[1; 4]);
+    let claim = Claim::Notar(BlockId { slot: 1, hash: Hash([1; 32]) });
+    bench.certify(claim);
+    bench.blocks.on_certified(claim);
+    (1..4).for_each(|peer| bench.peers.hear(bench.cx.now, peer));
+    bench.peers.ban(&mut bench.cx, 2);
+    bench.blocks.fetch(&mut bench.cx, &bench.peers, &bench.consensus);
+    let asked = bench.commands().into_iter().filter_map(|command| match command {
+        Command::Send { to: Recipients::One(peer), .. } => Some(peer),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(asked), [1, 3]);
 }
