@@ -70,7 +70,9 @@ async fn a_paused_busy_or_refusing_validator_costs_only_time() {
 
     let refused = fake::client(&[refusing(Code::InsufficientFunds); 2]).await.submit(&paid(3, 0)).await;
     let Err(error @ Error::Undecided { faults, .. }) = &refused else { panic!("{refused:?}") };
-    assert!(faults.len() == 2 && error.heard(Code::InsufficientFunds) && !error.heard(Code::Busy));
+    let codes: Vec<_> = faults.iter().map(|(_, fault)| fault.code()).collect();
+    assert_eq!(codes, [Some(Code::InsufficientFunds); 2]);
+    assert!(error.heard(Code::InsufficientFunds) && !error.heard(Code::Busy));
 }
 
 #[tokio::test]

@@ -287,6 +287,30 @@ fn a_block_pays_the_right_account_though_its_parent_gave_that_number_to_another(
     assert_eq!(ledger.numbering(ledger.tip().height).unwrap().number(&address(4)), number);
 }
 
+/// So many that the ledger's tables grow several times under a snapshot, which takes a least balance of 1.
+#[test]
+fn a_snapshot_holds_still_while_another_thread_opens_accounts() {
+    let TestChain { chain, allocations } = TestChain::new(&[1]);
+    let mut ledger = Ledger::genesis(&chain, allocations, 1).unwrap();
+    for height in 1..200 {
+        let opening = |n: u8| {
+            let mut transfer = transfer(n % 3, 0, 1, height);
+            transfer.payment.receiver = Address(Hash::of(&[&height.to_le_bytes(), &[n]]).0);
+            transfer
+        };
+        let body = Body::from(&Batch::new(&chain.id(), (0..50).map(opening).collect()));
+        let (snapshot, next) = (ledger.snapshot(), Block::seal(&chain.id(), height, ledger.tip(), 1, body));
+        let expected = contents(&snapshot);
+        std::thread::scope(|scope| {
+            scope.spawn(|| (0..4).for_each(|_| assert!(contents(&snapshot) == expected)));
+            ledger.finalize(&next).unwrap();
+        });
+        assert!(contents(&snapshot) == expected);
+        assert_eq!(expected.0.len() as u64, 50 * (height - 1));
+        assert_eq!(expected.1.iter().sum::<u64>(), chain.genesis().accounts.supply);
+    }
+}
+
 /// The same money goes from thirty accounts to thirty new ones in each block, so their numbers are used again.
 #[test]
 fn a_snapshot_holds_still_and_stays_small_while_another_thread_finalizes() {

@@ -28,6 +28,7 @@ fn the_first_seeds_are_safe_and_live() {
     }
 }
 
+/// These guard no fix. They keep their stakes and faults, but their leaders follow from the chain's id, which has changed.
 #[test]
 fn seeds_that_once_failed_pass() {
     let with_collectors = [1_001_163, 1_001_751, 1_009_184, 1_025_428, 1_038_040];
@@ -60,7 +61,7 @@ fn validators_that_start_together_all_vote_at_once() {
 
 #[test]
 fn no_lie_breaks_a_promise() {
-    for &lie in Lie::drawn() {
+    for &lie in Lie::all() {
         let plan = led_by_liars(|seed| with_liars(seed, lie, &[10, 9], &[27, 27, 27]));
         assert_eq!(play(&plan, false).0, Ok(()), "{lie}");
     }
