@@ -38,8 +38,21 @@ second for 45 s, one run each. The limits were set before the first run. The ris
 
 With `old-receipts.toml`, the victim's threads for reading took 107 s of processor time before, and 69 s after.
 
-The rise is the worst validator's. In the three runs that just missed its limit, that was not the victim, which rose by about 17 to 22 MB. We think that
-45 s are too few for the tables of recent transfers to fill at this rate. No longer run has checked that.
+**Those runs were too short to judge memory.** The rise is the worst validator's, and in the three runs that just missed its limit that was
+not the victim. At this rate the id index takes up to 52 s to fill, and the replay window 60 s. Here is the mean memory in MB, from one run of each,
+with a range where there are several validators.
+
+| flood | whose | 15–30 s | 30–45 s | 60–75 s | 105–120 s | 165–180 s | p99 |
+|---|---|---|---|---|---|---|---|
+| none | all seven | 133–156 | 151–171 | 166–186 | 175–189 | 177–188 | 739 ms |
+| crowd | the other six | 138–154 | 155–170 | 171–189 | 185–198 | 185–191 | 912 ms |
+| crowd | the victim | 295 | 323 | 351 | 364 | 362 | |
+| old receipts, for 75 s | the other six | 135–146 | 150–175 | 167–187 | | | 766 ms |
+| old receipts, for 75 s | the victim | 214 | 231 | 242 | | | |
+
+So with no flood at all, warming up used as much as 28 of the 30 MB. The three scenarios now run for 180 s, with the same limits. The thirds
+that are compared are then 60 s apart, not 15, so a steady leak fails at a quarter of the pace. The rise was 7.5 MB with no flood, and 8.1 MB in
+`crowd.toml`. The other two have not yet run for that long.
 
 **Wrong guesses.**
 
