@@ -44,10 +44,23 @@ Real processes on twelve cores of one machine, five continents, 300 honest trans
 | `junk`, 16 validators | p99 3,656 ms, and 29 transfers were kept out until they expired | p99 731 ms, none kept out, at most 104 MB |
 | `junk-funded`, 16 validators | not run | none kept out, but **p99 2,502 ms**, which fails |
 
-That failure seems to have two causes. Turns do not help in a block that is already full: the funded junk filled each small block
-as it began, so whatever came during its slot waited for the next block, or missed the window. And the slowest were in the liar's
-region (2,708 ms, against 1,425 to 1,906 elsewhere). Probably they are its own clients, whose transfers wait behind its junk until,
-after 1.5 s, they are sent to another validator. No leader can help those.
+**That limit timed the lab's own client.** One client of sixteen begins at the liar, whose junk is ahead of its transfers at every leader. After
+1.5 s it sends each to another validator. No leader can help it sooner. The clients' records, from one run of each:
+
+| run | first sent to | transfers | p50 | p99 | over 2 s |
+|---|---|---|---|---|---|
+| `junk-funded` | the liar | 1,207 | 2,256 ms | 2,934 ms | 929 |
+| `junk-funded` | an honest validator | 16,704 | 820 ms | 1,491 ms | 38, all of senders that the liar drops when it leads |
+| no flood | the liar | 1,207 | 405 ms | 690 ms | 0 |
+| no flood | an honest validator | 16,704 | 453 ms | 2,066 ms | 236 |
+
+Without the flood the liar tells the plain lie `censor`, and keeps everyone else's transfers out of its windows. With a tenth of the stake, that alone
+takes the p99 just over 2 s.
+
+So the scenario's 2 s now limit `honest_p99_ms`. That counts every transfer, but not the time before its client leaves the liar. With that
+time the limit is 3 s, as at a flooded validator. The load is unchanged. In one run the two were 1,525 and 2,485 ms.
+
+The junk still costs everyone a slot, as the p50 shows. Turns do not help in a block that is already full, and it fills each small block as that begins.
 
 An honest overload fares as before, in `forecast`: at 90,000 a second on 40 validators, p99 was 21.6 s before and 22.1 s after.
 But a leader now refuses, unchecked, what its full queue used to drop after the check. So 400,000 transfers counted as

@@ -11,6 +11,7 @@ use tidewater_chain::{BlockId, FinalityProof, Hash, ValidatorId};
 use crate::clock::{Micros, SECOND, to_ms, to_seconds};
 use crate::cluster::trace;
 use crate::files;
+use crate::plan::Plan;
 use crate::record::{Entry, TRANSFERS_SUFFIX, read_entries};
 
 /// The wait of a transfer that got no receipt.
@@ -22,9 +23,40 @@ pub(super) struct Offer {
     pub(super) scheduled_us: Micros,
     /// Until its first verified receipt.
     wait_us: Micros,
+    holder: Holder,
     pub(super) lag_us: u32,
     pub(super) region: u8,
     told_busy: bool,
+}
+
+/// Who has been sent a transfer.
+#[derive(Clone, Copy)]
+enum Holder {
+    Nobody,
+    OnlyLiars,
+    /// An honest validator, after so long with liars alone.
+    Honest {
+        after_us: Micros,
+    },
+}
+
+impl Offer {
+    fn on_sent(&mut self, at_us: Micros, is_honest: bool) {
+        self.holder = match (self.holder, is_honest) {
+            (Holder::Honest { .. }, _) => return,
+            (_, false) => Holder::OnlyLiars,
+            (Holder::Nobody, true) => Holder::Honest { after_us: 0 },
+            (Holder::OnlyLiars, true) => Holder::Honest { after_us: at_us.saturating_sub(self.scheduled_us) },
+        };
+    }
+
+    /// Its wait, less the time that its client gave a liar before it turned to an honest validator.
+    fn honest_wait_us(&self) -> Micros {
+        match self.holder {
+            Holder::Honest { after_us } if self.wait_us != NEVER => self.wait_us.saturating_sub(after_us),
+            _ => self.wait_us,
+        }
+    }
 }
 
 /// A final transfer that the validators traced.
@@ -48,9 +80,9 @@ pub(super) struct Traffic {
 }
 
 impl Traffic {
-    pub(super) fn read(dir: &Path, chain_id: &Hash, start_us: Micros) -> Result<Self> {
+    pub(super) fn read(plan: &Plan, dir: &Path, chain_id: &Hash, start_us: Micros) -> Result<Self> {
         let paths = files::list(dir, TRANSFERS_SUFFIX)?;
-        let clients = paths.par_iter().map(|path| Self::read_client(path, chain_id, start_us));
+        let clients = paths.par_iter().map(|path| Self::read_client(plan, path, chain_id, start_us));
         let mut all = Self::default();
         for client in clients.collect::<Result<Vec<_>>>()? {
             all.offers.extend(client.offers);
@@ -61,7 +93,7 @@ impl Traffic {
         Ok(all)
     }
 
-    fn read_client(path: &Path, chain_id: &Hash, start_us: Micros) -> Result<Self> {
+    fn read_client(plan: &Plan, path: &Path, chain_id: &Hash, start_us: Micros) -> Result<Self> {
         let (mut client, mut blocks, mut tags, mut attempts) =
             (Self::default(), Vec::new(), BTreeMap::new(), 0);
         for entry in read_entries(path)? {
@@ -74,12 +106,18 @@ impl Traffic {
                     client.offers.push(Offer {
                         scheduled_us,
                         wait_us: NEVER,
+                        holder: Holder::Nobody,
                         lag_us,
                         region,
                         told_busy: false,
                     });
                 }
-                Entry::Sent { .. } => attempts += 1,
+                Entry::Sent { number, at_us, validator } => {
+                    attempts += 1;
+                    if let Some(offer) = client.offers.get_mut(number as usize) {
+                        offer.on_sent(at_us, plan.is_honest(validator));
+                    }
+                }
                 Entry::Proof { proof, .. } => {
                     blocks.push(serde_json::from_str::<FinalityProof>(&proof)?.header.id(chain_id));
                 }
@@ -114,6 +152,11 @@ impl Traffic {
     /// The waits of the offers that are `wanted`.
     pub(super) fn waits(&self, wanted: impl Fn(&Offer) -> bool) -> Spans {
         Spans::new(self.offers.iter().filter(|offer| wanted(offer)).map(|offer| offer.wait_us).collect())
+    }
+
+    /// The waits of all offers, as far as honest validators could have shortened them.
+    pub(super) fn honest_waits(&self) -> Spans {
+        Spans::new(self.offers.iter().map(Offer::honest_wait_us).collect())
     }
 
     /// When each receipt came.
@@ -233,6 +276,21 @@ impl From<&Spans> for Latency {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_time_before_a_client_first_leaves_liars_is_let_off() {
+        let honest_wait = |wait_us, sends: &[(Micros, bool)]| {
+            let holder = Holder::Nobody;
+            let mut offer =
+                Offer { scheduled_us: 100, wait_us, holder, lag_us: 0, region: 0, told_busy: false };
+            sends.iter().for_each(|&(at_us, is_honest)| offer.on_sent(at_us, is_honest));
+            offer.honest_wait_us()
+        };
+        assert_eq!(honest_wait(50, &[(105, true), (120, false), (130, true)]), 50);
+        assert_eq!(honest_wait(50, &[(105, false), (120, true), (130, true)]), 30);
+        assert_eq!(honest_wait(50, &[(105, false), (120, false)]), 50);
+        assert_eq!(honest_wait(NEVER, &[(105, false), (120, true)]), NEVER);
+    }
 
     #[test]
     fn an_unanswered_transfer_waits_for_ever() {

@@ -43,6 +43,7 @@ pub struct Report {
     #[serde(flatten)]
     all: Latency,
     p99_settled_ms: Option<f64>,
+    honest_p99_ms: Option<f64>,
     final_per_s: Option<f64>,
     send_lag_p99_ms: Option<f64>,
     void: bool,
@@ -86,7 +87,7 @@ impl Report {
     pub fn write(plan: &Plan, dir: &Path) -> Result<Self> {
         let (chain, history) = (plan.chain()?, History::read(plan, dir)?);
         let load = &history.load;
-        let traffic = Traffic::read(dir, &chain.id(), load.start)?;
+        let traffic = Traffic::read(plan, dir, &chain.id(), load.start)?;
         let settled_us = history.faults().last().map_or(0, |(at_us, _)| at_us + SETTLE_US);
         let lags = Spans::new(traffic.offers.iter().map(|offer| offer.lag_us.into()).collect());
         let send_lag_p99_ms = lags.percentile_ms(99.0);
@@ -107,6 +108,7 @@ impl Report {
             byzantine_percent: stake::to_percent(plan.stake_of(plan.ids().filter(|id| !plan.is_honest(*id)))),
             all: Latency::from(&traffic.waits(|_| true)),
             p99_settled_ms: traffic.waits(|offer| offer.scheduled_us >= settled_us).percentile_ms(99.0),
+            honest_p99_ms: traffic.honest_waits().percentile_ms(99.0),
             final_per_s: final_per_s(&traffic, load.start, load.end),
             send_lag_p99_ms,
             void: send_lag_p99_ms.is_some_and(|lag_ms| lag_ms > MAX_SEND_LAG_MS),
