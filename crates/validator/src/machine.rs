@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{
-    Batch, Block, BlockId, Certificate, Chain, Finality, Recovered, Seal, Signer, Slot, Stake, TransferId,
+    Batch, Block, BlockId, Certificate, Chain, Finality, Recovered, Signer, Slot, Stake, TransferId,
     ValidatorId, Verifier,
 };
 use tidewater_ledger::Ledger;
@@ -25,7 +25,10 @@ use crate::policy::Timing;
 use crate::repair::Repair;
 use crate::view::view;
 use crate::witnesses::Witnesses;
-use crate::{Admission, Answer, Command, Event, Halt, Message, Outcome, Phase, Stall, Status, Time, Tuning};
+use crate::{
+    Admission, Answer, Command, Event, Halt, Message, Outcome, Phase, SealedHeader, Stall, Status, Time,
+    Tuning,
+};
 
 /// What a node drives. [`Validator`] is the honest one; the lab's liars wrap it.
 pub trait Machine: Send {
@@ -260,8 +263,8 @@ impl Validator {
             Message::Relay { piece, ends_run } => self.on_piece(from, *piece, Via::Leader, ends_run),
             Message::Piece(piece) => self.on_piece(from, *piece, Via::Relay, false),
             Message::RepairedPiece(piece) => self.on_piece(from, *piece, Via::Repair, false),
-            Message::Witnessed(seal) => self.on_seal(from, seal, Some(from)),
-            Message::Seal(seal) => self.on_seal(from, seal, None),
+            Message::Witnessed(seal) => self.on_seal(from, *seal, Some(from)),
+            Message::Seal(seal) => self.on_seal(from, *seal, None),
             Message::Report(_) => {}
             Message::Block(reply) => {
                 if blocks.on_reply(cx, from, reply) {
@@ -286,7 +289,7 @@ impl Validator {
         );
     }
 
-    fn on_seal(&mut self, from: ValidatorId, seal: Seal, witness: Option<ValidatorId>) {
+    fn on_seal(&mut self, from: ValidatorId, seal: SealedHeader, witness: Option<ValidatorId>) {
         let taken = self.witnesses.on_seal(&mut self.cx, view!(self), seal, witness);
         taken.unwrap_or_else(|_| self.peers.ban(&mut self.cx, from));
     }
@@ -503,7 +506,7 @@ impl Validator {
         self.forwarder.on_seen(slot, batch.ids());
         if let Some((made, due)) = closed {
             let block = made.block.id();
-            self.witnesses.seal(&mut self.cx, &self.peers, block);
+            self.witnesses.seal(&mut self.cx, &self.peers, &made.block);
             self.blocks.on_closed(&mut self.cx, made, due);
             self.route_blocks();
             self.leader.go_on(&mut self.cx, view!(self), block, due, limit);

@@ -5,8 +5,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_chain::{
-    Certificate, Claim, Finality, Height, MAX_BLOCK_TRANSFERS, Seal, SignedVote, SliceHeader, Slot, Transfer,
-    Vote,
+    BlockId, Certificate, Claim, Finality, Hash, Header, Height, MAX_BLOCK_TRANSFERS, Seal, Signature,
+    SignedVote, Signer, SliceHeader, Slot, Transfer, Vote,
 };
 use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest};
 
@@ -76,7 +76,7 @@ pub enum Message {
     /// Answers a hello.
     Welcome(Box<Welcome>),
     /// A seal, for one who may have seen another. The sender does not vouch for it.
-    Seal(Seal),
+    Seal(Box<SealedHeader>),
     /// The sender has restarted, and will vote and lead again from this slot on.
     Returning(Slot),
     /// Asks for the one-round certificate of a recent slot, if it has one.
@@ -89,9 +89,30 @@ pub enum Message {
         slice: u8,
     },
     /// The first seal that the sender saw for its slot: from a leader to its witnesses, and from a witness to all.
-    Witnessed(Seal),
+    Witnessed(Box<SealedHeader>),
     /// To the coming leaders, from one who is short of pieces or of time.
     Report(Report),
+}
+
+/// A [`Seal`] as it travels. With the header, one who lacks the block can ask for its transfers at once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedHeader {
+    /// The block's header.
+    pub header: Header,
+    /// The leader's signature over its id.
+    pub signature: Signature,
+}
+
+impl SealedHeader {
+    /// Seals `header`, which is of the block with this `id`.
+    pub fn new(id: BlockId, header: Header, signer: &dyn Signer) -> Self {
+        Self { header, signature: signer.seal(id).signature }
+    }
+
+    /// What was signed, on the chain `chain_id`.
+    pub fn seal(&self, chain_id: &Hash) -> Seal {
+        Seal { block: self.header.id(chain_id), signature: self.signature }
+    }
 }
 
 /// How a validator is coping. One that has sent none lately is taken to be [`Report::WELL`].

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_chain::{
-    BlockId, Evidence, Panel, Seal, Signers, Slot, Stake, ValidatorId, Vote, Window, quorum,
+    Block, BlockId, Evidence, Panel, Signers, Slot, Stake, ValidatorId, Vote, Window, quorum,
 };
 use tidewater_votor::Votor;
 
@@ -17,12 +17,13 @@ use crate::peers::Peers;
 use crate::policy::consensus::GOSSIP_PEERS;
 use crate::policy::witnesses::RIVALS_SHOWN;
 use crate::view::View;
-use crate::{Counter, Forged, Message, Recipients, Time};
+use crate::{Counter, Forged, Message, Recipients, SealedHeader, Time};
 
 /// The first seal that we saw for a slot, and who has borne witness to it.
 #[derive(Debug)]
 struct Sealed {
-    seal: Seal,
+    block: BlockId,
+    seal: SealedHeader,
     panel: Panel,
     witnesses: Signers,
     weight: Stake,
@@ -78,23 +79,22 @@ impl Witnesses {
 
     /// What has come of the block of `slot`. It is hopeless too if its leader has sealed two, or sent us another.
     pub(crate) fn judge(&self, cx: &Context, blocks: &Blocks, slot: Slot) -> Arriving {
-        let is_belied = |it: &Sealed| {
-            it.is_contested || blocks.held().in_slot(slot).any(|held| held.id() != it.seal.block)
-        };
+        let is_belied =
+            |it: &Sealed| it.is_contested || blocks.held().in_slot(slot).any(|held| held.id() != it.block);
         let arriving = blocks.arriving(cx, slot);
         let has_equivocated = cx.tuning.skip_on_equivocation && self.slots.get(&slot).is_some_and(is_belied);
         Arriving { is_hopeless: arriving.is_hopeless || has_equivocated, ..arriving }
     }
 
     /// Seals a block of ours, and hands the seal to its witnesses.
-    pub(crate) fn seal(&mut self, cx: &mut Context, peers: &Peers, block: BlockId) {
-        let mut sealed = new_sealed(cx, cx.signer.seal(block));
+    pub(crate) fn seal(&mut self, cx: &mut Context, peers: &Peers, block: &Block) {
+        let mut sealed = new_sealed(cx, SealedHeader::new(block.id(), *block.header(), &*cx.signer));
         // If we are one of them, it is our word as a witness too, which all must have.
         let is_witness = std::mem::take(&mut sealed.is_owed);
         let to = peers.all().iter().copied().filter(|&peer| is_witness || sealed.panel.weight(peer) > 0);
-        cx.effects.send_all(Recipients::Many(to.collect()), vec![Message::Witnessed(sealed.seal)]);
+        cx.effects.send_all(Recipients::Many(to.collect()), vec![Message::Witnessed(Box::new(sealed.seal))]);
         sealed.count(cx.now, cx.me);
-        self.slots.insert(block.slot, sealed);
+        self.slots.insert(block.id().slot, sealed);
     }
 
     /// Takes a seal from anyone. `witness` is its sender, if that gave it as its own word.
@@ -102,25 +102,27 @@ impl Witnesses {
         &mut self,
         cx: &mut Context,
         view: View,
-        seal: Seal,
+        seal: SealedHeader,
         witness: Option<ValidatorId>,
     ) -> Result<(), Forged> {
-        let slot = seal.block.slot;
+        let slot = seal.header.slot;
         if slot <= cx.tip_slot || !view.blocks.live().assembler().is_live(slot) {
             return Ok(());
         }
-        let is_news = self.slots.get(&slot).is_none_or(|it| it.seal.block != seal.block && !it.is_contested);
-        if is_news && !cx.verifier.check_seal(&seal) {
+        let is_news =
+            self.slots.get(&slot).is_none_or(|it| it.seal.header != seal.header && !it.is_contested);
+        if is_news && !cx.verifier.check_seal(&seal.seal(&cx.chain.id())) {
             return Err(Forged);
         }
         let sealed = self.slots.entry(slot).or_insert_with(|| new_sealed(cx, seal));
-        if sealed.seal.block == seal.block {
+        if sealed.seal.header == seal.header {
             witness.into_iter().for_each(|witness| sealed.count(cx.now, witness));
         } else if !std::mem::replace(&mut sealed.is_contested, true) {
-            cx.effects.keep_evidence(Evidence::Seals([sealed.seal, seal]));
+            cx.effects.keep_evidence(Evidence::Seals([sealed.seal, seal].map(|it| it.seal(&cx.chain.id()))));
             // In case the witnesses' own datagrams were lost.
             let some = view.peers.trusted().draw(&mut cx.rng, GOSSIP_PEERS);
-            cx.effects.send_all(Recipients::Many(some.into()), [sealed.seal, seal].map(Message::Seal).into());
+            let both = [sealed.seal, seal].map(Box::new).map(Message::Seal);
+            cx.effects.send_all(Recipients::Many(some.into()), both.into());
         }
         Ok(())
     }
@@ -134,9 +136,9 @@ impl Witnesses {
         let Some(first_slot) = self.first_slot else { return };
         // No further than we may vote, for that is what a restart allows for.
         for (_, sealed) in self.slots.range_mut(..=view.votor().ready_window().last()) {
-            if sealed.seal.block.slot >= first_slot && std::mem::take(&mut sealed.is_owed) {
+            if sealed.block.slot >= first_slot && std::mem::take(&mut sealed.is_owed) {
                 sealed.count(cx.now, cx.me);
-                cx.effects.send_all(view.peers.everyone(), vec![Message::Witnessed(sealed.seal)]);
+                cx.effects.send_all(view.peers.everyone(), vec![Message::Witnessed(Box::new(sealed.seal))]);
             }
         }
     }
@@ -162,20 +164,20 @@ impl Witnesses {
     }
 
     fn cleared_at(&self, cx: &Context, block: BlockId) -> Option<Time> {
-        self.slots.get(&block.slot).filter(|it| it.seal.block == block)?.cleared_at(cx)
+        self.slots.get(&block.slot).filter(|it| it.block == block)?.cleared_at(cx)
     }
 
     /// A partition can keep each side from the other's witnesses. The stall would then have no evidence, so we show our
     /// seal to some who voted for another block.
     pub(crate) fn show_rivals(&self, cx: &mut Context, view: View, slot: Slot) {
-        let Some(Sealed { seal, .. }) = self.slots.get(&slot) else { return };
+        let Some(Sealed { block: ours, seal, .. }) = self.slots.get(&slot) else { return };
         let votes = view.votor().first_round(slot).into_iter().map(|(vote, _)| vote);
-        let others = votes.filter(|&vote| matches!(vote, Vote::Notar(block) if block != seal.block));
+        let others = votes.filter(|&vote| matches!(vote, Vote::Notar(block) if block != *ours));
         let rivals: Signers =
             others.flat_map(|vote| Vec::from_iter(view.votor().voters(&vote).iter())).collect();
         let to = view.peers.trusted().only(|peer| rivals.contains(peer)).draw(&mut cx.rng, RIVALS_SHOWN);
         if !to.is_empty() {
-            cx.effects.send_all(Recipients::Many(to.into()), vec![Message::Seal(*seal)]);
+            cx.effects.send_all(Recipients::Many(to.into()), vec![Message::Seal(Box::new(*seal))]);
         }
     }
 
@@ -188,10 +190,11 @@ impl Witnesses {
     }
 }
 
-fn new_sealed(cx: &Context, seal: Seal) -> Sealed {
-    let panel = Panel::of(cx.committee(), seal.block.slot);
+fn new_sealed(cx: &Context, seal: SealedHeader) -> Sealed {
+    let panel = Panel::of(cx.committee(), seal.header.slot);
     let is_owed = panel.weight(cx.me) > 0;
     Sealed {
+        block: seal.header.id(&cx.chain.id()),
         seal,
         panel,
         witnesses: Signers::default(),

@@ -14,7 +14,7 @@ use tidewater_rotor::{
     BlockReply, BlockRequest, CodedSlice, MAX_NEEDED, MAX_PIECE_BYTES, PieceRequest, PieceSet, Redundancy,
 };
 use tidewater_validator::{
-    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, Report, TRANSFERS_PER_MESSAGE,
+    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, Report, SealedHeader, TRANSFERS_PER_MESSAGE,
     VOTES_PER_MESSAGE, Welcome,
 };
 
@@ -67,7 +67,8 @@ fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> 
 
 fn about_blocks(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> {
     let payload = vec![7; usize::from(MAX_NEEDED) * MAX_PIECE_BYTES];
-    let (transfers, seal) = (block.body().transfers(), test.signer(0).seal(block.id()));
+    let (transfers, seal) =
+        (block.body().transfers(), Box::new(SealedHeader::new(block.id(), *block.header(), &test.signer(0))));
     let piece =
         Box::new(CodedSlice::encode(7, 2, true, payload, Redundancy::MOST, &test.signer(0)).piece(255));
     let header = BlockRequest::Header(block.id());
@@ -75,7 +76,7 @@ fn about_blocks(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)>
     let answer = |request: BlockRequest, place| Message::Block(request.answer(block).remove(place));
     vec![
         ("relay", Message::Relay { piece: piece.clone(), ends_run: true }),
-        ("seal", Message::Seal(seal)),
+        ("seal", Message::Seal(seal.clone())),
         ("witnessed", Message::Witnessed(seal)),
         ("report", Message::Report(Report::WELL)),
         ("piece", Message::Piece(piece.clone())),

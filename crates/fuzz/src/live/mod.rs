@@ -14,7 +14,7 @@ use tidewater_chain::{
     Verifier, Vote,
 };
 use tidewater_rotor::{BlockReply, BlockRequest, CodedSlice, Contents, Packer, PieceRequest, Redundancy};
-use tidewater_validator::{Ask, Event, Hello, Message, Time, Welcome};
+use tidewater_validator::{Ask, Event, Hello, Message, SealedHeader, Time, Welcome};
 
 use self::cluster::Cluster;
 use self::stamps::{Checker, LIAR, Stamp, TEST};
@@ -154,7 +154,8 @@ impl Liar<'_> {
             return vec![Message::Ready];
         }
         let block = Block::seal(&TEST.chain.id(), slot, &parent, 1, Body::from(&batch));
-        let (seal, mut packer) = (Stamp(LIAR).seal(block.id()), Packer::new(0));
+        let (seal, mut packer) =
+            (Box::new(SealedHeader::new(block.id(), *block.header(), &Stamp(LIAR))), Packer::new(0));
         batch.transfers().iter().for_each(|transfer| packer.push(transfer, None::<&TestNumbering>));
         self.cluster.headers.push(*block.header());
         self.blocks.push(block);

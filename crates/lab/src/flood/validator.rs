@@ -101,7 +101,7 @@ impl Flooder {
             self.overheard.values().filter(move |message| forges || !matches!(message, Message::Votes(_)));
         let carried = replays.clone().flat_map(|message| match message {
             Message::Piece(piece) => vec![Message::RepairedPiece(piece.clone())],
-            Message::Witnessed(seal) => vec![Message::Seal(*seal)],
+            Message::Witnessed(seal) => vec![Message::Seal(seal.clone())],
             _ => Vec::new(),
         });
         let messages =

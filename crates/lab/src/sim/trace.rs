@@ -15,7 +15,7 @@ fn message(message: &Message) -> Option<String> {
         Message::Ping(_) | Message::Pong(_) | Message::Block(BlockReply::Chunk { .. }) => return None,
         Message::Votes(votes) => format!("{:?}", Vec::from_iter(votes.iter().map(|signed| signed.vote))),
         Message::Certificate(certificate) => format!("Certificate({:?})", certificate.claim),
-        Message::Witnessed(seal) => format!("Witnessed({:?})", seal.block),
+        Message::Witnessed(seal) => format!("Witnessed({} {:?})", seal.header.slot, seal.header.root),
         Message::Finality(finality) => format!("Finality({:?})", finality.block()),
         Message::Forward { number, transfers } => format!("Forward({number}, {} transfers)", transfers.len()),
         other => format!("{other:?}"),

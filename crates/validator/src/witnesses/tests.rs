@@ -1,14 +1,18 @@
 use std::time::Duration;
 
-use tidewater_chain::{Claim, Hash, Record, Signer};
+use tidewater_chain::{Claim, Header, Record};
 
 use super::*;
 use crate::Command;
 use crate::testing::Bench;
 use crate::view::view;
 
-const A: BlockId = BlockId { slot: 1, hash: Hash([1; 32]) };
-const B: BlockId = BlockId { slot: 1, hash: Hash([2; 32]) };
+const A: Header = Header { slot: 1, height: 1, slices: 1, ..Header::GENESIS };
+const B: Header = Header { slices: 2, ..A };
+
+fn sealed_by(bench: &Bench, signer: ValidatorId, header: Header) -> SealedHeader {
+    SealedHeader::new(header.id(&bench.cx.chain.id()), header, &bench.test.signer(signer))
+}
 
 /// One of ten equal validators. It has executed `A`, and is not yet a witness.
 struct Voter(Bench, Witnesses);
@@ -16,13 +20,13 @@ struct Voter(Bench, Witnesses);
 impl Voter {
     fn new() -> Self {
         let (bench, mut witnesses) = (Bench::new(&[10; 10]), Witnesses::default());
-        witnesses.on_executed(A, bench.test.chain.genesis_block());
+        witnesses.on_executed(A.id(&bench.cx.chain.id()), bench.test.chain.genesis_block());
         Self(bench, witnesses)
     }
 
-    fn hear(&mut self, block: BlockId, witnesses: impl IntoIterator<Item = ValidatorId>) {
+    fn hear(&mut self, block: Header, witnesses: impl IntoIterator<Item = ValidatorId>) {
         let Self(bench, ours) = self;
-        let seal = bench.test.signer(bench.test.chain.leader(block.slot)).seal(block);
+        let seal = sealed_by(bench, bench.test.chain.leader(block.slot), block);
         for witness in witnesses {
             ours.on_seal(&mut bench.cx, view!(bench), seal, Some(witness)).unwrap();
             ours.bear_witness(&mut bench.cx, view!(bench));
@@ -35,8 +39,8 @@ impl Voter {
         ours.poll(&mut bench.cx, view!(bench)).is_some()
     }
 
-    fn witnessed(&mut self) -> Vec<BlockId> {
-        let block = |message| if let Message::Witnessed(seal) = message { Some(seal.block) } else { None };
+    fn witnessed(&mut self) -> Vec<Header> {
+        let block = |message| if let Message::Witnessed(seal) = message { Some(seal.header) } else { None };
         self.0.sent().into_iter().filter_map(block).collect()
     }
 }
@@ -74,13 +78,13 @@ fn witnesses_of_another_block_clear_nothing_but_a_certificate_does() {
     let mut voter = Voter::new();
     voter.hear(B, 1..=9);
     assert!(!voter.may_vote_after(10_000));
-    voter.0.certify(Claim::Notar(A));
+    voter.0.certify(Claim::Notar(A.id(&voter.0.cx.chain.id())));
     assert!(voter.may_vote_after(0));
 }
 
 #[test]
 fn we_witness_one_seal_a_slot_and_none_before_its_window_is_ready() {
-    let (mut voter, later) = (Voter::new(), BlockId { slot: Window(2).first(), ..A });
+    let (mut voter, later) = (Voter::new(), Header { slot: Window(2).first(), ..A });
     voter.1.begin_at(1);
     [A, B, A, later].into_iter().for_each(|block| voter.hear(block, [1]));
     assert_eq!(voter.witnessed(), [A]);
@@ -94,14 +98,14 @@ fn after_resuming_from_the_log_we_sit_out_the_ready_window() {
     let mut voter = Voter::new();
     Window(1).slots().for_each(|slot| voter.0.certify(Claim::Skip(slot)));
     voter.1.on_resumed(voter.0.consensus.votor());
-    voter.hear(BlockId { slot: Window(2).last(), ..A }, [1]);
+    voter.hear(Header { slot: Window(2).last(), ..A }, [1]);
     assert_eq!(voter.witnessed(), []);
 }
 
 #[test]
 fn a_forged_seal_shuts_out_no_true_one() {
     let Voter(mut bench, mut ours) = Voter::new();
-    let forged = bench.test.signer((bench.test.chain.leader(1) + 1) % 10).seal(B);
+    let forged = sealed_by(&bench, (bench.test.chain.leader(1) + 1) % 10, B);
     assert!(ours.on_seal(&mut bench.cx, view!(bench), forged, Some(9)).is_err());
     let mut voter = Voter(bench, ours);
     voter.hear(A, 1..=6);
