@@ -7,6 +7,8 @@ import { blsVerify, edVerify, hash, POSSESSION_TAG, readVoteKey, type Account, t
 import { ensure } from "./errors.js";
 import { Genesis, Hash, Header, Payment, UnprovenEntry, type BlockId, type Entry, type Transfer } from "./formats.js";
 
+const SLOTS_PER_WINDOW = 4;
+
 type Kind = "transfer" | "block" | "vote" | "slice" | "leader" | "genesis";
 
 const message = (kind: Kind, chainId: Hash, value: Uint8Array) =>
@@ -90,7 +92,7 @@ export class Chain {
   }
 
   leader(slot: number): number {
-    const digest = hexToBytes(hash(this.message("leader", u64.bytes(Math.ceil(slot / 4)))));
+    const digest = hexToBytes(hash(this.message("leader", u64.bytes(Math.ceil(slot / SLOTS_PER_WINDOW)))));
     let point = bytesToNumberLE(digest.subarray(0, 16)) % this.totalStake;
     return this.genesis.validators.findIndex(({ stake }) => (point -= BigInt(stake)) < 0n);
   }

@@ -160,7 +160,7 @@ export function liveSuite({ genesis, key, apis, liar }: Network, signal: Signal)
   }
 }
 
-/** The last slot of the window after next. */
+/** A slot that is eight to eleven ahead, and ends its window. */
 async function slotAhead(client: Client): Promise<number> {
   const { slot } = (await client.block(await client.height()))!.proof.header;
   return 4 * (Math.ceil(slot / 4) + 2);

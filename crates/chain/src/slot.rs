@@ -11,7 +11,7 @@ pub type Height = u64;
 /// How many slots in a row one leader has.
 pub const SLOTS_PER_WINDOW: u64 = 4;
 
-/// A run of slots with one leader. Window 1 is slots 1 to 4; genesis ends window 0.
+/// A run of slots with one leader. Window 1 begins with slot 1; genesis ends window 0.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Window(pub u64);
 
@@ -23,7 +23,7 @@ impl Window {
 
     /// Whether `slot` is the first of its window.
     pub fn starts_at(slot: Slot) -> bool {
-        slot % SLOTS_PER_WINDOW == 1
+        slot.checked_sub(1).is_some_and(|before| before.is_multiple_of(SLOTS_PER_WINDOW))
     }
 
     /// The window's first slot.

@@ -75,7 +75,7 @@ pub(crate) struct Timing {
     pub(crate) echo_margin: Duration,
     /// A slice that is dealt again is overdue, but the queue that dropped it may still be full. It leaves over this long.
     pub(crate) repeat_spread: Duration,
-    /// How long a leader's word that it is congested holds: its whole window.
+    /// How long a leader's word that it is congested holds. What it leaves goes to the next leaders, so it outlasts a window.
     pub(crate) congestion: Duration,
     /// How long a congested leader is left alone.
     pub(crate) congestion_pause: Duration,
@@ -316,6 +316,9 @@ pub(crate) mod leader {
 
     /// Our slices name accounts as they were numbered this many blocks below our tip, which others may not have reached.
     pub(crate) const NUMBERING_LAG: u64 = 2;
+
+    /// From how many blocks' closings a new leader takes the cadence. Each is heard of late, by a different amount.
+    pub(crate) const CADENCE_SLOTS: u64 = 4;
 
     /// Traces follow the transfers whose id's first byte is below this.
     pub(crate) const SAMPLED_OF_256: u8 = 4;

@@ -7,7 +7,8 @@ use crate::fixture::*;
 
 #[test]
 fn windows_tile_the_slots() {
-    assert_eq!([0, 1, 2].map(|window| Window(window).slots()), [0..=0, 1..=4, 5..=8]);
+    let length = SLOTS_PER_WINDOW;
+    assert_eq!([0, 1, 2].map(|window| Window(window).slots()), [0..=0, 1..=length, length + 1..=2 * length]);
     for slot in (1..20).chain(u64::MAX - 9..=u64::MAX) {
         let window = Window::of(slot);
         assert!(window.slots().contains(&slot));

@@ -77,7 +77,7 @@ fn vectors() -> Vec<(&'static str, Value)> {
     let capped = edited(genesis, |genesis| genesis.parameters.relay_cap_percent = Some(300));
     let vote = |vote| json!({ "voter": 0, "signed": TEST.signer(0).sign_vote(vote), "message": message(Domain::Vote, &vote) });
     let slice = evidence::slice(1, 3, true, 1);
-    let slots = (1..=64).step_by(4).chain([4, 1 << 40]);
+    let slots = (1..=16).map(|window| Window(window).first()).chain([Window(1).last(), 1 << 40]);
     let outcome = |outcome| json!(if outcome == SlotOutcome::Skipped { "skipped" } else { "final" });
     let finality = |finality: Finality| json!({ "finality": finality, "bytes": bytes(&finality) });
     let broken = |(name, genesis, _)| json!({ "name": name, "genesis": genesis });

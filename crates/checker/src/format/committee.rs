@@ -7,6 +7,7 @@ use serde::Deserialize;
 
 use super::{Hash, Hex, Money, hash, message};
 
+const SLOTS_PER_WINDOW: u64 = 4;
 const VOTE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
@@ -135,7 +136,7 @@ impl Committee {
     }
 
     pub(crate) fn leader(&self, slot: u64) -> usize {
-        let draw = hash(&[&message("leader", &self.chain, &slot.div_ceil(4).to_le_bytes())]);
+        let draw = hash(&[&message("leader", &self.chain, &slot.div_ceil(SLOTS_PER_WINDOW).to_le_bytes())]);
         let point = u128::from_le_bytes(std::array::from_fn(|i| draw[i])) % u128::from(self.total_stake);
         let mut sum = 0;
         let at_or_below_point = self.stakes.iter().take_while(|stake| {

@@ -13,7 +13,8 @@ pub(crate) const VALIDATORS: usize = 5;
 pub(crate) const FUNDS: u64 = 1_000_000;
 pub(crate) const LEAST_BALANCE: u64 = 100;
 pub(crate) const LIAR: usize = 4;
-const DELAYED_WINDOWS: std::ops::RangeInclusive<u64> = 4..=7;
+const SLOTS_PER_WINDOW: u64 = 4;
+const DELAYED_SLOTS: std::ops::RangeInclusive<u64> = 13..=28;
 const FUNDED_ACCOUNTS: u8 = 4;
 
 fn hash(parts: &[&[u8]]) -> Hash {
@@ -73,7 +74,7 @@ impl Forge {
     /// A slot that is late behind a lying leader is excused, so the liar must lead none of those that tests delay.
     pub(crate) fn new() -> Forge {
         let mut chains = (0u32..).map(|number| Forge::named(&number.to_string()));
-        chains.find(|forge| DELAYED_WINDOWS.into_iter().all(|window| forge.leader(window) != LIAR)).unwrap()
+        chains.find(|forge| DELAYED_SLOTS.into_iter().all(|slot| forge.leader(slot) != LIAR)).unwrap()
     }
 
     fn named(name: &str) -> Forge {
@@ -174,14 +175,17 @@ impl Forge {
         json!({"claim": claim, "votes": {"signers": hex([signers]), "signature": signature}})
     }
 
-    fn leader(&self, window: u64) -> usize {
-        let draw = hash(&[&self.message("leader", &window.to_le_bytes())]);
+    fn leader(&self, slot: u64) -> usize {
+        let draw = hash(&[&self.message("leader", &slot.div_ceil(SLOTS_PER_WINDOW).to_le_bytes())]);
         (u128::from_le_bytes(draw[..16].try_into().unwrap()) % 100 / u128::from(stake(0))) as usize
     }
 
-    /// Two conflicting slices of the first slot that `leader` leads, and that slot.
+    /// Two conflicting slices of an early slot that `leader` leads, and that slot.
     pub(crate) fn equivocation(&self, leader: u8) -> (u64, Value) {
-        let slot = (1..).find(|&window| self.leader(window) == usize::from(leader)).unwrap() * 4;
+        let slot = (4..)
+            .step_by(SLOTS_PER_WINDOW as usize)
+            .find(|&slot| self.leader(slot) == usize::from(leader))
+            .unwrap();
         let slices = [1, 2].map(|byte| {
 let signed = self.message("slice", &[&slot.to_le_bytes()[..], &[0, 1, 1, 1, 2, 0], &[byte; 32]].concat());
 let header = json!({"slot": slot, "index": 0, "last": true, "needed": 1, "spare": 1, "piece_bytes": 2, "root": hex([byte; 32])});

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tidewater_chain::testing::TestNumbering;
 use tidewater_chain::{
     Batch, Block, BlockId, Body, Hash, Header, Payment, Reference, Signature, Signer, Slot, Transfer,
-    Verifier, Vote,
+    Verifier, Vote, Window,
 };
 use tidewater_rotor::{BlockReply, BlockRequest, CodedSlice, Contents, Packer, PieceRequest, Redundancy};
 use tidewater_validator::{Ask, Event, Hello, Message, SealedHeader, Time, Welcome};
@@ -30,7 +30,7 @@ pub fn run(bytes: &[u8]) -> bool {
     let mut liar = Liar { script: Script(bytes), cluster: Cluster::new(), blocks: Vec::new() };
     // Some scripts begin while the validators are starting, and the rest just before the liar's window.
     if liar.script.below(4) > 0 {
-        while liar.cluster.slot() < 3 {
+        while liar.cluster.slot() + 1 < Window(1).last() {
             liar.tell(u8::MAX, &Message::Ready);
             liar.cluster.run_for(Time::from_millis(200));
         }
@@ -48,7 +48,7 @@ pub fn run(bytes: &[u8]) -> bool {
         cluster.slot() > slot
     });
     assert!(goes_on, "the chain is stuck after slot {slot}");
-    slot > 3
+    slot >= Window(1).last()
 }
 
 struct Liar<'a> {

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
     Aggregate, BlockId, Chain, Hash, Seal, Signature, SignedSlice, SignedVote, Signer, SliceHeader, Transfer,
-    ValidatorId, Verifier, Vote, VoteSignature,
+    ValidatorId, Verifier, Vote, VoteSignature, Window,
 };
 
 /// The validator that the script plays. It has just under a fifth of the stake.
@@ -14,8 +14,9 @@ pub(crate) const LIAR: ValidatorId = 3;
 /// A chain on which the liar leads the second window, and neither the first nor the third.
 pub(crate) static TEST: LazyLock<TestChain> = LazyLock::new(|| {
     let mut chains = (0..).map(|extra| TestChain::new(&[2700 + extra, 2700, 2700, 1900]));
-    let suits =
-        |test: &TestChain| [1, 5, 9].map(|slot| test.chain.leader(slot) == LIAR) == [false, true, false];
+    let suits = |test: &TestChain| {
+        [1, 2, 3].map(|window| test.chain.leader(Window(window).first()) == LIAR) == [false, true, false]
+    };
     chains.find(suits).expect("one chain in eight suits")
 });
 

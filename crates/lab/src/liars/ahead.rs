@@ -9,6 +9,7 @@ use rand::Rng;
 use tidewater_chain::{Domain, Hash, Signature, SliceHeader, Slot, ValidatorId, Window};
 use tidewater_rotor::{MAX_PIECE_BYTES, MAX_SLICES, Piece, Relays};
 use tidewater_validator::{Command, Event, Machine, Message, Phase, Time, Validator};
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::Lie;
 use super::plot::{Plot, send};
@@ -16,7 +17,7 @@ use super::plot::{Plot, send};
 const STEP: Duration = Duration::from_millis(10);
 
 /// It spends its slots from this far behind the chain to this far ahead, which is all that others take pieces of.
-const WINDOWS_AROUND: u64 = 4;
+const WINDOWS_AROUND: u64 = SKIP_AHEAD_WINDOWS + 1;
 
 /// [`Lie::Resign`]: how many signatures each header has, and how many slices go in a step and in a burst.
 const SIGNATURES: usize = 16;

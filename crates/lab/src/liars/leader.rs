@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidewater_chain::{BlockId, SliceHeader, Slot, ValidatorId, Window};
+use tidewater_chain::{BlockId, SLOTS_PER_WINDOW, SliceHeader, Slot, ValidatorId, Window};
 use tidewater_rotor::{Piece, Relays};
 use tidewater_validator::{Command, Message, Time, Validator};
 
@@ -110,7 +110,8 @@ impl Leader {
 /// Whether `lie` touches this slice. Most lies spare a window's first slots now and then, and pick one slice.
 fn strikes(lie: Lie, plot: &Plot, slice: &Slice) -> bool {
     let window = Window::of(slice.slot);
-    let first_slot = window.first() + plot.draw(("slot", window), 6).saturating_sub(2) as Slot;
+    let spared = plot.draw(("slot", window), SLOTS_PER_WINDOW as usize + 2).saturating_sub(2);
+    let first_slot = window.first() + spared as Slot;
     let index = plot.draw(("slice", slice.slot), 6) as u8;
     let chosen = slice.index == index || (slice.last && slice.index < index);
     match lie {

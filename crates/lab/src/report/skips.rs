@@ -127,13 +127,14 @@ mod tests {
     #[test]
     fn a_row_is_broken_only_by_an_honest_leader_who_lost_nothing() {
         let turns = |skipped: &[Slot]| -> Vec<_> {
-            let honest = (1..=20).filter(|slot| !(9..=12).contains(slot));
+            let honest = (1..=Window(5).last()).filter(|&slot| Window::of(slot) != Window(3));
             honest
                 .map(|slot| Turn { slot, since_us: 0, skipped: skipped.contains(&slot), cut_off: false })
                 .collect()
         };
         assert_eq!(longest_run(&turns(&[])), 0);
-        assert_eq!(longest_run(&turns(&[1, 2, 3, 4, 13])), 1);
-        assert_eq!(longest_run(&turns(&[8, 13, 14])), 2);
+        let [first, second, fourth] = [1, 2, 4].map(Window);
+        assert_eq!(longest_run(&turns(&Vec::from_iter(first.slots().chain([fourth.first()])))), 1);
+        assert_eq!(longest_run(&turns(&Vec::from_iter(fourth.slots().chain([second.last()])))), 2);
     }
 }

@@ -1,4 +1,4 @@
-use tidewater_chain::{Stake, Vote};
+use tidewater_chain::{Slot, Stake, ValidatorId, Vote};
 use tidewater_rotor::BlockReply;
 use tidewater_validator::{Message, Phase};
 
@@ -12,9 +12,18 @@ fn with_liars(seed: u64, lie: Lie, liars: &[Stake], honest: &[Stake]) -> Plan {
     Plan { lie: Some(lie), byzantine, heal_at: 6 * SECOND, ..Plan::calm(seed, [liars, honest].concat()) }
 }
 
-/// A plan in which the liars lead the second window.
+/// The first slot that `leader` leads.
+fn first_led_by(leader: ValidatorId, plan: &Plan) -> Slot {
+    let chain = Cluster::new(plan).chain;
+    (1..).find(|&slot| chain.leader(slot) == leader).unwrap()
+}
+
+/// A plan in which the liars lead slots 5 to 8, by when all are running.
 fn led_by_liars(plan: impl Fn(u64) -> Plan) -> Plan {
-    let leads = |plan: &Plan| plan.byzantine.contains(&Cluster::new(plan).chain.leader(5));
+    let leads = |plan: &Plan| {
+        let chain = Cluster::new(plan).chain;
+        (5..=8).all(|slot| plan.byzantine.contains(&chain.leader(slot)))
+    };
     (0..).map(plan).find(leads).unwrap()
 }
 
@@ -100,9 +109,7 @@ fn example_44_stalls_safely_says_why_and_ends_when_stake_returns() {
         heal_at,
         ..with_liars(seed, Lie::Example44, &[19], &[20, 16, 15, 15, 15])
     };
-    // The liar leads the second window and not the first, where the chain would stall before slot 5.
-    let liar_leads = |plan: &Plan| [1, 5].map(|slot| Cluster::new(plan).chain.leader(slot) == 0);
-    let plan = (0..).map(plan).find(|plan| liar_leads(plan) == [false, true]).unwrap();
+    let plan = (0..).map(plan).find(|plan| first_led_by(0, plan) == 5).unwrap();
     let cluster = Cluster::new(&plan);
     let mut world = World::new(&plan, &cluster, false);
     assert_eq!(world.run_until(heal_at - SECOND), Ok(()));
@@ -135,7 +142,8 @@ fn assert_lost_blocks_are_passed(away: &[(Micros, Fault)], heal_at: Micros) {
         ..Plan::calm(seed, vec![20, 25, 19, 18, 18])
     };
     let leads = |plan: &Plan| {
-        [1, 5, 9].map(|slot| Cluster::new(plan).chain.leader(slot) == 0) == [false, false, true]
+        let chain = Cluster::new(plan).chain;
+        (1..=12).all(|slot| (chain.leader(slot) == 0) == (slot >= 9))
     };
     for plan in (0..).map(plan).filter(leads).take(4) {
         let cluster = Cluster::new(&plan);

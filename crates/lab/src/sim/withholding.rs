@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 use rand::Rng;
-use tidewater_chain::{Certificate, Slot, Vote, Window};
+use tidewater_chain::{Certificate, SLOTS_PER_WINDOW, Slot, Vote, Window};
 use tidewater_rotor::BlockReply;
 use tidewater_validator::Message;
 
@@ -39,7 +39,7 @@ impl Rule {
         let slots = match rng.random_range(0..10) {
             case if case < all => Slots::All,
             case if case >= all + some => return Self::NEVER,
-            _ if rng.random() => Slots::Place(rng.random_range(0..4)),
+            _ if rng.random() => Slots::Place(rng.random_range(0..SLOTS_PER_WINDOW)),
             _ => Slots::OneIn(pick(rng, &[2, 16, 64]), rng.random()),
         };
         Self { slots, hosts: if rng.random_ratio(3, 4) { u64::MAX } else { rng.random() } }

@@ -10,6 +10,7 @@ use tidewater_chain::testing::account_key;
 use tidewater_chain::{Address, Payment, Receipt, Signature, SlotOutcome, Transfer, Window};
 use tidewater_node::Hooks;
 use tidewater_validator::Note;
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::harness::{Cluster, Reply};
 
@@ -215,9 +216,9 @@ async fn a_skip_certificate_alone_decides_no_slot() {
     }
 }
 
-/// The model check shows that nine windows are needed, but it does not run the code that sets the fence.
+/// The model check shows how many windows are needed, but it does not run the code that sets the fence.
 #[tokio::test]
-async fn a_validator_without_its_log_sits_out_nine_windows() {
+async fn a_validator_without_its_log_sits_out_every_window_that_it_could_have_reached() {
     let mut cluster = Cluster::running(4).await;
     cluster.stop(3);
     fs::remove_dir_all(&cluster.configs[3].data_dir).unwrap();
@@ -234,5 +235,6 @@ async fn a_validator_without_its_log_sits_out_nine_windows() {
     cluster.start_with(3, Hooks { notes: Some(Box::new(watch)), ..Hooks::default() });
     cluster.wait_for(3, |status| status.phase == Phase::Voting).await;
     let first = votes.recv().await.unwrap();
-    assert!(Window::of(first.slot()) >= Window::of(known_to_all).plus(9), "{first:?} after {known_to_all}");
+    let fence = Window::of(known_to_all).plus(2 * SKIP_AHEAD_WINDOWS + 3);
+    assert!(Window::of(first.slot()) >= fence, "{first:?} after {known_to_all}");
 }

@@ -188,20 +188,35 @@ impl Forwarder {
 /// Where a transfer sent now should go. Around a change of leader, when it may or may not be in time for the old
 /// one, it goes to both: missing a window's end would cost it a round trip.
 fn routes(cx: &Context, view: View) -> (Route, Option<Route>) {
-    let window = view.votor().ready_window();
-    let [current, next] =
-        [window, view.next_live_window(cx, window)].map(|window| Route { window, leader: cx.leader(window) });
-    if view.consensus.is_given_up(window) {
-        return (next, None);
+    let route = |window| Route { window, leader: cx.leader(window) };
+    let after = |window| route(view.next_live_window(cx, window));
+    let ready = view.votor().ready_window();
+    if view.consensus.is_given_up(ready) {
+        return (after(ready), None);
     }
-    let ends_from = |slot| {
-        Some(view.blocks.closed_at(cx, view.peers, slot)? + cx.timing.slot * (window.last() - slot) as u32)
-    };
-    let Some(ends_at) = window.slots().rev().find_map(ends_from) else { return (current, None) };
+    // The next leader is at work a round of votes before its window is ready.
+    let has_ended = view.blocks.closed_at(cx, view.peers, ready.last()).is_some();
+    let current = if has_ended { after(ready) } else { route(ready) };
+    let Some(ends_at) = end_of(cx, view, current.window) else { return (current, None) };
+    let next = after(current.window);
     let (arrival, doubt) = (cx.now + view.peers.one_way(cx, current.leader), cx.timing.jitter);
     if arrival + doubt < ends_at {
         (current, None)
     } else {
         (next, Some(current).filter(|_| arrival < ends_at + doubt && current.leader != next.leader))
     }
+}
+
+/// When the last block of `window`, which is being built, is due to close.
+fn end_of(cx: &Context, view: View, window: Window) -> Option<Time> {
+    let closed_at = |slot| view.blocks.closed_at(cx, view.peers, slot);
+    let rest_after = |slot| cx.timing.slot * (window.last() - slot) as u32;
+    window.slots().rev().find_map(|slot| Some(closed_at(slot)? + rest_after(slot))).or_else(|| {
+        // Its first block closes a slot after the last one did, but not before its parent is ready.
+        let ready = view.votor().ready_window();
+        let parent =
+            if window > ready { ready.last() } else { view.votor().ready_parents(ready).first()?.slot };
+        let cadence = closed_at(parent).map(|at| at + cx.timing.slot);
+        Some(cadence.max(view.consensus.waiting_since(window))? + rest_after(window.first()))
+    })
 }

@@ -16,7 +16,7 @@ use self::intake::Intake;
 use crate::blocks::{Made, Making};
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::policy::leader::SAMPLED_OF_256;
+use crate::policy::leader::{CADENCE_SLOTS, SAMPLED_OF_256};
 use crate::view::View;
 use crate::{Counter, Job, Message, Note, Time, Tuning};
 
@@ -291,11 +291,11 @@ fn on_stopgap(cx: &Context, view: View, window: Window) -> Option<Making> {
 }
 
 /// When the block after that of `slot` is due to close. News of a close can be late but never early, so the best
-/// witness of the cadence is whichever block of the window puts it soonest.
+/// witness of the cadence is whichever of the last few blocks puts it soonest.
 fn next_close_after(cx: &Context, view: View, slot: Slot) -> Option<Time> {
     let implied = |earlier| {
         Some(view.blocks.closed_at(cx, view.peers, earlier)? + cx.timing.slot * (slot - earlier + 1) as u32)
     };
-    let soonest = (Window::of(slot).first()..=slot).filter_map(implied).min()?;
+    let soonest = (slot.saturating_sub(CADENCE_SLOTS - 1)..=slot).filter_map(implied).min()?;
     Some(soonest.max(implied(slot)? - cx.timing.cadence_catch_up))
 }

@@ -15,7 +15,7 @@ use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 const MARGIN: u64 = 2 * SKIP_AHEAD_WINDOWS + 3;
 const REACH: u64 = SKIP_AHEAD_WINDOWS + 1;
-const LAST_WINDOW: u64 = 16;
+const LAST_WINDOW: u64 = 4 * REACH;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Node {

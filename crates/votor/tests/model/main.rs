@@ -15,7 +15,7 @@ use properties::Violation;
 use search::explore;
 use world::World;
 
-/// Explores every state with a liar of 19%. Windows end after slots 4 and 8.
+/// Explores every state with a liar of 19%. A window ends with slot 4.
 fn check(honest: &[Stake], slots: RangeInclusive<Slot>) {
     let world = World::new(honest, 19, slots.clone());
     let report = explore(&world, |_| true);

@@ -3,7 +3,7 @@
 use tidewater_chain::{Claim, Vote, Window};
 use tidewater_votor::{Output, SKIP_AHEAD_WINDOWS};
 
-use crate::harness::{Node, block};
+use crate::harness::{END, Node, block};
 
 #[test]
 fn it_votes_no_further_than_skip_ahead_allows_beyond_its_highest_certificate() {
@@ -13,7 +13,7 @@ fn it_votes_no_further_than_skip_ahead_allows_beyond_its_highest_certificate() {
         node.blocks(1..=40);
         (1..=40).for_each(|slot| node.timeout(slot));
         let furthest = |node: &Node| node.cast().iter().map(|vote| Window::of(vote.slot())).max().unwrap();
-        (1..=10).for_each(|window| node.with(|votor| votor.skip_ahead(Window(window))));
+        (1..=40).for_each(|window| node.with(|votor| votor.skip_ahead(Window(window))));
         assert_eq!(furthest(&node), Window::of(slot + 1).plus(SKIP_AHEAD_WINDOWS));
     }
 }
@@ -21,16 +21,16 @@ fn it_votes_no_further_than_skip_ahead_allows_beyond_its_highest_certificate() {
 #[test]
 fn a_timeout_beyond_the_ready_window_is_ignored() {
     let mut node = Node::new();
-    node.timeout(5);
-    node.certify([Claim::Notar(block(4, 1))]);
+    node.timeout(END + 1);
+    node.certify([Claim::Notar(block(END, 1))]);
     assert_eq!(node.cast(), []);
 }
 
 #[test]
 fn a_certificate_comes_out_before_the_vote_that_it_allows() {
     let mut node = Node::new();
-    node.blocks(5..=5);
-    node.hear(1..=6, Vote::Notar(block(4, 1)));
+    node.blocks(END + 1..=END + 1);
+    node.hear(1..=6, Vote::Notar(block(END, 1)));
     assert!(matches!(node.outputs[..], [Output::Check(_), Output::Certified(_), Output::Cast(_)]));
 }
 
@@ -38,8 +38,8 @@ fn a_certificate_comes_out_before_the_vote_that_it_allows() {
 fn a_window_skipped_ahead_costs_no_time_when_it_comes_up() {
     let mut node = Node::new();
     node.with(|votor| votor.skip_ahead(Window(2)));
-    (5..=8).for_each(|slot| node.hear(1..=5, Vote::Skip(slot)));
+    Window(2).slots().for_each(|slot| node.hear(1..=5, Vote::Skip(slot)));
     assert_eq!(node.votor.ready_window(), Window(1));
-    node.certify([Claim::Notar(block(4, 1))]);
-    assert_eq!(node.votor.ready_parents(Window(3)), [block(4, 1)]);
+    node.certify([Claim::Notar(block(END, 1))]);
+    assert_eq!(node.votor.ready_parents(Window(3)), [block(END, 1)]);
 }

@@ -3,7 +3,7 @@
 use tidewater_chain::{BlockId, Claim, Vote, Window};
 use tidewater_votor::Output;
 
-use crate::harness::{Node, block};
+use crate::harness::{END, Node, block, skips_from};
 
 #[test]
 fn safe_to_notar_waits_for_no_block_in_a_windows_first_slot() {
@@ -36,7 +36,7 @@ fn safe_to_notar_in_a_later_slot_fires_on_whichever_condition_comes_last() {
 
 #[test]
 fn safe_to_notar_is_dropped_once_skip_certificates_lead_to_the_next_window() {
-    for (skipped, is_cast) in [(2..=4, true), (1..=3, true), (1..=4, false)] {
+    for (skipped, is_cast) in [(2..=END, true), (1..=END - 1, true), (1..=END, false)] {
         let mut node = Node::new();
         node.timeout(1);
         node.certify(skipped.map(Claim::Skip));
@@ -92,19 +92,27 @@ fn safe_to_skip_counts_all_but_the_leading_block() {
 #[test]
 fn falling_back_skips_the_rest_of_the_window_and_rules_out_a_final_vote() {
     let mut node = Node::new();
-    node.blocks(1..=2);
+    node.blocks(1..=1);
     node.hear(1..=4, Vote::Skip(1));
     node.certify([Claim::Notar(block(1, 1))]);
-    assert_eq!(node.cast()[2..], [Vote::Skip(3), Vote::Skip(4), Vote::SkipFallback(1)]);
+    assert_eq!(node.cast()[1..], [skips_from(2), vec![Vote::SkipFallback(1)]].concat());
 }
 
 #[test]
 fn after_a_final_vote_it_skips_the_rest_of_the_window_but_does_not_fall_back() {
     let mut node = Node::new();
-    node.blocks(1..=2);
+    node.blocks(1..=1);
     node.certify([Claim::Notar(block(1, 1))]);
     node.hear(1..=4, Vote::Notar(block(1, 2)));
-    assert_eq!(node.cast()[2..], [Vote::Final(1), Vote::Skip(3), Vote::Skip(4)]);
+    assert_eq!(node.cast()[1..], [vec![Vote::Final(1)], skips_from(2)].concat());
+}
+
+#[test]
+fn falling_back_skips_no_slot_that_has_our_notar_vote() {
+    let mut node = Node::new();
+    node.blocks(1..=END);
+    node.hear(1..=4, Vote::Skip(1));
+    assert_eq!(node.cast()[END as usize..], [Vote::SkipFallback(1)]);
 }
 
 #[test]
@@ -130,8 +138,8 @@ fn example_44_stalls_safely_and_recovers_when_stake_returns() {
     node.blocks(1..=1);
     node.hear(1..=1, Vote::Notar(theirs));
     node.timeout(2);
-    (2..=4).for_each(|slot| node.hear(1..=1, Vote::Skip(slot)));
-    assert_eq!(node.cast(), [Vote::Notar(ours), Vote::Skip(2), Vote::Skip(3), Vote::Skip(4)]);
+    (2..=END).for_each(|slot| node.hear(1..=1, Vote::Skip(slot)));
+    assert_eq!(node.cast(), [vec![Vote::Notar(ours)], skips_from(2)].concat());
     assert!(!node.votor.is_certified(1) && node.votor.ready_window() == Window(1));
     assert_eq!(node.votor.first_round(1), [(Vote::Notar(ours), 31), (Vote::Notar(theirs), 31)]);
 

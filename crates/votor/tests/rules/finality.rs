@@ -2,7 +2,7 @@
 
 use tidewater_chain::{Claim, Finality, Vote, Window};
 
-use crate::harness::{Node, block};
+use crate::harness::{END, Node, block, skips_from};
 
 #[test]
 fn a_one_round_certificate_still_forms_after_two_rounds_and_a_final_descendant() {
@@ -56,62 +56,74 @@ fn a_late_certificate_never_overwrites_a_final_outcome() {
 fn a_stronger_certificate_and_genesis_count_for_a_weaker_one() {
     let mut node = Node::new();
     assert_eq!(node.votor.ready_parents(Window(1)), [node.genesis]);
-    node.blocks(1..=5);
-    assert_eq!(node.votor.first_vote(5), None);
-    node.certify([Claim::FastFinal(block(4, 1))]);
-    assert!(node.has_cast(Vote::Final(4)) && node.has_cast(Vote::Notar(block(5, 1))));
-    node.certify([Claim::Notar(block(4, 1)), Claim::NotarFallback(block(4, 1)), Claim::Final(4)]);
-    assert_eq!(node.certified(), [Claim::FastFinal(block(4, 1))]);
+    let (last, next) = (block(END, 1), block(END + 1, 1));
+    node.blocks(1..=next.slot);
+    assert_eq!(node.votor.first_vote(next.slot), None);
+    node.certify([Claim::FastFinal(last)]);
+    assert!(node.has_cast(Vote::Final(END)) && node.has_cast(Vote::Notar(next)));
+    node.certify([Claim::Notar(last), Claim::NotarFallback(last), Claim::Final(END)]);
+    assert_eq!(node.certified(), [Claim::FastFinal(last)]);
 }
 
 #[test]
 fn finality_yields_parent_ready_by_itself() {
-    let mut node = Node::new();
-    node.certify([Claim::FastFinal(block(400, 1))]);
-    assert_eq!(node.votor.ready_parents(Window(101)), [block(400, 1)]);
+    let (mut node, last) = (Node::new(), block(Window(100).last(), 1));
+    node.certify([Claim::FastFinal(last)]);
+    assert_eq!(node.votor.ready_parents(Window(101)), [last]);
+}
 
-    // In mid-window it lets the rest of the window time out, and the final blocks be voted on from.
-    node.certify([Claim::FastFinal(block(409, 1))]);
-    assert_eq!(node.votor.ready_window(), Window(103));
-    node.block(block(409, 1), block(402, 1));
-    node.block(block(410, 1), block(409, 1));
-    node.timeout(411);
-    assert!(node.has_cast(Vote::Notar(block(410, 1))) && node.has_cast(Vote::Skip(412)));
+#[test]
+fn finality_in_mid_window_lets_the_rest_be_voted_for_or_time_out() {
+    let [first, second] = [0, 1].map(|place| block(Window(103).first() + place, 1));
+    for times_out in [false, true] {
+        let mut node = Node::new();
+        node.certify([Claim::FastFinal(first)]);
+        assert_eq!(node.votor.ready_window(), Window(103));
+        node.block(first, block(first.slot - 7, 1));
+        if times_out {
+            node.timeout(second.slot);
+        }
+        node.block(second, first);
+        let rest = if times_out { skips_from(second.slot) } else { vec![Vote::Notar(second)] };
+        assert_eq!(node.cast(), [vec![Vote::Notar(first), Vote::Final(first.slot)], rest].concat());
+    }
 }
 
 #[test]
 fn parent_ready_needs_every_skip_certificate_in_whatever_order() {
-    let mut node = Node::new();
-    node.certify([8, 3, 6, 4, 7].map(Claim::Skip));
+    let (mut node, parent, hole) = (Node::new(), block(1, 1), Window(3).first());
+    let (even, odd): (Vec<_>, _) =
+        (2..=Window(4).last()).filter(|&slot| slot != hole).partition(|slot| slot % 2 == 0);
+    node.certify(even.into_iter().rev().chain(odd).map(Claim::Skip));
     assert_eq!(node.votor.ready_window(), Window(1));
-    node.certify([Claim::Notar(block(2, 1))]);
-    assert_eq!(node.votor.ready_window(), Window(2));
-    node.certify([Claim::Skip(5)]);
+    node.certify([Claim::Notar(parent)]);
     assert_eq!(node.votor.ready_window(), Window(3));
-    assert_eq!(node.votor.ready_parents(Window(3)), [block(2, 1)]);
-    assert!(!node.votor.is_parent_ready(Window(3), node.genesis));
+    node.certify([Claim::Skip(hole)]);
+    assert_eq!(node.votor.ready_window(), Window(5));
+    assert_eq!(node.votor.ready_parents(Window(5)), [parent]);
+    assert!(!node.votor.is_parent_ready(Window(5), node.genesis));
 }
 
 #[test]
 fn blocks_may_come_in_any_order_and_only_one_of_a_slot_gets_our_vote() {
     let mut node = Node::new();
     node.block(block(2, 2), block(1, 2));
-    node.blocks(2..=3);
+    node.blocks(2..=END);
     assert_eq!(node.cast(), []);
     node.blocks(1..=1);
     node.block(block(1, 2), node.genesis);
-    assert_eq!(node.cast(), [1, 2, 3].map(|slot| Vote::Notar(block(slot, 1))));
+    assert_eq!(node.cast(), Vec::from_iter((1..=END).map(|slot| Vote::Notar(block(slot, 1)))));
 }
 
 #[test]
 fn no_notar_vote_for_a_pending_block_after_a_skip_vote() {
-    let mut node = Node::new();
-    node.blocks(5..=5);
-    node.certify((1..=4).map(Claim::Skip));
-    node.timeout(5);
-    node.certify([Claim::NotarFallback(block(4, 1))]);
-    node.blocks(5..=5);
-    assert_eq!(node.cast(), [5, 6, 7, 8].map(Vote::Skip));
+    let (mut node, slot) = (Node::new(), END + 1);
+    node.blocks(slot..=slot);
+    node.certify((1..=END).map(Claim::Skip));
+    node.timeout(slot);
+    node.certify([Claim::NotarFallback(block(END, 1))]);
+    node.blocks(slot..=slot);
+    assert_eq!(node.cast(), skips_from(slot));
 }
 
 #[test]
@@ -126,13 +138,13 @@ fn a_late_block_gets_our_votes_below_the_final_slot() {
 #[test]
 fn a_slot_can_have_seven_fallback_certificates_and_its_notarized_block_can_lose() {
     let mut node = Node::new();
-    node.certify((1..=7).map(|number| Claim::NotarFallback(block(4, number))));
-    node.certify([Claim::Notar(block(4, 3)), Claim::Skip(4)]);
+    node.certify((1..=7).map(|number| Claim::NotarFallback(block(END, number))));
+    node.certify([Claim::Notar(block(END, 3)), Claim::Skip(END)]);
     let parents = node.votor.ready_parents(Window(2));
-    assert_eq!((parents.len(), parents[0]), (7, block(4, 3)));
-    assert!(node.votor.is_skip_certified(4) && node.finalized().is_empty());
+    assert_eq!((parents.len(), parents[0]), (7, block(END, 3)));
+    assert!(node.votor.is_skip_certified(END) && node.finalized().is_empty());
 
-    node.block(block(5, 1), block(4, 6));
-    node.hear(1..=7, Vote::Notar(block(5, 1)));
-    assert_eq!(node.votor.finalized(), block(5, 1));
+    node.block(block(END + 1, 1), block(END, 6));
+    node.hear(1..=7, Vote::Notar(block(END + 1, 1)));
+    assert_eq!(node.votor.finalized(), block(END + 1, 1));
 }

@@ -5,9 +5,18 @@ use std::sync::Arc;
 
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    BlockId, Certificate, Claim, Finality, Hash, SignedVote, Signer, Slot, Stake, ValidatorId, Verified, Vote,
+    BlockId, Certificate, Claim, Finality, Hash, SignedVote, Signer, Slot, Stake, ValidatorId, Verified,
+    Vote, Window,
 };
 use tidewater_votor::{Check, Output, Votor};
+
+/// The first window is slots 1 to `END`.
+pub(crate) const END: Slot = tidewater_chain::SLOTS_PER_WINDOW;
+
+/// Skip votes in `slot` and the rest of its window.
+pub(crate) fn skips_from(slot: Slot) -> Vec<Vote> {
+    (slot..=Window::of(slot).last()).map(Vote::Skip).collect()
+}
 
 pub(crate) fn block(slot: Slot, number: u8) -> BlockId {
     BlockId { slot, hash: Hash([number; 32]) }

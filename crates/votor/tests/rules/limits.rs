@@ -49,8 +49,8 @@ fn only_certificates_pile_up_while_nothing_finalizes() {
         node.certify([Claim::NotarFallback(block(slot, 1)), Claim::Skip(slot)]);
     }
     assert!((1..=4000).filter(|&slot| !node.votor.votes_of(1, slot).is_empty()).count() <= 64);
-    assert_eq!(node.votor.ready_parents(Window(1001)).len(), 16);
-    assert!(node.votor.is_parent_ready(Window(1001), block(1, 1)));
+    assert_eq!(node.votor.ready_parents(Window::of(4001)).len(), 16);
+    assert!(node.votor.is_parent_ready(Window::of(4001), block(1, 1)));
 
     node.certify([Claim::FastFinal(block(4001, 1))]);
     assert_eq!((1..=4001).filter(|&slot| node.votor.certificates(slot).next().is_some()).count(), 17);

@@ -3,7 +3,7 @@
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{BlockId, Claim, Vote};
 
-use crate::harness::{Node, bare, block};
+use crate::harness::{END, Node, bare, block, skips_from};
 
 fn restarted(tip: Option<BlockId>, votes: &[Vote], claims: &[Claim]) -> Node {
     let mut node = Node::observer(TestChain::new(&[10; 10]), tip);
@@ -33,11 +33,17 @@ fn restored_votes_bind_us_and_are_not_cast_again() {
 
 #[test]
 fn the_vote_for_the_tip_lets_us_go_on_in_its_window() {
-    let mut node = restarted(Some(block(2, 1)), &[Vote::Notar(block(2, 1))], &[Claim::Notar(block(2, 1))]);
-    node.with(|votor| votor.vote_from(1));
-    node.blocks(1..=3);
-    node.timeout(4);
-    assert_eq!(node.cast(), [Vote::Notar(block(3, 1)), Vote::Skip(4)]);
+    let (tip, next) = (block(END + 1, 1), block(END + 2, 1));
+    let start = || {
+        let mut node = restarted(Some(tip), &[Vote::Notar(tip)], &[Claim::Notar(tip)]);
+        node.with(|votor| votor.vote_from(1));
+        node
+    };
+    let (mut fed, mut starved) = (start(), start());
+    fed.blocks(1..=next.slot);
+    assert_eq!(fed.cast(), [Vote::Notar(next)]);
+    starved.timeout(next.slot);
+    assert_eq!(starved.cast(), skips_from(next.slot));
 }
 
 #[test]
@@ -49,14 +55,13 @@ fn restored_certificates_finalize_but_are_not_announced_again() {
 
 #[test]
 fn an_observer_casts_what_is_due_beyond_its_fence_and_nothing_before() {
-    let mut node = restarted(None, &[], &[Claim::Notar(block(4, 1))]);
-    node.blocks(1..=6);
-    node.timeout(7);
+    let (fence, late) = (END + 1, 2 * END);
+    let mut node = restarted(None, &[], &[Claim::Notar(block(END, 1))]);
+    node.blocks(1..=late - 1);
+    node.timeout(late);
     assert_eq!(node.cast(), []);
-    node.with(|votor| votor.vote_from(5));
+    node.with(|votor| votor.vote_from(fence));
     node.timeout(1);
-    assert_eq!(
-        node.cast(),
-        [Vote::Notar(block(5, 1)), Vote::Notar(block(6, 1)), Vote::Skip(7), Vote::Skip(8)]
-    );
+    let due = (fence..late).map(|slot| Vote::Notar(block(slot, 1))).chain([Vote::Skip(late)]);
+    assert_eq!(node.cast(), Vec::from_iter(due));
 }

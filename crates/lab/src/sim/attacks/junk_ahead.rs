@@ -27,8 +27,7 @@ fn is_work_on(slot: Slot, command: &Command) -> bool {
 fn nothing_is_relayed_or_rebuilt_for_a_slot_that_has_not_begun() {
     let plan = Plan::calm(0, vec![19, 27, 27, 27]);
     let cluster = Cluster::new(&plan);
-    let slot =
-        (4..).map(|window| Window(window).first()).find(|&it| cluster.chain.leader(it) == LIAR).unwrap();
+    let slot = (13..).find(|&it| Window::starts_at(it) && cluster.chain.leader(it) == LIAR).unwrap();
     let mut world = World::new(&plan, &cluster, false);
     assert_eq!(world.run_until(SECOND), Ok(()));
     while status(&world, RELAY).window.plus(2) < Window::of(slot) {

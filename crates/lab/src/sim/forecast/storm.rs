@@ -27,7 +27,7 @@ pub(super) fn cue(stage: &Stage) -> Result<Slot> {
         return Ok(0);
     }
     let honest = |window: Window| stage.plan.is_honest(stage.chain.leader(window.first()));
-    let mut windows = (0..SEARCHED_WINDOWS).map(|count| Window::of(1).plus(count));
+    let mut windows = (0..SEARCHED_WINDOWS).map(|count| Window::of(LEAD_SLOTS).plus(count));
     let before = windows.find(|&window| honest(window) && !honest(window.plus(1)) && honest(window.plus(2)));
     let storm =
         before.context("no liar leads between two honest leaders; give the liars more stake")?.plus(1);
