@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_chain::{Evidence, SignedSlice, SliceHeader, Slot, Verifier};
+use tidewater_chain::{Evidence, SignedSlice, Slot, Verifier};
 
 use crate::code::Shape;
 use crate::{CodedSlice, Piece, PieceRequest, PieceSet, Rebuild, Time, reed_solomon};
@@ -30,12 +30,12 @@ pub enum Via {
     Repair,
 }
 
-/// How well a slice's relays did, as seen from here.
+/// How well a slot's relays did, as seen from here.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Arrivals {
     /// The distinct genuine pieces that came without repair, ours to relay included.
     pub relayed: usize,
-    /// The pieces that the slice has.
+    /// The pieces that its slices have.
     pub total: usize,
 }
 
@@ -169,30 +169,25 @@ impl Assembler {
         }
     }
 
-    /// How many pieces of a slice have come from relays so far, if it has had enough to be rebuilt. Later ones still count,
-    /// for as long as the slot is live. Any peer can raise the count, by sending pieces that were not its own to relay.
-    pub fn arrivals(&self, slot: Slot, index: u8) -> Option<Arrivals> {
-        let slice = self.slots.get(&slot)?.slices.get(&index)?;
-        let arrivals = Arrivals { relayed: slice.relayed.count(), total: slice.signed.header.pieces() };
-        (!matches!(slice.stage, Stage::Collecting(_))).then_some(arrivals)
+    /// The slots that it has pieces of, in order.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.slots.keys().copied()
+    }
+
+    /// How many pieces of the slices of `slot` have come from relays so far. Those that come after a slice is rebuilt still
+    /// count. Any peer can raise the count, by sending pieces that were not its own to relay.
+    pub fn arrivals(&self, slot: Slot) -> Arrivals {
+        let slices = || self.slots.get(&slot).into_iter().flat_map(|assembly| assembly.slices.values());
+        Arrivals {
+            relayed: slices().map(|slice| slice.relayed.count()).sum(),
+            total: slices().map(|slice| slice.signed.header.pieces()).sum(),
+        }
     }
 
     /// When the highest slice of `slot` so far was first heard of, and whether it is the last.
     pub fn latest_slice(&self, slot: Slot) -> Option<(Time, bool)> {
         let (_, slice) = self.slots.get(&slot)?.slices.last_key_value()?;
         Some((slice.first_piece_at, slice.signed.header.last))
-    }
-
-    /// The headers of the slices of `slot` that were first heard of at `since` or later.
-    pub fn slices_since(&self, slot: Slot, since: Time) -> impl Iterator<Item = SliceHeader> {
-        let slices = self.slots.get(&slot).into_iter().flat_map(|assembly| assembly.slices.values());
-        slices.filter(move |slice| slice.first_piece_at >= since).map(|slice| slice.signed.header)
-    }
-
-    /// Whether some slice of `slot` has brought no piece at all, though a later one had by the time `since`.
-    pub fn has_gap(&self, slot: Slot, since: Time) -> bool {
-        let slices = self.slots.get(&slot).into_iter().flat_map(|assembly| &assembly.slices);
-        (0..).zip(slices).any(|(place, (&index, slice))| index != place && slice.first_piece_at <= since)
     }
 
     /// When a piece that we needed last came for `slot`.

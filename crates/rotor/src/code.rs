@@ -35,6 +35,12 @@ impl Redundancy {
         Self { percent }.clamp(Self::LEAST, Self::MOST)
     }
 
+    /// More pieces, so that the same share of them may still go missing on top of `lost_percent`.
+    pub fn despite_loss(self, lost_percent: u8) -> Self {
+        let needed_per_10_000 = (1_000_000 / self.percent).saturating_sub(100 * usize::from(lost_percent));
+        Self::from_percent((1_000_000 + needed_per_10_000 / 2) / needed_per_10_000.max(1))
+    }
+
     fn spare(self, needed: usize) -> usize {
         (needed * (self.percent - 100)).div_ceil(100).max(MIN_SPARE)
     }

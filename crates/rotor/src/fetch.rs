@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_chain::{Batch, BlockId, Hash, Header, Signers, ValidatorId};
+use tidewater_chain::{Batch, BlockId, Hash, Header, MAX_BLOCK_TRANSFERS, Signers, ValidatorId};
 
 use crate::attempt::{Attempt, Ending};
 use crate::{BlockReply, BlockRequest, Time, Urn, segment};
@@ -49,6 +49,9 @@ pub struct Want {
     pub spare_segments: usize,
     /// Peers that are likely to hold it, the nearest first.
     pub likely: Arc<Urn>,
+    /// Its header if that is known, and some who have said that they hold it, each with the round trip to it. They are asked
+    /// for its transfers at once, beside the search, which saves a round trip.
+    pub vouched: Option<(Header, Vec<(ValidatorId, Duration)>)>,
 }
 
 /// Sources that have lately been given up on, and when.
@@ -139,6 +142,17 @@ impl Fetch {
         }
         self.segments.resize_with(segment::count(&header), || Segment::Wanted(Vec::new()));
         self.header.replace(header).is_none()
+    }
+
+    /// Takes the word of those who vouch for the block, unless the search has already found its header.
+    pub(crate) fn presume(&mut self, header: Header, holders: &[(ValidatorId, Duration)]) {
+        if self.header.is_none() && (1..=MAX_BLOCK_TRANSFERS).contains(&(header.transfers as usize)) {
+            self.header = Some(header);
+            self.segments.resize_with(segment::count(&header), || Segment::Wanted(Vec::new()));
+            self.sources.extend(
+                holders.iter().map(|&(peer, round_trip)| (peer, Source { refusing: false, round_trip })),
+            );
+        }
     }
 
     /// Takes a reply about segment `index`, if that was asked of `from`.

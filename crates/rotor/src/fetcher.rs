@@ -69,6 +69,7 @@ impl Fetcher {
         for want in wants {
             let fetch = self.fetches.entry(want.block).or_default();
             fetch.search(now, want, peers, &mut duties, rng, &mut requests);
+            want.vouched.iter().for_each(|(header, holders)| fetch.presume(*header, holders));
         }
         // Every block's segments are asked for once, before any are asked for twice.
         let bodies = wants.iter().filter(|want| want.body);

@@ -2,24 +2,47 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_chain::{Batch, Evidence, PartId, Record, SignedVote, Slot, ValidatorId};
 
-use crate::{Command, Counter, Job, Message, Note, Recipients};
+use crate::backlog::Backlog;
+use crate::{Command, Counter, Job, Message, Note, Recipients, Time};
 
 #[derive(Debug, Default)]
 pub(crate) struct Effects {
     commands: Vec<Command>,
+    /// The time of the event that is being handled.
+    now: Time,
+    backlog: Backlog,
     next_part: PartId,
     /// The last sync asked for, whether another is wanted, and the last one answered.
     requested: u64,
     sync_wanted: bool,
     synced: u64,
-    /// Our votes, each with the sync that it waits for.
-    unsynced_votes: VecDeque<(u64, SignedVote)>,
+    /// Our votes, each with the sync that it waits for, and since when.
+    unsynced_votes: VecDeque<(u64, Time, SignedVote)>,
 }
 
 impl Effects {
+    /// To be called first, for each event.
+    pub(crate) fn begin(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    pub(crate) fn backlog(&self) -> &Backlog {
+        &self.backlog
+    }
+
+    pub(crate) fn backlog_mut(&mut self) -> &mut Backlog {
+        &mut self.backlog
+    }
+
+    /// Whether a vote has waited this long for its sync.
+    pub(crate) fn is_disk_behind(&self, now: Time, behind: Duration) -> bool {
+        self.unsynced_votes.front().is_some_and(|&(_, since, _)| now >= since + behind)
+    }
+
     pub(crate) fn push(&mut self, command: Command) {
         self.commands.push(command);
     }
@@ -36,6 +59,9 @@ impl Effects {
     }
 
     pub(crate) fn run(&mut self, job: Job) {
+        if let Some(work) = job.work() {
+            self.backlog.on_begun(self.now, work);
+        }
         self.push(Command::Run(job));
     }
 
@@ -81,14 +107,14 @@ impl Effects {
     /// Logs a vote. As the log is one sequence, its sync also covers the block and certificates that it rests on.
     pub(crate) fn cast(&mut self, vote: SignedVote) {
         let sync = self.write_durably(Record::Vote(vote));
-        self.unsynced_votes.push_back((sync, vote));
+        self.unsynced_votes.push_back((sync, self.now, vote));
     }
 
     /// The votes that may now leave.
     pub(crate) fn on_synced(&mut self, sync: u64) -> Vec<SignedVote> {
         self.synced = self.synced.max(sync);
-        let durable = self.unsynced_votes.partition_point(|&(needed, _)| needed <= sync);
-        self.unsynced_votes.drain(..durable).map(|(_, vote)| vote).collect()
+        let durable = self.unsynced_votes.partition_point(|&(needed, ..)| needed <= sync);
+        self.unsynced_votes.drain(..durable).map(|(.., vote)| vote).collect()
     }
 
     pub(crate) fn drain_into(&mut self, out: &mut Vec<Command>) {

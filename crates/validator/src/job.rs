@@ -108,6 +108,18 @@ impl Job {
         }
     }
 
+    /// For the work that grows with the load: how many checks of a transfer it is worth.
+    pub(crate) fn work(&self) -> Option<usize> {
+        match self {
+            // A piece costs about half as much. That must count, or junk slices would make the workers seem slow.
+            Self::Rebuild(rebuild) => Some(usize::from(rebuild.slice().header.needed) / 2),
+            Self::Check(_, transfers) => Some(transfers.len()),
+            Self::Signatures(_, batch) => Some(batch.ids().len()),
+            Self::Forwarded(transfers) => Some(transfers.len()),
+            Self::Votes(_) | Self::Encode { .. } | Self::Finality(..) => None,
+        }
+    }
+
     /// Does the work.
     pub fn run(self, verifier: &dyn Verifier) -> Outcome {
         let chain_id = verifier.chain().id();
@@ -145,6 +157,16 @@ impl Job {
                 Outcome::Finality(from, finality.verify(verifier).is_ok().then_some(finality))
             }
         }
+    }
+}
+
+impl Outcome {
+    /// Whether its job had any [`Job::work`].
+    pub(crate) fn is_of_work(&self) -> bool {
+        matches!(
+            self,
+            Self::Rebuilt { .. } | Self::Checked(..) | Self::Signatures(..) | Self::Forwarded { .. }
+        )
     }
 }
 

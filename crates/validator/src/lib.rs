@@ -19,6 +19,7 @@
 //! | `leader` | taking transfers in, building our blocks, and dealing their pieces |
 //! | `forwarder` | our clients' transfers, until they are final |
 
+mod backlog;
 mod blocks;
 mod capacity;
 mod consensus;

@@ -107,7 +107,7 @@ impl Validator {
             witnesses: Witnesses::default(),
             committer: Committer::default(),
             repair: Repair::new(&cx),
-            capacity: Capacity::new(&cx, ledger.tip().transfers as usize),
+            capacity: Capacity::new(),
             forwarder: Forwarder::new(&cx, outbox_seed, first_number),
             blocks: Blocks::new(&mut cx, &relays, ledger, recovered.blocks),
             leader: Leader::new(&cx, relays, intake_seed, recovered.led),
@@ -168,6 +168,7 @@ impl Validator {
 impl Machine for Validator {
     fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
         self.cx.now = self.cx.now.max(now);
+        self.cx.effects.begin(self.cx.now);
         self.apply_announced();
         if !self.lifecycle.is_halted() {
             self.on_event(event);
@@ -265,11 +266,10 @@ impl Validator {
             Message::RepairedPiece(piece) => self.on_piece(from, *piece, Via::Repair, false),
             Message::Witnessed(seal) => self.on_seal(from, *seal, Some(from)),
             Message::Seal(seal) => self.on_seal(from, *seal, None),
-            Message::Report(_) => {}
+            Message::Report(report) => self.capacity.on_report(cx.now, from, report),
             Message::Block(reply) => {
                 if blocks.on_reply(cx, from, reply) {
-                    self.route_blocks();
-                    self.blocks.fetch(&mut self.cx, &self.peers, &self.consensus);
+                    self.fetch();
                 }
             }
             Message::Finality(finality) => self.committer.on_proof(cx, blocks, from, finality),
@@ -312,6 +312,9 @@ impl Validator {
 
     fn on_outcome(&mut self, outcome: Outcome) {
         let cx = &mut self.cx;
+        if outcome.is_of_work() {
+            cx.effects.backlog_mut().on_done();
+        }
         match outcome {
             Outcome::Votes(checked) => self.consensus.on_checked(*checked),
             Outcome::Encoded(coded) => self.on_encoded(coded),
@@ -361,12 +364,18 @@ impl Validator {
         self.announce();
         self.leader.repeat_lost_slices(&mut self.cx, &self.peers);
         self.blocks.repair_pieces(&mut self.cx, &self.peers, &self.consensus);
-        self.blocks.fetch(&mut self.cx, &self.peers, &self.consensus);
+        self.fetch();
         self.committer.search_proofs(&mut self.cx, view!(self));
+        self.capacity.tick(&mut self.cx, view!(self));
         self.chase_transfers();
         self.witnesses.forget(&self.cx, view!(self));
         self.repair.expire(self.cx.now);
         self.leader.wake();
+    }
+
+    fn fetch(&mut self) {
+        self.blocks.fetch(&mut self.cx, &self.peers, &self.consensus, |block| self.witnesses.header(block));
+        self.route_blocks();
     }
 
     fn advance_lifecycle(&mut self) {
@@ -412,7 +421,7 @@ impl Validator {
             self.peers.measure(&mut self.cx, leader);
         }
         self.leader.expect_transfers(&self.cx, view!(self));
-        self.forwarder.chase(&mut self.cx, view!(self), self.capacity.carried());
+        self.forwarder.chase(&mut self.cx, view!(self));
     }
 
     /// The work that cannot wait for a tick.
@@ -425,7 +434,7 @@ impl Validator {
         }
         self.leader.flush_dealt(&mut self.cx);
         self.blocks.flush_run(&mut self.cx, &self.peers, &self.consensus);
-        if let Some(ours) = self.forwarder.flush(&mut self.cx, view!(self), self.capacity.carried()) {
+        if let Some(ours) = self.forwarder.flush(&mut self.cx, view!(self)) {
             self.leader.on_own(&mut self.cx, ours);
             self.mind_own_queue();
         }
@@ -448,7 +457,6 @@ impl Validator {
             match output {
                 consensus::Output::Certified(certificate) => self.on_certified(certificate),
                 consensus::Output::Finalized(finality) => {
-                    self.capacity.on_finalized(&self.cx, view!(self));
                     self.consensus.on_finalized(self.cx.now);
                     self.prove(finality);
                     self.blocks.follow_head(&self.cx, self.consensus.votor());
@@ -466,7 +474,6 @@ impl Validator {
     fn on_certified(&mut self, certificate: Certificate) {
         self.lifecycle.on_certified(&mut self.cx, &certificate);
         self.blocks.on_certified(certificate.claim);
-        self.capacity.on_certified(&self.cx, view!(self), certificate.claim);
         if self.lifecycle.is_news(certificate.claim.slot()) {
             self.peers.hear_signers(&self.cx, &certificate);
         }
@@ -495,13 +502,9 @@ impl Validator {
     }
 
     fn lead(&mut self) {
-        let limit = self.capacity.limit_for_new_block(&self.cx, view!(self));
-        let cut = self.leader.poll(
-            &mut self.cx,
-            view!(self),
-            self.lifecycle.voting_from(),
-            (limit, tidewater_rotor::Redundancy::LEAST),
-        );
+        let (limit, redundancy) = (self.block_limit(), self.capacity.redundancy(&self.cx));
+        let cut =
+            self.leader.poll(&mut self.cx, view!(self), self.lifecycle.voting_from(), (limit, redundancy));
         let Some(leader::Output { slot, batch, closed }) = cut else { return };
         self.forwarder.on_seen(slot, batch.ids());
         if let Some((made, due)) = closed {
@@ -530,9 +533,7 @@ impl Validator {
         }
         self.cx.tip_slot = block.id().slot;
         self.committer.commit(&mut self.cx, &self.peers, announced);
-        // Without a vote for this block we could not vote for the rest of its window (Algorithm 2, line 10). One that
-        // was fetched has only now been executed, with all its ancestors in the log.
-        self.consensus.on_block(block.id(), block.header().parent);
+        self.consensus.on_final(&mut self.cx, &block);
         self.forwarder.on_final(&block);
         self.repair.on_final(block);
         self.blocks.follow_head(&self.cx, self.consensus.votor());
@@ -550,6 +551,6 @@ impl Validator {
     }
 
     fn block_limit(&self) -> usize {
-        self.capacity.block_limit(&self.cx, view!(self))
+        self.capacity.block_limit(&self.cx)
     }
 }

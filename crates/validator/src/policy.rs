@@ -16,8 +16,12 @@ pub(crate) struct Timing {
     pub(crate) jitter: Duration,
     /// Δ_timeout: how late a block may be.
     pub(crate) late: Duration,
-    /// How long after closing a block may be certified, before it is taken for a sign of overload.
-    pub(crate) lag: Duration,
+    /// How long our oldest job may have waited before we count as behind: a few slices' worth.
+    pub(crate) behind: Duration,
+    /// How long a report holds. One comes every slot while it is needed, and two may be lost.
+    pub(crate) report_life: Duration,
+    /// How long a leader is paused at first.
+    pub(crate) first_pause: Duration,
     /// How long a leader may go without starting a slice.
     pub(crate) quiet: Duration,
     /// How long a vote waits if too few witnesses have decided for its block: there and back, the longest way. It is a
@@ -31,6 +35,8 @@ pub(crate) struct Timing {
     pub(crate) overdue: Duration,
     /// The time between retries.
     pub(crate) retry: Duration,
+    /// How long a start waits for more answers, or for more of the stake to vote, before it relies on its own log.
+    pub(crate) start_patience: Duration,
     /// How long without a new certificate before our votes go to all again.
     pub(crate) standstill: Duration,
     /// How long without a new certificate is a stall: longer than any slot may take.
@@ -91,14 +97,17 @@ impl Timing {
             slot,
             tick: ms * 20,
             jitter: ms * 40,
-            late: ms * 600,
-            lag: ms * 450,
+            late: ms * 480,
+            behind: ms * 100,
+            report_life: slot * 3,
+            first_pause: Duration::from_secs(120),
             quiet: ms * 480,
             witness_wait: ms * 320,
             slice_interval: ms * 110,
             patience,
             overdue: slot + patience,
             retry: ms * 140,
+            start_patience: ms * 600,
             standstill: ms * 1_100,
             stall: ms * 2_200,
             timeouts_grow_after: slot * 25,
@@ -202,6 +211,10 @@ pub(crate) mod consensus {
 
     /// The most votes sent again at a time: two datagrams.
     pub(crate) const VOTES_RESENT: usize = 2 * VOTES_PER_MESSAGE;
+
+    /// One failed window may be a crash. After that, a leader's pause doubles with each, to 8 minutes at most.
+    pub(crate) const FREE_OFFENCES: u32 = 1;
+    pub(crate) const MAX_DOUBLINGS: u32 = 2;
 
     /// In a long standstill each timeout is this much longer than the last (white paper 3.4), up to a limit.
     pub(crate) const TIMEOUT_GROWTH: f64 = 1.05;
@@ -326,12 +339,12 @@ pub(crate) mod leader {
     /// The most slices sent while the parent is not ready.
     pub(crate) const MAX_OPTIMISTIC_SLICES: u8 = 48;
 
-    /// A backlog goes out at no more than this many times the rate of full blocks, and not in one burst that would overflow
-    /// sockets. A lower limit on blocks says what the machines carry in a slot, and they cannot carry it much faster.
-    pub(crate) const DRAIN_SPEEDUP: f64 = 3.0;
-    pub(crate) const LIMITED_DRAIN_SPEEDUP: f64 = 1.125;
+    /// A backlog goes out at no more than this many times the rate of blocks at their limit, and not in one burst that
+    /// would overflow sockets. A window's first block has only about half a slot.
+    pub(crate) const DRAIN_SPEEDUP: f64 = 2.5;
 
-    /// A backlog is paced to have left this long before its block closes, so that the vote waits only for the last slice.
+    /// The slices of a block's last so long get all the pieces that they can have, for the vote waits for them, and a far
+    /// relay is about this much later than the others. A backlog is paced to have left before then.
     pub(crate) const CLOSING: Duration = Duration::from_millis(70);
 
     /// The most transfers tried in one go. Those that fail fill no slice, so nothing else would end a run of them.
@@ -402,19 +415,44 @@ pub(crate) mod forwarder {
 }
 
 pub(crate) mod capacity {
-    use tidewater_chain::MAX_BLOCK_TRANSFERS;
+    /// A leader follows the worst that this share of the stake reports. It is more than liars hold, by enough that one
+    /// slow honest machine does not put the choice in their hands.
+    pub(crate) const FOLLOWED_PERCENT: u64 = 25;
 
-    /// A late block no larger than this is not blamed for its size.
-    pub(crate) const SMALL_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 24;
+    /// The present leader and the next ones are told, so that each has heard a few reports before it begins.
+    pub(crate) const LEADERS_TOLD: usize = 3;
 
-    /// What any machines are expected to carry, until they show otherwise.
-    pub(crate) const PRESUMED_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 6;
+    /// In each slot, our room grows by this factor, or retreats to that share of what we managed. Between them the
+    /// machines stay about 95% busy. A hiccup of a machine looks like no throughput at all, hence the last.
+    pub(crate) const GROWTH: f64 = 1.0625;
+    pub(crate) const RETREAT: f64 = 0.875;
+    pub(crate) const STEEPEST_RETREAT: f64 = 0.5;
 
-    pub(crate) const LEAST_TRANSFERS: usize = MAX_BLOCK_TRANSFERS / 96;
+    /// Any machine checks this many transfers in a slot, and growth from here to a full block takes 20 s.
+    pub(crate) const LEAST_ROOM: u16 = 1_000;
 
-    /// How much of the usual growth is dared beyond the proven size.
-    pub(crate) const UNPROVEN_GROWTH: f32 = 0.3;
+    /// Lying relays can lose a quarter of the pieces, and a bad wire some more. A third means that queues are overflowing.
+    pub(crate) const OVERLOAD_LOSS_PERCENT: u8 = 34;
 
-    /// How many blocks' lags are remembered.
-    pub(crate) const HISTORY_BLOCKS: usize = 64;
+    /// The least code has this much to spare, so it is not worth a report.
+    pub(crate) const NEGLIGIBLE_LOSS_PERCENT: u8 = 1;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The longest way from a slot's start to its certificate, as `docs/flow.md` tells it.
+    #[test]
+    fn the_worst_slot_takes_under_two_seconds() {
+        let Timing { slot, late, tick, witness_wait, .. } = Timing::new(Duration::from_millis(400));
+        let one_way = witness_wait / 2;
+        let last_start = one_way;
+        let last_first_vote = last_start + slot + late + tick * 2;
+        let fetch_begins = last_first_vote + one_way + tick;
+        // Each holder serves two full blocks at 32 MB/s, one of them at once. Two cores then check 24,000 signatures.
+        let (serving, checking) = (Duration::from_millis(120), Duration::from_millis(120));
+        let fallback_vote = fetch_begins + one_way * 2 + serving + checking;
+        assert!(fallback_vote + one_way < Duration::from_secs(2));
+    }
 }

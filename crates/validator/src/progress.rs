@@ -12,8 +12,6 @@ pub(crate) struct Progress {
     timing: Timing,
     certified_at: Time,
     finalized_at: Time,
-    /// When the chain was last found stalled.
-    stalled_at: Time,
     /// The slot that the chain was waiting for on the last tick, and since when.
     awaited: (Slot, Time),
 }
@@ -21,7 +19,7 @@ pub(crate) struct Progress {
 impl Progress {
     pub(crate) fn new(timing: Timing) -> Self {
         let start = Time::ZERO;
-        Self { timing, certified_at: start, finalized_at: start, stalled_at: start, awaited: (0, start) }
+        Self { timing, certified_at: start, finalized_at: start, awaited: (0, start) }
     }
 
     pub(crate) fn on_certified(&mut self, now: Time) {
@@ -32,15 +30,7 @@ impl Progress {
         self.finalized_at = now;
     }
 
-    /// The chain has had to wait for our restart, which is a stall however short.
-    pub(crate) fn on_resumed(&mut self, now: Time) {
-        self.stalled_at = now;
-    }
-
     pub(crate) fn tick(&mut self, now: Time, awaited: Slot) {
-        if self.is_stalled(now) {
-            self.stalled_at = now;
-        }
         if self.awaited.0 != awaited {
             self.awaited = (awaited, now);
         }
@@ -66,10 +56,5 @@ impl Progress {
     /// Whether no certificate has formed for much too long.
     pub(crate) fn is_stalled(&self, now: Time) -> bool {
         now >= self.certified_at + self.timing.stall
-    }
-
-    /// Whether nothing has become final since the chain was last stalled.
-    pub(crate) fn is_after_a_stall(&self) -> bool {
-        self.stalled_at > self.finalized_at
     }
 }

@@ -20,13 +20,19 @@ pub struct Tuning {
     pub skip_ahead: bool,
     /// Vote to skip a slot as soon as its leader is seen to equivocate.
     pub skip_on_equivocation: bool,
+    /// Skip the turns of a leader whose windows keep failing, for some minutes.
+    pub pause_offenders: bool,
+    /// Trial: wait for witnesses.
+    pub witnesses: bool,
+    /// Trial: adapt the code.
+    pub adapt_code: bool,
     /// Send routine votes only to the leaders of this many coming windows, who send the certificates to all. With 0, or
     /// in a committee of up to twice this size, every vote goes to all. Validators that differ in it only lose time.
     pub vote_collectors: u16,
     /// How many pieces rebuild a full slice of ours, from 32 to 128.
     #[serde(deserialize_with = "slice_pieces")]
     pub slice_pieces: u8,
-    /// The most transfers in a block of ours. It holds fewer while recent blocks have been late.
+    /// The most transfers in a block of ours. It holds fewer while validators report that they are behind.
     #[serde(deserialize_with = "block_transfers")]
     pub block_transfers: usize,
     /// The most repair served to one peer, in MB/s.
@@ -55,6 +61,9 @@ impl Default for Tuning {
         Self {
             skip_ahead: true,
             skip_on_equivocation: true,
+            pause_offenders: true,
+            witnesses: true,
+            adapt_code: true,
             vote_collectors: 48,
             slice_pieces: MAX_NEEDED,
             block_transfers: MAX_BLOCK_TRANSFERS,

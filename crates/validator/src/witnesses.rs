@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_chain::{
-    Block, BlockId, Evidence, Panel, Signers, Slot, Stake, ValidatorId, Vote, Window, quorum,
+    Block, BlockId, Evidence, Header, Panel, Signers, Slot, Stake, ValidatorId, Vote, Window, quorum,
 };
 use tidewater_votor::Votor;
 
@@ -47,6 +47,9 @@ impl Sealed {
     fn cleared_at(&self, cx: &Context) -> Option<Time> {
         let wait =
             if self.panel.is_decisive(self.weight) { Default::default() } else { cx.timing.witness_wait };
+        if !cx.tuning.witnesses {
+            return Some(Time::ZERO);
+        }
         self.credible_since.filter(|_| !self.is_contested).map(|since| since + wait)
     }
 }
@@ -81,9 +84,14 @@ impl Witnesses {
     pub(crate) fn judge(&self, cx: &Context, blocks: &Blocks, slot: Slot) -> Arriving {
         let is_belied =
             |it: &Sealed| it.is_contested || blocks.held().in_slot(slot).any(|held| held.id() != it.block);
-        let arriving = blocks.arriving(cx, slot);
+        let arriving = blocks.arriving(slot);
         let has_equivocated = cx.tuning.skip_on_equivocation && self.slots.get(&slot).is_some_and(is_belied);
         Arriving { is_hopeless: arriving.is_hopeless || has_equivocated, ..arriving }
+    }
+
+    /// The header of `block`, if it is the one that we saw sealed.
+    pub(crate) fn header(&self, block: BlockId) -> Option<Header> {
+        self.slots.get(&block.slot).filter(|it| it.block == block).map(|it| it.seal.header)
     }
 
     /// Seals a block of ours, and hands the seal to its witnesses.

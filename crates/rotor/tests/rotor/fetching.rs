@@ -51,6 +51,7 @@ fn block(transfers: usize) -> Block {
 
 fn want(block: &Block, peers: usize) -> Want {
     Want {
+        vouched: None,
         block: block.id(),
         body: true,
         sources: 8,

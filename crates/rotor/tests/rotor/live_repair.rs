@@ -67,13 +67,13 @@ fn arrivals_count_late_pieces_but_no_repairs_copies_or_forgeries() {
     let (coded, mut receiver) = (slice(0, false, 200), Receiver::new());
     let pieces = pieces(&coded);
     receiver.take_all(&pieces[..6]);
-    assert_eq!(receiver.0.arrivals(SLOT, 0), None);
+    assert_eq!(receiver.0.arrivals(SLOT), Arrivals { relayed: 6, total: 32 });
     for piece in &pieces[6..10] {
         receiver.0.insert(ms(0), piece, Via::Repair, &*TEST.chain).unwrap();
     }
-    assert_eq!(receiver.0.arrivals(SLOT, 0), Some(Arrivals { relayed: 6, total: 32 }));
+    assert_eq!(receiver.0.arrivals(SLOT), Arrivals { relayed: 6, total: 32 });
     receiver.0.keep(ms(0), coded);
     receiver.take_all(pieces[..7].iter().chain(&pieces[20..25]));
     assert!(receiver.take(&pieces[30].altered(|parts| parts.index = 31)).is_err());
-    assert_eq!(receiver.0.arrivals(SLOT, 0), Some(Arrivals { relayed: 12, total: 32 }));
+    assert_eq!(receiver.0.arrivals(SLOT), Arrivals { relayed: 12, total: 32 });
 }

@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_chain::{BlockId, Signers, ValidatorId, Vote};
+use tidewater_chain::{BlockId, Header, Signers, ValidatorId, Vote};
 use tidewater_rotor::{BlockReply, Fetched, Fetcher, Urn, Want};
 
 use crate::consensus::Consensus;
@@ -21,6 +21,7 @@ use crate::{Message, Time};
 pub(super) struct Missing {
     pub(super) block: BlockId,
     pub(super) since: Time,
+    pub(super) header: Option<Header>,
     /// Pieces are still coming.
     pub(super) is_streaming: bool,
     /// All its slices seem to be here, and to wait only for work or for their parent.
@@ -70,8 +71,10 @@ impl Fetching {
             candidates: 1,
             spare_segments: 0,
             likely: Arc::default(),
+            vouched: None,
         });
-        let heard = LazyCell::new(|| Arc::new(peers.trusted_and_heard(cx.now)));
+        let now = cx.now;
+        let heard = LazyCell::new(|| Arc::new(peers.trusted_and_heard(now)));
         let wants: Vec<_> =
             missing.iter().filter_map(|it| plan(cx, peers, consensus, &heard, it)).chain(damaged).collect();
         for (peer, request) in self.fetcher.poll(cx.now, &wants, peers.trusted(), &mut cx.rng) {
@@ -82,7 +85,7 @@ impl Fetching {
 
 /// Holds back while the block may be about to come by Rotor, for votes often outrun the last slice's checks.
 fn plan(
-    cx: &Context,
+    cx: &mut Context,
     peers: &Peers,
     consensus: &Consensus,
     heard: &Arc<Urn>,
@@ -94,10 +97,14 @@ fn plan(
     }
     let recent = block.slot + RECENT_SLOTS >= votor.finalized().slot;
     let voters = if recent { votor.voters(&Vote::Notar(block)) } else { Signers::default() };
-    let likely = match heard.peers().iter().any(|&peer| voters.contains(peer)) {
-        true => Arc::new(heard.only(|peer| voters.contains(peer))),
-        false => heard.clone(),
-    };
+    let has_voters = heard.peers().iter().any(|&peer| voters.contains(peer));
+    let likely = if has_voters { Arc::new(heard.only(|peer| voters.contains(peer))) } else { heard.clone() };
+    // Without a certificate, the slot itself may be waiting for our vote on this block.
+    let is_awaited = !votor.is_certified(block.slot);
+    let vouched = missing.header.filter(|_| is_awaited && has_voters).map(|header| {
+        let holders = likely.draw(&mut cx.rng, SOURCES_RECENT).into_iter();
+        (header, holders.map(|peer| (peer, peers.one_way(cx, peer) * 2)).collect())
+    });
     let sources = if recent { SOURCES_RECENT } else { SOURCES_OLD };
     let body = !missing.has_arrived || waited >= cx.timing.standstill;
     let candidates = if recent && body { CANDIDATES_RECENT } else { 1 };
@@ -106,7 +113,7 @@ fn plan(
         true => SPARE_SEGMENTS_RECENT,
         false => 0,
     };
-    Some(Want { block, body, sources, candidates, spare_segments, likely })
+    Some(Want { block, body, sources, candidates, spare_segments, likely, vouched })
 }
 
 fn holds_up_our_window(cx: &Context, peers: &Peers, consensus: &Consensus, block: BlockId) -> bool {

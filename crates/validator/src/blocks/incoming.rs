@@ -211,13 +211,6 @@ impl Incoming {
         }
     }
 
-    /// Whether slices are waiting for our own workers.
-    pub(crate) fn is_being_checked(&self) -> bool {
-        let is_checking = |slice: &Slice| slice.parts.contains(&None);
-        (self.rebuilding > 0 || self.slices.values().flatten().any(is_checking))
-            && self.repair_from().is_some()
-    }
-
     /// Whether all slices are here, and only work or the parent is awaited.
     pub(crate) fn has_all_slices(&self) -> bool {
         let here = self.slices.len() + self.rebuilding;

@@ -11,7 +11,9 @@ mod wanted;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidewater_chain::{Batch, Block, BlockId, Claim, Finality, Record, SliceHeader, Slot, ValidatorId};
+use tidewater_chain::{
+    Batch, Block, BlockId, Claim, Finality, Header, Record, SliceHeader, Slot, ValidatorId,
+};
 use tidewater_ledger::{Ledger, Rejection};
 use tidewater_rotor::{BlockReply, CodedSlice, Contents, Fetched, Relays};
 use tidewater_votor::Votor;
@@ -251,8 +253,14 @@ impl Blocks {
     /// Asks for the blocks that are final, certified, or well supported by votes.
     ///
     /// A block is wanted before its certificate forms, for that needs the farthest voters and would waste 100 ms. A
-    /// validator that is far behind wants the final chain alone.
-    pub(crate) fn fetch(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus) {
+    /// validator that is far behind wants the final chain alone. `sealed` gives the headers that seals have brought.
+    pub(crate) fn fetch(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        consensus: &Consensus,
+        sealed: impl Fn(BlockId) -> Option<Header>,
+    ) {
         let votor = consensus.votor();
         if !self.held.has_certificates(votor.finalized())
             && let Some(finality) = votor.finality()
@@ -262,10 +270,18 @@ impl Blocks {
         }
         self.held.forget_certified_up_to(votor.finalized().slot.saturating_sub(BEHIND_SLOTS));
         self.held.support_only(&votor.supported_blocks().collect());
-        let next = self.held.next_to_fetch(cx.now, self.ledger.tip(), self.is_behind(votor));
+        let mut next = self.held.next_to_fetch(cx.now, self.ledger.tip(), self.is_behind(votor));
+        for (block, wanted) in next.iter_mut().filter(|(_, wanted)| wanted.header.is_none()) {
+            wanted.header = sealed(*block).inspect(|&header| self.on_header(*block, header));
+        }
         let missing: Vec<_> =
             next.into_iter().map(|(block, wanted)| self.missing(cx, block, wanted)).collect();
         self.fetching.ask(cx, peers, consensus, &missing);
+    }
+
+    fn on_header(&mut self, block: BlockId, header: Header) {
+        self.outputs.push_back(Output::Header { block, parent: header.parent });
+        self.held.on_header(block, header);
     }
 
     fn missing(&self, cx: &Context, block: BlockId, wanted: Wanted) -> Missing {
@@ -276,6 +292,7 @@ impl Blocks {
         Missing {
             block,
             since: wanted.since.unwrap_or(cx.now),
+            header: wanted.header,
             is_streaming: latest_piece_at.is_some_and(|at| cx.now < at + cx.timing.retry),
             has_arrived: incoming.is_some_and(|it| it.has_all_slices() && !it.parent().is_some_and(is_other)),
         }
@@ -292,9 +309,7 @@ impl Blocks {
             Some(Fetched::Lie) => self.outputs.push_back(Output::Forger(from)),
             Some(Fetched::Block(block, batches)) => self.on_fetched(cx, block, batches),
             Some(Fetched::Header(header)) => {
-                let block = header.id(&cx.chain.id());
-                self.outputs.push_back(Output::Header { block, parent: header.parent });
-                self.held.on_header(block, header);
+                self.on_header(header.id(&cx.chain.id()), header);
                 return true;
             }
         }
@@ -373,14 +388,10 @@ impl Blocks {
         held.or_else(|| self.incoming.get(&slot)?.parent())
     }
 
-    pub(crate) fn arriving(&self, cx: &Context, slot: Slot) -> Arriving {
-        let (incoming, assembler) = (self.incoming.get(&slot), self.live.assembler());
+    pub(crate) fn arriving(&self, slot: Slot) -> Arriving {
         Arriving {
-            is_hopeless: incoming.is_some_and(|incoming| incoming.is_hopeless(slot)),
-            is_being_checked: incoming.is_some_and(Incoming::is_being_checked),
-            // Slices take different ways, so a gap that has only just opened proves nothing.
-            has_gap: assembler.has_gap(slot, cx.now.saturating_sub(cx.timing.retry)),
-            latest_slice: assembler.latest_slice(slot),
+            is_hopeless: self.incoming.get(&slot).is_some_and(|incoming| incoming.is_hopeless(slot)),
+            latest_slice: self.live.assembler().latest_slice(slot),
         }
     }
 

@@ -1,121 +1,113 @@
-//! How large a block may be: tells the throttle how each block fared, and asks it.
+//! How large a block may be, and how many spare pieces it needs. `docs/flow.md` explains it.
+//!
+//! Each validator finds out from its own queues how much it can keep up with, and tells the coming leaders if that is
+//! less than a full block. A leader follows what a quarter of the stake reports, which liars cannot move. Slow wires make
+//! no queue, so they do not look like overload.
 
-mod throttle;
+mod losses;
+#[cfg(test)]
+mod tests;
 
-use tidewater_chain::{Claim, Slot, TRANSFER_BYTES, Window};
+use std::collections::BTreeMap;
 
-use self::throttle::{Size, Throttle};
-use crate::Time;
+use tidewater_chain::{MAX_BLOCK_TRANSFERS, Signers, Stake, ValidatorId};
+use tidewater_rotor::Redundancy;
+
+use self::losses::Losses;
 use crate::context::Context;
+use crate::policy::capacity::{
+    FOLLOWED_PERCENT, GROWTH, LEADERS_TOLD, LEAST_ROOM, NEGLIGIBLE_LOSS_PERCENT, OVERLOAD_LOSS_PERCENT,
+    RETREAT, STEEPEST_RETREAT,
+};
 use crate::view::View;
+use crate::{Message, Recipients, Report, Time};
 
 #[derive(Debug)]
 pub(crate) struct Capacity {
-    throttle: Throttle,
-    /// The last slot that was judged.
-    gauged: Slot,
-    /// When the last block that was certified should have closed.
-    due: Time,
+    /// How many transfers a slot we can keep up with.
+    room: f64,
+    losses: Losses,
+    next_report: Time,
+    /// The latest reports, ours included, and when each came.
+    reports: BTreeMap<ValidatorId, (Report, Time)>,
+    followed: Report,
 }
 
 impl Capacity {
-    /// After a restart, all that is known is the `last_block`'s size.
-    pub(crate) fn new(cx: &Context, last_block: usize) -> Self {
-        Self {
-            throttle: Throttle::new(cx.timing, cx.has_long_fan_outs(), last_block),
-            gauged: 0,
-            due: Time::ZERO,
+    pub(crate) fn new() -> Self {
+        let (losses, next_report, reports) = Default::default();
+        Self { room: MAX_BLOCK_TRANSFERS as f64, losses, next_report, reports, followed: Report::WELL }
+    }
+
+    /// The most transfers in a block, as far as we have been told. Only the coming leaders are.
+    pub(crate) fn block_limit(&self, cx: &Context) -> usize {
+        usize::from(self.followed.room).min(cx.tuning.block_transfers)
+    }
+
+    /// Enough pieces that as large a share of them may be late as when none is lost.
+    pub(crate) fn redundancy(&self, cx: &Context) -> Redundancy {
+        Redundancy::LEAST.despite_loss(if cx.tuning.adapt_code { self.followed.lost_percent } else { 0 })
+    }
+
+    pub(crate) fn on_report(&mut self, now: Time, from: ValidatorId, report: Report) {
+        self.reports.insert(from, (report, now));
+    }
+
+    /// To be called on every tick.
+    pub(crate) fn tick(&mut self, cx: &mut Context, view: View) {
+        if cx.now >= self.next_report {
+            self.next_report = cx.now + cx.timing.slot;
+            self.losses.count(cx, view.blocks.live().assembler(), view.consensus.first_uncertified());
+            let report = self.take_stock(cx);
+            self.tell_leaders(cx, view, report);
+            self.on_report(cx.now, cx.me, report);
         }
-    }
-
-    /// What the machines have been found to carry in a block.
-    pub(crate) fn carried(&self) -> usize {
-        self.throttle.limit()
-    }
-
-    /// The most transfers that blocks hold at present.
-    pub(crate) fn block_limit(&self, cx: &Context, view: View) -> usize {
-        let found =
-            if has_backlog(cx, view) { self.throttle.limit_for_backlog() } else { self.throttle.limit() };
-        found.min(cx.tuning.block_transfers)
-    }
-
-    /// The most transfers in a block that we begin now.
-    pub(crate) fn limit_for_new_block(&self, cx: &Context, view: View) -> usize {
-        let most = if is_ending_a_stall(view) { self.throttle.limit_to_end_a_stall() } else { usize::MAX };
-        self.block_limit(cx, view).min(most)
-    }
-
-    /// To be called as a block becomes final. The wait for a chain's first block leaves no backlog.
-    pub(crate) fn on_finalized(&mut self, cx: &Context, view: View) {
-        if has_backlog(cx, view) && view.ledger().tip().height > 0 {
-            self.throttle.on_backlog();
-        }
-    }
-
-    /// Judges a slot by its first certificate.
-    pub(crate) fn on_certified(&mut self, cx: &Context, view: View, claim: Claim) {
-        match claim {
-            _ if claim.slot() <= self.gauged => {}
-            Claim::FastFinal(block) | Claim::Notar(block) | Claim::NotarFallback(block) => {
-                self.gauge_block(cx, view, block.slot)
-            }
-            Claim::Skip(slot) => self.gauge_skip(cx, view, slot),
-            Claim::Final(_) => {}
-        }
-    }
-
-    fn gauge_block(&mut self, cx: &Context, view: View, slot: Slot) {
-        let latest_slice = view.blocks.arriving(cx, slot).latest_slice;
-        let Some(((heard_at, _), due)) = latest_slice.zip(self.due_to_close(cx, view, slot)) else { return };
-        (self.gauged, self.due) = (slot, due);
-        // A window's first block may have been streaming for seconds while it waited for its parent.
-        let slot_began = heard_at.saturating_sub(cx.timing.slot + cx.timing.grace);
-        let size =
-            Size { all: announced(view, slot, Time::ZERO), in_its_slot: announced(view, slot, slot_began) };
-        self.throttle.on_certified(size, cx.now.saturating_sub(due));
-        if is_ending_a_stall(view) {
-            self.throttle.on_stall_ending();
-        }
-    }
-
-    /// The block's size is not blamed if its leader went quiet or broke the rules.
-    fn gauge_skip(&mut self, cx: &Context, view: View, slot: Slot) {
-        if view.peers.presence().is_heard_within(cx.now, cx.chain.leader(slot), cx.timing.quiet) {
-            self.throttle.on_live_leader_skipped();
-        }
-        let block = view.blocks.arriving(cx, slot);
-        let Some((heard_at, closed)) = block.latest_slice else { return };
-        self.gauged = Window::of(slot).last();
-        if !block.is_hopeless && (closed || cx.now < heard_at + cx.timing.quiet) {
-            self.throttle.on_skipped(announced(view, slot, Time::ZERO));
-        }
-    }
-
-    /// A queue on the leader's own link makes a block seem to close late and be certified soon. So it counts as closed
-    /// no later than the cadence and ParentReady allowed.
-    fn due_to_close(&self, cx: &Context, view: View, slot: Slot) -> Option<Time> {
-        let cadence = self.due + cx.timing.slot;
-        let latest = if Window::starts_at(slot) {
-            view.consensus.waiting_since(Window::of(slot)).map(|at| cadence.max(at + cx.timing.grace))
-        } else {
-            (self.gauged + 1 == slot).then_some(cadence)
+        self.reports.retain(|_, (_, at)| cx.now < *at + cx.timing.report_life);
+        self.followed = Report {
+            room: self.percentile(cx, |report| report.room).unwrap_or(Report::WELL.room).max(LEAST_ROOM),
+            lost_percent: self.percentile(cx, |it| std::cmp::Reverse(it.lost_percent)).map_or(0, |it| it.0),
         };
-        view.blocks.closed_at(cx, view.peers, slot).into_iter().chain(latest).min()
     }
-}
 
-/// The wait for a chain's first block is no stall.
-fn is_ending_a_stall(view: View) -> bool {
-    view.consensus.progress().is_after_a_stall() && view.ledger().tip().height > 0
-}
+    /// The one rule: retreat below what we are seen to manage while we are behind, and grow while we are not.
+    fn take_stock(&mut self, cx: &Context) -> Report {
+        let lost_percent = self.losses.percent();
+        let is_swamped =
+            lost_percent >= OVERLOAD_LOSS_PERCENT || cx.effects.is_disk_behind(cx.now, cx.timing.slot);
+        let checked = cx
+            .effects
+            .backlog()
+            .throughput(cx.now, cx.timing.behind)
+            .map(|it| it * cx.timing.slot.as_secs_f64());
+        let managed = checked.into_iter().chain(is_swamped.then_some(self.room)).reduce(f64::min);
+        let next = managed.map_or(f64::MAX, |managed| managed * RETREAT);
+        self.room = next
+            .clamp(self.room * STEEPEST_RETREAT, self.room * GROWTH)
+            .clamp(LEAST_ROOM.into(), MAX_BLOCK_TRANSFERS as f64);
+        let lost_percent = if lost_percent <= NEGLIGIBLE_LOSS_PERCENT { 0 } else { lost_percent };
+        Report { room: self.room as u16, lost_percent }
+    }
 
-fn has_backlog(cx: &Context, view: View) -> bool {
-    is_ending_a_stall(view) || view.consensus.progress().since_final(cx.now) >= cx.timing.stall
-}
+    fn tell_leaders(&self, cx: &mut Context, view: View, report: Report) {
+        let next = |&window: &_| Some(view.next_live_window(cx, window));
+        let coming = std::iter::successors(Some(view.votor().ready_window()), next).take(LEADERS_TOLD);
+        let leaders: Signers = coming.map(|window| cx.leader(window)).filter(|&id| id != cx.me).collect();
+        if report != Report::WELL && leaders != Signers::default() {
+            cx.effects.send_all(Recipients::Many(leaders.iter().collect()), vec![Message::Report(report)]);
+        }
+    }
 
-/// About how many transfers have come in the slices of `slot` from `since` on, whether or not we have rebuilt them.
-fn announced(view: View, slot: Slot, since: Time) -> usize {
-    let headers = view.blocks.live().assembler().slices_since(slot, since);
-    headers.map(|it| usize::from(it.needed) * usize::from(it.piece_bytes) / TRANSFER_BYTES).sum()
+    /// The least `measure` that the followed share of the stake reports or undercuts, if so much has reported.
+    fn percentile<T: Ord + Copy>(&self, cx: &Context, measure: impl Fn(&Report) -> T) -> Option<T> {
+        let committee = cx.committee();
+        let mut reports: Vec<_> =
+            self.reports.iter().map(|(&id, (it, _))| (measure(it), committee.stake(id))).collect();
+        reports.sort_unstable();
+        let mut sum: Stake = 0;
+        let is_enough = |&(_, stake): &(T, Stake)| {
+            sum += stake;
+            committee.reaches(sum, FOLLOWED_PERCENT)
+        };
+        reports.into_iter().find(is_enough).map(|(value, _)| value)
+    }
 }

@@ -2,18 +2,20 @@
 
 mod collectors;
 mod heartbeat;
+mod offenders;
 mod outlook;
 mod pacemaker;
 mod recovery;
 
 use tidewater_chain::{
-    BlockId, Certificate, Finality, Record, Recovered, SignedVote, Slot, ValidatorId, Verified, Window,
-    quorum,
+    Block, BlockId, Certificate, Finality, Record, Recovered, SignedVote, Slot, ValidatorId, Verified,
+    Window, quorum,
 };
 use tidewater_votor::{Checked, SKIP_AHEAD_WINDOWS, Votor};
 
 use self::collectors::Collectors;
 use self::heartbeat::Heartbeat;
+use self::offenders::Offenders;
 pub(crate) use self::outlook::Arriving;
 use self::outlook::Outlook;
 use self::pacemaker::Pacemaker;
@@ -41,6 +43,7 @@ pub(crate) struct Consensus {
     votor: Votor,
     progress: Progress,
     pacemaker: Pacemaker,
+    offenders: Offenders,
     collectors: Collectors,
     heartbeat: Heartbeat,
     recovery: Recovery,
@@ -70,6 +73,7 @@ impl Consensus {
             votor,
             progress: Progress::new(cx.timing),
             pacemaker: Pacemaker::new(cx.timing, spread),
+            offenders: Offenders::default(),
             collectors: Collectors::default(),
             heartbeat: Heartbeat::default(),
             recovery,
@@ -84,7 +88,6 @@ impl Consensus {
     /// We vote again straight from our log, by which we may have begun every window of ours up to `claimed`.
     pub(crate) fn on_resumed(&mut self, cx: &Context, claimed: Window) {
         self.forfeit = Some((claimed, cx.now + cx.timing.quiet));
-        self.progress.on_resumed(cx.now);
     }
 
     pub(crate) fn on_votes(&mut self, from: ValidatorId, votes: Vec<SignedVote>) {
@@ -107,6 +110,13 @@ impl Consensus {
     /// Algorithm 1's Block event. The block and its ancestors are in the log, so the vote's sync covers them.
     pub(crate) fn on_block(&mut self, block: BlockId, parent: BlockId) {
         self.votor.on_block(block, parent);
+    }
+
+    /// Takes the next block of the final chain. Without a vote for it we could not vote for the rest of its window
+    /// (Algorithm 2, line 10). One that was fetched has only now been executed, with all its ancestors in the log.
+    pub(crate) fn on_final(&mut self, cx: &mut Context, block: &Block) {
+        self.votor.on_block(block.id(), block.header().parent);
+        self.offenders.on_final(cx, block.header());
     }
 
     pub(crate) fn on_header(&mut self, block: BlockId, parent: BlockId) {
@@ -214,13 +224,16 @@ impl Consensus {
         if let Some(slot) =
             window.slots().find(|&slot| slot >= open_from && self.votor.first_vote(slot).is_none())
         {
-            self.pacemaker.wait_for(cx.now, slot);
-            let block = arriving(cx, slot);
-            if block.is_hopeless
-                || self.is_led_by_absentee(cx, peers, window)
-                || outlook!(self).is_abandoned(cx, slot, block.has_gap)
-                || self.pacemaker.has_expired(cx.now, block.latest_slice, block.is_being_checked)
+            self.pacemaker.wait_for(cx.now, slot, self.first_uncertified());
+            let (block, is_excused) = (arriving(cx, slot), self.is_led_by_absentee(cx, peers, window));
+            if is_excused
+                || block.is_hopeless
+                || outlook!(self).is_abandoned(cx, slot)
+                || self.pacemaker.has_expired(cx.now, block.latest_slice)
             {
+                if !is_excused {
+                    self.offenders.on_timeout(window);
+                }
                 cx.effects.count(Counter::Timeouts, 1);
                 self.pacemaker.on_timeout(self.progress.since_final(cx.now));
                 self.votor.on_timeout(slot);
@@ -313,10 +326,12 @@ impl Consensus {
         live.unwrap_or(window.plus(SKIP_AHEAD_WINDOWS + 1))
     }
 
-    /// A leader that is here but will not lead says so with a vote to skip its own window.
+    /// A paused leader counts as absent. One that is here but will not lead says so with a vote to skip its own window.
     fn is_led_by_absentee(&self, cx: &Context, peers: &Peers, window: Window) -> bool {
         let (slot, leader) = (window.first(), cx.leader(window));
-        if leader == cx.me {
+        if self.offenders.is_paused(cx.now, leader) {
+            return true;
+        } else if leader == cx.me {
             return self.forfeit.is_some_and(|(last, from)| window <= last && cx.now >= from);
         }
         cx.tuning.skip_ahead

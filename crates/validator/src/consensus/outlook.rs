@@ -12,10 +12,6 @@ use crate::progress::Progress;
 pub(crate) struct Arriving {
     /// No valid block can come of it.
     pub(crate) is_hopeless: bool,
-    /// Slices are waiting for our own workers.
-    pub(crate) is_being_checked: bool,
-    /// The leader has left a slice out.
-    pub(crate) has_gap: bool,
     /// When its highest slice was first heard of, and whether that is the last.
     pub(crate) latest_slice: Option<(Time, bool)>,
 }
@@ -42,11 +38,8 @@ impl Outlook<'_> {
     }
 
     /// Whether to follow those who have given up on `slot`. While a fifth is down, its skip certificate needs us too.
-    ///
-    /// Over 40% leave too few to notarize a block. Over 20% include an honest validator, and that is enough if we have
-    /// seen for ourselves that the leader left a slice out.
-    pub(super) fn is_abandoned(self, cx: &Context, slot: Slot, has_gap: bool) -> bool {
-        let exceeds = |percent| cx.committee().exceeds(self.votor.skip_stake(slot), percent);
-        exceeds(quorum::SOME_ALIVE) || (exceeds(quorum::SOME_HONEST) && has_gap)
+    /// Over 40% leave too few to notarize a block.
+    pub(super) fn is_abandoned(self, cx: &Context, slot: Slot) -> bool {
+        cx.committee().exceeds(self.votor.skip_stake(slot), quorum::SOME_ALIVE)
     }
 }

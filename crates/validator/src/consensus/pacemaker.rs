@@ -1,8 +1,7 @@
 //! When to give up on a slot (white paper Definition 17 and section 3.4).
 //!
-//! The paper sets all of a window's timeouts when its parent is ready. We keep that limit and add two shorter ones,
-//! which the safety argument does not mind: a block must follow the one before it within a slot and Δ_timeout, so that
-//! a leader cannot bank time by rushing; and a leader must keep starting slices.
+//! Each deadline counts from something that we saw of the chain or did ourselves, and nothing that a leader sends puts
+//! one off. `docs/flow.md` has the longest way from there to a certificate.
 
 use std::time::Duration;
 
@@ -24,6 +23,8 @@ pub(super) struct Pacemaker {
     slot: Slot,
     slot_since: Time,
     window_since: Time,
+    /// The first slot that has no certificate, and since when. It is ahead of ours if the chain has gone on without us.
+    head: (Slot, Time),
 }
 
 impl Pacemaker {
@@ -37,11 +38,15 @@ impl Pacemaker {
             slot: 0,
             slot_since: zero,
             window_since: zero,
+            head: (0, zero),
         }
     }
 
-    /// Says which slot we are waiting to vote in.
-    pub(super) fn wait_for(&mut self, now: Time, slot: Slot) {
+    /// Says which slot we are waiting to vote in, and which the chain is waiting for.
+    pub(super) fn wait_for(&mut self, now: Time, slot: Slot, head: Slot) {
+        if head != self.head.0 {
+            self.head = (head, now);
+        }
         if Window::of(slot) != Window::of(self.slot) {
             self.window_since = now;
         }
@@ -52,7 +57,7 @@ impl Pacemaker {
 
     /// Begins the wait afresh.
     pub(super) fn restart(&mut self, now: Time) {
-        (self.slot_since, self.window_since) = (now, now);
+        (self.slot_since, self.window_since, self.head.1) = (now, now, now);
     }
 
     /// Since when we have been waiting to vote in `window`, if we are.
@@ -61,19 +66,20 @@ impl Pacemaker {
     }
 
     /// Whether that slot has timed out. `latest_slice` is when its highest slice began, and whether that is the last.
-    /// A closed block that we are still `checking` is late through our fault, and gets a little longer.
-    pub(super) fn has_expired(&self, now: Time, latest_slice: Option<(Time, bool)>, checking: bool) -> bool {
-        let Timing { slot: block_time, late, quiet, patience, .. } = self.timing;
-        let allow = |wait: Duration| wait.mul_f64(self.stretch) + self.spread;
+    pub(super) fn has_expired(&self, now: Time, latest_slice: Option<(Time, bool)>) -> bool {
+        let Timing { slot: block_time, late, quiet, .. } = self.timing;
+        let has_passed =
+            |since: Time, wait: Duration| now >= since + wait.mul_f64(self.stretch) + self.spread;
         let blocks = (self.slot - Window::of(self.slot).first() + 1) as u32;
-        let due = (self.window_since + block_time * blocks).min(self.slot_since + block_time);
-        let gone_quiet = match latest_slice {
-            Some((_, true)) if checking => return now >= due + allow(late + patience),
+        // A leader cannot bank time by rushing, nor by keeping an earlier block from us until the last moment.
+        let began = if self.head.0 >= self.slot { self.slot_since.min(self.head.1) } else { self.slot_since };
+        let due = (self.window_since + block_time * blocks).min(began + block_time);
+        // One that has stopped is given up on sooner.
+        let has_gone_quiet = match latest_slice {
             Some((_, true)) => false,
-            Some((at, false)) => now >= at.max(self.slot_since) + allow(quiet),
-            None => now >= self.slot_since + allow(quiet),
+            _ => has_passed(latest_slice.map_or(Time::ZERO, |(at, _)| at).max(self.slot_since), quiet),
         };
-        gone_quiet || now >= due + allow(late)
+        has_passed(due, late) || has_gone_quiet
     }
 
     /// Whether nothing has become final for so long that timeouts grow.
@@ -112,6 +118,22 @@ mod tests {
             pacemaker.on_probe(Duration::from_secs(second), is_healthy(second));
         }
         pacemaker.stretch
+    }
+
+    /// When we give up on slot 2, whose leader starts a slice every 30 ms. Slot 1 is certified at 0.
+    fn gives_up_at_ms(voted_at_ms: u64) -> u64 {
+        let mut pacemaker = Pacemaker::new(Timing::new(Duration::from_millis(400)), Duration::ZERO);
+        let has_expired = |&ms: &u64| {
+            let now = Time::from_millis(ms);
+            pacemaker.wait_for(now, if ms < voted_at_ms { 1 } else { 2 }, 2);
+            pacemaker.has_expired(now, Some((Time::from_millis(ms / 30 * 30), false)))
+        };
+        (0..).find(has_expired).unwrap()
+    }
+
+    #[test]
+    fn neither_slices_nor_a_late_parent_put_the_deadline_off() {
+        assert_eq!([0, 800].map(gives_up_at_ms), [880, 880]);
     }
 
     #[test]

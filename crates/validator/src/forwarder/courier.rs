@@ -25,7 +25,6 @@ struct Datagram {
 #[derive(Debug)]
 pub(super) struct Courier {
     timing: Timing,
-    validators: usize,
     /// What may be unanswered at first: between all validators, two blocks.
     base_credit: usize,
     unsent: VecDeque<TransferId>,
@@ -48,8 +47,7 @@ impl Courier {
     pub(super) fn new(validators: usize, timing: Timing, first_number: u32) -> Self {
         Self {
             timing,
-            validators,
-            base_credit: base_credit(MAX_BLOCK_TRANSFERS, validators),
+            base_credit: (2 * MAX_BLOCK_TRANSFERS / validators).max(2 * TRANSFERS_PER_MESSAGE),
             unsent: VecDeque::new(),
             gap: (GAP_PER_VALIDATOR * validators as u32).min(timing.tick),
             gap_until: Time::ZERO,
@@ -73,10 +71,9 @@ impl Courier {
     }
 
     /// Sends to `leader` from now on. A validator that has lately got `usual` transfers into a block may start with
-    /// that much more credit. Machines that need smaller blocks cannot take in full ones either.
-    pub(super) fn aim(&mut self, leader: ValidatorId, usual: usize, block_transfers: usize) {
+    /// that much more credit.
+    pub(super) fn aim(&mut self, leader: ValidatorId, usual: usize) {
         if self.leader.replace(leader) != Some(leader) {
-            self.base_credit = base_credit(block_transfers, self.validators);
             let theirs = self.unanswered.values().filter(|&&(to, _)| to == leader);
             self.in_flight = theirs.map(|(_, datagram)| datagram.ids.len()).sum();
             (self.credit, self.slack, self.paused_until) =
@@ -155,8 +152,4 @@ impl Courier {
         }
         lost
     }
-}
-
-fn base_credit(block_transfers: usize, validators: usize) -> usize {
-    (2 * block_transfers / validators).max(2 * TRANSFERS_PER_MESSAGE)
 }

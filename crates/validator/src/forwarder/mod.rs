@@ -109,10 +109,10 @@ impl Forwarder {
     }
 
     /// Sends what is due. If we are the leader to send to, returns it instead.
-    pub(crate) fn flush(&mut self, cx: &mut Context, view: View, carried: usize) -> Option<Vec<Forwarded>> {
+    pub(crate) fn flush(&mut self, cx: &mut Context, view: View) -> Option<Vec<Forwarded>> {
         self.courier.deadline().filter(|&due| cx.now >= due)?;
         let (route, also) = routes(cx, view);
-        self.courier.aim(route.leader, self.outbox.usual_per_block(), carried);
+        self.courier.aim(route.leader, self.outbox.usual_per_block());
         let mut ids = self.courier.take_needless(|id| !self.outbox.is_waiting(id));
         ids.extend(self.courier.take(cx.now));
         let transfers = self.outbox.dispatch(cx.now, route.window, &ids);
@@ -144,8 +144,8 @@ impl Forwarder {
     }
 
     /// Sends again what was lost or left out. To be called on every tick.
-    pub(crate) fn chase(&mut self, cx: &mut Context, view: View, carried: usize) {
-        self.courier.aim(routes(cx, view).0.leader, self.outbox.usual_per_block(), carried);
+    pub(crate) fn chase(&mut self, cx: &mut Context, view: View) {
+        self.courier.aim(routes(cx, view).0.leader, self.outbox.usual_per_block());
         let mut lost = self.courier.take_lost(cx.now);
         lost.retain(|id| !self.outbox.is_seen(id));
         cx.effects.count(Counter::ForwardsLost, lost.len());

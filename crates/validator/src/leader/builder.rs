@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{
-    Batch, BlockId, Hash, MAX_BLOCK_TRANSFERS, MAX_NUMBERING_AGE, Slot, ValidatorId, takes_transfers,
-};
+use tidewater_chain::{Batch, BlockId, Hash, MAX_NUMBERING_AGE, Slot, ValidatorId, takes_transfers};
 use tidewater_ledger::{Forwarded, Ledger, Rejection};
 use tidewater_rotor::{Contents, MAX_SLICES, Packer};
 
@@ -13,9 +11,7 @@ use super::intake::Intake;
 use crate::blocks::{Made, Making};
 use crate::effects::Effects;
 use crate::policy::Timing;
-use crate::policy::leader::{
-    CLOSING, DRAIN_SPEEDUP, LIMITED_DRAIN_SPEEDUP, MAX_OPTIMISTIC_SLICES, MAX_TRIES, NUMBERING_LAG,
-};
+use crate::policy::leader::{CLOSING, DRAIN_SPEEDUP, MAX_OPTIMISTIC_SLICES, MAX_TRIES, NUMBERING_LAG};
 use crate::{Time, Tuning};
 
 /// A slice, ready to be coded.
@@ -176,10 +172,8 @@ impl Builder {
     /// The time between full slices. A backlog is spread over what is left of the slot, which delays nobody, because
     /// every validator checks it at the same time as it is sent.
     fn pace(&self, cut_at: Time) -> Duration {
-        let speedup =
-            if self.most_transfers < MAX_BLOCK_TRANSFERS { LIMITED_DRAIN_SPEEDUP } else { DRAIN_SPEEDUP };
-        let fastest =
-            (self.timing.slot * self.unsent.ids().len() as u32 / self.most_transfers as u32).div_f64(speedup);
+        let fastest = (self.timing.slot * self.unsent.ids().len() as u32 / self.most_transfers as u32)
+            .div_f64(DRAIN_SPEEDUP);
         let room = self.most_transfers.saturating_sub(self.making.body().transfers().len());
         let time = self.close_at.saturating_sub(cut_at + CLOSING);
         fastest.max(time / room.div_ceil(self.unsent.ids().len()).max(1) as u32)

@@ -240,7 +240,7 @@ impl Rejoin {
         }
         let quorum_at = *self.quorum_at.get_or_insert(now);
         committee.reaches(others, quorum::CERTIFICATE)
-            || (self.log_fence.is_some() && now >= quorum_at + self.timing.late)
+            || (self.log_fence.is_some() && now >= quorum_at + self.timing.start_patience)
     }
 
     /// Whether the chain has shown that it cannot move without us, to a validator that is in touch with it.
@@ -259,7 +259,7 @@ impl Rejoin {
         }
         let is_fresh = |peer: &Peer| peer.answered_at.is_some_and(|at| now < at + self.timing.answer_life);
         let fresh = self.stake_of(committee, is_fresh) + committee.stake(self.me);
-        let too_few = self.needed_since.is_some_and(|since| now >= since + self.timing.late);
+        let too_few = self.needed_since.is_some_and(|since| now >= since + self.timing.start_patience);
         // Liars can say that they are ready and not vote, so a long stall is proof enough by itself.
         let stuck = self.quorum_at.is_some_and(|at| now >= at.max(progress_at) + self.timing.stall);
         committee.exceeds(fresh, quorum::CERTIFICATE) && (too_few || stuck)

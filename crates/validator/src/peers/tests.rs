@@ -59,7 +59,7 @@ fn a_banned_peer_is_asked_for_no_block() {
     bench.blocks.on_certified(claim);
     (1..4).for_each(|peer| bench.peers.hear(bench.cx.now, peer));
     bench.peers.ban(&mut bench.cx, 2);
-    bench.blocks.fetch(&mut bench.cx, &bench.peers, &bench.consensus);
+    bench.blocks.fetch(&mut bench.cx, &bench.peers, &bench.consensus, |_| None);
     let asked = bench.commands().into_iter().filter_map(|command| match command {
         Command::Send { to: Recipients::One(peer), .. } => Some(peer),
         _ => None,

@@ -1,0 +1,42 @@
+//! What share of the relayed pieces does not reach us.
+//!
+//! A leader can feign any loss by leaving pieces of its own undealt. So a loss counts only as far as the blocks of the
+//! last two leaders both show it.
+
+use tidewater_chain::{Slot, ValidatorId};
+use tidewater_rotor::{Arrivals, Assembler};
+
+use crate::context::Context;
+
+#[derive(Debug, Default)]
+pub(super) struct Losses {
+    /// The last slot that was counted.
+    counted: Slot,
+    /// The last leader and another before it, each with the percentage that its last block lost.
+    latest: [Option<(ValidatorId, u8)>; 2],
+}
+
+impl Losses {
+    /// Counts the slots before `awaited` whose pieces have had time to come.
+    pub(super) fn count(&mut self, cx: &Context, assembler: &Assembler, awaited: Slot) {
+        for slot in assembler.slots().filter(|&slot| slot < awaited) {
+            let leader = cx.chain.leader(slot);
+            let is_over = |(at, _)| cx.now >= at + cx.timing.patience;
+            if slot > self.counted && leader != cx.me && assembler.latest_slice(slot).is_some_and(is_over) {
+                self.counted = slot;
+                self.note(leader, assembler.arrivals(slot));
+            }
+        }
+    }
+
+    pub(super) fn note(&mut self, leader: ValidatorId, Arrivals { relayed, total }: Arrivals) {
+        if self.latest[0].is_some_and(|(last, _)| last != leader) {
+            self.latest[1] = self.latest[0];
+        }
+        self.latest[0] = Some((leader, (100 * (total - relayed) / total.max(1)) as u8));
+    }
+
+    pub(super) fn percent(&self) -> u8 {
+        self.latest.map(|it| it.map_or(0, |(_, percent)| percent)).into_iter().min().unwrap_or(0)
+    }
+}
