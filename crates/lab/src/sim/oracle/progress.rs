@@ -16,6 +16,9 @@ const SLOT_LIMIT: Micros = 2 * SECOND;
 /// How long all must have been steady before there is no excuse for skipping an honest leader.
 const SETTLING: Micros = 2 * SECOND;
 
+/// A leader that has lost two windows in a row may be passed over for this long.
+const LONGEST_PAUSE: Micros = 480 * SECOND;
+
 /// A run goes on for at least this long once all is steady, and fails if it is not done this long after the healing.
 const STEADY_RUN: Micros = 5 * SECOND;
 const PATIENCE: Micros = 90 * SECOND;
@@ -67,6 +70,8 @@ pub(super) struct Progress<'a> {
     height_at_healing: Height,
     highest_certified: Slot,
     first_skip_at: BTreeMap<Window, Micros>,
+    /// How many windows in a row each leader has lost to faults, and when the last.
+    failures: BTreeMap<ValidatorId, (u32, Micros)>,
 }
 
 impl<'a> Progress<'a> {
@@ -83,6 +88,7 @@ impl<'a> Progress<'a> {
             height_at_healing: 0,
             highest_certified: 0,
             first_skip_at,
+            failures: BTreeMap::new(),
         }
     }
 
@@ -199,12 +205,20 @@ impl<'a> Progress<'a> {
             let doubted_at = self.first_skip_at.get(&Window::of(slot)).copied().unwrap_or(now);
             let excused = doubted_at <= self.owed_since(leader, slot).saturating_add(SETTLING)
                 || self.runners[&leader].led == Some(Window::of(slot));
+            let (failures, failed_at) = self.failures.entry(leader).or_default();
+            let may_be_paused = *failures >= 2 && now < *failed_at + LONGEST_PAUSE;
+            if excused && slot == Window::of(slot).last() {
+                (*failures, *failed_at) = (*failures + 1, now);
+            }
             require!(
-                excused,
+                excused || may_be_paused,
                 "honest leaders",
                 "slot {slot} of {leader} is skipped, from {} ms on",
                 doubted_at / MS
             );
+        }
+        if is_news && header.slot == Window::of(header.slot).last() {
+            self.failures.remove(&self.chain.leader(header.slot));
         }
         Ok(())
     }
