@@ -15,7 +15,7 @@ were not final were fetched 8 at a time, taking turns every 1.1 s, lest some tha
 |---|---|
 | Report "catching up" while far behind | True, but the chain needs that stake's votes all the same. |
 | Certify no block far beyond the last final one | A change to the voting rules, with its own proof of liveness to make. |
-| Send headers in runs | A new message. The certificates, which are searched for in parallel, already name the blocks. |
+| Send headers in runs | Chosen too, on second thoughts. Certificates were to name the blocks, but liars leave slots without any. |
 | Keep blocks apart by why they are wanted | Chosen. |
 
 Only a block with votes and no certificate can be lost for good. Once those have places of their own, the certified ones can
@@ -25,7 +25,8 @@ is already known, and a block that waits for its parent is woken by that parent.
 ## What it gave
 
 `sim::attacks::long_stretch` cuts 22% of the stake off for two minutes, with empty blocks. Over its eight seeds the stretch is
-final 1.0 to 1.9 s after the healing. Sieges 900000..901400 pass, as they did just before: drawn seeds seldom make a stretch this long.
+final 0.9 to 1.9 s after the healing. Before, it took 0.9 to 2.3 s, so the gain there is small. Both figures are from before
+the runs of headers, without which siege 900654 took 2.25 s over some 340 blocks.
 
 ## What is left
 

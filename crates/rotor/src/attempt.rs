@@ -61,7 +61,7 @@ impl Attempt {
             BlockReply::Busy { .. } if now <= self.at + self.round_trip + CHASE_SLACK => {
                 return Some(Ending::Refused);
             }
-            BlockReply::Busy { .. } | BlockReply::Header(_) => return None,
+            BlockReply::Busy { .. } | BlockReply::Header(_) | BlockReply::Ancestors(_) => return None,
         }
         // The round trip is over, however long the source made it seem.
         self.round_trip = self.round_trip.min(now - self.at);

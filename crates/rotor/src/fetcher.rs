@@ -25,6 +25,8 @@ const REST: Duration = Duration::from_millis(30);
 pub enum Fetched {
     /// The header of a block that has transfers still to come.
     Header(Header),
+    /// Headers that nobody asked for by name. Each is good only if its hash is that of a wanted block.
+    Ancestors(Vec<Header>),
     /// A whole block, and its transfers in the runs that they came in. Only its hashes have been checked.
     Block(Arc<Block>, Vec<Arc<Batch>>),
     /// A segment that was false. Its sender is asked for nothing more, unless it is offered as a peer again.
@@ -87,6 +89,7 @@ impl Fetcher {
     pub fn on_reply(&mut self, now: Time, from: ValidatorId, reply: BlockReply) -> Option<Fetched> {
         let (block, segment) = match reply {
             BlockReply::Header(header) => return self.on_header(now, from, header),
+            BlockReply::Ancestors(headers) => return Some(Fetched::Ancestors(headers)),
             BlockReply::Path { block, segment, .. }
             | BlockReply::Chunk { block, segment, .. }
             | BlockReply::Busy { block, segment } => (block, segment),

@@ -82,6 +82,8 @@ pub enum BlockReply {
         /// The segment.
         segment: u8,
     },
+    /// Follows a header whose parent is not final: the parent's header, and so on down. Each vouches for the next.
+    Ancestors(Vec<Header>),
 }
 
 impl BlockRequest {

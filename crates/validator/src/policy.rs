@@ -256,6 +256,9 @@ pub(crate) mod blocks {
     /// How many certified blocks are fetched at once, and how many that only have votes. A round trip brings 13 s of the chain.
     pub(crate) const UNPROVEN_BLOCKS: usize = 32;
 
+    /// How many ancestors' headers follow one that was asked for: as many as fit a datagram.
+    pub(crate) const ANCESTORS_SENT: usize = 11;
+
     /// A recent block is in every peer's memory and is wanted at once. An old one must be read by each source.
     pub(crate) const SOURCES_RECENT: usize = 8;
     pub(crate) const SOURCES_OLD: usize = 1;

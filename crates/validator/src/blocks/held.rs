@@ -67,7 +67,7 @@ impl Held {
     }
 
     pub(crate) fn header(&self, block: BlockId) -> Option<Header> {
-        self.get(block).map(|(block, _)| *block.header()).or_else(|| self.wanted.header(block))
+        self.get(block).map(|(block, _)| *block.header()).or_else(|| self.wanted.get(block)?.header)
     }
 
     /// The blocks of `slot` that we hold.
@@ -78,6 +78,16 @@ impl Held {
 
     pub(crate) fn has_certificates(&self, block: BlockId) -> bool {
         self.proven.get(&block).is_some_and(Option::is_some)
+    }
+
+    /// The headers above the tip that `block` builds on, its parent's first, as far as we know them.
+    pub(crate) fn ancestors(&self, block: BlockId) -> impl Iterator<Item = Header> {
+        let parents = std::iter::successors(self.parent(block), |&block| self.parent(block));
+        parents.map_while(|block| self.header(block))
+    }
+
+    pub(super) fn is_wanted(&self, block: BlockId) -> bool {
+        self.wanted.get(block).is_some()
     }
 
     pub(crate) fn is_proven(&self, block: BlockId) -> bool {

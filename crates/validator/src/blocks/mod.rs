@@ -6,13 +6,15 @@ mod held;
 mod incoming;
 mod live;
 mod relay;
+#[cfg(test)]
+mod tests;
 mod wanted;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Batch, Block, BlockId, Claim, Finality, Header, Record, SliceHeader, Slot, ValidatorId,
+    Batch, Block, BlockId, Body, Claim, Finality, Header, Record, SliceHeader, Slot, ValidatorId,
 };
 use tidewater_ledger::{Ledger, Rejection};
 use tidewater_rotor::{BlockReply, CodedSlice, Contents, Fetched, Relays};
@@ -308,12 +310,26 @@ impl Blocks {
             None => {}
             Some(Fetched::Lie) => self.outputs.push_back(Output::Forger(from)),
             Some(Fetched::Block(block, batches)) => self.on_fetched(cx, block, batches),
-            Some(Fetched::Header(header)) => {
-                self.on_header(header.id(&cx.chain.id()), header);
-                return true;
+            Some(Fetched::Header(header)) => return self.on_fetched_header(cx, header),
+            Some(Fetched::Ancestors(headers)) => {
+                return headers.into_iter().filter(|&header| self.on_fetched_header(cx, header)).count() > 0;
             }
         }
         false
+    }
+
+    /// Says whether it is that of a wanted block, and new. An empty block is all header.
+    fn on_fetched_header(&mut self, cx: &mut Context, header: Header) -> bool {
+        let block = header.id(&cx.chain.id());
+        if !self.held.is_wanted(block) || self.held.header(block).is_some() {
+            return false;
+        }
+        if let Some(empty) = Block::join(&cx.chain.id(), header, Body::default()) {
+            self.on_fetched(cx, Arc::new(empty), Vec::new());
+        } else {
+            self.on_header(block, header);
+        }
+        true
     }
 
     fn on_fetched(&mut self, cx: &mut Context, block: Arc<Block>, batches: Vec<Arc<Batch>>) {

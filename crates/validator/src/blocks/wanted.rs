@@ -34,8 +34,8 @@ impl Wants {
         self.0.iter().map(BTreeMap::len).sum()
     }
 
-    pub(super) fn header(&self, block: BlockId) -> Option<Header> {
-        self.0.iter().find_map(|blocks| blocks.get(&block))?.header
+    pub(super) fn get(&self, block: BlockId) -> Option<&Wanted> {
+        self.0.iter().find_map(|blocks| blocks.get(&block))
     }
 
     pub(super) fn get_mut(&mut self, block: BlockId) -> Option<&mut Wanted> {

@@ -10,6 +10,7 @@ use tidewater_rotor::{BlockReply, BlockRequest, Budget, PieceRequest};
 use self::library::Library;
 use crate::blocks::Blocks;
 use crate::context::Context;
+use crate::policy::blocks::ANCESTORS_SENT;
 use crate::policy::repair::{READ_COST_BYTES, READ_TRANSFER_COST_BYTES, REQUEST_COST_BYTES};
 use crate::{Answer, Command, Counter, Message, Query, Recipients, Time};
 
@@ -64,7 +65,14 @@ impl Repair {
         }
         let id = request.block();
         match blocks.held().unless_invalid(id).cloned().or_else(|| self.library.get(cx.now, id)) {
-            Some(block) => self.serve_from(cx, &block, peer, &request),
+            Some(block) => {
+                self.serve_from(cx, &block, peer, &request);
+                let count = if request == BlockRequest::Header(id) { ANCESTORS_SENT } else { 0 };
+                let ancestors = Vec::from_iter(blocks.held().ancestors(id).take(count));
+                if !ancestors.is_empty() {
+                    self.serve(cx, peer, vec![Message::Block(BlockReply::Ancestors(ancestors))]);
+                }
+            }
             None if id.slot <= cx.tip_slot && self.library.wait(peer, request) => {
                 self.load(cx, peer, Query::Block(id))
             }
