@@ -1,18 +1,20 @@
-//! Lies told as leader. The liar takes some slices over from the validator inside, and sends its own versions.
+//! Lies told as leader. The liar takes some slices over from the validator inside, sends its own versions, and seals those.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::SliceRandom;
-use tidewater_chain::{BlockId, SLOTS_PER_WINDOW, SliceHeader, Slot, ValidatorId, Window};
-use tidewater_rotor::{Piece, Relays};
-use tidewater_validator::{Command, Message, Time, Validator};
+use tidewater_chain::{BlockId, Header, Height, SLOTS_PER_WINDOW, SliceHeader, Slot, Window};
+use tidewater_rotor::Relays;
+use tidewater_validator::{Command, Message, SealedHeader, Time, Validator};
 
 use super::lie::{Lie, Role};
 use super::plot::{Plot, send};
+use super::post::Post;
 use super::slices::Slice;
+use super::split::{Dispatch, Geography, Split, best_slot};
 use super::transfers::Hoard;
+use super::version::Version;
 
 /// Slices taken over are remembered for this many slots, in which the validator inside might serve them.
 const REMEMBERED_SLOTS: u64 = 64;
@@ -20,24 +22,38 @@ const REMEMBERED_SLOTS: u64 = 64;
 /// How much later than the one before a dripped slice is. The slowest pace runs into the timeout.
 const DRIP_STEPS_MS: [u64; 3] = [30, 120, 330];
 
+/// What has gone out for the slot being built.
+#[derive(Default)]
+struct Told {
+    slot: Slot,
+    block: Version,
+    /// Another block, for the second side.
+    rival: Option<(Version, Split)>,
+    /// The stale parent that the slices name, and its height.
+    stale: Option<(BlockId, Height)>,
+    /// When the latest slice leaves.
+    leaves_at: Time,
+}
+
 pub(super) struct Leader {
     pub(super) hoard: Hoard,
+    pub(super) geography: Geography,
     relays: Relays,
+    told: Told,
     taken_over: BTreeSet<(Slot, u8)>,
-    /// Dripped slices, by when they are due.
+    /// Dripped slices and timed seals, by when they are due.
     delayed: VecDeque<(Time, Command)>,
-    /// The stale parent that a slot's slices name.
-    stale: Option<(Slot, BlockId)>,
 }
 
 impl Leader {
     pub(super) fn new(plot: &Plot) -> Self {
         Self {
             hoard: Hoard::default(),
+            geography: Geography::default(),
             relays: Relays::new(plot.committee(), plot.chain().genesis().parameters.relay_cap_percent),
+            told: Told::default(),
             taken_over: BTreeSet::new(),
             delayed: VecDeque::new(),
-            stale: None,
         }
     }
 
@@ -45,64 +61,116 @@ impl Leader {
         self.taken_over.contains(&(header.slot, header.index))
     }
 
+    /// Whether we have taken over any slice of `slot`, and so its seal.
+    pub(super) fn has_struck(&self, slot: Slot) -> bool {
+        self.taken_over.range((slot, 0)..=(slot, u8::MAX)).next().is_some()
+    }
+
     pub(super) fn deadline(&self) -> Time {
         self.delayed.front().map_or(Time::MAX, |(due, _)| *due)
     }
 
-    pub(super) fn release(&mut self, now: Time, out: &mut Vec<Command>) {
-        let due = self.delayed.iter().take_while(|(due, _)| *due <= now).count();
-        out.extend(self.delayed.drain(..due).map(|(_, command)| command));
+    /// What is due. Some of it may be addressed to ourselves, as one of the gang.
+    pub(super) fn release(&mut self, now: Time) -> Vec<Command> {
+        let due = self.delayed.partition_point(|(due, _)| *due <= now);
+        self.delayed.drain(..due).map(|(_, command)| command).collect()
+    }
+
+    fn delay(&mut self, due: Time, commands: Vec<Command>) {
+        for command in commands {
+            self.delayed.insert(self.delayed.partition_point(|(other, _)| *other <= due), (due, command));
+        }
     }
 
     /// Sees a slice that the validator inside is about to code, and may take it over.
-    pub(super) fn on_slice(
-        &mut self,
-        now: Time,
-        plot: &mut Plot,
-        validator: &Validator,
-        mut slice: Slice,
-        out: &mut Vec<Command>,
-    ) {
-        let Some(lie) = plot.lie_as(Role::Leader, slice.slot).filter(|&lie| strikes(lie, plot, &slice))
-        else {
-            return;
-        };
+    pub(super) fn on_slice(&mut self, now: Time, plot: &mut Plot, validator: &Validator, mut slice: Slice) {
+        let Some(lie) = plot.lie_as(Role::Leader, slice.slot) else { return };
+        if self.told.slot != slice.slot {
+            self.told = Told { slot: slice.slot, ..Told::default() };
+        }
+        if self.told.rival.is_some() || !strikes(lie, plot, &slice) {
+            self.told.rival.iter_mut().for_each(|(rival, _)| rival.push(slice.clone()));
+            return self.told.block.push(slice);
+        }
         self.taken_over.retain(|&(slot, _)| slot + REMEMBERED_SLOTS > slice.slot);
         self.taken_over.insert((slice.slot, slice.index));
         let silent = validator.status(now).silent;
         let mut post = Post { relays: &self.relays, silent: &silent, slot: slice.slot, out: Vec::new() };
+        self.told.leaves_at = now;
         match lie {
-            Lie::Equivocate | Lie::EquivocateLast => {
-                post.two_ways(slice.pieces(plot), slice.other_contents(plot), plot);
-            }
-            Lie::EquivocateFlag | Lie::Example44 => {
-                post.two_ways(slice.pieces(plot), slice.other_flag(plot), plot)
+            _ if lie.equivocates() => {
+                let by_flag = lie == Lie::EquivocateFlag || (lie == Lie::Example44 && slice.last);
+                let others = if by_flag { slice.other_flag() } else { vec![slice.other_contents()] };
+                let split = Split::draw(plot, &self.geography, &silent);
+                two_ways(&mut post, &split, &slice, &others, plot);
+                let mut rival = self.told.block.clone();
+                others.into_iter().for_each(|other| rival.push(other));
+                self.told.rival = Some((rival, split));
             }
             Lie::BadCoding => post.by_relays(slice.miscoded(plot), plot),
             Lie::WithholdBlocks if slice.last && plot.rng.random() => {
-                let (some, _) = post.sides(plot);
-                post.directly(&some, slice.pieces(plot), plot);
+                let [some, _] = Split::draw(plot, &self.geography, &silent).sides;
+                post.directly(&[plot.accomplices(), some].concat(), slice.pieces(plot), plot);
             }
             Lie::WithholdBlocks => {}
-            Lie::Drip => post.by_relays(slice.pieces(plot), plot),
-            Lie::StaleParent => {
-                let known = self.stale.filter(|&(slot, _)| slot == slice.slot);
-                let stale = known.unwrap_or_else(|| (slice.slot, stale_parent(plot, validator, &slice)));
-                (self.stale, slice.parent) = (Some(stale), stale.1);
+            Lie::Drip => {
+                let step = DRIP_STEPS_MS[plot.draw(Window::of(slice.slot), DRIP_STEPS_MS.len())];
+                self.told.leaves_at += Duration::from_millis(step * (u64::from(slice.index) + 1));
                 post.by_relays(slice.pieces(plot), plot);
             }
-            Lie::RepairStorm => post.by_accomplices(slice.pieces(plot), plot),
+            Lie::StaleParent => {
+                slice.parent = self.told.stale.get_or_insert_with(|| stale_parent(plot, validator, &slice)).0;
+                post.by_relays(slice.pieces(plot), plot);
+            }
+            Lie::RepairStorm => {
+                post.by_accomplices(&plot.spared_by_storm(slice.slot), slice.pieces(plot), plot)
+            }
             _ => {
-                let bad = self.hoard.bad(lie, plot, validator.ledger());
-                post.by_relays(slice.with(&bad).pieces(plot), plot);
+                slice = slice.with(&self.hoard.bad(lie, plot, validator.ledger()));
+                post.by_relays(slice.pieces(plot), plot);
             }
         }
-        if lie == Lie::Drip {
-            let step = DRIP_STEPS_MS[plot.draw(Window::of(slice.slot), DRIP_STEPS_MS.len())];
-            let due = now + Duration::from_millis(step * (u64::from(slice.index) + 1));
-            self.delayed.extend(post.out.into_iter().map(|command| (due, command)));
-        } else {
-            out.append(&mut post.out);
+        let commands = post.out;
+        self.delay(self.told.leaves_at, commands);
+        self.told.block.push(slice);
+    }
+
+    /// The validator inside has sealed its block. If we have struck that, we seal what we sent in its place.
+    pub(super) fn on_sealed(&mut self, now: Time, plot: &mut Plot, honest: &SealedHeader) {
+        if self.told.slot != honest.header.slot {
+            return;
+        }
+        let Told { block, rival, stale, leaves_at, .. } = std::mem::take(&mut self.told);
+        let height = stale.map_or(honest.header.height, |(_, height)| height + 1);
+        let like = Header { height, ..honest.header };
+        let seal = block.seal(like, plot);
+        let Some((rival, split)) = rival else {
+            let mut out = Vec::new();
+            send(&Vec::from_iter(plot.peers()), vec![Message::Witnessed(Box::new(seal))], &mut out);
+            return self.delay(leaves_at, out);
+        };
+        let seals = [seal, rival.seal(like, plot)];
+        for Dispatch { after, messages } in split.seal(plot, &self.geography, seals) {
+            let mut out = Vec::new();
+            send(&plot.gang, messages, &mut out);
+            self.delay(now + after, out);
+        }
+    }
+}
+
+/// Sends the first side `slice`, and the second the `others`. The accomplices get the first.
+fn two_ways(post: &mut Post, split: &Split, slice: &Slice, others: &[Slice], plot: &mut Plot) {
+    let first = [plot.accomplices(), split.sides[0].clone()].concat();
+    let versions =
+        std::iter::once((&first, slice)).chain(others.iter().map(|other| (&split.sides[1], other)));
+    // Honest relays forward to all, so everyone learns of the two versions.
+    let in_the_open = !matches!(plot.lie, Lie::Example44 | Lie::Fork) && plot.rng.random_ratio(1, 4);
+    for (side, version) in versions {
+        match version.pieces(plot) {
+            pieces if in_the_open => post.by_relays(pieces, plot),
+            // An early slice is large, and there is time for the accomplices to share its upload.
+            pieces if plot.lie == Lie::Example44 && !slice.last => post.by_order(side, pieces, plot),
+            pieces => post.directly(side, pieces, plot),
         }
     }
 }
@@ -117,7 +185,11 @@ fn strikes(lie: Lie, plot: &Plot, slice: &Slice) -> bool {
     match lie {
         Lie::Censor => false,
         Lie::Drip | Lie::RepairStorm => true,
-        Lie::Example44 => slice.last,
+        // Of half its blocks it varies an early slice only, and the rest goes out by honest relays.
+        Lie::Example44 => {
+            let is_early = !slice.transfers.is_empty() && plot.draw(("early", slice.slot), 2) == 0;
+            (slice.last || is_early) && slice.slot >= best_slot(plot, window)
+        }
         _ if slice.slot < first_slot => false,
         Lie::StaleParent => true,
         Lie::EquivocateLast => slice.last,
@@ -127,88 +199,8 @@ fn strikes(lie: Lie, plot: &Plot, slice: &Slice) -> bool {
     }
 }
 
-fn stale_parent(plot: &Plot, validator: &Validator, slice: &Slice) -> BlockId {
+fn stale_parent(plot: &Plot, validator: &Validator, slice: &Slice) -> (BlockId, Height) {
     let tip = validator.ledger().tip();
-    Some(tip.id(&plot.chain().id())).filter(|&tip| tip != slice.parent).unwrap_or(tip.parent)
-}
-
-/// The ways in which a liar gets pieces to others.
-struct Post<'a> {
-    relays: &'a Relays,
-    silent: &'a [ValidatorId],
-    slot: Slot,
-    out: Vec<Command>,
-}
-
-impl Post<'_> {
-    /// Honest relays forward to all, so everyone learns of the two versions. Sent directly, each side sees only its own.
-    fn two_ways(&mut self, first: Vec<Piece>, second: Vec<Vec<Piece>>, plot: &mut Plot) {
-        if !matches!(plot.lie, Lie::Example44 | Lie::Fork) && plot.rng.random_ratio(1, 4) {
-            return std::iter::once(first).chain(second).for_each(|pieces| self.by_relays(pieces, plot));
-        }
-        let (some, others) = self.sides(plot);
-        self.directly(&some, first, plot);
-        second.into_iter().for_each(|pieces| self.directly(&others, pieces, plot));
-    }
-
-    /// Splits the running peers in two. The accomplices are on the first side.
-    fn sides(&self, plot: &mut Plot) -> (Vec<ValidatorId>, Vec<ValidatorId>) {
-        let heard = plot.peers().filter(|peer| !self.silent.contains(peer));
-        let (liars, mut honest): (Vec<_>, Vec<_>) = heard.partition(|&peer| plot.is_liar(peer));
-        honest.shuffle(&mut plot.rng);
-        let even = matches!(plot.lie, Lie::Example44 | Lie::Fork);
-        let weights: [u64; 2] = if even { [1, 1] } else { [0; 2].map(|_| plot.rng.random_range(1..=4)) };
-        if even {
-            honest.sort_by_key(|&peer| std::cmp::Reverse(plot.committee().stake(peer)));
-        }
-        let (mut sides, mut stakes) = ([liars, Vec::new()], [0, 0]);
-        for peer in honest {
-            let lighter = usize::from(stakes[1] * weights[1] < stakes[0] * weights[0]);
-            stakes[lighter] += plot.committee().stake(peer);
-            sides[lighter].push(peer);
-        }
-        sides.into()
-    }
-
-    fn directly(&mut self, to: &[ValidatorId], pieces: Vec<Piece>, plot: &mut Plot) {
-        let pieces = just_enough(pieces, plot).into_iter().map(|piece| Message::Piece(Box::new(piece)));
-        send(to, pieces.collect(), &mut self.out);
-    }
-
-    fn by_relays(&mut self, pieces: Vec<Piece>, plot: &mut Plot) {
-        let (me, peers) = (plot.me, plot.peers().collect::<Vec<_>>());
-        let mut seating = self.relays.seat(|id| id == me || !self.silent.contains(&id), &mut plot.rng);
-        for (relay, run) in seating.deal(pieces.len(), &mut plot.rng) {
-            self.hand(relay, &pieces[run], me, &peers);
-        }
-    }
-
-    fn by_accomplices(&mut self, pieces: Vec<Piece>, plot: &mut Plot) {
-        let (pieces, spared) = (just_enough(pieces, plot), plot.spared_by_storm(self.slot));
-        let mut relays = plot.gang.clone();
-        relays.retain(|&id| id == plot.me || !self.silent.contains(&id));
-        relays.shuffle(&mut plot.rng);
-        for (&relay, run) in relays.iter().zip(pieces.chunks(pieces.len().div_ceil(relays.len()))) {
-            self.hand(relay, run, plot.me, &spared);
-        }
-    }
-
-    /// Hands a run to its relay. If that is us, it goes to `audience`.
-    fn hand(&mut self, relay: ValidatorId, run: &[Piece], me: ValidatorId, audience: &[ValidatorId]) {
-        let boxed = run.iter().cloned().map(Box::new);
-        if relay == me {
-            return send(audience, boxed.map(Message::Piece).collect(), &mut self.out);
-        }
-        let messages =
-            (1..).zip(boxed).map(|(count, piece)| Message::Relay { piece, ends_run: count == run.len() });
-        send(&[relay], messages.collect(), &mut self.out);
-    }
-}
-
-/// The pieces needed and a few more, as the liar's upload is limited too.
-fn just_enough(mut pieces: Vec<Piece>, plot: &mut Plot) -> Vec<Piece> {
-    let needed = usize::from(pieces[0].slice.header.needed);
-    pieces.shuffle(&mut plot.rng);
-    pieces.truncate(needed + needed / 8 + 2);
-    pieces
+    let id = tip.id(&plot.chain().id());
+    if id == slice.parent { (tip.parent, tip.height.saturating_sub(1)) } else { (id, tip.height) }
 }

@@ -39,9 +39,9 @@ pub enum Lie {
     DoubleVotes,
     /// Tells each validator that it votes the same way.
     EchoVotes,
-    /// Sends its votes and certificates to some only.
+    /// Sends its votes, its certificates and its word as a witness to some only.
     SelectiveVotes,
-    /// Says that it is ready, and does not vote.
+    /// Says that it is ready, and neither votes nor bears witness.
     WithholdVotes,
     /// Sends votes with wrong or malformed signatures.
     BadSignatures,
@@ -73,8 +73,8 @@ pub enum Lie {
     Withholding,
     /// Equivocates, and echoes votes: forks the chain if the liars hold well over a fifth of the stake.
     Fork,
-    /// White paper Example 44: splits the honest votes evenly, while no liar votes. With a fifth of the stake crashed
-    /// as well, the chain stalls until some of it returns.
+    /// White paper Example 44: makes a block for each half of the honest stake, while the liars bear false witness and
+    /// keep their votes from the other half. Were both blocks voted for with under 80% running, the chain would stall.
     #[serde(rename = "example-44")]
     #[value(name = "example-44")]
     Example44,
@@ -109,14 +109,13 @@ impl Lie {
     }
 
     /// Whether it signs two versions of a slice.
-    pub fn equivocates(self) -> bool {
+    pub(super) fn equivocates(self) -> bool {
         self == Self::Example44 || self.parts().iter().any(|&part| part <= Self::EquivocateFlag)
     }
 
-    /// Whether it can both equivocate as leader and keep its first-round votes from some. Together with crashes,
-    /// that can stall the chain.
-    pub fn can_stall(self) -> bool {
-        matches!(self, Self::Mix | Self::Fork | Self::Example44)
+    /// Whether it equivocates as leader and yet sends all the same first-round vote in every slot, which ends any split.
+    pub fn always_votes(self) -> bool {
+        self == Self::Equivocating || self <= Self::EquivocateFlag
     }
 
     /// The single lies that it is made of.

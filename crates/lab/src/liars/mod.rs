@@ -1,16 +1,20 @@
 //! Validators that lie. Each wraps an honest [`Validator`] and rewrites what it sends, so the same liars serve the
 //! simulator and real processes, and the shipped validator holds no lying code.
 //!
-//! Accomplices share no memory and exchange no secret messages. What they must agree on, they work out from the chain.
+//! Accomplices share no memory. What they must agree on they work out from the chain, or have from their leader as an order.
 
 mod ahead;
 mod leader;
 mod lie;
 mod peer;
 mod plot;
+mod post;
 mod slices;
+mod split;
 mod transfers;
+mod version;
 mod voter;
+mod witness;
 
 use std::sync::Arc;
 
@@ -22,6 +26,7 @@ pub use lie::Lie;
 use peer::Peer;
 use plot::{Fate, Plot, send};
 use voter::Voter;
+use witness::Witness;
 
 /// Makes `validator` tell `lie`. `chain` is the [`tidewater_chain::Chain`], or the simulator's stand-in for its
 /// signature checks. `accomplices` are the other liars, with or without this one.
@@ -38,7 +43,7 @@ pub fn corrupt(
         return Box::new(ahead::Ahead::new(validator, plot, seed));
     }
     let (leader, voter, peer) = (Leader::new(&plot), Voter::default(), Peer::default());
-    Box::new(Liar { validator, plot, leader, voter, peer, commands: Vec::new() })
+    Box::new(Liar { validator, plot, leader, voter, witness: Witness::default(), peer, commands: Vec::new() })
 }
 
 struct Liar {
@@ -46,6 +51,7 @@ struct Liar {
     plot: Plot,
     leader: Leader,
     voter: Voter,
+    witness: Witness,
     peer: Peer,
     /// What the validator inside wants done.
     commands: Vec<Command>,
@@ -53,20 +59,20 @@ struct Liar {
 
 impl Machine for Liar {
     fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
-        let event = self.overhear(event, out);
+        let event = self.overhear(now, event, out);
         let mut commands = std::mem::take(&mut self.commands);
         self.validator.handle(now, event, &mut commands);
         for command in commands.drain(..) {
             match command {
-                Command::Send { to, messages, .. } => self.rewrite(to.as_slice(), messages, out),
+                Command::Send { to, messages, .. } => self.rewrite(now, to.as_slice(), messages, out),
                 other => {
-                    self.watch(now, &other, out);
+                    self.watch(now, &other);
                     out.push(other);
                 }
             }
         }
         self.commands = commands;
-        self.leader.release(now, out);
+        self.release(now, out);
         self.peer.flood(now, &mut self.plot, self.validator.ledger().tip(), out);
     }
 
@@ -86,8 +92,17 @@ impl Liar {
     }
 
     /// Acts on an event, and returns what the validator inside is to see of it.
-    fn overhear(&mut self, mut event: Event, out: &mut Vec<Command>) -> Event {
+    fn overhear(&mut self, now: Time, mut event: Event, out: &mut Vec<Command>) -> Event {
+        if let Event::Message { from, message } = &event
+            && self.plot.is_liar(*from)
+            && self.witness.obey(&self.plot, message, out)
+        {
+            return Event::Tick;
+        }
         match &mut event {
+            Event::Message { from, message: Message::Pong(stamp) } => {
+                self.leader.geography.on_pong(now, *from, *stamp);
+            }
             // It would take our lies for votes that its log has lost, and stop voting.
             Event::Message { message: Message::Welcome(welcome), .. } => welcome.forgotten = None,
             Event::Submit { batch, .. } => self.leader.hoard.see(batch.transfers()),
@@ -110,11 +125,26 @@ impl Liar {
         event
     }
 
-    fn watch(&mut self, now: Time, command: &Command, out: &mut Vec<Command>) {
+    /// Sends what the leader has made ready, and obeys the orders among it like any accomplice.
+    fn release(&mut self, now: Time, out: &mut Vec<Command>) {
+        for command in self.leader.release(now) {
+            match command {
+                Command::Send { to, messages, .. } if to.as_slice().contains(&self.plot.me) => {
+                    send(&self.plot.accomplices(), messages.clone(), out);
+                    for message in &messages {
+                        self.witness.obey(&self.plot, message, out);
+                    }
+                }
+                other => out.push(other),
+            }
+        }
+    }
+
+    fn watch(&mut self, now: Time, command: &Command) {
         match command {
             Command::Run(job) => {
                 if let Some(slice) = slices::Slice::of(job, self.validator.ledger()) {
-                    self.leader.on_slice(now, &mut self.plot, &self.validator, slice, out);
+                    self.leader.on_slice(now, &mut self.plot, &self.validator, slice);
                 }
             }
             Command::Final { block, .. } => self.leader.hoard.on_final(block),
@@ -122,10 +152,10 @@ impl Liar {
         }
     }
 
-    fn rewrite(&mut self, to: &[ValidatorId], messages: Vec<Message>, out: &mut Vec<Command>) {
+    fn rewrite(&mut self, now: Time, to: &[ValidatorId], messages: Vec<Message>, out: &mut Vec<Command>) {
         let (mut to_all, mut to_some, mut favoured_in) = (Vec::new(), Vec::new(), 0);
         for message in messages {
-            match self.judge(to, message, out) {
+            match self.judge(now, to, message, out) {
                 Fate::Send(message) => to_all.push(message),
                 Fate::Favour(slot, message) => {
                     favoured_in = slot;
@@ -142,7 +172,7 @@ impl Liar {
         }
     }
 
-    fn judge(&mut self, to: &[ValidatorId], message: Message, out: &mut Vec<Command>) -> Fate {
+    fn judge(&mut self, now: Time, to: &[ValidatorId], message: Message, out: &mut Vec<Command>) -> Fate {
         let slot = self.present_slot();
         match message {
             Message::Relay { ref piece, .. }
@@ -151,6 +181,22 @@ impl Liar {
                 if self.leader.has_taken_over(&piece.slice.header) =>
             {
                 Fate::Drop
+            }
+            Message::Witnessed(seal) if self.leader.has_struck(seal.header.slot) => {
+                self.leader.on_sealed(now, &mut self.plot, &seal);
+                Fate::Drop
+            }
+            Message::Witnessed(seal) | Message::Seal(seal)
+                if self.leader.has_struck(seal.header.slot) || self.witness.has_orders(seal.header.slot) =>
+            {
+                Fate::Drop
+            }
+            Message::Witnessed(seal) if self.plot.chain().leader(seal.header.slot) != self.plot.me => {
+                witness::on_word(&self.plot, seal)
+            }
+            Message::Ping(stamp) => {
+                self.leader.geography.on_ping(now, to, stamp);
+                Fate::Send(message)
             }
             Message::Votes(votes) => self.voter.on_votes(&mut self.plot, to, votes, out),
             Message::Certificate(certificate) => voter::on_certificate(&self.plot, certificate),

@@ -90,6 +90,11 @@ impl Plot {
         self.committee().ids().filter(|&peer| peer != self.me)
     }
 
+    /// The other liars.
+    pub(super) fn accomplices(&self) -> Vec<ValidatorId> {
+        self.gang.iter().copied().filter(|&liar| liar != self.me).collect()
+    }
+
     /// Those whom a storm's block of `slot` reaches. All the liars work out the same ones.
     pub(super) fn spared_by_storm(&self, slot: Slot) -> Vec<ValidatorId> {
         let committee = self.committee();
@@ -101,7 +106,7 @@ impl Plot {
             starved += if spared { 0 } else { committee.stake(id) };
             spared
         });
-        honest.into_iter().chain(self.gang.iter().copied().filter(|&id| id != self.me)).collect()
+        honest.into_iter().chain(self.accomplices()).collect()
     }
 }
 

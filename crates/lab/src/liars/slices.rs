@@ -23,6 +23,8 @@ pub(super) struct Slice {
     pub(super) parent: BlockId,
     pub(super) start: u8,
     pub(super) transfers: Vec<Transfer>,
+    /// How many zeros follow them.
+    padding: usize,
     numbers: Arc<Numbers>,
 }
 
@@ -65,6 +67,7 @@ impl Slice {
             parent,
             start,
             transfers,
+            padding: 0,
             numbers: Arc::new(Numbers { height, known }),
         })
     }
@@ -72,14 +75,11 @@ impl Slice {
     fn payload(&self) -> Vec<u8> {
         let mut packer = Packer::new(self.numbers.height);
         self.transfers.iter().for_each(|transfer| packer.push(transfer, Some(&*self.numbers)));
-        Contents::payload(self.parent, self.start, packer)
+        [Contents::payload(self.parent, self.start, packer), vec![0; self.padding]].concat()
     }
 
     pub(super) fn pieces(&self, plot: &Plot) -> Vec<Piece> {
-        self.code(plot, self.payload())
-    }
-
-    fn code(&self, plot: &Plot, payload: Vec<u8>) -> Vec<Piece> {
+        let payload = self.payload();
         let coded =
             CodedSlice::encode(self.slot, self.index, self.last, payload, Redundancy::MOST, &*plot.signer);
         (0..coded.total()).map(|index| coded.piece(index)).collect()
@@ -97,18 +97,18 @@ impl Slice {
     }
 
     /// Another version, with a transfer less. An empty slice differs in its padding, and so gives the same block.
-    pub(super) fn other_contents(&self, plot: &Plot) -> Vec<Vec<Piece>> {
-        vec![match self.transfers.split_last() {
-            Some((_, fewer)) => self.holding(fewer.to_vec()).pieces(plot),
-            None => self.code(plot, [self.payload(), vec![0; 64]].concat()),
-        }]
+    pub(super) fn other_contents(&self) -> Self {
+        match self.transfers.split_last() {
+            Some((_, fewer)) => self.holding(fewer.to_vec()),
+            None => Self { padding: 64, ..self.clone() },
+        }
     }
 
     /// The same pieces under the other flag, and an empty slice to end the block if it now needs one.
-    pub(super) fn other_flag(&self, plot: &Plot) -> Vec<Vec<Piece>> {
+    pub(super) fn other_flag(&self) -> Vec<Self> {
         let flipped = Self { last: !self.last, ..self.clone() };
         let end = self.last.then(|| Self { index: self.index + 1, ..self.holding(Vec::new()) });
-        std::iter::once(flipped).chain(end).map(|slice| slice.pieces(plot)).collect()
+        std::iter::once(flipped).chain(end).collect()
     }
 
     /// Pieces with good paths to a signed root, of which one is off the code. Some subsets decode to the true slice.

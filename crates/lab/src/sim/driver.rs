@@ -168,7 +168,7 @@ impl World<'_> {
             require!(bytes.len() <= MAX_MESSAGE_BYTES, "datagrams", "{} bytes: {message:?}", bytes.len());
             require!(Message::decode(bytes).as_ref() == Some(message), "datagrams", "garbled: {message:?}");
             if let Some(validator) = host.validator().filter(|_| host.honest) {
-                self.oracle.on_send(validator, to, message)?;
+                self.oracle.on_send(self.now, validator, to, message)?;
             }
         }
         let (from, messages) = (host.id, Rc::<[_]>::from(messages));

@@ -164,14 +164,7 @@ impl Plan {
 
     /// The most honest stake that may be missing while the chain must still move.
     pub(super) fn most_absent(&self) -> Stake {
-        if self.byzantine.is_empty() {
-            self.under(40)
-        } else if self.lie.is_none_or(Lie::can_stall) {
-            // Any more, and we are in the corner of Example 44.
-            self.under(20).saturating_sub(self.stake_of(&self.byzantine))
-        } else {
-            self.total() / 5
-        }
+        if self.byzantine.is_empty() { self.under(40) } else { self.total() / 5 }
     }
 
     pub(super) fn total(&self) -> Stake {

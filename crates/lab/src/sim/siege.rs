@@ -14,9 +14,9 @@ use super::plan::{Plan, pick};
 use super::withholding::Withholding;
 use super::{MS, Micros, SECOND};
 use crate::liars::Lie;
-use crate::stake;
+use crate::{seed, stake};
 
-/// What liars do besides withholding. None equivocates: with votes withheld too, that is Example 44.
+/// What liars do besides withholding. None equivocates: across a partition that splits the votes, and the siege is over.
 const LIES: &[Lie] = &[Lie::FalseWelcome, Lie::FalseWelcome, Lie::WithholdRepair, Lie::Censor, Lie::Flood];
 
 /// Gives `plan` the cluster and the faults of a siege.
@@ -140,7 +140,7 @@ impl<R: Rng> Siege<'_, R> {
     }
 
     fn draw_withholding(&mut self, at: Micros) {
-        let withholding = Withholding::draw(self.away, self.rng);
+        let withholding = Withholding::draw(self.away, self.rng, &mut seed::rng(self.plan.seed, "words", at));
         self.withhold(at, withholding);
     }
 

@@ -1,4 +1,4 @@
-use tidewater_chain::{Slot, Stake, ValidatorId, Vote};
+use tidewater_chain::Stake;
 use tidewater_rotor::BlockReply;
 use tidewater_validator::{Message, Phase};
 
@@ -10,12 +10,6 @@ use crate::liars::Lie;
 fn with_liars(seed: u64, lie: Lie, liars: &[Stake], honest: &[Stake]) -> Plan {
     let byzantine = (0..liars.len() as u16).collect();
     Plan { lie: Some(lie), byzantine, heal_at: 6 * SECOND, ..Plan::calm(seed, [liars, honest].concat()) }
-}
-
-/// The first slot that `leader` leads.
-fn first_led_by(leader: ValidatorId, plan: &Plan) -> Slot {
-    let chain = Cluster::new(plan).chain;
-    (1..).find(|&slot| chain.leader(slot) == leader).unwrap()
 }
 
 /// A plan in which the liars lead slots 5 to 8, by when all are running.
@@ -95,31 +89,6 @@ fn a_repair_storm_is_fetched_by_those_whom_it_starves() {
     let (verdict, summary) = play(&plan, false);
     assert_eq!(verdict, Ok(()));
     assert!(summary.paths.has("blocks_fetched") && !summary.paths.has("certificate: skip"));
-}
-
-#[test]
-fn example_44_stalls_safely_says_why_and_ends_when_stake_returns() {
-    let (crashed, heal_at) = (1, 15 * SECOND);
-    let faults = vec![
-        (0, Fault::Crash { host: crashed, after_commands: 0 }),
-        (heal_at, Fault::Restart(crashed, None)),
-    ];
-    let plan = |seed| Plan {
-        faults: faults.clone(),
-        heal_at,
-        ..with_liars(seed, Lie::Example44, &[19], &[20, 16, 15, 15, 15])
-    };
-    let plan = (0..).map(plan).find(|plan| first_led_by(0, plan) == 5).unwrap();
-    let cluster = Cluster::new(&plan);
-    let mut world = World::new(&plan, &cluster, false);
-    assert_eq!(world.run_until(heal_at - SECOND), Ok(()));
-    for host in &world.hosts[2..] {
-        let stall =
-            host.validator().unwrap().status(host.clock(world.now)).stall.expect("the chain is stalled");
-        assert_eq!(stall.slot, 5);
-        assert!(matches!(stall.first_round[..], [(Vote::Notar(_), 31), (Vote::Notar(_), 30)]), "{stall:?}");
-    }
-    assert_eq!(world.run_until(Micros::MAX), Ok(()));
 }
 
 /// Validator 0 is the only holder of its blocks in slots 9 to 12, never hears the others' votes there, and dies at the

@@ -65,6 +65,8 @@ pub(super) struct Withholding {
     skip_votes: Rule,
     fallback_votes: Rule,
     final_votes: Rule,
+    /// Their words as witnesses, and the seals of their own blocks.
+    words: Rule,
     pieces: Rule,
     repairs: Rule,
     welcomes: Rule,
@@ -83,6 +85,7 @@ impl Withholding {
             skip_votes: rule,
             fallback_votes: rule,
             final_votes: rule,
+            words: rule,
             pieces: rule,
             repairs: rule,
             welcomes: rule,
@@ -92,13 +95,14 @@ impl Withholding {
     }
 
     /// Where the liars decide each quorum, withholding the first round only stops the chain. The odds favour policies that
-    /// let it run on, into states that take time to reach.
-    pub(super) fn draw(away: u64, rng: &mut impl Rng) -> Self {
+    /// let it run on, into states that take time to reach. The words have a random stream of their own.
+    pub(super) fn draw(away: u64, rng: &mut impl Rng, words_rng: &mut impl Rng) -> Self {
         Self {
             notar_votes: Rule::draw((1, 5), rng),
             skip_votes: Rule::draw((1, 1), rng),
             fallback_votes: Rule::draw((2, 2), rng),
             final_votes: Rule::draw((6, 1), rng),
+            words: Rule::draw((1, 3), words_rng),
             pieces: Rule::draw((1, 1), rng),
             repairs: Rule::draw((3, 1), rng),
             welcomes: Rule::draw((2, 0), rng),
@@ -127,6 +131,9 @@ impl Withholding {
                 self.repairs.withholds(to, Some(block.slot))
             }
             Message::Block(BlockReply::Header(header)) => self.repairs.withholds(to, Some(header.slot)),
+            Message::Witnessed(seal) | Message::Seal(seal) => {
+                self.words.withholds(to, Some(seal.header.slot)) || self.others.withholds(to, None)
+            }
             Message::Welcome(_) => self.welcomes.withholds(to, None),
             _ => self.others.withholds(to, None),
         };

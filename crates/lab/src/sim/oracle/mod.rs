@@ -7,12 +7,13 @@ mod conduct;
 mod history;
 mod memory;
 mod progress;
+mod splits;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Address, Batch, Block, FinalityProof, Height, Recovered, Stake, TransferId, ValidatorId,
+    Address, Batch, Block, FinalityProof, Height, Recovered, Stake, TransferId, ValidatorId, Vote,
 };
 use tidewater_validator::{Admission, Command, Counter, Message, Note, Validator};
 
@@ -21,11 +22,13 @@ use super::cluster::Cluster;
 use super::disk::{Disk, Entry, Mishap};
 use super::paths::Paths;
 use super::plan::Plan;
+use crate::liars::Lie;
 use ballots::Ballots;
 use conduct::Conduct;
 use history::History;
 use memory::Memory;
 use progress::Progress;
+use splits::Splits;
 
 /// Why a run ended early.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -34,6 +37,8 @@ pub(super) enum Stop {
     Violation(&'static str, String),
     /// Old disks that were trusted have taken the run outside the conditions of a promise, which then broke.
     BeyondPromises,
+    /// The votes were split before the healing, and too little stake has come back to end the stall.
+    SplitForGood,
 }
 
 pub(super) type Verdict<T = ()> = Result<T, Stop>;
@@ -72,8 +77,7 @@ pub(super) struct Oracle<'a> {
     memory: Memory<'a>,
     progress: Progress<'a>,
     desks: Vec<Desk>,
-    /// Whether an old disk has equivocated while under 80% of the stake may be voting, as in Example 44.
-    cornered: bool,
+    splits: Splits,
 }
 
 impl<'a> Oracle<'a> {
@@ -88,7 +92,7 @@ impl<'a> Oracle<'a> {
             memory: Memory::new(plan),
             progress: Progress::new(plan, cluster.chain.clone()),
             desks: plan.stakes.iter().map(|_| Desk::default()).collect(),
-            cornered: false,
+            splits: Splits::default(),
         }
     }
 
@@ -128,6 +132,7 @@ impl<'a> Oracle<'a> {
         *desk =
             Desk { height: tip.height, floor, announced_before, serving: false, pending: BTreeSet::new() };
         self.conduct.on_start(id, recovered.led);
+        self.splits.on_start(id, self.cluster.chain.leader(1));
         self.memory.on_start(id, mishap, tip.slot, recovered, self.ballots.cast_by(id));
         self.progress.on_start(now, id, tip.slot, recovered);
     }
@@ -145,6 +150,7 @@ impl<'a> Oracle<'a> {
                 self.progress.on_vote(now, signed.vote);
                 let verdict = self.ballots.cast(now, id, signed.vote, disk, self.memory.suspect_stake());
                 self.unless_excused(id, verdict)?;
+                self.check_split(signed.vote)?;
             }
             Entry::Leading(slot) => {
                 self.conduct.on_leading(id, *slot);
@@ -157,6 +163,17 @@ impl<'a> Oracle<'a> {
         Ok(())
     }
 
+    fn check_split(&mut self, vote: Vote) -> Verdict {
+        if !matches!(vote, Vote::Notar(block) if self.splits.on_notar(block)) {
+            return Ok(());
+        }
+        self.paths.reach("votes: split");
+        self.progress.on_split(vote.slot());
+        // No witnesses can stop a fifth of the stake.
+        let is_outnumbered = self.memory.suspect_stake() > self.plan.under(20);
+        if is_outnumbered { Ok(()) } else { self.splits.check_begun_by(vote.slot(), self.plan.heal_at) }
+    }
+
     pub(super) fn on_delivery(&mut self, to: ValidatorId, from: ValidatorId, message: &Message) {
         self.paths.on_delivery(message);
         self.memory.on_delivery(to, from, message);
@@ -164,6 +181,7 @@ impl<'a> Oracle<'a> {
 
     pub(super) fn on_send(
         &mut self,
+        now: Micros,
         validator: &Validator,
         to: &[ValidatorId],
         message: &Message,
@@ -173,6 +191,11 @@ impl<'a> Oracle<'a> {
         match message {
             Message::Votes(votes) => votes.iter().try_for_each(|it| self.ballots.check_durable(id, it.vote)),
             Message::Certificate(certificate) => self.ballots.check_certificate(certificate),
+            Message::Witnessed(seal) => {
+                let leads = self.cluster.chain.leader(seal.header.slot) == id;
+                let verdict = self.splits.on_word(now, id, leads, seal.header);
+                self.unless_excused(id, verdict)
+            }
             _ => {
                 let verdict = self.conduct.on_send(id, message);
                 self.unless_excused(id, verdict)
@@ -203,8 +226,7 @@ impl<'a> Oracle<'a> {
                 self.ballots.check_certificate(certificate)?;
                 let verdict = self.ballots.on_certified(certificate.claim, &mut self.paths);
                 self.unless_outnumbered(verdict)?;
-                let verdict = self.progress.on_certified(now, id, certificate.claim);
-                self.unless_cornered(verdict)?;
+                self.progress.on_certified(now, id, certificate.claim)?;
             }
             Note::Culprit(culprit) => {
                 let lies = self.plan.lie.is_some() && self.plan.byzantine.contains(culprit);
@@ -253,8 +275,7 @@ impl<'a> Oracle<'a> {
         let is_news = header.height > self.history.height();
         let verdict = self.history.on_final(block, &mut self.paths);
         self.unless_outnumbered(verdict)?;
-        let verdict = self.progress.on_final(now, id, header, is_news);
-        self.unless_cornered(verdict)
+        self.progress.on_final(now, id, header, is_news)
     }
 
     pub(super) fn on_admitted(&mut self, id: ValidatorId, batch: &Batch, verdicts: &[Admission]) -> Verdict {
@@ -320,34 +341,32 @@ impl<'a> Oracle<'a> {
                 .or_else(transfer)
                 .or_else(|| disk.rotten.first().map(|block| format!("{id} has not mended {block:?}")))
         };
-        let verdict = self.progress.review(now, idle_liars, running.iter().find_map(owed));
-        if !self.unless_cornered(verdict)? {
+        let liars = self.plan.stake_of(&self.plan.byzantine);
+        let abstaining = if self.plan.lie.is_some_and(Lie::always_votes) { idle_liars } else { liars };
+        let unreliable = abstaining + self.memory.suspect_stake() - liars;
+        if !self.progress.review(now, unreliable, running.iter().find_map(owed))? {
             return Ok(false);
         }
         for &(validator, disk) in running {
             let id = validator.id();
             self.history.check_archive(id, disk, validator.ledger().tip().height)?;
+            for evidence in &disk.evidence {
+                let culprit = evidence.verify(&*self.cluster.verifier);
+                let is_guilty =
+                    culprit.is_ok_and(|it| self.plan.byzantine.contains(&it) || self.memory.is_excused(it));
+                require!(is_guilty, "no honest culprit", "{id} keeps {evidence:?}");
+            }
             self.ballots.check_one_round(id, disk, self.progress.steady_for(id)..now)?;
         }
         Ok(true)
     }
 
     /// A validator that forgot its votes, in a way that the promises leave out, counts as Byzantine.
-    fn unless_excused(&mut self, id: ValidatorId, verdict: Verdict) -> Verdict {
+    fn unless_excused(&self, id: ValidatorId, verdict: Verdict) -> Verdict {
         match verdict {
-            Err(Stop::Violation("no conflict", _)) if self.memory.is_excused(id) => {
-                let Plan { forgetful, doomed, byzantine, .. } = self.plan;
-                let unsure = self.plan.stake_of(forgetful.iter().chain(doomed).chain(byzantine));
-                self.cornered |= unsure > self.plan.under(20);
-                Ok(())
-            }
+            Err(Stop::Violation("no conflict" | "one word", _)) if self.memory.is_excused(id) => Ok(()),
             other => other,
         }
-    }
-
-    /// Only time is lost in that corner, so every other check goes on.
-    fn unless_cornered<T>(&self, verdict: Verdict<T>) -> Verdict<T> {
-        verdict.map_err(|stop| if self.cornered { Stop::BeyondPromises } else { stop })
     }
 
     fn unless_outnumbered(&self, verdict: Verdict) -> Verdict {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_chain::{Chain, Claim, Header, Height, Recovered, Slot, Stake, ValidatorId, Vote, Window};
 use tidewater_validator::{Phase, Validator};
 
-use super::{Verdict, require};
+use super::{Stop, Verdict, require};
 use crate::sim::plan::Plan;
 use crate::sim::{MS, Micros, SECOND};
 
@@ -60,10 +60,11 @@ pub(super) struct Progress<'a> {
     runners: BTreeMap<ValidatorId, Runner>,
     /// Since when the conditions of promise 4 have held. Those that do not vote yet count as crashed.
     steady_since: Option<Micros>,
-    /// Liars that equivocate and do not vote yet. With the absent, they could take a window that a liar leads into
-    /// Example 44's corner.
-    idle_equivocators: Stake,
-    /// Since when all has been steady even if those count as crashed.
+    /// The slots in which honest validators have voted for different blocks.
+    split: BTreeSet<Slot>,
+    /// The stake that runs, but cannot be counted on for one first-round vote to all.
+    unreliable: Stake,
+    /// Since when all has been steady even if that counts as crashed. A split slot needs that (Example 44).
     cornerless_since: Option<Micros>,
     /// The last window that each validator has been seen to claim on its disk.
     claimed: BTreeMap<ValidatorId, Window>,
@@ -82,7 +83,8 @@ impl<'a> Progress<'a> {
             chain,
             runners,
             steady_since: None,
-            idle_equivocators: 0,
+            split: BTreeSet::new(),
+            unreliable: 0,
             cornerless_since: None,
             claimed,
             height_at_healing: 0,
@@ -135,8 +137,8 @@ impl<'a> Progress<'a> {
         let absent = self.plan.total() - self.plan.stake_of(voting.chain(&self.plan.byzantine));
         let holds = |absent| now >= self.plan.heal_at && absent <= self.plan.most_absent();
         self.steady_since = holds(absent).then(|| self.steady_since.unwrap_or(now));
-        self.cornerless_since =
-            holds(absent + self.idle_equivocators).then(|| self.cornerless_since.unwrap_or(now));
+        let is_cornerless = holds(absent) && absent + self.unreliable <= self.plan.total() / 5;
+        self.cornerless_since = is_cornerless.then(|| self.cornerless_since.unwrap_or(now));
     }
 
     /// Since when all has been steady, with `id` voting.
@@ -161,6 +163,10 @@ impl<'a> Progress<'a> {
         }
     }
 
+    pub(super) fn on_split(&mut self, slot: Slot) {
+        self.split.insert(slot);
+    }
+
     pub(super) fn on_certified(&mut self, now: Micros, id: ValidatorId, claim: Claim) -> Verdict {
         self.check_slot_time(now, id)?;
         self.highest_certified = self.highest_certified.max(claim.slot());
@@ -175,7 +181,7 @@ impl<'a> Progress<'a> {
     fn check_slot_time(&self, now: Micros, id: ValidatorId) -> Verdict {
         let Runner { frontier, frontier_since, .. } = self.runners[&id];
         let mut since = self.steady_for(id).max(frontier_since);
-        if self.plan.byzantine.contains(&self.chain.leader(frontier)) {
+        if self.split.contains(&frontier) {
             since = since.max(self.cornerless_since.unwrap_or(Micros::MAX));
         }
         let waited = now.saturating_sub(since);
@@ -232,9 +238,8 @@ impl<'a> Progress<'a> {
     }
 
     /// Says whether the chain has come back in full. `owed` is something else that is still outstanding.
-    pub(super) fn review(&mut self, now: Micros, idle_liars: Stake, owed: Option<String>) -> Verdict<bool> {
-        let promises_votes = self.plan.lie.is_some_and(|lie| lie.equivocates() && !lie.can_stall());
-        self.idle_equivocators = if promises_votes { idle_liars } else { 0 };
+    pub(super) fn review(&mut self, now: Micros, unreliable: Stake, owed: Option<String>) -> Verdict<bool> {
+        self.unreliable = unreliable;
         self.survey(now);
         self.runners.keys().try_for_each(|&id| self.check_slot_time(now, id))?;
         if now < self.plan.heal_at {
@@ -247,12 +252,17 @@ impl<'a> Progress<'a> {
             }
             Some(_) => None,
         });
-        let unsteady = self.cornerless_since.is_none().then(|| "too much stake does not vote".to_owned());
+        let unsteady = self.steady_since.is_none().then(|| "too much stake does not vote".to_owned());
         let Some(missing) = lagging.or(owed).or(unsteady) else {
             // So that as many blocks are owed a one-round certificate by the end, however long votes may wait.
             let length = STEADY_RUN + self.plan.longest_vote_wait();
-            return Ok(self.cornerless_since.is_some_and(|since| now >= since + length));
+            return Ok(self.steady_since.is_some_and(|since| now >= since + length));
         };
+        let is_cornered = self.cornerless_since.is_none()
+            && self.runners.values().all(|runner| self.split.contains(&runner.frontier));
+        if is_cornered && now >= self.plan.heal_at + PATIENCE {
+            return Err(Stop::SplitForGood);
+        }
         require!(now < self.plan.heal_at + PATIENCE, "live once healed", "{missing}");
         Ok(false)
     }
