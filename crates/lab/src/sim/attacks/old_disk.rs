@@ -59,13 +59,10 @@ fn it_does_not_resume_where_its_peers_no_longer_keep_votes() {
 /// but every other rule still binds it, and with 11% it breaks no promise.
 #[test]
 fn one_whose_lost_votes_nobody_holds_may_vote_twice_and_the_chain_stays_whole() {
-    let (cut_at, heal_at) = (1_150 * MS, 2 * SECOND);
+    let heal_at = 2 * SECOND;
     let unheard = censor(|_, message| matches!(message, Message::Votes(_)) || is_of_a_block(message));
     let mut faults = vec![(0, unheard)];
-    for host in 0..5 {
-        faults.push((cut_at, Fault::Crash { host, after_commands: 0 }));
-        faults.push((heal_at, Fault::Restart(host, (host == 0).then_some(Mishap::Old))));
-    }
+    faults.extend((0..5).map(|host| (heal_at, Fault::Restart(host, (host == 0).then_some(Mishap::Old)))));
     let plan = |seed| Plan {
         faults: faults.clone(),
         forgetful: vec![0],
@@ -77,7 +74,11 @@ fn one_whose_lost_votes_nobody_holds_may_vote_twice_and_the_chain_stays_whole() 
     for plan in (0..).map(plan).filter(|plan| Cluster::new(plan).chain.leader(1) == 0).take(6) {
         let cluster = Cluster::new(&plan);
         let mut world = World::new(&plan, &cluster, false);
-        assert_eq!(world.run_until(cut_at + 100 * MS), Ok(()));
+        // Its vote waits for the witnesses, who are as far away as the seed has put them.
+        while world.now < heal_at && !world.oracle.paths.has("vote: notar") {
+            assert_eq!(world.run_until(world.now + MS), Ok(()));
+        }
+        assert_eq!((0..5).try_for_each(|host| world.crash(host)), Ok(()));
         let lost = world.hosts[0].disk.recover().votes.into_iter().find_map(|signed| match signed.vote {
             Vote::Notar(block) => Some(block),
             _ => None,
