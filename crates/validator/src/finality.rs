@@ -13,6 +13,7 @@ use crate::blocks::Blocks;
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::policy::blocks::RECENT_SLOTS;
+use crate::policy::consensus::{BUNDLE_STAGGER_SLOTS, BUNDLED_SLOTS};
 use crate::policy::finality::{ONE_ROUND_ASKS, ONE_ROUND_PEERS, PROOF_SOURCES, UPGRADABLE_BLOCKS};
 use crate::view::View;
 use crate::{Command, Job, Message, PROOFS_PER_QUERY, Recipients, Time};
@@ -102,8 +103,11 @@ impl Committer {
     /// Others may have made a one-round certificate from votes that never reached us. To be called on every tick.
     pub(crate) fn seek_one_round(&mut self, cx: &mut Context) {
         for it in self.upgradable.iter_mut().filter(|it| !it.to_ask.is_empty() && cx.now >= it.ask_at) {
-            it.ask_at = cx.now + cx.timing.patience;
             let some: Signers = it.to_ask.drain(..ONE_ROUND_PEERS).collect();
+            // The last ask comes after the votes that were waiting to go to all together.
+            let bundle_wait = cx.timing.slot * (BUNDLED_SLOTS + BUNDLE_STAGGER_SLOTS) as u32;
+            it.ask_at =
+                cx.now + if it.to_ask.len() > ONE_ROUND_PEERS { cx.timing.patience } else { bundle_wait };
             cx.effects.send_all(
                 Recipients::Many(some.iter().collect()),
                 vec![Message::WantOneRound(it.block.slot)],

@@ -292,7 +292,7 @@ pub(crate) mod finality {
 
     /// How often we ask for a block's one-round certificate, and how many peers each time. Few may have it, so nobody is
     /// asked twice while there are others.
-    pub(crate) const ONE_ROUND_ASKS: usize = 5;
+    pub(crate) const ONE_ROUND_ASKS: usize = 6;
     pub(crate) const ONE_ROUND_PEERS: usize = 3;
 
     /// Old certificates are taken from the last so many peers that were asked, which is about a second's worth.
