@@ -27,7 +27,7 @@ impl ParentReady {
         self.blocks.len() + self.skipped.len()
     }
 
-    /// The highest window that has a parent, or that a final block leads into.
+    /// The highest window that has a parent or a certified block, or that a final block leads into.
     pub(crate) fn highest(&self) -> Window {
         self.highest
     }
@@ -46,7 +46,10 @@ impl ParentReady {
         self.blocks.range(before(self.lowest_parent_slot(window))..before(window.first())).rev().copied()
     }
 
+    /// An honest validator has voted for the block, so its window has been ready. One who was away need not find all
+    /// the certificates that led there before it joins in.
     pub(crate) fn add_block(&mut self, block: BlockId) {
+        self.highest = self.highest.max(Window::of(block.slot));
         self.blocks.insert(block);
         self.look_beyond(block.slot);
     }

@@ -186,7 +186,7 @@ impl Votor {
         self.pool.certificates(self.finalized().slot)?.finality()
     }
 
-    /// The highest window that has a `ParentReady`, or holds the slot after [`Self::finalized`]. It never falls.
+    /// The highest window that has a `ParentReady` or a certified block, or holds the slot after [`Self::finalized`]. It never falls.
     pub fn ready_window(&self) -> Window {
         self.pool.parent_ready().highest()
     }
