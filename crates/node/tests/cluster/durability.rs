@@ -76,7 +76,8 @@ fn no_vote_leaves_before_its_sync() {
     let (mut unsynced, mut durable) = (BTreeMap::<&str, Vec<&str>>::new(), Vec::new());
     let mut votes = 0;
     for (call, arguments) in trace.lines().filter_map(|line| line.split_once('(')) {
-        let descriptor = arguments.split([',', ')']).next().unwrap();
+        // A thread that exits meanwhile makes `strace` break the line: `fdatasync(31 <unfinished ...>`.
+        let descriptor = arguments.split([',', ')', ' ']).next().unwrap();
         let bytes = arguments.split('"').nth(1).unwrap_or_default();
         if call.ends_with("sync") {
             durable.extend(unsynced.remove(descriptor).unwrap_or_default());
