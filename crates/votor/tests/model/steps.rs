@@ -28,7 +28,8 @@ struct Scope {
     slot: Slot,
     first_round: Bits,
     window_votes: Bits,
-    earlier_claims: Bits,
+    /// Those of the window's earlier slots, and the skip certificates that would lead out of it.
+    claims: Bits,
 }
 
 #[derive(Clone, Copy)]
@@ -62,7 +63,9 @@ impl<'a> Steps<'a> {
             first_round: world
                 .votes_where(|v| v.slot() == slot && matches!(v, Vote::Notar(_) | Vote::Skip(_))),
             window_votes: world.votes_where(|v| Window::of(v.slot()) == Window::of(slot)),
-            earlier_claims: world.claims_where(|c| (Window::of(slot).first()..slot).contains(&c.slot())),
+            claims: world.claims_where(|c| {
+                Window::of(c.slot()) == Window::of(slot) && (c.slot() < slot || matches!(c, Claim::Skip(_)))
+            }),
         };
         Self {
             world,
@@ -108,9 +111,9 @@ impl<'a> Steps<'a> {
         for scope in &self.scopes {
             let mut view = state.map(|log| log & scope.first_round);
             view[node] = log & scope.window_votes;
-            let earlier = certificates & scope.earlier_claims;
-            let known = self.with_any_votes.entry((node, scope.slot, view, earlier));
-            next |= *known.or_insert_with(|| after_first_round(world, node, scope, &view, earlier));
+            let held = certificates & scope.claims;
+            let known = self.with_any_votes.entry((node, scope.slot, view, held));
+            next |= *known.or_insert_with(|| after_first_round(world, node, scope, &view, held));
         }
         next & !log
     }
@@ -162,11 +165,11 @@ fn after_certificates(world: &World, node: usize, log: Bits, shown: Bits) -> Bit
 }
 
 /// What `node` casts when it is shown any of the others' first-round votes, any of the liar's, and any of the
-/// `earlier` certificates of the window.
-fn after_first_round(world: &World, node: usize, scope: &Scope, view: &State, earlier: Bits) -> Bits {
+/// certificates that may be `held` in the window.
+fn after_first_round(world: &World, node: usize, scope: &Scope, view: &State, held: Bits) -> Bits {
     let others = (0..world.honest.len()).filter(|&other| other != node).map(|other| (other, view[other]));
     let offers: Vec<_> = others.chain([(world.liar(), scope.first_round)]).collect();
-    selections(world, earlier).into_iter().fold(0, |next, shown| {
+    selections(world, held).into_iter().fold(0, |next, shown| {
         let mut votor = world.start(node, view[node]);
         votor.vote_from(0);
         show_certificates(world, &mut votor, shown);
