@@ -9,7 +9,7 @@ pub type Slot = u64;
 pub type Height = u64;
 
 /// How many slots in a row one leader has.
-pub const SLOTS_PER_WINDOW: u64 = 4;
+pub const SLOTS_PER_WINDOW: u64 = 1;
 
 /// A run of slots with one leader. Window 1 begins with slot 1; genesis ends window 0.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
