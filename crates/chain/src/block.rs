@@ -90,6 +90,15 @@ pub struct Body {
 }
 
 impl Body {
+    /// An empty body with room for this many transfers.
+    pub fn with_capacity(transfers: usize) -> Self {
+        Self {
+            transfers: Vec::with_capacity(transfers),
+            ids: Vec::with_capacity(transfers),
+            ..Self::default()
+        }
+    }
+
     /// Appends `batch`.
     pub fn extend(&mut self, batch: &Batch) {
         self.transfers.extend_from_slice(batch.transfers());

@@ -3,6 +3,7 @@
 //!
 //! The worst block matters as much as the mean, and the state has to build up, so this is one long run.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
@@ -59,6 +60,7 @@ fn main() {
     let new = numbers.next().unwrap_or(0) as usize;
     let allocations: Vec<_> =
         (0..count).map(|n| Allocation { address: address(n), balance: 1 << 30 }).collect();
+    let numbers_of: HashMap<_, AccountNumber> = allocations.iter().map(|it| it.address).zip(0..).collect();
     let accounts = Accounts::of(allocations.iter().copied()).unwrap();
     let parameters = Parameters { least_balance: LEAST_BALANCE, ..Parameters::default() };
     let chain =
@@ -67,7 +69,7 @@ fn main() {
 
     let [mut opening, mut singly, mut together, mut finalizing, mut after_snapshot] =
         [const { Vec::new() }; 5];
-    let [mut numbered, mut to_addresses] = [const { Vec::new() }; 2];
+    let [mut numbered, mut live, mut to_addresses] = [const { Vec::new() }; 3];
     let mut ledger = timed(&mut opening, || Ledger::genesis(&chain, allocations, 1).unwrap());
     let mut random = SmallRng::seed_from_u64(1);
     // Each block is executed on a parent that is not yet final, as in a validator.
@@ -94,9 +96,18 @@ fn main() {
             };
             timed(&mut numbered, || body.ids().iter().zip(body.transfers()).for_each(apply));
         } else {
+            // A live slice comes with its accounts' numbers, and a fetched block does not.
+            let is_live = height % 2 == 0;
+            let accounts = body.transfers().iter().flat_map(|it| [it.payment.sender, it.payment.receiver]);
+            let mut numbers = accounts
+                .filter(|_| is_live)
+                .map(|it| numbers_of.get(&it).copied())
+                .collect::<Vec<_>>()
+                .into_iter();
             let mut slices = body.ids().chunks(SLICE_TRANSFERS).zip(body.transfers().chunks(SLICE_TRANSFERS));
-            let apply_all = |(ids, transfers)| ledger.apply_all(&mut draft, ids, transfers);
-            timed(&mut together, || slices.try_for_each(apply_all)).unwrap();
+            let apply_all = |(ids, transfers)| ledger.apply_all(&mut draft, ids, transfers, &mut numbers);
+            timed(if is_live { &mut live } else { &mut together }, || slices.try_for_each(apply_all))
+                .unwrap();
         }
         ledger.insert(draft, &child);
         if height % BLOCKS_PER_SNAPSHOT == 0 {
@@ -111,6 +122,7 @@ fn main() {
     for (name, mut times) in [
         ("apply", singly),
         ("apply_all", together),
+        ("apply_all with numbers", live),
         ("apply + number", numbered),
         ("addresses of numbers", to_addresses),
         ("finalize", finalizing),

@@ -77,23 +77,31 @@ impl Accounts {
         address(self.addresses.get(number))
     }
 
+    fn has_place(&self, number: Number) -> bool {
+        (number as usize) < self.balances.len()
+    }
+
     fn holds_money(&self, number: Number) -> bool {
         self.balances.get(number) != [0]
     }
 
     /// Takes any number at all, and a height at most `MAX_NUMBERING_AGE` below the tip.
     pub(crate) fn held_money(&self, height: Height, number: Number) -> bool {
-        (number as usize) < self.balances.len()
-            && self.holds_money(number) != self.turnover.differs_since(height, number)
+        self.has_place(number) && self.holds_money(number) != self.turnover.differs_since(height, number)
     }
 
-    pub(crate) fn get(&self, address: &Address) -> Holding {
-        let number = self.find(address);
+    /// A right `guess` at the account's number saves the search. A wrong one changes nothing.
+    pub(crate) fn get(&self, address: &Address, guess: Option<Number>) -> Holding {
+        let number = self.locate(address, guess);
         Holding { balance: number.map_or(0, |number| self.balances.get(number)[0]), number }
     }
 
-    fn is_number_of(&self, number: Number, address: &Address) -> bool {
-        self.holds_money(number) && self.addresses.get(number) == words(address)
+    fn locate(&self, address: &Address, guess: Option<Number>) -> Option<Number> {
+        // A number that was given up still shows its last address, but holds no money.
+        let is_right = |&number: &Number| {
+            self.has_place(number) && self.holds_money(number) && self.addresses.get(number) == words(address)
+        };
+        guess.filter(is_right).or_else(|| self.find(address))
     }
 
     pub(crate) fn find(&self, address: &Address) -> Option<Number> {
@@ -103,17 +111,28 @@ impl Accounts {
     }
 
     /// Reading an account is three cache misses in a row. Here those of a [`BATCH`] or two of them overlap.
-    pub(crate) fn warm<'a>(&self, addresses: impl Iterator<Item = &'a Address>) {
-        let hashes = addresses.map(|address| self.keys.hash_one(words(address)));
-        let places: Vec<_> = hashes.map(|hash| (&self.shards[shard(hash, SHARDS)], hash)).collect();
-        let likely: Vec<_> =
-            places.into_iter().filter_map(|(table, hash)| table.find(hash, |_| true).copied()).collect();
-        self.touch(likely.into_iter());
+    ///
+    /// Returns a guess at each account's number: the next of `guesses`, which saves two of the misses, or else its own.
+    pub(crate) fn warm<'a>(
+        &self,
+        addresses: impl Iterator<Item = &'a Address>,
+        mut guesses: impl Iterator<Item = Option<Number>>,
+    ) -> Vec<Option<Number>> {
+        let place = |address| {
+            let hash = self.keys.hash_one(words(address));
+            (&self.shards[shard(hash, SHARDS)], hash)
+        };
+        let leads: Vec<_> =
+            addresses.map(|address| guesses.next().flatten().ok_or_else(|| place(address))).collect();
+        let follow = |(table, hash): (&HashTable<Number>, u64)| table.find(hash, |_| true).copied();
+        let guesses: Vec<_> = leads.into_iter().map(|lead| lead.map_or_else(follow, Some)).collect();
+        self.touch(guesses.iter().flatten().copied());
+        guesses
     }
 
     /// The last step of [`Self::warm`], for any numbers at all.
     pub(crate) fn touch(&self, numbers: impl Iterator<Item = Number>) {
-        for number in numbers.filter(|&number| (number as usize) < self.balances.len()) {
+        for number in numbers.filter(|&number| self.has_place(number)) {
             std::hint::black_box((self.addresses.get(number), self.balances.get(number)));
         }
     }
@@ -129,10 +148,7 @@ impl Accounts {
         for batch in changes.chunks(BATCH) {
             self.touch(batch.iter().filter_map(|(_, holding)| holding.number));
             for &(address, &Holding { balance, number }) in batch {
-                match number
-                    .filter(|&number| self.is_number_of(number, address))
-                    .or_else(|| self.find(address))
-                {
+                match self.locate(address, number) {
                     Some(number) => {
                         known.push((number, [balance]));
                         flips.extend((self.holds_money(number) != (balance > 0)).then_some(number));

@@ -52,11 +52,6 @@ impl Changes {
             balances: Map::with_hasher(keys.clone()),
         }
     }
-
-    pub(crate) fn reserve(&mut self, transfers: usize) {
-        self.spent.reserve(transfers);
-        self.balances.reserve(transfers);
-    }
 }
 
 /// A block in the middle of being executed.
@@ -76,6 +71,12 @@ impl Draft {
     /// The height that its block will have.
     pub fn height(&self) -> Height {
         self.changes.height
+    }
+
+    /// Makes room for about this many more transfers.
+    pub fn reserve(&mut self, transfers: usize) {
+        self.changes.spent.reserve(transfers);
+        self.changes.balances.reserve(transfers);
     }
 
     /// Its own changes and then its ancestors', down to the final state.

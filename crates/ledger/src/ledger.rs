@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Address, Allocation, Block, BlockId, Chain, Hash, Header, Height, MAX_NUMBERING_AGE, MAX_VALIDITY_BLOCKS,
-    Payment, Transfer, TransferId,
+    AccountNumber, Address, Allocation, Block, BlockId, Chain, Hash, Header, Height, MAX_NUMBERING_AGE,
+    MAX_VALIDITY_BLOCKS, Payment, Transfer, TransferId,
 };
 
 use crate::accounts::{Accounts, BATCH, Holding};
@@ -59,7 +59,7 @@ impl Ledger {
         let mut allocations = allocations.into_iter();
         let batches = std::iter::from_fn(|| {
             let batch: Vec<_> = allocations.by_ref().take(BATCH).collect();
-            accounts.warm(batch.iter().map(|allocation| &allocation.address));
+            accounts.warm(batch.iter().map(|allocation| &allocation.address), std::iter::empty());
             for &Allocation { address, balance } in &batch {
                 if balance < least_balance {
                     flaw.get_or_insert(OpeningError::BelowLeastBalance(address));
@@ -120,7 +120,7 @@ impl Ledger {
 
     /// An account's final balance.
     pub fn balance(&self, address: &Address) -> u64 {
-        self.accounts.get(address).balance
+        self.accounts.get(address, None).balance
     }
 
     /// How many accounts hold money in the final state.
@@ -133,6 +133,12 @@ impl Ledger {
     pub fn numbering(&self, height: Height) -> Option<Numbering<'_>> {
         let age = self.tip.height.checked_sub(height)?;
         (age <= MAX_NUMBERING_AGE).then_some(Numbering { accounts: &self.accounts, height })
+    }
+
+    /// Brings the accounts of these payments into the processor's cache, all at once. That costs far less than the misses
+    /// of reading them one by one.
+    pub fn warm<'a>(&self, payments: impl Iterator<Item = &'a Payment>) {
+        self.accounts.warm(payments.flat_map(accounts_of), std::iter::empty());
     }
 
     /// Whether the final balances allow `payment`, once its sender has paid out the `promised` sum.
@@ -172,6 +178,16 @@ impl Ledger {
 
     /// Adds a transfer to `draft`, or leaves it as it was. The signature is the caller's business.
     pub fn apply(&self, draft: &mut Draft, id: &TransferId, payment: &Payment) -> Result<(), Rejection> {
+        self.apply_guessing(draft, id, payment, [None; 2])
+    }
+
+    fn apply_guessing(
+        &self,
+        draft: &mut Draft,
+        id: &TransferId,
+        payment: &Payment,
+        [sender, receiver]: [Option<AccountNumber>; 2],
+    ) -> Result<(), Rejection> {
         if !self.contains(draft.parent()) {
             return Err(Rejection::Stale);
         }
@@ -187,7 +203,8 @@ impl Ledger {
         {
             return Err(Rejection::Replay);
         }
-        let [sender, receiver] = [&payment.sender, &payment.receiver].map(|it| self.holding_in(draft, it));
+        let sender = self.holding_in(draft, &payment.sender, sender);
+        let receiver = self.holding_in(draft, &payment.receiver, receiver);
         let [left, received] = self.balances_after(payment, sender.balance, receiver.balance)?;
         draft.changes.balances.insert(payment.sender, Holding { balance: left, ..sender });
         draft.changes.balances.insert(payment.receiver, Holding { balance: received, ..receiver });
@@ -197,27 +214,32 @@ impl Ledger {
 
     /// Applies `transfers` in order, and stops at the first that is rejected. On a large ledger this is much
     /// faster than applying them one by one.
+    ///
+    /// It is faster still with `guesses` at the numbers of each transfer's sender and then its receiver, of which it takes
+    /// two for each transfer. They are checked, so they change nothing but the speed.
     pub fn apply_all(
         &self,
         draft: &mut Draft,
         ids: &[TransferId],
         transfers: &[Transfer],
+        guesses: impl IntoIterator<Item = Option<AccountNumber>>,
     ) -> Result<(), Rejection> {
         assert_eq!(ids.len(), transfers.len(), "each transfer comes with its id");
-        draft.changes.reserve(transfers.len());
+        draft.reserve(transfers.len());
+        let mut guesses = guesses.into_iter();
         for (ids, transfers) in ids.chunks(BATCH).zip(transfers.chunks(BATCH)) {
             let payments = transfers.iter().map(|transfer| &transfer.payment);
-            self.accounts.warm(payments.flat_map(|payment| [&payment.sender, &payment.receiver]));
-            ids.iter()
-                .zip(transfers)
-                .try_for_each(|(id, transfer)| self.apply(draft, id, &transfer.payment))?;
+            let guesses = self.accounts.warm(payments.clone().flat_map(accounts_of), &mut guesses);
+            for ((id, payment), &guesses) in ids.iter().zip(payments).zip(guesses.as_chunks().0) {
+                self.apply_guessing(draft, id, payment, guesses)?;
+            }
         }
         Ok(())
     }
 
-    fn holding_in(&self, draft: &Draft, address: &Address) -> Holding {
+    fn holding_in(&self, draft: &Draft, address: &Address, guess: Option<AccountNumber>) -> Holding {
         let changed = draft.layers(self.tip.height).find_map(|layer| layer.balances.get(address));
-        changed.copied().unwrap_or_else(|| self.accounts.get(address))
+        changed.copied().unwrap_or_else(|| self.accounts.get(address, guess))
     }
 
     /// Keeps `draft` as the state after `block`, unless it is stale or is not that block's.
@@ -261,7 +283,7 @@ impl Ledger {
 
     fn execute(&self, block: &Block) -> Result<Changes, Rejection> {
         let mut draft = self.begin(block.header().parent).ok_or(Rejection::Stale)?;
-        self.apply_all(&mut draft, block.body().ids(), block.body().transfers())?;
+        self.apply_all(&mut draft, block.body().ids(), block.body().transfers(), [])?;
         Ok(draft.changes)
     }
 
@@ -269,6 +291,10 @@ impl Ledger {
     pub fn snapshot(&self) -> Snapshot {
         self.accounts.snapshot(self.tip)
     }
+}
+
+fn accounts_of(payment: &Payment) -> [&Address; 2] {
+    [&payment.sender, &payment.receiver]
 }
 
 impl std::fmt::Debug for Ledger {

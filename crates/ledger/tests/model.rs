@@ -279,12 +279,32 @@ fn a_block_pays_the_right_account_though_its_parent_gave_that_number_to_another(
     let reopening = block(handing_over.header(), vec![transfer(0, 3, 2 * LEAST, 99)]);
     for block in [&handing_over, &reopening] {
         let mut draft = ledger.begin(block.header().parent).unwrap();
-        ledger.apply_all(&mut draft, block.body().ids(), block.body().transfers()).unwrap();
+        ledger.apply_all(&mut draft, block.body().ids(), block.body().transfers(), []).unwrap();
         ledger.insert(draft, block);
     }
     [handing_over, reopening].iter().try_for_each(|block| ledger.finalize(block)).unwrap();
     assert_eq!([3, 4].map(|account| ledger.balance(&address(account))), [2 * LEAST, LEAST]);
     assert_eq!(ledger.numbering(ledger.tip().height).unwrap().number(&address(4)), number);
+}
+
+/// Account 4 gives its number up and then takes that of account 3, so its address is in two places.
+#[test]
+fn no_guess_at_a_number_changes_what_a_transfer_does() {
+    for guess in (0..testing::ACCOUNTS as AccountNumber + 3).chain([AccountNumber::MAX]) {
+        let mut ledger = genesis(1);
+        let opening = [3, 4].map(|account| vec![transfer(0, account, LEAST, 9)]);
+        let emptying = vec![transfer(3, 0, LEAST, 9), transfer(4, 0, LEAST, 9)];
+        let (waiting, reopening) = ((0..MAX_NUMBERING_AGE).map(|_| vec![]), vec![transfer(0, 4, LEAST, 99)]);
+        for transfers in opening.into_iter().chain([emptying]).chain(waiting).chain([reopening]) {
+            ledger.finalize(&block(ledger.tip(), transfers)).unwrap();
+        }
+        let paying = block(ledger.tip(), vec![transfer(4, 1, LEAST, 99)]);
+        let (mut draft, body) = (ledger.begin(paying.header().parent).unwrap(), paying.body());
+        ledger.apply_all(&mut draft, body.ids(), body.transfers(), [Some(guess); 2]).unwrap();
+        ledger.insert(draft, &paying);
+        ledger.finalize(&paying).unwrap();
+        assert_eq!([4, 1].map(|account| ledger.balance(&address(account))), [0, BALANCE + LEAST]);
+    }
 }
 
 /// So many that the ledger's tables grow several times under a snapshot, which takes a least balance of 1.

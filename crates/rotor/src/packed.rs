@@ -96,10 +96,7 @@ pub struct Packed {
     height: Height,
     /// With blanks for the accounts that came as numbers.
     transfers: Vec<Transfer>,
-    /// For each transfer's sender, and then its receiver, whether it is a blank.
-    blanks: Vec<bool>,
-    /// One for each blank.
-    numbers: Vec<AccountNumber>,
+    numbers: Vec<Option<AccountNumber>>,
 }
 
 impl Packed {
@@ -107,12 +104,8 @@ impl Packed {
     pub fn parse(mut bytes: &[u8]) -> Option<Self> {
         let (height, count) = <(Height, u32)>::deserialize(&mut bytes).ok()?;
         let count = usize::try_from(count).ok().filter(|&count| count <= bytes.len() / MIN_TRANSFER_BYTES)?;
-        let mut packed = Self {
-            height,
-            transfers: Vec::with_capacity(count),
-            blanks: Vec::with_capacity(2 * count),
-            numbers: Vec::with_capacity(2 * count),
-        };
+        let mut packed =
+            Self { height, transfers: Vec::with_capacity(count), numbers: Vec::with_capacity(2 * count) };
         let mut expires = height;
         for _ in 0..count {
             let (sender, receiver) = (packed.read_account(&mut bytes)?, packed.read_account(&mut bytes)?);
@@ -127,11 +120,11 @@ impl Packed {
 
     fn read_account(&mut self, bytes: &mut &[u8]) -> Option<Address> {
         let tag = leb128::read::unsigned(bytes).ok()?;
-        self.blanks.push(tag != IN_FULL);
         if tag == IN_FULL {
+            self.numbers.push(None);
             return Address::deserialize(bytes).ok();
         }
-        self.numbers.push(AccountNumber::try_from(tag - 1).ok()?);
+        self.numbers.push(Some(AccountNumber::try_from(tag - 1).ok()?));
         Some(Address([0; 32]))
     }
 
@@ -142,7 +135,12 @@ impl Packed {
 
     /// The height whose numbering the run needs, or `None` if it has no account by number.
     pub fn numbering(&self) -> Option<Height> {
-        (!self.numbers.is_empty()).then_some(self.height)
+        self.numbers.iter().any(Option::is_some).then_some(self.height)
+    }
+
+    /// For each transfer's sender, and then its receiver, its number if it came as one.
+    pub fn numbers(&self) -> &[Option<AccountNumber>] {
+        &self.numbers
     }
 
     /// How many transfers it holds.
@@ -154,12 +152,12 @@ impl Packed {
     /// this. Given the one that it needs, every validator gets the same answer.
     pub fn resolve(mut self, numbering: Option<&impl AccountNumbers>) -> Option<Vec<Transfer>> {
         if let Some(height) = self.numbering() {
+            let numbers: Vec<_> = self.numbers.iter().flatten().copied().collect();
             let addresses =
-                numbering.filter(|numbering| numbering.height() == height)?.addresses(&self.numbers)?;
+                numbering.filter(|numbering| numbering.height() == height)?.addresses(&numbers)?;
             let payments = self.transfers.iter_mut().map(|transfer| &mut transfer.payment);
             let accounts = payments.flat_map(|payment| [&mut payment.sender, &mut payment.receiver]);
-            let blanks =
-                accounts.zip(self.blanks).filter_map(|(account, is_blank)| is_blank.then_some(account));
+            let blanks = accounts.zip(self.numbers).filter_map(|(account, number)| number.and(Some(account)));
             blanks.zip(addresses).for_each(|(blank, address)| *blank = address);
         }
         Some(self.transfers)

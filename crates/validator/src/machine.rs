@@ -325,6 +325,7 @@ impl Validator {
             Outcome::Signatures(block, good) => self.blocks.on_signatures(cx, block, good),
             Outcome::Forwarded { genuine, forgers } => {
                 forgers.into_iter().for_each(|forger| self.peers.ban(cx, forger));
+                self.blocks.ledger().warm(genuine.iter().map(|it| &it.transfer.payment));
                 self.leader.on_checked(cx, genuine);
                 self.mind_own_queue();
             }

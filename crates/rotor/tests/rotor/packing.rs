@@ -3,7 +3,9 @@
 use proptest::prelude::*;
 use proptest::sample::Index;
 use tidewater_chain::testing::TestNumbering;
-use tidewater_chain::{AccountNumber, Address, Height, Payment, Reference, Signature, Transfer};
+use tidewater_chain::{
+    AccountNumber, AccountNumbers, Address, Height, Payment, Reference, Signature, Transfer,
+};
 use tidewater_rotor::{Packed, Packer};
 
 const NUMBERING: TestNumbering = TestNumbering { height: 1000, accounts: AccountNumber::MAX };
@@ -51,6 +53,8 @@ proptest! {
         for numbering in [Some(&TestNumbering { height, ..NUMBERING }), None] {
             let packed = Packed::parse(&[pack(height, &transfers, numbering), vec![0; zeros]].concat()).unwrap();
             assert_eq!((packed.height(), packed.count()), (height, transfers.len()));
+            let accounts = transfers.iter().flat_map(|it| [it.payment.sender, it.payment.receiver]);
+            assert_eq!(packed.numbers(), Vec::from_iter(accounts.map(|it| numbering?.number(&it))));
             assert_eq!(packed.resolve(numbering).as_ref(), Some(&transfers));
         }
     }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Batch, Block, BlockId, Body, Hash, Header, Height, MAX_BLOCK_TRANSFERS, MAX_NUMBERING_AGE, PartId,
-    Payment, SliceHeader, Slot, TransferId, Window, takes_transfers,
+    AccountNumber, Batch, Block, BlockId, Body, Hash, Header, Height, MAX_BLOCK_TRANSFERS, MAX_NUMBERING_AGE,
+    PartId, Payment, SliceHeader, Slot, TransferId, Window, takes_transfers,
 };
 use tidewater_ledger::{Draft, Ledger, Rejection};
 use tidewater_rotor::{Contents, Packed};
@@ -34,8 +34,11 @@ pub(crate) struct Made {
 }
 
 impl Making {
-    pub(crate) fn new(parent: Header, draft: Draft) -> Self {
-        Self { parent, draft, body: Body::default(), parts: Vec::new(), slices: 0 }
+    pub(crate) fn new(parent: Header, mut draft: Draft) -> Self {
+        // Growing copies everything to fresh pages, and a block is seldom much larger than its parent.
+        let expected = (parent.transfers as usize * 5 / 4).min(MAX_BLOCK_TRANSFERS);
+        draft.reserve(expected);
+        Self { parent, draft, body: Body::with_capacity(expected), parts: Vec::new(), slices: 0 }
     }
 
     pub(crate) fn parent(&self) -> BlockId {
@@ -82,6 +85,8 @@ struct Slice {
     start: u8,
     /// The final height whose account numbers it uses, if any.
     numbering: Option<Height>,
+    /// Those numbers, which spare the ledger its search for the accounts.
+    numbers: Vec<Option<AccountNumber>>,
     /// Its transfers as they came, until the ledger has reached that height.
     packed: Option<Packed>,
     /// Then its parts, each once its signatures have been checked.
@@ -150,6 +155,7 @@ impl Incoming {
                 parent,
                 start,
                 numbering: packed.numbering(),
+                numbers: packed.numbers().to_vec(),
                 packed: Some(packed),
                 parts: Vec::new(),
             };
@@ -267,11 +273,12 @@ impl Incoming {
 fn execute(making: &mut Making, start: u8, slice: Slice, ledger: &Ledger) -> Option<Vec<Arc<Batch>>> {
     let batches: Vec<_> = slice.parts.into_iter().flatten().collect();
     let transfers = making.body.ids().len() + batches.iter().map(|batch| batch.ids().len()).sum::<usize>();
+    let mut numbers = slice.numbers.into_iter();
     let is_valid = slice.start == start
         && slice.parent == making.parent()
         // We may still know an older numbering, but others no longer would.
         && slice.numbering.is_none_or(|height| height + MAX_NUMBERING_AGE >= making.height())
         && transfers <= MAX_BLOCK_TRANSFERS
-        && batches.iter().all(|it| ledger.apply_all(&mut making.draft, it.ids(), it.transfers()).is_ok());
+        && batches.iter().all(|it| ledger.apply_all(&mut making.draft, it.ids(), it.transfers(), &mut numbers).is_ok());
     is_valid.then_some(batches)
 }

@@ -216,7 +216,7 @@ impl Blocks {
         let Some(mut draft) = self.ledger.begin(header.parent) else { return };
         let valid = draft.height() == header.height
             && header.parent.slot < header.slot
-            && self.ledger.apply_all(&mut draft, body.ids(), body.transfers()).is_ok();
+            && self.ledger.apply_all(&mut draft, body.ids(), body.transfers(), []).is_ok();
         self.held.set_standing(block.id(), if valid { Standing::Executed } else { Standing::Invalid });
         if valid {
             self.ledger.insert(draft, block);

@@ -60,6 +60,7 @@ impl Forwarder {
         batch: &Batch,
     ) -> Vec<Admission> {
         let equal_share = (block_limit / cx.committee().size()).max(TRANSFERS_PER_MESSAGE);
+        ledger.warm(batch.transfers().iter().map(|transfer| &transfer.payment));
         let admit = |(id, transfer): (&TransferId, &Transfer)| {
             let (payment, height) = (&transfer.payment, ledger.tip().height);
             if payment.amount == 0 {
