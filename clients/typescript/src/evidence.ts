@@ -2,7 +2,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import type { Chain } from "./chain.js";
 import { blsVerify, edVerify, VOTE_TAG } from "./crypto.js";
 import { ensure } from "./errors.js";
-import { Evidence, SliceHeader, Vote, type BlockId } from "./formats.js";
+import { BlockId, Evidence, SliceHeader, Vote } from "./formats.js";
 
 function slotOf(vote: Vote): number {
   const content = Object.values(vote)[0] as BlockId | number;
@@ -33,6 +33,16 @@ export function verifyEvidence(chain: Chain, json: unknown): number {
       ensure(signed, "BadSignature", `validator ${voter} did not cast both votes`);
     }
     return voter;
+  }
+  if ("seals" in evidence) {
+    const [a, b] = [evidence.seals[0].block, evidence.seals[1].block];
+    ensure(a.slot === b.slot && a.hash !== b.hash, "NoConflict", "an honest leader may seal both blocks");
+    const leader = chain.leader(a.slot);
+    for (const { block, signature } of evidence.seals) {
+      const signed = edVerify(signature, chain.message("seal", BlockId.bytes(block)), chain.entry(leader).slice_key);
+      ensure(signed, "BadSignature", "the slot's leader did not seal both blocks");
+    }
+    return leader;
   }
   const [a, b] = [evidence.slices[0].header, evidence.slices[1].header];
   ensure(sliceForbids(a, b) || sliceForbids(b, a), "NoConflict", "an honest leader may sign both slices");

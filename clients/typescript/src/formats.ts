@@ -84,5 +84,6 @@ export type SliceHeader = Value<typeof SliceHeader>;
 export const Evidence = choice({
   votes: struct({ voter: u16, votes: pair(struct({ vote: Vote, signature: fixed(96) })) }),
   slices: pair(struct({ header: SliceHeader, signature: fixed(64) })),
+  seals: pair(struct({ block: BlockId, signature: fixed(64) })),
 });
 export type Evidence = Value<typeof Evidence>;

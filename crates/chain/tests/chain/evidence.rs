@@ -17,6 +17,10 @@ pub(crate) fn slice(slot: Slot, index: u8, last: bool, root: u8) -> SignedSlice 
     TEST.signer(chain().leader(slot)).sign_slice(header)
 }
 
+pub(crate) fn seal(slot: Slot, hash: u8) -> Seal {
+    TEST.signer(chain().leader(slot)).seal(BlockId { slot, hash: Hash([hash; 32]) })
+}
+
 pub(crate) fn cases() -> Vec<Case<Evidence, ValidatorId>> {
     let block = BLOCKS[0].id();
     let (notar, sibling) = (Vote::Notar(block), BlockId { hash: Hash([1; 32]), ..block });
@@ -24,6 +28,8 @@ pub(crate) fn cases() -> Vec<Case<Evidence, ValidatorId>> {
     let against = |second| Evidence::Slices([first, second]);
     let framed = [(3, notar), (4, Vote::Skip(1))].map(|(voter, vote)| TEST.signer(voter).sign_vote(vote));
     let usurper = TEST.signer((leader + 1) % 10).sign_slice(slice(1, 3, false, 2).header);
+    let sealed = |second| Evidence::Seals([seal(1, 1), second]);
+    let false_seal = TEST.signer((leader + 1) % 10).seal(seal(1, 2).block);
     vec![
         ("two notar votes", votes(notar, Vote::Notar(sibling)), Ok(3)),
         ("notar and skip", votes(notar, Vote::Skip(1)), Ok(3)),
@@ -39,6 +45,10 @@ pub(crate) fn cases() -> Vec<Case<Evidence, ValidatorId>> {
         ("one slice twice", against(first), Err(NoConflict)),
         ("slices in two slots", against(slice(2, 3, false, 2)), Err(NoConflict)),
         ("a slice that the leader did not sign", against(usurper), Err(BadSignature)),
+        ("two seals", sealed(seal(1, 2)), Ok(leader)),
+        ("one seal twice", sealed(seal(1, 1)), Err(NoConflict)),
+        ("seals in two slots", sealed(seal(2, 2)), Err(NoConflict)),
+        ("a seal that the leader did not sign", sealed(false_seal), Err(BadSignature)),
     ]
 }
 

@@ -76,7 +76,7 @@ fn vectors() -> Vec<(&'static str, Value)> {
     let genesis = chain().genesis();
     let capped = edited(genesis, |genesis| genesis.parameters.relay_cap_percent = Some(300));
     let vote = |vote| json!({ "voter": 0, "signed": TEST.signer(0).sign_vote(vote), "message": message(Domain::Vote, &vote) });
-    let slice = evidence::slice(1, 3, true, 1);
+    let (slice, seal) = (evidence::slice(1, 3, true, 1), evidence::seal(1, 1));
     let slots = (1..=16).map(|window| Window(window).first()).chain([Window(1).last(), 1 << 40]);
     let outcome = |outcome| json!(if outcome == SlotOutcome::Skipped { "skipped" } else { "final" });
     let finality = |finality: Finality| json!({ "finality": finality, "bytes": bytes(&finality) });
@@ -96,6 +96,7 @@ fn vectors() -> Vec<(&'static str, Value)> {
         ("blocks", blocks()),
         ("votes", list(certificates::every_kind_of_vote(), vote)),
         ("slice", json!({ "signed": slice, "message": message(Domain::Slice, &slice.header) })),
+        ("seal", json!({ "signed": seal, "message": message(Domain::Seal, &seal.block) })),
         ("finality", list([one_round(BLOCKS[0].id()), two_rounds(BLOCKS[0].id())], finality)),
         ("certificates", table(certificates::cases(), plain, plain)),
         ("receipts", table(receipts::cases(), plain, plain)),

@@ -131,7 +131,8 @@ pub(super) struct CornerStall {
 }
 
 /// A stall is excused only if it is reported, with the leader's equivocation proven and a tally on which neither
-/// fallback condition fires, while under 80% of the stake is honest and able to vote.
+/// fallback condition fires, while under 80% of the stake is honest and able to vote. And the network must have been
+/// disturbed while the slot was in play, for otherwise the witnesses should have prevented the split.
 pub(super) fn corner_stalls(case: &Case, equivocations: &BTreeSet<u64>) -> Vec<CornerStall> {
     let committee = &case.record.committee;
     let stuck = |stall: &Stall| {
@@ -145,11 +146,17 @@ pub(super) fn corner_stalls(case: &Case, equivocations: &BTreeSet<u64>) -> Vec<C
             .unwrap_or(0);
         !committee.reaches(best, 40) && !committee.reaches(all - best, 40)
     };
+    let was_disturbed = |slot: u64, at_us: u64| {
+        let seen = case.witness.seen();
+        let before = seen.blocks.values().rfind(|it| it.header.slot < slot && it.first_us <= at_us);
+        let began_us = before.map_or(0, |it| it.first_us.saturating_sub(case.timeline.limit_us));
+        !case.timeline.throughout(began_us, at_us, |period| !period.disturbed)
+    };
     let reports = case.record.log.requests().filter_map(|request| {
         let Answer::Progress(progress) = &request.answer else { return None };
         let stall = progress.stall.as_ref().filter(|stall| stall.first_round.len() > 1 && stuck(stall))?;
         let short = !committee.reaches(case.timeline.at(request.at_us).able_stake, 80);
-        (short && case.record.is_honest(request.validator))
+        (short && case.record.is_honest(request.validator) && was_disturbed(stall.slot, request.at_us))
             .then_some(CornerStall { at_us: request.at_us, slot: stall.slot })
     });
     let (proven, unproven): (Vec<_>, Vec<_>) = reports.partition(|stall| equivocations.contains(&stall.slot));

@@ -22,6 +22,39 @@ fn example_44_excuses_a_stall_only_with_its_tally_and_evidence() {
     breaks(&["finality_resumes"], |run| corner(run, 39, false));
 }
 
+/// The partition has been over since 2.1 s.
+#[test]
+fn a_split_that_no_disturbance_explains_is_not_excused() {
+    let split = |run: &mut Run, is_disturbed: bool| {
+        if is_disturbed {
+            run.line(4_500, "fault", json!({"action": "degrade"}));
+            run.line(4_600, "fault", json!({"action": "heal"}));
+        }
+        run.line(3_400, "fault", json!({"action": "pause", "validators": [2]}));
+        stall(run, 4_700..15_400);
+        let slot = (100..).find(|&slot| run.forge.leader(slot) == 4).unwrap();
+        let tally =
+            |height: usize, stake| json!({"vote": {"notar": run.blocks[height].id()}, "stake": stake});
+        let report = json!({"slot": slot, "first_round": [tally(1, 32), tally(2, 31)]});
+        run.ask(9_000, 0, "/v1/status", json!({"phase": "voting", "height": 11, "stall": report}));
+        run.ask(AUDIT_MS, 0, "/v1/evidence", json!({"evidence": [run.forge.seals(slot, 4, [1, 2])]}));
+    };
+    breaks(&[], |run| split(run, true));
+    breaks(&["finality_resumes"], |run| split(run, false));
+}
+
+#[test]
+fn two_seals_must_differ_and_be_those_of_a_lying_leader() {
+    let serve = |run: &mut Run, (leader, signer), hashes| {
+        let evidence = run.forge.seals(run.forge.slot_of(leader), signer, hashes);
+        run.ask(AUDIT_MS, 0, "/v1/evidence", json!({"evidence": [evidence]}));
+    };
+    breaks(&[], |run| serve(run, (4, 4), [1, 2]));
+    breaks(&["evidence_is_sound"], |run| serve(run, (4, 4), [1, 1]));
+    breaks(&["evidence_is_sound"], |run| serve(run, (4, 1), [1, 2]));
+    breaks(&["evidence_is_sound"], |run| serve(run, (1, 1), [1, 2]));
+}
+
 #[test]
 fn only_an_old_disk_in_a_stall_excuses_a_double_vote() {
     let restart = |run: &mut Run, disk: &str, at_ms: u64| {

@@ -175,23 +175,35 @@ impl Forge {
         json!({"claim": claim, "votes": {"signers": hex([signers]), "signature": signature}})
     }
 
-    fn leader(&self, slot: u64) -> usize {
+    pub(crate) fn leader(&self, slot: u64) -> usize {
         let draw = hash(&[&self.message("leader", &slot.div_ceil(SLOTS_PER_WINDOW).to_le_bytes())]);
         (u128::from_le_bytes(draw[..16].try_into().unwrap()) % 100 / u128::from(stake(0))) as usize
     }
 
     /// Two conflicting slices of an early slot that `leader` leads, and that slot.
     pub(crate) fn equivocation(&self, leader: u8) -> (u64, Value) {
-        let slot = (4..)
-            .step_by(SLOTS_PER_WINDOW as usize)
-            .find(|&slot| self.leader(slot) == usize::from(leader))
-            .unwrap();
+        let slot = self.slot_of(leader);
         let slices = [1, 2].map(|byte| {
 let signed = self.message("slice", &[&slot.to_le_bytes()[..], &[0, 1, 1, 1, 2, 0], &[byte; 32]].concat());
 let header = json!({"slot": slot, "index": 0, "last": true, "needed": 1, "spare": 1, "piece_bytes": 2, "root": hex([byte; 32])});
 json!({"header": header, "signature": hex(key(leader).sign(&signed).to_bytes())})
 });
         (slot, json!({"slices": slices}))
+    }
+
+    /// Seals of two blocks with these hashes, by `signer`.
+    pub(crate) fn seals(&self, slot: u64, signer: u8, hashes: [u8; 2]) -> Value {
+        let seals = hashes.map(|byte| {
+            let signed = self.message("seal", &[&slot.to_le_bytes()[..], &[byte; 32]].concat());
+            let signature = hex(key(signer).sign(&signed).to_bytes());
+            json!({"block": {"slot": slot, "hash": hex([byte; 32])}, "signature": signature})
+        });
+        json!({"seals": seals})
+    }
+
+    pub(crate) fn slot_of(&self, leader: u8) -> u64 {
+        let mut slots = (4..).step_by(SLOTS_PER_WINDOW as usize);
+        slots.find(|&slot| self.leader(slot) == usize::from(leader)).unwrap()
     }
 
     pub(crate) fn one_round(&self, block: &Block) -> Value {
