@@ -46,8 +46,7 @@ pub(super) fn roles(scenario: &Scenario) -> Result<Vec<Role>> {
     Ok(roles)
 }
 
-/// Crashes, equivocation and withheld votes together can stall the protocol (white paper 2.11, Example 44). So where
-/// stake crashes, the seed picks one of the other two.
+/// Where stake crashes, the seed picks liars that equivocate or liars that withhold. `example-44` does both.
 fn default_lie(scenario: &Scenario) -> Lie {
     match (scenario.crash_percent > 0.0, scenario.seed % 2) {
         (false, _) => Lie::Mix,

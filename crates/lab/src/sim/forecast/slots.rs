@@ -10,6 +10,9 @@ use super::diary::{Diary, Milestones};
 use super::stage::Stage;
 use super::{MS, Nanos, SECOND, uplink};
 
+/// The last slots of any run are undecided. One that has waited longer than is promised has stalled.
+const STALL_MS: u64 = 2_000;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Leader {
     Honest,
@@ -60,8 +63,8 @@ pub(super) struct Row {
     pub(super) decided_after_start_ms: u64,
 }
 
-/// The slots that began during `run`, as far as some validator has decided them. Whatever a validator has not reached
-/// by the end counts as reached then.
+/// The slots that began during `run`, as far as some validator has decided them, and any later one that stalled.
+/// Whatever a validator has not reached by the end counts as reached then.
 pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<Row> {
     let blocks: BTreeMap<_, _> =
         stage.finals.read().iter().map(|it| (it.block.id().slot, it.block.header().transfers)).collect();
@@ -74,7 +77,10 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
         to.saturating_sub(healed.fold(from, Nanos::max))
     };
     let (mut starts, mut window_start, mut rows) = (vec![0; stage.steady.len()], 0, Vec::new());
-    for slot in 1..=blocks.keys().max().copied().unwrap_or(0) {
+    let decided = blocks.keys().max().copied().unwrap_or(0);
+    let heard_of =
+        diaries.iter().filter_map(|diary| diary.slots.keys().max().copied()).fold(decided, Slot::max);
+    for slot in 1..=heard_of + 1 {
         let seen: Vec<_> = stage.steady.iter().map(|&id| at(id, slot)).collect();
         let leader_id = stage.chain.leader(slot);
         let Milestones { closed, leader_bytes, .. } = at(leader_id, slot);
@@ -106,7 +112,8 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
             certified_after_start_ms: after_start(|it| it.certified),
             decided_after_start_ms: after_start(|it| it.decided),
         };
-        rows.extend((start >= run.start).then_some(row));
+        let has_stalled = row.certified_after_start_ms > STALL_MS;
+        rows.extend((start >= run.start && (slot <= decided || has_stalled)).then_some(row));
         for (start, it) in starts.iter_mut().zip(&seen) {
             *start = it.certified.unwrap_or(run.end).max(*start);
         }
