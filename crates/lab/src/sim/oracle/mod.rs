@@ -147,7 +147,7 @@ impl<'a> Oracle<'a> {
         match entry {
             Entry::Vote(signed) => {
                 self.paths.on_vote(signed.vote);
-                self.progress.on_vote(now, signed.vote);
+                self.progress.on_vote(now, id, signed.vote);
                 let verdict = self.ballots.cast(now, id, signed.vote, disk, self.memory.suspect_stake());
                 self.unless_excused(id, verdict)?;
                 self.check_split(signed.vote)?;

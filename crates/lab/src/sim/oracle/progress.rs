@@ -16,8 +16,8 @@ const SLOT_LIMIT: Micros = 2 * SECOND;
 /// How long all must have been steady before there is no excuse for skipping an honest leader.
 const SETTLING: Micros = 2 * SECOND;
 
-/// A leader that has lost two windows in a row may be passed over for this long.
-const LONGEST_PAUSE: Micros = 480 * SECOND;
+/// For how long a leader may be passed over, by how many windows in a row it was waited for in vain.
+const PAUSES: [Micros; 5] = [0, 0, 120 * SECOND, 240 * SECOND, 480 * SECOND];
 
 /// A run goes on for at least this long once all is steady, and fails if it is not done this long after the healing.
 const STEADY_RUN: Micros = 5 * SECOND;
@@ -71,8 +71,10 @@ pub(super) struct Progress<'a> {
     height_at_healing: Height,
     highest_certified: Slot,
     first_skip_at: BTreeMap<Window, Micros>,
-    /// How many windows in a row each leader has lost to faults, and when the last.
-    failures: BTreeMap<ValidatorId, (u32, Micros)>,
+    /// The windows that someone gave up on after they had come up. One that all skipped ahead is no offence.
+    waited_for: BTreeSet<Window>,
+    /// How many of those in a row each leader has lost to faults, and until when it may be paused for that.
+    failures: BTreeMap<ValidatorId, (usize, Micros)>,
 }
 
 impl<'a> Progress<'a> {
@@ -90,6 +92,7 @@ impl<'a> Progress<'a> {
             height_at_healing: 0,
             highest_certified: 0,
             first_skip_at,
+            waited_for: BTreeSet::new(),
             failures: BTreeMap::new(),
         }
     }
@@ -157,9 +160,11 @@ impl<'a> Progress<'a> {
         }
     }
 
-    pub(super) fn on_vote(&mut self, now: Micros, vote: Vote) {
+    pub(super) fn on_vote(&mut self, now: Micros, id: ValidatorId, vote: Vote) {
         if let Vote::Skip(slot) = vote {
             self.first_skip_at.entry(Window::of(slot)).or_insert(now);
+            let has_come_up = self.runners.get(&id).is_some_and(|it| it.frontier >= Window::of(slot).first());
+            self.waited_for.extend(has_come_up.then_some(Window::of(slot)));
         }
     }
 
@@ -211,10 +216,11 @@ impl<'a> Progress<'a> {
             let doubted_at = self.first_skip_at.get(&Window::of(slot)).copied().unwrap_or(now);
             let excused = doubted_at <= self.owed_since(leader, slot).saturating_add(SETTLING)
                 || self.runners[&leader].led == Some(Window::of(slot));
-            let (failures, failed_at) = self.failures.entry(leader).or_default();
-            let may_be_paused = *failures >= 2 && now < *failed_at + LONGEST_PAUSE;
-            if excused && slot == Window::of(slot).last() {
-                (*failures, *failed_at) = (*failures + 1, now);
+            let (failures, paused_until) = self.failures.entry(leader).or_default();
+            let may_be_paused = *failures >= 2 && doubted_at < *paused_until + SETTLING;
+            if excused && slot == Window::of(slot).last() && self.waited_for.contains(&Window::of(slot)) {
+                *failures += 1;
+                *paused_until = now + PAUSES[(*failures).min(PAUSES.len() - 1)];
             }
             require!(
                 excused || may_be_paused,
