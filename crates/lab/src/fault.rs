@@ -74,10 +74,14 @@ pub enum Fault<V = Vec<ValidatorId>> {
         loss_percent: f64,
     },
     Heal,
+    Slow {
+        validators: V,
+        us_per_transfer: u32,
+    },
 }
 
 impl Fault {
-    /// The validators whose processes it touches.
+    /// The validators whose processes it stops or starts.
     pub fn victims(&self) -> &[ValidatorId] {
         match self {
             Self::Kill { validators }
@@ -85,7 +89,7 @@ impl Fault {
             | Self::Resume { validators }
             | Self::Backup { validators }
             | Self::Restart { validators, .. } => validators,
-            Self::Partition { .. } | Self::Degrade { .. } | Self::Heal => &[],
+            Self::Partition { .. } | Self::Degrade { .. } | Self::Heal | Self::Slow { .. } => &[],
         }
     }
 
@@ -129,6 +133,9 @@ impl std::fmt::Display for Fault {
                 write!(f, "degrade {} (+{delay_ms} ms, {loss_percent}% loss)", validators.len())
             }
             Self::Heal => write!(f, "heal"),
+            Self::Slow { validators, us_per_transfer } => {
+                write!(f, "slow {} (+{us_per_transfer} µs a transfer)", validators.len())
+            }
         }
     }
 }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use tidewater_chain::{Chain, Signer};
 use tidewater_net::Wire;
-use tidewater_validator::{Machine, Note, Validator};
+use tidewater_validator::{Job, Machine, Note, Validator};
 
 type WrapWire = Box<dyn FnOnce(Arc<dyn Wire>) -> Arc<dyn Wire> + Send>;
 type WrapMachine = Box<dyn FnOnce(Validator, Arc<dyn Signer>, Arc<Chain>) -> Box<dyn Machine> + Send>;
 pub(crate) type WatchNotes = Box<dyn FnMut(&Note) + Send>;
+pub(crate) type WatchJobs = Arc<dyn Fn(&Job) + Send + Sync>;
 
-/// Lets a test bench shape links, make a validator lie, and watch it. A validator in service has none.
+/// Lets a test bench shape links, slow workers, make a validator lie, and watch it. A validator in service has none.
 #[derive(Default)]
 pub struct Hooks {
     /// Wraps the UDP socket.
@@ -19,4 +20,6 @@ pub struct Hooks {
     pub machine: Option<WrapMachine>,
     /// Sees every note. It runs on the core thread, so it must not block.
     pub notes: Option<WatchNotes>,
+    /// Sees every job of the workers, on the thread that is about to do it.
+    pub jobs: Option<WatchJobs>,
 }

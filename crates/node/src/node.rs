@@ -113,6 +113,7 @@ impl Node {
             datagrams_per_s,
             workers,
             notes,
+            watch: hooks.jobs,
         };
         let (runtime, notices) = Runtime::start(parts, &halt)?;
         let server = Server::start(listener, runtime.handle(), notices, &halt)?;

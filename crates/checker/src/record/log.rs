@@ -58,6 +58,7 @@ pub(crate) enum Action {
     Partition,
     Degrade,
     Heal,
+    Slow,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]

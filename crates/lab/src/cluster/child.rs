@@ -2,12 +2,14 @@
 
 use std::io::stdin;
 use std::path::Path;
+use std::sync::Arc;
 use std::{process, thread};
 
 use anyhow::{Result, ensure};
 use tidewater_chain::ValidatorId;
 use tidewater_node::{Config, Hooks};
 
+use super::brake::Brake;
 use super::shaping::Shaper;
 use super::trace;
 use crate::fault::Fault;
@@ -15,7 +17,7 @@ use crate::flood::{Flood, Flooder, Stuffer};
 use crate::liars::{self, Lie};
 use crate::plan::Plan;
 
-/// Runs validator `id` of the plan in `plan_dir`. Faults of its links arrive as lines on its standard input, and it
+/// Runs validator `id` of the plan in `plan_dir`. Faults of its links and workers arrive as lines on its standard input, and it
 /// ends when that does.
 pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<()> {
     // A paused process would not notice the end of its input.
@@ -30,6 +32,11 @@ pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<
     if plan.is_shaped() || plan.faults.iter().any(|timed| timed.fault.is_about_links()) {
         let shaper = shaper.clone();
         hooks.wire = Some(Box::new(move |socket| shaper.wrap(socket)));
+    }
+    let brake = Arc::new(Brake::default());
+    if plan.faults.iter().any(|timed| matches!(timed.fault, Fault::Slow { .. })) {
+        let brake = brake.clone();
+        hooks.jobs = Some(Arc::new(move |job| brake.hold_up(job)));
     }
     if let Some(lie) = plan.role(id).lie {
         let accomplices: Vec<_> = plan.ids().filter(|id| !plan.is_honest(*id)).collect();
@@ -46,9 +53,10 @@ pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<
     }
     thread::Builder::new().name("lab-orders".to_owned()).spawn(move || {
         let lines = stdin().lines().map_while(Result::ok);
-        lines
-            .filter_map(|line| serde_json::from_str::<Fault>(&line).ok())
-            .for_each(|fault| shaper.apply(&fault));
+        lines.filter_map(|line| serde_json::from_str::<Fault>(&line).ok()).for_each(|fault| {
+            shaper.apply(&fault);
+            brake.apply(id, &fault);
+        });
         process::exit(1);
     })?;
     drop(plan);

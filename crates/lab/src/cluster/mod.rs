@@ -1,5 +1,6 @@
 //! One host's validators, each a child process, and the faults that strike them.
 
+mod brake;
 mod child;
 mod disk;
 mod shaping;
@@ -30,8 +31,8 @@ use crate::{files, seed};
 pub struct Cluster {
     plan: Arc<Plan>,
     members: BTreeMap<ValidatorId, Member>,
-    /// What has been done to the links since they last healed, for validators that start later.
-    link_faults: Vec<Fault>,
+    /// What has been done to the workers, and to the links since they last healed, for validators that start later.
+    conditions: Vec<Fault>,
     inside: PathBuf,
     sampler: Sampler,
     log: Log,
@@ -54,7 +55,7 @@ impl Cluster {
         };
         Ok(Self {
             members: plan.validators_on(host).into_iter().map(member).collect::<Result<_>>()?,
-            link_faults: Vec::new(),
+            conditions: Vec::new(),
             sampler: Sampler::start(plan.clone(), &inside, address)?,
             log: Log::open(out, &host_log(address))?,
             inside,
@@ -94,12 +95,12 @@ impl Cluster {
             Fault::Resume { validators } => self.set_paused(mine(validators), false),
             Fault::Backup { validators } => self.back_up(mine(validators)),
             Fault::Restart { validators, disk } => self.restart(mine(validators), *disk),
-            Fault::Partition { .. } | Fault::Degrade { .. } | Fault::Heal => {
+            Fault::Partition { .. } | Fault::Degrade { .. } | Fault::Heal | Fault::Slow { .. } => {
                 self.log.note(Happening::Fault(fault.clone()));
                 if *fault == Fault::Heal {
-                    self.link_faults.clear();
+                    self.conditions.retain(|earlier| !earlier.is_about_links());
                 }
-                self.link_faults.push(fault.clone());
+                self.conditions.push(fault.clone());
                 self.members
                     .values_mut()
                     .flat_map(|member| &mut member.process)
@@ -132,7 +133,7 @@ impl Cluster {
         // In a group of its own, a Ctrl-C reaches it only through us, and is not mistaken for a crash.
         command.stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output).process_group(0);
         let mut process = command.spawn().with_context(|| format!("cannot start validator {id}"))?;
-        self.link_faults.iter().for_each(|fault| tell(&mut process, fault));
+        self.conditions.iter().for_each(|fault| tell(&mut process, fault));
         self.sampler.follow(id, Some((process.id(), self.members[&id].data.clone())));
         self.member(id).process = Some(process);
         Ok(())

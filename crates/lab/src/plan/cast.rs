@@ -129,6 +129,9 @@ pub fn resolve(plan: &Plan, fault: &Fault<Who>) -> Result<Fault> {
             Fault::Partition { sides, one_way }
         }
         Fault::Heal => Fault::Heal,
+        Fault::Slow { ref validators, us_per_transfer } => {
+            Fault::Slow { validators: pick(validators)?, us_per_transfer }
+        }
     })
 }
 

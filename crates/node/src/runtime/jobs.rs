@@ -9,6 +9,7 @@ use tidewater_validator::{Event, Job, Lane};
 
 use super::inbox::Inbox;
 use super::mailbox::Mailbox;
+use crate::hooks::WatchJobs;
 
 #[derive(Default)]
 pub(super) struct Jobs {
@@ -50,8 +51,14 @@ impl Pool {
         self.ranks.put(|ranks| ranks[rank].push_back(job));
     }
 
-    pub(super) fn serve(&self, verifier: &dyn Verifier, inbox: &Inbox) -> Result<()> {
+    pub(super) fn serve(
+        &self,
+        verifier: &dyn Verifier,
+        inbox: &Inbox,
+        watch: Option<WatchJobs>,
+    ) -> Result<()> {
         while let Some(job) = self.ranks.take(|ranks| ranks.iter_mut().find_map(VecDeque::pop_front)) {
+            watch.iter().for_each(|watch| watch(&job));
             let outcome = job.run(verifier);
             self.backlog.fetch_sub(1, Relaxed);
             inbox.report(Event::Done(outcome));

@@ -30,7 +30,7 @@ use self::jobs::Jobs;
 use self::reader::Reader;
 use self::verifier::RememberingVerifier;
 use crate::halt::Halt;
-use crate::hooks::WatchNotes;
+use crate::hooks::{WatchJobs, WatchNotes};
 use crate::metrics::Metrics;
 
 /// The API takes notices as fast as they come. So many unread means that its thread is stuck.
@@ -48,6 +48,7 @@ pub(crate) struct Parts {
     pub(crate) datagrams_per_s: Option<NonZeroU32>,
     pub(crate) workers: usize,
     pub(crate) notes: Option<WatchNotes>,
+    pub(crate) watch: Option<WatchJobs>,
 }
 
 /// The running threads. Dropping it stops them.
@@ -58,7 +59,8 @@ pub(crate) struct Runtime {
 
 impl Runtime {
     pub(crate) fn start(parts: Parts, halt: &Arc<Halt>) -> Result<(Self, mpsc::Receiver<Notice>)> {
-        let Parts { chain, me, machine, log, archive, wire, links, datagrams_per_s, workers, notes } = parts;
+        let Parts { chain, me, machine, log, archive, wire, links, datagrams_per_s, workers, notes, watch } =
+            parts;
         let metrics = Arc::new(Metrics::new());
         let inbox = Arc::new(Inbox::new(links.peers.len(), metrics.clone()));
         let network = Network::start(links, wire, {
@@ -92,9 +94,10 @@ impl Runtime {
         runtime
             .spawn(halt, "disk", |it| it.disk.serve(log, &it.inbox, &it.progress.archived, &it.metrics))?;
         runtime.spawn(halt, "reader", |it| it.reader.serve(&it.archive, &it.inbox))?;
-        runtime.spawn(halt, "votes", |it| it.jobs.votes.serve(&it.verifier, &it.inbox))?;
+        runtime.spawn(halt, "votes", |it| it.jobs.votes.serve(&it.verifier, &it.inbox, None))?;
         for _ in 0..workers {
-            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&it.verifier, &it.inbox))?;
+            let watch = watch.clone();
+            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&it.verifier, &it.inbox, watch))?;
         }
         runtime.spawn(halt, "core", |_| core.run())?;
         Ok((runtime, notices))
