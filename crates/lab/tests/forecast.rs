@@ -78,6 +78,21 @@ fn leaders_make_smaller_blocks_for_slow_machines_and_only_for_those() {
 }
 
 #[test]
+fn long_wires_are_not_taken_for_overload() {
+    let mut scenario = Scenario { validators: 8, rate: 10_000.0, seconds: 5.0, ..scenario("baseline.toml") };
+    scenario.profile.rtt_ms.iter_mut().flatten().for_each(|round_trip| *round_trip += 200.0);
+    let forecast = play(scenario, 1000, 1).unwrap();
+    assert!(forecast.unanswered == 0 && !forecast.to_string().contains("blocks_throttled"), "{forecast}");
+}
+
+#[test]
+fn a_leader_that_waits_for_the_last_moment_forces_a_fetch_and_still_breaks_no_slot() {
+    let forecast =
+        play(Scenario { validators: 9, seconds: 25.0, ..scenario("last-moment.toml") }, 1000, 1).unwrap();
+    assert!(forecast.passed() && forecast.slot_certified_max_ms > 1500, "{forecast}");
+}
+
+#[test]
 fn a_fault_that_it_cannot_play_is_refused() {
     let error = play(scenario("partitions.toml"), 1000, 1).unwrap_err();
     assert!(error.to_string().contains("use `run`"), "{error}");

@@ -86,6 +86,17 @@ pub enum Lie {
     Resign,
     /// Has every relay forward all that it will, for slots that are not in play.
     Amplify,
+
+    /// Gives a block to just too many for a skip, and keeps the rest waiting for its end until they must fetch it.
+    LastMoment,
+    /// Makes valid blocks, and times their ends so that the next honest leader closes late.
+    Ambush,
+    /// Makes full blocks on time, but feigns loss and congestion, reports overload, and relays nothing for the honest.
+    Mislead,
+    /// Keeps all waiting for a block, and votes to skip its own window just before they would give up on it.
+    Loiter,
+    /// Fills its slots with transfers that all must check, and leaves the next leader to wait behind them.
+    Swamp,
 }
 
 /// The jobs in which a validator can lie. It tells at most one lie in each at a time.
@@ -103,7 +114,7 @@ impl Lie {
         Self::value_variants()
     }
 
-    /// Those that seeds draw. The others work by sheer volume, which costs next to nothing in the simulator.
+    /// Those that seeds draw. The others work by sheer volume or by exact timing, and are for forecasts and real runs.
     pub fn drawn() -> &'static [Self] {
         &Self::all()[..=Self::RepairStorm as usize]
     }

@@ -4,6 +4,7 @@
 //! Accomplices share no memory. What they must agree on they work out from the chain, or have from their leader as an order.
 
 mod ahead;
+mod aimed;
 mod leader;
 mod lie;
 mod peer;
@@ -41,6 +42,8 @@ pub fn corrupt(
     let plot = Plot::new(lie, validator.id(), signer, chain, accomplices, seed);
     if matches!(lie, Lie::Resign | Lie::Amplify) {
         return Box::new(ahead::Ahead::new(validator, plot, seed));
+    } else if lie >= Lie::LastMoment {
+        return Box::new(aimed::Aimed::new(validator, plot));
     }
     let (leader, voter, peer) = (Leader::new(&plot), Voter::default(), Peer::default());
     Box::new(Liar { validator, plot, leader, voter, witness: Witness::default(), peer, commands: Vec::new() })

@@ -36,7 +36,7 @@ impl Geography {
         }
     }
 
-    fn one_way(&self, peer: ValidatorId) -> Duration {
+    pub(super) fn one_way(&self, peer: ValidatorId) -> Duration {
         self.one_way.get(&peer).copied().unwrap_or_default()
     }
 }

@@ -1,0 +1,89 @@
+//! Wastes its window, and then votes to skip it, as an honest leader would that cannot lead. [`Lie::Loiter`] wastes only
+//! time. [`Lie::Swamp`] leaves everyone's workers so much to check that the next leader may be taken for the offender.
+
+use std::time::Duration;
+
+use tidewater_chain::{Transfer, ValidatorId, Vote, Window};
+use tidewater_rotor::{CodedSlice, Contents, MAX_NEEDED, Packer, Redundancy};
+use tidewater_validator::{Job, Message};
+
+use super::tail::Tail;
+use super::{Lie, Scene, Tactic, slot_of};
+use crate::liars::post::Post;
+use crate::liars::slices::Slice;
+
+/// Its vote must reach the farthest validator before the block's deadline does. After junk, it goes once that has left.
+const RESIGNS_AFTER: Duration = Duration::from_millis(700);
+const TAIL_SLICES: u8 = 24;
+
+/// About as many full slices as validators hold for one slot, and how fast a link of 1 Gbit/s sends them.
+const JUNK_SLICES: u8 = 70;
+const JUNK_GAP: Duration = Duration::from_micros(1_600);
+
+#[derive(Default)]
+pub(super) struct Loiter {
+    /// The last window that we have begun to waste.
+    wasted: Option<Window>,
+    /// A well-signed transfer, for the junk.
+    genuine: Option<Transfer>,
+}
+
+impl Loiter {
+    /// Fills every slot of `window`. Each lacks its first slice, so that nothing shows the block to be invalid.
+    fn swamp(&self, scene: &mut Scene, window: Window) {
+        let Some(transfer) = self.genuine else { return };
+        let (ledger, mut after) = (scene.validator.ledger(), Duration::ZERO);
+        let (mut packer, numbering) =
+            (Packer::new(ledger.tip().height), ledger.numbering(ledger.tip().height));
+        while Contents::has_room(&packer, MAX_NEEDED) {
+            packer.push(&transfer, numbering.as_ref());
+        }
+        let payload = Contents::payload(ledger.tip().id(&scene.plot.chain().id()), 0, packer);
+        let silent = scene.validator.status(scene.now).silent;
+        for (slot, index) in window.slots().flat_map(|slot| (1..=JUNK_SLICES).map(move |index| (slot, index)))
+        {
+            let (last, signer) = (index == JUNK_SLICES, &*scene.plot.signer);
+            let coded = CodedSlice::encode(slot, index, last, payload.clone(), Redundancy::LEAST, signer);
+            let mut post = Post { relays: &scene.relays, silent: &silent, slot, out: Vec::new() };
+            post.by_relays((0..coded.total()).map(|index| coded.piece(index)).collect(), &mut scene.plot);
+            scene.timetable.entry(scene.now + after).or_default().append(&mut post.out);
+            after += JUNK_GAP;
+        }
+    }
+}
+
+impl Tactic for Loiter {
+    fn on_window(&mut self, scene: &mut Scene, window: Window) {
+        if scene.leads(window.first()) {
+            let mut after = RESIGNS_AFTER;
+            if scene.plot.lie == Lie::Swamp {
+                self.swamp(scene, window);
+                after = JUNK_GAP * u32::from(JUNK_SLICES) * window.slots().count() as u32;
+            }
+            let votes = window.slots().map(|slot| scene.plot.signer.sign_vote(Vote::Skip(slot))).collect();
+            scene.send(after, &Vec::from_iter(scene.plot.peers()), vec![Message::Votes(votes)]);
+        }
+    }
+
+    fn on_slice(&mut self, scene: &mut Scene, encode: &mut Job) {
+        let Some(slice) = Slice::of(encode, scene.validator.ledger()) else { return };
+        self.genuine = slice.transfers.first().copied().or(self.genuine);
+        let window = Some(Window::of(slice.slot));
+        if scene.plot.lie == Lie::Loiter
+            && std::mem::replace(&mut self.wasted, window) != window
+            && let Some(tail) = Tail::add(scene, encode, TAIL_SLICES)
+        {
+            tail.drip(scene, Duration::ZERO, &Vec::from_iter(scene.plot.peers()));
+        }
+    }
+
+    fn on_send(&mut self, scene: &mut Scene, _: &[ValidatorId], message: Message) -> Option<Message> {
+        match message {
+            Message::Votes(mut votes) => {
+                votes.retain(|it| !scene.leads(it.vote.slot()));
+                Some(Message::Votes(votes))
+            }
+            _ => slot_of(&message).is_none_or(|slot| !scene.leads(slot)).then_some(message),
+        }
+    }
+}
