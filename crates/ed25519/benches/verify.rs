@@ -57,7 +57,7 @@ fn fastest<const BATCH_LEN: usize>(bencher: Bencher, forged_percent: usize) {
     bench_stream(bencher, BATCH_LEN, forged_percent, verify_each);
 }
 
-#[divan::bench(consts = BATCH_LENS, sample_count = 20)]
+#[divan::bench(consts = [8, 64, 256, 900, STREAM_LEN], sample_count = 20)]
 fn portable_all<const BATCH_LEN: usize>(bencher: Bencher) {
     bench_stream(bencher, BATCH_LEN, 0, |batch| vec![verify_all_portable(batch)]);
 }
