@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tidewater_node::{Config, Hooks};
+use tidewater_node::{Config, Hooks, trace};
 use tracing_subscriber::EnvFilter;
 
 use crate::output::{Output, spinner};
@@ -54,7 +54,10 @@ pub(crate) struct Run {
     /// The form of the log; --json implies json
     #[arg(long, value_name = "FORMAT", env = "TIDEWATER_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
-    /// Die when the parent, which has this process id, dies. The devnet passes it
+    /// Append the time of each step of each block to this file, as lines of JSON. It grows without limit
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
+    /// Die when the parent, which has this process id, dies. The devnet and the lab pass it
     #[arg(long, hide = true)]
     parent: Option<u32>,
 }
@@ -79,7 +82,9 @@ impl Run {
             logs.with_ansi(std::io::stderr().is_terminal()).init();
         }
         let config = Config::load(&self.config)?;
-        tidewater_node::run(&Config { api: self.api.unwrap_or(config.api), ..config }, Hooks::default())
+        let hooks =
+            Hooks { notes: self.trace.as_deref().map(trace::writer).transpose()?, ..Hooks::default() };
+        tidewater_node::run(&Config { api: self.api.unwrap_or(config.api), ..config }, hooks)
     }
 }
 
@@ -87,6 +92,9 @@ fn die_with(parent: u32) -> Result<()> {
     #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     // No signal comes for a parent that died before we asked.
-    ensure!(std::os::unix::process::parent_id() == parent, "the devnet that started this validator has gone");
+    ensure!(
+        std::os::unix::process::parent_id() == parent,
+        "the program that started this validator has gone"
+    );
     Ok(())
 }

@@ -18,6 +18,8 @@ pub enum Who {
     Group(String),
     /// A region's.
     Region(String),
+    /// Several regions'.
+    Regions(Vec<String>),
     /// Those on these hosts.
     Hosts(Vec<String>),
     /// These.
@@ -108,6 +110,16 @@ impl Fault {
         true
     }
 
+    /// The sets of validators that it treats alike.
+    pub fn parties(&self) -> Vec<&[ValidatorId]> {
+        match self {
+            Self::Partition { sides, .. } => sides.iter().map(Vec::as_slice).collect(),
+            Self::Degrade { validators, .. } => vec![validators],
+            Self::Heal => Vec::new(),
+            _ => vec![self.victims()],
+        }
+    }
+
     /// Whether it changes links, not processes.
     pub fn is_about_links(&self) -> bool {
         matches!(self, Self::Partition { .. } | Self::Degrade { .. } | Self::Heal)
@@ -145,6 +157,9 @@ impl std::fmt::Display for Fault {
 pub struct Timed<V = Vec<ValidatorId>> {
     /// Counted from the start of the load.
     pub at_s: f64,
+    /// Whether it is done to the hosts by other means than the lab, which only expects it.
+    #[serde(default)]
+    pub outside: bool,
     /// What happens.
     #[serde(flatten)]
     pub fault: Fault<V>,

@@ -46,6 +46,14 @@ pub(crate) fn append(path: &Path) -> Result<File> {
     OpenOptions::new().create(true).append(true).open(path).with_context(|| cannot("write", path))
 }
 
+/// Makes a file, or a folder with all that is in it, outlast a power cut.
+pub(crate) fn sync(path: &Path) -> Result<()> {
+    if path.is_dir() {
+        list(path, "")?.iter().try_for_each(|path| sync(path))?;
+    }
+    open(path)?.sync_all().with_context(|| cannot("sync", path))
+}
+
 pub(crate) fn create_dir(path: &Path) -> Result<()> {
     fs::create_dir_all(path).with_context(|| cannot("create", path))
 }

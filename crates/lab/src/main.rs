@@ -5,11 +5,10 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use tidewater_lab::fleet::{HostArgs, LoadArgs, MarkArgs, PlanArgs, ReportArgs, WaitArgs};
 use tidewater_lab::report::Report;
 use tidewater_lab::scenario::Flags;
 use tidewater_lab::sim::forecast;
-use tidewater_lab::{cluster, run};
+use tidewater_lab::{cluster, fleet, run};
 
 /// Most of what a validator allocates is freed by another thread, which the C library does slowly.
 #[global_allocator]
@@ -19,6 +18,7 @@ const EXAMPLES: &str = "\
 Examples:
   tidewater-lab run --profile profiles/five-continents.toml --rate 5000 --crash-percent 20 --out out/crash
   tidewater-lab run --scenario scenarios/disks.toml --out out/disks
+  tidewater-lab fleet --hosts hosts.txt --host fra-1 --work /var/lib/lab --out out scenarios/fleet-steady.toml
   tidewater-lab check out/disks
   tidewater-lab sim --seeds 0..1000
 
@@ -60,19 +60,9 @@ enum Command {
         /// The record's folder
         dir: PathBuf,
     },
-    /// Several hosts, step 1: makes the genesis and the configs. The same arguments always give the same plan
-    Plan(PlanArgs),
-    /// Step 2: runs this host's validators, until SIGINT or SIGTERM
-    Host(HostArgs),
-    /// Step 3: waits until every validator votes
-    Wait(WaitArgs),
-    /// Step 4: offers this host's share of the load
-    Load(LoadArgs),
-    /// Puts into the record a fault that was inflicted from outside, such as a power cut
-    Mark(MarkArgs),
-    /// Step 5: merges the hosts' records, checks every promise, and reports
-    Report(ReportArgs),
-    /// One validator of a plan, as `run` and `host` start it
+    /// Runs scenarios on several hosts. Start it on each; the first that offers load gets the reports
+    Fleet(fleet::Options),
+    /// One validator of a plan, with the lab's hooks
     #[command(hide = true)]
     Validator { plan: PathBuf, id: u16, inside: PathBuf },
 }
@@ -90,12 +80,7 @@ fn execute(command: Command) -> Result<bool> {
             return Ok(forecast.passed());
         }
         Command::Check { dir } => return check(&dir),
-        Command::Plan(args) => args.execute()?,
-        Command::Host(args) => args.execute()?,
-        Command::Wait(args) => args.execute()?,
-        Command::Load(args) => args.execute()?,
-        Command::Mark(args) => args.execute()?,
-        Command::Report(args) => return args.execute().map(announce),
+        Command::Fleet(options) => return fleet::take_part(&options),
         Command::Validator { plan, id, inside } => cluster::run_validator(&plan, id, &inside)?,
     }
     Ok(true)

@@ -66,8 +66,13 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
     drop(cluster);
     files::remove(&scratch.path().join("data"))?;
     eprintln!("checking the record");
-    let (reported, folder) = (plan.clone(), out.to_owned());
-    let reporting = thread::spawn(move || Report::write(&reported, &folder));
+    judge(plan, out, &interrupted)
+}
+
+/// Writes the report of the record in `dir`, unless it is interrupted.
+pub(crate) fn judge(plan: Arc<Plan>, dir: &Path, interrupted: &AtomicBool) -> Result<Report> {
+    let dir = dir.to_owned();
+    let reporting = thread::spawn(move || Report::write(&plan, &dir));
     while !reporting.is_finished() && !interrupted.load(Ordering::Relaxed) {
         thread::sleep(TEND_INTERVAL);
     }
@@ -75,7 +80,7 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
 }
 
 /// A flag that SIGINT, SIGTERM and SIGHUP raise, instead of ending the process before it has cleaned up.
-pub fn interruption() -> Result<Arc<AtomicBool>> {
+pub(crate) fn interruption() -> Result<Arc<AtomicBool>> {
     let flag = Arc::<AtomicBool>::default();
     for signal in [SIGINT, SIGTERM, SIGHUP] {
         signal_hook::flag::register(signal, flag.clone())?;
@@ -84,16 +89,16 @@ pub fn interruption() -> Result<Arc<AtomicBool>> {
 }
 
 /// Looks after the validators until `done` says so. It is told the log of any that ends unasked. Given the start of
-/// the load, the plan's faults that are still to come are inflicted on time.
-pub fn tend(
+/// the load, the plan's faults that are still to come are inflicted on time, but for those from outside.
+pub(crate) fn tend(
     cluster: &mut Cluster,
     start_us: Option<Micros>,
     mut done: impl FnMut(Option<&Path>) -> Result<bool>,
 ) -> Result<()> {
     let plan = cluster.plan().clone();
-    let timed = start_us
-        .iter()
-        .flat_map(|start_us| plan.faults.iter().map(move |t| (start_us + from_seconds(t.at_s), t)));
+    let timed = start_us.iter().flat_map(|start_us| {
+        plan.faults.iter().filter(|t| !t.outside).map(move |t| (start_us + from_seconds(t.at_s), t))
+    });
     let began_us = now_us();
     let mut faults = timed.skip_while(|(due_us, _)| *due_us < began_us).peekable();
     while !done(None)? {
@@ -110,19 +115,19 @@ pub fn tend(
     Ok(())
 }
 
-fn outcome<T>(work: JoinHandle<Result<T>>) -> Result<T> {
+pub(crate) fn outcome<T>(work: JoinHandle<Result<T>>) -> Result<T> {
     ensure!(work.is_finished(), "interrupted");
     work.join().map_err(|_| anyhow!("a thread of the lab panicked"))?
 }
 
-fn last_lines(log: &Path) -> String {
+pub(crate) fn last_lines(log: &Path) -> String {
     let text = files::read_text(log).unwrap_or_default();
     let lines: Vec<_> = text.lines().collect();
     lines[lines.len().saturating_sub(5)..].join("\n")
 }
 
-/// Waits until all `validators` of the plan say that they vote and serve.
-pub fn wait_until_voting(plan: Arc<Plan>) -> Result<()> {
+/// Waits until all validators of the plan say that they vote and serve.
+fn wait_until_voting(plan: Arc<Plan>) -> Result<()> {
     let deadline_us =
         now_us() + LAUNCH_PATIENCE_US + LAUNCH_PATIENCE_PER_VALIDATOR_US * plan.roles.len() as u64;
     let (mut waiting, api): (Vec<_>, _) = (plan.ids().collect(), Api::new(plan)?);

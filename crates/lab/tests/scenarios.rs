@@ -59,6 +59,62 @@ fn crashes_spare_the_liars_and_neither_passes_its_share() {
     assert!((18.9..=19.0).contains(&stake::to_percent(plan.stake_of(liars))));
 }
 
+/// The hosts that `docs/lab.md` lays out for the `fleet-*` scenarios.
+fn plan_on_fleet(path: PathBuf) -> anyhow::Result<Plan> {
+    let scenario = Flags { scenario: Some(path), ..Flags::default() }.scenario()?;
+    let mut list = String::new();
+    for (region, (count, fifth)) in
+        scenario.profile.regions.iter().zip([(96, 19), (67, 13), (43, 9), (17, 4), (17, 4)])
+    {
+        list += &format!("{region} {region} load\n");
+        for number in 0..count {
+            list += &format!(
+                "{region}-{number} {region} validators {}\n",
+                if number < fifth { "fifth" } else { "" }
+            );
+        }
+    }
+    let (hosts, ports) =
+        (Host::parse_list(&list, &scenario.profile)?, (1..=scenario.validators as u16).collect());
+    Plan::new(scenario, hosts, ports, PathBuf::new())
+}
+
+#[test]
+fn faults_from_outside_strike_whole_hosts_with_the_stake_that_they_name() {
+    let away = plan_on_fleet(root().join("scenarios/fleet-away.toml")).unwrap();
+    let victims = away.faults[0].fault.victims();
+    assert_eq!(
+        (away.stake_of(victims.iter().copied()) * 5, away.hosts_of(victims).len()),
+        (stake::TOTAL_STAKE, 49)
+    );
+    assert!((0..away.hosts.len()).all(|host| away.validators_on(host).len() <= 6));
+    let faults = plan_on_fleet(root().join("scenarios/fleet-faults.toml")).unwrap();
+    let side = faults.faults[0].fault.parties()[0].iter().copied();
+    assert_eq!(stake::to_percent(faults.stake_of(side)), 47.0);
+}
+
+#[test]
+fn faults_that_real_hosts_cannot_have_are_named() {
+    let profile = root().join("profiles/five-continents.toml");
+    for (fault, named) in [
+        ("action = 'heal'", "outside = true"),
+        ("action = 'slow', validators = 'all', us_per_transfer = 9", "cannot be slowed"),
+        (
+            "outside = true, action = 'pause', validators = { ids = [0] }",
+            "only some validators of frankfurt-0",
+        ),
+        ("outside = true, action = 'kill', validators = 'all'", "outside `restart`"),
+        ("outside = true, action = 'backup', validators = 'all'", "only the lab"),
+    ] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text =
+            format!("profile.file = {profile:?}\nvalidators = 1200\nfault = [{{ at_s = 1, {fault} }}]");
+        fs::write(&file, text).unwrap();
+        let error = format!("{:#}", plan_on_fleet(file.path().to_owned()).unwrap_err());
+        assert!(error.contains(named), "{fault}: {error}");
+    }
+}
+
 #[test]
 fn mistakes_are_named() {
     for (text, named) in [

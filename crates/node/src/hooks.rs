@@ -11,7 +11,8 @@ type WrapMachine = Box<dyn FnOnce(Validator, Arc<dyn Signer>, Arc<Chain>) -> Box
 pub(crate) type WatchNotes = Box<dyn FnMut(&Note) + Send>;
 pub(crate) type WatchJobs = Arc<dyn Fn(&Job) + Send + Sync>;
 
-/// Lets a test bench shape links, slow workers, make a validator lie, and watch it. A validator in service has none.
+/// Lets a test bench shape links, slow workers, make a validator lie, and watch it. A validator in service has
+/// at most a trace.
 #[derive(Default)]
 pub struct Hooks {
     /// Wraps the UDP socket.

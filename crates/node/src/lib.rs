@@ -21,6 +21,7 @@ mod limit;
 mod metrics;
 mod node;
 mod runtime;
+pub mod trace;
 
 pub use config::Config;
 pub use hooks::Hooks;

@@ -1,4 +1,4 @@
-//! The inside of a validator's process: the real node, with the lab's hooks.
+//! The inside of a validator that lies, or whose links are shaped: the real node, with the lab's hooks.
 
 use std::io::stdin;
 use std::path::Path;
@@ -28,8 +28,9 @@ pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<
     ensure!(plan.ids().contains(&id), "the plan has no validator {id}");
     let config = Config::load(plan.config_path(id))?;
     let shaper = Shaper::new(&plan, id);
-    let mut hooks = Hooks { notes: Some(Box::new(trace::writer(inside, id)?)), ..Hooks::default() };
-    if plan.is_shaped() || plan.faults.iter().any(|timed| timed.fault.is_about_links()) {
+    let notes = tidewater_node::trace::writer(&trace::path(inside, id))?;
+    let mut hooks = Hooks { notes: Some(notes), ..Hooks::default() };
+    if plan.is_shaped() {
         let shaper = shaper.clone();
         hooks.wire = Some(Box::new(move |socket| shaper.wrap(socket)));
     }

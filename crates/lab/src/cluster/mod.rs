@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
 use tidewater_chain::ValidatorId;
@@ -75,9 +75,10 @@ impl Cluster {
         &self.plan
     }
 
-    /// Whether any of its validators has a data folder.
-    pub fn has_data(&self) -> bool {
-        self.members.values().any(|member| member.data.exists())
+    /// Starts the validators again after a power cut, on whatever data they have.
+    pub fn relaunch(&mut self) -> Result<()> {
+        let has_data = self.members.values().any(|member| member.data.exists());
+        self.restart(self.ids(), if has_data { Disk::Intact } else { Disk::Empty })
     }
 
     /// This host's validators.
@@ -126,10 +127,7 @@ impl Cluster {
 
     fn start(&mut self, id: ValidatorId) -> Result<()> {
         let output = files::append(&output_path(&self.inside, id))?;
-        // By this name it is the same program even if it has been rebuilt since the run began.
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("tidewater-lab");
-        command.arg("validator").arg(&self.plan.dir).arg(id.to_string()).arg(&self.inside);
+        let mut command = self.command(id)?;
         // In a group of its own, a Ctrl-C reaches it only through us, and is not mistaken for a crash.
         command.stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output).process_group(0);
         let mut process = command.spawn().with_context(|| format!("cannot start validator {id}"))?;
@@ -137,6 +135,22 @@ impl Cluster {
         self.sampler.follow(id, Some((process.id(), self.members[&id].data.clone())));
         self.member(id).process = Some(process);
         Ok(())
+    }
+
+    /// The program that operators run, unless the validator needs the lab's hooks.
+    fn command(&self, id: ValidatorId) -> Result<Command> {
+        if self.plan.is_shaped() || !self.plan.is_honest(id) {
+            // By this name it is the same program even if it has been rebuilt since the run began.
+            let mut command = Command::new("/proc/self/exe");
+            command.arg0("tidewater-lab");
+            command.arg("validator").arg(&self.plan.dir).arg(id.to_string()).arg(&self.inside);
+            return Ok(command);
+        }
+        let mut command = Command::new(shipped_program()?);
+        command.args(["run", "--parent", &std::process::id().to_string()]);
+        command.arg("--config").arg(self.plan.config_path(id));
+        command.arg("--trace").arg(trace::path(&self.inside, id));
+        Ok(command)
     }
 
     fn kill(&mut self, mut validators: Vec<ValidatorId>) -> Result<()> {
@@ -207,6 +221,13 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         let _ = self.end(&self.ids());
     }
+}
+
+/// Where the `tidewater` program is: beside this one.
+pub fn shipped_program() -> Result<PathBuf> {
+    let path = std::env::current_exe()?.with_file_name("tidewater");
+    ensure!(path.exists(), "there is no {}; `cargo build --workspace` makes it", path.display());
+    Ok(path)
 }
 
 fn output_path(inside: &Path, id: ValidatorId) -> PathBuf {

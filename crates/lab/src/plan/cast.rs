@@ -85,11 +85,11 @@ pub(super) fn faults(plan: &Plan) -> Result<Vec<Timed>> {
     let mut asked = scenario.faults.clone();
     if scenario.crash_percent > 0.0 {
         let fault = Fault::Kill { validators: Who::Percent(scenario.crash_percent) };
-        asked.push(Timed { at_s: scenario.load_seconds() / 3.0, fault });
+        asked.push(Timed { at_s: scenario.load_seconds() / 3.0, outside: false, fault });
     }
     asked.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     let (mut faults, mut backed_up) = (Vec::new(), Vec::new());
-    for Timed { at_s, fault } in asked {
+    for Timed { at_s, outside, fault } in asked {
         let fault = resolve(plan, &fault).with_context(|| format!("in the fault at {at_s} s"))?;
         match &fault {
             Fault::Backup { validators } => backed_up.extend(validators.iter().copied()),
@@ -99,13 +99,52 @@ pub(super) fn faults(plan: &Plan) -> Result<Vec<Timed>> {
             ),
             _ => {}
         }
-        faults.push(Timed { at_s, fault });
+        // One machine that plays all regions has no outside.
+        faults.push(Timed { at_s, outside: outside && !plan.is_shaped(), fault });
+    }
+    for (place, timed) in faults.iter().enumerate().filter(|_| !plan.is_shaped()) {
+        check_on_real_hosts(plan, timed, &faults[place + 1..])
+            .with_context(|| format!("in the fault at {} s", timed.at_s))?;
     }
     Ok(faults)
 }
 
+fn check_on_real_hosts(plan: &Plan, Timed { outside, fault, .. }: &Timed, later: &[Timed]) -> Result<()> {
+    ensure!(
+        !matches!(fault, Fault::Slow { .. }),
+        "real hosts run the shipped program, which cannot be slowed"
+    );
+    if !outside {
+        ensure!(
+            !fault.is_about_links(),
+            "the lab cannot touch real links; say `outside = true`, and see to it"
+        );
+        return Ok(());
+    }
+    let of_disks =
+        matches!(fault, Fault::Backup { .. } | Fault::Restart { disk: Disk::Old | Disk::Damaged, .. });
+    ensure!(!of_disks, "only the lab can back up or damage a disk");
+    for party in fault.parties() {
+        for place in plan.hosts_of(party) {
+            let (host, whole) =
+                (&plan.hosts[place], plan.validators_on(place).iter().all(|id| party.contains(id)));
+            ensure!(whole, "it strikes only some validators of {}; keep hosts for their group", host.address);
+            ensure!(!host.load, "it strikes {}, which offers load", host.address);
+        }
+    }
+    if let Fault::Kill { validators } = fault {
+        let restarts = later.iter().filter(|it| it.outside && matches!(it.fault, Fault::Restart { .. }));
+        let back: Vec<_> = restarts.flat_map(|it| it.fault.victims()).collect();
+        ensure!(
+            validators.iter().all(|id| back.contains(&id)),
+            "a host that loses power must hand in its record; put an outside `restart` after it"
+        );
+    }
+    Ok(())
+}
+
 /// Names the victims of `fault`.
-pub fn resolve(plan: &Plan, fault: &Fault<Who>) -> Result<Fault> {
+fn resolve(plan: &Plan, fault: &Fault<Who>) -> Result<Fault> {
     let pick = |who| select(plan, who);
     Ok(match *fault {
         Fault::Kill { ref validators } => Fault::Kill { validators: pick(validators)? },
@@ -147,6 +186,11 @@ fn select(plan: &Plan, who: &Who) -> Result<Vec<ValidatorId>> {
         Who::Region(name) => {
             let region = scenario.profile.region(name)?;
             those(&|role| role.region == region)
+        }
+        Who::Regions(names) => {
+            let regions =
+                names.iter().map(|name| scenario.profile.region(name)).collect::<Result<Vec<_>>>()?;
+            those(&|role| regions.contains(&role.region))
         }
         Who::Hosts(addresses) => {
             let on = |address: &String| plan.host(address).map(|host| plan.validators_on(host));

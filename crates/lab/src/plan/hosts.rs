@@ -1,5 +1,6 @@
 //! The machines of a run, and which validators and clients each one gets.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -27,25 +28,36 @@ pub struct Host {
     pub validators: bool,
     /// Whether it offers load.
     pub load: bool,
+    /// The group that it is kept for, in a scenario that has one of this name.
+    pub group: Option<String>,
 }
 
 impl Host {
     /// This machine, playing every part.
     pub fn local() -> Self {
-        Self { address: Ipv4Addr::LOCALHOST.to_string(), region: None, validators: true, load: true }
+        Self {
+            address: Ipv4Addr::LOCALHOST.to_string(),
+            region: None,
+            validators: true,
+            load: true,
+            group: None,
+        }
     }
 
-    /// Reads lines of `ADDRESS REGION [validators|load|both]`.
+    /// Reads lines of `ADDRESS REGION [validators [GROUP]|load|both]`.
     pub fn parse_list(text: &str, profile: &Profile) -> Result<Vec<Self>> {
         let mut hosts: Vec<Self> = Vec::new();
         for line in text.lines() {
             let words: Vec<_> = line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
-            let (address, region, validators, load) = match words[..] {
+            let (address, region, validators, load, group) = match words[..] {
                 [] => continue,
-                [address, region] | [address, region, "both"] => (address, region, true, true),
-                [address, region, "validators"] => (address, region, true, false),
-                [address, region, "load"] => (address, region, false, true),
-                _ => bail!("expected `ADDRESS REGION [validators|load|both]`, not {line:?}"),
+                [address, region] | [address, region, "both"] => (address, region, true, true, None),
+                [address, region, "validators"] => (address, region, true, false, None),
+                [address, region, "validators", group] => {
+                    (address, region, true, false, Some(group.to_owned()))
+                }
+                [address, region, "load"] => (address, region, false, true, None),
+                _ => bail!("expected `ADDRESS REGION [validators [GROUP]|load|both]`, not {line:?}"),
             };
             ensure!(
                 !address.contains([':', '/']),
@@ -53,7 +65,7 @@ impl Host {
             );
             ensure!(hosts.iter().all(|host| host.address != address), "{address} is listed twice");
             let region = Some(profile.region(region)?);
-            hosts.push(Self { address: address.to_owned(), region, validators, load });
+            hosts.push(Self { address: address.to_owned(), region, validators, load, group });
         }
         Ok(hosts)
     }
@@ -68,13 +80,17 @@ fn deal(hosts: &[Host], region: Region, turn: usize, able: impl Fn(&Host) -> boo
 
 /// Each validator's host. Dealing in turn gives every host large and small validators.
 pub(super) fn place(profile: &Profile, hosts: &[Host], roles: &[Role]) -> Result<Vec<usize>> {
-    let mut turns = vec![0; profile.regions.len()];
-    let mut place = |region: Region| {
-        turns[region] += 1;
-        deal(hosts, region, turns[region] - 1, |host| host.validators)
-            .with_context(|| format!("no host runs validators in {}; list one", profile.regions[region]))
+    let groups: BTreeSet<_> = roles.iter().filter_map(|role| role.group.as_ref()).collect();
+    let kept_for = |host: &Host| groups.get(host.group.as_ref()?).copied();
+    let mut turns = BTreeMap::new();
+    let place = |Role { region, group, .. }: &Role| {
+        let mut own = hosts.iter().filter(|host| host.region == Some(*region)).filter_map(kept_for);
+        let pool = own.find(|name| Some(*name) == group.as_ref());
+        let turn = *turns.entry((*region, pool)).and_modify(|turn| *turn += 1).or_insert(0);
+        deal(hosts, *region, turn, |host| host.validators && kept_for(host) == pool)
+            .with_context(|| format!("no host runs validators in {}; list one", profile.regions[*region]))
     };
-    roles.iter().map(|role| place(role.region)).collect()
+    roles.iter().map(place).collect()
 }
 
 /// A merchant: one long-lived sender of transfers.

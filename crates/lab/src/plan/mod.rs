@@ -6,6 +6,7 @@ pub mod accounts;
 mod cast;
 mod hosts;
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
@@ -17,7 +18,7 @@ use tidewater_chain::{
 };
 use tidewater_node::Config;
 
-pub use self::cast::{Role, resolve};
+pub use self::cast::Role;
 pub use self::hosts::{FreePorts, Host, Merchant};
 use crate::fault::Timed;
 use crate::scenario::Scenario;
@@ -73,9 +74,14 @@ impl Plan {
         Ok(Self { faults: cast::faults(&plan)?, ..plan })
     }
 
+    /// Whether [`Self::write`] has done its work.
+    pub fn is_written(&self) -> bool {
+        self.dir.join(PLAN_FILE).exists()
+    }
+
     /// Reads the plan that [`Self::write`] left in `dir`.
     pub fn open(dir: &Path) -> Result<Self> {
-        let plan = files::read_json(&dir.join(PLAN_FILE)).context("make a plan with `tidewater-lab plan`")?;
+        let plan = files::read_json(&dir.join(PLAN_FILE))?;
         Ok(Self { dir: dir.to_owned(), ..plan })
     }
 
@@ -183,6 +189,16 @@ impl Plan {
     /// The validators that a host runs.
     pub fn validators_on(&self, host: usize) -> Vec<ValidatorId> {
         self.ids().filter(|id| self.placement[usize::from(*id)] == host).collect()
+    }
+
+    /// The hosts that run any of these validators.
+    pub fn hosts_of(&self, ids: &[ValidatorId]) -> BTreeSet<usize> {
+        ids.iter().map(|id| self.placement[usize::from(*id)]).collect()
+    }
+
+    /// The addresses of these hosts, for a message.
+    pub fn name_hosts(&self, hosts: impl IntoIterator<Item = usize>) -> String {
+        hosts.into_iter().map(|host| self.hosts[host].address.as_str()).collect::<Vec<_>>().join(" ")
     }
 
     /// Whether one machine plays all regions, so that the distances between them have to be put in by software.

@@ -1,6 +1,6 @@
 //! The record's log: faults, certificate events, reads and probes, one JSON object a line.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 
@@ -91,7 +91,11 @@ impl Log {
     /// Opens the log `name` in `dir`, keeping what it holds.
     pub fn open(dir: &Path, name: &str) -> Result<Self> {
         files::create_dir(dir)?;
-        let file = files::append(&dir.join(format!("{name}{LOG_SUFFIX}")))?;
+        let path = dir.join(format!("{name}{LOG_SUFFIX}"));
+        let file = files::append(&path)?;
+        // A power cut may have torn the last line, and readers forgive that only at the end of a file.
+        let whole = memchr::memrchr(b'\n', &fs::read(&path)?).map_or(0, |end| end + 1);
+        file.set_len(whole as u64)?;
         Ok(Self { file: Mutex::new(file), failure: Mutex::default() })
     }
 

@@ -37,7 +37,7 @@ impl History {
             _ => None,
         });
         let load = load.with_context(|| format!("{} holds no record of a load", dir.display()))?;
-        // Hosts are shut down after the run, and that is no fault of it.
+        // What befalls a host after the run is no fault of it.
         let drained = lines.iter().rfind(|line| matches!(line.happening, Happening::Drained));
         let over_us = drained.map_or(Micros::MAX, |line| line.at_us);
         lines.retain(|line| line.at_us <= over_us || !matches!(line.happening, Happening::Fault(_)));

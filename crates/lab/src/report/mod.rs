@@ -112,7 +112,7 @@ impl Report {
             final_per_s: final_per_s(&traffic, load.start, load.end),
             send_lag_p99_ms,
             void: send_lag_p99_ms.is_some_and(|lag_ms| lag_ms > MAX_SEND_LAG_MS),
-            absent: absent::find(plan, dir)?,
+            absent: absent::find(plan, &history, dir)?,
             violations: checked.violations,
             promises: checked.promises,
             backlog: traffic.backlog(load.start, &seconds),

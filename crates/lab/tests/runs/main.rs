@@ -1,5 +1,7 @@
 //! Small runs of the real program. They assert nothing about speed: slots are long, and a busy machine may take its time.
 
+mod fleet;
+
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -7,10 +9,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::{Value, json};
-use tidewater_lab::clock::{SECOND, now_us};
-use tidewater_lab::plan::FreePorts;
-use tidewater_lab::record::client_path;
+use serde_json::Value;
 
 /// Two regions, 200 ms apart. A sixth of the stake is killed.
 const SCENARIO: &str = "
@@ -28,10 +27,15 @@ struct Lab(Child);
 
 impl Lab {
     fn start(dir: &Path, arguments: &str) -> Self {
+        Self(Self::command(dir, arguments).spawn().unwrap())
+    }
+
+    fn command(dir: &Path, arguments: &str) -> Command {
         // Cargo's variable for this path has a hyphen in its name, and the shell of .cargo/rustc-wrapper drops it.
         let deps = std::env::current_exe().unwrap().with_file_name("");
         let mut command = Command::new(deps.with_file_name("tidewater-lab"));
-        Self(command.current_dir(dir).args(arguments.split(' ')).stdin(Stdio::null()).spawn().unwrap())
+        command.current_dir(dir).args(arguments.split(' ')).stdin(Stdio::null());
+        command
     }
 
     fn status(mut self) -> Option<i32> {
@@ -74,7 +78,6 @@ fn sound_report(out: &Path) -> Value {
     for key in ["received_bytes_per_transfer", "received_datagrams_per_transfer", "disk_mb_max"] {
         assert!(report[key].as_f64() > Some(0.0), "{key}");
     }
-    assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("kill 1"));
     report
 }
 
@@ -89,6 +92,7 @@ fn a_run_feels_its_wires_survives_a_kill_and_fails_an_impossible_expectation() {
     let dir = folder(&format!("{SCENARIO}\nexpect.p50_ms.max = 1"));
     assert_eq!(Lab::start(dir.path(), "run --scenario scenario.toml --out out").status(), Some(1));
     let report = sound_report(&dir.path().join("out"));
+    assert!(fs::read_to_string(dir.path().join("out/report.html")).unwrap().contains("kill 1"));
     // Neither region has a quorum, so a block and its votes must cross and come back, or both cross one way.
     assert!(report["p50_ms"].as_f64().is_none_or(|p50_ms| p50_ms > 200.0));
     assert!(report["unmet"][0].as_str().unwrap().starts_with("p50_ms is"));
@@ -107,46 +111,4 @@ fn an_interrupted_run_leaves_no_data() {
     assert!(has_scratch(&dir.path().join("out")));
     assert_eq!(lab.interrupt(), Some(2));
     assert!(!has_scratch(&dir.path().join("out")));
-}
-
-#[test]
-fn two_hosts_plan_alike_and_their_records_merge() {
-    let (dir, free) = (folder(SCENARIO), FreePorts::claim(6).unwrap());
-    fs::write(dir.path().join("hosts"), "127.0.0.2 east\n127.0.0.3 west # a comment\n").unwrap();
-    let lab = |arguments: String| Lab::start(dir.path(), &arguments);
-    let on_both = |command: &str| {
-        [2, 3].map(|n| lab(format!("{command} --host 127.0.0.{n}").replace('#', &n.to_string())))
-    };
-    let plan =
-        format!("plan --hosts hosts --scenario scenario.toml --first-port {} --out plan#", free.ports[0]);
-    assert_eq!(on_both(&plan).map(Lab::status), [Some(0); 2]);
-    let genesis = [2, 3].map(|n| fs::read(dir.path().join(format!("plan{n}/genesis.json"))).unwrap());
-    assert_eq!(genesis[0], genesis[1]);
-
-    let hosts = on_both("host --plan plan# --out out# --init");
-    assert_eq!(lab("wait --plan plan2".to_owned()).status(), Some(0));
-    let start_s = now_us() / SECOND + 5;
-    let loads = on_both(&format!("load --plan plan# --out out# --start-at {start_s}"));
-    assert_eq!(loads.map(Lab::status), [Some(0); 2]);
-    assert_eq!(hosts.map(Lab::interrupt), [Some(0); 2]);
-    let mark =
-        format!("mark --plan plan2 --out marks --at {start_s} {{action='kill',validators={{ids=[1]}}}}");
-    assert_eq!(lab(mark).status(), Some(0));
-    lab("report --plan plan2 --out merged out2 out3 marks".to_owned()).status();
-    let report = sound_report(&dir.path().join("merged"));
-    assert!(["east", "west"].iter().all(|region| report["by_region"][region]["offered"].as_u64() > Some(40)));
-    assert_eq!(report["absent"], json!([]));
-
-    let absent = |out: &str, parts: &str| {
-        assert_eq!(lab(format!("report --plan plan2 --out {out} {parts}")).status(), Some(1));
-        let report = fs::read(dir.path().join(out).join("report.json")).unwrap();
-        serde_json::from_slice::<Value>(&report).unwrap()["absent"].to_string()
-    };
-    let without_west = absent("without-west", "out2");
-    for command in ["host", "load"] {
-        assert!(without_west.contains(&format!("127.0.0.3 left no record of `tidewater-lab {command}`")));
-    }
-    assert!(!without_west.contains("127.0.0.2"), "{without_west}");
-    (0..6).for_each(|number| _ = fs::remove_file(client_path(&dir.path().join("out3"), number)));
-    assert!(absent("idle-west", "out2 out3").contains("127.0.0.3 offered no load"));
 }

@@ -1,0 +1,84 @@
+//! A validator's notes on its own progress, with wall-clock times, so that several validators' can be compared.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tidewater_chain::{BlockId, Claim, Slot, TransferId, Vote};
+use tidewater_validator::{Note, Phase};
+
+use crate::hooks::WatchNotes;
+
+const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_WAITING_MARKS: usize = 1 << 12;
+
+/// A moment worth knowing the time of. A trace is lines of `[at_us, mark]`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mark {
+    /// It began to vote after a start.
+    Voting,
+    /// It did so only from this slot on.
+    Fenced(Slot),
+    /// These transfers, named by [`tag`], reached its queue as leader.
+    Queued(Vec<u64>),
+    /// It closed its block.
+    Closed(BlockId),
+    /// It had enough pieces of a block's last slice.
+    Rebuilt(Slot),
+    /// It had fetched a block by its hash.
+    Fetched(BlockId),
+    /// It had checked a block.
+    Executed(BlockId),
+    /// Its notar vote was synced and sent.
+    Voted(BlockId),
+    /// It held a certificate.
+    Certified(Claim),
+}
+
+/// Names a transfer in a trace, if it is one of the one in 64 that validators trace.
+pub fn tag(id: &TransferId) -> Option<u64> {
+    id.0.first_chunk().filter(|bytes| bytes[0] < 4).copied().map(u64::from_be_bytes)
+}
+
+/// A hook that appends a trace to `path`. It takes the time, and leaves the writing to a thread of its own. If that
+/// falls behind or fails, marks are lost, and nothing else.
+pub fn writer(path: &Path) -> Result<WatchNotes> {
+    let file = File::options().create(true).append(true).open(path);
+    let mut file = file.with_context(|| format!("cannot write the trace {}", path.display()))?;
+    let (marks, waiting) = mpsc::sync_channel::<(u64, Mark)>(MAX_WAITING_MARKS);
+    thread::Builder::new().name("trace".to_owned()).spawn(move || {
+        // An earlier life may have left half a line.
+        let mut lines = b"\n".to_vec();
+        while file.write_all(&lines).is_ok() {
+            lines.clear();
+            thread::sleep(FLUSH_INTERVAL);
+            waiting.try_iter().for_each(|mark| tidewater_api::write_line(&mark, &mut lines));
+        }
+    })?;
+    Ok(Box::new(move |note| {
+        if let Some(mark) = mark(note) {
+            let _ = marks.try_send((UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64, mark));
+        }
+    }))
+}
+
+fn mark(note: &Note) -> Option<Mark> {
+    Some(match note {
+        Note::Phase(Phase::Voting) => Mark::Voting,
+        Note::Fenced(slot) => Mark::Fenced(*slot),
+        Note::Queued(ids) => Mark::Queued(ids.iter().filter_map(tag).collect()),
+        Note::Closed(block) => Mark::Closed(*block),
+        Note::Rebuilt(slot) => Mark::Rebuilt(*slot),
+        Note::Fetched(block) => Mark::Fetched(*block),
+        Note::Executed(block) => Mark::Executed(*block),
+        Note::Voted(Vote::Notar(block)) => Mark::Voted(*block),
+        Note::Certified(certificate) => Mark::Certified(certificate.claim),
+        _ => return None,
+    })
+}
