@@ -18,8 +18,10 @@ What the argument leans on, and did not say:
 
 ## What was wrong
 
+The first three were open when this was written.
+
 - **A witness could speak twice across a restart, with a sound disk.** It spoke once its window was ready, but the certificate that made it ready
-  was not synced. After a power cut in that moment it sat out the wrong window. One aimed seed in forty showed it.
+  was not synced. After a power cut in that moment it sat out the wrong window. An aimed test showed it within forty seeds.
 - **A leader could have 110,880 signatures checked in one slot,** where a block holds 24,000. Checks began for every slice that came, and
   the limit was applied only on executing, which a missing first slice puts off for good. Packing had nearly doubled what 9 MiB holds.
 - **The store keeps the first four pieces of evidence against a culprit.** Each failed split now leaves one, so the seals of a slot that stalls
@@ -45,6 +47,7 @@ Five continents, 40 validators, 2,000 transfers a second for 60 s, with the cras
 
 With the rule no transfer went unanswered, and no honest leader was skipped. Each real run has evidence from after its crash. In some forecasts
 of 3% no liar led then. With 400 validators, 19% and 20%, two forecasts at 500 a second gave 741 ms at most, and the control stalled.
+With windows of two slots, two forecasts of each row gave 1,094 ms at most, and a real run of the first 1,039 ms.
 
 The liar also beats each half-measure, in the simulator: no wait for a credible block, a second seal ignored, and following a twentieth of the stake
-([the planted bugs](../docs/checks.md)). Against the whole rule, 3,000 drawn seeds had no split after the healing, and one before it.
+([the planted bugs](../docs/checks.md)). Against the whole rule, 6,000 drawn seeds had no split after the healing, and three had one before it.
