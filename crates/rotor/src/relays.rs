@@ -14,7 +14,7 @@ use crate::code::{MAX_PIECES, MIN_PIECES};
 
 /// How many pieces of a wide slice a relay gets at a time: 1 or 2. A run of two costs it little more than one piece.
 /// Longer runs are cheaper still, but a few silent relays then lose the slice: see `journal/slices.md`.
-const RUN_PIECES: usize = 1;
+const RUN_PIECES: usize = 2;
 
 /// A slice of up to this many pieces is dealt one piece at a time, so that it too has many relays.
 const NARROW_PIECES: usize = MAX_PIECES / 2;
