@@ -398,6 +398,11 @@ pub(crate) mod forwarder {
     /// this gap, times the number of validators, before it sends one that is not full: 8,000 a second between them.
     pub(crate) const GAP_PER_VALIDATOR: Duration = Duration::from_micros(125);
 
+    /// The credit that a new leader starts with falls by this factor if the last one lost most of what we sent, and
+    /// otherwise rises by it. It never falls below two datagrams.
+    pub(crate) const CREDIT_STEP: usize = 4;
+    pub(crate) const LEAST_CREDIT: usize = 2 * TRANSFERS_PER_MESSAGE;
+
     /// The most transfers sent in one go, however much credit there is.
     pub(crate) const MAX_AT_ONCE: usize = 256 * TRANSFERS_PER_MESSAGE;
 

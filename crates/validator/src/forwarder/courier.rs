@@ -12,7 +12,7 @@ use tidewater_chain::{MAX_BLOCK_TRANSFERS, TransferId, ValidatorId};
 use crate::Time;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::policy::Timing;
-use crate::policy::forwarder::{GAP_PER_VALIDATOR, MAX_AT_ONCE};
+use crate::policy::forwarder::{CREDIT_STEP, GAP_PER_VALIDATOR, LEAST_CREDIT, MAX_AT_ONCE};
 
 #[derive(Debug)]
 struct Datagram {
@@ -25,8 +25,9 @@ struct Datagram {
 #[derive(Debug)]
 pub(super) struct Courier {
     timing: Timing,
-    /// What may be unanswered at first: between all validators, two blocks.
+    /// What may be unanswered at first: between all validators two blocks, or less while leaders' links overflow.
     base_credit: usize,
+    most_base_credit: usize,
     unsent: VecDeque<TransferId>,
     /// The least time from a datagram to a next one that is not full, and when that is over.
     gap: Duration,
@@ -37,6 +38,8 @@ pub(super) struct Courier {
 
     leader: Option<ValidatorId>,
     in_flight: usize,
+    /// How many transfers it has taken, and how many were lost.
+    fates: [usize; 2],
     credit: usize,
     /// How much later than the wires explain an answer may come.
     slack: Duration,
@@ -45,9 +48,12 @@ pub(super) struct Courier {
 
 impl Courier {
     pub(super) fn new(validators: usize, timing: Timing, first_number: u32) -> Self {
+        let base_credit = (2 * MAX_BLOCK_TRANSFERS / validators).max(LEAST_CREDIT);
         Self {
             timing,
-            base_credit: (2 * MAX_BLOCK_TRANSFERS / validators).max(2 * TRANSFERS_PER_MESSAGE),
+            most_base_credit: base_credit,
+            fates: [0; 2],
+            base_credit,
             unsent: VecDeque::new(),
             gap: (GAP_PER_VALIDATOR * validators as u32).min(timing.tick),
             gap_until: Time::ZERO,
@@ -74,6 +80,11 @@ impl Courier {
     /// that much more credit.
     pub(super) fn aim(&mut self, leader: ValidatorId, usual: usize) {
         if self.leader.replace(leader) != Some(leader) {
+            // A fresh start with each leader would bury them all in turn. One liar that answers nothing costs little.
+            let [taken, lost] = std::mem::take(&mut self.fates);
+            let next =
+                if lost > taken { self.base_credit / CREDIT_STEP } else { self.base_credit * CREDIT_STEP };
+            self.base_credit = next.clamp(LEAST_CREDIT, self.most_base_credit);
             let theirs = self.unanswered.values().filter(|&&(to, _)| to == leader);
             self.in_flight = theirs.map(|(_, datagram)| datagram.ids.len()).sum();
             (self.credit, self.slack, self.paused_until) =
@@ -126,6 +137,7 @@ impl Courier {
         };
         if self.leader == Some(from) {
             self.in_flight -= datagram.ids.len();
+            self.fates[0] += datagram.ids.len();
             self.slack = (self.slack * 15 / 16).max(now.saturating_sub(datagram.expected_at) * 3 / 2);
             if congested {
                 (self.credit, self.paused_until) = (self.base_credit, now + self.timing.congestion_pause);
@@ -147,6 +159,7 @@ impl Courier {
         }
         if from_leader > 0 {
             self.in_flight -= from_leader;
+            self.fates[1] += from_leader;
             self.credit = self.credit.saturating_sub(from_leader).max(self.base_credit);
             self.slack = (self.slack * 2 + self.timing.tick).min(self.timing.silence);
         }
