@@ -92,7 +92,8 @@ fn plan(
     missing: &Missing,
 ) -> Option<Want> {
     let (block, waited, votor) = (missing.block, cx.now - missing.since, consensus.votor());
-    if missing.is_streaming && waited < cx.timing.patience {
+    // Not once we have given up on it: a leader can make any block seem to stream.
+    if missing.is_streaming && waited < cx.timing.patience && !consensus.is_doubtful(block.slot) {
         return None;
     }
     let recent = block.slot + RECENT_SLOTS >= votor.finalized().slot;

@@ -127,6 +127,8 @@ pub(crate) struct Incoming {
     rebuilding: usize,
     /// When its first slice was here.
     begun: Option<Time>,
+    /// How many transfers have been sent to be checked since `start`.
+    resolved: usize,
     state: State,
 }
 
@@ -152,6 +154,7 @@ impl Incoming {
             }
             (self.start, self.next, self.state) = (start, start, State::Waiting);
             self.slices.retain(|&index, _| index >= start);
+            self.resolved = 0;
         }
         if header.index >= self.next {
             let slice = |Contents { parent, start, packed }| Slice {
@@ -190,7 +193,10 @@ impl Incoming {
             };
             let Some(packed) = waiting.packed.take() else { continue };
             let numbering = waiting.numbering.and_then(|height| ledger.numbering(height));
-            let Some(transfers) = packed.resolve(numbering.as_ref()) else {
+            self.resolved += packed.count();
+            // No valid block has more, and the next leader's slices would wait behind them.
+            let fits = self.resolved <= MAX_BLOCK_TRANSFERS;
+            let Some(transfers) = fits.then(|| packed.resolve(numbering.as_ref())).flatten() else {
                 *place = None;
                 continue;
             };
@@ -292,4 +298,37 @@ fn execute(making: &mut Making, start: u8, slice: Slice, ledger: &Ledger) -> Opt
         && transfers <= MAX_BLOCK_TRANSFERS
         && batches.iter().all(|it| ledger.apply_all(&mut making.draft, it.ids(), it.transfers(), &mut numbers).is_ok());
     is_valid.then_some(batches)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::testing::TestNumbering;
+    use tidewater_rotor::Packer;
+
+    use super::*;
+    use crate::Command;
+    use crate::testing::Bench;
+
+    /// 9 MiB of slices, the most that the assembler takes for a slot. The first never comes, so none is executed.
+    #[test]
+    fn a_leader_cannot_have_more_checked_in_a_slot_than_two_blocks_hold() {
+        let (mut bench, mut incoming) = (Bench::new(&[10; 10]), Incoming::default());
+        let mut packer = Packer::new(0);
+        while Contents::has_room(&packer, 128) {
+            packer.push(&bench.test.transfer(0, 1, 1, 0, 9), None::<&TestNumbering>);
+        }
+        // Both accounts by number: sender 0, receiver 1, amount 1, the same expiry, then reference and signature.
+        let each = [&[1u8, 2, 1, 0][..], &[0; 80]].concat();
+        let count = (packer.bytes() / each.len()) as u32;
+        let prefix = borsh::to_vec(&(bench.test.chain.genesis_block(), 0u8, 0u64, count)).unwrap();
+        let contents = Contents::parse(&[prefix, each.repeat(count as usize)].concat()).unwrap();
+        for index in 1..=((9 << 20) / (128 * tidewater_rotor::MAX_PIECE_BYTES)) as u8 {
+            let header = SliceHeader { slot: 2, index, last: false, needed: 128, spare: 64, piece_bytes: 1214, root: Hash::ZERO };
+            incoming.on_rebuilt(&header, Some(contents.clone()));
+            incoming.advance(&mut bench.cx, 2, bench.blocks.ledger(), |_| None);
+        }
+        let size = |it| if let Command::Run(Job::Check(_, transfers)) = it { transfers.len() } else { 0 };
+        let checked: usize = bench.commands().into_iter().map(size).sum();
+        assert!(checked <= 2 * MAX_BLOCK_TRANSFERS, "{checked} signatures");
+    }
 }

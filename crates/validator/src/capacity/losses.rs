@@ -22,9 +22,11 @@ impl Losses {
         for slot in assembler.slots().filter(|&slot| slot < awaited) {
             let leader = cx.chain.leader(slot);
             let is_over = |(at, _)| cx.now >= at + cx.timing.patience;
-            if slot > self.counted && leader != cx.me && assembler.latest_slice(slot).is_some_and(is_over) {
+            if slot > self.counted && assembler.latest_slice(slot).is_some_and(is_over) {
                 self.counted = slot;
-                self.note(leader, assembler.arrivals(slot));
+                // We lose none of our own. To pass them over would make neighbours of the liars on either side.
+                let whole = Arrivals { relayed: 1, total: 1 };
+                self.note(leader, if leader == cx.me { whole } else { assembler.arrivals(slot) });
             }
         }
     }

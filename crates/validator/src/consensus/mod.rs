@@ -231,7 +231,9 @@ impl Consensus {
                 || outlook!(self).is_abandoned(cx, slot)
                 || self.pacemaker.has_expired(cx.now, block.latest_slice)
             {
-                if !is_excused {
+                // An excuse that comes only after we have waited is none, or every liar would give one.
+                let has_waited = self.waiting_since(window).is_some_and(|at| cx.now >= at + cx.timing.jitter);
+                if !is_excused || has_waited {
                     self.offenders.on_timeout(window);
                 }
                 cx.effects.count(Counter::Timeouts, 1);

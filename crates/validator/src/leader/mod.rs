@@ -297,5 +297,8 @@ fn next_close_after(cx: &Context, view: View, slot: Slot) -> Option<Time> {
         Some(view.blocks.closed_at(cx, view.peers, earlier)? + cx.timing.slot * (slot - earlier + 1) as u32)
     };
     let soonest = (slot.saturating_sub(CADENCE_SLOTS - 1)..=slot).filter_map(implied).min()?;
-    Some(soonest.max(implied(slot)? - cx.timing.cadence_catch_up))
+    // Its leader can show us its end as late as it likes, but it had closed by the time that it was certified.
+    let certified_at = view.consensus.waiting_since(view.votor().ready_window().max(Window::of(slot + 1)));
+    let latest = certified_at.map_or(Time::MAX, |at| at + cx.timing.slot);
+    Some(soonest.max(implied(slot)? - cx.timing.cadence_catch_up).min(latest))
 }
