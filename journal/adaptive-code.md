@@ -17,3 +17,16 @@ A small committee's relays get exact shares, so a fixed code nearly does there. 
 
 **Closing slices.** At 1.5 a validator needs two thirds of the relays, and Frankfurt and Washington hold 68%. One lost piece then meant waiting for Tokyo. Giving the slices of the last
 70 ms twice the pieces took the forecast at 48,000/s from 520 / 799, 496 / 778 and 506 / 792 ms to 501 / 784, 482 / 757 and 503 / 786, for 11 bytes a transfer more.
+
+## Runs of one piece or two
+
+A relay that gets two pieces sends them with one call. But among 1,200 that is a burst of 2,400 datagrams, and half as many relays. Forecasts of 1,200 validators, five behind each
+queue that drains 60,000 datagrams a second, 48,000/s for 6 s, seed 21:
+
+| run | p50 / p99 ms | datagrams dropped | bytes that relays sent |
+|---|---|---|---|
+| two (90afe18) | 821 / 1,271 | 12.7 million | 64.8 GB, for the code had grown |
+| **one** | 825 / 1,223 | 9.2 million | 58.2 GB |
+
+One is no worse, and is less code. In a small committee a relay's pieces lie together either way. In both runs about half the votes waited for the slow rule, because the witnesses' words,
+which all leave at once, were dropped with the closing pieces. That is the first thing to try against a control on such machines.

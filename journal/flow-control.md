@@ -28,3 +28,6 @@ No slot took over 820 ms in any of them. The slow machines carried only 28,500/s
 header now travels with the seal so that a fetch takes one round trip. The [sum](../docs/flow.md#the-longest-slot) does not fit two seconds without all three.
 
 **A hole that a seed found** (1700). Late notar votes wait up to eight slots to go to all, but a validator had finished asking for the one-round certificate after three. Its last ask now comes after them.
+
+**Forwarding could bury the chain.** On links that were just full (20 validators, 5,000/s, 13 Mbit/s; forecast), one timeout was followed by 2.7 million resent transfers, and 39,000 were never answered. The
+courier began afresh with each leader. Its opening credit now falls while leaders lose most of what it sends. The same run resends 90,000 and answers all, though with a p99 of 11.5 s and eight honest leaders skipped.

@@ -12,13 +12,6 @@ use tidewater_chain::{Committee, MAX_BLOCK_TRANSFERS, Stake, TRANSFER_BYTES, Val
 use crate::MAX_PIECE_BYTES;
 use crate::code::{MAX_PIECES, MIN_PIECES};
 
-/// How many pieces of a wide slice a relay gets at a time: 1 or 2. A run of two costs it little more than one piece.
-/// Longer runs are cheaper still, but a few silent relays then lose the slice: see `journal/slices.md`.
-const RUN_PIECES: usize = 2;
-
-/// A slice of up to this many pieces is dealt one piece at a time, so that it too has many relays.
-const NARROW_PIECES: usize = MAX_PIECES / 2;
-
 /// The pieces of a full block, at twice those needed.
 const FULL_BLOCK_PIECES: usize = 2 * (MAX_BLOCK_TRANSFERS * TRANSFER_BYTES).div_ceil(MAX_PIECE_BYTES);
 
@@ -63,9 +56,9 @@ impl Relays {
     }
 
     /// The most pieces that `relay` forwards for one slot: its share of the worst honest one with two fifths of the
-    /// weight absent, and a run of each length for rounding.
+    /// weight absent, and two more for rounding.
     pub fn allowance(&self, relay: ValidatorId) -> usize {
-        (WORST_SLOT_PIECES as f64 * self.share(relay) / LEAST_SEATED).ceil() as usize + 1 + RUN_PIECES
+        (WORST_SLOT_PIECES as f64 * self.share(relay) / LEAST_SEATED).ceil() as usize + 2
     }
 
     /// Lines up the relays that are `present`, of which there must be one at least, in a random order.
@@ -73,7 +66,7 @@ impl Relays {
         let mut line: Vec<_> =
             (0..).zip(self.weights.iter().copied()).filter(|&(id, _)| present(id)).collect();
         line.shuffle(rng);
-        Seating { line, credits: Default::default() }
+        Seating { line, credits: None }
     }
 }
 
@@ -82,25 +75,23 @@ impl Relays {
 pub struct Seating {
     /// Each relay and its weight.
     line: Vec<(ValidatorId, Stake)>,
-    /// For each length of run, how near each relay is to its next extra one, which is due at 1.
-    credits: [Option<Vec<f64>>; RUN_PIECES],
+    /// How near each relay is to its next extra piece, which is due at 1.
+    credits: Option<Vec<f64>>,
 }
 
 impl Seating {
     /// Deals out the block's next slice, which has so many `pieces`.
     ///
-    /// Each relay gets its exact share of the runs, rounded up or down. The fraction is carried to the next slice, so that
+    /// Each relay gets its exact share of the pieces, rounded up or down. The fraction is carried to the next slice, so that
     /// its share of the whole block is nearly exact too.
     pub fn deal(&mut self, pieces: usize, rng: &mut impl Rng) -> Vec<(ValidatorId, Range<usize>)> {
-        let run = if pieces > NARROW_PIECES { RUN_PIECES } else { 1 };
-        let runs = pieces.div_ceil(run);
         let all: u128 = self.line.iter().map(|&(_, weight)| u128::from(weight)).sum();
         let share = |&(_, weight): &(ValidatorId, Stake)| {
-            let scaled = u128::from(weight) * runs as u128;
+            let scaled = u128::from(weight) * pieces as u128;
             ((scaled / all) as usize, (scaled % all) as f64 / all as f64)
         };
         let (mut counts, fractions): (Vec<_>, Vec<_>) = self.line.iter().map(share).unzip();
-        let credits = self.credits[run - 1].get_or_insert_with(|| first_credits(&fractions, rng));
+        let credits = self.credits.get_or_insert_with(|| first_credits(&fractions, rng));
 
         // What is left goes to those who are due soonest. Reckoned in slices, that gives a tiny stake only a tiny chance.
         let due = |place: usize| match fractions[place] {
@@ -108,7 +99,7 @@ impl Seating {
             fraction => (1.0 - credits[place]) / fraction,
         };
         let mut queue: Vec<_> = (0..counts.len()).map(|place| (due(place), place)).collect();
-        let left = runs - counts.iter().sum::<usize>();
+        let left = pieces - counts.iter().sum::<usize>();
         let (soonest, ..) =
             queue.select_nth_unstable_by(left, |a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         for &(_, place) in &*soonest {
@@ -120,7 +111,7 @@ impl Seating {
         let mut end = 0;
         let hand = |(&(relay, _), count): (&(ValidatorId, Stake), usize)| {
             let start = end;
-            end = pieces.min(start + count * run);
+            end = start + count;
             (relay, start..end)
         };
         self.line.iter().zip(counts).filter(|&(_, count)| count > 0).map(hand).collect()
@@ -128,7 +119,7 @@ impl Seating {
 }
 
 /// Lays the fractions end to end from a random offset. Each credit is then uniform, and just as many come due in the first
-/// slice as it has runs left. This is the partition sampling of Definition 46, with one draw for all the bins.
+/// slice as it has pieces left. This is the partition sampling of Definition 46, with one draw for all the bins.
 fn first_credits(fractions: &[f64], rng: &mut impl Rng) -> Vec<f64> {
     let next = |at: &mut f64, fraction: &f64| Some(std::mem::replace(at, (*at + fraction).fract()));
     fractions.iter().scan(rng.random(), next).collect()

@@ -96,6 +96,11 @@ impl Effects {
     /// Writes a record, and returns the number of the sync that will make it durable.
     pub(crate) fn write_durably(&mut self, record: Record) -> u64 {
         self.write(record);
+        self.sync()
+    }
+
+    /// The number of the sync that will make durable all that has been written.
+    pub(crate) fn sync(&mut self) -> u64 {
         self.sync_wanted = true;
         self.requested + 1
     }

@@ -22,6 +22,8 @@ pub(crate) struct Timing {
     pub(crate) report_life: Duration,
     /// How long a leader is paused at first.
     pub(crate) first_pause: Duration,
+    /// How long an offence is remembered. If a good window cleared it, a liar would fail in every other one.
+    pub(crate) offence_life: Duration,
     /// How long a leader may go without starting a slice.
     pub(crate) quiet: Duration,
     /// How long a vote waits if too few witnesses have decided for its block: there and back, the longest way. It is a
@@ -100,6 +102,7 @@ impl Timing {
             late: ms * 480,
             behind: ms * 100,
             report_life: slot * 3,
+            offence_life: Duration::from_secs(600),
             first_pause: Duration::from_secs(120),
             quiet: ms * 480,
             witness_wait: ms * 320,

@@ -61,6 +61,9 @@ pub(crate) struct Witnesses {
     waiting: BTreeMap<BlockId, BlockId>,
     /// The first slot in which no earlier life of ours can have been a witness, once we know it.
     first_slot: Option<Slot>,
+    /// The window that is ready by our log even after a power cut; and a later one, with the sync that will make it so.
+    durable: Window,
+    syncing: Option<(Window, u64)>,
 }
 
 impl Witnesses {
@@ -142,8 +145,14 @@ impl Witnesses {
     /// Sends all the seals that we owe our word on, once their window is ready.
     pub(crate) fn bear_witness(&mut self, cx: &mut Context, view: View) {
         let Some(first_slot) = self.first_slot else { return };
-        // No further than we may vote, for that is what a restart allows for.
-        for (_, sealed) in self.slots.range_mut(..=view.votor().ready_window().last()) {
+        // No further than our log is ready, for that is what a restart allows for.
+        if let Some((window, _)) = self.syncing.take_if(|&mut (_, sync)| cx.effects.is_synced(sync)) {
+            self.durable = window;
+        }
+        if self.syncing.is_none() && self.durable < view.votor().ready_window() {
+            self.syncing = Some((view.votor().ready_window(), cx.effects.sync()));
+        }
+        for (_, sealed) in self.slots.range_mut(..=self.durable.last()) {
             if sealed.block.slot >= first_slot && std::mem::take(&mut sealed.is_owed) {
                 sealed.count(cx.now, cx.me);
                 cx.effects.send_all(view.peers.everyone(), vec![Message::Witnessed(Box::new(sealed.seal))]);

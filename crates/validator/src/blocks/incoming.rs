@@ -323,7 +323,15 @@ mod tests {
         let prefix = borsh::to_vec(&(bench.test.chain.genesis_block(), 0u8, 0u64, count)).unwrap();
         let contents = Contents::parse(&[prefix, each.repeat(count as usize)].concat()).unwrap();
         for index in 1..=((9 << 20) / (128 * tidewater_rotor::MAX_PIECE_BYTES)) as u8 {
-            let header = SliceHeader { slot: 2, index, last: false, needed: 128, spare: 64, piece_bytes: 1214, root: Hash::ZERO };
+            let header = SliceHeader {
+                slot: 2,
+                index,
+                last: false,
+                needed: 128,
+                spare: 64,
+                piece_bytes: 1214,
+                root: Hash::ZERO,
+            };
             incoming.on_rebuilt(&header, Some(contents.clone()));
             incoming.advance(&mut bench.cx, 2, bench.blocks.ledger(), |_| None);
         }

@@ -8,7 +8,7 @@ mod pacemaker;
 mod recovery;
 
 use tidewater_chain::{
-    Block, BlockId, Certificate, Finality, Record, Recovered, SignedVote, Slot, ValidatorId, Verified,
+    Block, BlockId, Certificate, Claim, Finality, Record, Recovered, SignedVote, Slot, ValidatorId, Verified,
     Window, quorum,
 };
 use tidewater_votor::{Checked, SKIP_AHEAD_WINDOWS, Votor};
@@ -116,7 +116,12 @@ impl Consensus {
     /// (Algorithm 2, line 10). One that was fetched has only now been executed, with all its ancestors in the log.
     pub(crate) fn on_final(&mut self, cx: &mut Context, block: &Block) {
         self.votor.on_block(block.id(), block.header().parent);
-        self.offenders.on_final(cx, block.header());
+        let is_notarized = |it: &Certificate| matches!(it.claim, Claim::Notar(_) | Claim::FastFinal(_));
+        self.offenders.on_final(
+            cx,
+            block.header(),
+            self.votor.certificates(block.id().slot).any(is_notarized),
+        );
     }
 
     pub(crate) fn on_header(&mut self, block: BlockId, parent: BlockId) {

@@ -13,8 +13,8 @@ use crate::{Counter, Time};
 
 #[derive(Debug, Clone, Copy, Default)]
 struct Offender {
-    /// How many of its windows in a row have failed.
     offences: u32,
+    /// From its last offence until then it is paused, and from then on its record ages.
     paused_until: Time,
 }
 
@@ -30,22 +30,21 @@ impl Offenders {
         self.offenders.get(&leader).is_some_and(|it| now < it.paused_until)
     }
 
-    /// We have given up on `window`, though its leader is neither absent nor paused.
+    /// We have waited for the leader of `window`, and given up.
     pub(super) fn on_timeout(&mut self, window: Window) {
         // In a long stall every window fails, and that says nothing of its leader.
         self.suspected.retain(|&earlier| earlier.plus(tidewater_votor::SKIP_AHEAD_WINDOWS + 1) >= window);
         self.suspected.insert(window);
     }
 
-    pub(super) fn on_final(&mut self, cx: &mut Context, header: &Header) {
+    /// Takes the next final block. One that is not `notarized` stood only by the fallback votes, and cost a timeout too.
+    pub(super) fn on_final(&mut self, cx: &mut Context, header: &Header, is_notarized: bool) {
+        self.offenders.retain(|_, it| cx.now < it.paused_until + cx.timing.offence_life);
         let is_decided = |window: &Window| window.last() <= header.slot;
         for window in Vec::from_iter(self.suspected.extract_if(.., is_decided)) {
-            if header.parent.slot < window.last() && window.last() < header.slot {
+            if header.parent.slot < window.last() && (window.last() < header.slot || !is_notarized) {
                 self.punish(cx, cx.leader(window));
             }
-        }
-        if header.slot == Window::of(header.slot).last() {
-            self.offenders.remove(&cx.chain.leader(header.slot));
         }
     }
 
@@ -55,7 +54,8 @@ impl Offenders {
         // More than liars can hold, and some of them are honest. Liars must not come to lead in their place.
         let may_pause = cx.tuning.pause_offenders && !cx.committee().reaches(stake, quorum::SOME_HONEST);
         let offender = self.offenders.entry(leader).or_default();
-        offender.offences += 1;
+        (offender.offences, offender.paused_until) =
+            (offender.offences + 1, offender.paused_until.max(cx.now));
         if let Some(doublings) = offender.offences.checked_sub(FREE_OFFENCES + 1).filter(|_| may_pause) {
             offender.paused_until = cx.now + cx.timing.first_pause * (1 << doublings.min(MAX_DOUBLINGS));
             cx.effects.count(Counter::LeadersPaused, 1);
@@ -80,7 +80,7 @@ mod tests {
             offenders.on_timeout(window);
             let parent = BlockId { slot: window.last() - 1, ..Header::GENESIS.parent };
             let slot = window.last() + u64::from(is_skipped);
-            offenders.on_final(&mut bench.cx, &Header { slot, parent, ..Header::GENESIS });
+            offenders.on_final(&mut bench.cx, &Header { slot, parent, ..Header::GENESIS }, true);
         }
     }
 
@@ -91,9 +91,18 @@ mod tests {
     }
 
     #[test]
-    fn the_pause_begins_with_the_second_failure_in_a_row_and_stays_under_ten_minutes() {
+    fn the_pause_begins_with_the_second_failure_and_stays_under_ten_minutes() {
         assert_eq!([1, 2, 3, 4, 9].map(|count| minutes_paused(&vec![true; count])), [0, 2, 4, 8, 8]);
-        assert_eq!(minutes_paused(&[true, false, true]), 0);
+        assert_eq!([minutes_paused(&[true, false, true]), minutes_paused(&[false; 9])], [2, 0]);
+    }
+
+    #[test]
+    fn an_offence_is_forgotten_after_ten_minutes() {
+        let (mut bench, mut offenders) = (Bench::new(&[1; 10]), Offenders::default());
+        play(&mut bench, &mut offenders, 3, &[true]);
+        bench.wait(Duration::from_secs(600));
+        play(&mut bench, &mut offenders, 3, &[true]);
+        assert!(!offenders.is_paused(bench.cx.now, 3));
     }
 
     #[test]

@@ -147,6 +147,6 @@ mod tests {
     fn a_slice_is_spread_only_in_a_large_committee_and_only_over_the_time_that_it_has() {
         let last = |validators, gone_by_ms| departures(validators, gone_by_ms).into_iter().max().unwrap();
         assert_eq!([last(200, 400), last(200, 16), last(200, 0), last(16, 400)], [42, 14, 0, 0]);
-        assert_eq!(departures(200, 400).into_iter().filter(|&at| at == 0).count(), 128 / PARTS);
+        assert_eq!(departures(200, 400).into_iter().filter(|&at| at == 0).count(), 200 / PARTS);
     }
 }

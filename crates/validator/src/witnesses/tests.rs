@@ -30,6 +30,8 @@ impl Voter {
         for witness in witnesses {
             ours.on_seal(&mut bench.cx, view!(bench), seal, Some(witness)).unwrap();
             ours.bear_witness(&mut bench.cx, view!(bench));
+            bench.cx.effects.on_synced(u64::MAX);
+            ours.bear_witness(&mut bench.cx, view!(bench));
         }
     }
 

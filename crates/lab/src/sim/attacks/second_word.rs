@@ -23,7 +23,7 @@ fn speak_once(cut_after: Micros) {
     };
     let leads =
         |plan: &Plan| [1, slot].map(|slot| Cluster::new(plan).chain.leader(slot) == 0) == [false, true];
-    for plan in (0..).map(plan).filter(leads).take(12) {
+    for plan in (0..).map(plan).filter(leads).take(40) {
         let cluster = Cluster::new(&plan);
         let mut world = World::new(&plan, &cluster, false);
         assert_eq!(world.run_until(SECOND), Ok(()));
@@ -57,4 +57,9 @@ fn speak_once(cut_after: Micros) {
 #[test]
 fn witnesses_that_resume_from_their_logs_do_not_speak_again() {
     speak_once(30 * MS);
+}
+
+#[test]
+fn nor_does_one_whose_log_lost_the_certificate_that_made_the_window_ready() {
+    speak_once(0);
 }

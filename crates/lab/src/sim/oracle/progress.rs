@@ -16,7 +16,7 @@ const SLOT_LIMIT: Micros = 2 * SECOND;
 /// How long all must have been steady before there is no excuse for skipping an honest leader.
 const SETTLING: Micros = 2 * SECOND;
 
-/// For how long a leader may be passed over, by how many windows in a row it was waited for in vain.
+/// For how long a leader may be passed over, by how many windows it was waited for in vain.
 const PAUSES: [Micros; 5] = [0, 0, 120 * SECOND, 240 * SECOND, 480 * SECOND];
 
 /// A run goes on for at least this long once all is steady, and fails if it is not done this long after the healing.
@@ -73,7 +73,8 @@ pub(super) struct Progress<'a> {
     first_skip_at: BTreeMap<Window, Micros>,
     /// The windows that someone gave up on after they had come up. One that all skipped ahead is no offence.
     waited_for: BTreeSet<Window>,
-    /// How many of those in a row each leader has lost to faults, and until when it may be paused for that.
+    notarized: BTreeSet<Slot>,
+    /// How many of those each leader has lost to faults, and until when it may be paused for that.
     failures: BTreeMap<ValidatorId, (usize, Micros)>,
 }
 
@@ -93,6 +94,7 @@ impl<'a> Progress<'a> {
             highest_certified: 0,
             first_skip_at,
             waited_for: BTreeSet::new(),
+            notarized: BTreeSet::new(),
             failures: BTreeMap::new(),
         }
     }
@@ -175,6 +177,7 @@ impl<'a> Progress<'a> {
     pub(super) fn on_certified(&mut self, now: Micros, id: ValidatorId, claim: Claim) -> Verdict {
         self.check_slot_time(now, id)?;
         self.highest_certified = self.highest_certified.max(claim.slot());
+        self.notarized.extend(matches!(claim, Claim::Notar(_) | Claim::FastFinal(_)).then_some(claim.slot()));
         if let Some(runner) = self.runners.get_mut(&id) {
             let before = runner.frontier;
             runner.pass(claim);
@@ -211,26 +214,28 @@ impl<'a> Progress<'a> {
         if now <= self.plan.heal_at {
             self.height_at_healing = self.height_at_healing.max(header.height);
         }
-        for slot in (header.parent.slot + 1..header.slot).filter(|_| is_news) {
+        for slot in (header.parent.slot + 1..=header.slot).filter(|_| is_news) {
             let leader = self.chain.leader(slot);
             let doubted_at = self.first_skip_at.get(&Window::of(slot)).copied().unwrap_or(now);
             let excused = doubted_at <= self.owed_since(leader, slot).saturating_add(SETTLING)
-                || self.runners[&leader].led == Some(Window::of(slot));
+                || self.runners.get(&leader).is_some_and(|it| it.led == Some(Window::of(slot)));
             let (failures, paused_until) = self.failures.entry(leader).or_default();
             let may_be_paused = *failures >= 2 && doubted_at < *paused_until + SETTLING;
-            if excused && slot == Window::of(slot).last() && self.waited_for.contains(&Window::of(slot)) {
+            let has_failed = slot < header.slot || !self.notarized.contains(&slot);
+            if excused
+                && has_failed
+                && slot == Window::of(slot).last()
+                && self.waited_for.contains(&Window::of(slot))
+            {
                 *failures += 1;
                 *paused_until = now + PAUSES[(*failures).min(PAUSES.len() - 1)];
             }
             require!(
-                excused || may_be_paused,
+                slot == header.slot || excused || may_be_paused,
                 "honest leaders",
                 "slot {slot} of {leader} is skipped, from {} ms on",
                 doubted_at / MS
             );
-        }
-        if is_news && header.slot == Window::of(header.slot).last() {
-            self.failures.remove(&self.chain.leader(header.slot));
         }
         Ok(())
     }
