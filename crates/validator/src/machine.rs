@@ -401,7 +401,7 @@ impl Validator {
         if self.lifecycle.phase() == Phase::Voting
             && let Some(slot) = self.consensus.resend(&mut self.cx, &self.peers)
         {
-            self.witnesses.show_rivals(&mut self.cx, view!(self), slot);
+            self.witnesses.on_stalled(&mut self.cx, &self.peers, slot);
         }
         self.consensus.bypass_collectors(&mut self.cx, &self.peers);
     }
@@ -503,7 +503,7 @@ impl Validator {
     }
 
     fn lead(&mut self) {
-        let (limit, redundancy) = (self.block_limit(), self.capacity.redundancy(&self.cx));
+        let (limit, redundancy) = (self.block_limit(), self.capacity.redundancy());
         let cut =
             self.leader.poll(&mut self.cx, view!(self), self.lifecycle.voting_from(), (limit, redundancy));
         let Some(leader::Output { slot, batch, closed }) = cut else { return };

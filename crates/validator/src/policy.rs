@@ -286,11 +286,6 @@ pub(crate) mod blocks {
     pub(crate) const MAX_PROVEN: usize = 1024;
 }
 
-pub(crate) mod witnesses {
-    /// How many voters for other blocks are shown our seal at a time.
-    pub(crate) const RIVALS_SHOWN: usize = 4;
-}
-
 pub(crate) mod finality {
 
     /// How many committed blocks are remembered in case better certificates form for them.

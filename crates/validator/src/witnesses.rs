@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_chain::{
-    Block, BlockId, Evidence, Header, Panel, Signers, Slot, Stake, ValidatorId, Vote, Window, quorum,
+    Block, BlockId, Evidence, Header, Panel, Signers, Slot, Stake, ValidatorId, Window, quorum,
 };
 use tidewater_votor::Votor;
 
@@ -15,7 +15,6 @@ use crate::consensus::Arriving;
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::policy::consensus::GOSSIP_PEERS;
-use crate::policy::witnesses::RIVALS_SHOWN;
 use crate::view::View;
 use crate::{Counter, Forged, Message, Recipients, SealedHeader, Time};
 
@@ -31,8 +30,8 @@ struct Sealed {
     credible_since: Option<Time>,
     /// We are on the panel, and have yet to say so.
     is_owed: bool,
-    /// The leader has sealed another block too.
-    is_contested: bool,
+    /// Another block that the leader has sealed.
+    rival: Option<SealedHeader>,
 }
 
 impl Sealed {
@@ -47,10 +46,14 @@ impl Sealed {
     fn cleared_at(&self, cx: &Context) -> Option<Time> {
         let wait =
             if self.panel.is_decisive(self.weight) { Default::default() } else { cx.timing.witness_wait };
-        if !cx.tuning.witnesses {
-            return Some(Time::ZERO);
-        }
-        self.credible_since.filter(|_| !self.is_contested).map(|since| since + wait)
+        self.credible_since.filter(|_| self.rival.is_none()).map(|since| since + wait)
+    }
+
+    /// Sends a few peers the seals that we have seen.
+    fn show(&self, cx: &mut Context, peers: &Peers) {
+        let to = peers.trusted().draw(&mut cx.rng, GOSSIP_PEERS);
+        let seals = [self.seal].into_iter().chain(self.rival).map(Box::new).map(Message::Seal);
+        cx.effects.send_all(Recipients::Many(to.into()), seals.collect());
     }
 }
 
@@ -86,7 +89,7 @@ impl Witnesses {
     /// What has come of the block of `slot`. It is hopeless too if its leader has sealed two, or sent us another.
     pub(crate) fn judge(&self, cx: &Context, blocks: &Blocks, slot: Slot) -> Arriving {
         let is_belied =
-            |it: &Sealed| it.is_contested || blocks.held().in_slot(slot).any(|held| held.id() != it.block);
+            |it: &Sealed| it.rival.is_some() || blocks.held().in_slot(slot).any(|held| held.id() != it.block);
         let arriving = blocks.arriving(slot);
         let has_equivocated = cx.tuning.skip_on_equivocation && self.slots.get(&slot).is_some_and(is_belied);
         Arriving { is_hopeless: arriving.is_hopeless || has_equivocated, ..arriving }
@@ -121,19 +124,18 @@ impl Witnesses {
             return Ok(());
         }
         let is_news =
-            self.slots.get(&slot).is_none_or(|it| it.seal.header != seal.header && !it.is_contested);
+            self.slots.get(&slot).is_none_or(|it| it.seal.header != seal.header && it.rival.is_none());
         if is_news && !cx.verifier.check_seal(&seal.seal(&cx.chain.id())) {
             return Err(Forged);
         }
         let sealed = self.slots.entry(slot).or_insert_with(|| new_sealed(cx, seal));
         if sealed.seal.header == seal.header {
             witness.into_iter().for_each(|witness| sealed.count(cx.now, witness));
-        } else if !std::mem::replace(&mut sealed.is_contested, true) {
+        } else if sealed.rival.is_none() {
+            sealed.rival = Some(seal);
             cx.effects.keep_evidence(Evidence::Seals([sealed.seal, seal].map(|it| it.seal(&cx.chain.id()))));
             // In case the witnesses' own datagrams were lost.
-            let some = view.peers.trusted().draw(&mut cx.rng, GOSSIP_PEERS);
-            let both = [sealed.seal, seal].map(Box::new).map(Message::Seal);
-            cx.effects.send_all(Recipients::Many(some.into()), both.into());
+            sealed.show(cx, view.peers);
         }
         Ok(())
     }
@@ -184,17 +186,11 @@ impl Witnesses {
         self.slots.get(&block.slot).filter(|it| it.block == block)?.cleared_at(cx)
     }
 
-    /// A partition can keep each side from the other's witnesses. The stall would then have no evidence, so we show our
-    /// seal to some who voted for another block.
-    pub(crate) fn show_rivals(&self, cx: &mut Context, view: View, slot: Slot) {
-        let Some(Sealed { block: ours, seal, .. }) = self.slots.get(&slot) else { return };
-        let votes = view.votor().first_round(slot).into_iter().map(|(vote, _)| vote);
-        let others = votes.filter(|&vote| matches!(vote, Vote::Notar(block) if block != *ours));
-        let rivals: Signers =
-            others.flat_map(|vote| Vec::from_iter(view.votor().voters(&vote).iter())).collect();
-        let to = view.peers.trusted().only(|peer| rivals.contains(peer)).draw(&mut cx.rng, RIVALS_SHOWN);
-        if !to.is_empty() {
-            cx.effects.send_all(Recipients::Many(to.into()), vec![Message::Seal(Box::new(*seal))]);
+    /// A partition can keep each side from the other's witnesses. The stall would then have no evidence, so the seals of
+    /// a stalled slot go round.
+    pub(crate) fn on_stalled(&self, cx: &mut Context, peers: &Peers, slot: Slot) {
+        if let Some(sealed) = self.slots.get(&slot) {
+            sealed.show(cx, peers);
         }
     }
 
@@ -218,7 +214,7 @@ fn new_sealed(cx: &Context, seal: SealedHeader) -> Sealed {
         weight: 0,
         credible_since: None,
         is_owed,
-        is_contested: false,
+        rival: None,
     }
 }
 

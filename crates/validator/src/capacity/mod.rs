@@ -45,8 +45,8 @@ impl Capacity {
     }
 
     /// Enough pieces that as large a share of them may be late as when none is lost.
-    pub(crate) fn redundancy(&self, cx: &Context) -> Redundancy {
-        Redundancy::LEAST.despite_loss(if cx.tuning.adapt_code { self.followed.lost_percent } else { 0 })
+    pub(crate) fn redundancy(&self) -> Redundancy {
+        Redundancy::LEAST.despite_loss(self.followed.lost_percent)
     }
 
     pub(crate) fn on_report(&mut self, now: Time, from: ValidatorId, report: Report) {

@@ -13,7 +13,7 @@ fn followed(reporters: ValidatorId, report: Report) -> (usize, Redundancy) {
     let (mut bench, mut capacity) = (Bench::new(&[1; 20]), Capacity::new());
     (1..=reporters).for_each(|from| capacity.on_report(Time::ZERO, from, report));
     capacity.tick(&mut bench.cx, view!(bench));
-    (capacity.block_limit(&bench.cx), capacity.redundancy(&bench.cx))
+    (capacity.block_limit(&bench.cx), capacity.redundancy())
 }
 
 #[test]
