@@ -12,12 +12,12 @@ wake-ups, which do not thin out with the blocks. One profile, before the changes
 | transfers' signatures | 50% |
 | the ledger, nearly all of it cache misses | 10% |
 | the kernel: wake-ups, sockets, page faults | 13% |
-| the allocator and copies | 7% |
+| the allocator and copies | 8% |
 | SHA-256 | 3% |
-| all else: JSON, the outbox, coding, links | 17% |
+| all else: JSON, the outbox, coding, links | 16% |
 
 Signatures alone are 0.47 cores with AVX-512 on an idle machine, and about a core without. So the aim needs all the rest to shrink
-by two fifths in the first case, and by half in the second. **What follows gains about 4% with AVX-512 and 7% without, by
+by two fifths in the first case, and by half in the second. **What follows gains about 5% with AVX-512 and 7% without, by
 arithmetic from the figures below. That does not reach the aim.**
 
 ## What was changed
@@ -28,7 +28,7 @@ arithmetic from the figures below. That does not reach the aim.**
   Finding and reading accounts fell from 0.109 of the signatures' time to 0.050, in one profile each. `cargo bench -p
   tidewater-ledger -- 1000000 90` executes a transfer in 1.08 µs before, 0.99 after, and 0.77 with numbers.
 - **A block starts with room for a quarter more than its parent held.** Its transfers and tables grew by doubling, each time into
-  fresh pages. The copies and page faults were 2% of all samples. The core's page faults fell to about a fifth.
+  fresh pages. The copies and page faults were 3% of a validator. The core's page faults fell to about a fifth.
 - **Early slices are checked whole.** Every slice was cut into parts of 256, so that threads could share the last one. Without AVX-512
   a signature costs 20.9 µs in a batch of 64, 17.2 in 256 and 15.8 in 900 (the fastest of 40 runs of `portable_all`), and a full
   slice is about 1,800. That is the likely reason why the workers took more: e9ce567 checked slices whole. Now only slices near the
