@@ -30,6 +30,7 @@ on real hosts must come from outside.
 
 Only loopback addresses on one busy machine: 20 hosts, 25 validators and 20,000 accounts, in a development build. Four scenarios ran in one command, in 99 s, and passed:
 one with 19% liars, and one in which the command was killed on every host of validators and started again. A killed process loses no unsynced writes, as a power cut does.
+A second trial had 245 hosts, most of them empty, with 10 validators and 100 accounts: two idle scenarios took 41 s.
 Nothing was sent over a long link, and no partition was made.
 
 A launch took 2.3 to 2.5 s three times, and 10.6 s once. In that one, validators that started 0.3 s after the others found the chain moving, and waited before they voted.
