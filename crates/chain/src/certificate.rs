@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, ProofError, Signers, Slot, Verified, Verifier, Vote, VoteSignature};
+use crate::{BlockId, ProofError, Signers, Slot, Verified, Verifier, Vote, VoteSignature, quorum};
 
 /// Many validators' signatures over one vote, summed.
 #[derive(
@@ -66,8 +66,8 @@ impl Claim {
     /// The share of the stake that must have voted.
     pub fn threshold_percent(&self) -> u64 {
         match self {
-            Self::FastFinal(_) => 80,
-            _ => 60,
+            Self::FastFinal(_) => quorum::ONE_ROUND,
+            _ => quorum::CERTIFICATE,
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_chain::{BlockId, Chain, Claim, Committee, Slot, Vote, Window};
+use tidewater_chain::{BlockId, Chain, Claim, Committee, Slot, Vote, Window, quorum};
 
 use crate::pool::Pool;
 use crate::votes::{SlotVotes, is_first_round};
@@ -216,7 +216,7 @@ impl Rules {
     /// So we vote for a block that we lack only once 40% have. They hold it or lie, and that is more than may fail.
     fn will_last(&self, committee: &Committee, votes: &SlotVotes, block: BlockId) -> bool {
         let is_held = self.slots.get(&block.slot).is_some_and(|state| state.held.contains(&block));
-        is_held || committee.reaches(votes.support(block), 40)
+        is_held || committee.reaches(votes.support(block), quorum::SOME_ALIVE)
     }
 
     /// Definition 16: in a window's later slots, `SafeToNotar` waits for the block and its parent's certificate.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_chain::{
     Aggregate, BlockId, Certificate, Claim, Committee, SignedVote, Signers, Slot, Stake, ValidatorId, Vote,
+    quorum,
 };
 
 use crate::check::{Check, Sifted};
@@ -92,7 +93,7 @@ impl SlotVotes {
             self.notar_max = self.notar_max.max(tally.claimed);
         }
         if let Vote::Notar(block) | Vote::NotarFallback(block) = signed.vote
-            && committee.reaches(self.support(block), 20)
+            && committee.reaches(self.support(block), quorum::SOME_HONEST)
         {
             self.contenders.insert(block);
         }
@@ -137,12 +138,15 @@ impl SlotVotes {
     /// Definition 16: the stake condition of `SafeToNotar`.
     pub(crate) fn safe_to_notar(&self, committee: &Committee, block: BlockId) -> bool {
         let (notar, skip) = (self.claimed(Vote::Notar(block)), self.claimed(Vote::Skip(block.slot)));
-        committee.reaches(notar, 40) || (committee.reaches(skip + notar, 60) && committee.reaches(notar, 20))
+        committee.reaches(notar, quorum::SOME_ALIVE)
+            || (committee.reaches(skip + notar, quorum::CERTIFICATE)
+                && committee.reaches(notar, quorum::SOME_HONEST))
     }
 
     /// Definition 16: the stake condition of `SafeToSkip`.
     pub(crate) fn safe_to_skip(&self, committee: &Committee, slot: Slot) -> bool {
-        committee.reaches(self.claimed(Vote::Skip(slot)) + self.notar_sum - self.notar_max, 40)
+        committee
+            .reaches(self.claimed(Vote::Skip(slot)) + self.notar_sum - self.notar_max, quorum::SOME_ALIVE)
     }
 
     pub(crate) fn claimed(&self, vote: Vote) -> Stake {
