@@ -21,6 +21,7 @@ mod reed_solomon;
 mod relays;
 mod repair;
 mod segment;
+mod time;
 mod tree;
 mod urn;
 
@@ -34,8 +35,6 @@ pub use packed::{Packed, Packer};
 pub use piece::{MAX_PIECE_BYTES, Parts, Piece};
 pub use relays::{Relays, Seating};
 pub use repair::{BlockReply, BlockRequest, PieceRequest, PieceSet};
+pub use time::Time;
 pub use tree::Node;
 pub use urn::Urn;
-
-/// Time since some fixed moment, on the validator's own clock.
-pub type Time = std::time::Duration;

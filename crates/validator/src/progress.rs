@@ -45,7 +45,7 @@ impl Progress {
     }
 
     pub(crate) fn since_final(&self, now: Time) -> Duration {
-        now.saturating_sub(self.finalized_at)
+        now.saturating_since(self.finalized_at)
     }
 
     /// Whether the awaited slot should have had its certificate by now.

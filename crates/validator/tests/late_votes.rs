@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{Block, BlockId, Body, Claim, Recovered, ValidatorId, Vote};
@@ -98,7 +99,7 @@ impl Voter {
 
     fn wait(&mut self, ms: u64) {
         for _ in 0..ms / 20 {
-            self.now += Time::from_millis(20);
+            self.now += Duration::from_millis(20);
             self.handle(Event::Tick);
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_chain::{Block, Header, Height, Record, Recovered, Slot, ValidatorId};
 use tidewater_ledger::Ledger;
@@ -62,7 +63,7 @@ impl Cluster {
         self.events.push_back((to, event));
     }
 
-    pub(super) fn run_for(&mut self, time: Time) {
+    pub(super) fn run_for(&mut self, time: Duration) {
         let end = self.now + time;
         let mut events_now = 0;
         loop {

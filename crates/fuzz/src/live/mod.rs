@@ -7,6 +7,7 @@ mod cluster;
 pub(crate) mod stamps;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_chain::testing::TestNumbering;
 use tidewater_chain::{
@@ -14,7 +15,7 @@ use tidewater_chain::{
     Verifier, Vote, Window,
 };
 use tidewater_rotor::{BlockReply, BlockRequest, CodedSlice, Contents, Packer, PieceRequest, Redundancy};
-use tidewater_validator::{Ask, Event, Hello, Message, SealedHeader, Time, Welcome};
+use tidewater_validator::{Ask, Event, Hello, Message, SealedHeader, Welcome};
 
 use self::cluster::Cluster;
 use self::stamps::{Checker, LIAR, Stamp, TEST};
@@ -32,7 +33,7 @@ pub fn run(bytes: &[u8]) -> bool {
     if liar.script.below(4) > 0 {
         while liar.cluster.slot() + 1 < Window(1).last() {
             liar.tell(u8::MAX, &Message::Ready);
-            liar.cluster.run_for(Time::from_millis(200));
+            liar.cluster.run_for(Duration::from_millis(200));
         }
     }
     for _ in 0..MAX_STEPS {
@@ -44,7 +45,7 @@ pub fn run(bytes: &[u8]) -> bool {
     cluster.deaf = None;
     let slot = cluster.slot();
     let goes_on = (0..RECOVERY_S * 2).any(|_| {
-        cluster.run_for(Time::from_millis(500));
+        cluster.run_for(Duration::from_millis(500));
         cluster.slot() > slot
     });
     assert!(goes_on, "the chain is stuck after slot {slot}");
@@ -61,7 +62,7 @@ struct Liar<'a> {
 impl Liar<'_> {
     fn step(&mut self) {
         let messages = match self.script.below(16) {
-            0..=2 => return self.cluster.run_for(Time::from_millis(self.script.byte().into()) * 2),
+            0..=2 => return self.cluster.run_for(Duration::from_millis(self.script.byte().into()) * 2),
             3 => return self.cluster.deaf = Some(self.script.below(8) as u16),
             4 => return self.submit(),
             5..=7 => vec![Message::Votes(vec![Stamp(LIAR).sign_vote(self.vote())])],
@@ -78,7 +79,7 @@ impl Liar<'_> {
             }
             Message::decode(bytes.into()).inspect(|message| self.tell(to, message));
         }
-        self.cluster.run_for(Time::ZERO);
+        self.cluster.run_for(Duration::ZERO);
     }
 
     /// Sends to each validator for which one of two bits of `mask` is set.

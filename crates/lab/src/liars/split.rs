@@ -32,7 +32,7 @@ impl Geography {
 
     pub(super) fn on_pong(&mut self, now: Time, from: ValidatorId, stamp: u64) {
         if let Some(&(_, sent_at)) = self.pings.get(&from).filter(|ping| ping.0 == stamp) {
-            self.one_way.insert(from, now.saturating_sub(sent_at) / 2);
+            self.one_way.insert(from, now.saturating_since(sent_at) / 2);
         }
     }
 

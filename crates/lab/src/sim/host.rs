@@ -124,7 +124,8 @@ impl Host {
     /// When the validator next wants a tick, in true time.
     pub(super) fn next_tick(&self) -> Micros {
         self.process.as_ref().map_or(Micros::MAX, |process| {
-            let elapsed = (process.machine.deadline().as_nanos() as u64).div_ceil(self.clock_per_mille);
+            let elapsed =
+                (process.machine.deadline().since_start().as_nanos() as u64).div_ceil(self.clock_per_mille);
             (process.started_at + elapsed).max(self.paused_until)
         })
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use tidewater_api as api;
 use tidewater_chain::{Block, Finality, FinalityProof, Record};
-use tidewater_validator::{Answer, Command, Event, Machine, Message, Note, Phase, Priority};
+use tidewater_validator::{Answer, Command, Event, Machine, Message, Note, Phase, Priority, Time};
 use tokio::sync::mpsc::{self, error::TrySendError};
 
 use super::disk::Task;
@@ -59,12 +59,12 @@ impl Core {
     pub(super) fn run(mut self) -> Result<()> {
         let mut turn = Vec::new();
         let mut vitals = Vitals::new(self.shared.chain.committee(0).total());
-        let mut check_at = CHECK_INTERVAL;
+        let mut check_at = Time::ZERO + CHECK_INTERVAL;
         loop {
-            if self.machine.deadline() <= self.started.elapsed() {
+            if self.machine.deadline() <= self.now() {
                 self.handle(Event::Tick)?;
             }
-            let wake = self.started + self.machine.deadline().min(self.started.elapsed() + LONGEST_SLEEP);
+            let wake = self.started + self.machine.deadline().min(self.now() + LONGEST_SLEEP).since_start();
             if !self.shared.inbox.next_turn(wake, self.lowest_priority_taken(), &mut turn) {
                 return Ok(());
             }
@@ -72,16 +72,20 @@ impl Core {
             for input in turn.drain(..) {
                 match input {
                     Input::Event(event) => self.handle(event)?,
-                    Input::Question(question) => question(self.machine.validator(), self.started.elapsed()),
+                    Input::Question(question) => question(self.machine.validator(), self.now()),
                 }
             }
             self.shared.metrics.turn.observe(began.elapsed().as_secs_f64());
-            let now = self.started.elapsed();
+            let now = self.now();
             if now >= check_at {
                 vitals.check(now, &self.machine.validator().status(now));
                 check_at = now + CHECK_INTERVAL;
             }
         }
+    }
+
+    fn now(&self) -> Time {
+        Time::ZERO + self.started.elapsed()
     }
 
     fn lowest_priority_taken(&self) -> Priority {
@@ -95,7 +99,7 @@ impl Core {
 
     fn handle(&mut self, event: Event) -> Result<()> {
         let mut commands = mem::take(&mut self.commands);
-        self.machine.handle(self.started.elapsed(), event, &mut commands);
+        self.machine.handle(self.now(), event, &mut commands);
         commands.drain(..).try_for_each(|command| self.obey(command))?;
         self.commands = commands;
         self.shared.disk.submit(&mut self.disk_tasks)

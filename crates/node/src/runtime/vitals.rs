@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_chain::Stake;
-use tidewater_validator::{Phase, Status};
+use tidewater_validator::{Phase, Status, Time};
 
 /// How often the status is looked at. It is also how long a start may take without comment.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -21,16 +21,16 @@ enum Condition {
 pub(super) struct Vitals {
     total_stake: Stake,
     condition: Condition,
-    reported_at: Duration,
+    reported_at: Time,
 }
 
 impl Vitals {
     pub(super) fn new(total_stake: Stake) -> Self {
-        Self { total_stake, condition: Condition::Moving, reported_at: Duration::ZERO }
+        Self { total_stake, condition: Condition::Moving, reported_at: Time::ZERO }
     }
 
     /// Logs each change of condition, and a bad one again from time to time.
-    pub(super) fn check(&mut self, now: Duration, status: &Status) {
+    pub(super) fn check(&mut self, now: Time, status: &Status) {
         let condition = match status.phase {
             Phase::CatchingUp if status.finalized_slot > status.tip.slot => Condition::Fetching,
             Phase::CatchingUp => Condition::Waiting,

@@ -1,5 +1,7 @@
 //! How much repair is served, and to whom.
 
+use std::time::Duration;
+
 use tidewater_chain::ValidatorId;
 use tidewater_rotor::Budget;
 
@@ -49,5 +51,5 @@ fn flooders_do_not_starve_a_modest_peer() {
 fn idleness_saves_up_only_a_short_burst() {
     let (mut budget, now) = (Budget::new(4, 24_000_000, 32_000_000), ms(3_600_000));
     budget.charge(now, 0, 3_100_000);
-    assert!(!budget.allows(now, 0) && budget.allows(now + ms(5), 0));
+    assert!(!budget.allows(now, 0) && budget.allows(now + Duration::from_millis(5), 0));
 }

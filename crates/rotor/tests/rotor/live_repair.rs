@@ -1,11 +1,13 @@
 //! Asking for the missing pieces of a live slice.
 
+use std::time::Duration;
+
 use tidewater_rotor::{Arrivals, CodedSlice, PieceRequest, Via};
 
 use crate::fixture::{FULL, Receiver, SLOT, TEST, ms, pieces, slice};
 
 fn overdue(receiver: &Receiver, now_ms: u64, start: u8) -> Vec<PieceRequest> {
-    receiver.0.overdue(ms(now_ms), SLOT, start, ms(100))
+    receiver.0.overdue(ms(now_ms), SLOT, start, Duration::from_millis(100))
 }
 
 fn holder(coded: &CodedSlice) -> Receiver {

@@ -138,7 +138,7 @@ impl Courier {
         if self.leader == Some(from) {
             self.in_flight -= datagram.ids.len();
             self.fates[0] += datagram.ids.len();
-            self.slack = (self.slack * 15 / 16).max(now.saturating_sub(datagram.expected_at) * 3 / 2);
+            self.slack = (self.slack * 15 / 16).max(now.saturating_since(datagram.expected_at) * 3 / 2);
             if congested {
                 (self.credit, self.paused_until) = (self.base_credit, now + self.timing.congestion_pause);
             } else {

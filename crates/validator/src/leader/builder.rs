@@ -175,7 +175,7 @@ impl Builder {
         let fastest = (self.timing.slot * self.unsent.ids().len() as u32 / self.most_transfers as u32)
             .div_f64(DRAIN_SPEEDUP);
         let room = self.most_transfers.saturating_sub(self.making.body().transfers().len());
-        let time = self.close_at.saturating_sub(cut_at + CLOSING);
+        let time = self.close_at.saturating_since(cut_at + CLOSING);
         fastest.max(time / room.div_ceil(self.unsent.ids().len()).max(1) as u32)
     }
 

@@ -119,7 +119,7 @@ impl Dealer {
         let Some(seating) = &mut self.seating else { return Vec::new() };
         let hands = seating.deal(coded.total(), &mut cx.rng);
         let longest = if cx.has_long_fan_outs() { LONGEST_SPREAD } else { Duration::ZERO };
-        let (step, count) = (gone_by.saturating_sub(cx.now).min(longest) / PARTS as u32, hands.len());
+        let (step, count) = (gone_by.saturating_since(cx.now).min(longest) / PARTS as u32, hands.len());
         let at = |place: usize| cx.now + step * (place * PARTS / count) as u32;
         (0..).zip(hands).map(|(place, (relay, pieces))| Hand { relay, pieces, at: at(place) }).collect()
     }
@@ -140,7 +140,7 @@ mod tests {
         let coded =
             CodedSlice::encode(1, 0, false, vec![0; 128 * MAX_PIECE_BYTES], Redundancy::MOST, &*cx.signer);
         let gone_by = Time::from_millis(gone_by_ms);
-        dealer.hands(&mut cx, &coded, gone_by).iter().map(|hand| hand.at.as_millis()).collect()
+        dealer.hands(&mut cx, &coded, gone_by).iter().map(|hand| hand.at.since_start().as_millis()).collect()
     }
 
     #[test]

@@ -52,7 +52,7 @@ impl Echoes {
         for witness in witnesses.filter(|witness| witness.relay == from && !witness.heard) {
             witness.heard = true;
             self.lateness.truncate(LATENESS_SAMPLES - 1);
-            self.lateness.push_front(now.saturating_sub(witness.due));
+            self.lateness.push_front(now.saturating_since(witness.due));
         }
     }
 

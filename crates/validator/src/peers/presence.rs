@@ -142,10 +142,10 @@ impl Presence {
 
     /// Keeps the shortest recent round trip, for a longer one has only met a queue.
     pub(super) fn on_pong(&mut self, now: Time, peer: ValidatorId, sent_at: Time) {
-        if now <= sent_at.saturating_add(self.timing.longest_round_trip) {
+        if now <= sent_at + self.timing.longest_round_trip {
             self.peers[usize::from(peer)].prompt_at = Some(now);
         }
-        let (kept, sample) = (&mut self.peers[usize::from(peer)].round_trip, now.saturating_sub(sent_at));
+        let (kept, sample) = (&mut self.peers[usize::from(peer)].round_trip, now.saturating_since(sent_at));
         if kept.is_none_or(|(best, at)| sample <= best || now >= at + ROUND_TRIP_LIFE) {
             *kept = Some((sample, now));
         }

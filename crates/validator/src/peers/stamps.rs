@@ -20,7 +20,7 @@ impl Stamps {
     }
 
     pub(super) fn make(&self, now: Time) -> u64 {
-        let micros = now.as_micros() as u64;
+        let micros = now.since_start().as_micros() as u64;
         let digest = Hash::of(&[&self.secret, &micros.to_le_bytes()]).0;
         let seal = u64::from_le_bytes(*digest.first_chunk().expect("a hash has 32 bytes"));
         (seal & !CLOCK) | (micros & CLOCK)
@@ -28,7 +28,7 @@ impl Stamps {
 
     /// When we made `stamp`, if we did within the last 16 s.
     pub(super) fn read(&self, now: Time, stamp: u64) -> Option<Time> {
-        let now = now.as_micros() as u64;
+        let now = now.since_start().as_micros() as u64;
         let made_at = Time::from_micros(now.checked_sub(now.wrapping_sub(stamp) & CLOCK)?);
         (self.make(made_at) == stamp).then_some(made_at)
     }

@@ -42,7 +42,8 @@ fn a_peer_cannot_seem_nearer_than_it_is() {
     let [Message::Ping(stamp)] = bench.sent()[..] else { panic!("one ping") };
     bench.wait(round_trip);
     let now = bench.cx.now;
-    for guess in [now.as_micros() as u64, u64::MAX, stamp + 1, stamp + 70_000, stamp + 199_000] {
+    for guess in [now.since_start().as_micros() as u64, u64::MAX, stamp + 1, stamp + 70_000, stamp + 199_000]
+    {
         bench.peers.on_pong(now, 1, guess);
     }
     assert_eq!(bench.peers.presence().round_trip(1), None);

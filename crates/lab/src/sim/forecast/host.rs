@@ -158,7 +158,7 @@ impl<'a> Host<'a> {
             .iter_mut()
             .for_each(|from| from.drain(..).for_each(|arrival| process.link.expect(arrival)));
         loop {
-            let tick = process.started_at + process.machine.deadline().as_nanos() as Nanos;
+            let tick = process.started_at + process.machine.deadline().since_start().as_nanos() as Nanos;
             let others =
                 process.results.next_at().min(self.orders.next_at()).min(process.link.next_arrival_at());
             process.core = process.core.max(tick.min(others).min(end));

@@ -27,7 +27,7 @@ fn forward(intake: &mut Intake, from: ValidatorId, numbers: Range<usize>) -> usi
 }
 
 fn check(intake: &mut Intake) -> Option<Vec<(ValidatorId, Transfer)>> {
-    let job = intake.poll_job(JOB_WAIT)?;
+    let job = intake.poll_job(Time::ZERO + JOB_WAIT)?;
     intake.on_job_done();
     for &(forwarder, transfer) in &job {
         intake.push(Forwarded { forwarder, id: transfer.id(&Hash::ZERO), transfer });
