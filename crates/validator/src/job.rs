@@ -12,6 +12,8 @@ use tidewater_votor::{Check, Checked};
 pub enum Lane {
     /// Votes and certificates, which must never wait behind a block.
     Votes,
+    /// Our own slices. A leader whose slices waited behind checks would be taken for dead just when it is busiest.
+    Slices,
     /// Live blocks, and the search for liars when many lie at once.
     Blocks,
     /// Catching up.
@@ -99,11 +101,8 @@ impl Job {
             // There are several threads for blocks, and only one for votes.
             Self::Votes(check) if check.is_search() => Lane::Blocks,
             Self::Votes(_) => Lane::Votes,
-            Self::Encode { .. }
-            | Self::Rebuild(_)
-            | Self::Check(..)
-            | Self::Signatures(..)
-            | Self::Forwarded(_) => Lane::Blocks,
+            Self::Encode { .. } => Lane::Slices,
+            Self::Rebuild(_) | Self::Check(..) | Self::Signatures(..) | Self::Forwarded(_) => Lane::Blocks,
             Self::Finality(..) => Lane::Background,
         }
     }

@@ -15,6 +15,7 @@ use crate::hooks::WatchJobs;
 pub(super) struct Jobs {
     /// Has a thread of its own, so that a vote never waits behind a block.
     pub(super) votes: Pool,
+    pub(super) slices: Pool,
     pub(super) others: Pool,
 }
 
@@ -22,6 +23,7 @@ impl Jobs {
     pub(super) fn run(&self, job: Job) {
         match job.lane() {
             Lane::Votes => self.votes.push(0, job),
+            Lane::Slices => self.slices.push(0, job),
             Lane::Blocks => self.others.push(0, job),
             Lane::Background => self.others.push(1, job),
         }
@@ -29,12 +31,15 @@ impl Jobs {
 
     /// How many are waiting or running.
     pub(super) fn backlog(&self) -> usize {
-        self.votes.backlog.load(Relaxed) + self.others.backlog.load(Relaxed)
+        self.pools().map(|pool| pool.backlog.load(Relaxed)).sum()
     }
 
     pub(super) fn close(&self) {
-        self.votes.ranks.close();
-        self.others.ranks.close();
+        self.pools().for_each(|pool| pool.ranks.close());
+    }
+
+    fn pools(&self) -> impl Iterator<Item = &Pool> {
+        [&self.votes, &self.slices, &self.others].into_iter()
     }
 }
 

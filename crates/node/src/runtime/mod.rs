@@ -95,6 +95,7 @@ impl Runtime {
             .spawn(halt, "disk", |it| it.disk.serve(log, &it.inbox, &it.progress.archived, &it.metrics))?;
         runtime.spawn(halt, "reader", |it| it.reader.serve(&it.archive, &it.inbox))?;
         runtime.spawn(halt, "votes", |it| it.jobs.votes.serve(&it.verifier, &it.inbox, None))?;
+        runtime.spawn(halt, "worker", |it| it.jobs.slices.serve(&it.verifier, &it.inbox, None))?;
         for _ in 0..workers {
             let watch = watch.clone();
             runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&it.verifier, &it.inbox, watch))?;

@@ -92,8 +92,9 @@ fn plan(
     missing: &Missing,
 ) -> Option<Want> {
     let (block, waited, votor) = (missing.block, cx.now - missing.since, consensus.votor());
-    // Not once we have given up on it: a leader can make any block seem to stream.
-    if missing.is_streaming && waited < cx.timing.patience && !consensus.is_doubtful(block.slot) {
+    // A leader can make any block seem to stream. So not once we have given up on it, nor while our own window waits.
+    let can_wait = !consensus.is_doubtful(block.slot) && !holds_up_our_window(cx, peers, consensus, block);
+    if missing.is_streaming && waited < cx.timing.patience && can_wait {
         return None;
     }
     let recent = block.slot + RECENT_SLOTS >= votor.finalized().slot;

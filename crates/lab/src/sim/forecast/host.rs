@@ -36,6 +36,7 @@ struct Process {
     results: Agenda<Event>,
     core: Nanos,
     votes: Nanos,
+    slices: Nanos,
     workers: Vec<Nanos>,
     reader: Nanos,
     syncer: Nanos,
@@ -118,6 +119,7 @@ impl<'a> Host<'a> {
             results: Agenda::new(),
             core: now,
             votes: now,
+            slices: now,
             workers: vec![now; plan.scenario.workers.unwrap_or(DEFAULT_WORKERS).max(1)],
             reader: now,
             syncer: now,
@@ -258,6 +260,7 @@ impl<'a> Host<'a> {
     fn run(&mut self, process: &mut Process, job: Job) {
         let (thread, free_at) = match job.lane() {
             Lane::Votes => (Thread::Votes, &mut process.votes),
+            Lane::Slices => (Thread::Workers, &mut process.slices),
             _ => (Thread::Workers, process.workers.iter_mut().min().expect("there is a worker")),
         };
         let outcome = match job {
