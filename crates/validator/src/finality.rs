@@ -147,3 +147,6 @@ impl Committer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,4 +1,4 @@
-//! The components of validator 0 at genesis, for the tests of each to pick from.
+//! The components of one validator at genesis, for the tests of each to pick from.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{Claim, Recovered, Stake};
+use tidewater_chain::{Block, Body, Claim, Record, Recovered, Slot, Stake, ValidatorId};
 use tidewater_ledger::Ledger;
 use tidewater_rotor::Relays;
 
@@ -27,13 +27,17 @@ pub(crate) struct Bench {
 }
 
 impl Bench {
+    /// Validator 0.
     pub(crate) fn new(stakes: &[Stake]) -> Self {
-        let test = TestChain::new(stakes);
+        Self::of(TestChain::new(stakes), 0)
+    }
+
+    pub(crate) fn of(test: TestChain, me: ValidatorId) -> Self {
         let mut cx = Context {
             chain: test.chain.clone(),
             tip_slot: 0,
-            me: 0,
-            signer: Arc::new(test.signer(0)),
+            me,
+            signer: Arc::new(test.signer(me)),
             verifier: test.chain.clone(),
             tuning: Tuning::default(),
             timing: Timing::new(test.chain.slot_time()),
@@ -68,10 +72,34 @@ impl Bench {
         self.commands().into_iter().flat_map(messages).collect()
     }
 
+    /// The records among them.
+    pub(crate) fn written(&mut self) -> Vec<Record> {
+        let record = |command| if let Command::Write(record) = command { Some(record) } else { None };
+        self.commands().into_iter().filter_map(record).collect()
+    }
+
+    /// Empty blocks in slots 1 to `last`, each on the one before.
+    pub(crate) fn empty_blocks(&self, last: Slot) -> Vec<Arc<Block>> {
+        let mut parent = *self.blocks.ledger().tip();
+        let seal = |slot| {
+            let block = Block::seal(&self.cx.chain.id(), slot, &parent, 1, Body::default());
+            parent = *block.header();
+            Arc::new(block)
+        };
+        (1..=last).map(seal).collect()
+    }
+
+    /// Starts again from genesis with these blocks, as if the log had given them back.
+    pub(crate) fn hold(&mut self, blocks: &[Arc<Block>]) {
+        let ledger = Ledger::genesis(&self.test.chain, self.test.allocations.iter().copied(), 0).unwrap();
+        self.blocks = Blocks::new(&mut self.cx, &self.relays, ledger, blocks.to_vec());
+        self.blocks.follow_head(&self.cx, self.consensus.votor());
+    }
+
     /// Has consensus take a certificate that all the others have signed.
     pub(crate) fn certify(&mut self, claim: Claim) {
-        let others = Vec::from_iter(self.cx.committee().ids().skip(1));
-        self.consensus.on_certificate(1, self.test.certificate(claim, &others));
+        let others = Vec::from_iter(self.cx.committee().ids().filter(|&id| id != self.cx.me));
+        self.consensus.on_certificate(others[0], self.test.certificate(claim, &others));
         self.settle();
     }
 

@@ -346,3 +346,6 @@ impl Consensus {
                 || outlook!(self).has_voted_skip(leader, slot))
     }
 }
+
+#[cfg(test)]
+mod tests;

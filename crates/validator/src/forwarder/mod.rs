@@ -221,3 +221,6 @@ fn end_of(cx: &Context, view: View, window: Window) -> Option<Time> {
         Some(cadence.max(view.consensus.waiting_since(window))? + rest_after(window.first()))
     })
 }
+
+#[cfg(test)]
+mod tests;

@@ -302,3 +302,6 @@ fn next_close_after(cx: &Context, view: View, slot: Slot) -> Option<Time> {
     let latest = certified_at.map_or(Time::MAX, |at| at + cx.timing.slot);
     Some(soonest.max(implied(slot)? - cx.timing.cadence_catch_up).min(latest))
 }
+
+#[cfg(test)]
+mod tests;

@@ -213,3 +213,6 @@ fn latest_notar_vote(votor: &Votor) -> Slot {
     let mut open = votor.finalized().slot + 1..=votor.ready_window().last();
     open.rfind(|&slot| matches!(votor.first_vote(slot), Some(Vote::Notar(_)))).unwrap_or(0)
 }
+
+#[cfg(test)]
+mod tests;

@@ -133,3 +133,6 @@ impl Repair {
         cx.effects.push(Command::Load(query));
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,96 @@
+use std::time::Duration;
+
+use tidewater_chain::{Signer, Vote};
+
+use super::*;
+use crate::Command;
+use crate::testing::Bench;
+
+const VALIDATORS: usize = 10;
+
+/// One of ten equal validators, with two collectors to a slot. Its vote for the first block is yet to be synced.
+fn voter() -> (Bench, BlockId) {
+    let mut bench = Bench::new(&[1; VALIDATORS]);
+    bench.cx.tuning.vote_collectors = 2;
+    let block = bench.empty_blocks(1)[0].id();
+    bench.consensus.vote_from(1);
+    bench.consensus.on_block(block, bench.test.chain.genesis_block());
+    bench.settle();
+    (bench, block)
+}
+
+fn sync(bench: &mut Bench, number: u64) {
+    bench.consensus.on_synced(&mut bench.cx, &bench.peers, number);
+    bench.settle();
+}
+
+/// Each of our votes that has left since the last call, and to how many.
+fn votes_sent(bench: &mut Bench) -> Vec<(Vote, usize)> {
+    let mut sent = Vec::new();
+    for command in bench.commands() {
+        let Command::Send { to, messages, .. } = command else { continue };
+        let votes =
+            messages.into_iter().flat_map(|it| if let Message::Votes(it) = it { it } else { Vec::new() });
+        sent.extend(votes.map(|signed| (signed.vote, to.as_slice().len())));
+    }
+    sent
+}
+
+#[test]
+fn a_vote_leaves_only_once_its_own_sync_is_done_even_if_a_peer_asks() {
+    let (mut bench, block) = voter();
+    bench.cx.tuning.vote_collectors = 0;
+    sync(&mut bench, 0);
+    bench.consensus.answer_ask(&mut bench.cx, 1, &Ask { finalized: 0, from: 1, held: Vec::new() });
+    assert_eq!(votes_sent(&mut bench), []);
+    sync(&mut bench, 1);
+    assert_eq!(votes_sent(&mut bench), [(Vote::Notar(block), VALIDATORS - 1)]);
+}
+
+#[test]
+fn a_vote_that_the_collectors_make_nothing_of_goes_to_all() {
+    for is_certified in [false, true] {
+        let (mut bench, block) = voter();
+        sync(&mut bench, 1);
+        bench.consensus.bypass_collectors(&mut bench.cx, &bench.peers);
+        assert!(matches!(votes_sent(&mut bench)[..], [(Vote::Notar(_), 1 | 2)]));
+        if is_certified {
+            bench.certify(Claim::FastFinal(block));
+        }
+        bench.wait(bench.cx.timing.overdue);
+        bench.consensus.bypass_collectors(&mut bench.cx, &bench.peers);
+        assert_eq!(votes_sent(&mut bench).contains(&(Vote::Notar(block), VALIDATORS - 1)), !is_certified);
+    }
+}
+
+#[test]
+fn we_join_those_who_skip_a_slot_once_they_leave_too_few_to_notarize_it() {
+    let mut bench = Bench::new(&[1; VALIDATORS]);
+    bench.cx.tuning.skip_ahead = false;
+    bench.consensus.vote_from(1);
+    let joined = [1, 2, 3, 4, 5].map(|peer| {
+        bench.consensus.on_votes(peer, vec![bench.test.signer(peer).sign_vote(Vote::Skip(1))]);
+        bench.settle();
+        bench.consensus.watch_leaders(&mut bench.cx, &bench.peers, 1, |_, _| Arriving::default());
+        bench.consensus.votor().first_vote(1).is_some()
+    });
+    assert_eq!(joined, [false, false, false, false, true]);
+}
+
+#[test]
+fn a_standstill_is_about_the_slot_in_play_though_an_old_one_has_no_certificate() {
+    let mut bench = Bench::new(&[1; VALIDATORS]);
+    bench.consensus.vote_from(1);
+    let parent = bench.empty_blocks(2)[1].id();
+    bench.certify(Claim::Notar(parent));
+    let in_play = Window(20).first();
+    (3..in_play).for_each(|slot| bench.certify(Claim::Skip(slot)));
+    bench.consensus.recover(&mut bench.cx, &bench.peers, None);
+    bench.commands();
+
+    bench.wait(Duration::from_secs(2));
+    bench.consensus.recover(&mut bench.cx, &bench.peers, None);
+    let is_in_play = |it: &Message| matches!(it, Message::Ask(ask) if ask.from == in_play - 1);
+    assert!(bench.sent().iter().any(is_in_play));
+    assert_eq!(bench.consensus.resend(&mut bench.cx, &bench.peers), Some(in_play));
+}

@@ -1,0 +1,80 @@
+use tidewater_chain::Claim;
+
+use super::*;
+use crate::testing::Bench;
+use crate::view::view;
+
+const SIGNERS: [ValidatorId; 4] = [1, 2, 3, 4];
+
+fn bench() -> (Bench, Committer) {
+    (Bench::new(&[1; 5]), Committer::default())
+}
+
+fn one_round(bench: &Bench, block: &Block) -> Finality {
+    Finality::OneRound(bench.test.certificate(Claim::FastFinal(block.id()), &SIGNERS))
+}
+
+fn two_rounds(bench: &Bench, block: &Block) -> Finality {
+    let claims = [Claim::Notar(block.id()), Claim::Final(block.id().slot)];
+    let [notarization, finalization] = claims.map(|claim| bench.test.certificate(claim, &SIGNERS));
+    Finality::TwoRounds { notarization, finalization }
+}
+
+#[test]
+fn a_final_block_waits_for_its_parent_and_then_proves_it() {
+    let (mut bench, mut ours) = bench();
+    let blocks = bench.empty_blocks(2);
+    let finality = one_round(&bench, &blocks[1]);
+    for held in [&blocks[1..], &blocks] {
+        assert!(!ours.has_announced());
+        bench.hold(held);
+        bench.commands();
+        bench.blocks.prove(blocks[1].id(), finality.clone());
+        ours.announce_next(&mut bench.cx, &bench.blocks);
+    }
+    let [Command::Final { block, proof }] = &bench.commands()[..] else { panic!("one block is final") };
+    assert_eq!((block, &proof.descendants[..]), (&blocks[0], &[*blocks[1].header()][..]));
+
+    // The child's certificate must not be logged as the parent's own.
+    let announced = ours.take_announced().unwrap();
+    ours.commit(&mut bench.cx, &bench.peers, announced);
+    assert_eq!(bench.written(), [Record::Final { block: blocks[0].clone(), finality: None }]);
+}
+
+#[test]
+fn a_one_round_certificate_is_asked_for_only_so_often_and_is_logged_once() {
+    let (mut bench, mut ours) = bench();
+    let block = bench.empty_blocks(1).remove(0);
+    let (finality, better) = (Some(two_rounds(&bench, &block)), one_round(&bench, &block));
+    ours.commit(&mut bench.cx, &bench.peers, Announced { block, finality });
+    ours.seek_one_round(&mut bench.cx);
+    assert_eq!(bench.sent(), []);
+    for _ in 0..100 {
+        bench.wait(bench.cx.timing.patience);
+        ours.seek_one_round(&mut bench.cx);
+    }
+    assert_eq!(bench.sent(), vec![Message::WantOneRound(1); ONE_ROUND_ASKS]);
+
+    assert_eq!([(); 2].map(|()| ours.upgrade(&mut bench.cx, better.clone()).is_some()), [false, true]);
+    assert_eq!(bench.written(), [Record::Upgrade { height: 1, finality: better }]);
+}
+
+#[test]
+fn only_the_peer_that_was_asked_can_have_old_certificates_checked_and_only_one_answer_of_them() {
+    let (mut bench, mut ours) = bench();
+    let blocks = bench.empty_blocks(RECENT_SLOTS + 1);
+    bench.certify(Claim::FastFinal(blocks.last().unwrap().id()));
+    bench.commands();
+    ours.search_proofs(&mut bench.cx, view!(bench));
+    let [Command::Send { to: Recipients::One(asked), messages, .. }] = &bench.commands()[..] else {
+        panic!("one peer is asked")
+    };
+    assert_eq!(messages, &[Message::WantFinality(1)]);
+
+    let proof = Box::new(one_round(&bench, &blocks[0]));
+    for peer in SIGNERS {
+        (0..2 * PROOFS_PER_QUERY)
+            .for_each(|_| ours.on_proof(&mut bench.cx, &bench.blocks, peer, proof.clone()));
+        assert_eq!(bench.commands().len(), if peer == *asked { PROOFS_PER_QUERY } else { 0 });
+    }
+}

@@ -1,0 +1,82 @@
+use std::time::Duration;
+
+use tidewater_chain::Claim;
+use tidewater_chain::testing::{BALANCE, TestChain};
+
+use super::*;
+use crate::Command;
+use crate::testing::Bench;
+use crate::view::view;
+
+/// One of ten equal validators, who leads neither of the first two windows.
+struct Sender(Bench, Forwarder);
+
+impl Sender {
+    fn new() -> Self {
+        let test = TestChain::new(&[1; 10]);
+        let leaders = [1, 2].map(|window| test.chain.leader(Window(window).first()));
+        let mut bench = Bench::of(test, (0..).find(|id| !leaders.contains(id)).unwrap());
+        bench.cx.tuning.skip_ahead = false;
+        let ours = Forwarder::new(&bench.cx, 0, 0);
+        Self(bench, ours)
+    }
+
+    /// Transfers of one sender, each with its amount and last height.
+    fn admit(&mut self, transfers: &[(u64, Height)]) -> Vec<Admission> {
+        let Self(bench, ours) = self;
+        let sign = |&(amount, expires)| bench.test.transfer(0, 1, amount, 0, expires);
+        let batch = Batch::new(&bench.cx.chain.id(), transfers.iter().map(sign).collect());
+        ours.admit(&bench.cx, bench.blocks.ledger(), 1_000, &batch)
+    }
+
+    /// The recipient and the number of each datagram that leaves after so long.
+    fn sent_after(&mut self, ms: u64) -> Vec<(ValidatorId, u32)> {
+        let Self(bench, ours) = self;
+        bench.wait(Duration::from_millis(ms));
+        ours.chase(&mut bench.cx, view!(bench));
+        ours.flush(&mut bench.cx, view!(bench));
+        let mut sent = Vec::new();
+        for command in bench.commands() {
+            let Command::Send { to: Recipients::One(to), messages, .. } = command else { continue };
+            let number =
+                |it| if let Message::Forward { number, .. } = it { Some((to, number)) } else { None };
+            sent.extend(messages.into_iter().filter_map(number));
+        }
+        sent
+    }
+}
+
+#[test]
+fn what_is_pending_counts_against_the_balance_and_a_repeat_does_not() {
+    use Admission::*;
+    let (mut sender, most) = (Sender::new(), BALANCE / 3 * 2);
+    assert_eq!(sender.admit(&[(most, 9), (most, 9), (most, 10)]), [Pending, Pending, InsufficientFunds]);
+    let verdicts = sender.admit(&[(0, 9), (1, 0), (1, MAX_VALIDITY_BLOCKS + 1), (1, MAX_VALIDITY_BLOCKS)]);
+    assert_eq!(verdicts, [ZeroAmount, Settled { height: 0 }, TooEarly, Pending]);
+    assert_eq!(sender.1.pending(), 2);
+}
+
+#[test]
+fn a_transfer_is_sent_again_until_the_leader_itself_has_taken_it() {
+    let (mut sender, stranger) = (Sender::new(), |leader| (leader + 1) % 10);
+    let leader = sender.0.cx.leader(Window(1));
+    sender.admit(&[(1, 9)]);
+    assert_eq!(sender.sent_after(0), [(leader, 1)]);
+    sender.1.on_taken(&sender.0.cx, stranger(leader), 1, false);
+    assert_eq!([20, 1_000].map(|ms| sender.sent_after(ms)), [vec![], vec![(leader, 2)]]);
+    sender.1.on_taken(&sender.0.cx, leader, 2, false);
+    assert_eq!(sender.sent_after(1_000), []);
+}
+
+#[test]
+fn a_transfer_in_a_block_that_is_skipped_goes_to_the_next_leader() {
+    let mut sender = Sender::new();
+    let [first, next] = [1, 2].map(|window| sender.0.cx.leader(Window(window)));
+    sender.admit(&[(1, 9)]);
+    assert_eq!(sender.sent_after(0), [(first, 1)]);
+    sender.1.on_taken(&sender.0.cx, first, 1, false);
+    sender.1.on_seen(1, &[sender.0.test.transfer(0, 1, 1, 0, 9).id(&sender.0.cx.chain.id())]);
+    assert_eq!(sender.sent_after(1_000), []);
+    Window(1).slots().for_each(|slot| sender.0.certify(Claim::Skip(slot)));
+    assert_eq!(sender.sent_after(0), [(next, 2)]);
+}

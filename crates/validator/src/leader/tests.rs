@@ -1,0 +1,85 @@
+use std::time::Duration;
+
+use tidewater_chain::testing::{BALANCE, TestChain};
+use tidewater_chain::{Claim, MAX_BLOCK_TRANSFERS};
+
+use super::*;
+use crate::testing::Bench;
+use crate::view::view;
+
+/// Leads the first window, and by its log has claimed slots up to `led`.
+struct First(Bench, Leader);
+
+impl First {
+    fn new(led: Slot) -> Self {
+        let test = TestChain::new(&[1; 5]);
+        let me = test.chain.leader(1);
+        let bench = Bench::of(test, me);
+        let ours = Leader::new(&bench.cx, Relays::new(bench.cx.committee(), None), 0, led);
+        Self(bench, ours)
+    }
+
+    fn poll(&mut self, voting_from: Option<Slot>) -> Option<Output> {
+        let Self(bench, ours) = self;
+        ours.wake();
+        ours.poll(&mut bench.cx, view!(bench), voting_from, (MAX_BLOCK_TRANSFERS, Redundancy::LEAST))
+    }
+
+    /// The next block to close within two seconds, on a disk that takes no time.
+    fn next_block(&mut self, voting_from: Option<Slot>) -> Option<(Made, Time)> {
+        (0..2_000).find_map(|_| {
+            self.0.cx.effects.on_synced(u64::MAX);
+            self.0.wait(Duration::from_millis(1));
+            self.poll(voting_from)?.closed
+        })
+    }
+}
+
+#[test]
+fn nothing_is_signed_until_the_log_says_for_good_that_we_lead() {
+    let mut first = First::new(0);
+    assert!(first.poll(Some(1)).is_none() && first.poll(Some(1)).is_none());
+    assert_eq!(first.0.written(), [Record::Leading(1)]);
+    first.0.cx.effects.on_synced(1);
+    assert_eq!(first.poll(Some(1)).map(|slice| slice.slot), Some(1));
+}
+
+#[test]
+fn we_lead_no_window_that_we_have_claimed_before_or_may_not_vote_in_or_that_is_skipped() {
+    assert!(First::new(0).next_block(Some(1)).is_some());
+    assert!(First::new(1).next_block(Some(1)).is_none());
+    assert!(First::new(0).next_block(None).is_none());
+    assert!(First::new(0).next_block(Some(2)).is_none());
+    let mut skipped = First::new(0);
+    skipped.0.certify(Claim::Skip(1));
+    assert!(skipped.next_block(Some(1)).is_none());
+}
+
+#[test]
+fn a_block_holds_only_what_can_be_paid_and_nothing_twice() {
+    let mut first = First::new(0);
+    let First(bench, ours) = &mut first;
+    let [paid, unpaid] = [1, 2].map(|reference| bench.test.transfer(0, 1, BALANCE / 3 * 2, reference, 10));
+    let small = bench.test.transfer(2, 1, 1, 3, 10);
+    let own = |transfer: Transfer| Forwarded {
+        forwarder: bench.cx.me,
+        id: transfer.id(&bench.cx.chain.id()),
+        transfer,
+    };
+    let transfers = [paid, unpaid, small, small].map(own).to_vec();
+    ours.on_own(&mut bench.cx, transfers);
+    let (made, _) = first.next_block(Some(1)).unwrap();
+    assert_eq!(made.block.body().transfers(), [paid, small]);
+}
+
+#[test]
+fn the_next_block_closes_a_slot_after_the_last_was_due_however_late_it_began() {
+    let mut first = First::new(0);
+    let (made, due) = first.next_block(Some(1)).unwrap();
+    let (First(bench, ours), parent) = (&mut first, made.block.id());
+    bench.blocks.on_closed(&mut bench.cx, made, due);
+    bench.wait(Duration::from_millis(150));
+    ours.go_on(&mut bench.cx, view!(bench), parent, due, MAX_BLOCK_TRANSFERS);
+    let (made, _) = first.next_block(Some(1)).unwrap();
+    assert_eq!((made.block.header().parent, first.0.cx.now), (parent, due + first.0.cx.timing.slot));
+}
