@@ -182,3 +182,37 @@ impl std::fmt::Debug for Job {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn one_forged_transfer_fails_a_slice_or_a_fetched_block_and_names_its_forwarder() {
+        let test = TestChain::new(&[1; 4]);
+        let genuine = test.transfer(0, 1, 1, 0, 9);
+        let forged = Transfer { payment: test.transfer(0, 1, 2, 0, 9).payment, ..genuine };
+        for (second, is_good) in [(genuine, true), (forged, false)] {
+            let jobs = [
+                Job::Check(SlicePart { slot: 1, slice: 0, index: 0 }, vec![genuine, second]),
+                Job::Signatures(
+                    test.chain.genesis_block(),
+                    Arc::new(Batch::new(&test.chain.id(), vec![genuine, second])),
+                ),
+                Job::Forwarded(vec![(1, genuine), (2, second)]),
+            ];
+            let [
+                Outcome::Checked(_, batch),
+                Outcome::Signatures(_, is_signed),
+                Outcome::Forwarded { forgers, .. },
+            ] = jobs.map(|job| job.run(&*test.chain))
+            else {
+                panic!("each job has its own outcome")
+            };
+            assert_eq!((batch.is_some(), is_signed), (is_good, is_good));
+            assert_eq!(forgers, if is_good { vec![] } else { vec![2] });
+        }
+    }
+}

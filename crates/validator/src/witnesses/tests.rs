@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tidewater_chain::{Claim, Header, Record};
+use tidewater_chain::{Claim, Header, Record, Signer, Vote};
 
 use super::*;
 use crate::Command;
@@ -112,4 +112,16 @@ fn a_forged_seal_shuts_out_no_true_one() {
     let mut voter = Voter(bench, ours);
     voter.hear(A, 1..=6);
     assert!(voter.may_vote_after(0));
+}
+
+#[test]
+fn the_votes_of_others_clear_a_block_only_once_an_honest_one_is_among_them() {
+    let mut voter = Voter::new();
+    let vote = Vote::Notar(A.id(&voter.0.cx.chain.id()));
+    let cleared = [1, 2].map(|peer| {
+        voter.0.consensus.on_votes(peer, vec![voter.0.test.signer(peer).sign_vote(vote)]);
+        voter.0.settle();
+        voter.may_vote_after(0)
+    });
+    assert_eq!(cleared, [false, true]);
 }
