@@ -20,7 +20,7 @@ Timeouts alone broke the two-second promise in two runs of three, and the checke
 floor with a fifth silent is a p99 of 822 ms, so once the crash is noticed a dead leader does cost nothing. In seed 1
 p99 is higher, as it would be if the leader of the moment were among the killed; we did not confirm that.
 
-**What it costs.** Every restart sits out nine windows and not three ([restarts](restarts.md)). And a wrong verdict of
+**What it costs.** Every restart sat out nine windows and not three ([restarts](restarts.md)); with [shorter windows](window-length.md) it is eleven. And a wrong verdict of
 "absent" skips an honest leader. So a validator must have heard 60% of the stake for the whole 800 ms, and it skips only as
 far as the next leader that is present.
 

@@ -1,5 +1,7 @@
 # The two seconds after a heal
 
+The small blocks after a stall, which this page describes, have since gone with the throttle: see [flow control](flow-control.md).
+
 The audit of 781643d ran 200 validators on one machine and split them in halves. Finality came 2,215 ms after the heal, where 2,000 are allowed.
 On the faster Xeon the same run took under a second, so we had no trace.
 

@@ -22,7 +22,7 @@ decoding and encoding again took 14.4 ms. No real collision was made: that part 
 
 ## The rate
 
-The leader now chooses from 1.5 to 2, and sends every piece. For now it always chooses 2. The tripled closing slices and the near relays
+The leader now chooses from 1.5 to 2, and sends every piece. At first it always chose 2; [now it follows the loss](adaptive-code.md). The tripled closing slices and the near relays
 are gone, which is paid for in waiting. On five continents, one seed each:
 
 | what ran | bytes a transfer | datagrams | p50 / p99 ms |

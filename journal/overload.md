@@ -1,12 +1,14 @@
 # Blocks that the machines can carry
 
+This throttle has since been replaced: see [flow control](flow-control.md).
+
 **The problem.** With too little processor or network the chain collapsed. A late block is skipped, its transfers make the
 next one larger, and that is later still ([real machines](scale-real-machines.md)). Offered twice what it could carry, it
 made a third of that final, and broke the two-second promise in half of its slots. The only guard was an eighth-size block
 after 2.2 s with nothing final. The first success then brought full blocks back.
 
-**What we do** is in [the protocol](../docs/protocol.md#overload). Every validator times every block from its closing to its
-certificate, and when it leads, it sizes its blocks by that. Nothing is sent for it, and nobody's word is taken.
+**What we did.** Every validator timed every block from its closing to its
+certificate, and when it led, it sized its blocks by that. Nothing was sent for it, and nobody's word was taken.
 
 ## Measured
 

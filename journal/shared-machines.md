@@ -4,6 +4,8 @@
 after a partition and in a repair storm. Leaders' machines dropped their slices. No smaller run had shown it, and neither had the forecast, whose
 links never drop anything.
 
+The throttle and its "proven size", which this page tunes, have since been [replaced](flow-control.md).
+
 **Everything below is simulated.** None of it has run among 1,200 validators on real machines.
 
 ## First, a bug

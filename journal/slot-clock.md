@@ -1,5 +1,7 @@
 # The slot clock
 
+Windows then had four slots. The two changes under the last heading have since been [replaced](flow-control.md).
+
 **The problem.** The white paper closes a window's first block Δ_block after ParentReady. That adds a round of votes, 150 to
 300 ms, to every fourth block, and all of it to p99.
 

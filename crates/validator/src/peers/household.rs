@@ -1,6 +1,6 @@
 //! The validators whose datagrams leave by the same way as ours.
 //!
-//! What a relay loses is two pieces among hundreds, but a slice that a leader loses may cost its window. So a leader's
+//! What a relay loses is a piece among hundreds, but a slice that a leader loses may cost its window. So a leader's
 //! machine is spared the long fan-outs that others can make as well: relaying, and sending certificates to all.
 
 use crate::policy::peers::NEGLIGIBLE_SHARE;
