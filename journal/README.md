@@ -1,0 +1,84 @@
+# The journal
+
+Why things are as they are. Each page takes one decision: the problem, the options with their figures, the choice, and what went wrong.
+
+A page tells of the code as it was when the page was written, and is not kept up to date. [The documents](../docs/protocol.md) say what is so now.
+A page whose design has since been *replaced* says so at its top.
+
+## Voting and time
+
+- [Two slots to a window](window-length.md): four slots to a leader, two, or one
+- [The slot clock](slot-clock.md): closing blocks on a cadence; 400 ms against 200
+- [Skipping dead leaders ahead of time](dead-leaders.md): voting to skip before a timeout
+- [Leaders that withhold](withholding.md): what liars who keep blocks back cost
+- [Witnesses against split votes](witnesses.md): keeping a leader from halting the chain with two blocks
+- [The witnesses, attacked](witnesses-attacked.md): the same rule, checked by another
+- [Checking 1,200 votes](vote-checking.md): verifying votes late and in sums
+- [Votes through collectors](vote-collectors.md): fewer datagrams in a large committee
+- [A certified block that nobody holds](lost-blocks.md): why a fallback vote may wait for the block
+- [Blocks that only liars know to be final](unsettled-blocks.md): bounding a chain that is certified but not final
+- [Fetching a long chain that is not final](long-stretches.md): coming back to such a chain
+- [The two seconds after a heal](healing.md): why finality was slow after a partition; partly *replaced*
+
+## Moving blocks
+
+- [What a block's hash binds](block-hash.md): a header, and not the slices' roots
+- [Slices: the coder, the width, the rate and the relays](slices.md): the first choice of code and relays
+- [Naming accounts by number](account-numbers.md): 89 bytes for a transfer of 160
+- [Lean pieces](lean-pieces.md): less wrapping, and a rate that the leader chooses
+- [A code that follows the loss](adaptive-code.md): spare pieces only when they are needed
+- [More pieces for a block's closing slices](closing-slices.md): extra pieces through near relays; *replaced*
+- [Slices that never leave the leader](lost-slices.md): echoes from relays
+- [Junk in slots that have not begun, and bans that end](junk-ahead.md): why early pieces wait
+- [Repair: the storm, and catching up](repair.md): fetching blocks by their hash
+- [The transport: Noise over UDP, or QUIC datagrams](transport.md): why the links are not QUIC
+
+## Load
+
+- [Getting a transfer to the leader](forwarding.md): aiming at the right leader, and pacing
+- [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines
+- [Blocks that the machines can carry](overload.md): the throttle; *replaced*
+- [Machines that drop bursts](shared-machines.md): several validators behind one queue; partly *replaced*
+- [Nobody spends another's share](shares.md): fairness under junk transfers
+- [Memory under floods, and in a long stall](floods.md): every queue, measured
+- [How submitted transfers reach the machine](api-intake.md): batching on the API's thread
+- [A crowd of connections](crowds.md): sharing that thread
+- [The load generator](load-generator.md): measuring without hiding a stall
+
+## The processor and the disk
+
+- [The signature verifier](signature-verifier.md): which Ed25519, and in what batches
+- [What a full block costs](full-blocks.md): the first profile
+- [The processor, after the pieces became lean](processor.md): the latest one
+- [The ledger: cache misses and pauses](ledger.md): executing on the thread that votes
+- [Dust: bounding the accounts](dust.md): the least balance
+- [The log: a short sync before each vote](log.md): what a vote waits for
+- [The id index: sorted runs](id-index.md): finding any transfer by its id
+
+## Restarts
+
+- [When a restarted validator may vote](restarts.md): the fence
+- [Whose answers set a fence](who-sets-the-fence.md): a fork, and its cure
+- [Answers after everyone has lost power](receipts-and-power-cuts.md): why no answer trails a receipt
+
+## The code and its checks
+
+- [Components that own their state](components.md): the shape of the validator
+- [Model-checking the real voting code](model-check.md): every interleaving of a few slots
+- [The simulator](simulator.md): seeds, and the bugs that they found
+- [Sieges and slow events](sieges-and-slow-events.md): what the seeds had missed
+- [The checker](checker.md): a judge that shares no code
+- [Fuzzing](fuzzing.md): every decoder
+
+## Clients and operators
+
+- [What a client checks, and what that costs](client.md): trusting no validator
+- [A second client, from the documents alone](typescript-client.md): a test of the documents
+- [Trying it as an operator](operator.md): a launch among strangers
+
+## Scale
+
+- [Hundreds of validators on one machine](scale-one-machine.md): what large committees cost
+- [1,200 validators, simulated](scale-simulated.md): forecasts at full size
+- [Real machines](scale-real-machines.md): up to 1,200 validators on 249 machines
+- [One command on each host](one-command-on-each-host.md): running a scenario on many hosts
