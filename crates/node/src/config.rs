@@ -16,6 +16,7 @@ const MAX_WORKERS: usize = 256;
 const TUNING_COMMENTS: &[(&str, &str)] = &[
     ("skip_ahead", "Vote to skip a silent leader's window before it comes up."),
     ("skip_on_equivocation", "Vote to skip a slot as soon as its leader is seen to sign two blocks."),
+    ("pause_offenders", "Skip the turns of a leader whose windows keep failing, for some minutes."),
     (
         "vote_collectors",
         "Among over twice this many validators, send routine votes only to this many. 0 is to all.",
@@ -23,7 +24,7 @@ const TUNING_COMMENTS: &[(&str, &str)] = &[
     ("slice_pieces", "How many pieces rebuild a full slice of ours, from 32 to 128."),
     (
         "block_transfers",
-        "The most transfers in a block of ours, from 1 to 24000. It holds fewer while recent blocks have been late.",
+        "The most transfers in a block of ours, from 1 to 24000. It holds fewer while validators report that they are behind.",
     ),
     ("repair_peer_mb_per_s", "The most repair to serve to one peer, from 1 up."),
     ("repair_total_mb_per_s", "The most repair to serve to all peers together, from 1 up."),
