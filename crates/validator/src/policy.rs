@@ -448,6 +448,9 @@ pub(crate) mod capacity {
 }
 
 #[cfg(test)]
+mod documented;
+
+#[cfg(test)]
 mod tests {
     use super::*;
 
