@@ -49,13 +49,15 @@ With each fix taken out again, just before 95962f6:
 So the first two take thousands of ordinary seeds, and their patches name a range of sieges, in which none fails without them.
 The seeds find the first by the stale answer that follows from it, not by a fork.
 
-## What they found, and is still open
+## What they found
 
-**Stake that returns to a long unfinalized chain is not back within two seconds.** Just before 95962f6, 14 of the sieges `900000..901400` fail "two seconds". On 6d33f8c, so did 3294 and 5829 of
-`0..6000`. Liars have completed each quorum and withheld their final votes, for as little as 13 s (seed 900108). Whoever returns says that it is voting, for nothing final shows
-that it is behind. But it may vote for a block only when it holds all the ancestors, and it learns of them one header to a round trip. In nine such runs on 602ac65 the top of the chain was final 2.4 to 11.7 s
-after the healing, but for one that ended first. None was unsafe. With `pinned-cursor` planted, 11 of the 14 pass: the old asks fetched the certificates
+Both have since been [fixed](long-stretches.md). On 27c1e2c, all of the sieges `900000..901400` pass. The metered build was not run again for the second; [what is left of it](long-stretches.md#what-is-left) is in single events.
+
+**Stake that returned to a long unfinalized chain was not back within two seconds.** Just before 95962f6, 14 of the sieges `900000..901400` failed "two seconds". On 6d33f8c, so did 3294 and 5829 of
+`0..6000`. Liars had completed each quorum and withheld their final votes, for as little as 13 s (seed 900108). Whoever returned said that it was voting, for nothing final showed
+that it was behind. But it may vote for a block only when it holds all the ancestors, and it learned of them one header to a round trip. In nine such runs on 602ac65 the top of the chain was final 2.4 to 11.7 s
+after the healing, but for one that ended first. None was unsafe. With `pinned-cursor` planted, 11 of the 14 passed: the old asks fetched the certificates
 before the ready window, which name all those blocks at once.
 
-**A tick's work grows with the unfinalized chain.** Some event takes over 100,000 steps after about 130 s without finality. `Blocks::want_only` walks all those blocks on each tick, and
-again for each header that is fetched. No seed lasts long enough to fail by it.
+**A tick's work grew with the unfinalized chain.** Some event took over 100,000 steps after about 130 s without finality. `Blocks::want_only` walked all those blocks on each tick, and
+again for each header that was fetched. No seed lasted long enough to fail by it.
