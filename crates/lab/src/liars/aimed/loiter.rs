@@ -22,8 +22,6 @@ const JUNK_GAP: Duration = Duration::from_micros(1_600);
 
 #[derive(Default)]
 pub(super) struct Loiter {
-    /// The last window that we have begun to waste.
-    wasted: Option<Window>,
     /// A well-signed transfer, for the junk.
     genuine: Option<Transfer>,
 }
@@ -55,26 +53,23 @@ impl Loiter {
 impl Tactic for Loiter {
     fn on_window(&mut self, scene: &mut Scene, window: Window) {
         if scene.leads(window.first()) {
-            let mut after = RESIGNS_AFTER;
-            if scene.plot.lie == Lie::Swamp {
+            let all = Vec::from_iter(scene.plot.peers());
+            let after = if scene.plot.lie == Lie::Swamp {
                 self.swamp(scene, window);
-                after = JUNK_GAP * u32::from(JUNK_SLICES) * window.slots().count() as u32;
-            }
+                JUNK_GAP * u32::from(JUNK_SLICES) * window.slots().count() as u32
+            } else {
+                let empty = Contents::payload(scene.validator.ledger().tip().parent, 0, Packer::new(0));
+                Tail::new(scene, (window.first(), 0), empty, TAIL_SLICES).drip(scene, Duration::ZERO, &all);
+                RESIGNS_AFTER
+            };
             let votes = window.slots().map(|slot| scene.plot.signer.sign_vote(Vote::Skip(slot))).collect();
-            scene.send(after, &Vec::from_iter(scene.plot.peers()), vec![Message::Votes(votes)]);
+            scene.send(after, &all, vec![Message::Votes(votes)]);
         }
     }
 
     fn on_slice(&mut self, scene: &mut Scene, encode: &mut Job) {
         let Some(slice) = Slice::of(encode, scene.validator.ledger()) else { return };
         self.genuine = slice.transfers.first().copied().or(self.genuine);
-        let window = Some(Window::of(slice.slot));
-        if scene.plot.lie == Lie::Loiter
-            && std::mem::replace(&mut self.wasted, window) != window
-            && let Some(tail) = Tail::add(scene, encode, TAIL_SLICES)
-        {
-            tail.drip(scene, Duration::ZERO, &Vec::from_iter(scene.plot.peers()));
-        }
     }
 
     fn on_send(&mut self, scene: &mut Scene, _: &[ValidatorId], message: Message) -> Option<Message> {

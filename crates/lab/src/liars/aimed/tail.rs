@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Header, ValidatorId};
+use tidewater_chain::{Header, Slot, ValidatorId};
 use tidewater_rotor::{CodedSlice, Contents, Packer, Piece, Redundancy};
 use tidewater_validator::{Job, SealedHeader};
 
@@ -22,13 +22,17 @@ impl Tail {
         let Job::Encode { slot, index, last, payload, .. } = encode else { return None };
         let Contents { parent, start, .. } = Contents::parse(payload)?;
         *last = false;
+        Some(Self::new(scene, (*slot, *index), Contents::payload(parent, start, Packer::new(0)), count))
+    }
+
+    /// So many slices that each say `empty`, after slice `index` of `slot`.
+    pub(super) fn new(scene: &Scene, (slot, index): (Slot, u8), empty: Vec<u8>, count: u8) -> Self {
         let slice = |more| {
-            let (empty, signer) = (Contents::payload(parent, start, Packer::new(0)), &*scene.plot.signer);
-            let coded =
-                CodedSlice::encode(*slot, *index + more, more == count, empty, Redundancy::MOST, signer);
+            let (last, signer) = (more == count, &*scene.plot.signer);
+            let coded = CodedSlice::encode(slot, index + more, last, empty.clone(), Redundancy::MOST, signer);
             (0..usize::from(coded.slice().header.needed) + 2).map(|index| coded.piece(index)).collect()
         };
-        Some(Self { slices: (1..=count).map(slice).collect() })
+        Self { slices: (1..=count).map(slice).collect() }
     }
 
     /// Seals the block that has this tail, and is otherwise that of `header`.
