@@ -1,5 +1,6 @@
 //! Measures Tidewater and tries to break it. `docs/lab.md` says how to use it.
 
+mod brake;
 pub mod clock;
 pub mod cluster;
 pub mod fault;

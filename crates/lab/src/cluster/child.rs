@@ -9,9 +9,9 @@ use anyhow::{Result, ensure};
 use tidewater_chain::ValidatorId;
 use tidewater_node::{Config, Hooks};
 
-use super::brake::Brake;
 use super::shaping::Shaper;
 use super::trace;
+use crate::brake::Brake;
 use crate::fault::Fault;
 use crate::flood::{Flood, Flooder, Stuffer};
 use crate::liars::{self, Lie};
@@ -37,7 +37,8 @@ pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<
     let brake = Arc::new(Brake::default());
     if plan.faults.iter().any(|timed| matches!(timed.fault, Fault::Slow { .. })) {
         let brake = brake.clone();
-        hooks.jobs = Some(Arc::new(move |job| brake.hold_up(job)));
+        // They sleep, so the queue behind them is real, and the other validators on this machine lose nothing.
+        hooks.jobs = Some(Arc::new(move |job| thread::sleep(brake.delay(job))));
     }
     if let Some(lie) = plan.role(id).lie {
         let accomplices: Vec<_> = plan.ids().filter(|id| !plan.is_honest(*id)).collect();

@@ -1,6 +1,5 @@
 //! One host's validators, each a child process, and the faults that strike them.
 
-mod brake;
 mod child;
 mod disk;
 mod shaping;

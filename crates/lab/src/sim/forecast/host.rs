@@ -17,6 +17,7 @@ use super::link::{Arrival, Departure, Link};
 use super::received::Received;
 use super::stage::Stage;
 use super::{BATCHES, MS, Nanos, SECOND, clients, nanos};
+use crate::brake::Brake;
 use crate::sim::agenda::Agenda;
 use crate::sim::crypto::{StandInSigner, StandInVerifier};
 use crate::sim::disk::Disk;
@@ -62,6 +63,7 @@ pub(super) struct Host<'a> {
     commands: Vec<Command>,
     /// From each batch of hosts.
     pub(super) inbound: Vec<Vec<Arrival>>,
+    pub(super) brake: Brake,
     pub(super) diary: Diary,
     pub(super) violation: Option<String>,
 }
@@ -78,6 +80,7 @@ impl<'a> Host<'a> {
             orders: Agenda::new(),
             commands: Vec::new(),
             inbound: (0..BATCHES).map(|_| Vec::new()).collect(),
+            brake: Brake::default(),
             diary: Diary::default(),
             violation: None,
         };
@@ -263,6 +266,7 @@ impl<'a> Host<'a> {
             Lane::Slices => (Thread::Workers, &mut process.slices),
             _ => (Thread::Workers, process.workers.iter_mut().min().expect("there is a worker")),
         };
+        let delay = self.brake.delay(&job).as_nanos() as Nanos;
         let outcome = match job {
             Job::Encode { .. } | Job::Rebuild(_) | Job::Check(..) => {
                 self.stage.workers.lock().run(job, &*self.meter, false)
@@ -273,7 +277,7 @@ impl<'a> Host<'a> {
             return self.violation = Some("a slice is rebuilt in two ways".into());
         };
         let (begins_at, cost) = (process.core.max(*free_at), costs::of_job(&outcome, self.meter.read()));
-        let cost = if thread == Thread::Workers { cost * self.stage.options.slowdown } else { cost };
+        let cost = if thread == Thread::Workers { cost * self.stage.options.slowdown + delay } else { cost };
         self.diary.on_work(begins_at, thread, cost);
         *free_at = begins_at + cost;
         process.results.add(*free_at, Event::Done(outcome));

@@ -98,11 +98,12 @@ pub fn run(mut scenario: Scenario, options: &Options) -> Result<Forecast> {
                 | Fault::Restart { disk: Disk::Intact, .. }
                 | Fault::Partition { one_way: false, .. }
                 | Fault::Heal
+                | Fault::Slow { .. }
         )
     };
     ensure!(
         plan.faults.iter().all(|timed| playable(&timed.fault)),
-        "a forecast's only faults are `kill`, `restart` with an intact disk, a two-way `partition` and `heal`; \
+        "a forecast's only faults are `kill`, `restart` with an intact disk, a two-way `partition`, `heal` and `slow`; \
          use `run` for the others"
     );
     ensure!(plan.scenario.floods.is_empty(), "a forecast plays no floods; use `run`");
@@ -174,7 +175,7 @@ impl<'a> World<'a> {
         match fault {
             Fault::Partition { sides, .. } => self.sides = Sides::new(self.hosts.len(), sides),
             Fault::Heal => self.sides = Sides::default(),
-            _ => {}
+            _ => (0..).zip(&self.hosts).for_each(|(id, host)| host.brake.apply(id, fault)),
         }
         for &id in fault.victims() {
             self.hosts[usize::from(id)].kill(self.now);
