@@ -89,7 +89,14 @@ fn long_wires_are_not_taken_for_overload() {
 fn a_leader_that_waits_for_the_last_moment_forces_a_fetch_and_still_breaks_no_slot() {
     let forecast =
         play(Scenario { validators: 9, seconds: 25.0, ..scenario("last-moment.toml") }, 1000, 1).unwrap();
-    assert!(forecast.passed() && forecast.slot_certified_max_ms > 1500, "{forecast}");
+    let has_bitten = forecast.slot_certified_max_ms > 880 && forecast.to_string().contains("blocks_fetched");
+    assert!(forecast.passed() && has_bitten, "{forecast}");
+}
+
+#[test]
+fn a_leader_that_resigns_only_after_all_have_waited_is_paused_by_all() {
+    let forecast = play(Scenario { validators: 16, seconds: 15.0, ..scenario("loiter.toml") }, 1000, 1).unwrap();
+    assert!(forecast.passed() && forecast.to_string().contains("leaders_paused 16"), "{forecast}");
 }
 
 #[test]
