@@ -95,7 +95,8 @@ fn a_leader_that_waits_for_the_last_moment_forces_a_fetch_and_still_breaks_no_sl
 
 #[test]
 fn a_leader_that_resigns_only_after_all_have_waited_is_paused_by_all() {
-    let forecast = play(Scenario { validators: 16, seconds: 15.0, ..scenario("loiter.toml") }, 1000, 1).unwrap();
+    let forecast =
+        play(Scenario { validators: 16, seconds: 15.0, ..scenario("loiter.toml") }, 1000, 1).unwrap();
     assert!(forecast.passed() && forecast.to_string().contains("leaders_paused 16"), "{forecast}");
 }
 
