@@ -37,6 +37,7 @@ A page whose design has since been *replaced* says so at its top.
 
 - [Getting a transfer to the leader](forwarding.md): aiming at the right leader, and pacing
 - [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines
+- [The clock and the flow, attacked](clock-attacked.md): five aimed liars, and what still works
 - [Blocks that the machines can carry](overload.md): the throttle; *replaced*
 - [Machines that drop bursts](shared-machines.md): several validators behind one queue; partly *replaced*
 - [Nobody spends another's share](shares.md): fairness under junk transfers
