@@ -72,7 +72,7 @@ fn only_the_peer_that_was_asked_can_have_old_certificates_checked_and_only_one_a
     assert_eq!(messages, &[Message::WantFinality(1)]);
 
     let proof = Box::new(one_round(&bench, &blocks[0]));
-    for peer in SIGNERS {
+    for peer in SIGNERS.into_iter().filter(|peer| peer != asked).chain([*asked]) {
         (0..2 * PROOFS_PER_QUERY)
             .for_each(|_| ours.on_proof(&mut bench.cx, &bench.blocks, peer, proof.clone()));
         assert_eq!(bench.commands().len(), if peer == *asked { PROOFS_PER_QUERY } else { 0 });
