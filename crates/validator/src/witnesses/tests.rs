@@ -125,3 +125,11 @@ fn the_votes_of_others_clear_a_block_only_once_an_honest_one_is_among_them() {
     });
     assert_eq!(cleared, [false, true]);
 }
+
+#[test]
+fn a_second_seal_stops_a_vote_that_was_only_waiting() {
+    let mut voter = Voter::new();
+    voter.hear(A, 1..=4);
+    voter.hear(B, [9]);
+    assert!(!voter.may_vote_after(10_000));
+}
