@@ -73,6 +73,10 @@ impl Accounts {
         self.count
     }
 
+    pub(crate) fn footprint(&self) -> usize {
+        self.shards.iter().map(HashTable::len).sum()
+    }
+
     pub(crate) fn address(&self, number: Number) -> Address {
         address(self.addresses.get(number))
     }

@@ -128,6 +128,11 @@ impl Ledger {
         self.accounts.count()
     }
 
+    /// How many accounts it keeps: those that hold money, and the emptied ones that a [`Self::numbering`] still has.
+    pub fn footprint(&self) -> usize {
+        self.accounts.footprint()
+    }
+
     /// The accounts' numbers as they were when `height` was the tip. `None` if it is above the tip, or more than
     /// `MAX_NUMBERING_AGE` below.
     pub fn numbering(&self, height: Height) -> Option<Numbering<'_>> {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Address, Batch, Block, BlockId, Height, MAX_VALIDITY_BLOCKS, Transfer, TransferId, ValidatorId,
+    Address, Batch, Block, BlockId, Height, MAX_NUMBERING_AGE, MAX_VALIDITY_BLOCKS, Transfer, TransferId,
+    ValidatorId,
 };
 use tidewater_validator::{Admission, Validator};
 
@@ -133,13 +134,23 @@ impl History {
     pub(super) fn check_balances(&self, validator: &Validator) -> Verdict {
         let (id, ledger) = (validator.id(), validator.ledger());
         let balances = &self.chain[ledger.tip().height as usize].1;
-        let (kept, funded) = (ledger.account_count(), balances.values().filter(|&&it| it > 0).count());
-        require!(kept == funded, "money", "{id} keeps {kept} accounts, and {funded} hold money");
+        let (counted, funded) = (ledger.account_count(), balances.values().filter(|&&it| it > 0).count());
+        require!(counted == funded, "money", "{id} counts {counted} accounts, and {funded} hold money");
+        let (kept, due) = (ledger.footprint(), self.lately_funded(ledger.tip().height));
+        require!(kept == due, "money", "{id} keeps {kept} accounts, and {due} have lately held money");
         for (address, &balance) in balances {
             let theirs = ledger.balance(address);
             require!(theirs == balance, "money", "{id} gives {address} {theirs} for {balance}");
         }
         Ok(())
+    }
+
+    /// How many accounts held money at `tip`, or at a height whose numbering is still answered for.
+    fn lately_funded(&self, tip: Height) -> usize {
+        let recent = &self.chain[tip.saturating_sub(MAX_NUMBERING_AGE) as usize..=tip as usize];
+        let was_funded =
+            |address: &&Address| recent.iter().rev().any(|(_, it)| it.get(address).is_some_and(|&it| it > 0));
+        self.chain[tip as usize].1.keys().filter(was_funded).count()
     }
 
     /// The disk's blocks were joined from their parts and checked against their headers as they were written.
