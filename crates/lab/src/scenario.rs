@@ -23,6 +23,8 @@ pub struct Scenario {
     pub validators: u64,
     /// How many accounts the load draws from.
     pub accounts: u64,
+    /// Whether each of the load's transfers opens its receiver's account.
+    pub new_receivers: bool,
     /// Transfers a second, unless there are `load` steps.
     pub rate: f64,
     /// For how long, unless there are `load` steps.
@@ -71,6 +73,7 @@ impl Default for Scenario {
             seed: 1,
             validators: 16,
             accounts: 100_000,
+            new_receivers: false,
             rate: 1000.0,
             seconds: 30.0,
             drain_seconds: 30.0,

@@ -54,7 +54,8 @@ fn round_of_probes(context: &Context, round: u64, rng: &mut impl Rng) -> Vec<(Pu
     let empty = scenario.accounts + accounts::SPARE + round;
     probes.push((Purpose::Unfunded, pay(empty, None, 1)));
     let (payer, empty) = (scenario.accounts - 1, accounts::key(scenario.seed, empty).address());
-    probes.push((Purpose::Dust, pay(payer, Some(empty), accounts::LEAST_BALANCE - 1)));
+    let dust = context.chain.genesis().parameters.least_balance - 1;
+    probes.push((Purpose::Dust, pay(payer, Some(empty), dust)));
     if round < accounts::SPARE {
         probes.extend(
             [(); 2].map(|()| {

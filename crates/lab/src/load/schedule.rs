@@ -24,6 +24,8 @@ pub(super) struct Population {
     keys: Vec<AccountKey>,
     senders: Zipf<f64>,
     receivers: Zipf<f64>,
+    /// What it takes to open an account, if every transfer is to open one.
+    opening: Option<u64>,
 }
 
 impl Population {
@@ -41,6 +43,7 @@ impl Population {
             keys: (0..kept).into_par_iter().map(|number| accounts::key(seed, number)).collect(),
             senders: Zipf::new(count as f64, profile.sender_zipf)?,
             receivers: Zipf::new(count as f64, profile.receiver_zipf)?,
+            opening: plan.scenario.new_receivers.then(|| accounts::least_balance(&plan.scenario)),
         })
     }
 
@@ -54,8 +57,8 @@ impl Population {
         let sender = self.draw(self.senders, rng);
         let payment = Payment {
             sender: self.addresses[sender],
-            receiver: self.receiver(rng),
-            amount: rng.random_range(1..=MAX_AMOUNT),
+            receiver: if self.opening.is_some() { Address(rng.random()) } else { self.receiver(rng) },
+            amount: self.opening.unwrap_or(0) + rng.random_range(1..=MAX_AMOUNT),
             reference: Reference(rng.random()),
             expires,
         };

@@ -10,8 +10,8 @@ use tidewater_chain::{AccountKey, Accounts, Address, Allocation};
 use crate::scenario::Scenario;
 use crate::{files, seed};
 
-/// The least that an account may hold, short of nothing.
-pub const LEAST_BALANCE: u64 = 1_000_000_000;
+/// The least balance of a chain whose load opens no accounts.
+const LEAST_BALANCE: u64 = 1_000_000_000;
 
 /// What every account holds at genesis: the least, and more above it than the busiest sender can spend.
 pub const BALANCE: u64 = LEAST_BALANCE + 10_000_000_000;
@@ -21,6 +21,12 @@ pub const SPARE: u64 = 256;
 
 /// How many accounts are funded for floods that need money.
 pub(crate) const ATTACKERS: u64 = 20_000;
+
+/// The least that an account may hold, short of nothing. Opening one costs that much, so a load that opens accounts
+/// needs it smaller: each sender can then open a hundred.
+pub(crate) fn least_balance(scenario: &Scenario) -> u64 {
+    if scenario.new_receivers { LEAST_BALANCE / 10 } else { LEAST_BALANCE }
+}
 
 /// The key of a flood's account. Those numbered from [`ATTACKERS`] on hold nothing at genesis.
 pub(crate) fn attacker_key(seed: u64, number: u64) -> AccountKey {
