@@ -51,6 +51,7 @@ A page whose design has since been *replaced* says so at its top.
 - [The signature verifier](signature-verifier.md): which Ed25519, and in what batches
 - [What a full block costs](full-blocks.md): the first profile
 - [The processor, after the pieces became lean](processor.md): the latest one
+- [Benchmarks of the first design](first-benchmarks.md): sixteen validators, commit by commit
 - [The ledger: cache misses and pauses](ledger.md): executing on the thread that votes
 - [Dust: bounding the accounts](dust.md): the least balance
 - [The log: a short sync before each vote](log.md): what a vote waits for

@@ -86,6 +86,6 @@ A sign that machines have room, which liars cannot fake, would let us drop the c
 
 Later the caution was dropped for committees of up to 128, whose bursts are too short to be dropped (f74b615). Together with that commit's other changes, the surge gained 3 and 8% on two seeds
 and lost 5% on the third. Among liars p50 fell by about 25 ms. Their p99 fell by 6% over sixteen forecasts, but rose in two of three real runs, so a gain there is not shown
-([the figures](../BENCHMARKS.md#16-validators-against-the-baseline)).
+([the figures](first-benchmarks.md#16-validators-against-the-baseline)).
 
 Among 1,200 simulated validators on ample links (`forecast-steps`, 48,000/s), p50 went from 504 ms to 511, and p99 from 781 to 784.

@@ -102,7 +102,11 @@ impl Plan {
         let Scenario { seed, slot_ms, relay_cap_percent, .. } = self.scenario;
         Ok(Chain::reopen(Genesis {
             name: format!("lab-{seed}"),
-            parameters: Parameters { slot_ms, relay_cap_percent, least_balance: accounts::least_balance(&self.scenario) },
+            parameters: Parameters {
+                slot_ms,
+                relay_cap_percent,
+                least_balance: accounts::least_balance(&self.scenario),
+            },
             validators: self.ids().into_par_iter().map(|id| self.member(id)).collect(),
             accounts,
         })?)
