@@ -5,28 +5,38 @@ use std::time::Duration;
 
 use crate::Time;
 
+/// The time from one look at the workers to the next.
+#[derive(Debug, Default)]
+struct Lap {
+    since: Time,
+    done: usize,
+    has_rested: bool,
+}
+
 /// Jobs are taken to end in the order in which they began, which is nearly so.
 #[derive(Debug, Default)]
 pub(crate) struct Backlog {
-    /// When each unfinished job was handed out, how much work it is, and how much had been done by then.
-    waiting: VecDeque<(Time, usize, usize)>,
-    done: usize,
+    /// When each unfinished job was handed out, and how much work it is.
+    waiting: VecDeque<(Time, usize)>,
+    lap: Lap,
 }
 
 impl Backlog {
     /// `work` is in checks of one transfer.
     pub(crate) fn on_begun(&mut self, now: Time, work: usize) {
-        self.waiting.push_back((now, work, self.done));
+        self.lap.has_rested |= self.waiting.is_empty() && now > self.lap.since;
+        self.waiting.push_back((now, work));
     }
 
     pub(crate) fn on_done(&mut self) {
-        self.done += self.waiting.pop_front().map_or(0, |(_, work, _)| work);
+        self.lap.done += self.waiting.pop_front().map_or(0, |(_, work)| work);
     }
 
-    /// The work done a second, if the oldest job has waited `behind` or longer. The workers have then had no rest, so this
-    /// is all that they can do, whoever sent the work and however it was timed.
-    pub(crate) fn throughput(&self, now: Time, behind: Duration) -> Option<f64> {
-        let &(since, _, done_before) = self.waiting.front().filter(|&&(since, ..)| now >= since + behind)?;
-        Some((self.done - done_before) as f64 / (now - since).as_secs_f64())
+    /// The work done a second since the last call, if the workers have had no rest and the oldest job has waited `behind`.
+    /// That is all that they can do, whoever sent the work and however it was timed. Workers that merely stumbled have rested.
+    pub(crate) fn end_lap(&mut self, now: Time, behind: Duration) -> Option<f64> {
+        let lap = std::mem::replace(&mut self.lap, Lap { since: now, ..Lap::default() });
+        let is_behind = self.waiting.front().is_some_and(|&(begun, _)| now >= begun + behind);
+        (is_behind && !lap.has_rested).then(|| lap.done as f64 / (now - lap.since).as_secs_f64())
     }
 }

@@ -30,11 +30,7 @@ impl Effects {
         self.now = now;
     }
 
-    pub(crate) fn backlog(&self) -> &Backlog {
-        &self.backlog
-    }
-
-    pub(crate) fn backlog_mut(&mut self) -> &mut Backlog {
+    pub(crate) fn backlog(&mut self) -> &mut Backlog {
         &mut self.backlog
     }
 

@@ -313,7 +313,7 @@ impl Validator {
     fn on_outcome(&mut self, outcome: Outcome) {
         let cx = &mut self.cx;
         if outcome.is_of_work() {
-            cx.effects.backlog_mut().on_done();
+            cx.effects.backlog().on_done();
         }
         match outcome {
             Outcome::Votes(checked) => self.consensus.on_checked(*checked),

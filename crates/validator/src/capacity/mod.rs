@@ -70,14 +70,14 @@ impl Capacity {
     }
 
     /// The one rule: retreat below what we are seen to manage while we are behind, and grow while we are not.
-    fn take_stock(&mut self, cx: &Context) -> Report {
+    fn take_stock(&mut self, cx: &mut Context) -> Report {
         let lost_percent = self.losses.percent();
         let is_swamped =
             lost_percent >= OVERLOAD_LOSS_PERCENT || cx.effects.is_disk_behind(cx.now, cx.timing.slot);
         let checked = cx
             .effects
             .backlog()
-            .throughput(cx.now, cx.timing.behind)
+            .end_lap(cx.now, cx.timing.behind)
             .map(|it| it * cx.timing.slot.as_secs_f64());
         let managed = checked.into_iter().chain(is_swamped.then_some(self.room)).reduce(f64::min);
         let next = managed.map_or(f64::MAX, |managed| managed * RETREAT);

@@ -27,10 +27,19 @@ fn a_fifth_of_the_stake_moves_nothing_and_a_quarter_is_followed() {
 /// Our room after a slot in which a full block came at once, and `checked` of its transfers were checked.
 fn room_after_a_burst(checked: usize) -> u16 {
     let (mut bench, mut capacity) = (Bench::new(&[1; 4]), Capacity::new());
-    (0..100).for_each(|_| bench.cx.effects.backlog_mut().on_begun(Time::ZERO, 1_000));
-    (0..checked / 1_000).for_each(|_| bench.cx.effects.backlog_mut().on_done());
+    (0..100).for_each(|_| bench.cx.effects.backlog().on_begun(Time::ZERO, 1_000));
+    (0..checked / 1_000).for_each(|_| bench.cx.effects.backlog().on_done());
     bench.wait(SLOT);
-    capacity.take_stock(&bench.cx).room
+    capacity.take_stock(&mut bench.cx).room
+}
+
+#[test]
+fn workers_that_stumble_for_half_a_slot_are_not_behind() {
+    let (mut bench, mut capacity) = (Bench::new(&[1; 4]), Capacity::new());
+    bench.wait(SLOT / 2);
+    bench.cx.effects.backlog().on_begun(bench.cx.now, 1_000);
+    bench.wait(SLOT / 2);
+    assert_eq!(capacity.take_stock(&mut bench.cx), Report::WELL);
 }
 
 #[test]
@@ -53,7 +62,7 @@ fn only_one_who_is_not_well_reports() {
     let (mut bench, mut capacity) = (Bench::new(&[1; 20]), Capacity::new());
     capacity.tick(&mut bench.cx, view!(bench));
     assert_eq!(bench.sent(), []);
-    bench.cx.effects.backlog_mut().on_begun(Time::ZERO, 1);
+    bench.cx.effects.backlog().on_begun(Time::ZERO, 1);
     bench.wait(SLOT);
     capacity.tick(&mut bench.cx, view!(bench));
     assert_eq!(bench.sent(), [Message::Report(Report { room: 12_000, lost_percent: 0 })]);
