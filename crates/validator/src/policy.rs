@@ -250,10 +250,7 @@ pub(crate) mod blocks {
     /// A request goes to the nearest of so many peers drawn by stake. The very nearest have lost the same pieces as we have.
     pub(crate) const PEERS_DRAWN: usize = 3;
 
-    /// For this much of the time that a block is open, each slice's signatures are checked all together, which costs least.
-    pub(crate) const UNHURRIED_SHARE: f32 = 0.75;
-
-    /// After that they are checked in parts of this many, so that several threads share what the vote waits for.
+    /// A slice's signatures are checked in parts of this many, so that threads share it and the backlog falls smoothly.
     pub(crate) const CHECKED_AT_ONCE: usize = 256;
 
     /// How many final blocks are fetched at once, and how far above the ledger's tip.

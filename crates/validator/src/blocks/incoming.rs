@@ -12,8 +12,8 @@ use tidewater_rotor::{Contents, Packed};
 
 use crate::context::Context;
 use crate::effects::Effects;
-use crate::policy::blocks::{CHECKED_AT_ONCE, UNHURRIED_SHARE};
-use crate::{Job, SlicePart, Time};
+use crate::policy::blocks::CHECKED_AT_ONCE;
+use crate::{Job, SlicePart};
 
 /// A block in the making, on a parent whose state is known. The leader makes one as well as those who check it.
 #[derive(Debug)]
@@ -125,16 +125,13 @@ pub(crate) struct Incoming {
     next: u8,
     last: Option<u8>,
     rebuilding: usize,
-    /// When its first slice was here.
-    begun: Option<Time>,
     /// How many transfers have been sent to be checked since `start`.
     resolved: usize,
     state: State,
 }
 
 impl Incoming {
-    pub(crate) fn on_rebuilding(&mut self, now: Time) {
-        self.begun.get_or_insert(now);
+    pub(crate) fn on_rebuilding(&mut self) {
         self.rebuilding += 1;
     }
 
@@ -177,16 +174,8 @@ impl Incoming {
         }
     }
 
-    fn may_end_soon(&self, cx: &Context, slot: Slot) -> bool {
-        // A window's first block may be open for only half a slot, as its leader has had to wait for the parent.
-        let open_for = if Window::starts_at(slot) { cx.timing.slot / 2 } else { cx.timing.slot };
-        let is_late = |begun| cx.now >= begun + open_for.mul_f32(UNHURRIED_SHARE);
-        self.last.is_some() || self.begun.is_some_and(is_late)
-    }
-
     /// Looks up the account numbers of the slices whose numbering the ledger has, and has their signatures checked.
     fn resolve(&mut self, cx: &mut Context, slot: Slot, ledger: &Ledger) {
-        let part_size = if self.may_end_soon(cx, slot) { CHECKED_AT_ONCE } else { usize::MAX };
         for (&slice, place) in &mut self.slices {
             let Some(waiting) = place.as_mut().filter(|it| it.numbering <= Some(ledger.tip().height)) else {
                 continue;
@@ -200,7 +189,7 @@ impl Incoming {
                 *place = None;
                 continue;
             };
-            for (index, transfers) in transfers.chunks(part_size).enumerate() {
+            for (index, transfers) in transfers.chunks(CHECKED_AT_ONCE).enumerate() {
                 waiting.parts.push(None);
                 cx.effects.run(Job::Check(SlicePart { slot, slice, index }, transfers.to_vec()));
             }

@@ -99,7 +99,7 @@ impl Blocks {
     fn take_findings(&mut self, cx: &Context) {
         while let Some(finding) = self.live.poll() {
             match finding {
-                Finding::Rebuilding(slot) => self.incoming.entry(slot).or_default().on_rebuilding(cx.now),
+                Finding::Rebuilding(slot) => self.incoming.entry(slot).or_default().on_rebuilding(),
                 Finding::Equivocation(slot) if slot > cx.tip_slot && cx.tuning.skip_on_equivocation => {
                     self.incoming.entry(slot).or_default().condemn();
                 }
