@@ -248,7 +248,9 @@ impl Validator {
             Message::WantOneRound(slot) => self.answer_one_round(from, slot),
             Message::Ping(stamp) => self.answer_ping(from, stamp),
             Message::Pong(stamp) => peers.on_pong(cx.now, from, stamp),
-            Message::Taken { number, congested } => self.forwarder.on_taken(cx, from, number, congested),
+            Message::Taken { number, congested } => {
+                self.forwarder.on_taken(cx, view!(self), from, number, congested)
+            }
             Message::Echo { slot, slice } => self.leader.on_echo(cx.now, from, slot, slice),
             Message::WantPieces(request) => self.repair.serve_pieces(cx, blocks, from, &request),
             Message::WantBlock(request) => {
@@ -546,8 +548,8 @@ impl Validator {
 
     /// As a leader we tell ourselves what we would tell another forwarder.
     fn mind_own_queue(&mut self) {
-        if self.leader.is_congested(&self.cx, self.block_limit()) {
-            self.forwarder.on_congestion(&self.cx);
+        if self.leader.is_congested(&self.cx, self.cx.me, self.block_limit()) {
+            self.forwarder.on_congestion(&self.cx, view!(self), self.cx.me);
         }
     }
 

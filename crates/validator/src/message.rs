@@ -64,7 +64,7 @@ pub enum Message {
     Taken {
         /// Which.
         number: u32,
-        /// It has more waiting than its next block can hold.
+        /// It has enough waiting for the rest of its turn.
         congested: bool,
     },
     /// Measures the round trip. Carries a stamp that only its sender can make or read.

@@ -361,9 +361,6 @@ pub(crate) mod leader {
     pub(crate) const LATENESS_SAMPLES: usize = 32;
     pub(crate) const LONGEST_LATENESS: Duration = Duration::from_secs(1);
 
-    /// With this many ahead of it, a forwarder is told to take in no more than it gets through.
-    pub(crate) const CONGESTED: usize = MAX_BLOCK_TRANSFERS * 5 / 4;
-
     /// With this many ahead of it, a forwarder is refused. So the one with the k-th most holds at most a k-th of this.
     pub(crate) const INTAKE_ROOM: usize = 3 * MAX_BLOCK_TRANSFERS;
 

@@ -28,6 +28,8 @@ struct Route {
 pub(crate) struct Forwarder {
     outbox: Outbox,
     courier: Courier,
+    /// The last window whose leader has said that it has all that it can take.
+    congested: Option<Window>,
 }
 
 impl Forwarder {
@@ -35,6 +37,7 @@ impl Forwarder {
         Self {
             outbox: Outbox::new(seed),
             courier: Courier::new(cx.committee().size(), cx.timing, first_number),
+            congested: None,
         }
     }
 
@@ -98,21 +101,35 @@ impl Forwarder {
         self.outbox.on_final(block);
     }
 
-    pub(crate) fn on_taken(&mut self, cx: &Context, from: ValidatorId, number: u32, congested: bool) {
+    pub(crate) fn on_taken(
+        &mut self,
+        cx: &Context,
+        view: View,
+        from: ValidatorId,
+        number: u32,
+        congested: bool,
+    ) {
         if self.courier.on_taken(cx.now, from, number, congested) && congested {
-            self.on_congestion(cx);
+            self.on_congestion(cx, view, from);
         }
     }
 
-    /// The leader, who may be us, has more waiting than it can take.
-    pub(crate) fn on_congestion(&mut self, cx: &Context) {
-        self.outbox.on_congestion(cx.now + cx.timing.congestion);
+    /// `leader`, who may be us, has all that it can take. What is left for it would come too late for the next one's
+    /// first block, so we go on to that one now. If it has enough too, clients must wait.
+    pub(crate) fn on_congestion(&mut self, cx: &Context, view: View, leader: ValidatorId) {
+        let [current, next] = leaders(cx, view);
+        if leader == next.leader {
+            self.congested = Some(next.window);
+            self.outbox.on_congestion(cx.now + cx.timing.congestion);
+        } else if leader == current.leader {
+            self.congested = self.congested.max(Some(current.window));
+        }
     }
 
     /// Sends what is due. If we are the leader to send to, returns it instead.
     pub(crate) fn flush(&mut self, cx: &mut Context, view: View) -> Option<Vec<Forwarded>> {
         self.courier.deadline().filter(|&due| cx.now >= due)?;
-        let (route, also) = routes(cx, view);
+        let (route, also) = routes(cx, view, self.congested);
         self.courier.aim(route.leader, self.outbox.usual_per_block());
         let mut ids = self.courier.take_needless(|id| !self.outbox.is_waiting(id));
         ids.extend(self.courier.take(cx.now));
@@ -146,7 +163,7 @@ impl Forwarder {
 
     /// Sends again what was lost or left out. To be called on every tick.
     pub(crate) fn chase(&mut self, cx: &mut Context, view: View) {
-        self.courier.aim(routes(cx, view).0.leader, self.outbox.usual_per_block());
+        self.courier.aim(routes(cx, view, self.congested).0.leader, self.outbox.usual_per_block());
         let mut lost = self.courier.take_lost(cx.now);
         lost.retain(|id| !self.outbox.is_seen(id));
         cx.effects.count(Counter::ForwardsLost, lost.len());
@@ -157,7 +174,7 @@ impl Forwarder {
     /// Goes through the next part of the outbox. A transfer is missing if it was sent for a window other than the one
     /// that we now send for, and is not expected in any of its blocks.
     pub(crate) fn review(&mut self, cx: &mut Context, view: View) {
-        let (target, current) = (routes(cx, view).0.window, view.votor().ready_window());
+        let (target, current) = (routes(cx, view, self.congested).0.window, view.votor().ready_window());
         let (mut standing, mut over) = (BTreeMap::new(), BTreeMap::new());
         let may_stand = |slot| {
             *standing.entry(slot).or_insert_with(|| slot > cx.tip_slot && !view.consensus.is_doubtful(slot))
@@ -186,20 +203,28 @@ impl Forwarder {
     }
 }
 
+/// Who is building now, and who is next.
+fn leaders(cx: &Context, view: View) -> [Route; 2] {
+    let after = |window| view.next_live_window(cx, window);
+    let ready = view.votor().ready_window();
+    // The next leader is at work a round of votes before its window is ready.
+    let has_ended =
+        view.consensus.is_given_up(ready) || view.blocks.closed_at(cx, view.peers, ready.last()).is_some();
+    let current = if has_ended { after(ready) } else { ready };
+    [current, after(current)].map(|window| Route { window, leader: cx.leader(window) })
+}
+
 /// Where a transfer sent now should go. Around a change of leader, when it may or may not be in time for the old
 /// one, it goes to both: missing a window's end would cost it a round trip.
-fn routes(cx: &Context, view: View) -> (Route, Option<Route>) {
-    let route = |window| Route { window, leader: cx.leader(window) };
-    let after = |window| route(view.next_live_window(cx, window));
-    let ready = view.votor().ready_window();
-    if view.consensus.is_given_up(ready) {
-        return (after(ready), None);
+fn routes(cx: &Context, view: View, congested: Option<Window>) -> (Route, Option<Route>) {
+    let [current, next] = leaders(cx, view);
+    if congested >= Some(current.window) {
+        return (next, None);
     }
-    // The next leader is at work a round of votes before its window is ready.
-    let has_ended = view.blocks.closed_at(cx, view.peers, ready.last()).is_some();
-    let current = if has_ended { after(ready) } else { route(ready) };
-    let Some(ends_at) = end_of(cx, view, current.window) else { return (current, None) };
-    let next = after(current.window);
+    let is_under_way = !view.consensus.is_given_up(view.votor().ready_window());
+    let Some(ends_at) = end_of(cx, view, current.window).filter(|_| is_under_way) else {
+        return (current, None);
+    };
     let (arrival, doubt) = (cx.now + view.peers.one_way(cx, current.leader), cx.timing.jitter);
     if arrival + doubt < ends_at {
         (current, None)

@@ -29,6 +29,11 @@ impl Sender {
         ours.admit(&bench.cx, bench.blocks.ledger(), 1_000, &batch)
     }
 
+    fn answer(&mut self, from: ValidatorId, number: u32, congested: bool) {
+        let Self(bench, ours) = self;
+        ours.on_taken(&bench.cx, view!(bench), from, number, congested);
+    }
+
     /// The recipient and the number of each datagram that leaves after so long.
     fn sent_after(&mut self, ms: u64) -> Vec<(ValidatorId, u32)> {
         let Self(bench, ours) = self;
@@ -62,9 +67,9 @@ fn a_transfer_is_sent_again_until_the_leader_itself_has_taken_it() {
     let leader = sender.0.cx.leader(Window(1));
     sender.admit(&[(1, 9)]);
     assert_eq!(sender.sent_after(0), [(leader, 1)]);
-    sender.1.on_taken(&sender.0.cx, stranger(leader), 1, false);
+    sender.answer(stranger(leader), 1, false);
     assert_eq!([20, 1_000].map(|ms| sender.sent_after(ms)), [vec![], vec![(leader, 2)]]);
-    sender.1.on_taken(&sender.0.cx, leader, 2, false);
+    sender.answer(leader, 2, false);
     assert_eq!(sender.sent_after(1_000), []);
 }
 
@@ -74,9 +79,20 @@ fn a_transfer_in_a_block_that_is_skipped_goes_to_the_next_leader() {
     let [first, next] = [1, 2].map(|window| sender.0.cx.leader(Window(window)));
     sender.admit(&[(1, 9)]);
     assert_eq!(sender.sent_after(0), [(first, 1)]);
-    sender.1.on_taken(&sender.0.cx, first, 1, false);
+    sender.answer(first, 1, false);
     sender.1.on_seen(1, &[sender.0.test.transfer(0, 1, 1, 0, 9).id(&sender.0.cx.chain.id())]);
     assert_eq!(sender.sent_after(1_000), []);
     Window(1).slots().for_each(|slot| sender.0.certify(Claim::Skip(slot)));
     assert_eq!(sender.sent_after(0), [(next, 2)]);
+}
+
+#[test]
+fn a_leader_that_has_enough_is_passed_for_the_next_and_no_further() {
+    let mut sender = Sender::new();
+    let [first, next] = [1, 2].map(|window| sender.0.cx.leader(Window(window)));
+    for (number, to) in (1..).zip([first, next, next]) {
+        sender.admit(&[(number.into(), 9)]);
+        assert_eq!(sender.sent_after(100), [(to, number)]);
+        sender.answer(to, number, true);
+    }
 }

@@ -74,6 +74,11 @@ impl Builder {
         self.slot
     }
 
+    /// How many more transfers it can hold.
+    pub(super) fn room(&self) -> usize {
+        self.most_transfers.saturating_sub(self.forwarders.len())
+    }
+
     pub(super) fn may_switch(&self) -> bool {
         !self.switched
     }

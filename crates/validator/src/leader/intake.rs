@@ -12,8 +12,8 @@ use tidewater_ledger::{FairQueue, Forwarded, Queue};
 
 use crate::Time;
 use crate::policy::leader::{
-    BACKLOG_JOB_TRANSFERS, CONGESTED, DISCARDS_PER_TICK, HEAVY_EVERY, INTAKE_ROOM, JOB_TRANSFERS, JOB_WAIT,
-    MAX_JOBS, MAX_REMEMBERED,
+    BACKLOG_JOB_TRANSFERS, DISCARDS_PER_TICK, HEAVY_EVERY, INTAKE_ROOM, JOB_TRANSFERS, JOB_WAIT, MAX_JOBS,
+    MAX_REMEMBERED,
 };
 
 pub(super) struct Intake {
@@ -78,13 +78,8 @@ impl Intake {
         !self.is_behind(forwarder, INTAKE_ROOM)
     }
 
-    /// What waits at the end of our window was checked in vain, so with smaller blocks less may wait.
-    pub(super) fn is_congested(&self, forwarder: ValidatorId, block_transfers: usize) -> bool {
-        self.is_behind(forwarder, CONGESTED.min(2 * block_transfers))
-    }
-
     /// Whether `count` transfers have their turns before the next one from `forwarder` would.
-    fn is_behind(&self, forwarder: ValidatorId, count: usize) -> bool {
+    pub(super) fn is_behind(&self, forwarder: ValidatorId, count: usize) -> bool {
         let own = self.held[usize::from(forwarder)];
         self.unchecked.len() + self.queue.len() >= count
             && self.held.iter().map(|&held| held.min(own)).sum::<u32>() as usize >= count

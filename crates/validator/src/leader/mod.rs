@@ -34,6 +34,8 @@ pub(crate) struct Leader {
     dealer: Dealer,
     /// When there may next be something to build.
     due: Option<Time>,
+    /// The window that is ready, and the next two that are not skipped ahead.
+    near: [Window; 3],
     /// The last window that we have begun, in this life or an earlier one. None is begun twice.
     begun: Window,
     /// The window that the log says we are about to lead, and the sync that makes it so.
@@ -51,6 +53,7 @@ impl Leader {
             builder: None,
             dealer: Dealer::new(relays),
             due: None,
+            near: Default::default(),
             begun: Window::of(led),
             claimed: None,
             earliest_close: Time::ZERO,
@@ -65,8 +68,8 @@ impl Leader {
     pub(crate) fn expect_transfers(&mut self, cx: &Context, view: View) {
         let current = view.votor().ready_window();
         let next = view.next_live_window(cx, current);
-        let near = [current, next, view.next_live_window(cx, next)];
-        self.intake.expect(near.into_iter().find(|&window| cx.leader(window) == cx.me));
+        self.near = [current, next, view.next_live_window(cx, next)];
+        self.intake.expect(self.near.into_iter().find(|&window| cx.leader(window) == cx.me));
     }
 
     pub(crate) fn on_forward(
@@ -77,10 +80,8 @@ impl Leader {
         block_limit: usize,
     ) {
         if self.intake.take(cx.now, from, transfers) {
-            cx.effects.send(
-                from,
-                Message::Taken { number, congested: self.intake.is_congested(from, block_limit) },
-            );
+            let congested = self.is_congested(cx, from, block_limit);
+            cx.effects.send(from, Message::Taken { number, congested });
         }
     }
 
@@ -101,9 +102,15 @@ impl Leader {
         self.enqueue(cx, taken);
     }
 
-    /// Whether our own clients' transfers have more ahead of them than blocks of this size can soon take.
-    pub(crate) fn is_congested(&self, cx: &Context, block_limit: usize) -> bool {
-        self.intake.is_congested(cx.me, block_limit)
+    /// Whether the rest of our turn, in blocks of this size, is spoken for by what is ahead of `forwarder`'s next transfer.
+    pub(crate) fn is_congested(&self, cx: &Context, forwarder: ValidatorId, block_limit: usize) -> bool {
+        let begun = self.builder.as_ref().map_or(self.begun.last(), Builder::slot);
+        let is_ours = |&slot: &Slot| cx.chain.leader(slot) == cx.me;
+        let coming = self.near.into_iter().flat_map(Window::slots).filter(|&slot| slot > begun);
+        let blocks =
+            coming.skip_while(|slot| self.builder.is_none() && !is_ours(slot)).take_while(is_ours).count();
+        self.intake
+            .is_behind(forwarder, blocks * block_limit + self.builder.as_ref().map_or(0, Builder::room))
     }
 
     fn enqueue(&mut self, cx: &mut Context, transfers: Vec<Forwarded>) {

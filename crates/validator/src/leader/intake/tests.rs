@@ -6,6 +6,7 @@ use super::*;
 
 const LIAR: ValidatorId = 0;
 const HONEST: ValidatorId = 9;
+const TURN: usize = 2 * MAX_BLOCK_TRANSFERS;
 
 /// Each number has a sender of its own.
 fn transfer(number: usize) -> Transfer {
@@ -50,12 +51,12 @@ fn a_transfer_is_checked_and_tried_at_once_though_a_liar_has_put_a_copy_behind_i
 #[test]
 fn only_those_who_would_wait_long_hear_of_congestion() {
     let mut intake = next_leader();
-    forward(&mut intake, LIAR, 0..CONGESTED);
-    forward(&mut intake, HONEST, 0..CONGESTED / 2 - 1);
-    assert!(intake.is_congested(LIAR, MAX_BLOCK_TRANSFERS));
-    assert!(!intake.is_congested(HONEST, MAX_BLOCK_TRANSFERS));
-    forward(&mut intake, HONEST, CONGESTED..CONGESTED + 1);
-    assert!(intake.is_congested(HONEST, MAX_BLOCK_TRANSFERS));
+    forward(&mut intake, LIAR, 0..TURN);
+    forward(&mut intake, HONEST, 0..TURN / 2 - 1);
+    assert!(intake.is_behind(LIAR, TURN));
+    assert!(!intake.is_behind(HONEST, TURN));
+    forward(&mut intake, HONEST, TURN..TURN + 1);
+    assert!(intake.is_behind(HONEST, TURN));
 }
 
 #[test]
