@@ -32,6 +32,10 @@ impl Backlog {
         self.lap.done += self.waiting.pop_front().map_or(0, |(_, work)| work);
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// The work done a second since the last call, if the workers have had no rest and the oldest job has waited `behind`.
     /// That is all that they can do, whoever sent the work and however it was timed. Workers that merely stumbled have rested.
     pub(crate) fn end_lap(&mut self, now: Time, behind: Duration) -> Option<f64> {

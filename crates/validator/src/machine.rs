@@ -441,9 +441,10 @@ impl Validator {
             self.leader.on_own(&mut self.cx, ours);
             self.mind_own_queue();
         }
-        self.leader.check_forwarded(&mut self.cx);
         self.route_consensus();
         self.lead();
+        let limit = self.block_limit();
+        self.leader.check_forwarded(&mut self.cx, limit);
         self.witnesses.bear_witness(&mut self.cx, view!(self));
         while let Some((block, parent)) = self.witnesses.poll(&mut self.cx, view!(self)) {
             self.consensus.on_block(block, parent);

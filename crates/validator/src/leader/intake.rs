@@ -27,6 +27,8 @@ pub(super) struct Intake {
     window: Option<Window>,
     waiting_since: Time,
     jobs: usize,
+    /// The workers have something more urgent to do.
+    is_yielding: bool,
 }
 
 impl Intake {
@@ -40,6 +42,7 @@ impl Intake {
             window: None,
             waiting_since: Time::ZERO,
             jobs: 0,
+            is_yielding: false,
         }
     }
 
@@ -85,19 +88,24 @@ impl Intake {
             && self.held.iter().map(|&held| held.min(own)).sum::<u32>() as usize >= count
     }
 
+    pub(super) fn set_yielding(&mut self, is_yielding: bool) {
+        self.is_yielding = is_yielding;
+    }
+
     /// When the next job can start, if there is one.
     pub(super) fn deadline(&self) -> Option<Time> {
         let wait = if self.unchecked.len() >= *JOB_TRANSFERS.start() { Duration::ZERO } else { JOB_WAIT };
-        let is_wanted = self.window.is_some() && !self.unchecked.is_empty();
+        let is_wanted = self.window.is_some() && !self.unchecked.is_empty() && !self.is_yielding;
         (is_wanted && self.jobs < MAX_JOBS).then_some(self.waiting_since + wait)
     }
 
-    pub(super) fn poll_job(&mut self, now: Time) -> Option<Vec<(ValidatorId, Transfer)>> {
+    pub(super) fn poll_job(&mut self, now: Time, block_limit: usize) -> Option<Vec<(ValidatorId, Transfer)>> {
         self.deadline().filter(|&due| now >= due)?;
         self.jobs += 1;
         // Small jobs keep a slice from waiting behind them; a backlog needs large ones, which spend less time in queues.
         let size = (self.unchecked.len() / 8).clamp(*JOB_TRANSFERS.end(), BACKLOG_JOB_TRANSFERS);
-        Some(self.take_unchecked(size))
+        // Where blocks are small the workers are slow, and a block must not wait long behind a job.
+        Some(self.take_unchecked((size * block_limit / MAX_BLOCK_TRANSFERS).max(*JOB_TRANSFERS.start())))
     }
 
     fn take_unchecked(&mut self, most: usize) -> Vec<(ValidatorId, Transfer)> {

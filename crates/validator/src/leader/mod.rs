@@ -85,8 +85,11 @@ impl Leader {
         }
     }
 
-    pub(crate) fn check_forwarded(&mut self, cx: &mut Context) {
-        while let Some(transfers) = self.intake.poll_job(cx.now) {
+    /// Until we build, only idle workers are used: our blocks can be no sooner than we have checked their parents.
+    pub(crate) fn check_forwarded(&mut self, cx: &mut Context, block_limit: usize) {
+        loop {
+            self.intake.set_yielding(self.builder.is_none() && !cx.effects.backlog().is_empty());
+            let Some(transfers) = self.intake.poll_job(cx.now, block_limit) else { return };
             cx.effects.run(Job::Forwarded(transfers));
         }
     }

@@ -235,6 +235,9 @@ impl<'a> Oracle<'a> {
             }
             Note::Count(counter, _) => {
                 self.paths.on_count(*counter);
+                if *counter == Counter::LeadersPaused {
+                    self.progress.on_leader_paused();
+                }
                 let misled = *counter == Counter::OldDisk && !self.memory.has_had_old_disk(id);
                 require!(!misled, "old disk", "{id} is talked out of trusting its sound log");
                 if matches!(counter, Counter::Fenced | Counter::ResumedFromLog) {

@@ -74,6 +74,8 @@ pub(super) struct Progress<'a> {
     /// The windows that someone gave up on after they had come up. One that all skipped ahead is no offence.
     waited_for: BTreeSet<Window>,
     notarized: BTreeSet<Slot>,
+    /// Whether any validator has paused a leader.
+    has_paused: bool,
     /// How many of those each leader has lost to faults, and until when it may be paused for that.
     failures: BTreeMap<ValidatorId, (usize, Micros)>,
 }
@@ -95,6 +97,7 @@ impl<'a> Progress<'a> {
             first_skip_at,
             waited_for: BTreeSet::new(),
             notarized: BTreeSet::new(),
+            has_paused: false,
             failures: BTreeMap::new(),
         }
     }
@@ -202,6 +205,10 @@ impl<'a> Progress<'a> {
         Ok(())
     }
 
+    pub(super) fn on_leader_paused(&mut self) {
+        self.has_paused = true;
+    }
+
     pub(super) fn on_final(
         &mut self,
         now: Micros,
@@ -220,7 +227,7 @@ impl<'a> Progress<'a> {
             let excused = doubted_at <= self.owed_since(leader, slot).saturating_add(SETTLING)
                 || self.runners.get(&leader).is_some_and(|it| it.led == Some(Window::of(slot)));
             let (failures, paused_until) = self.failures.entry(leader).or_default();
-            let may_be_paused = *failures >= 2 && doubted_at < *paused_until + SETTLING;
+            let may_be_paused = self.has_paused && *failures >= 2 && doubted_at < *paused_until + SETTLING;
             let has_failed = slot < header.slot || !self.notarized.contains(&slot);
             if excused
                 && has_failed

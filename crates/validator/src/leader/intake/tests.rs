@@ -28,7 +28,7 @@ fn forward(intake: &mut Intake, from: ValidatorId, numbers: Range<usize>) -> usi
 }
 
 fn check(intake: &mut Intake) -> Option<Vec<(ValidatorId, Transfer)>> {
-    let job = intake.poll_job(Time::ZERO + JOB_WAIT)?;
+    let job = intake.poll_job(Time::ZERO + JOB_WAIT, MAX_BLOCK_TRANSFERS)?;
     intake.on_job_done();
     for &(forwarder, transfer) in &job {
         intake.push(Forwarded { forwarder, id: transfer.id(&Hash::ZERO), transfer });
