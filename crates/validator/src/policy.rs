@@ -201,8 +201,9 @@ pub(crate) mod consensus {
     /// How many slots one [`crate::Ask`] covers.
     pub(crate) const ASK_SLOTS: u64 = 16;
 
-    /// One who lacks a certificate this far below the highest has been left behind.
-    pub(crate) const TRAILING_SLOTS: u64 = 2 * ASK_SLOTS;
+    /// One who lacks a certificate this far below the highest has been left behind, for no skipping ahead goes further.
+    pub(crate) const TRAILING_SLOTS: u64 =
+        (tidewater_votor::SKIP_AHEAD_WINDOWS + 1) * tidewater_chain::SLOTS_PER_WINDOW;
 
     /// How many stretches of slots are searched for missing certificates at a time, and how many are asked for.
     pub(crate) const STRETCHES_SEARCHED: u64 = 32;
@@ -390,7 +391,7 @@ pub(crate) mod forwarder {
     /// this gap, times the number of validators, before it sends one that is not full: 8,000 a second between them.
     pub(crate) const GAP_PER_VALIDATOR: Duration = Duration::from_micros(125);
 
-    /// The credit that a new leader starts with falls by this factor if the last one lost most of what we sent, and
+    /// The credit that a new leader starts with falls by this factor if the last one lost most of what we sent and more than that credit, and
     /// otherwise rises by it. It never falls below two datagrams.
     pub(crate) const CREDIT_STEP: usize = 4;
     pub(crate) const LEAST_CREDIT: usize = 2 * TRANSFERS_PER_MESSAGE;

@@ -82,8 +82,12 @@ impl Courier {
         if self.leader.replace(leader) != Some(leader) {
             // A fresh start with each leader would bury them all in turn. One liar that answers nothing costs little.
             let [taken, lost] = std::mem::take(&mut self.fates);
-            let next =
-                if lost > taken { self.base_credit / CREDIT_STEP } else { self.base_credit * CREDIT_STEP };
+            // Less than a whole credit, lost on a bad wire or with a dead leader, has buried nobody.
+            let next = if lost > taken.max(self.base_credit) {
+                self.base_credit / CREDIT_STEP
+            } else {
+                self.base_credit * CREDIT_STEP
+            };
             self.base_credit = next.clamp(LEAST_CREDIT, self.most_base_credit);
             let theirs = self.unanswered.values().filter(|&&(to, _)| to == leader);
             self.in_flight = theirs.map(|(_, datagram)| datagram.ids.len()).sum();
