@@ -126,7 +126,7 @@ impl Timing {
             distance_step: ms * 20,
             hello_interval: ms * 390,
             answer_life: ms * 1_600,
-            grace: slot / 2,
+            grace: slot / 4,
             shortest_block: slot / 16,
             cadence_catch_up: slot / 8,
             echo_margin: ms * 60,

@@ -237,21 +237,14 @@ fn routes(cx: &Context, view: View, congested: Option<Window>) -> (Route, Option
 fn end_of(cx: &Context, view: View, window: Window) -> Option<Time> {
     let closed_at = |slot| view.blocks.closed_at(cx, view.peers, slot);
     let rest_after = |slot| cx.timing.slot * (window.last() - slot) as u32;
-    // Its first block is due a slot after the last one closed, but not before its parent is ready.
-    let ready = view.votor().ready_window();
-    let parent = if window > ready {
-        Some(ready.last())
-    } else {
-        view.votor().ready_parents(ready).first().map(|it| it.slot)
-    };
-    let cadence = parent.and_then(closed_at).map(|at| at + cx.timing.slot);
-    let due = cadence.max(view.consensus.waiting_since(window)).map(|at| at + rest_after(window.first()));
-    let Some(implied) = window.slots().rev().find_map(|slot| Some(closed_at(slot)? + rest_after(slot)))
-    else {
-        return due;
-    };
-    // A block that stayed open for a backlog does not put off the next.
-    Some(due.map_or(implied, |due| due.clamp(implied.saturating_sub(cx.timing.grace), implied)))
+    window.slots().rev().find_map(|slot| Some(closed_at(slot)? + rest_after(slot))).or_else(|| {
+        // Its first block closes a slot after the last one did, but not before its parent is ready.
+        let ready = view.votor().ready_window();
+        let parent =
+            if window > ready { ready.last() } else { view.votor().ready_parents(ready).first()?.slot };
+        let cadence = closed_at(parent).map(|at| at + cx.timing.slot);
+        Some(cadence.max(view.consensus.waiting_since(window))? + rest_after(window.first()))
+    })
 }
 
 #[cfg(test)]

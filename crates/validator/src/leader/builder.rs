@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, BlockId, Hash, MAX_NUMBERING_AGE, Slot, ValidatorId, Window, takes_transfers};
+use tidewater_chain::{Batch, BlockId, Hash, MAX_NUMBERING_AGE, Slot, ValidatorId, takes_transfers};
 use tidewater_ledger::{Forwarded, Ledger, Rejection};
 use tidewater_rotor::{Contents, MAX_SLICES, Packer};
 
@@ -43,8 +43,6 @@ pub(super) struct Builder {
     start: u8,
     next: u8,
     switched: bool,
-    /// Many transfers were still to be checked, when we last looked.
-    has_backlog: bool,
     /// When the last slice went out, if one has.
     cut_at: Option<Time>,
 }
@@ -64,7 +62,6 @@ impl Builder {
             start: 0,
             next: 0,
             switched: false,
-            has_backlog: false,
             cut_at: None,
         }
     }
@@ -115,7 +112,6 @@ impl Builder {
         if !takes_transfers(ledger.tip().slot, self.slot) {
             return false;
         }
-        self.has_backlog = intake.has_backlog();
         if self.unsent.ids().is_empty() {
             self.packer = Packer::new(ledger.tip().height.saturating_sub(NUMBERING_LAG));
         }
@@ -189,9 +185,7 @@ impl Builder {
     }
 
     fn grace(&self) -> Duration {
-        // Anyone can make a backlog of junk. A window's first block may wait even for that, as the cadence does not slip.
-        let has_more = self.is_slice_full() || (self.has_backlog && Window::starts_at(self.slot));
-        if has_more && !self.is_block_full() { self.timing.grace } else { Duration::ZERO }
+        if self.is_slice_full() && !self.is_block_full() { self.timing.grace } else { Duration::ZERO }
     }
 
     fn is_slice_full(&self) -> bool {

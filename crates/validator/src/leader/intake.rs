@@ -88,10 +88,6 @@ impl Intake {
             && self.held.iter().map(|&held| held.min(own)).sum::<u32>() as usize >= count
     }
 
-    pub(super) fn has_backlog(&self) -> bool {
-        self.unchecked.len() >= BACKLOG_JOB_TRANSFERS
-    }
-
     pub(super) fn set_yielding(&mut self, is_yielding: bool) {
         self.is_yielding = is_yielding;
     }
