@@ -35,6 +35,8 @@ pub enum Note {
     Count(Counter, u64),
     /// This peer sent something forged, and is not listened to in such matters for ten minutes.
     Culprit(ValidatorId),
+    /// This leader's windows keep failing, so its turns are skipped for some minutes.
+    Paused(ValidatorId),
 }
 
 macro_rules! counters {

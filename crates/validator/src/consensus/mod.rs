@@ -116,12 +116,11 @@ impl Consensus {
     /// (Algorithm 2, line 10). One that was fetched has only now been executed, with all its ancestors in the log.
     pub(crate) fn on_final(&mut self, cx: &mut Context, block: &Block) {
         self.votor.on_block(block.id(), block.header().parent);
-        let is_notarized = |it: &Certificate| matches!(it.claim, Claim::Notar(_) | Claim::FastFinal(_));
-        self.offenders.on_final(
-            cx,
-            block.header(),
-            self.votor.certificates(block.id().slot).any(is_notarized),
-        );
+        // That we lack its notarization may be the fault of our own link, so it takes a certificate to show a failure.
+        let claims = Vec::from_iter(self.votor.certificates(block.id().slot).map(|it| it.claim));
+        let holds = |claim: fn(BlockId) -> Claim| claims.contains(&claim(block.id()));
+        let fell_back = holds(Claim::NotarFallback) && !holds(Claim::Notar) && !holds(Claim::FastFinal);
+        self.offenders.on_final(cx, block.header(), fell_back);
     }
 
     pub(crate) fn on_header(&mut self, block: BlockId, parent: BlockId) {

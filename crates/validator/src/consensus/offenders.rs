@@ -9,7 +9,7 @@ use tidewater_chain::{Header, Stake, ValidatorId, Window, quorum};
 
 use crate::context::Context;
 use crate::policy::consensus::{FREE_OFFENCES, MAX_DOUBLINGS};
-use crate::{Counter, Time};
+use crate::{Counter, Note, Time};
 
 #[derive(Debug, Clone, Copy, Default)]
 struct Offender {
@@ -37,12 +37,12 @@ impl Offenders {
         self.suspected.insert(window);
     }
 
-    /// Takes the next final block. One that is not `notarized` stood only by the fallback votes, and cost a timeout too.
-    pub(super) fn on_final(&mut self, cx: &mut Context, header: &Header, is_notarized: bool) {
+    /// Takes the next final block. One that `fell_back` stood only by the fallback votes, and cost a timeout too.
+    pub(super) fn on_final(&mut self, cx: &mut Context, header: &Header, fell_back: bool) {
         self.offenders.retain(|_, it| cx.now < it.paused_until + cx.timing.offence_life);
         let is_decided = |window: &Window| window.last() <= header.slot;
         for window in Vec::from_iter(self.suspected.extract_if(.., is_decided)) {
-            if header.parent.slot < window.last() && (window.last() < header.slot || !is_notarized) {
+            if header.parent.slot < window.last() && (window.last() < header.slot || fell_back) {
                 self.punish(cx, cx.leader(window));
             }
         }
@@ -59,6 +59,7 @@ impl Offenders {
         if let Some(doublings) = offender.offences.checked_sub(FREE_OFFENCES + 1).filter(|_| may_pause) {
             offender.paused_until = cx.now + cx.timing.first_pause * (1 << doublings.min(MAX_DOUBLINGS));
             cx.effects.count(Counter::LeadersPaused, 1);
+            cx.effects.note(Note::Paused(leader));
         }
     }
 }
@@ -80,7 +81,7 @@ mod tests {
             offenders.on_timeout(window);
             let parent = BlockId { slot: window.last() - 1, ..Header::GENESIS.parent };
             let slot = window.last() + u64::from(is_skipped);
-            offenders.on_final(&mut bench.cx, &Header { slot, parent, ..Header::GENESIS }, true);
+            offenders.on_final(&mut bench.cx, &Header { slot, parent, ..Header::GENESIS }, false);
         }
     }
 

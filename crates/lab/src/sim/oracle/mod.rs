@@ -147,7 +147,7 @@ impl<'a> Oracle<'a> {
         match entry {
             Entry::Vote(signed) => {
                 self.paths.on_vote(signed.vote);
-                self.progress.on_vote(now, id, signed.vote);
+                self.progress.on_vote(now, signed.vote);
                 let verdict = self.ballots.cast(now, id, signed.vote, disk, self.memory.suspect_stake());
                 self.unless_excused(id, verdict)?;
                 self.check_split(signed.vote)?;
@@ -233,11 +233,9 @@ impl<'a> Oracle<'a> {
                 require!(lies, "no honest culprit", "{id} blames {culprit}");
                 self.paths.reach("liar: blamed");
             }
+            Note::Paused(leader) => self.progress.on_paused(*leader),
             Note::Count(counter, _) => {
                 self.paths.on_count(*counter);
-                if *counter == Counter::LeadersPaused {
-                    self.progress.on_leader_paused();
-                }
                 let misled = *counter == Counter::OldDisk && !self.memory.has_had_old_disk(id);
                 require!(!misled, "old disk", "{id} is talked out of trusting its sound log");
                 if matches!(counter, Counter::Fenced | Counter::ResumedFromLog) {

@@ -74,8 +74,8 @@ pub(super) struct Progress<'a> {
     /// The windows that someone gave up on after they had come up. One that all skipped ahead is no offence.
     waited_for: BTreeSet<Window>,
     notarized: BTreeSet<Slot>,
-    /// Whether any validator has paused a leader.
-    has_paused: bool,
+    /// The leaders that some validator has paused.
+    paused: BTreeSet<ValidatorId>,
     /// How many of those each leader has lost to faults, and until when it may be paused for that.
     failures: BTreeMap<ValidatorId, (usize, Micros)>,
 }
@@ -97,7 +97,7 @@ impl<'a> Progress<'a> {
             first_skip_at,
             waited_for: BTreeSet::new(),
             notarized: BTreeSet::new(),
-            has_paused: false,
+            paused: BTreeSet::new(),
             failures: BTreeMap::new(),
         }
     }
@@ -165,10 +165,10 @@ impl<'a> Progress<'a> {
         }
     }
 
-    pub(super) fn on_vote(&mut self, now: Micros, id: ValidatorId, vote: Vote) {
+    pub(super) fn on_vote(&mut self, now: Micros, vote: Vote) {
         if let Vote::Skip(slot) = vote {
             self.first_skip_at.entry(Window::of(slot)).or_insert(now);
-            let has_come_up = self.runners.get(&id).is_some_and(|it| it.frontier >= Window::of(slot).first());
+            let has_come_up = self.runners.values().any(|it| it.frontier >= Window::of(slot).first());
             self.waited_for.extend(has_come_up.then_some(Window::of(slot)));
         }
     }
@@ -205,8 +205,8 @@ impl<'a> Progress<'a> {
         Ok(())
     }
 
-    pub(super) fn on_leader_paused(&mut self) {
-        self.has_paused = true;
+    pub(super) fn on_paused(&mut self, leader: ValidatorId) {
+        self.paused.insert(leader);
     }
 
     pub(super) fn on_final(
@@ -227,7 +227,8 @@ impl<'a> Progress<'a> {
             let excused = doubted_at <= self.owed_since(leader, slot).saturating_add(SETTLING)
                 || self.runners.get(&leader).is_some_and(|it| it.led == Some(Window::of(slot)));
             let (failures, paused_until) = self.failures.entry(leader).or_default();
-            let may_be_paused = self.has_paused && *failures >= 2 && doubted_at < *paused_until + SETTLING;
+            let may_be_paused =
+                self.paused.contains(&leader) && *failures >= 2 && doubted_at < *paused_until + SETTLING;
             let has_failed = slot < header.slot || !self.notarized.contains(&slot);
             if excused
                 && has_failed
