@@ -168,7 +168,10 @@ impl<'a> Progress<'a> {
     pub(super) fn on_vote(&mut self, now: Micros, vote: Vote) {
         if let Vote::Skip(slot) = vote {
             self.first_skip_at.entry(Window::of(slot)).or_insert(now);
-            let has_come_up = self.runners.values().any(|it| it.frontier >= Window::of(slot).first());
+            // A frontier sticks at a slot that has no certificate, though a later block lets the chain move on.
+            let first = Window::of(slot).first();
+            let has_come_up =
+                self.runners.values().any(|it| it.frontier >= first || it.certified.contains(&(first - 1)));
             self.waited_for.extend(has_come_up.then_some(Window::of(slot)));
         }
     }
