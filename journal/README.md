@@ -37,6 +37,8 @@ A page whose design has since been *replaced* says so at its top.
 
 - [Getting a transfer to the leader](forwarding.md): aiming at the right leader, and pacing
 - [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines
+- [Pausing offenders](pausing.md): with and without, and two ways out that a liar found
+- [A new leader's first block](first-blocks.md): what real machines showed that forecasts had not
 - [The clock and the flow, attacked](clock-attacked.md): five aimed liars, and what still works
 - [Blocks that the machines can carry](overload.md): the throttle; *replaced*
 - [Machines that drop bursts](shared-machines.md): several validators behind one queue; partly *replaced*

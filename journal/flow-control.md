@@ -31,3 +31,6 @@ header now travels with the seal so that a fetch takes one round trip. The [sum]
 
 **Forwarding could bury the chain.** On links that were just full (20 validators, 5,000/s, 13 Mbit/s; forecast), one timeout was followed by 2.7 million resent transfers, and 39,000 were never answered. The
 courier began afresh with each leader. Its opening credit now falls while leaders lose most of what it sends. The same run resends 90,000 and answers all, though with a p99 of 11.5 s and eight honest leaders skipped.
+**That did not last.** With the later changes the same run leaves 30,000 to 55,000 unanswered again, with up to 34 honest leaders skipped in a row. Resent transfers still compete with pieces for a full link.
+
+**Room was first measured over 100 ms,** which [was too little](first-blocks.md).

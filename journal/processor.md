@@ -17,7 +17,7 @@ wake-ups, which do not thin out with the blocks. One profile, before the changes
 | all else: JSON, the outbox, coding, links | 16% |
 
 Signatures alone are 0.47 cores with AVX-512 on an idle machine, and about a core without. So the aim needs all the rest to shrink
-by two fifths in the first case, and by half in the second. **What follows gains about 5% with AVX-512 and 7% without, by
+by two fifths in the first case, and by half in the second. **What follows gains about 5%, by
 arithmetic from the figures below. That does not reach the aim.**
 
 ## What was changed
@@ -29,10 +29,10 @@ arithmetic from the figures below. That does not reach the aim.**
   tidewater-ledger -- 1000000 90` executes a transfer in 1.08 µs before, 0.99 after, and 0.77 with numbers.
 - **A block starts with room for a quarter more than its parent held.** Its transfers and tables grew by doubling, each time into
   fresh pages. The copies and page faults were 3% of a validator. The core's page faults fell to about a fifth.
-- **Early slices are checked whole.** Every slice was cut into parts of 256, so that threads could share the last one. Without AVX-512
+- **Early slices were checked whole** (5e24487), until that proved to [mislead the flow control](first-blocks.md). Every slice was cut into parts of 256, so that threads could share the last one. Without AVX-512
   a signature costs 20.9 µs in a batch of 64, 17.2 in 256 and 15.8 in 900 (the fastest of 40 runs of `portable_all`), and a full
-  slice is about 1,800. That is the likely reason why the workers took more: e9ce567 checked slices whole. Now only slices near the
-  block's end are cut. It was not measured in a running validator. A forecast of 16 validators for 15 s shows what it costs in waiting:
+  slice is about 1,800. That is the likely reason why the workers took more: e9ce567 checked slices whole. Only slices near the
+  block's end were then cut. It was not measured in a running validator. A forecast of 16 validators for 15 s shows what it costs in waiting:
 
   | seed | always in parts: p50 / p99 / most | now |
   |---|---|---|
