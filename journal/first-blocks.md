@@ -28,6 +28,8 @@ eleven slots to regrow. Now it takes a whole slot without rest. And [checking sl
 when it has enough for its turn, and forwarders go on at once. That removed a threshold, and took the worst of the `ambush` forecasts from 3,336 ms to 1,914.
 By itself it did harm: the next leader checked those transfers in place of the block that it had to build on. They now wait for idle workers.
 
+A liar who says that it has enough is passed too, and its blocks are then empty. It could always make them so, but `mislead` did not, and its forecast went from a p99 of 1,228 ms to 3,208, over its limit of 2,500.
+
 **Keeping the first block open** lost. The forecast liked it, but on real machines honest leaders lost slots. We think that the block came to all as one late burst.
 
 **What is left.** On the real machines none of this after the first step is a clear gain, and the first block is still small. A leader has its parent 250 to 570 ms after that closed, as a full block comes fast and one worker needs 200 ms for it.

@@ -195,8 +195,9 @@ pub(crate) mod consensus {
     /// Where votes go to collectors, each peer still gets a word from us once in so many ticks, for its operator to see.
     pub(crate) const ROLL_CALL_TICKS: usize = 256;
 
-    /// A coming leader whose word is overdue is pinged once in so many ticks.
-    pub(crate) const HAIL_TICKS: usize = 3;
+    /// A coming leader whose word is overdue is pinged once in so many ticks. That is a dozen tries before it counts as
+    /// silent, and with a quarter of the datagrams lost, eight too often all fail.
+    pub(crate) const HAIL_TICKS: usize = 2;
 
     /// How many slots one [`crate::Ask`] covers.
     pub(crate) const ASK_SLOTS: u64 = 16;

@@ -4,7 +4,7 @@ mod courier;
 mod outbox;
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_chain::{
     Batch, Block, Height, MAX_VALIDITY_BLOCKS, Slot, Transfer, TransferId, ValidatorId, Window,
@@ -28,8 +28,8 @@ struct Route {
 pub(crate) struct Forwarder {
     outbox: Outbox,
     courier: Courier,
-    /// The last window whose leader has said that it has all that it can take.
-    congested: Option<Window>,
+    /// The windows whose own leaders have said that they have all that they can take.
+    congested: BTreeSet<Window>,
 }
 
 impl Forwarder {
@@ -37,7 +37,7 @@ impl Forwarder {
         Self {
             outbox: Outbox::new(seed),
             courier: Courier::new(cx.committee().size(), cx.timing, first_number),
-            congested: None,
+            congested: BTreeSet::new(),
         }
     }
 
@@ -118,18 +118,17 @@ impl Forwarder {
     /// first block, so we go on to that one now. If it has enough too, clients must wait.
     pub(crate) fn on_congestion(&mut self, cx: &Context, view: View, leader: ValidatorId) {
         let [current, next] = leaders(cx, view);
+        self.congested.retain(|&window| window >= current.window);
+        self.congested.extend([current, next].iter().filter(|it| it.leader == leader).map(|it| it.window));
         if leader == next.leader {
-            self.congested = Some(next.window);
             self.outbox.on_congestion(cx.now + cx.timing.congestion);
-        } else if leader == current.leader {
-            self.congested = self.congested.max(Some(current.window));
         }
     }
 
     /// Sends what is due. If we are the leader to send to, returns it instead.
     pub(crate) fn flush(&mut self, cx: &mut Context, view: View) -> Option<Vec<Forwarded>> {
         self.courier.deadline().filter(|&due| cx.now >= due)?;
-        let (route, also) = routes(cx, view, self.congested);
+        let (route, also) = routes(cx, view, &self.congested);
         self.courier.aim(route.leader, self.outbox.usual_per_block());
         let mut ids = self.courier.take_needless(|id| !self.outbox.is_waiting(id));
         ids.extend(self.courier.take(cx.now));
@@ -163,7 +162,7 @@ impl Forwarder {
 
     /// Sends again what was lost or left out. To be called on every tick.
     pub(crate) fn chase(&mut self, cx: &mut Context, view: View) {
-        self.courier.aim(routes(cx, view, self.congested).0.leader, self.outbox.usual_per_block());
+        self.courier.aim(routes(cx, view, &self.congested).0.leader, self.outbox.usual_per_block());
         let mut lost = self.courier.take_lost(cx.now);
         lost.retain(|id| !self.outbox.is_seen(id));
         cx.effects.count(Counter::ForwardsLost, lost.len());
@@ -174,7 +173,7 @@ impl Forwarder {
     /// Goes through the next part of the outbox. A transfer is missing if it was sent for a window other than the one
     /// that we now send for, and is not expected in any of its blocks.
     pub(crate) fn review(&mut self, cx: &mut Context, view: View) {
-        let (target, current) = (routes(cx, view, self.congested).0.window, view.votor().ready_window());
+        let (target, current) = (routes(cx, view, &self.congested).0.window, view.votor().ready_window());
         let (mut standing, mut over) = (BTreeMap::new(), BTreeMap::new());
         let may_stand = |slot| {
             *standing.entry(slot).or_insert_with(|| slot > cx.tip_slot && !view.consensus.is_doubtful(slot))
@@ -216,9 +215,9 @@ fn leaders(cx: &Context, view: View) -> [Route; 2] {
 
 /// Where a transfer sent now should go. Around a change of leader, when it may or may not be in time for the old
 /// one, it goes to both: missing a window's end would cost it a round trip.
-fn routes(cx: &Context, view: View, congested: Option<Window>) -> (Route, Option<Route>) {
+fn routes(cx: &Context, view: View, congested: &BTreeSet<Window>) -> (Route, Option<Route>) {
     let [current, next] = leaders(cx, view);
-    if congested >= Some(current.window) {
+    if congested.contains(&current.window) {
         return (next, None);
     }
     let is_under_way = !view.consensus.is_given_up(view.votor().ready_window());

@@ -96,3 +96,13 @@ fn a_leader_that_has_enough_is_passed_for_the_next_and_no_further() {
         sender.answer(to, number, true);
     }
 }
+
+#[test]
+fn the_next_leader_cannot_take_from_this_one() {
+    let mut sender = Sender::new();
+    let [first, next] = [1, 2].map(|window| sender.0.cx.leader(Window(window)));
+    let Sender(bench, ours) = &mut sender;
+    ours.on_congestion(&bench.cx, view!(bench), next);
+    sender.admit(&[(1, 9)]);
+    assert_eq!(sender.sent_after(0), [(first, 1)]);
+}
