@@ -25,7 +25,7 @@ eleven slots to regrow. Now it takes a whole slot without rest. And [checking sl
 **A wrong guess** was that this was what held the real machines back. With the measure mended, full blocks came no faster. The blocks themselves showed it: a window's second was full, and its first often held under 9,000.
 
 **Why the first is small.** What the last leader had no room for stayed with it until its last block had been checked. Only then was it sent on, to a leader who had yet to check it. So a leader now says
-when it has enough for its turn, and forwarders go on at once. That removed a threshold, and took the worst of the `ambush` forecasts from 3,336 ms to 1,914.
+when it has enough for its turn, and forwarders go on at once. That removed a threshold, and took two forecasts of `ambush` from 2,272 and 3,336 ms to 1,914 and 1,787. They vary much: on 3681229 the same seeds give 1,804 and **4,313**, and a third 1,620.
 By itself it did harm: the next leader checked those transfers in place of the block that it had to build on. They now wait for idle workers.
 
 A liar who says that it has enough is passed too, and its blocks are then empty. It could always make them so, but `mislead` did not, and its forecast went from a p99 of 1,228 ms to 3,208, over its limit of 2,500.

@@ -83,3 +83,22 @@ fn the_next_block_closes_a_slot_after_the_last_was_due_however_late_it_began() {
     let (made, _) = first.next_block(Some(1)).unwrap();
     assert_eq!((made.block.header().parent, first.0.cx.now), (parent, due + first.0.cx.timing.slot));
 }
+
+#[test]
+fn before_our_turn_we_check_only_on_idle_workers_and_have_enough_once_its_blocks_are_spoken_for() {
+    let First(mut bench, mut ours) = First::new(0);
+    let forwarder = (bench.cx.me + 1) % 5;
+    ours.expect_transfers(&bench.cx, view!(bench));
+    let slots = (1..).take_while(|&slot| bench.cx.chain.leader(slot) == bench.cx.me).count();
+    let transfers = (0..slots).map(|it| bench.test.transfer(0, 1, 1, it as _, 10)).collect();
+    ours.on_forward(&mut bench.cx, forwarder, (1, transfers), 1);
+    assert_eq!([1, 2].map(|limit| ours.is_congested(&bench.cx, forwarder, limit)), [true, false]);
+
+    bench.wait(Duration::from_secs(1));
+    bench.cx.effects.backlog().on_begun(bench.cx.now, 1);
+    ours.check_forwarded(&mut bench.cx, 1);
+    bench.cx.effects.backlog().on_done();
+    assert!(bench.cx.effects.backlog().is_empty());
+    ours.check_forwarded(&mut bench.cx, 1);
+    assert!(!bench.cx.effects.backlog().is_empty());
+}
