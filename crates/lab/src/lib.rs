@@ -3,6 +3,7 @@
 mod brake;
 pub mod clock;
 pub mod cluster;
+pub mod expect;
 pub mod fault;
 mod files;
 pub mod fleet;

@@ -54,6 +54,9 @@ enum Command {
         flags: Flags,
         #[command(flatten)]
         options: forecast::Options,
+        /// Where to leave report.json and summary.txt
+        #[arg(long, value_name = "DIR")]
+        out: Option<PathBuf>,
     },
     /// Decides every promise from a saved record
     Check {
@@ -74,9 +77,10 @@ fn execute(command: Command) -> Result<bool> {
             return run::run(flags.scenario()?, &out, scratch.as_ref().unwrap_or(&out)).map(announce);
         }
         Command::Sim(options) => return Ok(tidewater_lab::sim::run(&options)),
-        Command::Forecast { flags, options } => {
+        Command::Forecast { flags, options, out } => {
             let forecast = forecast::run(flags.scenario()?, &options)?;
             println!("{forecast}");
+            out.map(|dir| forecast.write(&dir)).transpose()?;
             return Ok(forecast.passed());
         }
         Command::Check { dir } => return check(&dir),

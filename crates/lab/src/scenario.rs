@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_chain::{MAX_VALIDATORS, MAX_VALIDITY_BLOCKS};
 
+use crate::expect::Bounds;
 use crate::fault::{Timed, Who};
 use crate::files::read_toml;
 use crate::flood::Flood;
@@ -63,6 +64,8 @@ pub struct Scenario {
     /// What goes wrong, and when.
     #[serde(rename = "fault")]
     pub faults: Vec<Timed<Who>>,
+    /// Marks a scenario that is meant for `forecast`, and says on what machines.
+    pub forecast: Option<Machines>,
     /// Bounds on keys of `report.json`.
     pub expect: BTreeMap<String, Bounds>,
 }
@@ -92,6 +95,7 @@ impl Default for Scenario {
             groups: Vec::new(),
             load: Vec::new(),
             faults: Vec::new(),
+            forecast: None,
             expect: BTreeMap::new(),
         }
     }
@@ -125,14 +129,35 @@ pub struct Step {
     pub rate: f64,
 }
 
-/// The range that a figure must lie in.
+/// The machines that a forecast plays.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Bounds {
-    /// The least allowed.
-    pub min: Option<f64>,
-    /// The most allowed.
-    pub max: Option<f64>,
+#[serde(default, deny_unknown_fields)]
+pub struct Machines {
+    /// Each validator's link, in Mbit/s each way.
+    pub link_mbit: u32,
+    /// A validator gets this much for each percent of the stake that it holds, if that is more.
+    pub link_mbit_per_percent: u32,
+    /// How many validators share a machine.
+    pub per_machine: usize,
+    /// How many datagrams a machine can send in a second.
+    pub machine_datagrams_per_s: Option<u64>,
+    /// The workers take this many times as long as was measured.
+    pub slowdown: u64,
+    /// How long every sync takes, from when the load begins.
+    pub sync_ms: Option<u64>,
+}
+
+impl Default for Machines {
+    fn default() -> Self {
+        Self {
+            link_mbit: 1000,
+            link_mbit_per_percent: 0,
+            per_machine: 1,
+            machine_datagrams_per_s: None,
+            slowdown: 1,
+            sync_ms: None,
+        }
+    }
 }
 
 impl Scenario {

@@ -15,7 +15,7 @@ use crate::plan::Plan;
 use crate::record::{Entry, TRANSFERS_SUFFIX, read_entries};
 
 /// The wait of a transfer that got no receipt.
-const NEVER: Micros = Micros::MAX;
+pub(crate) const NEVER: Micros = Micros::MAX;
 
 /// An offered transfer.
 #[derive(Clone, Copy)]
@@ -225,10 +225,10 @@ pub(super) struct Second {
 }
 
 /// Spans of time, in order.
-pub(super) struct Spans(Vec<Micros>);
+pub(crate) struct Spans(Vec<Micros>);
 
 impl Spans {
-    pub(super) fn new(mut spans: Vec<Micros>) -> Self {
+    pub(crate) fn new(mut spans: Vec<Micros>) -> Self {
         spans.par_sort_unstable();
         Self(spans)
     }
@@ -243,19 +243,19 @@ impl Spans {
     }
 
     /// By nearest rank. `None` if it is infinite, or there are no spans.
-    pub(super) fn percentile_ms(&self, percent: f64) -> Option<f64> {
+    pub(crate) fn percentile_ms(&self, percent: f64) -> Option<f64> {
         let rank = (self.0.len() as f64 * percent / 100.0).ceil() as usize;
         self.0.get(rank.max(1) - 1).copied().filter(|span| *span != NEVER).map(to_ms)
     }
 
-    pub(super) fn mean_ms(&self) -> Option<f64> {
+    pub(crate) fn mean_ms(&self) -> Option<f64> {
         self.percentile_ms(100.0).map(|_| to_ms(self.0.iter().sum::<Micros>() / self.count()))
     }
 }
 
 /// The usual figures for some waits.
 #[derive(Serialize)]
-pub(super) struct Latency {
+pub(crate) struct Latency {
     pub(super) offered: u64,
     #[serde(rename = "final")]
     pub(super) receipts: u64,

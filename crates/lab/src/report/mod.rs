@@ -6,9 +6,9 @@ mod chart;
 mod cost;
 mod history;
 mod html;
-mod latency;
+pub(crate) mod latency;
 mod skips;
-mod slots;
+pub(crate) mod slots;
 mod split;
 mod summary;
 mod upload;
@@ -19,18 +19,19 @@ use std::path::Path;
 use anyhow::Result;
 use rayon::prelude::*;
 use serde::Serialize;
-use serde_json::Value;
 
 use self::history::History;
 use self::latency::{Backlog, Latency, Second, Spans, Traffic};
 use crate::clock::{Micros, SECOND, from_seconds};
+use crate::expect::{self, Judged};
 use crate::fault::Fault;
 use crate::plan::Plan;
-use crate::scenario::{Bounds, Step};
+use crate::scenario::Step;
 use crate::{files, stake};
 
-const RAMP_US: Micros = 5 * SECOND;
-const SETTLE_US: Micros = 10 * SECOND;
+/// How long a load takes to fill the pipe.
+pub(crate) const RAMP_US: Micros = 5 * SECOND;
+pub(crate) const SETTLE_US: Micros = 10 * SECOND;
 const MAX_SEND_LAG_MS: f64 = 10.0;
 
 /// The contents of `report.json`, whose keys `docs/lab.md` explains.
@@ -50,6 +51,7 @@ pub struct Report {
     absent: Vec<String>,
     violations: Vec<String>,
     unmet: Vec<String>,
+    expectations: Vec<Judged>,
     promises: Vec<tidewater_checker::Promise>,
     backlog: Option<Backlog>,
     by_region: BTreeMap<String, Latency>,
@@ -117,6 +119,7 @@ impl Report {
             promises: checked.promises,
             backlog: traffic.backlog(load.start, &seconds),
             unmet: Vec::new(),
+            expectations: Vec::new(),
             by_region: regions.iter().map(|(name, waits)| ((*name).clone(), waits.into())).collect(),
             by_step: steps(plan, &slots, &traffic, &cost, load.start),
             client_counts: traffic.counts.clone(),
@@ -129,7 +132,8 @@ impl Report {
             seconds,
             cost,
         };
-        report.unmet = unmet(&plan.scenario.expect, &serde_json::to_value(&report)?);
+        report.expectations = expect::judge(&plan.scenario.expect, &serde_json::to_value(&report)?);
+        report.unmet = expect::unmet(&report.expectations);
         files::write_json(&dir.join("report.json"), &report)?;
         files::write(
             &dir.join("report.html"),
@@ -163,7 +167,7 @@ fn steps(
         let span = end_us..end_us + from_seconds(seconds);
         end_us = span.end;
         let latency = Latency::from(&traffic.waits(|offer| span.contains(&offer.scheduled_us)));
-        let final_per_s_min = slots.slowest_per_s(&(span.start + RAMP_US..span.end));
+        let final_per_s_min = slots::slowest_per_s(&slots.finals, &(span.start + RAMP_US..span.end));
         let cost = cost.during(&((span.start - start_us) / SECOND + 2..(span.end - start_us) / SECOND + 1));
         StepReport {
             rate,
@@ -174,20 +178,4 @@ fn steps(
         }
     };
     plan.scenario.steps().into_iter().map(measure).collect()
-}
-
-/// A figure that is missing or infinite meets no bounds.
-fn unmet(expectations: &BTreeMap<String, Bounds>, report: &Value) -> Vec<String> {
-    let judge = |(key, Bounds { min, max }): (&String, &Bounds)| {
-        let Some(found) = report.pointer(&format!("/{}", key.replace('.', "/"))) else {
-            return Some(format!("the report has no {key}"));
-        };
-        match (found.as_f64(), min, max) {
-            (None, ..) => Some(format!("{key} is {found}")),
-            (Some(value), Some(min), _) if value < *min => Some(format!("{key} is {value:.1}, under {min}")),
-            (Some(value), _, Some(max)) if value > *max => Some(format!("{key} is {value:.1}, over {max}")),
-            _ => None,
-        }
-    };
-    expectations.iter().filter_map(judge).collect()
 }

@@ -34,18 +34,16 @@ pub(super) struct Slots {
     pub(super) finals: Vec<(Micros, Header)>,
 }
 
-impl Slots {
-    /// The fewest transfers a second over any ten blocks in a row. A window of fixed length would hold now more
-    /// blocks and now fewer, however steady the chain.
-    pub(super) fn slowest_per_s(&self, during: &Range<Micros>) -> Option<f64> {
-        let rate = |[(from_us, _), blocks @ ..]: &[(Micros, Header); 11]| {
-            let transfers: f64 = blocks.iter().map(|(_, header)| f64::from(header.transfers)).sum();
-            let to_us = blocks[9].0;
-            (during.contains(from_us) && during.contains(&to_us) && to_us > *from_us)
-                .then(|| transfers * SECOND as f64 / (to_us - from_us) as f64)
-        };
-        self.finals.windows(11).filter_map(<[_]>::first_chunk).filter_map(rate).reduce(f64::min)
-    }
+/// The fewest transfers a second over any ten final blocks in a row. A window of fixed length would hold now more
+/// blocks and now fewer, however steady the chain.
+pub(crate) fn slowest_per_s(finals: &[(Micros, Header)], during: &Range<Micros>) -> Option<f64> {
+    let rate = |[(from_us, _), blocks @ ..]: &[(Micros, Header); 11]| {
+        let transfers: f64 = blocks.iter().map(|(_, header)| f64::from(header.transfers)).sum();
+        let to_us = blocks[9].0;
+        (during.contains(from_us) && during.contains(&to_us) && to_us > *from_us)
+            .then(|| transfers * SECOND as f64 / (to_us - from_us) as f64)
+    };
+    finals.windows(11).filter_map(<[_]>::first_chunk).filter_map(rate).reduce(f64::min)
 }
 
 /// A stream of a validator's events.
@@ -90,7 +88,7 @@ pub(super) fn measure(plan: &Plan, history: &History) -> Slots {
     }
 }
 
-pub(super) fn percent(part: u64, whole: u64) -> Option<f64> {
+pub(crate) fn percent(part: u64, whole: u64) -> Option<f64> {
     (whole > 0).then(|| part as f64 * 100.0 / whole as f64)
 }
 

@@ -97,7 +97,8 @@ pub(super) struct Diary {
     /// Sends for which the queue had no room.
     pub(super) overflows: u64,
     pub(super) received: Received,
-    pub(super) offered: usize,
+    /// When each transfer was scheduled.
+    pub(super) offered: Vec<Nanos>,
     /// When each final transfer was scheduled, and how long it took.
     pub(super) waits: Vec<(Nanos, Nanos)>,
     pub(super) decided_below: Slot,

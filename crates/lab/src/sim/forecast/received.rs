@@ -42,7 +42,13 @@ impl Received {
     }
 }
 
-/// What the mean of these hosts received for each of so many final transfers: by kind, and then in all.
+/// The bytes and the datagrams that the mean of these hosts received for each of so many final transfers.
+pub(super) fn per_transfer(hosts: &[&Received], transfers: usize) -> [f64; 2] {
+    let total = |of: fn(&Kind) -> u64| hosts.iter().flat_map(|host| &host.kinds).map(of).sum::<u64>();
+    [total(|it| it.bytes), total(|it| it.datagrams)].map(|sum| sum as f64 / (hosts.len() * transfers) as f64)
+}
+
+/// The same by kind, and then in all.
 pub(super) fn table(hosts: &[&Received], transfers: usize) -> Vec<String> {
     if transfers == 0 {
         return Vec::new();
@@ -55,7 +61,7 @@ pub(super) fn table(hosts: &[&Received], transfers: usize) -> Vec<String> {
     }
     let mut kinds: Vec<_> = kinds.into_iter().collect();
     kinds.sort_by(|(_, (a, _)), (_, (b, _))| b.total_cmp(a));
-    let (bytes, datagrams) = kinds.iter().fold((0.0, 0.0), |sum, (_, it)| (sum.0 + it.0, sum.1 + it.1));
+    let [bytes, datagrams] = per_transfer(hosts, transfers);
     let mut lines = vec![
         "What the mean validator received during the load, for each transfer made final in it.".to_owned(),
         format!("{:16}{:>10}{:>11}", "message", "bytes", "datagrams"),

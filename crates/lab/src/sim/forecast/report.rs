@@ -3,14 +3,19 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::path::Path;
 
+use anyhow::Result;
+use serde_json::{Value, json};
 use tidewater_rotor::Relays;
 
 use super::diary::{Diary, Second, Thread, Traffic};
+use super::figures::{self, Figures};
 use super::slots::{self, Row, Spread};
 use super::stage::Stage;
 use super::{MS, Nanos, SECOND, nanos, received, storm};
-use crate::stake;
+use crate::expect::{self, Judged};
+use crate::{files, stake};
 
 /// The promise of two seconds.
 pub(super) const LONGEST_SLOT_MS: u64 = 2_000;
@@ -31,8 +36,12 @@ pub struct Forecast {
     pub honest_leaders_skipped_in_a_row: usize,
     /// The 99th percentile from a scheduled send to the answer, over the answered transfers.
     pub p99_ms: u64,
-    /// The limits that a forced repair storm missed.
-    pub storm_misses: Vec<String>,
+    /// What it broke of the limits that hold in every forecast, and of those of a forced repair storm.
+    pub violations: Vec<String>,
+    /// The scenario's expectations, but for those that need a real run.
+    pub expectations: Vec<Judged>,
+    /// The figures, under the keys of a run's report.
+    pub figures: Value,
     rows: Vec<Row>,
     /// The other tables and the summary.
     lines: Vec<String>,
@@ -46,11 +55,12 @@ impl Forecast {
         let (certified, decided) =
             (worst(|it| it.certified_after_start_ms), worst(|it| it.decided_after_start_ms));
         let (skipped, in_a_row) = slots::honest_leaders_skipped(&rows);
-        let unanswered = diaries.iter().map(|diary| diary.offered.abs_diff(diary.waits.len())).sum();
+        let unanswered = diaries.iter().map(|diary| diary.offered.len().abs_diff(diary.waits.len())).sum();
 
         let load_end = run.start + nanos(stage.plan.scenario.load_seconds());
         let steady: Vec<_> = stage.steady.iter().map(|&id| &diaries[usize::from(id)].received).collect();
-        let received = received::table(&steady, waits().filter(|(at, wait)| at + wait < load_end).count());
+        let figures = Figures { stage, diaries, rows: &rows, run: &run };
+        let received = received::table(&steady, figures.receipts(&(run.start..load_end)));
 
         let mut lines = [seconds(diaries), received, relays(stage, diaries), counts(diaries)].concat();
         lines.extend(
@@ -71,10 +81,27 @@ impl Forecast {
         lines.push(format!(
             "Every slot was certified within {certified} ms, and decided within {decided} ms."
         ));
-        let storm_misses = storm::misses(stage, &rows, diaries);
-        lines.extend(storm_misses.iter().map(|miss| format!("MISSED: {miss}.")));
+        let broken = [
+            (unanswered > 0).then(|| format!("{unanswered} transfers were not answered")),
+            (certified > LONGEST_SLOT_MS).then(|| format!("a slot was certified only after {certified} ms")),
+            (in_a_row > 1).then(|| format!("{in_a_row} honest leaders in a row were skipped")),
+        ];
+        let violations: Vec<_> =
+            broken.into_iter().flatten().chain(storm::misses(stage, &rows, diaries)).collect();
+        let figures = figures.to_json();
+        let (unjudged, expectations): (Vec<_>, Vec<_>) = expect::judge(&stage.plan.scenario.expect, &figures)
+            .into_iter()
+            .partition(|it| stage.plan.scenario.forecast.is_none() && figures::needs_real_run(&it.key));
+        lines.extend(
+            unjudged.iter().map(|it| format!("Not judged, since only a real run has it: {}.", it.key)),
+        );
+        lines.extend(expectations.iter().filter(|it| it.is_met()).map(|it| format!("Met: {it}.")));
+        let misses = violations.iter().cloned().chain(expect::unmet(&expectations));
+        lines.extend(misses.map(|miss| format!("MISSED: {miss}.")));
         Self {
-            storm_misses,
+            violations,
+            expectations,
+            figures,
             unanswered,
             slot_certified_max_ms: certified,
             slot_decided_max_ms: decided,
@@ -85,13 +112,20 @@ impl Forecast {
         }
     }
 
-    /// Whether every transfer was final, every slot certified in time, no two honest leaders skipped in a row, and a
-    /// forced storm within its limits.
+    /// Whether nothing was violated, and the scenario's expectations were met.
     pub fn passed(&self) -> bool {
-        self.unanswered == 0
-            && self.slot_certified_max_ms <= LONGEST_SLOT_MS
-            && self.honest_leaders_skipped_in_a_row < 2
-            && self.storm_misses.is_empty()
+        self.violations.is_empty() && self.expectations.iter().all(Judged::is_met)
+    }
+
+    /// Leaves `report.json` in `dir`, and all that is printed as `summary.txt`.
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        let mut report = self.figures.clone();
+        report["violations"] = json!(self.violations);
+        report["unmet"] = json!(expect::unmet(&self.expectations));
+        report["expectations"] = json!(self.expectations);
+        files::create_dir(dir)?;
+        files::write_json(&dir.join("report.json"), &report)?;
+        files::write(&dir.join("summary.txt"), format!("{self}\n"))
     }
 }
 
@@ -179,14 +213,18 @@ pub(super) fn most_served(diaries: &[Diary]) -> (u64, u64) {
     (to_one.max().unwrap_or(0), to_all.into_values().max().unwrap_or(0))
 }
 
-fn counts(diaries: &[Diary]) -> Vec<String> {
+/// What all validators counted together.
+pub(super) fn counters(diaries: &[Diary]) -> impl Iterator<Item = (&'static str, u64)> {
     let mut counters = BTreeMap::<_, u64>::new();
     for (counter, count) in diaries.iter().flat_map(|diary| &diary.counters) {
         *counters.entry(*counter).or_default() += count;
     }
+    counters.into_iter().map(|(counter, count)| (counter.name(), count))
+}
+
+fn counts(diaries: &[Diary]) -> Vec<String> {
     let (to_one, to_all) = most_served(diaries);
-    let counters: Vec<_> =
-        counters.iter().map(|(counter, count)| format!("{} {count}", counter.name())).collect();
+    let counters: Vec<_> = counters(diaries).map(|(name, count)| format!("{name} {count}")).collect();
     vec![
         format!(
             "The most repair served in a second: {:.1} MB to one peer, {:.1} MB to all. Sends that found no room: {}.",

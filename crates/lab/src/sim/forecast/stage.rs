@@ -8,8 +8,9 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_chain::{Accounts, Address, Allocation, Block, BlockId, Chain, ValidatorId};
 use tidewater_validator::Tuning;
 
-use super::{MS, Nanos, Options, clients};
+use super::{MS, Nanos, clients};
 use crate::plan::{Plan, accounts};
+use crate::scenario::Machines;
 use crate::sim::workers::Workers;
 use crate::{seed, stake};
 
@@ -27,7 +28,7 @@ pub(super) struct Settled {
 
 pub(super) struct Stage {
     pub(super) plan: Plan,
-    pub(super) options: Options,
+    pub(super) machines: Machines,
     pub(super) chain: Arc<Chain>,
     pub(super) allocations: Vec<Allocation>,
     pub(super) tuning: Tuning,
@@ -42,7 +43,7 @@ pub(super) struct Stage {
 }
 
 impl Stage {
-    pub(super) fn new(plan: Plan, options: &Options) -> Result<Self> {
+    pub(super) fn new(plan: Plan, machines: Machines) -> Result<Self> {
         let address = |number| Address(seed::secret(plan.scenario.seed, "address", number));
         let allocate = |number| Allocation { address: address(number), balance: accounts::BALANCE };
         let allocations: Vec<_> = (0..ACCOUNTS).map(allocate).collect();
@@ -51,7 +52,7 @@ impl Stage {
         ensure!(!steady.is_empty(), "a forecast needs an honest validator that is never killed");
         let round_trips = plan.scenario.profile.rtt_ms.iter().flatten();
         Ok(Self {
-            options: options.clone(),
+            machines,
             chain: Arc::new(plan.new_chain(Accounts::of(allocations.iter().copied())?)?),
             allocations,
             tuning: plan.scenario.tuning.clone().try_into().context("in the scenario's `tuning`")?,
@@ -75,7 +76,8 @@ impl Stage {
             return 10_000;
         }
         let percent = stake::to_percent(self.plan.role(id).stake);
-        ((percent * f64::from(self.options.link_mbit_per_percent)) as u64).max(self.options.link_mbit.into())
+        ((percent * f64::from(self.machines.link_mbit_per_percent)) as u64)
+            .max(self.machines.link_mbit.into())
     }
 
     pub(super) fn height(&self) -> usize {
