@@ -36,6 +36,7 @@ A page whose design has since been *replaced* says so at its top.
 ## Load
 
 - [Getting a transfer to the leader](forwarding.md): aiming at the right leader, and pacing
+- [What to do with a transfer that can no longer be paid](unpayable.md): why none is kept in case the funds return
 - [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines
 - [Pausing offenders](pausing.md): with and without, and two ways out that a liar found
 - [A new leader's first block](first-blocks.md): what real machines showed that forecasts had not

@@ -13,6 +13,8 @@ What we do is in [the protocol](../docs/protocol.md#from-a-transfer-to-a-receipt
 
 ## The outbox
 
+Keeping them was [later given up](unpayable.md). The review stays.
+
 | option | why not, or why |
 |---|---|
 | drop a transfer as soon as it is unpayable | The simplest. But a wallet that overdraws for a moment would be refused transfers that a leader still holds and may pay. |

@@ -152,6 +152,13 @@ impl Ledger {
         self.balances_after(payment, funds, self.balance(&payment.receiver)).map(|_| ())
     }
 
+    /// Whether the final balances allow `payment` in some order among its sender's `others`, which add up to this.
+    pub fn check_funds_among(&self, payment: &Payment, others: u128) -> Result<(), Rejection> {
+        self.check_funds(payment, others)?;
+        // A smaller sum cannot be the last that empties an account, so it must be able to go first.
+        if payment.amount < self.least_balance { self.check_funds(payment, 0) } else { Ok(()) }
+    }
+
     /// What `payment` leaves to a sender and a receiver that hold these sums.
     fn balances_after(&self, payment: &Payment, sender: u64, receiver: u64) -> Result<[u64; 2], Rejection> {
         let left = sender.checked_sub(payment.amount).ok_or(Rejection::InsufficientFunds)?;

@@ -2,7 +2,7 @@
 
 use tidewater_chain::{BlockId, Certificate, Slot, TransferId, ValidatorId, Vote};
 
-use crate::Phase;
+use crate::{Admission, Phase};
 
 /// A milestone or a count.
 #[derive(Debug, Clone)]
@@ -17,8 +17,8 @@ pub enum Note {
     Queued(Vec<TransferId>),
     /// These transfers were pending here, and can now never take effect. Clients are told so from the archive.
     Expired(Vec<TransferId>),
-    /// These transfers were pending here, but cannot be paid, and there is no room to keep them in case that changes.
-    Dropped(Vec<TransferId>),
+    /// These transfers were pending here, became unpayable, and are with no leader any more. Each has its last verdict.
+    Dropped(Vec<(TransferId, Admission)>),
     /// This leader closed a block.
     Closed(BlockId),
     /// The slot's last slice has enough pieces.

@@ -402,9 +402,6 @@ pub(crate) mod forwarder {
 
     pub(crate) const MAX_PENDING: usize = 8 * MAX_BLOCK_TRANSFERS;
 
-    /// One transfer elsewhere can leave any number here unpayable. Beyond this many, they are dropped.
-    pub(crate) const MAX_ASIDE: usize = MAX_BLOCK_TRANSFERS;
-
     /// How many transfers one review looks at. Even a full outbox is gone through in under a second.
     pub(crate) const REVIEWED_AT_ONCE: usize = 4096;
 

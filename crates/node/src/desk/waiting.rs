@@ -43,7 +43,7 @@ pub(super) async fn serve(
                     if verdicts.iter().any(|verdict| matches!(verdict, Admission::Busy { .. })) {
                         *busy_at.lock() = Some(Instant::now());
                     }
-                    waiting.admit(waiters, verdicts);
+                    waiting.judge(waiters.into_iter().zip(verdicts));
                 }
                 Some(Notice::Final { block, proof, at }) => {
                     waiting.answer(&block, &proof, at);
@@ -51,7 +51,7 @@ pub(super) async fn serve(
                     yield_now().await;
                     waiting.sweep();
                 }
-                Some(Notice::Dropped(ids)) => waiting.dismiss(&ids),
+                Some(Notice::Dropped(verdicts)) => waiting.dismiss(verdicts),
                 None => return,
             },
             _ = sweeps.tick(), if !waiting.pending.is_empty() => waiting.sweep(),
@@ -60,9 +60,9 @@ pub(super) async fn serve(
 }
 
 impl Waiting {
-    fn admit(&mut self, waiters: Vec<Waiter>, verdicts: Vec<Admission>) {
+    fn judge(&mut self, verdicts: impl IntoIterator<Item = (Waiter, Admission)>) {
         let mut settled = BTreeMap::<Height, Vec<Waiter>>::new();
-        for (waiter, verdict) in waiters.into_iter().zip(verdicts) {
+        for (waiter, verdict) in verdicts {
             match verdict {
                 Admission::Pending => {
                     waiter.admit();
@@ -102,9 +102,10 @@ impl Waiting {
     }
 
     /// Without an answer they would keep their seats until they expire.
-    fn dismiss(&mut self, ids: &[TransferId]) {
-        for waiter in ids.iter().filter_map(|id| self.pending.remove(id)).flatten() {
-            waiter.answer(Outcome::rejected(Code::InsufficientFunds));
+    fn dismiss(&mut self, verdicts: Vec<(TransferId, Admission)>) {
+        for (id, verdict) in verdicts {
+            let waiters = self.pending.remove(&id).unwrap_or_default();
+            self.judge(waiters.into_iter().map(|waiter| (waiter, verdict)));
         }
     }
 

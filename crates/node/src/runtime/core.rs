@@ -121,7 +121,7 @@ impl Core {
             }
             Command::Admitted { ticket, verdicts } => self.notify(Notice::Admitted { ticket, verdicts })?,
             Command::Final { block, proof } => self.announce(block, proof)?,
-            Command::Note(Note::Dropped(ids)) => self.notify(Notice::Dropped(ids))?,
+            Command::Note(Note::Dropped(verdicts)) => self.notify(Notice::Dropped(verdicts))?,
             Command::Note(note) => self.note(note),
             Command::Halt(halt) => return Err(halt.into()),
         }

@@ -32,7 +32,7 @@ const MAX_UNREAD_EVENTS: usize = 256;
 pub(crate) enum Notice {
     Admitted { ticket: u64, verdicts: Vec<Admission> },
     Final { block: Arc<Block>, proof: Arc<FinalityProof>, at: Instant },
-    Dropped(Vec<TransferId>),
+    Dropped(Vec<(TransferId, Admission)>),
 }
 
 /// How far the validator has come.

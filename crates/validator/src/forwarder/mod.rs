@@ -12,7 +12,7 @@ use tidewater_chain::{
 use tidewater_ledger::{Forwarded, Ledger, Rejection};
 
 use self::courier::Courier;
-use self::outbox::{Outbox, Review};
+use self::outbox::Outbox;
 use crate::context::Context;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::view::View;
@@ -77,10 +77,7 @@ impl Forwarder {
             } else if let Err(rejection) =
                 ledger.check_funds(payment, self.outbox.promised_by(&payment.sender))
             {
-                match rejection {
-                    Rejection::BelowLeastBalance => Admission::BelowLeastBalance,
-                    _ => Admission::InsufficientFunds,
-                }
+                refusal(rejection)
             } else if !self.outbox.has_room(cx.now, &payment.sender, equal_share) {
                 Admission::Busy { retry_after: cx.timing.slot }
             } else {
@@ -190,15 +187,26 @@ impl Forwarder {
             Ordering::Greater => cx.now >= sent_at + cx.timing.patience,
         };
         let missing = self.outbox.missing(may_stand, missed);
-        cx.effects.count(Counter::Reforwarded, missing.len());
+        let dropped = self.outbox.drop_unpayable(view.ledger(), &missing);
+        cx.effects.count(Counter::Reforwarded, missing.len() - dropped.len());
         self.courier.push_old(self.outbox.recall(missing));
-        let Review { expired, dropped } = self.outbox.review(view.ledger());
+        let expired = self.outbox.review(view.ledger());
         if !expired.is_empty() {
             cx.effects.note(Note::Expired(expired));
         }
         if !dropped.is_empty() {
-            cx.effects.note(Note::Dropped(dropped));
+            // Of one that can be paid again there is nothing to say but that it should be sent again.
+            let again = Admission::Busy { retry_after: cx.timing.slot };
+            let explain = |(id, funds): (_, Result<_, _>)| (id, funds.map_or_else(refusal, |()| again));
+            cx.effects.note(Note::Dropped(dropped.into_iter().map(explain).collect()));
         }
+    }
+}
+
+fn refusal(rejection: Rejection) -> Admission {
+    match rejection {
+        Rejection::BelowLeastBalance => Admission::BelowLeastBalance,
+        _ => Admission::InsufficientFunds,
     }
 }
 

@@ -1,7 +1,9 @@
 //! Our clients' transfers, looked after until each is final or expired.
 //!
-//! One that can no longer be paid is *set aside*: it takes no room from others and troubles no leader, until the funds
-//! are back. Clients decide how many transfers there are, so they are gone through a part at a time.
+//! One that a final block leaves unpayable takes no room from others, and is never sent again: or two transfers that
+//! empty and refill an account would send thousands round. A leader may still hold it and pay it, so it is dropped, and
+//! its client told, only when that leader's window is over. Clients decide how many transfers there are, so they are gone
+//! through a part at a time.
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
@@ -11,11 +13,11 @@ use indexmap::IndexMap;
 use tidewater_chain::{
     Address, Block, Height, MAX_BLOCK_TRANSFERS, Payment, Slot, Transfer, TransferId, Window,
 };
-use tidewater_ledger::Ledger;
+use tidewater_ledger::{Ledger, Rejection};
 
 use crate::Time;
 use crate::policy::forwarder::{
-    EQUAL_BLOCKS, LIGHT_SENDER, MAX_ASIDE, MAX_PENDING, REVIEWED_AT_ONCE, THROUGHPUT_BLOCKS, USUAL_BLOCKS,
+    EQUAL_BLOCKS, LIGHT_SENDER, MAX_PENDING, REVIEWED_AT_ONCE, THROUGHPUT_BLOCKS, USUAL_BLOCKS,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,8 +26,8 @@ enum Stage {
     Waiting,
     /// A block of this slot, not yet final, holds it.
     Seen(Slot),
-    /// It cannot be paid, by itself or beside its sender's others.
-    Aside,
+    /// At some final height it could not be paid, by itself or beside its sender's others.
+    Unpayable,
 }
 
 #[derive(Debug)]
@@ -38,26 +40,18 @@ struct Pending {
     judged_at: Height,
 }
 
-/// The transfers that a review has taken out.
-#[derive(Debug, Default)]
-pub(super) struct Review {
-    pub(super) expired: Vec<TransferId>,
-    pub(super) dropped: Vec<TransferId>,
-}
-
 /// The sums over the pending transfers.
 #[derive(Debug)]
 struct Tally {
-    /// For each sender, how many are not set aside, and what those add up to.
+    /// For each sender, how many are payable, and what those add up to.
     senders: HashMap<Address, (usize, u128), FixedState>,
     waiting: usize,
-    aside: usize,
 }
 
 impl Tally {
     fn add(&mut self, payment: &Payment, stage: Stage) {
-        if stage == Stage::Aside {
-            return self.aside += 1;
+        if stage == Stage::Unpayable {
+            return;
         }
         self.waiting += usize::from(stage == Stage::Waiting);
         let (count, amount) = self.senders.entry(payment.sender).or_default();
@@ -65,8 +59,8 @@ impl Tally {
     }
 
     fn subtract(&mut self, payment: &Payment, stage: Stage) {
-        if stage == Stage::Aside {
-            return self.aside -= 1;
+        if stage == Stage::Unpayable {
+            return;
         }
         self.waiting -= usize::from(stage == Stage::Waiting);
         match self.senders.get_mut(&payment.sender) {
@@ -98,7 +92,7 @@ impl Outbox {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             pending: IndexMap::with_hasher(FixedState::with_seed(seed)),
-            tally: Tally { senders: HashMap::with_hasher(FixedState::with_seed(seed)), waiting: 0, aside: 0 },
+            tally: Tally { senders: HashMap::with_hasher(FixedState::with_seed(seed)), waiting: 0 },
             reviewed_from: 0,
             finals_by_block: VecDeque::new(),
             congested_until: Time::ZERO,
@@ -114,7 +108,7 @@ impl Outbox {
         self.pending.get(id).is_some_and(|pending| pending.transfer.payment.expires > height)
     }
 
-    /// What the sender's transfers add up to, but for those set aside.
+    /// What the sender's transfers add up to, but for the unpayable.
     pub(super) fn promised_by(&self, sender: &Address) -> u128 {
         self.tally.senders.get(sender).map_or(0, |&(_, amount)| amount)
     }
@@ -198,45 +192,48 @@ impl Outbox {
     ) -> Vec<TransferId> {
         let missing = self.pending[self.up_for_review()].iter().filter(|(_, pending)| {
             let needs_block = match pending.stage {
-                Stage::Waiting => true,
+                Stage::Waiting | Stage::Unpayable => true,
                 Stage::Seen(slot) => !may_stand(slot),
-                Stage::Aside => false,
             };
             needs_block && pending.sent.is_some_and(|(window, at)| missed(window, at))
         });
         missing.map(|(id, _)| *id).collect()
     }
 
-    /// Holds the transfers up for review against the final state, and moves on to the next ones.
-    pub(super) fn review(&mut self, ledger: &Ledger) -> Review {
-        let (mut review, places, height) = (Review::default(), self.up_for_review(), ledger.tip().height);
+    /// Takes out the unpayable among `ids`, each with what the ledger says of it by now.
+    pub(super) fn drop_unpayable(
+        &mut self,
+        ledger: &Ledger,
+        ids: &[TransferId],
+    ) -> Vec<(TransferId, Result<(), Rejection>)> {
+        let take_out = |id: &TransferId| {
+            let payment = self.pending.get(id).filter(|it| it.stage == Stage::Unpayable)?.transfer.payment;
+            self.remove(id);
+            Some((*id, ledger.check_funds_among(&payment, self.promised_by(&payment.sender))))
+        };
+        ids.iter().filter_map(take_out).collect()
+    }
+
+    /// Holds the transfers up for review against the final state, and moves on to the next ones. Returns the expired.
+    pub(super) fn review(&mut self, ledger: &Ledger) -> Vec<TransferId> {
+        let (mut expired, places, height) = (Vec::new(), self.up_for_review(), ledger.tip().height);
         self.reviewed_from = places.start;
         for place in places.rev() {
             let Some((&id, pending)) = self.pending.get_index_mut(place) else { continue };
-            let (payment, stage) = (pending.transfer.payment, pending.stage);
+            let payment = pending.transfer.payment;
             if payment.expires <= height {
-                review.expired.push(id);
+                expired.push(id);
                 self.remove(&id);
-            } else if !matches!(stage, Stage::Seen(_))
+            } else if pending.stage == Stage::Waiting
                 && std::mem::replace(&mut pending.judged_at, height) < height
             {
-                let own = if stage == Stage::Waiting { payment.amount } else { 0 };
-                let others = self.promised_by(&payment.sender) - u128::from(own);
-                let is_payable = [0, others].iter().all(|&first| ledger.check_funds(&payment, first).is_ok());
-                match (stage, is_payable) {
-                    (Stage::Aside, true) => self.tally.restage(&mut self.pending[place], Stage::Waiting),
-                    (Stage::Waiting, false) if self.tally.aside < MAX_ASIDE => {
-                        self.tally.restage(&mut self.pending[place], Stage::Aside);
-                    }
-                    (Stage::Waiting, false) => {
-                        review.dropped.push(id);
-                        self.remove(&id);
-                    }
-                    _ => {}
+                let others = self.promised_by(&payment.sender) - u128::from(payment.amount);
+                if ledger.check_funds_among(&payment, others).is_err() {
+                    self.tally.restage(&mut self.pending[place], Stage::Unpayable);
                 }
             }
         }
-        review
+        expired
     }
 
     fn up_for_review(&self) -> Range<usize> {

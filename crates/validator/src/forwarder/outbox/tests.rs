@@ -1,7 +1,9 @@
 use tidewater_chain::testing::{BALANCE, TestChain};
-use tidewater_chain::{Batch, Body, Reference, Signature};
+use tidewater_chain::{Batch, Body, Chain, Reference, Signature};
 
 use super::*;
+
+const LEAST: u64 = 100;
 
 /// An outbox whose clients also pay through other validators.
 struct Desk {
@@ -13,7 +15,10 @@ struct Desk {
 
 impl Desk {
     fn new() -> Self {
-        let test = TestChain::new(&[1]);
+        let mut test = TestChain::new(&[1]);
+        let mut genesis = test.chain.genesis().clone();
+        genesis.parameters.least_balance = LEAST;
+        test.chain = Chain::new(genesis).unwrap().into();
         let ledger = Ledger::genesis(&test.chain, test.allocations.iter().copied(), 0).unwrap();
         Self { test, ledger, outbox: Outbox::new(0), references: 0 }
     }
@@ -46,14 +51,20 @@ impl Desk {
         self.ledger.finalize(&Block::seal(&chain_id, tip.slot + 1, tip, 1, body)).unwrap();
     }
 
-    /// Reviews every transfer once, and says how many were dropped.
-    fn review_all(&mut self) -> usize {
-        let parts = self.outbox.len().div_ceil(REVIEWED_AT_ONCE);
-        (0..parts).map(|_| self.outbox.review(&self.ledger).dropped.len()).sum()
+    /// Reviews every transfer once.
+    fn review_all(&mut self) {
+        (0..self.outbox.len().div_ceil(REVIEWED_AT_ONCE))
+            .for_each(|_| drop(self.outbox.review(&self.ledger)));
     }
 
     fn missing(&self) -> usize {
         self.outbox.missing(|_| false, |_, _| true).len()
+    }
+
+    /// Their window is over. Returns what the ledger says of each that is dropped.
+    fn end_window(&mut self) -> Vec<Result<(), Rejection>> {
+        let ids = Vec::from_iter(self.outbox.pending.keys().copied());
+        self.outbox.drop_unpayable(&self.ledger, &ids).into_iter().map(|(_, funds)| funds).collect()
     }
 
     fn has_room(&self) -> bool {
@@ -62,26 +73,48 @@ impl Desk {
 }
 
 #[test]
-fn unpayable_transfers_make_nobody_busy_and_only_so_many_are_kept() {
+fn unpayable_transfers_make_nobody_busy_and_are_kept_only_while_a_leader_may_pay_them() {
     let mut desk = Desk::new();
     desk.submit(3 * MAX_BLOCK_TRANSFERS, 1, 100);
     assert!(!desk.has_room());
     desk.pay_elsewhere([0, 1], BALANCE);
-    assert_eq!(desk.review_all(), 3 * MAX_BLOCK_TRANSFERS - MAX_ASIDE);
+    desk.review_all();
     assert!(desk.has_room());
-    assert_eq!((desk.outbox.len(), desk.missing()), (MAX_ASIDE, 0));
+    assert_eq!(desk.outbox.len(), 3 * MAX_BLOCK_TRANSFERS);
+    assert_eq!(desk.end_window(), [Err(Rejection::InsufficientFunds); 3 * MAX_BLOCK_TRANSFERS]);
+    assert_eq!(desk.outbox.len(), 0);
 }
 
 #[test]
-fn only_as_many_are_sent_again_as_can_be_paid_together_and_the_rest_when_the_funds_are_back() {
+fn only_as_many_are_sent_again_as_can_be_paid_together() {
     let mut desk = Desk::new();
     desk.submit(10, BALANCE / 10, 100);
     desk.pay_elsewhere([0, 1], BALANCE / 4 * 3);
-    assert_eq!((desk.review_all(), desk.missing()), (0, 2));
-    desk.pay_elsewhere([1, 0], BALANCE / 2);
-    assert_eq!((desk.review_all(), desk.missing()), (0, 7));
-    desk.pay_elsewhere([1, 0], BALANCE / 4);
-    assert_eq!((desk.review_all(), desk.missing()), (0, 10));
+    desk.review_all();
+    assert_eq!((desk.end_window().len(), desk.missing()), (8, 2));
+}
+
+#[test]
+fn emptying_and_refilling_an_account_sends_nothing_round_and_nobody_is_told_that_it_is_empty() {
+    let mut desk = Desk::new();
+    desk.submit(10, 1, 100);
+    for parties in [[1, 2], [2, 1]] {
+        desk.pay_elsewhere(parties, BALANCE);
+        desk.review_all();
+        assert_eq!(desk.outbox.tally.waiting, 0);
+    }
+    assert_eq!(desk.end_window(), [Ok(()); 10]);
+}
+
+#[test]
+fn a_sender_may_empty_its_account_in_two_steps_if_some_order_allows_it() {
+    for (amounts, kept) in [([50, 950], 2), ([LEAST - 1; 2], 0)] {
+        let mut desk = Desk::new();
+        amounts.into_iter().for_each(|amount| desk.submit(1, amount, 100));
+        desk.pay_elsewhere([0, 1], BALANCE - amounts.iter().sum::<u64>());
+        desk.review_all();
+        assert_eq!(desk.outbox.tally.waiting, kept, "{amounts:?}");
+    }
 }
 
 #[test]
@@ -94,7 +127,7 @@ fn a_review_looks_at_only_so_many_and_passes_none_over() {
     assert!(!desk.outbox.is_pending(&expiring, 1));
     for _ in 0..3 {
         assert_eq!(desk.missing(), REVIEWED_AT_ONCE);
-        assert_eq!(desk.outbox.review(&desk.ledger).expired.len(), REVIEWED_AT_ONCE);
+        assert_eq!(desk.outbox.review(&desk.ledger).len(), REVIEWED_AT_ONCE);
     }
     assert_eq!((desk.outbox.len(), desk.missing()), (1, 1));
 }
