@@ -30,6 +30,7 @@ A page whose design has since been *replaced* says so at its top.
 - [More pieces for a block's closing slices](closing-slices.md): extra pieces through near relays; *replaced*
 - [Slices that never leave the leader](lost-slices.md): echoes from relays
 - [Junk in slots that have not begun, and bans that end](junk-ahead.md): why early pieces wait
+- [Telling a validator that it is banned](told-of-a-ban.md): one bit in the answer to a ping
 - [Repair: the storm, and catching up](repair.md): fetching blocks by their hash
 - [The transport: Noise over UDP, or QUIC datagrams](transport.md): why the links are not QUIC
 

@@ -34,7 +34,7 @@ tests:
           - exp_labels: {instance: a, severity: critical}
             exp_annotations: {summary: a hears 62% of the stake. The chain stops under 60%.}
 
-  - name: one is down, one stuck, one stalled, one has an old disk, one a slow disk, and one only votes
+  - name: one is down, one stuck, one stalled, one has an old disk, one a slow disk, one only votes, and one is banned
     interval: 1m
     input_series:
       - {series: 'up{job="tidewater",instance="a"}', values: 0+0x10}
@@ -46,6 +46,7 @@ tests:
       - {series: 'tidewater_sync_seconds_bucket{instance="e",le="+Inf"}', values: 0+100x10}
       - {series: 'tidewater_phase{instance="f",phase="voting"}', values: 1x10}
       - {series: 'tidewater_serving{instance="f"}', values: 0x10}
+      - {series: 'tidewater_banned{instance="g"}', values: 0x5 1x5}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -56,3 +57,4 @@ tests:
           - {labels: '{alertname="TidewaterOldDisk",instance="d"}', value: 1}
           - {labels: '{alertname="TidewaterSlowDisk",instance="e"}', value: 1}
           - {labels: '{alertname="TidewaterNotServing",instance="f"}', value: 1}
+          - {labels: '{alertname="TidewaterBanned",instance="g"}', value: 1}

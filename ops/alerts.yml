@@ -34,6 +34,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has answered no client for five minutes."}
 
+      - alert: TidewaterBanned
+        expr: tidewater_banned == 1
+        labels: {severity: critical}
+        annotations: {summary: "The peers of {{ $labels.instance }} have banned it for a forgery. It takes no transfer."}
+
       - alert: TidewaterNearStall
         expr: tidewater_heard_stake / tidewater_total_stake < 0.67 and ignoring(phase) tidewater_phase{phase="voting"} == 1
         for: 1m

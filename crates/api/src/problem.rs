@@ -28,6 +28,8 @@ pub enum Code {
     Busy,
     /// The validator has not yet caught up with the chain.
     CatchingUp,
+    /// The validator's peers have banned it, and would drop the transfer.
+    Banned,
     /// There is no such route or block.
     NotFound,
     /// The route does not take this method.
@@ -67,6 +69,7 @@ impl Code {
             Self::BelowLeastBalance => (422, "below_least_balance", "An account would hold too little"),
             Self::Busy => (429, "busy", "The validator is busy"),
             Self::CatchingUp => (503, "catching_up", "The validator is catching up"),
+            Self::Banned => (503, "banned", "The validator is banned by its peers"),
             Self::NotFound => (404, "not_found", "There is no such thing"),
             Self::MethodNotAllowed => (405, "method_not_allowed", "The route does not take this method"),
             Self::Unavailable => (503, "unavailable", "The validator cannot answer this now"),
@@ -92,6 +95,7 @@ impl Code {
                 "leave the sender nothing or at least the genesis's `least_balance`, and send at least that much to \
                  an empty account; the transfer stays valid until it expires"
             }
+            Self::Banned => "send transfers to another validator",
             Self::Busy | Self::CatchingUp | Self::Unavailable | Self::Other => {
                 "send the same request again in a moment, or to another validator"
             }

@@ -56,6 +56,12 @@ pub struct Status {
     pub total_stake: u64,
     /// The validators that it has not lately heard from.
     pub silent: Vec<u16>,
+    /// Whether its peers have banned it, so that it takes no transfer. It believes that of 20% of the stake.
+    #[serde(default)]
+    pub banned: bool,
+    /// The stake that says that it has banned this validator.
+    #[serde(default)]
+    pub banned_by_stake: u64,
     /// How many submitted transfers it is still forwarding.
     pub pending: u64,
     /// Where the chain is stuck, if it is.

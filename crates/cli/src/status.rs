@@ -62,6 +62,13 @@ fn percent(stake: Stake, status: &Status) -> u128 {
 /// Whatever an operator should know, with what to do about it.
 fn findings(status: &Status) -> Vec<String> {
     let Status { phase, serving, slot, finalized_slot, .. } = *status;
+    if status.banned {
+        return vec![format!(
+            "It is banned: validators with {}% of the stake have caught it sending something forged, and drop its \
+             votes and transfers. Each ban ends after ten minutes. Check its memory, its program and who holds its key.",
+            percent(status.banned_by_stake, status)
+        )];
+    }
     // Until it has the chain, it can tell neither who votes nor whether the chain moves.
     if phase == Phase::CatchingUp {
         return vec![if finalized_slot > slot {

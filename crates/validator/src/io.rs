@@ -162,4 +162,6 @@ pub enum Admission {
     },
     /// This validator does not know the chain well enough to answer.
     CatchingUp,
+    /// Its peers have banned this validator, and would drop the transfer.
+    Banned,
 }

@@ -158,6 +158,8 @@ impl Validator {
             window: votor.ready_window(),
             heard_stake: committee.total() - silent.iter().map(|&id| committee.stake(id)).sum::<Stake>(),
             silent,
+            banned: self.peers.is_outcast(),
+            banned_by_stake: self.peers.banned_by_stake(&self.cx),
             pending: self.forwarder.pending(),
             since_final: progress.since_final(now),
             stall: stalled.then(|| Stall { slot, first_round: votor.first_round(slot) }),
@@ -225,6 +227,7 @@ impl Validator {
 
     fn on_submit(&mut self, ticket: u64, batch: &Batch) {
         let verdicts = match self.lifecycle.is_serving() {
+            true if self.peers.is_outcast() => vec![Admission::Banned; batch.ids().len()],
             true => self.forwarder.admit(&self.cx, self.blocks.ledger(), self.block_limit(), batch),
             false => vec![Admission::CatchingUp; batch.ids().len()],
         };
@@ -247,7 +250,7 @@ impl Validator {
             Message::Ask(_) | Message::Hello(_) => {}
             Message::WantOneRound(slot) => self.answer_one_round(from, slot),
             Message::Ping(stamp) => self.answer_ping(from, stamp),
-            Message::Pong(stamp) => peers.on_pong(cx.now, from, stamp),
+            Message::Pong { stamp, banned } => peers.on_pong(cx.now, from, stamp, banned),
             Message::Taken { number, congested } => {
                 self.forwarder.on_taken(cx, view!(self), from, number, congested)
             }
@@ -306,7 +309,8 @@ impl Validator {
 
     /// A pong does not say that we are voting, so a coming leader adds the word that does.
     fn answer_ping(&mut self, peer: ValidatorId, stamp: u64) {
-        self.peers.reply_briefly(&mut self.cx, peer, Message::Pong(stamp));
+        let banned = self.peers.is_banned(peer);
+        self.peers.reply_briefly(&mut self.cx, peer, Message::Pong { stamp, banned });
         if self.lifecycle.phase() == Phase::Voting && self.consensus.is_watched(&self.cx) {
             self.peers.reply_briefly(&mut self.cx, peer, Message::Ready);
         }
@@ -351,7 +355,7 @@ impl Validator {
             self.consensus.on_paused(self.cx.now);
         }
         self.next_tick = self.cx.now + self.cx.timing.tick;
-        self.peers.survey(&self.cx);
+        self.peers.survey(&mut self.cx);
         self.advance_lifecycle();
         self.consensus.probe_network(&mut self.cx, &mut self.peers);
         self.peers.measure_in_turn(&mut self.cx);

@@ -69,8 +69,13 @@ pub enum Message {
     },
     /// Measures the round trip. Carries a stamp that only its sender can make or read.
     Ping(u64),
-    /// Returns a ping's stamp.
-    Pong(u64),
+    /// Answers a ping.
+    Pong {
+        /// The ping's stamp.
+        stamp: u64,
+        /// The sender has banned the receiver, who would otherwise never know.
+        banned: bool,
+    },
     /// The sender has just started.
     Hello(Hello),
     /// Answers a hello.
@@ -204,7 +209,7 @@ impl Message {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Votes(_) | Self::Ready | Self::Certificate(_) | Self::Ask(_) => Priority::Urgent,
-            Self::Ping(_) | Self::Pong(_) | Self::Echo { .. } | Self::WantOneRound(_) => Priority::Urgent,
+            Self::Ping(_) | Self::Pong { .. } | Self::Echo { .. } | Self::WantOneRound(_) => Priority::Urgent,
             Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) => Priority::Urgent,
             Self::Witnessed(_) | Self::Seal(_) | Self::Report(_) => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,

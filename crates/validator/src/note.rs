@@ -11,6 +11,8 @@ pub enum Note {
     Phase(Phase),
     /// Whether clients may be answered from now on.
     Serving(bool),
+    /// Whether its peers have banned it, from now on.
+    Banned(bool),
     /// It has waited for its fence, and votes and leads from this slot on.
     Fenced(Slot),
     /// These transfers reached this leader's queue. A sample: only ids whose first byte is below 4.

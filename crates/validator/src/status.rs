@@ -33,6 +33,10 @@ pub struct Status {
     pub heard_stake: Stake,
     /// Who it has not heard that from.
     pub silent: Vec<ValidatorId>,
+    /// Whether so many have banned it that one of them is honest. It then takes no transfer.
+    pub banned: bool,
+    /// The stake that says that it has banned this validator. Some of it may lie.
+    pub banned_by_stake: Stake,
     /// How many clients' transfers it is looking after.
     pub pending: usize,
     /// How long ago it last saw a block become final, or started.

@@ -49,7 +49,7 @@ fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> 
         ("want_finality", Message::WantFinality(5)),
         ("finality", Message::Finality(Box::new(Finality::TwoRounds { notarization, finalization }))),
         ("ping", Message::Ping(1_000)),
-        ("pong", Message::Pong(1_000)),
+        ("pong", Message::Pong { stamp: 1_000, banned: true }),
         ("hello", Message::Hello(Hello { nonce, from: 6, votes })),
         (
             "welcome",

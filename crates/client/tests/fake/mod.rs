@@ -148,6 +148,8 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         heard_stake: 5,
         total_stake: 5,
         silent: Vec::new(),
+        banned: false,
+        banned_by_stake: 0,
         pending: 0,
         stall: None,
     })

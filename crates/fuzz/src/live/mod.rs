@@ -195,7 +195,7 @@ impl Liar<'_> {
             4 => Message::WantFinality(slot),
             5 => Message::Forward { number: small as u32, transfers: self.batch().transfers().to_vec() },
             6 => Message::Taken { number: small as u32, congested: self.script.flag() },
-            7 => Message::Pong(small),
+            7 => Message::Pong { stamp: small, banned: small % 2 == 0 },
             _ => Message::Hello(Hello { nonce: 0, from: slot, votes: vec![self.vote()] }),
         };
         let echo = Message::Echo { slot, slice: small as u8 };

@@ -82,7 +82,7 @@ impl Flooder {
                 forgotten: None,
             })),
             Message::Ping(rng.random()),
-            Message::Pong(rng.random()),
+            Message::Pong { stamp: rng.random(), banned: true },
             Message::Forward { number: rng.random(), transfers: transfers.collect() },
             Message::Taken { number: rng.random(), congested: false },
             Message::WantPieces(PieceRequest { slot, slice: 0, held: PieceSet::default() }),

@@ -103,7 +103,7 @@ impl Liar {
             return Event::Tick;
         }
         match &mut event {
-            Event::Message { from, message: Message::Pong(stamp) } => {
+            Event::Message { from, message: Message::Pong { stamp, .. } } => {
                 self.leader.geography.on_pong(now, *from, *stamp);
             }
             // It would take our lies for votes that its log has lost, and stop voting.
@@ -201,6 +201,8 @@ impl Liar {
                 self.leader.geography.on_ping(now, to, stamp);
                 Fate::Send(message)
             }
+            // It costs nothing, so every liar says it to everyone.
+            Message::Pong { stamp, .. } => Fate::Send(Message::Pong { stamp, banned: true }),
             Message::Votes(votes) => self.voter.on_votes(&mut self.plot, to, votes, out),
             Message::Certificate(certificate) => voter::on_certificate(&self.plot, certificate),
             Message::Piece(piece) => peer::on_relayed(&mut self.plot, piece),

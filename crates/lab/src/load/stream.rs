@@ -197,7 +197,7 @@ impl Reader {
                     self.merchant.lock().rejected(self.route, id, code, retry_after_ms, at_us);
                 }
                 match code {
-                    Code::CatchingUp => bail!("catching up"),
+                    Code::CatchingUp | Code::Banned => bail!("{code}"),
                     Code::Malformed | Code::TooLarge | Code::BadSignature | Code::ZeroAmount => {
                         self.complain(&format!("{code} as its answer to a valid transfer"));
                     }

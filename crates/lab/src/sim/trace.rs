@@ -12,7 +12,7 @@ fn slice(header: &SliceHeader) -> String {
 fn message(message: &Message) -> Option<String> {
     Some(match message {
         Message::Piece(_) | Message::Relay { .. } | Message::RepairedPiece(_) => return None,
-        Message::Ping(_) | Message::Pong(_) | Message::Block(BlockReply::Chunk { .. }) => return None,
+        Message::Ping(_) | Message::Pong { .. } | Message::Block(BlockReply::Chunk { .. }) => return None,
         Message::Votes(votes) => format!("{:?}", Vec::from_iter(votes.iter().map(|signed| signed.vote))),
         Message::Certificate(certificate) => format!("Certificate({:?})", certificate.claim),
         Message::Witnessed(seal) => format!("Witnessed({} {:?})", seal.header.slot, seal.header.root),

@@ -44,7 +44,7 @@ impl Outcome {
         match self {
             Self::Pending | Self::Final(_) => false,
             Self::Expired => true,
-            Self::Rejected { code, .. } => !matches!(code, Code::Busy | Code::CatchingUp | Code::Unavailable),
+            Self::Rejected { code, .. } => !code.is_transient(),
         }
     }
 

@@ -52,6 +52,9 @@ pub(super) async fn serve(
                     waiting.sweep();
                 }
                 Some(Notice::Dropped(verdicts)) => waiting.dismiss(verdicts),
+                Some(Notice::Banned) => {
+                    waiting.dismiss(waiting.pending.keys().map(|&id| (id, Admission::Banned)).collect());
+                }
                 None => return,
             },
             _ = sweeps.tick(), if !waiting.pending.is_empty() => waiting.sweep(),
@@ -74,6 +77,7 @@ impl Waiting {
                 Admission::InsufficientFunds => waiter.answer(Outcome::rejected(Code::InsufficientFunds)),
                 Admission::BelowLeastBalance => waiter.answer(Outcome::rejected(Code::BelowLeastBalance)),
                 Admission::CatchingUp => waiter.answer(Outcome::rejected(Code::CatchingUp)),
+                Admission::Banned => waiter.answer(Outcome::rejected(Code::Banned)),
                 Admission::Busy { retry_after } => {
                     // Only a transfer that is signed and funded is told this.
                     waiter.seat.standing.raise();

@@ -49,6 +49,8 @@ pub(super) async fn status(State(api): Shared) -> Reply<Json<Status>> {
         heard_stake: status.heard_stake,
         total_stake: chain.committee(status.tip.slot).total(),
         silent: status.silent,
+        banned: status.banned,
+        banned_by_stake: status.banned_by_stake,
         pending: status.pending as u64,
         stall: status.stall.map(|stall| Stall {
             slot: stall.slot,
@@ -83,8 +85,11 @@ pub(super) async fn validators(State(api): Shared) -> Response {
 
 fn check_health(status: &validator::Status, chain: &Chain) -> Result<(), Problem> {
     let (behind, quiet) = (status.finalized_slot.saturating_sub(status.tip.slot), status.since_final);
-    let heard = u128::from(status.heard_stake) * 100 / u128::from(chain.committee(status.tip.slot).total());
-    if !status.serving || behind > NEAR_TIP_SLOTS.into() {
+    let percent = |stake| u128::from(stake) * 100 / u128::from(chain.committee(status.tip.slot).total());
+    let heard = percent(status.heard_stake);
+    if status.banned {
+        Err(explain(Code::Banned, format!("{}% of the stake has banned it", percent(status.banned_by_stake))))
+    } else if !status.serving || behind > NEAR_TIP_SLOTS.into() {
         Err(explain(
             Code::CatchingUp,
             format!("it hears {heard}% of the stake, and is at least {behind} slots behind"),

@@ -205,6 +205,16 @@ impl Scrape {
         );
         self.gauge("heard_stake", "Stake lately heard from, ours included", status.heard_stake as f64);
         self.gauge("silent_validators", "Validators not lately heard from", status.silent.len() as f64);
+        self.gauge(
+            "banned",
+            "1 while it takes no transfer because its peers have banned it",
+            status.banned.into(),
+        );
+        self.gauge(
+            "banned_by_stake",
+            "Stake that says that it has banned this validator",
+            status.banned_by_stake as f64,
+        );
         self.gauge("pending_transfers", "Transfers submitted here and not yet final", status.pending as f64);
         self.gauge("stalled", "1 while a slot gets no certificate", status.stall.is_some().into());
     }

@@ -122,6 +122,7 @@ impl Core {
             Command::Admitted { ticket, verdicts } => self.notify(Notice::Admitted { ticket, verdicts })?,
             Command::Final { block, proof } => self.announce(block, proof)?,
             Command::Note(Note::Dropped(verdicts)) => self.notify(Notice::Dropped(verdicts))?,
+            Command::Note(Note::Banned(true)) => self.notify(Notice::Banned)?,
             Command::Note(note) => self.note(note),
             Command::Halt(halt) => return Err(halt.into()),
         }

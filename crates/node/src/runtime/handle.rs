@@ -30,9 +30,18 @@ const MAX_UNREAD_EVENTS: usize = 256;
 
 /// What the core tells the API, in the order in which it happened.
 pub(crate) enum Notice {
-    Admitted { ticket: u64, verdicts: Vec<Admission> },
-    Final { block: Arc<Block>, proof: Arc<FinalityProof>, at: Instant },
+    Admitted {
+        ticket: u64,
+        verdicts: Vec<Admission>,
+    },
+    Final {
+        block: Arc<Block>,
+        proof: Arc<FinalityProof>,
+        at: Instant,
+    },
     Dropped(Vec<(TransferId, Admission)>),
+    /// Nothing that is pending will reach a leader.
+    Banned,
 }
 
 /// How far the validator has come.

@@ -11,6 +11,7 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Condition {
+    Banned,
     Waiting,
     Fetching,
     Withholding,
@@ -32,6 +33,7 @@ impl Vitals {
     /// Logs each change of condition, and a bad one again from time to time.
     pub(super) fn check(&mut self, now: Time, status: &Status) {
         let condition = match status.phase {
+            _ if status.banned => Condition::Banned,
             Phase::CatchingUp if status.finalized_slot > status.tip.slot => Condition::Fetching,
             Phase::CatchingUp => Condition::Waiting,
             _ if status.stall.is_some() => Condition::Stalled,
@@ -46,6 +48,12 @@ impl Vitals {
         let (height, slot, silent) = (status.tip.height, status.tip.slot, status.silent.len());
         let heard_percent = (u128::from(status.heard_stake) * 100 / u128::from(self.total_stake)) as u64;
         match condition {
+            Condition::Banned => {
+                tracing::error!(
+                    height,
+                    "banned by its peers, so it takes no transfer; `tidewater status` says more"
+                );
+            }
             Condition::Waiting => {
                 tracing::info!(height, "waiting for over 60% of the stake to say how far the chain has come");
             }
@@ -62,6 +70,7 @@ impl Vitals {
                 );
             }
             Condition::Moving if before == Condition::Stalled => tracing::info!(height, "the stall is over"),
+            Condition::Moving if before == Condition::Banned => tracing::info!(height, "the ban is over"),
             Condition::Moving => {}
         }
     }

@@ -1,5 +1,4 @@
-//! The peers that have lately sent something forged. It is the only such list: Votor and the fetcher name a forger, and
-//! rely on being handed nothing more of its.
+//! Bans, which end by themselves.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +16,14 @@ impl Bans {
     /// Says whether `peer` was not banned already.
     pub(super) fn ban(&mut self, now: Time, peer: ValidatorId) -> bool {
         self.ends_at.insert(peer, now + BAN_TERM).is_none()
+    }
+
+    pub(super) fn pardon(&mut self, peer: ValidatorId) {
+        self.ends_at.remove(&peer);
+    }
+
+    pub(super) fn peers(&self) -> impl Iterator<Item = ValidatorId> {
+        self.ends_at.keys().copied()
     }
 
     pub(super) fn contains(&self, peer: ValidatorId) -> bool {

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidewater_chain::{Certificate, Signers, Slot, ValidatorId};
+use tidewater_chain::{Certificate, Signers, Slot, Stake, ValidatorId, quorum};
 use tidewater_rotor::{Budget, Relays, Urn};
 
 use self::bans::Bans;
@@ -33,7 +33,12 @@ use crate::{Message, Note, Recipients, Time};
 
 pub(crate) struct Peers {
     presence: Presence,
+    /// The peers that have lately sent something forged. It is the only such list: Votor and the fetcher name a forger,
+    /// and rely on being handed nothing more of its.
     bans: Bans,
+    /// The peers whose last pong said that they have banned us.
+    banned_by: Bans,
+    is_outcast: bool,
     stamps: Stamps,
     household: Signers,
     farthest_first: Arc<[ValidatorId]>,
@@ -55,6 +60,8 @@ impl Peers {
         let mut peers = Self {
             presence: Presence::new(size, cx.timing),
             bans: Bans::default(),
+            banned_by: Bans::default(),
+            is_outcast: false,
             stamps: Stamps::new(cx.rng.random()),
             household: household(cx.me, &addresses, |id| relays.share(id)),
             farthest_first: cx.committee().ids().filter(|&id| id != cx.me).collect(),
@@ -121,6 +128,15 @@ impl Peers {
         self.bans.contains(peer)
     }
 
+    /// Whether too many say that they have banned us for all of them to be lying.
+    pub(crate) fn is_outcast(&self) -> bool {
+        self.is_outcast
+    }
+
+    pub(crate) fn banned_by_stake(&self, cx: &Context) -> Stake {
+        self.banned_by.peers().map(|peer| cx.committee().stake(peer)).sum()
+    }
+
     pub(crate) fn hear(&mut self, now: Time, peer: ValidatorId) {
         self.presence.hear(now, peer);
     }
@@ -140,9 +156,13 @@ impl Peers {
     }
 
     /// A false stamp is no forgery: it may answer an earlier life of ours.
-    pub(crate) fn on_pong(&mut self, now: Time, peer: ValidatorId, stamp: u64) {
+    pub(crate) fn on_pong(&mut self, now: Time, peer: ValidatorId, stamp: u64, banned: bool) {
         if let Some(sent_at) = self.stamps.read(now, stamp) {
             self.presence.on_pong(now, peer, sent_at);
+            match banned {
+                true => drop(self.banned_by.ban(now, peer)),
+                false => self.banned_by.pardon(peer),
+            }
         }
     }
 
@@ -154,10 +174,15 @@ impl Peers {
         }
     }
 
-    /// Adds up who is heard, and ends the bans whose term is over. To be called on every tick.
-    pub(crate) fn survey(&mut self, cx: &Context) {
+    /// Adds up who is heard and who has banned us, and ends the bans whose term is over. To be called on every tick.
+    pub(crate) fn survey(&mut self, cx: &mut Context) {
         self.presence.survey(cx.now, cx.committee());
         self.bans.lift(cx.now);
+        self.banned_by.lift(cx.now);
+        let is_outcast = cx.committee().reaches(self.banned_by_stake(cx), quorum::SOME_HONEST);
+        if std::mem::replace(&mut self.is_outcast, is_outcast) != is_outcast {
+            cx.effects.note(Note::Banned(is_outcast));
+        }
     }
 
     /// Whether to answer `peer` about votes and certificates.

@@ -28,7 +28,7 @@ fn the_banned_are_not_drawn_until_their_term_is_over() {
     peers.order(&mut cx);
     assert_eq!(peers.trusted().draw(&mut cx.rng, 3), [2]);
     cx.now += crate::policy::peers::BAN_TERM;
-    peers.survey(&cx);
+    peers.survey(&mut cx);
     peers.order(&mut cx);
     assert_eq!(peers.trusted().draw(&mut cx.rng, 3).len(), 2);
 }
@@ -44,11 +44,11 @@ fn a_peer_cannot_seem_nearer_than_it_is() {
     let now = bench.cx.now;
     for guess in [now.since_start().as_micros() as u64, u64::MAX, stamp + 1, stamp + 70_000, stamp + 199_000]
     {
-        bench.peers.on_pong(now, 1, guess);
+        bench.peers.on_pong(now, 1, guess, false);
     }
     assert_eq!(bench.peers.presence().round_trip(1), None);
     assert_eq!(bench.peers.presence().prompt_stake(now, bench.cx.committee()), 0);
-    bench.peers.on_pong(now, 1, stamp);
+    bench.peers.on_pong(now, 1, stamp, false);
     assert_eq!(bench.peers.presence().round_trip(1), Some(round_trip));
 }
 
@@ -66,4 +66,16 @@ fn a_banned_peer_is_asked_for_no_block() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(asked), [1, 3]);
+}
+
+#[test]
+fn it_takes_more_than_the_liars_to_make_us_believe_in_a_ban_and_a_pardon_ends_it() {
+    let Bench { mut cx, mut peers, .. } = Bench::new(&[80, 19, 1]);
+    let pongs = [(1, true), (1, true), (2, true), (2, false)];
+    let believed = pongs.map(|(peer, banned)| {
+        peers.on_pong(cx.now, peer, peers.stamps.make(cx.now), banned);
+        peers.survey(&mut cx);
+        peers.is_outcast()
+    });
+    assert_eq!(believed, [false, false, true, false]);
 }

@@ -1,4 +1,4 @@
-//! A peer that forged a vote once, and has behaved ever since, must count again.
+//! A peer that forged a vote once, and has behaved ever since, must know that it is banned, and then count again.
 
 use tidewater_validator::{Message, Time};
 
@@ -28,9 +28,12 @@ fn a_ban_ends() {
     };
     script(&mut world, 0, Box::new(garble), Box::new(|_, _, _, _| ()));
     assert_eq!(world.run_until(20 * SECOND), Ok(()));
+    let believed = |world: &World| [0, 1, 2].map(|host| status(world, host).banned);
+    assert_eq!(believed(&world), [true, false, false]);
     let stuck_at = status(&world, 1).tip.height;
     assert_eq!(world.run_until(590 * SECOND), Ok(()));
     assert_eq!(status(&world, 1).tip.height, stuck_at, "it is banned until then");
     assert_eq!(world.run_until(630 * SECOND), Ok(()));
     assert!(status(&world, 1).tip.height > stuck_at);
+    assert_eq!(believed(&world), [false; 3]);
 }

@@ -126,6 +126,8 @@ impl History {
             | Admission::BelowLeastBalance
             | Admission::Busy { .. }
             | Admission::CatchingUp => true,
+            // Nothing that liars do or say may make an honest validator believe this.
+            Admission::Banned => false,
         };
         require!(right, "answers", "{payment:?} is answered {verdict:?} at height {height}");
         Ok(())

@@ -29,6 +29,10 @@ export function showStatus(status, validators) {
 function judge(status, heard) {
   const hears = `It hears from ${heard}% of the stake`;
   const quiet = `Nothing has become final here for ${duration(status.since_final_ms)}.`;
+  if (status.banned) {
+    const who = `Validators with ${percent(status.banned_by_stake, status.total_stake)}% of the stake have caught it sending something forged.`;
+    return ["bad", "Banned", who, "It takes no transfer until ten minutes after the last time. Check its machine and who holds its key."];
+  }
   if (status.finalized_slot > status.slot && (status.phase === "catching_up" || !status.healthy)) {
     const reached = `It has slot ${number(status.slot)} of ${number(status.finalized_slot)}`;
     return ["slow", "Catching up", `${reached}, and is fetching the rest from its peers.`];
