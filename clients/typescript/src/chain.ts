@@ -7,7 +7,7 @@ import { blsVerify, edVerify, hash, POSSESSION_TAG, readVoteKey, type Account, t
 import { ensure } from "./errors.js";
 import { Genesis, Hash, Header, Payment, UnprovenEntry, type BlockId, type Entry, type Transfer } from "./formats.js";
 
-const SLOTS_PER_WINDOW = 2;
+const SLOTS_PER_WINDOW = 4;
 
 type Kind = "transfer" | "block" | "vote" | "slice" | "seal" | "leader" | "genesis";
 

@@ -8,9 +8,8 @@ pub type Slot = u64;
 /// A block's distance from genesis. Unlike slots, heights have no gaps.
 pub type Height = u64;
 
-/// How many slots in a row one leader has. The white paper has four, but a leader whose blocks are valid and empty holds
-/// up every transfer for so long.
-pub const SLOTS_PER_WINDOW: u64 = 2;
+/// How many slots in a row one leader has.
+pub const SLOTS_PER_WINDOW: u64 = 4;
 
 /// A run of slots with one leader. Window 1 begins with slot 1; genesis ends window 0.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -16,7 +16,6 @@ const MAX_WORKERS: usize = 256;
 const TUNING_COMMENTS: &[(&str, &str)] = &[
     ("skip_ahead", "Vote to skip a silent leader's window before it comes up."),
     ("skip_on_equivocation", "Vote to skip a slot as soon as its leader is seen to sign two blocks."),
-    ("pause_offenders", "Skip the turns of a leader whose windows keep failing, for some minutes."),
     (
         "vote_collectors",
         "Among over twice this many validators, send routine votes only to this many. 0 is to all.",

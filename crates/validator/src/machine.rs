@@ -541,7 +541,7 @@ impl Validator {
         }
         self.cx.tip_slot = block.id().slot;
         self.committer.commit(&mut self.cx, &self.peers, announced);
-        self.consensus.on_final(&mut self.cx, &block);
+        self.consensus.on_final(&block);
         self.forwarder.on_final(&block);
         self.repair.on_final(block);
         self.blocks.follow_head(&self.cx, self.consensus.votor());

@@ -37,8 +37,6 @@ pub enum Note {
     Count(Counter, u64),
     /// This peer sent something forged, and is not listened to in such matters for ten minutes.
     Culprit(ValidatorId),
-    /// This leader's windows keep failing, so its turns are skipped for some minutes.
-    Paused(ValidatorId),
 }
 
 macro_rules! counters {
@@ -75,7 +73,6 @@ counters! {
     CollectorsBypassed "collectors_bypassed" "Votes sent to all because their collectors had made nothing of them in time.",
     ParentSwitches "parent_switches" "Blocks that we began on one parent and moved to another.",
     BlocksThrottled "blocks_throttled" "Blocks that we began with a lower limit because validators reported that they were behind.",
-    LeadersPaused "leaders_paused" "Times that we began to skip a leader's turns because its windows kept failing.",
     BlockBytes "block_bytes" "Bytes of transfers in the blocks that we led.",
     LeaderBytes "leader_bytes" "Bytes of pieces that we sent to relays as leader.",
     SlicesRepeated "slices_repeated" "Slices of ours that we dealt again, because too few relays had them.",

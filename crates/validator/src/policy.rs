@@ -20,10 +20,6 @@ pub(crate) struct Timing {
     pub(crate) behind: Duration,
     /// How long a report holds. One comes every slot while it is needed, and two may be lost.
     pub(crate) report_life: Duration,
-    /// How long a leader is paused at first.
-    pub(crate) first_pause: Duration,
-    /// How long an offence is remembered. If a good window cleared it, a liar would fail in every other one.
-    pub(crate) offence_life: Duration,
     /// How long a leader may go without starting a slice.
     pub(crate) quiet: Duration,
     /// How long a vote waits if too few witnesses have decided for its block: there and back, the longest way. It is a
@@ -102,8 +98,6 @@ impl Timing {
             late: ms * 480,
             behind: ms * 100,
             report_life: slot * 3,
-            offence_life: Duration::from_secs(600),
-            first_pause: Duration::from_secs(120),
             quiet: ms * 480,
             witness_wait: ms * 320,
             slice_interval: ms * 110,
@@ -216,10 +210,6 @@ pub(crate) mod consensus {
 
     /// The most votes sent again at a time: two datagrams.
     pub(crate) const VOTES_RESENT: usize = 2 * VOTES_PER_MESSAGE;
-
-    /// One failed window may be a crash. After that, a leader's pause doubles with each, to 8 minutes at most.
-    pub(crate) const FREE_OFFENCES: u32 = 1;
-    pub(crate) const MAX_DOUBLINGS: u32 = 2;
 
     /// In a long standstill each timeout is this much longer than the last (white paper 3.4), up to a limit.
     pub(crate) const TIMEOUT_GROWTH: f64 = 1.05;

@@ -20,8 +20,6 @@ pub struct Tuning {
     pub skip_ahead: bool,
     /// Vote to skip a slot as soon as its leader is seen to equivocate.
     pub skip_on_equivocation: bool,
-    /// Skip the turns of a leader whose windows keep failing, for some minutes.
-    pub pause_offenders: bool,
     /// Send routine votes only to the leaders of this many coming windows, who send the certificates to all. With 0, or
     /// in a committee of up to twice this size, every vote goes to all. Validators that differ in it only lose time.
     pub vote_collectors: u16,
@@ -57,7 +55,6 @@ impl Default for Tuning {
         Self {
             skip_ahead: true,
             skip_on_equivocation: true,
-            pause_offenders: true,
             vote_collectors: 48,
             slice_pieces: MAX_NEEDED,
             block_transfers: MAX_BLOCK_TRANSFERS,

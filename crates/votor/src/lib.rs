@@ -36,9 +36,7 @@ pub use votor::Votor;
 
 /// How many windows beyond [`Votor::ready_window`] a validator may vote to skip. It casts no other vote beyond
 /// that window, so this also bounds how far a validator can have voted before it lost its disk.
-///
-/// With 39% of the leaders out, more than this many in a row come about once in 90 s, and cost one round of votes.
-pub const SKIP_AHEAD_WINDOWS: u64 = 4;
+pub const SKIP_AHEAD_WINDOWS: u64 = 3;
 
 /// What a [`Votor`] asks for, or has found out.
 #[derive(Debug, Clone)]

@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use super::{Hash, Hex, Money, hash, message};
 
-const SLOTS_PER_WINDOW: u64 = 2;
+const SLOTS_PER_WINDOW: u64 = 4;
 const VOTE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 

@@ -13,7 +13,7 @@ pub(crate) const VALIDATORS: usize = 5;
 pub(crate) const FUNDS: u64 = 1_000_000;
 pub(crate) const LEAST_BALANCE: u64 = 100;
 pub(crate) const LIAR: usize = 4;
-const SLOTS_PER_WINDOW: u64 = 2;
+const SLOTS_PER_WINDOW: u64 = 4;
 const DELAYED_SLOTS: std::ops::RangeInclusive<u64> = 13..=28;
 const FUNDED_ACCOUNTS: u8 = 4;
 

@@ -174,9 +174,6 @@ impl Core {
                 );
                 self.shared.metrics.culprits.inc();
             }
-            Note::Paused(leader) => {
-                tracing::info!(leader, "this leader's windows keep failing, so it is paused")
-            }
             _ => {}
         }
     }

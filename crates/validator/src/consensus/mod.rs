@@ -2,20 +2,18 @@
 
 mod collectors;
 mod heartbeat;
-mod offenders;
 mod outlook;
 mod pacemaker;
 mod recovery;
 
 use tidewater_chain::{
-    Block, BlockId, Certificate, Claim, Finality, Record, Recovered, SignedVote, Slot, ValidatorId, Verified,
+    Block, BlockId, Certificate, Finality, Record, Recovered, SignedVote, Slot, ValidatorId, Verified,
     Window, quorum,
 };
 use tidewater_votor::{Checked, SKIP_AHEAD_WINDOWS, Votor};
 
 use self::collectors::Collectors;
 use self::heartbeat::Heartbeat;
-use self::offenders::Offenders;
 pub(crate) use self::outlook::Arriving;
 use self::outlook::Outlook;
 use self::pacemaker::Pacemaker;
@@ -43,7 +41,6 @@ pub(crate) struct Consensus {
     votor: Votor,
     progress: Progress,
     pacemaker: Pacemaker,
-    offenders: Offenders,
     collectors: Collectors,
     heartbeat: Heartbeat,
     recovery: Recovery,
@@ -73,7 +70,6 @@ impl Consensus {
             votor,
             progress: Progress::new(cx.timing),
             pacemaker: Pacemaker::new(cx.timing, spread),
-            offenders: Offenders::default(),
             collectors: Collectors::default(),
             heartbeat: Heartbeat::default(),
             recovery,
@@ -114,13 +110,8 @@ impl Consensus {
 
     /// Takes the next block of the final chain. Without a vote for it we could not vote for the rest of its window
     /// (Algorithm 2, line 10). One that was fetched has only now been executed, with all its ancestors in the log.
-    pub(crate) fn on_final(&mut self, cx: &mut Context, block: &Block) {
+    pub(crate) fn on_final(&mut self, block: &Block) {
         self.votor.on_block(block.id(), block.header().parent);
-        // That we lack its notarization may be the fault of our own link, so it takes a certificate to show a failure.
-        let claims = Vec::from_iter(self.votor.certificates(block.id().slot).map(|it| it.claim));
-        let holds = |claim: fn(BlockId) -> Claim| claims.contains(&claim(block.id()));
-        let fell_back = holds(Claim::NotarFallback) && !holds(Claim::Notar) && !holds(Claim::FastFinal);
-        self.offenders.on_final(cx, block.header(), fell_back);
     }
 
     pub(crate) fn on_header(&mut self, block: BlockId, parent: BlockId) {
@@ -229,17 +220,12 @@ impl Consensus {
             window.slots().find(|&slot| slot >= open_from && self.votor.first_vote(slot).is_none())
         {
             self.pacemaker.wait_for(cx.now, slot, self.first_uncertified());
-            let (block, is_excused) = (arriving(cx, slot), self.is_led_by_absentee(cx, peers, window));
-            if is_excused
+            let block = arriving(cx, slot);
+            if self.is_led_by_absentee(cx, peers, window)
                 || block.is_hopeless
                 || outlook!(self).is_abandoned(cx, slot)
                 || self.pacemaker.has_expired(cx.now, block.latest_slice)
             {
-                // An excuse that comes only after we have waited is none, or every liar would give one.
-                let has_waited = self.waiting_since(window).is_some_and(|at| cx.now >= at + cx.timing.jitter);
-                if !is_excused || has_waited {
-                    self.offenders.on_timeout(window);
-                }
                 cx.effects.count(Counter::Timeouts, 1);
                 self.pacemaker.on_timeout(self.progress.since_final(cx.now));
                 self.votor.on_timeout(slot);
@@ -332,12 +318,10 @@ impl Consensus {
         live.unwrap_or(window.plus(SKIP_AHEAD_WINDOWS + 1))
     }
 
-    /// A paused leader counts as absent. One that is here but will not lead says so with a vote to skip its own window.
+    /// A leader that is here but will not lead says so with a vote to skip its own window.
     fn is_led_by_absentee(&self, cx: &Context, peers: &Peers, window: Window) -> bool {
         let (slot, leader) = (window.first(), cx.leader(window));
-        if self.offenders.is_paused(cx.now, leader) {
-            return true;
-        } else if leader == cx.me {
+        if leader == cx.me {
             return self.forfeit.is_some_and(|(last, from)| window <= last && cx.now >= from);
         }
         cx.tuning.skip_ahead

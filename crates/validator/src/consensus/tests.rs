@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tidewater_chain::{Signer, Vote};
+use tidewater_chain::{Claim, Signer, Vote};
 
 use super::*;
 use crate::Command;

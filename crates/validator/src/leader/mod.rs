@@ -133,7 +133,7 @@ impl Leader {
         self.due = Some(Time::ZERO);
     }
 
-    /// We vote again, straight from our log. Far validators resume a round trip later, and would sit out eleven windows if
+    /// We vote again, straight from our log. Far validators resume a round trip later, and would sit out nine windows if
     /// the chain moved before that. Returns the last window that we had claimed, and so cannot lead.
     pub(crate) fn on_resumed(&mut self, cx: &Context) -> Window {
         self.earliest_close = cx.now + cx.timing.patience;

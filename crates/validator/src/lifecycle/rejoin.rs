@@ -160,7 +160,7 @@ impl Rejoin {
     }
 
     /// A hello for `peer`, who has just started and so may have missed ours. Validators that start together then get
-    /// their answers together. One that got them a retry later would find the chain moving, and sit out eleven windows.
+    /// their answers together. One that got them a retry later would find the chain moving, and sit out nine windows.
     pub(super) fn greet(&self, peer: ValidatorId) -> Option<Hello> {
         let Peer { unproven, answered_at, .. } = self.peers[usize::from(peer)];
         (self.bearings.is_none() && unproven.is_none() && answered_at.is_none()).then(|| self.hello())

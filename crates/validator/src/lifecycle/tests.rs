@@ -40,7 +40,7 @@ impl Starter {
 
 #[test]
 fn we_sit_out_every_window_that_an_earlier_life_could_have_reached() {
-    let (mut starter, fence) = (Starter::new(None), Window(11).first());
+    let (mut starter, fence) = (Starter::new(None), Window(9).first());
     starter.hear(1..=6, &AT_GENESIS);
     for slot in 1..fence {
         assert_eq!((starter.after(0), starter.1.voting_from()), (None, None));
@@ -60,7 +60,7 @@ fn with_no_log_only_fresh_and_proven_answers_of_other_voters_set_a_fence() {
     starter.hear([8], &STARTING);
     assert_eq!((starter.after(10_000), starter.1.awaited_fence()), (None, None));
     starter.0.certify(Claim::Skip(1));
-    assert_eq!((starter.after(0), starter.1.awaited_fence()), (None, Some(Window(12).first())));
+    assert_eq!((starter.after(0), starter.1.awaited_fence()), (None, Some(Window(10).first())));
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! Wastes its window, and then votes to skip it, as an honest leader would that cannot lead. [`Lie::Loiter`] wastes only
-//! time. [`Lie::Swamp`] leaves everyone's workers so much to check that the next leader may be taken for the offender.
+//! time. [`Lie::Swamp`] leaves everyone's workers so much to check that the next leader may be given up on.
 
 use std::time::Duration;
 

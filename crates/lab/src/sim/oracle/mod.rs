@@ -233,7 +233,6 @@ impl<'a> Oracle<'a> {
                 require!(lies, "no honest culprit", "{id} blames {culprit}");
                 self.paths.reach("liar: blamed");
             }
-            Note::Paused(leader) => self.progress.on_paused(*leader),
             Note::Count(counter, _) => {
                 self.paths.on_count(*counter);
                 let misled = *counter == Counter::OldDisk && !self.memory.has_had_old_disk(id);

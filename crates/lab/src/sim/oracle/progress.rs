@@ -16,9 +16,6 @@ const SLOT_LIMIT: Micros = 2 * SECOND;
 /// How long all must have been steady before there is no excuse for skipping an honest leader.
 const SETTLING: Micros = 2 * SECOND;
 
-/// For how long a leader may be passed over, by how many windows it was waited for in vain.
-const PAUSES: [Micros; 5] = [0, 0, 120 * SECOND, 240 * SECOND, 480 * SECOND];
-
 /// A run goes on for at least this long once all is steady, and fails if it is not done this long after the healing.
 const STEADY_RUN: Micros = 5 * SECOND;
 const PATIENCE: Micros = 90 * SECOND;
@@ -71,13 +68,6 @@ pub(super) struct Progress<'a> {
     height_at_healing: Height,
     highest_certified: Slot,
     first_skip_at: BTreeMap<Window, Micros>,
-    /// The windows that someone gave up on after they had come up. One that all skipped ahead is no offence.
-    waited_for: BTreeSet<Window>,
-    notarized: BTreeSet<Slot>,
-    /// The leaders that some validator has paused.
-    paused: BTreeSet<ValidatorId>,
-    /// How many of those each leader has lost to faults, and until when it may be paused for that.
-    failures: BTreeMap<ValidatorId, (usize, Micros)>,
 }
 
 impl<'a> Progress<'a> {
@@ -95,10 +85,6 @@ impl<'a> Progress<'a> {
             height_at_healing: 0,
             highest_certified: 0,
             first_skip_at,
-            waited_for: BTreeSet::new(),
-            notarized: BTreeSet::new(),
-            paused: BTreeSet::new(),
-            failures: BTreeMap::new(),
         }
     }
 
@@ -168,11 +154,6 @@ impl<'a> Progress<'a> {
     pub(super) fn on_vote(&mut self, now: Micros, vote: Vote) {
         if let Vote::Skip(slot) = vote {
             self.first_skip_at.entry(Window::of(slot)).or_insert(now);
-            // A frontier sticks at a slot that has no certificate, though a later block lets the chain move on.
-            let first = Window::of(slot).first();
-            let has_come_up =
-                self.runners.values().any(|it| it.frontier >= first || it.certified.contains(&(first - 1)));
-            self.waited_for.extend(has_come_up.then_some(Window::of(slot)));
         }
     }
 
@@ -183,7 +164,6 @@ impl<'a> Progress<'a> {
     pub(super) fn on_certified(&mut self, now: Micros, id: ValidatorId, claim: Claim) -> Verdict {
         self.check_slot_time(now, id)?;
         self.highest_certified = self.highest_certified.max(claim.slot());
-        self.notarized.extend(matches!(claim, Claim::Notar(_) | Claim::FastFinal(_)).then_some(claim.slot()));
         if let Some(runner) = self.runners.get_mut(&id) {
             let before = runner.frontier;
             runner.pass(claim);
@@ -208,10 +188,6 @@ impl<'a> Progress<'a> {
         Ok(())
     }
 
-    pub(super) fn on_paused(&mut self, leader: ValidatorId) {
-        self.paused.insert(leader);
-    }
-
     pub(super) fn on_final(
         &mut self,
         now: Micros,
@@ -229,20 +205,8 @@ impl<'a> Progress<'a> {
             let doubted_at = self.first_skip_at.get(&Window::of(slot)).copied().unwrap_or(now);
             let excused = doubted_at <= self.owed_since(leader, slot).saturating_add(SETTLING)
                 || self.runners.get(&leader).is_some_and(|it| it.led == Some(Window::of(slot)));
-            let (failures, paused_until) = self.failures.entry(leader).or_default();
-            let may_be_paused =
-                self.paused.contains(&leader) && *failures >= 2 && doubted_at < *paused_until + SETTLING;
-            let has_failed = slot < header.slot || !self.notarized.contains(&slot);
-            if excused
-                && has_failed
-                && slot == Window::of(slot).last()
-                && self.waited_for.contains(&Window::of(slot))
-            {
-                *failures += 1;
-                *paused_until = now + PAUSES[(*failures).min(PAUSES.len() - 1)];
-            }
             require!(
-                slot == header.slot || excused || may_be_paused,
+                slot == header.slot || excused,
                 "honest leaders",
                 "slot {slot} of {leader} is skipped, from {} ms on",
                 doubted_at / MS

@@ -3,14 +3,14 @@
 import { KEPT_SLOTS, STATES } from "./history.js";
 import { byId, count, element, fill, number, write } from "./page.js";
 
-const COLUMN_SLOTS = 4;
+const WINDOW_SLOTS = 4;
 const COLUMN_PIXELS = 22;
 const CHART_SLOTS = 75;
 
 export function showHistory(history, nowMs) {
-  const columns = Math.min(Math.floor(byId("slots").clientWidth / COLUMN_PIXELS), KEPT_SLOTS / COLUMN_SLOTS);
-  const length = columns * COLUMN_SLOTS;
-  showSlots(history.upTo(Math.max(length, Math.ceil(history.newest / COLUMN_SLOTS) * COLUMN_SLOTS), length));
+  const columns = Math.min(Math.floor(byId("slots").clientWidth / COLUMN_PIXELS), KEPT_SLOTS / WINDOW_SLOTS);
+  const length = columns * WINDOW_SLOTS;
+  showSlots(history.upTo(Math.max(length, Math.ceil(history.newest / WINDOW_SLOTS) * WINDOW_SLOTS), length));
 
   const recent = history.upTo(history.newest, CHART_SLOTS);
   const times = recent.flatMap(({ finalityMs }) => finalityMs ?? []).sort((a, b) => a - b);
