@@ -98,6 +98,16 @@ impl Batch {
         self.transfers.push(transfer);
     }
 
+    /// A copy without the transfers at these places, which are in order.
+    pub fn without(&self, places: &[usize]) -> Self {
+        let kept = || (0..self.ids.len()).filter(|place| places.binary_search(place).is_err());
+        Self {
+            transfers: kept().map(|place| self.transfers[place]).collect(),
+            ids: kept().map(|place| self.ids[place]).collect(),
+            leaves: kept().map(|place| self.leaves[place]).collect(),
+        }
+    }
+
     /// The transfers, in order.
     pub fn transfers(&self) -> &[Transfer] {
         &self.transfers

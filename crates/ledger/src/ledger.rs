@@ -179,6 +179,11 @@ impl Ledger {
         block == self.tip_id || self.states.contains_key(&block)
     }
 
+    /// The blocks that it [contains](Self::contains), the highest first.
+    pub fn blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.states.keys().rev().copied().chain([self.tip_id])
+    }
+
     /// Begins a child of `parent`, if the ledger [contains](Self::contains) it.
     pub fn begin(&self, parent: BlockId) -> Option<Draft> {
         let state = self.states.get(&parent);
@@ -236,17 +241,40 @@ impl Ledger {
         transfers: &[Transfer],
         guesses: impl IntoIterator<Item = Option<AccountNumber>>,
     ) -> Result<(), Rejection> {
+        self.outcomes(draft, ids, transfers, guesses).collect()
+    }
+
+    /// As [`Self::apply_all`], but goes on past those that are rejected, and returns their places.
+    pub fn sift(
+        &self,
+        draft: &mut Draft,
+        ids: &[TransferId],
+        transfers: &[Transfer],
+        guesses: impl IntoIterator<Item = Option<AccountNumber>>,
+    ) -> Vec<usize> {
+        let outcomes = self.outcomes(draft, ids, transfers, guesses).enumerate();
+        outcomes.filter_map(|(place, outcome)| outcome.is_err().then_some(place)).collect()
+    }
+
+    /// Applies each transfer as its outcome is asked for.
+    fn outcomes(
+        &self,
+        draft: &mut Draft,
+        ids: &[TransferId],
+        transfers: &[Transfer],
+        guesses: impl IntoIterator<Item = Option<AccountNumber>>,
+    ) -> impl Iterator<Item = Result<(), Rejection>> {
         assert_eq!(ids.len(), transfers.len(), "each transfer comes with its id");
         draft.reserve(transfers.len());
-        let mut guesses = guesses.into_iter();
-        for (ids, transfers) in ids.chunks(BATCH).zip(transfers.chunks(BATCH)) {
-            let payments = transfers.iter().map(|transfer| &transfer.payment);
-            let guesses = self.accounts.warm(payments.clone().flat_map(accounts_of), &mut guesses);
-            for ((id, payment), &guesses) in ids.iter().zip(payments).zip(guesses.as_chunks().0) {
-                self.apply_guessing(draft, id, payment, guesses)?;
-            }
-        }
-        Ok(())
+        let (mut guesses, mut warmed) = (guesses.into_iter(), None);
+        ids.iter().zip(transfers).enumerate().map(move |(place, (id, transfer))| {
+            warmed.take_if(|_| place % BATCH == 0);
+            let numbers = warmed.get_or_insert_with(|| {
+                let payments = transfers[place..].iter().take(BATCH).map(|transfer| &transfer.payment);
+                self.accounts.warm(payments.flat_map(accounts_of), &mut guesses)
+            });
+            self.apply_guessing(draft, id, &transfer.payment, numbers.as_chunks().0[place % BATCH])
+        })
     }
 
     fn holding_in(&self, draft: &Draft, address: &Address, guess: Option<AccountNumber>) -> Holding {

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::{TestChain, TestNumbering};
 use tidewater_chain::{Batch, MAX_BLOCK_TRANSFERS, Transfer};
 use tidewater_rotor::{
-    Assembler, CodedSlice, Contents, MAX_NEEDED, Packer, Piece, Rebuild, Redundancy, Time, Via,
+    Assembler, Basis, CodedSlice, Contents, MAX_NEEDED, Packer, Piece, Rebuild, Redundancy, Time, Via,
 };
 
 const SLOT: u64 = 1;
@@ -33,7 +33,7 @@ impl Sample {
             packer.push(&Transfer::from_bytes(&rng.random()), None::<&TestNumbering>);
             if left == 0 || !Contents::has_room(&packer, width) {
                 let full = std::mem::replace(&mut packer, Packer::new(0));
-                payloads.push(Contents::payload(test.chain.genesis_block(), 0, full));
+                payloads.push(Contents::payload(Basis::On(test.chain.genesis_block()), full));
             }
         }
         let mut sample = Self { payloads, test, datagrams: Vec::new() };

@@ -9,11 +9,11 @@ use tidewater_chain::{Evidence, SignedSlice, Slot, Verifier};
 use crate::code::Shape;
 use crate::{CodedSlice, Piece, PieceRequest, PieceSet, Rebuild, Time, reed_solomon};
 
-/// The most slices in a slot, those before a switch of parent included.
+/// The most slices in a slot.
 pub const MAX_SLICES: u8 = 192;
 
-/// The most that a leader can make us hold for a slot: a full block, abandoned and built again.
-const MAX_SLOT_BYTES: usize = 9 << 20;
+/// The most that a leader can make us hold for a slot: a full block that could not be packed, and some to spare.
+const MAX_SLOT_BYTES: usize = 9 << 19;
 
 /// A repair sends two pieces beyond what is needed, and one more for each this many, so that a little loss does not cost
 /// another round trip.

@@ -1,24 +1,41 @@
 //! What a slice says, once it is decoded.
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::BlockId;
 
 use crate::{MAX_PIECE_BYTES, Packed, Packer};
 
-/// The parent and `start`.
-const PREFIX_BYTES: usize = 40 + 1;
+/// The longest [`Basis`].
+const PREFIX_BYTES: usize = 1 + 40;
+
+/// What a slice says of its block's parent. Only the last slice binds the leader, so the same slices serve any parent.
+/// In an earlier one it is a hint, which lets validators execute the block as it comes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Basis {
+    /// The leader does not have the parent yet.
+    Unknown,
+    /// The block builds on this one.
+    On(BlockId),
+    /// So it does, and it is this slice alone. Nobody needs the earlier ones, or cares what is in them.
+    AloneOn(BlockId),
+}
+
+impl Basis {
+    /// The parent, if it names one.
+    pub fn parent(self) -> Option<BlockId> {
+        match self {
+            Self::Unknown => None,
+            Self::On(parent) | Self::AloneOn(parent) => Some(parent),
+        }
+    }
+}
 
 /// A slice's payload.
-///
-/// Every slice names its parent and the slice with which that parent was chosen. A leader that switches parent
-/// (Algorithm 3, line 9) just names a later start, and nobody needs the slices before it, or cares what is in them.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Contents {
-    /// The block that the slice's block builds on.
-    pub parent: BlockId,
-    /// The index of the block's first slice: 0, unless the leader has switched parent.
-    pub start: u8,
-    /// The transfers.
+    /// What its block builds on.
+    pub basis: Basis,
+    /// The transfers that it proposes. The block holds those of them that succeed.
     pub packed: Packed,
 }
 
@@ -29,14 +46,12 @@ impl Contents {
     }
 
     /// The bytes to be coded.
-    pub fn payload(parent: BlockId, start: u8, transfers: Packer) -> Vec<u8> {
-        let prefix = borsh::to_vec(&(parent, start)).expect("writing to memory cannot fail");
-        [prefix, transfers.finish()].concat()
+    pub fn payload(basis: Basis, transfers: Packer) -> Vec<u8> {
+        [borsh::to_vec(&basis).expect("writing to memory cannot fail"), transfers.finish()].concat()
     }
 
     /// Parses a decoded payload.
     pub fn parse(mut payload: &[u8]) -> Option<Self> {
-        let (parent, start) = BorshDeserialize::deserialize(&mut payload).ok()?;
-        Some(Self { parent, start, packed: Packed::parse(payload)? })
+        Some(Self { basis: Basis::deserialize(&mut payload).ok()?, packed: Packed::parse(payload)? })
     }
 }

@@ -28,7 +28,7 @@ mod urn;
 pub use assembly::{Accepted, Arrivals, Assembler, MAX_SLICES, Refusal, Via};
 pub use budget::Budget;
 pub use code::{CodedSlice, MAX_NEEDED, Rebuild, Redundancy};
-pub use contents::Contents;
+pub use contents::{Basis, Contents};
 pub use fetch::Want;
 pub use fetcher::{Fetched, Fetcher};
 pub use packed::{Packed, Packer};

@@ -19,9 +19,9 @@ const FULL_BLOCK_PIECES: usize = 2 * (MAX_BLOCK_TRANSFERS * TRANSFER_BYTES).div_
 const SHORT_SLICES: usize = 64;
 const REPEATED_SLICES: usize = 8;
 
-/// The most that an honest leader deals for a slot: a full block, and another after a switch of parent.
+/// The most that an honest leader deals for a slot: a full block, and after a stall one slice more.
 const WORST_SLOT_PIECES: usize =
-    2 * FULL_BLOCK_PIECES + SHORT_SLICES * MIN_PIECES + REPEATED_SLICES * MAX_PIECES;
+    FULL_BLOCK_PIECES + SHORT_SLICES * MIN_PIECES + (REPEATED_SLICES + 1) * MAX_PIECES;
 
 /// The least part of the weight that a leader is taken to seat.
 const LEAST_SEATED: f64 = 0.6;

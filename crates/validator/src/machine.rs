@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::effects::Effects;
 use crate::finality::Committer;
 use crate::forwarder::Forwarder;
-use crate::leader::{self, Leader};
+use crate::leader::Leader;
 use crate::lifecycle::{Joined, Lifecycle};
 use crate::peers::Peers;
 use crate::policy::Timing;
@@ -402,7 +402,7 @@ impl Validator {
 
     fn recover_votes(&mut self) {
         let slot = self.consensus.votor().ready_window().first();
-        let parent = self.blocks.parent_in(slot).or_else(|| self.leader.parent_in(slot));
+        let parent = self.blocks.parent_in(slot);
         self.consensus.recover(&mut self.cx, &self.peers, parent);
         if self.lifecycle.phase() == Phase::Voting
             && let Some(slot) = self.consensus.resend(&mut self.cx, &self.peers)
@@ -513,14 +513,13 @@ impl Validator {
         let (limit, redundancy) = (self.block_limit(), self.capacity.redundancy());
         let cut =
             self.leader.poll(&mut self.cx, view!(self), self.lifecycle.voting_from(), (limit, redundancy));
-        let Some(leader::Output { slot, batch, closed }) = cut else { return };
-        self.forwarder.on_seen(slot, batch.ids());
-        if let Some((made, due)) = closed {
-            let block = made.block.id();
-            self.witnesses.seal(&mut self.cx, &self.peers, &made.block);
-            self.blocks.on_closed(&mut self.cx, made, due);
-            self.route_blocks();
-            self.leader.go_on(&mut self.cx, view!(self), block, due, limit);
+        let Some(slice) = cut else { return };
+        self.forwarder.on_seen(slice.slot, slice.batch.ids());
+        let (last, closed) = (slice.last, self.blocks.on_own_slice(&mut self.cx, slice));
+        closed.iter().for_each(|block| self.witnesses.seal(&mut self.cx, &self.peers, block));
+        self.route_blocks();
+        if last {
+            self.leader.go_on(&mut self.cx, &self.peers, closed.as_deref(), limit);
         }
     }
 

@@ -71,7 +71,6 @@ counters! {
     Asks "asks" "Requests for lost votes and certificates.",
     Standstills "standstills" "Times that our votes were sent to all again.",
     CollectorsBypassed "collectors_bypassed" "Votes sent to all because their collectors had made nothing of them in time.",
-    ParentSwitches "parent_switches" "Blocks that we began on one parent and moved to another.",
     BlocksThrottled "blocks_throttled" "Blocks that we began with a lower limit because validators reported that they were behind.",
     BlockBytes "block_bytes" "Bytes of transfers in the blocks that we led.",
     LeaderBytes "leader_bytes" "Bytes of pieces that we sent to relays as leader.",

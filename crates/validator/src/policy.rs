@@ -73,8 +73,6 @@ pub(crate) struct Timing {
     pub(crate) grace: Duration,
     /// The least time for which a window's first block is open, so that it holds what has been waiting.
     pub(crate) shortest_block: Duration,
-    /// How much sooner than a slot after the last block ours may close, to make up for that one's lateness.
-    pub(crate) cadence_catch_up: Duration,
     /// How much later than its round trip a relay's echo is overdue.
     pub(crate) echo_margin: Duration,
     /// A slice that is dealt again is overdue, but the queue that dropped it may still be full. It leaves over this long.
@@ -122,7 +120,6 @@ impl Timing {
             answer_life: ms * 1_600,
             grace: slot / 4,
             shortest_block: slot / 16,
-            cadence_catch_up: slot / 8,
             echo_margin: ms * 60,
             repeat_spread: ms * 32,
             congestion: slot * 4,
@@ -322,9 +319,6 @@ pub(crate) mod leader {
 
     /// Our slices name accounts as they were numbered this many blocks below our tip, which others may not have reached.
     pub(crate) const NUMBERING_LAG: u64 = 2;
-
-    /// From how many blocks' closings a new leader takes the cadence. Each is heard of late, by a different amount.
-    pub(crate) const CADENCE_SLOTS: u64 = 4;
 
     /// Traces follow the transfers whose id's first byte is below this.
     pub(crate) const SAMPLED_OF_256: u8 = 4;

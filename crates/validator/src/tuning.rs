@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tidewater_chain::MAX_BLOCK_TRANSFERS;
 use tidewater_rotor::MAX_NEEDED;
 
-/// The fewest pieces that may rebuild a full slice. A full block must fit the slice indexes left after a switch of parent.
+/// The fewest pieces that may rebuild a full slice. A full block must fit the slice indexes left once its parent is ready.
 const MIN_SLICE_PIECES: u8 = 32;
 
 /// Choices that each validator makes for itself. None of them bears on safety. A value out of its range is refused

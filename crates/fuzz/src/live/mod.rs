@@ -14,7 +14,9 @@ use tidewater_chain::{
     Batch, Block, BlockId, Body, Hash, Header, Payment, Reference, Signature, Signer, Slot, Transfer,
     Verifier, Vote, Window,
 };
-use tidewater_rotor::{BlockReply, BlockRequest, CodedSlice, Contents, Packer, PieceRequest, Redundancy};
+use tidewater_rotor::{
+    Basis, BlockReply, BlockRequest, CodedSlice, Contents, Packer, PieceRequest, Redundancy,
+};
 use tidewater_validator::{Ask, Event, Hello, Message, SealedHeader, Welcome};
 
 use self::cluster::Cluster;
@@ -139,14 +141,15 @@ impl Liar<'_> {
     /// Mostly a block of one slice in the slot after its parent's, sent whole, in part, or for relaying.
     fn slice(&mut self) -> Vec<Message> {
         let (parent, batch) = (self.header(), self.batch());
-        let (mut slot, mut index, mut start, mut last) = (parent.slot.saturating_add(1), 0, 0, true);
-        let mut named = parent.id(&TEST.chain.id());
+        let (mut slot, mut index, mut last) = (parent.slot.saturating_add(1), 0, true);
+        let named = parent.id(&TEST.chain.id());
+        let mut basis = Basis::On(named);
         match self.script.below(8) {
             0 => slot = self.slot(),
-            1 => named = self.block_id(),
+            1 => basis = Basis::On(self.block_id()),
             2 | 3 => {
-                (index, start, last) =
-                    (self.script.near(1) as u8, self.script.near(0) as u8, self.script.flag())
+                (index, last) = (self.script.near(1) as u8, self.script.flag());
+                basis = [Basis::Unknown, basis, Basis::AloneOn(named)][self.script.below(3)];
             }
             _ => {}
         }
@@ -164,7 +167,7 @@ impl Liar<'_> {
             slot,
             index,
             last,
-            Contents::payload(named, start, packer),
+            Contents::payload(basis, packer),
             Redundancy::MOST,
             &Stamp(LIAR),
         );

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewater_chain::{BlockId, Header, Height, SLOTS_PER_WINDOW, SliceHeader, Slot, Window};
-use tidewater_rotor::Relays;
+use tidewater_rotor::{Basis, Relays};
 use tidewater_validator::{Command, Message, SealedHeader, Time, Validator};
 
 use super::lie::{Lie, Role};
@@ -119,7 +119,8 @@ impl Leader {
                 post.by_relays(slice.pieces(plot), plot);
             }
             Lie::StaleParent => {
-                slice.parent = self.told.stale.get_or_insert_with(|| stale_parent(plot, validator, &slice)).0;
+                let stale = self.told.stale.get_or_insert_with(|| stale_parent(plot, validator, &slice));
+                slice.basis = Basis::On(stale.0);
                 post.by_relays(slice.pieces(plot), plot);
             }
             Lie::RepairStorm => {
@@ -136,20 +137,28 @@ impl Leader {
     }
 
     /// The validator inside has sealed its block. If we have struck that, we seal what we sent in its place.
-    pub(super) fn on_sealed(&mut self, now: Time, plot: &mut Plot, honest: &SealedHeader) {
+    pub(super) fn on_sealed(
+        &mut self,
+        now: Time,
+        plot: &mut Plot,
+        validator: &Validator,
+        honest: &SealedHeader,
+    ) {
         if self.told.slot != honest.header.slot {
             return;
         }
         let Told { block, rival, stale, leaves_at, .. } = std::mem::take(&mut self.told);
         let height = stale.map_or(honest.header.height, |(_, height)| height + 1);
         let like = Header { height, ..honest.header };
-        let seal = block.seal(like, plot);
+        let made = validator.held_block(honest.header.id(&plot.chain().id()));
+        let paid = made.map_or(&[][..], |made| made.body().transfers());
+        let seal = block.seal(like, paid, plot);
         let Some((rival, split)) = rival else {
             let mut out = Vec::new();
             send(&Vec::from_iter(plot.peers()), vec![Message::Witnessed(Box::new(seal))], &mut out);
             return self.delay(leaves_at, out);
         };
-        let seals = [seal, rival.seal(like, plot)];
+        let seals = [seal, rival.seal(like, paid, plot)];
         for Dispatch { after, messages } in split.seal(plot, &self.geography, seals) {
             let mut out = Vec::new();
             send(&plot.gang, messages, &mut out);
@@ -202,5 +211,9 @@ fn strikes(lie: Lie, plot: &Plot, slice: &Slice) -> bool {
 fn stale_parent(plot: &Plot, validator: &Validator, slice: &Slice) -> (BlockId, Height) {
     let tip = validator.ledger().tip();
     let id = tip.id(&plot.chain().id());
-    if id == slice.parent { (tip.parent, tip.height.saturating_sub(1)) } else { (id, tip.height) }
+    if slice.basis.parent().is_none_or(|parent| parent == id) {
+        (tip.parent, tip.height.saturating_sub(1))
+    } else {
+        (id, tip.height)
+    }
 }

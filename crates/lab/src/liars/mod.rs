@@ -186,7 +186,7 @@ impl Liar {
                 Fate::Drop
             }
             Message::Witnessed(seal) if self.leader.has_struck(seal.header.slot) => {
-                self.leader.on_sealed(now, &mut self.plot, &seal);
+                self.leader.on_sealed(now, &mut self.plot, &self.validator, &seal);
                 Fate::Drop
             }
             Message::Witnessed(seal) | Message::Seal(seal)

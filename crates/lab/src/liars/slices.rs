@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewater_chain::{AccountNumber, AccountNumbers, Address, BlockId, Height, Slot, Transfer};
+use tidewater_chain::{AccountNumber, AccountNumbers, Address, Height, Slot, Transfer};
 use tidewater_ledger::Ledger;
-use tidewater_rotor::{CodedSlice, Contents, Packer, Parts, Piece, Redundancy};
+use tidewater_rotor::{Basis, CodedSlice, Contents, Packer, Parts, Piece, Redundancy};
 use tidewater_validator::Job;
 
 use super::plot::Plot;
@@ -20,9 +20,10 @@ pub(super) struct Slice {
     pub(super) slot: Slot,
     pub(super) index: u8,
     pub(super) last: bool,
-    pub(super) parent: BlockId,
-    pub(super) start: u8,
+    pub(super) basis: Basis,
     pub(super) transfers: Vec<Transfer>,
+    /// How many of the last of them are bad ones of our own.
+    pub(super) planted: usize,
     /// How many zeros follow them.
     padding: usize,
     numbers: Arc<Numbers>,
@@ -53,7 +54,7 @@ impl Slice {
     /// The slice that an honest validator with this `ledger` has asked to be coded.
     pub(super) fn of(job: &Job, ledger: &Ledger) -> Option<Self> {
         let &Job::Encode { slot, index, last, ref payload, .. } = job else { return None };
-        let Contents { parent, start, packed } = Contents::parse(payload)?;
+        let Contents { basis, packed } = Contents::parse(payload)?;
         let (height, numbering) =
             (packed.height(), packed.numbering().and_then(|height| ledger.numbering(height)));
         let transfers = packed.resolve(numbering.as_ref())?;
@@ -64,9 +65,9 @@ impl Slice {
             slot,
             index,
             last,
-            parent,
-            start,
+            basis,
             transfers,
+            planted: 0,
             padding: 0,
             numbers: Arc::new(Numbers { height, known }),
         })
@@ -75,7 +76,7 @@ impl Slice {
     fn payload(&self) -> Vec<u8> {
         let mut packer = Packer::new(self.numbers.height);
         self.transfers.iter().for_each(|transfer| packer.push(transfer, Some(&*self.numbers)));
-        [Contents::payload(self.parent, self.start, packer), vec![0; self.padding]].concat()
+        [Contents::payload(self.basis, packer), vec![0; self.padding]].concat()
     }
 
     pub(super) fn pieces(&self, plot: &Plot) -> Vec<Piece> {
@@ -93,7 +94,7 @@ impl Slice {
         let good = &self.transfers;
         // One in full takes the room of two that are packed.
         let kept = if good.len() > SURELY_NOT_FULL { good.len() - 2 * bad.len() } else { good.len() };
-        self.holding([&good[..kept], bad].concat())
+        Self { planted: bad.len(), ..self.holding([&good[..kept], bad].concat()) }
     }
 
     /// Another version, with a transfer less. An empty slice differs in its padding, and so gives the same block.

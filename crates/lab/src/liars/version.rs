@@ -1,12 +1,15 @@
 //! A block as a lying leader has really sent it, which is what it must seal.
 
-use tidewater_chain::{Batch, Body, Header};
+use std::collections::BTreeSet;
+
+use tidewater_chain::{Batch, Body, Header, Transfer};
+use tidewater_rotor::Basis;
 use tidewater_validator::SealedHeader;
 
 use super::plot::Plot;
 use super::slices::Slice;
 
-/// The slices of one block, since its last switch of parent.
+/// The slices of one block.
 #[derive(Debug, Clone, Default)]
 pub(super) struct Version(Vec<Slice>);
 
@@ -14,18 +17,23 @@ impl Version {
     /// Adds a slice, unless the block has ended.
     pub(super) fn push(&mut self, slice: Slice) {
         if self.0.last().is_none_or(|before| !before.last) {
-            self.0.retain(|before| before.start == slice.start);
+            self.0.retain(|_| !(slice.last && matches!(slice.basis, Basis::AloneOn(_))));
             self.0.push(slice);
         }
     }
 
-    /// Seals it. The slot and the height are those of `like`.
-    pub(super) fn seal(&self, like: Header, plot: &Plot) -> SealedHeader {
-        let chain_id = plot.chain().id();
-        let transfers = self.0.iter().flat_map(|slice| slice.transfers.iter().copied()).collect();
+    /// Seals it, with the slot and the height of `like`. Of what the validator inside proposed it holds only what that
+    /// found `paid`, as at honest validators, but it holds all that was planted.
+    pub(super) fn seal(&self, like: Header, paid: &[Transfer], plot: &Plot) -> SealedHeader {
+        let (chain_id, mut paid) = (plot.chain().id(), BTreeSet::from_iter(paid.iter().map(Transfer::leaf)));
+        let mut transfers = Vec::new();
+        for slice in &self.0 {
+            let (proposed, planted) = slice.transfers.split_at(slice.transfers.len() - slice.planted);
+            transfers.extend(proposed.iter().filter(|transfer| paid.remove(&transfer.leaf())).chain(planted));
+        }
         let body = Body::from(&Batch::new(&chain_id, transfers));
         let header = Header {
-            parent: self.0.last().map_or(like.parent, |slice| slice.parent),
+            parent: self.0.last().and_then(|slice| slice.basis.parent()).unwrap_or(like.parent),
             slices: self.0.len() as u16,
             transfers: body.transfers().len() as u32,
             root: body.tree().root(),

@@ -2,7 +2,7 @@
 
 use rand::seq::IndexedRandom;
 use tidewater_chain::testing::TestNumbering;
-use tidewater_rotor::{CodedSlice, Contents, MAX_NEEDED, MAX_PIECE_BYTES, Packer, Piece, Redundancy};
+use tidewater_rotor::{Basis, CodedSlice, Contents, MAX_NEEDED, MAX_PIECE_BYTES, Packer, Piece, Redundancy};
 
 use crate::fixture::{FULL, Receiver, SLOT, TEST, leader, noise, pieces, rng, slice};
 
@@ -96,14 +96,14 @@ fn payload(transfers: usize) -> Vec<u8> {
             packer.push(&transfer, None::<&TestNumbering>);
         }
     }
-    Contents::payload(TEST.chain.genesis_block(), 3, packer)
+    Contents::payload(Basis::AloneOn(TEST.chain.genesis_block()), packer)
 }
 
 #[test]
 fn contents_survive_coding_up_to_a_full_slice() {
     for payload in [0, 1, 10_000].map(payload) {
         let contents = Contents::parse(&payload).unwrap();
-        assert_eq!((contents.parent, contents.start), (TEST.chain.genesis_block(), 3));
+        assert_eq!(contents.basis, Basis::AloneOn(TEST.chain.genesis_block()));
         let coded = CodedSlice::encode(SLOT, 3, true, payload, Redundancy::MOST, &leader());
         assert_eq!(Contents::parse(coded.payload()), Some(contents));
     }

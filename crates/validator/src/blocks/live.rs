@@ -70,6 +70,20 @@ impl Live {
         self.assembler.keep(now, coded);
     }
 
+    /// When the block of `slot` closed, by our own clock: when its last slice was first heard of, less the way here.
+    pub(crate) fn closed_at(&self, cx: &Context, peers: &Peers, slot: Slot) -> Option<Time> {
+        let (heard_at, _) = self.assembler.latest_slice(slot).filter(|&(_, last)| last)?;
+        Some(heard_at.saturating_sub(peers.one_way(cx, cx.chain.leader(slot))))
+    }
+
+    /// When the block of `slot` was or is due to close, by the cadence of its window so far. News of a close can be late
+    /// but never early, so this goes by whichever block puts it soonest.
+    pub(crate) fn due_at(&self, cx: &Context, peers: &Peers, slot: Slot) -> Option<Time> {
+        let implied =
+            |earlier| Some(self.closed_at(cx, peers, earlier)? + cx.timing.slot * (slot - earlier) as u32);
+        (Window::of(slot).first()..=slot).filter_map(implied).min()
+    }
+
     /// Whether an honest leader could be at work on `slot`, as far as we have seen the chain come.
     fn has_begun(&self, cx: &Context, peers: &Peers, consensus: &Consensus, slot: Slot) -> bool {
         let votor = consensus.votor();
@@ -81,7 +95,10 @@ impl Live {
         if self.assembler.latest_slice(slot).is_some() || slot <= consensus.first_uncertified() {
             true
         } else if Window::starts_at(slot) {
-            has_ended(current.last()) && Window::of(slot) == consensus.next_live_window(cx, peers, current)
+            let is_due =
+                self.due_at(cx, peers, current.last()).is_some_and(|at| cx.now + cx.timing.jitter >= at);
+            (is_due || has_ended(current.last()))
+                && Window::of(slot) == consensus.next_live_window(cx, peers, current)
         } else {
             has_ended(slot - 1)
         }

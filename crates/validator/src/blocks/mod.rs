@@ -23,8 +23,8 @@ use tidewater_votor::Votor;
 pub(crate) use self::early::Arrival;
 use self::fetching::{Fetching, Missing};
 use self::held::{Held, Standing};
-use self::incoming::Incoming;
-pub(crate) use self::incoming::{Made, Making};
+pub(crate) use self::incoming::OwnSlice;
+use self::incoming::{Incoming, Made};
 use self::live::{Finding, Live};
 pub(crate) use self::relay::relay;
 use self::wanted::Wanted;
@@ -55,8 +55,6 @@ pub(crate) struct Blocks {
     live: Live,
     incoming: BTreeMap<Slot, Incoming>,
     fetching: Fetching,
-    /// Our own last block's slot, and when it was due to close.
-    closed_by_us: Option<(Slot, Time)>,
     outputs: VecDeque<Output>,
 }
 
@@ -70,7 +68,6 @@ impl Blocks {
             live: Live::new(cx, relays),
             incoming: BTreeMap::new(),
             fetching: Fetching::new(cx),
-            closed_by_us: None,
             outputs: VecDeque::new(),
         };
         for block in logged {
@@ -101,7 +98,7 @@ impl Blocks {
             match finding {
                 Finding::Rebuilding(slot) => self.incoming.entry(slot).or_default().on_rebuilding(),
                 Finding::Equivocation(slot) if slot > cx.tip_slot && cx.tuning.skip_on_equivocation => {
-                    self.incoming.entry(slot).or_default().condemn();
+                    self.incoming.entry(slot).or_default().void();
                 }
                 Finding::Equivocation(_) => {}
                 Finding::Forger(peer) => self.outputs.push_back(Output::Forger(peer)),
@@ -148,7 +145,7 @@ impl Blocks {
     }
 
     fn advance(&mut self, cx: &mut Context, slot: Slot) {
-        if self.advance_incoming(cx, slot) {
+        if self.advance_incoming(cx, slot).is_some() {
             self.execute_waiting(cx);
         }
     }
@@ -169,26 +166,24 @@ impl Blocks {
 
 /// Executing.
 impl Blocks {
-    /// Takes a block of ours, which was `due` to close at that time.
-    pub(crate) fn on_closed(&mut self, cx: &mut Context, made: Made, due: Time) {
-        self.closed_by_us = Some((made.block.id().slot, due));
-        self.on_made(cx, made);
+    /// Takes a slice that we have cut, and returns the block if it is the last.
+    pub(crate) fn on_own_slice(&mut self, cx: &mut Context, slice: OwnSlice) -> Option<Arc<Block>> {
+        let slot = slice.slot;
+        self.incoming.entry(slot).or_default().on_own(slice);
+        self.advance_incoming(cx, slot)
     }
 
-    /// Says whether a block came of it.
-    fn advance_incoming(&mut self, cx: &mut Context, slot: Slot) -> bool {
+    /// Returns the block, if one came of it.
+    fn advance_incoming(&mut self, cx: &mut Context, slot: Slot) -> Option<Arc<Block>> {
         let Self { incoming, ledger, held, .. } = self;
-        let begin = |parent| begin_on(parent, ledger, held);
-        let made = incoming.get_mut(&slot).and_then(|it| it.advance(cx, slot, ledger, begin));
-        made.map(|made| self.on_made(cx, made)).is_some()
-    }
-
-    /// Takes a live block, ours or another's, that has been executed to its end.
-    fn on_made(&mut self, cx: &mut Context, Made { block, draft, parts }: Made) {
+        let tip = *ledger.tip();
+        let header = |block: BlockId| if block.slot == tip.slot { Some(tip) } else { held.header(block) };
+        let Made { block, draft, parts } = incoming.get_mut(&slot)?.advance(cx, slot, ledger, header)?;
         cx.effects.write(Record::Block { header: *block.header(), parts });
         self.ledger.insert(draft, &block);
         self.on_executed(cx, &block);
-        self.held.hold(block, Standing::Executed);
+        self.held.hold(block.clone(), Standing::Executed);
+        Some(block)
     }
 
     fn on_executed(&mut self, cx: &mut Context, block: &Block) {
@@ -296,7 +291,8 @@ impl Blocks {
             since: wanted.since.unwrap_or(cx.now),
             header: wanted.header,
             is_streaming: latest_piece_at.is_some_and(|at| cx.now < at + cx.timing.retry),
-            has_arrived: incoming.is_some_and(|it| it.has_all_slices() && !it.parent().is_some_and(is_other)),
+            has_arrived: incoming
+                .is_some_and(|it| it.has_arrived(cx, block.slot) && !it.parent().is_some_and(is_other)),
         }
     }
 
@@ -393,11 +389,6 @@ impl Blocks {
         votor.finalized().slot > self.ledger.tip().slot + BEHIND_SLOTS
     }
 
-    /// Starts a block on `parent`, if that has been executed.
-    pub(crate) fn begin_on(&self, parent: BlockId) -> Option<Making> {
-        begin_on(parent, &self.ledger, &self.held)
-    }
-
     /// What the block of `slot` builds on, by the block or by its slices so far.
     pub(crate) fn parent_in(&self, slot: Slot) -> Option<BlockId> {
         let held = self.held.in_slot(slot).next().map(|block| block.header().parent);
@@ -406,25 +397,8 @@ impl Blocks {
 
     pub(crate) fn arriving(&self, slot: Slot) -> Arriving {
         Arriving {
-            is_hopeless: self.incoming.get(&slot).is_some_and(|incoming| incoming.is_hopeless(slot)),
+            is_hopeless: self.incoming.get(&slot).is_some_and(Incoming::is_void),
             latest_slice: self.live.assembler().latest_slice(slot),
         }
     }
-
-    /// When the block of `slot` closed, by our own clock: when its last slice was first heard of, less the way here.
-    pub(crate) fn closed_at(&self, cx: &Context, peers: &Peers, slot: Slot) -> Option<Time> {
-        match self.closed_by_us {
-            Some((ours, at)) if ours == slot => Some(at),
-            _ => {
-                let (heard_at, _) = self.live.assembler().latest_slice(slot).filter(|&(_, last)| last)?;
-                Some(heard_at.saturating_sub(peers.one_way(cx, cx.chain.leader(slot))))
-            }
-        }
-    }
-}
-
-fn begin_on(parent: BlockId, ledger: &Ledger, held: &Held) -> Option<Making> {
-    let draft = ledger.begin(parent)?;
-    let header = if parent.slot == ledger.tip().slot { *ledger.tip() } else { held.header(parent)? };
-    Some(Making::new(header, draft))
 }

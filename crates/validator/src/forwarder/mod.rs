@@ -215,8 +215,8 @@ fn leaders(cx: &Context, view: View) -> [Route; 2] {
     let after = |window| view.next_live_window(cx, window);
     let ready = view.votor().ready_window();
     // The next leader is at work a round of votes before its window is ready.
-    let has_ended =
-        view.consensus.is_given_up(ready) || view.blocks.closed_at(cx, view.peers, ready.last()).is_some();
+    let has_ended = view.consensus.is_given_up(ready)
+        || view.blocks.live().closed_at(cx, view.peers, ready.last()).is_some();
     let current = if has_ended { after(ready) } else { ready };
     [current, after(current)].map(|window| Route { window, leader: cx.leader(window) })
 }
@@ -242,7 +242,7 @@ fn routes(cx: &Context, view: View, congested: &BTreeSet<Window>) -> (Route, Opt
 
 /// When the last block of `window`, which is being built, is due to close.
 fn end_of(cx: &Context, view: View, window: Window) -> Option<Time> {
-    let closed_at = |slot| view.blocks.closed_at(cx, view.peers, slot);
+    let closed_at = |slot| view.blocks.live().closed_at(cx, view.peers, slot);
     let rest_after = |slot| cx.timing.slot * (window.last() - slot) as u32;
     window.slots().rev().find_map(|slot| Some(closed_at(slot)? + rest_after(slot))).or_else(|| {
         // Its first block closes a slot after the last one did, but not before its parent is ready.

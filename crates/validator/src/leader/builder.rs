@@ -1,77 +1,91 @@
-//! Builds one of our blocks, and says when each slice is due (white paper Algorithm 3).
+//! Fills the slices of one of our blocks, and says when each is due (white paper Algorithm 3).
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, BlockId, Hash, MAX_NUMBERING_AGE, Slot, ValidatorId, takes_transfers};
-use tidewater_ledger::{Forwarded, Ledger, Rejection};
-use tidewater_rotor::{Contents, MAX_SLICES, Packer};
+use tidewater_chain::{Batch, BlockId, MAX_NUMBERING_AGE, Slot, ValidatorId, takes_transfers};
+use tidewater_ledger::{Draft, Forwarded, Ledger};
+use tidewater_rotor::{Basis, Contents, MAX_SLICES, Packer};
 
 use super::intake::Intake;
-use crate::blocks::{Made, Making};
-use crate::effects::Effects;
+use crate::blocks::OwnSlice;
 use crate::policy::Timing;
 use crate::policy::leader::{CLOSING, DRAIN_SPEEDUP, MAX_OPTIMISTIC_SLICES, MAX_TRIES, NUMBERING_LAG};
 use crate::{Time, Tuning};
 
+/// How much we know of a block's parent. Each block here has been executed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Footing {
+    /// Nothing, but that it will likely descend from this block.
+    Above(BlockId),
+    /// It is this one, unless that is skipped after all.
+    Likely(BlockId),
+    /// We may close the block on this one.
+    Ready(BlockId),
+}
+
+impl Footing {
+    pub(super) fn block(self) -> BlockId {
+        let (Self::Above(block) | Self::Likely(block) | Self::Ready(block)) = self;
+        block
+    }
+}
+
 /// A slice, ready to be coded.
 #[derive(Debug)]
 pub(super) struct Cut {
-    pub(super) index: u8,
-    pub(super) last: bool,
+    pub(super) slice: OwnSlice,
+    pub(super) payload: Vec<u8>,
     /// By when its pieces must have left.
     pub(super) gone_by: Time,
     /// The vote will wait for it, if any of its pieces must come by way of a far relay.
     pub(super) is_closing: bool,
-    pub(super) batch: Arc<Batch>,
-    pub(super) payload: Vec<u8>,
 }
 
 #[derive(Debug)]
 pub(super) struct Builder {
     slot: Slot,
-    making: Making,
+    footing: Footing,
+    /// Transfers are tried on the footing before they are proposed, so that those bound to fail take no room.
+    trial: Option<Draft>,
     close_at: Time,
     timing: Timing,
     slice_pieces: u8,
     most_transfers: usize,
+    sent: Vec<Arc<Batch>>,
     /// The transfers of the slice being filled, in full and packed.
     unsent: Batch,
     packer: Packer,
-    /// Who brought each transfer of the block so far.
+    /// Who brought each transfer so far.
     forwarders: Vec<ValidatorId>,
-    start: u8,
-    next: u8,
-    switched: bool,
     /// When the last slice went out, if one has.
     cut_at: Option<Time>,
 }
 
 impl Builder {
-    pub(super) fn new(slot: Slot, making: Making, close_at: Time, timing: Timing, tuning: &Tuning) -> Self {
+    pub(super) fn new(slot: Slot, footing: Footing, close_at: Time, timing: Timing, tuning: &Tuning) -> Self {
         Self {
             slot,
-            making,
+            footing,
+            trial: None,
             close_at,
             timing,
             slice_pieces: tuning.slice_pieces,
             most_transfers: tuning.block_transfers,
+            sent: Vec::new(),
             unsent: Batch::default(),
             packer: Packer::new(0),
             forwarders: Vec::new(),
-            start: 0,
-            next: 0,
-            switched: false,
             cut_at: None,
         }
     }
 
-    pub(super) fn parent(&self) -> BlockId {
-        self.making.parent()
-    }
-
     pub(super) fn slot(&self) -> Slot {
         self.slot
+    }
+
+    pub(super) fn footing(&self) -> Footing {
+        self.footing
     }
 
     /// How many more transfers it can hold.
@@ -79,120 +93,120 @@ impl Builder {
         self.most_transfers.saturating_sub(self.forwarders.len())
     }
 
-    pub(super) fn may_switch(&self) -> bool {
-        !self.switched
+    /// What has been proposed stays so, and is not tried again: whatever of it fails on the parent, all will leave out.
+    pub(super) fn stand_on(&mut self, footing: Footing) {
+        self.trial.take_if(|trial| trial.parent() != footing.block());
+        self.footing = footing;
     }
 
-    /// Whether it has been open through a stall. Its slices were missed by just those who will come back to end that.
-    pub(super) fn is_stale(&self, now: Time) -> bool {
-        now >= self.close_at + self.timing.standstill
-    }
-
-    /// Starts again on another parent (line 9) and with a new limit, and puts the transfers so far back in the queue.
-    pub(super) fn switch(
-        &mut self,
-        making: Making,
-        cadence: Time,
-        most_transfers: usize,
-        intake: &mut Intake,
-    ) {
-        (self.close_at, self.packer) = (self.close_at.max(cadence), Packer::new(0));
-        let (abandoned, unsent) =
-            (std::mem::replace(&mut self.making, making), std::mem::take(&mut self.unsent));
-        let transfers = abandoned.body().ids().iter().zip(abandoned.body().transfers()).chain(unsent.iter());
-        for ((&id, &transfer), forwarder) in transfers.zip(self.forwarders.drain(..)) {
-            intake.push(Forwarded { forwarder, id, transfer });
+    /// Fills the open slice from the queue. Transfers that fail are dropped: whoever forwarded them looks after them.
+    /// Says whether it broke off, and is to be called again at once.
+    pub(super) fn fill(&mut self, now: Time, intake: &mut Intake, ledger: &Ledger) -> bool {
+        if self.is_stale(now) {
+            self.put_back(intake);
         }
-        (self.start, self.switched, self.most_transfers) = (self.next, true, most_transfers);
-    }
-
-    /// Executes transfers from the queue until the slice is full. Those that fail are dropped: whoever forwarded them
-    /// looks after them. Says whether it broke off, and is to be called again at once.
-    pub(super) fn fill(&mut self, intake: &mut Intake, ledger: &Ledger) -> bool {
-        if !takes_transfers(ledger.tip().slot, self.slot) {
+        let tip = ledger.tip();
+        if !takes_transfers(tip.slot, self.slot) || (self.is_stale(now) && !self.is_ready()) {
             return false;
         }
+        let Some(mut trial) = self.trial.take().or_else(|| ledger.begin(self.footing.block())) else {
+            return false;
+        };
         if self.unsent.ids().is_empty() {
-            self.packer = Packer::new(ledger.tip().height.saturating_sub(NUMBERING_LAG));
+            self.packer = Packer::new(tip.height.saturating_sub(NUMBERING_LAG));
         }
-        let is_usable = self.packer.height() + MAX_NUMBERING_AGE >= self.making.height();
-        let numbering = ledger.numbering(self.packer.height()).filter(|_| is_usable);
-        for _ in 0..MAX_TRIES {
-            let has_room = !self.is_slice_full() && !self.is_block_full();
-            let Some(next) = has_room.then(|| intake.pop()).flatten() else { return false };
-            match self.making.apply(ledger, &next.id, &next.transfer.payment) {
-                Ok(()) => {
-                    self.packer.push(&next.transfer, numbering.as_ref());
-                    self.unsent.push(next.id, next.transfer);
-                    self.forwarders.push(next.forwarder);
-                }
-                Err(Rejection::Stale) => {
-                    intake.push(next);
-                    return false;
-                }
-                Err(_) => {}
+        let highest = tip.height + self.slot.saturating_sub(tip.slot);
+        let numbering = ledger
+            .numbering(self.packer.height())
+            .filter(|_| self.packer.height() + MAX_NUMBERING_AGE >= highest);
+        let mut tries = 0;
+        while tries < MAX_TRIES
+            && !self.is_slice_full()
+            && self.room() > 0
+            && let Some(next) = intake.pop()
+        {
+            tries += 1;
+            if ledger.apply(&mut trial, &next.id, &next.transfer.payment).is_ok() {
+                self.packer.push(&next.transfer, numbering.as_ref());
+                self.unsent.push(next.id, next.transfer);
+                self.forwarders.push(next.forwarder);
             }
         }
-        true
+        self.trial = Some(trial);
+        tries == MAX_TRIES
     }
 
-    /// When the next slice is due, if nothing changes. The block cannot close before its parent is `ready`.
-    pub(super) fn deadline(&self, ready: bool) -> Option<Time> {
+    /// When the next slice is due, if nothing changes. The block cannot close before its parent is ready.
+    pub(super) fn deadline(&self) -> Option<Time> {
         let Some(cut_at) = self.cut_at else { return Some(Time::ZERO) };
-        let limit = if ready { MAX_SLICES - 1 } else { MAX_OPTIMISTIC_SLICES };
+        let limit = if self.is_ready() { MAX_SLICES - 1 } else { MAX_OPTIMISTIC_SLICES };
         let wait = if self.is_slice_full() { self.pace(cut_at) } else { self.timing.slice_interval };
-        let slice = (self.next < limit).then_some(cut_at + wait);
-        let close = ready.then_some(self.close_at + self.grace());
+        let slice = (self.sent.len() < limit.into()).then_some(cut_at + wait);
+        let close = self.is_ready().then_some(self.close_at + self.grace());
         slice.into_iter().chain(close).min()
     }
 
     /// The next slice, if it is due.
-    pub(super) fn poll(&mut self, now: Time, ready: bool, effects: &mut Effects) -> Option<Cut> {
-        self.deadline(ready).filter(|&due| now >= due)?;
-        let last = ready && now >= self.close_at + self.grace();
-        let batch = Arc::new(std::mem::take(&mut self.unsent));
-        self.making.add_slice(self.slot, std::slice::from_ref(&batch), effects);
-        let cut = Cut {
-            index: self.next,
-            last,
+    pub(super) fn poll(&mut self, now: Time) -> Option<Cut> {
+        self.deadline().filter(|&due| now >= due)?;
+        let last = self.is_ready() && now >= self.close_at + self.grace();
+        let basis = match self.footing {
+            Footing::Above(_) => Basis::Unknown,
+            Footing::Ready(parent) if self.is_stale(now) => Basis::AloneOn(parent),
+            Footing::Likely(parent) | Footing::Ready(parent) => Basis::On(parent),
+        };
+        let (index, batch) = (self.sent.len() as u8, Arc::new(std::mem::take(&mut self.unsent)));
+        self.sent.push(batch.clone());
+        self.cut_at = Some(now);
+        Some(Cut {
+            slice: OwnSlice { slot: self.slot, index, last, basis, batch },
+            payload: Contents::payload(basis, std::mem::replace(&mut self.packer, Packer::new(0))),
             gone_by: if last { now } else { self.close_at },
             is_closing: now + CLOSING >= self.close_at,
-            batch,
-            payload: Contents::payload(
-                self.parent(),
-                self.start,
-                std::mem::replace(&mut self.packer, Packer::new(0)),
-            ),
-        };
-        (self.next, self.cut_at) = (self.next + 1, Some(now));
-        Some(cut)
+        })
     }
 
-    /// Seals the block after its last slice. Returns it, and the time from which to count the next one's slot: each
-    /// deadline follows from the last and not from the clock, so a little lateness does not add up.
-    pub(super) fn close(self, chain_id: &Hash, now: Time) -> (Made, Time) {
-        (self.making.seal(chain_id, self.slot), self.close_at.max(now.saturating_sub(self.timing.grace)))
+    /// When the block after this one, which has just closed, is due to. Each deadline follows from the last and not from
+    /// the clock, so a little lateness does not add up.
+    pub(super) fn next_close(&self, now: Time) -> Time {
+        self.close_at.max(now.saturating_sub(self.timing.grace)) + self.timing.slot
+    }
+
+    /// Whether it has been open through a stall. Its slices were missed by just those who will come back to end that, so
+    /// it closes with a slice that stands alone.
+    fn is_stale(&self, now: Time) -> bool {
+        now >= self.close_at + self.timing.standstill
+    }
+
+    /// Puts all that it has taken back in the queue.
+    fn put_back(&mut self, intake: &mut Intake) {
+        let mut batches = Vec::from_iter(self.sent.iter_mut().map(std::mem::take));
+        batches.push(Arc::new(std::mem::take(&mut self.unsent)));
+        let transfers = batches.iter().flat_map(|batch| batch.iter());
+        for ((&id, &transfer), forwarder) in transfers.zip(self.forwarders.drain(..)) {
+            intake.push(Forwarded { forwarder, id, transfer });
+        }
+        (self.trial, self.packer) = (None, Packer::new(0));
     }
 
     /// The time between full slices. A backlog is spread over what is left of the slot, which delays nobody, because
     /// every validator checks it at the same time as it is sent.
     fn pace(&self, cut_at: Time) -> Duration {
-        let fastest = (self.timing.slot * self.unsent.ids().len() as u32 / self.most_transfers as u32)
-            .div_f64(DRAIN_SPEEDUP);
-        let room = self.most_transfers.saturating_sub(self.making.body().transfers().len());
+        let slice = self.unsent.ids().len();
+        let fastest = (self.timing.slot * slice as u32 / self.most_transfers as u32).div_f64(DRAIN_SPEEDUP);
         let time = self.close_at.saturating_since(cut_at + CLOSING);
-        fastest.max(time / room.div_ceil(self.unsent.ids().len()).max(1) as u32)
+        fastest.max(time / (self.room() + slice).div_ceil(slice) as u32)
     }
 
     fn grace(&self) -> Duration {
-        if self.is_slice_full() && !self.is_block_full() { self.timing.grace } else { Duration::ZERO }
+        if self.is_slice_full() && self.room() > 0 { self.timing.grace } else { Duration::ZERO }
+    }
+
+    fn is_ready(&self) -> bool {
+        matches!(self.footing, Footing::Ready(_))
     }
 
     fn is_slice_full(&self) -> bool {
         !Contents::has_room(&self.packer, self.slice_pieces)
-    }
-
-    fn is_block_full(&self) -> bool {
-        self.making.body().transfers().len() + self.unsent.transfers().len() >= self.most_transfers
     }
 }

@@ -5,28 +5,20 @@ mod dealer;
 mod echoes;
 mod intake;
 
-use tidewater_chain::{BlockId, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window};
+use tidewater_chain::{Block, BlockId, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window};
 use tidewater_ledger::Forwarded;
 use tidewater_rotor::{CodedSlice, Piece, Redundancy, Relays};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
-use self::builder::{Builder, Cut};
+use self::builder::{Builder, Cut, Footing};
 use self::dealer::Dealer;
 use self::intake::Intake;
-use crate::blocks::{Made, Making};
+use crate::blocks::OwnSlice;
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::policy::leader::{CADENCE_SLOTS, SAMPLED_OF_256};
+use crate::policy::leader::SAMPLED_OF_256;
 use crate::view::View;
 use crate::{Counter, Job, Message, Note, Time, Tuning};
-
-/// A slice that has gone to be coded.
-pub(crate) struct Output {
-    pub(crate) slot: Slot,
-    pub(crate) batch: std::sync::Arc<tidewater_chain::Batch>,
-    /// The block that it ends, if it does, and when that was due. Once the block is held, [`Leader::go_on`] follows.
-    pub(crate) closed: Option<(Made, Time)>,
-}
 
 pub(crate) struct Leader {
     intake: Intake,
@@ -140,19 +132,17 @@ impl Leader {
         self.begun
     }
 
-    /// The parent of the block that we are building, if that is in `slot`.
-    pub(crate) fn parent_in(&self, slot: Slot) -> Option<BlockId> {
-        self.builder.as_ref().filter(|builder| builder.slot() == slot).map(Builder::parent)
-    }
-
-    /// Builds as far as is due. `voting_from` is the first slot that we may lead, if any, and `limit` is for a new block.
+    /// Builds as far as is due, and returns the slice that has gone to be coded. If that is the last, [`Self::go_on`] follows
+    /// once the block is held.
+    ///
+    /// `voting_from` is the first slot that we may lead, if any, and `limit` is for a new block.
     pub(crate) fn poll(
         &mut self,
         cx: &mut Context,
         view: View,
         voting_from: Option<Slot>,
         (limit, redundancy): (usize, Redundancy),
-    ) -> Option<Output> {
+    ) -> Option<OwnSlice> {
         self.due.take_if(|due| cx.now >= *due)?;
         let may_lead = |slot| {
             voting_from.is_some_and(|from| slot >= from)
@@ -162,42 +152,40 @@ impl Leader {
         };
         let building = self.builder.take().filter(|builder| may_lead(builder.slot()));
         let mut builder = building.or_else(|| self.begin_window(cx, view, may_lead, limit))?;
-        let (slot, ready) = (builder.slot(), self.settle_parent(cx, view, &mut builder, limit));
-        // Once another parent is ready, or in a stall, whatever goes into this block will most likely be thrown away.
-        let may_stand =
-            ready || (Window::of(slot) > view.votor().ready_window() && !builder.is_stale(cx.now));
-        let has_more = may_stand && builder.fill(&mut self.intake, view.ledger());
-        let Some(Cut { index, last, gone_by, is_closing, batch, payload }) =
-            builder.poll(cx.now, ready, &mut cx.effects)
-        else {
-            self.due = if has_more { Some(cx.now) } else { builder.deadline(ready) };
-            self.builder = Some(builder);
+        if !matches!(builder.footing(), Footing::Ready(_)) {
+            builder.stand_on(footing(view, Window::of(builder.slot())));
+        }
+        // The final chain may have passed its parent by.
+        view.ledger().contains(builder.footing().block()).then_some(())?;
+        let builder = self.builder.insert(builder);
+        let has_more = builder.fill(cx.now, &mut self.intake, view.ledger());
+        let Some(Cut { slice, payload, gone_by, is_closing }) = builder.poll(cx.now) else {
+            self.due = if has_more { Some(cx.now) } else { builder.deadline() };
             return None;
         };
+        let OwnSlice { slot, index, last, .. } = slice;
         let redundancy = if is_closing { Redundancy::MOST } else { redundancy };
         self.dealer.expect(slot, index, gone_by);
         cx.effects.run(Job::Encode { slot, index, last, payload, redundancy, signer: cx.signer.clone() });
         // The next slice is filled in a call of its own, so that this one leaves first.
         self.wake();
-        if !last {
-            self.builder = Some(builder);
-            return Some(Output { slot, batch, closed: None });
+        Some(slice)
+    }
+
+    /// Follows our last slice with the window's next block, if it has one (Algorithm 3, lines 14 to 16). There is no
+    /// `closed` block if the slot is no longer live.
+    pub(crate) fn go_on(&mut self, cx: &mut Context, peers: &Peers, closed: Option<&Block>, limit: usize) {
+        let (Some(builder), Some(block)) = (self.builder.take(), closed) else { return };
+        cx.effects.note(Note::Closed(block.id()));
+        cx.effects.count(Counter::BlockBytes, block.body().ids().len() * TRANSFER_BYTES);
+        let next = (builder.slot() + 1, Footing::Ready(block.id()));
+        if !Window::starts_at(next.0) {
+            self.builder = Some(self.begin_block(cx, peers, next, builder.next_close(cx.now), limit));
         }
-        let (made, due) = builder.close(&cx.chain.id(), cx.now);
-        cx.effects.note(Note::Closed(made.block.id()));
-        cx.effects.count(Counter::BlockBytes, made.block.body().ids().len() * TRANSFER_BYTES);
-        Some(Output { slot, batch, closed: Some((made, due)) })
     }
 
-    /// Begins the block after ours that was `due` to close, if the window has one (Algorithm 3, lines 14 to 16).
-    pub(crate) fn go_on(&mut self, cx: &mut Context, view: View, closed: BlockId, due: Time, limit: usize) {
-        let making = view.blocks.begin_on(closed).filter(|_| closed.slot < Window::of(closed.slot).last());
-        let close_at = due + cx.timing.slot;
-        self.builder =
-            making.map(|it| self.begin_block(cx, view.peers, (closed.slot + 1, it), close_at, limit));
-    }
-
-    /// Algorithm 3, lines 1 and 2: begins as soon as the block before our window is here, without its certificate.
+    /// Begins when the window before ours is due to end, which is when forwarders turn to us, or else once ours is ready.
+    /// Algorithm 3 waits for the parent, but that is here only when most of our slot has gone.
     fn begin_window(
         &mut self,
         cx: &mut Context,
@@ -219,46 +207,34 @@ impl Leader {
         if !cx.effects.is_synced(sync) {
             return None;
         }
-        let making = match window == current {
-            true => on_ready_parent(view, window).or_else(|| on_stopgap(cx, view, window))?,
-            false => on_likely_parent(view, current.last())?,
+        let due_at = |slot| view.blocks.live().due_at(cx, view.peers, slot);
+        let turn = match window == current {
+            true => view.votor().ready_parents(window).first().and_then(|parent| due_at(parent.slot)),
+            false => Some(due_at(current.last())?),
         };
+        if window > current && turn > Some(cx.now) {
+            self.due = turn;
+            return None;
+        }
         self.begun = window;
         // After a skipped window the cadence is already lost, and those who are waiting want a block soon.
-        let cadence = next_close_after(cx, view, making.parent().slot).unwrap_or(Time::ZERO);
+        let cadence = turn.map_or(Time::ZERO, |turn| turn.min(cx.now) + cx.timing.slot);
         let close_at = cadence.max(self.earliest_close).max(cx.now + cx.timing.shortest_block);
-        Some(self.begin_block(cx, view.peers, (window.first(), making), close_at, limit))
+        Some(self.begin_block(cx, view.peers, (window.first(), footing(view, window)), close_at, limit))
     }
 
     fn begin_block(
         &mut self,
         cx: &mut Context,
         peers: &Peers,
-        (slot, making): (Slot, Making),
+        (slot, footing): (Slot, Footing),
         close_at: Time,
         limit: usize,
     ) -> Builder {
         self.dealer.seat(cx, peers);
         let tuning = Tuning { block_transfers: limit, ..cx.tuning };
         cx.effects.count(Counter::BlocksThrottled, usize::from(tuning != cx.tuning));
-        Builder::new(slot, making, close_at, cx.timing, &tuning)
-    }
-
-    /// Algorithm 3, lines 7 to 9. Says whether the block's parent is ready.
-    fn settle_parent(&mut self, cx: &mut Context, view: View, builder: &mut Builder, limit: usize) -> bool {
-        let window = Window::of(builder.slot());
-        let ready = view.votor().is_parent_ready(window, builder.parent());
-        // A switch, even to the same parent, spares those who missed a stale block's slices the repair.
-        if builder.slot() != window.first() || (ready && !builder.is_stale(cx.now)) {
-            return true;
-        }
-        let Some(making) = builder.may_switch().then(|| on_ready_parent(view, window)).flatten() else {
-            return ready;
-        };
-        cx.effects.count(Counter::ParentSwitches, 1);
-        let cadence = next_close_after(cx, view, making.parent().slot).unwrap_or(Time::ZERO);
-        builder.switch(making, cadence, limit, &mut self.intake);
-        true
+        Builder::new(slot, footing, close_at, cx.timing, &tuning)
     }
 }
 
@@ -283,34 +259,22 @@ impl Leader {
     }
 }
 
-fn on_ready_parent(view: View, window: Window) -> Option<Making> {
-    view.votor().ready_parents(window).into_iter().find_map(|parent| view.blocks.begin_on(parent))
-}
-
-/// We need not have voted for it yet: the wait for its witnesses would come out of our own slot.
-fn on_likely_parent(view: View, slot: Slot) -> Option<Making> {
-    let mut held = view.blocks.held().in_slot(slot).filter(|_| !view.consensus.is_doubtful(slot));
-    held.find_map(|block| view.blocks.begin_on(block.id()))
-}
-
-/// A leader that is still fetching its parent would be taken for dead, and a liar could bring that about by keeping
-/// a block from it. So it sends empty slices on its last final block, and switches when the parent is here.
-fn on_stopgap(cx: &Context, view: View, window: Window) -> Option<Making> {
-    let overdue = cx.now >= view.consensus.waiting_since(window)? + cx.timing.slice_interval;
-    overdue.then(|| view.blocks.begin_on(view.ledger().tip().id(&cx.chain.id())))?
-}
-
-/// When the block after that of `slot` is due to close. News of a close can be late but never early, so the best
-/// witness of the cadence is whichever of the last few blocks puts it soonest.
-fn next_close_after(cx: &Context, view: View, slot: Slot) -> Option<Time> {
-    let implied = |earlier| {
-        Some(view.blocks.closed_at(cx, view.peers, earlier)? + cx.timing.slot * (slot - earlier + 1) as u32)
+/// What the first block of `window` has to stand on. We need not have voted for a likely parent yet.
+fn footing(view: View, window: Window) -> Footing {
+    let (ledger, current) = (view.ledger(), view.votor().ready_window());
+    if let Some(parent) = view.votor().ready_parents(window).into_iter().find(|&it| ledger.contains(it)) {
+        return Footing::Ready(parent);
+    }
+    let may_stand = |block: &BlockId| {
+        block.slot == ledger.tip().slot
+            || (block.slot < window.first() && !view.consensus.is_doubtful(block.slot))
     };
-    let soonest = (slot.saturating_sub(CADENCE_SLOTS - 1)..=slot).filter_map(implied).min()?;
-    // Its leader can show us its end as late as it likes, but it had closed by the time that it was certified.
-    let certified_at = view.consensus.waiting_since(view.votor().ready_window().max(Window::of(slot + 1)));
-    let latest = certified_at.map_or(Time::MAX, |at| at + cx.timing.slot);
-    Some(soonest.max(implied(slot)? - cx.timing.cadence_catch_up).min(latest))
+    let highest = ledger.blocks().find(may_stand).expect("the tip stands");
+    if window > current && highest.slot == current.last() {
+        Footing::Likely(highest)
+    } else {
+        Footing::Above(highest)
+    }
 }
 
 #[cfg(test)]

@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_chain::testing::{BALANCE, TestChain};
@@ -19,18 +20,22 @@ impl First {
         Self(bench, ours)
     }
 
-    fn poll(&mut self, voting_from: Option<Slot>) -> Option<Output> {
+    fn poll(&mut self, voting_from: Option<Slot>) -> Option<OwnSlice> {
         let Self(bench, ours) = self;
         ours.wake();
         ours.poll(&mut bench.cx, view!(bench), voting_from, (MAX_BLOCK_TRANSFERS, Redundancy::LEAST))
     }
 
     /// The next block to close within two seconds, on a disk that takes no time.
-    fn next_block(&mut self, voting_from: Option<Slot>) -> Option<(Made, Time)> {
+    fn next_block(&mut self, voting_from: Option<Slot>) -> Option<Arc<Block>> {
         (0..2_000).find_map(|_| {
             self.0.cx.effects.on_synced(u64::MAX);
             self.0.wait(Duration::from_millis(1));
-            self.poll(voting_from)?.closed
+            let slice = self.poll(voting_from)?;
+            let Self(Bench { cx, peers, blocks, .. }, ours) = self;
+            let closed = blocks.on_own_slice(cx, slice)?;
+            ours.go_on(cx, peers, Some(&closed), MAX_BLOCK_TRANSFERS);
+            Some(closed)
         })
     }
 }
@@ -68,20 +73,16 @@ fn a_block_holds_only_what_can_be_paid_and_nothing_twice() {
     };
     let transfers = [paid, unpaid, small, small].map(own).to_vec();
     ours.on_own(&mut bench.cx, transfers);
-    let (made, _) = first.next_block(Some(1)).unwrap();
-    assert_eq!(made.block.body().transfers(), [paid, small]);
+    assert_eq!(first.next_block(Some(1)).unwrap().body().transfers(), [paid, small]);
 }
 
 #[test]
 fn the_next_block_closes_a_slot_after_the_last_was_due_however_late_it_began() {
     let mut first = First::new(0);
-    let (made, due) = first.next_block(Some(1)).unwrap();
-    let (First(bench, ours), parent) = (&mut first, made.block.id());
-    bench.blocks.on_closed(&mut bench.cx, made, due);
-    bench.wait(Duration::from_millis(150));
-    ours.go_on(&mut bench.cx, view!(bench), parent, due, MAX_BLOCK_TRANSFERS);
-    let (made, _) = first.next_block(Some(1)).unwrap();
-    assert_eq!((made.block.header().parent, first.0.cx.now), (parent, due + first.0.cx.timing.slot));
+    let (parent, due) = (first.next_block(Some(1)).unwrap().id(), first.0.cx.now);
+    first.0.wait(Duration::from_millis(150));
+    let block = first.next_block(Some(1)).unwrap();
+    assert_eq!((block.header().parent, first.0.cx.now), (parent, due + first.0.cx.timing.slot));
 }
 
 #[test]

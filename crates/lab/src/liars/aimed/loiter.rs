@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tidewater_chain::{Transfer, ValidatorId, Vote, Window};
-use tidewater_rotor::{CodedSlice, Contents, MAX_NEEDED, Packer, Redundancy};
+use tidewater_rotor::{Basis, CodedSlice, Contents, MAX_NEEDED, Packer, Redundancy};
 use tidewater_validator::{Job, Message};
 
 use super::tail::Tail;
@@ -36,7 +36,7 @@ impl Loiter {
         while Contents::has_room(&packer, MAX_NEEDED) {
             packer.push(&transfer, numbering.as_ref());
         }
-        let payload = Contents::payload(ledger.tip().id(&scene.plot.chain().id()), 0, packer);
+        let payload = Contents::payload(Basis::On(ledger.tip().id(&scene.plot.chain().id())), packer);
         let silent = scene.validator.status(scene.now).silent;
         for (slot, index) in window.slots().flat_map(|slot| (1..=JUNK_SLICES).map(move |index| (slot, index)))
         {
@@ -58,7 +58,8 @@ impl Tactic for Loiter {
                 self.swamp(scene, window);
                 JUNK_GAP * u32::from(JUNK_SLICES) * window.slots().count() as u32
             } else {
-                let empty = Contents::payload(scene.validator.ledger().tip().parent, 0, Packer::new(0));
+                let empty =
+                    Contents::payload(Basis::On(scene.validator.ledger().tip().parent), Packer::new(0));
                 Tail::new(scene, (window.first(), 0), empty, TAIL_SLICES).drip(scene, Duration::ZERO, &all);
                 RESIGNS_AFTER
             };

@@ -32,11 +32,11 @@ const ENCODE_PIECE: Nanos = 3_200;
 const REBUILD_PIECE: Nanos = 4_600;
 const HASH_TRANSFER: Nanos = 500;
 
-/// `ledger`: with ten million accounts. A leader applies transfers one by one. The block's tree is included.
+/// `ledger`: with ten million accounts. A leader first tries transfers one by one. The block's tree is included.
 const APPLY: Nanos = 800;
 /// `account-numbers`: looking up both of a transfer's accounts.
 const NUMBERS: Nanos = 350;
-const APPLY_AS_LEADER: Nanos = 1_600;
+const TRY: Nanos = 1_600;
 const FINALIZE: Nanos = 130;
 
 /// `log`: the median after a full block.
@@ -80,7 +80,7 @@ pub(super) fn of_record(record: &Record, leads: impl Fn(u64) -> bool) -> Nanos {
     match record {
         Record::Vote(_) => SIGN_VOTE,
         Record::Part { slot, batch, .. } => {
-            batch.transfers().len() as Nanos * (NUMBERS + if leads(*slot) { APPLY_AS_LEADER } else { APPLY })
+            batch.transfers().len() as Nanos * (NUMBERS + APPLY + if leads(*slot) { TRY } else { 0 })
         }
         Record::Final { block, .. } => FINALIZE * Nanos::from(block.header().transfers),
         _ => 0,

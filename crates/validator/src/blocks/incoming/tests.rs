@@ -1,0 +1,133 @@
+use tidewater_chain::testing::{BALANCE, TestNumbering};
+use tidewater_chain::{Hash, Signature, Transfer};
+use tidewater_rotor::Packer;
+
+use super::*;
+use crate::testing::Bench;
+use crate::{Command, Outcome};
+
+const SLOT: Slot = 5;
+
+/// Receives the slices of [`SLOT`], with empty blocks in the slots before it.
+struct Receiver {
+    bench: Bench,
+    incoming: Incoming,
+    blocks: Vec<Arc<Block>>,
+    signatures: usize,
+}
+
+impl Receiver {
+    fn new() -> Self {
+        let mut bench = Bench::new(&[1; 4]);
+        let blocks = bench.empty_blocks(SLOT - 1);
+        bench.hold(&blocks);
+        Self { bench, incoming: Incoming::default(), blocks, signatures: 0 }
+    }
+
+    fn on(&self, slot: usize) -> Basis {
+        Basis::On(self.blocks[slot - 1].id())
+    }
+
+    fn take(&mut self, index: u8, last: bool, basis: Basis, transfers: &[Transfer]) -> Option<Arc<Block>> {
+        let mut packer = Packer::new(0);
+        transfers.iter().for_each(|transfer| packer.push(transfer, None::<&TestNumbering>));
+        self.take_payload(index, last, &Contents::payload(basis, packer))
+    }
+
+    /// One transfer between accounts 0 and 1 of the numbering at `height`, with blanks for its reference and signature.
+    fn take_numbered(&mut self, basis: Basis, height: Height) {
+        let prefix = borsh::to_vec(&(basis, height, 1u32)).unwrap();
+        self.take_payload(0, true, &[&prefix[..], &[1, 2, 1, 0], &[0; 80]].concat());
+    }
+
+    fn take_payload(&mut self, index: u8, last: bool, payload: &[u8]) -> Option<Arc<Block>> {
+        let header =
+            SliceHeader { slot: SLOT, index, last, needed: 8, spare: 24, piece_bytes: 2, root: Hash::ZERO };
+        self.incoming.on_rebuilt(&header, Contents::parse(payload));
+        let made = self.advance();
+        for command in self.bench.commands() {
+            let Command::Run(job) = command else { continue };
+            self.signatures += job.work().unwrap_or(0);
+            if let Outcome::Checked(part, batch) = job.run(&*self.bench.test.chain) {
+                self.incoming.on_checked(part, batch);
+            }
+        }
+        made.or_else(|| self.advance())
+    }
+
+    fn advance(&mut self) -> Option<Arc<Block>> {
+        let Bench { cx, blocks, .. } = &mut self.bench;
+        let made = self.incoming.advance(cx, SLOT, blocks.ledger(), |block| blocks.held().header(block));
+        made.map(|made| made.block)
+    }
+}
+
+#[test]
+fn the_block_is_what_succeeds_on_the_parent_that_the_last_slice_names() {
+    let mut it = Receiver::new();
+    let pay = |amount, reference, expires| it.bench.test.transfer(0, 1, amount, reference, expires);
+    let [large, overdrawn] = [1, 2].map(|reference| pay(BALANCE / 3 * 2, reference, 9));
+    let (small, expires_at_4) = (pay(1, 3, 9), pay(1, 4, 4));
+    assert!(it.take(0, false, Basis::Unknown, &[large, overdrawn, expires_at_4]).is_none());
+    assert!(it.take(1, false, it.on(4), &[large, small]).is_none());
+    let block = it.take(2, true, it.on(3), &[small]).unwrap();
+    assert_eq!((block.header().parent, block.header().slices), (it.blocks[2].id(), 3));
+    assert_eq!(block.body().transfers(), [large, expires_at_4, small]);
+}
+
+#[test]
+fn a_last_slice_that_stands_alone_needs_no_other() {
+    let mut it = Receiver::new();
+    let [early, late] = [1, 2].map(|reference| it.bench.test.transfer(0, 1, 1, reference, 9));
+    it.take(0, false, it.on(4), &[early]);
+    let block = it.take(7, true, Basis::AloneOn(it.blocks[3].id()), &[late]).unwrap();
+    assert_eq!((block.body().transfers(), block.header().slices), (&[late][..], 1));
+}
+
+#[test]
+fn a_bad_signature_or_an_end_with_no_parent_voids_the_block() {
+    let (mut forged, mut orphan) = (Receiver::new(), Receiver::new());
+    let genuine = forged.bench.test.transfer(0, 1, 1, 0, 9);
+    forged.take(0, false, Basis::Unknown, &[Transfer { signature: Signature([1; 64]), ..genuine }]);
+    orphan.take(0, false, orphan.on(4), &[genuine]);
+    assert!(!orphan.incoming.is_void());
+    orphan.take(1, true, Basis::Unknown, &[]);
+    assert!(forged.incoming.is_void() && orphan.incoming.is_void());
+}
+
+#[test]
+fn a_numbering_that_is_too_old_for_the_parent_voids_the_block_though_it_came_before_that_was_named() {
+    for (height, is_void) in [(MAX_NUMBERING_AGE - 1, false), (MAX_NUMBERING_AGE, true)] {
+        let mut bench = Bench::new(&[1; 4]);
+        let blocks = bench.empty_blocks(height);
+        bench.hold(&blocks);
+        let (mut incoming, slot) = (Incoming::default(), height + 1);
+        let numbered = Slice { numbering: Some(0), ..Slice::default() };
+        incoming.take((slot, 0), false, Basis::Unknown, numbered);
+        incoming.take((slot, 1), true, Basis::On(blocks[blocks.len() - 1].id()), Slice::default());
+        let Bench { cx, blocks, .. } = &mut bench;
+        let made = incoming.advance(cx, slot, blocks.ledger(), |block| blocks.held().header(block));
+        assert_eq!((made.is_none(), incoming.is_void()), (is_void, is_void));
+    }
+}
+
+/// The first slice never comes, so none is executed.
+#[test]
+fn a_leader_cannot_have_more_checked_in_a_slot_than_a_block_and_one_slice_hold() {
+    let mut it = Receiver::new();
+    let junk = vec![it.bench.test.transfer(0, 1, 1, 0, 9); 1_000];
+    (1..=30).for_each(|index| drop(it.take(index, false, Basis::Unknown, &junk)));
+    it.take(31, true, Basis::AloneOn(it.blocks[3].id()), &junk);
+    assert!(it.signatures <= MAX_BLOCK_TRANSFERS + junk.len(), "{} signatures", it.signatures);
+}
+
+#[test]
+fn slices_that_wait_for_a_height_to_come_have_not_arrived_once_their_parent_is_here() {
+    let has_arrived = |has_parent: bool| {
+        let mut it = Receiver::new();
+        let missing = Basis::On(BlockId { slot: 4, hash: Hash::ZERO });
+        it.take_numbered(if has_parent { it.on(4) } else { missing }, 1_000);
+        it.incoming.has_arrived(&it.bench.cx, SLOT)
+    };
+    assert_eq!([false, true].map(has_arrived), [true, false]);
+}
