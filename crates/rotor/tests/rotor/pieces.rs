@@ -113,12 +113,12 @@ fn a_signed_header_of_an_illegal_shape_is_refused() {
 }
 
 #[test]
-fn a_leader_cannot_make_us_hold_more_than_two_full_blocks() {
+fn a_leader_cannot_make_us_hold_much_more_than_a_full_block() {
     let header = SliceHeader { piece_bytes: 1024, ..slice(0, false, FULL).slice().header };
     let mut receiver = Receiver::new();
     let taken =
         (0..MAX_SLICES).filter(|&index| receiver.take(&signed_as(SliceHeader { index, ..header })).is_ok());
-    assert_eq!(taken.count(), 72, "9 MB");
+    assert_eq!(taken.count(), 36, "4.5 MB");
 }
 
 #[test]

@@ -65,10 +65,10 @@ fn no_relay_carries_more_than_the_cap() {
     }
 }
 
-/// A full block in wide or in narrow slices, twice over, among small slices, and eight slices again.
+/// A full block in wide or in narrow slices, among small slices, with one that stands alone, and eight slices again.
 fn worst_slot(width: usize) -> Vec<usize> {
     let block = vec![2 * width; MAX_BLOCK_TRANSFERS.div_ceil(width * MAX_PIECE_BYTES / TRANSFER_BYTES - 1)];
-    [&block[..], &[32; 48], &block, &[32; 6], &[2 * width; 8]].concat()
+    [&block[..], &[32; 54], &[2 * width; 9]].concat()
 }
 
 /// Stakes of 1,200 validators, the first far above the last.
@@ -97,7 +97,7 @@ fn the_allowance_covers_the_worst_slot_with_two_fifths_absent_and_no_flood() {
             assert_eq!(counts.iter().zip(&allowances).find(|(count, allowance)| count > allowance), None);
         }
         assert!(allowances[stakes.len() - 1] < 100);
-        assert!(allowances.iter().sum::<usize>() < 33_000, "five full blocks");
+        assert!(allowances.iter().sum::<usize>() < 22_000, "three full blocks and a half");
     }
 }
 

@@ -58,9 +58,8 @@ impl Tactic for Loiter {
                 self.swamp(scene, window);
                 JUNK_GAP * u32::from(JUNK_SLICES) * window.slots().count() as u32
             } else {
-                let empty =
-                    Contents::payload(Basis::On(scene.validator.ledger().tip().parent), Packer::new(0));
-                Tail::new(scene, (window.first(), 0), empty, TAIL_SLICES).drip(scene, Duration::ZERO, &all);
+                let parent = scene.validator.ledger().tip().parent;
+                Tail::new(scene, (window.first(), 0), parent, TAIL_SLICES).drip(scene, Duration::ZERO, &all);
                 RESIGNS_AFTER
             };
             let votes = window.slots().map(|slot| scene.plot.signer.sign_vote(Vote::Skip(slot))).collect();
