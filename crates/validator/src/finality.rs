@@ -102,12 +102,14 @@ impl Committer {
 
     /// Others may have made a one-round certificate from votes that never reached us. To be called on every tick.
     pub(crate) fn seek_one_round(&mut self, cx: &mut Context) {
+        // One can form for as long as votes may wait to go to all together, so the asks are spread over that time.
+        let gap = match cx.has_long_fan_outs() {
+            true => cx.timing.slot * (BUNDLED_SLOTS + BUNDLE_STAGGER_SLOTS) as u32 / ONE_ROUND_ASKS as u32,
+            false => cx.timing.patience,
+        };
         for it in self.upgradable.iter_mut().filter(|it| !it.to_ask.is_empty() && cx.now >= it.ask_at) {
             let some: Signers = it.to_ask.drain(..ONE_ROUND_PEERS).collect();
-            // The last ask comes after the votes that were waiting to go to all together.
-            let bundle_wait = cx.timing.slot * (BUNDLED_SLOTS + BUNDLE_STAGGER_SLOTS) as u32;
-            it.ask_at =
-                cx.now + if it.to_ask.len() > ONE_ROUND_PEERS { cx.timing.patience } else { bundle_wait };
+            it.ask_at = cx.now + gap;
             cx.effects.send_all(
                 Recipients::Many(some.iter().collect()),
                 vec![Message::WantOneRound(it.block.slot)],

@@ -543,6 +543,7 @@ impl Validator {
         self.consensus.on_final(&block);
         self.forwarder.on_final(&block);
         self.repair.on_final(block);
+        self.witnesses.forget(&self.cx, view!(self));
         self.blocks.follow_head(&self.cx, self.consensus.votor());
         self.blocks.execute_waiting(&mut self.cx);
         self.route_blocks();

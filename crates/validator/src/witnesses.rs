@@ -194,7 +194,7 @@ impl Witnesses {
         }
     }
 
-    /// Forgets the slots that can no longer get a notar vote. To be called on every tick.
+    /// Forgets the slots that can no longer get a notar vote. To be called on every tick, and when the tip moves.
     pub(crate) fn forget(&mut self, cx: &Context, view: View) {
         let is_kept = |slot| slot > cx.tip_slot && view.blocks.live().assembler().is_live(slot);
         self.slots.retain(|&slot, _| is_kept(slot));

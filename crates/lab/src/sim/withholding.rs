@@ -79,6 +79,9 @@ impl Withholding {
     pub(super) const NOTHING: Self = Self::uniform(Rule::NEVER);
     pub(super) const EVERYTHING: Self = Self::uniform(Rule { slots: Slots::All, hosts: u64::MAX });
 
+    #[cfg(test)]
+    pub(super) const FINAL_VOTES: Self = Self { final_votes: Self::EVERYTHING.final_votes, ..Self::NOTHING };
+
     const fn uniform(rule: Rule) -> Self {
         Self {
             notar_votes: rule,

@@ -59,6 +59,25 @@ fn a_one_round_certificate_is_asked_for_only_so_often_and_is_logged_once() {
     assert_eq!(bench.written(), [Record::Upgrade { height: 1, finality: better }]);
 }
 
+/// A certificate can form at any time until the last waiting vote has left, and gossip passes a few validators by.
+#[test]
+fn in_a_large_committee_the_asks_go_on_evenly_until_the_last_vote_has_left_and_no_longer() {
+    let (mut bench, mut ours) = bench();
+    bench.cx.tuning.vote_collectors = 1;
+    bench.cx.tuning.longest_short_fan_out = 0;
+    let block = bench.empty_blocks(1).remove(0);
+    let (finality, start, slot) = (Some(two_rounds(&bench, &block)), bench.cx.now, bench.cx.timing.slot);
+    ours.commit(&mut bench.cx, &bench.peers, Announced { block, finality });
+    let mut asked_at = Vec::new();
+    for _ in 0..1000 {
+        bench.wait(Duration::from_millis(10));
+        ours.seek_one_round(&mut bench.cx);
+        asked_at.extend(bench.sent().iter().map(|_| bench.cx.now.saturating_since(start)));
+    }
+    assert!(asked_at.windows(2).all(|pair| pair[1] - pair[0] < 2 * slot), "{asked_at:?}");
+    assert!((8 * slot..9 * slot).contains(asked_at.last().unwrap()), "{asked_at:?}");
+}
+
 #[test]
 fn only_the_peer_that_was_asked_can_have_old_certificates_checked_and_only_one_answer_of_them() {
     let (mut bench, mut ours) = bench();

@@ -320,6 +320,10 @@ impl<'a> Oracle<'a> {
         Ok(())
     }
 
+    pub(super) fn check_bounded(&self, validator: &Validator) -> Verdict {
+        self.progress.check_bounded(validator)
+    }
+
     /// Looks over the running honest validators, and says whether the run has shown all that it must.
     pub(super) fn review(
         &mut self,
