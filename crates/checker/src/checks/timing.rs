@@ -19,17 +19,35 @@ pub(super) struct Session {
     from_us: u64,
     /// When each slot got a certificate that lets the chain move on.
     certified_us: BTreeMap<u64, u64>,
-    /// Each new highest final slot, with its time.
-    finals: Vec<(u64, u64)>,
+    /// When certificates showed a slot to be final, which lets the chain move on.
+    finals: Rising,
+    /// When a final block was announced. Only then has the validator the parent links, and an outcome to tell clients.
+    outcomes: Rising,
     notarized: BTreeSet<u64>,
     finalized: BTreeSet<u64>,
 }
 
-impl Session {
-    fn finalize(&mut self, slot: u64, at_us: u64) {
-        if self.finals.last().is_none_or(|(highest, _)| slot > *highest) {
-            self.finals.push((slot, at_us));
+/// Each new highest slot, with its time.
+#[derive(Default)]
+struct Rising(Vec<(u64, u64)>);
+
+impl Rising {
+    fn reach(&mut self, slot: u64, at_us: u64) {
+        if self.0.last().is_none_or(|(highest, _)| slot > *highest) {
+            self.0.push((slot, at_us));
         }
+    }
+
+    /// When `slot`, or a later one, was first reached.
+    fn reached_us(&self, slot: u64) -> Option<u64> {
+        self.0.get(self.0.partition_point(|(reached, _)| *reached < slot)).map(|(_, at_us)| *at_us)
+    }
+}
+
+impl Session {
+    fn announce(&mut self, slot: u64, at_us: u64) {
+        self.finals.reach(slot, at_us);
+        self.outcomes.reach(slot, at_us);
     }
 
     fn certify(&mut self, claim: Claim, at_us: u64) {
@@ -44,13 +62,8 @@ impl Session {
         if matches!(claim, Claim::FastFinal(_))
             || self.notarized.contains(&slot) && self.finalized.contains(&slot)
         {
-            self.finalize(slot, at_us);
+            self.finals.reach(slot, at_us);
         }
-    }
-
-    /// The first final slot at or after `slot`, and its time.
-    fn deciding(&self, slot: u64) -> Option<(u64, u64)> {
-        self.finals.get(self.finals.partition_point(|(decided, _)| *decided < slot)).copied()
     }
 
     /// A slot whose votes are `split` is promised nothing until enough stake is back.
@@ -95,7 +108,7 @@ pub(super) fn sessions(case: &Case) -> Vec<Session> {
                 (Some(session), Event::Certificate { certificate }) => {
                     session.certify(certificate.claim, at_us)
                 }
-                (Some(session), Event::Final { header, .. }) => session.finalize(header.slot, at_us),
+                (Some(session), Event::Final { header, .. }) => session.announce(header.slot, at_us),
                 _ => {}
             },
             _ => {}
@@ -225,7 +238,7 @@ impl Waits {
     /// A slot starts when all earlier slots are certified. Finality certifies every slot up to its own.
     fn time_slots(&mut self, case: &Case, session: &Session, stalled: &BTreeSet<u64>) {
         let Case { timeline, findings, .. } = case;
-        let Some(&(first, mut start_us)) = session.finals.first() else { return };
+        let Some(&(first, mut start_us)) = session.finals.0.first() else { return };
         let last = case
             .chain
             .headers
@@ -233,7 +246,7 @@ impl Waits {
             .map_or(0, |tip| tip.slot)
             .max(session.certified_us.keys().copied().max().unwrap_or(0));
         for slot in first.saturating_add(1)..=last.saturating_add(1) {
-            let final_us = session.deciding(slot).map(|(_, at_us)| at_us);
+            let final_us = session.finals.reached_us(slot);
             let certified_us = session.certified_us.get(&slot).copied().into_iter().chain(final_us).min();
             let judge = |rule, from_us: u64, wait_us: u64| {
                 findings.require(rule, wait_us <= timeline.limit_us, || {
@@ -249,7 +262,9 @@ impl Waits {
                 self.certified_max_us = self.certified_max_us.max(wait_us);
                 judge(Rule::TwoSecondsCertified, from_us, wait_us);
             }
-            for (from_us, wait_us) in session.waits_us(case, start_us, final_us, false) {
+            for (from_us, wait_us) in
+                session.waits_us(case, start_us, session.outcomes.reached_us(slot), false)
+            {
                 self.final_max_us = self.final_max_us.max(wait_us);
                 self.resumed_max_us = self.resumed_max_us.max((from_us > start_us).then_some(wait_us));
                 if wait_us > timeline.limit_us && held_up_by_liar(case, session, slot, from_us) {
@@ -280,11 +295,10 @@ fn check_heals(case: &Case, sessions: &[Session]) {
     for pair in timeline.periods.windows(2).filter(|pair| pair[0].partitioned && !pair[1].partitioned) {
         let heal_us = pair[1].from_us;
         let known =
-            sessions.iter().flat_map(|session| &session.finals).filter(|(_, at_us)| *at_us <= heal_us);
+            sessions.iter().flat_map(|session| &session.finals.0).filter(|(_, at_us)| *at_us <= heal_us);
         let next = known.map(|(slot, _)| slot.saturating_add(1)).max().unwrap_or(1);
         for session in sessions {
-            let Some(wait_us) =
-                session.wait_us(case, heal_us, session.deciding(next).map(|(_, at_us)| at_us), false)
+            let Some(wait_us) = session.wait_us(case, heal_us, session.outcomes.reached_us(next), false)
             else {
                 continue;
             };

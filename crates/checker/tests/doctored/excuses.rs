@@ -101,3 +101,17 @@ fn a_restart_excuses_only_the_one_round_certificates_from_before_it() {
     breaks(&[], |run| loses(run, 2));
     breaks(&["one_round"], |run| loses(run, 20));
 }
+
+/// A validator that lacks the blocks can tell no client whether a slot is final or skipped.
+#[test]
+fn certificates_that_come_in_time_do_not_excuse_a_late_outcome() {
+    let announce_at = |run: &mut Run, at_ms: u64| {
+        let is_held_back = |line: &&mut serde_json::Value| {
+            line["event"]["type"] == "final"
+                && (6_100..at_ms).contains(&(line["at_us"].as_u64().unwrap() / 1000))
+        };
+        run.log.iter_mut().filter(is_held_back).for_each(|line| line["at_us"] = json!(at_ms * 1000));
+    };
+    breaks(&[], |run| announce_at(run, 8_000));
+    breaks(&["two_seconds_final"], |run| announce_at(run, 8_001));
+}

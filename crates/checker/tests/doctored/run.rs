@@ -126,6 +126,8 @@ impl Run {
         for (block, proof) in self.chain.clone() {
             let at_ms = final_ms(&block);
             self.certificate_event(at_ms, proof["finality"]["one_round"].clone());
+            let event = json!({"type": "final", "header": block.header, "hash": hex(block.hash)});
+            self.line(at_ms, "event", json!({"validator": 0, "event": event}));
             for (index, transfer) in block.transfers.iter().enumerate() {
                 let (proof, path) = (proof.clone(), block.path(index));
                 self.load.push((*transfer, Reply::Final { proof, index: index as u32, path, at_ms }));
