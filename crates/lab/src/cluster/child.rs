@@ -13,7 +13,7 @@ use super::shaping::Shaper;
 use super::trace;
 use crate::brake::Brake;
 use crate::fault::Fault;
-use crate::flood::{Flood, Flooder, Stuffer};
+use crate::flood::{Flood, Flooder, Junk, Stuffer};
 use crate::liars::{self, Lie};
 use crate::plan::Plan;
 
@@ -45,9 +45,10 @@ pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<
         let seed = plan.scenario.seed;
         let floods = lie == Lie::Flood && plan.scenario.floods.contains(&Flood::Validator);
         let junk = plan.scenario.floods.iter().copied().find(|flood| lie == Lie::Censor && flood.is_junk());
+        let scenario = plan.scenario.clone();
         hooks.machine = Some(Box::new(move |validator, signer, chain| {
-            if let Some(junk) = junk {
-                return Box::new(Stuffer::new(junk, validator, chain, seed));
+            if let Some(flood) = junk {
+                return Box::new(Stuffer::new(Junk::new(flood, chain.id(), &scenario), validator, chain));
             }
             let liar = liars::corrupt(lie, validator, signer.clone(), chain.clone(), &accomplices, seed);
             if floods { Box::new(Flooder::new(liar, signer, &chain, &accomplices)) } else { liar }

@@ -17,7 +17,7 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::stuffer::Stuffer;
+pub(crate) use self::stuffer::{Junk, Stuffer};
 pub(crate) use self::validator::Flooder;
 use crate::clock::{Micros, from_seconds, until};
 use crate::plan::Plan;
@@ -98,7 +98,7 @@ fn spend(flood: Flood, plan: Arc<Plan>, path: &Path, load_us: Range<Micros>) -> 
     if flood.is_junk() {
         // The liars send it. We sign the same again, once that takes no processor from the load.
         thread::sleep(until(load_us.end));
-        file.append_flood(&stuffer::junk(flood, &chain_id, plan.scenario.seed))?;
+        file.append_flood(&Junk::new(flood, chain_id, &plan.scenario).all())?;
     } else {
         thread::sleep(until(load_us.start));
         overspender::flood(plan, chain_id, load_us.end, &mut file)?;

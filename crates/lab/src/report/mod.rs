@@ -80,6 +80,7 @@ struct StepReport {
     final_per_s: Option<f64>,
     #[serde(flatten)]
     latency: Latency,
+    by_region: BTreeMap<String, Latency>,
     #[serde(flatten)]
     cost: Option<cost::Mean>,
 }
@@ -167,6 +168,10 @@ fn steps(
         let span = end_us..end_us + from_seconds(seconds);
         end_us = span.end;
         let latency = Latency::from(&traffic.waits(|offer| span.contains(&offer.scheduled_us)));
+        let in_region = |(name, region): (&String, u8)| {
+            let waits = traffic.waits(|offer| offer.region == region && span.contains(&offer.scheduled_us));
+            (name.clone(), Latency::from(&waits))
+        };
         let final_per_s_min = slots::slowest_per_s(&slots.finals, &(span.start + RAMP_US..span.end));
         let cost = cost.during(&((span.start - start_us) / SECOND + 2..(span.end - start_us) / SECOND + 1));
         StepReport {
@@ -174,6 +179,7 @@ fn steps(
             final_per_s_min,
             final_per_s: final_per_s(traffic, span.start, span.end),
             latency,
+            by_region: plan.scenario.profile.regions.iter().zip(0..=u8::MAX).map(in_region).collect(),
             cost,
         }
     };
