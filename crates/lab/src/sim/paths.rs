@@ -26,6 +26,7 @@ impl Paths {
             (plan.lie.is_some(), "plan: liars"),
             (plan.lie.is_none() && !plan.byzantine.is_empty(), "plan: twins"),
             (!plan.doomed.is_empty(), "plan: some stay down"),
+            (plan.is_schism, "plan: a schism"),
             (plan.is_siege, "plan: a siege"),
             (plan.heal_at > 120 * SECOND, "plan: faults for over two minutes"),
             (plan.has_pile(), "plan: a pile of transfers"),

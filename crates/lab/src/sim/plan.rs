@@ -12,7 +12,7 @@ use tidewater_validator::Tuning;
 
 use super::cluster::POOR_BALANCE;
 use super::faults::{self, Fault};
-use super::{MS, Micros, SECOND, siege};
+use super::{MS, Micros, SECOND, schism, siege};
 use crate::liars::Lie;
 use crate::{seed, stake};
 
@@ -27,6 +27,9 @@ pub(super) const SIEGE_SEEDS: Range<u64> = 900_000..FIRST_SEED_WITH_COLLECTORS;
 
 /// In one seed in two hundred a client piles up transfers that cannot be paid, and in all of these.
 const PILE_SEEDS: Range<u64> = 890_000..SIEGE_SEEDS.start;
+
+/// One seed in eight is a [`schism`], and all of these are.
+pub(super) const SCHISM_SEEDS: Range<u64> = 880_000..PILE_SEEDS.start;
 
 /// Everything about a run that is drawn before it begins.
 #[derive(Debug, Clone)]
@@ -54,6 +57,7 @@ pub(super) struct Plan {
     pub(super) faults: Vec<(Micros, Fault)>,
     pub(super) heal_at: Micros,
     pub(super) is_siege: bool,
+    pub(super) is_schism: bool,
 }
 
 impl Plan {
@@ -76,6 +80,7 @@ impl Plan {
             faults: Vec::new(),
             heal_at: 2 * SECOND,
             is_siege: false,
+            is_schism: false,
         }
     }
 
@@ -83,14 +88,19 @@ impl Plan {
     pub(super) fn draw(seed: u64) -> Self {
         let mut plan = Self::draw_ordinary(seed);
         let rng = &mut seed::rng(seed, "siege", 0);
-        if rng.random_ratio(1, 20) || SIEGE_SEEDS.contains(&seed) {
+        let schism_rng = &mut seed::rng(seed, "schism", 0);
+        if (rng.random_ratio(1, 20) && !SCHISM_SEEDS.contains(&seed)) || SIEGE_SEEDS.contains(&seed) {
             plan = siege::draw(plan, rng);
+        } else if schism_rng.random_ratio(1, 8) || SCHISM_SEEDS.contains(&seed) {
+            plan = schism::draw(plan, schism_rng);
         }
         let rng = &mut seed::rng(seed, "large committee", 0);
         if rng.random_ratio(1, 4) {
             plan.tuning.longest_short_fan_out = 0;
             plan.draw_collectors(rng);
-        } else if rng.random_ratio(1, 8) || (plan.is_siege && seed >= FIRST_SEED_WITH_COLLECTORS) {
+        } else if rng.random_ratio(1, 8)
+            || ((plan.is_siege || plan.is_schism) && seed >= FIRST_SEED_WITH_COLLECTORS)
+        {
             plan.draw_collectors(rng);
         }
         let rng = &mut seed::rng(seed, "pile", 0);

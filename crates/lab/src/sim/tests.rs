@@ -49,6 +49,14 @@ fn seeds_with_collectors_pass_and_bypass_them() {
 }
 
 #[test]
+fn schisms_pass_and_certify_two_blocks_in_a_slot() {
+    let first = plan::SCHISM_SEEDS.start;
+    let summary = play_seeds(first..first + 48, 2, false);
+    assert_eq!(summary.failures, BTreeMap::new());
+    assert!(summary.paths.has("slot: certified with two blocks"));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(play_seeds(24..27, 1, false), play_seeds(24..27, 2, false));
 }

@@ -17,6 +17,7 @@ use super::host::{Host, Input};
 use super::network::Network;
 use super::oracle::{Oracle, Verdict, require};
 use super::plan::Plan;
+use super::schism::FalseWitnesses;
 use super::withholding::Withholding;
 use super::workers::Workers;
 use super::{MS, Micros, SECOND};
@@ -54,6 +55,7 @@ pub(super) struct World<'a> {
     pub(super) ticks: Vec<Micros>,
     pub(super) network: Network,
     pub(super) withholding: Withholding,
+    pub(super) false_witnesses: FalseWitnesses,
     pub(super) workers: Workers,
     /// The most steps that an honest validator has taken in one event.
     pub(super) most_steps: u64,
@@ -90,6 +92,7 @@ impl<'a> World<'a> {
             hosts,
             rng,
             withholding: Withholding::NOTHING,
+            false_witnesses: FalseWitnesses::default(),
             workers: Workers::default(),
             most_steps: 0,
             oracle: Oracle::new(plan, cluster),

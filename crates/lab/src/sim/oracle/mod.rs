@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Address, Batch, Block, FinalityProof, Height, Recovered, Stake, TransferId, ValidatorId, Vote,
+    Address, Batch, Block, FinalityProof, Height, Recovered, Slot, Stake, TransferId, ValidatorId, Vote,
 };
 use tidewater_validator::{Admission, Command, Counter, Message, Note, Validator};
 
@@ -172,6 +172,10 @@ impl<'a> Oracle<'a> {
         // No witnesses can stop a fifth of the stake.
         let is_outnumbered = self.memory.suspect_stake() > self.plan.under(20);
         if is_outnumbered { Ok(()) } else { self.splits.check_begun_by(vote.slot(), self.plan.heal_at) }
+    }
+
+    pub(super) fn on_false_word(&mut self, now: Micros, slot: Slot) {
+        self.splits.on_any_word(now, slot);
     }
 
     pub(super) fn on_delivery(&mut self, to: ValidatorId, from: ValidatorId, message: &Message) {

@@ -24,9 +24,13 @@ impl Splits {
         }
     }
 
+    pub(super) fn on_any_word(&mut self, now: Micros, slot: Slot) {
+        self.first_word_at.entry(slot).or_insert(now);
+    }
+
     /// The word of one who `leads` the slot is its seal.
     pub(super) fn on_word(&mut self, now: Micros, id: ValidatorId, leads: bool, header: Header) -> Verdict {
-        self.first_word_at.entry(header.slot).or_insert(now);
+        self.on_any_word(now, header.slot);
         let first = *self.words.entry((header.slot, id)).or_insert(header);
         require!(first == header || !leads, "no conflict", "{id} seals {header:?} after {first:?}");
         require!(first == header, "one word", "{id} speaks for {header:?} after {first:?}");
