@@ -33,18 +33,27 @@ impl Judged {
         let Bounds { min, max } = self.bounds;
         self.figure.is_some_and(|it| min.is_none_or(|min| it >= min) && max.is_none_or(|max| it <= max))
     }
+
+    pub(crate) fn figure_text(&self) -> String {
+        match self.figure {
+            None => "missing or infinite".to_owned(),
+            Some(figure) if figure.abs() < 10.0 => ((figure * 1e4).round() / 1e4).to_string(),
+            Some(figure) => ((figure * 10.0).round() / 10.0).to_string(),
+        }
+    }
+}
+
+impl fmt::Display for Bounds {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let limits = [("at least", self.min), ("at most", self.max)];
+        let limits = limits.iter().filter_map(|(word, limit)| Some(format!("{word} {}", (*limit)?)));
+        f.write_str(&limits.collect::<Vec<_>>().join(", "))
+    }
 }
 
 impl fmt::Display for Judged {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let figure = match self.figure {
-            None => "missing or infinite".to_owned(),
-            Some(figure) if figure.abs() < 10.0 => ((figure * 1e4).round() / 1e4).to_string(),
-            Some(figure) => ((figure * 10.0).round() / 10.0).to_string(),
-        };
-        let limits = [("at least", self.bounds.min), ("at most", self.bounds.max)];
-        let limits = limits.iter().filter_map(|(word, limit)| Some(format!("{word} {}", (*limit)?)));
-        write!(f, "{} is {figure} ({})", self.key, limits.collect::<Vec<_>>().join(", "))
+        write!(f, "{} is {} ({})", self.key, self.figure_text(), self.bounds)
     }
 }
 

@@ -20,3 +20,4 @@ pub mod scenario;
 pub mod seed;
 pub mod sim;
 pub mod stake;
+pub mod suite;

@@ -8,7 +8,7 @@ use clap::{Parser, Subcommand};
 use tidewater_lab::report::Report;
 use tidewater_lab::scenario::Flags;
 use tidewater_lab::sim::forecast;
-use tidewater_lab::{cluster, fleet, run};
+use tidewater_lab::{cluster, fleet, run, suite};
 
 /// Most of what a validator allocates is freed by another thread, which the C library does slowly.
 #[global_allocator]
@@ -19,6 +19,7 @@ Examples:
   tidewater-lab run --profile profiles/five-continents.toml --rate 5000 --crash-percent 20 --out out/crash
   tidewater-lab run --scenario scenarios/disks.toml --out out/disks
   tidewater-lab fleet --hosts hosts.txt --host fra-1 --work /var/lib/lab --out out scenarios/fleet-steady.toml
+  tidewater-lab suite --out out/all
   tidewater-lab check out/disks
   tidewater-lab sim --seeds 0..1000
 
@@ -58,6 +59,8 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
     },
+    /// Plays all scenarios, each as a run or a forecast, and prints a table of figures and limits
+    Suite(suite::Options),
     /// Decides every promise from a saved record
     Check {
         /// The record's folder
@@ -83,6 +86,7 @@ fn execute(command: Command) -> Result<bool> {
             out.map(|dir| forecast.write(&dir)).transpose()?;
             return Ok(forecast.passed());
         }
+        Command::Suite(options) => return suite::run(&options),
         Command::Check { dir } => return check(&dir),
         Command::Fleet(options) => return fleet::take_part(&options),
         Command::Validator { plan, id, inside } => cluster::run_validator(&plan, id, &inside)?,

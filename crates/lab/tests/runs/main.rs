@@ -112,3 +112,22 @@ fn an_interrupted_run_leaves_no_data() {
     assert_eq!(lab.interrupt(), Some(2));
     assert!(!has_scratch(&dir.path().join("out")));
 }
+
+#[test]
+fn the_suite_plays_each_scenario_as_it_is_meant_and_names_what_it_left_out() {
+    let dir = folder(&format!("{SCENARIO}\nslot_ms = 1000\nexpect.unanswered.max = 0"));
+    let forecast = "validators = 4\nseconds = 1\nforecast = {}\nexpect.p99_ms.max = 1";
+    for (name, text) in [("hasty", forecast), ("fleet-any", ""), ("large", "validators = 1000")] {
+        fs::write(dir.path().join(name).with_extension("toml"), text).unwrap();
+    }
+    assert_eq!(Lab::start(dir.path(), "suite --dir . --cores 8 --memory-gb 8 --out out").status(), Some(1));
+    let table = fs::read_to_string(dir.path().join("out/table.md")).unwrap();
+    let has_row = |cells: &[&str]| table.lines().any(|row| cells.iter().all(|cell| row.contains(cell)));
+    assert!(has_row(&["scenario", "run", "pass", "unanswered", "at most 0"]), "{table}");
+    assert!(has_row(&["hasty", "forecast", "MISS", "p99_ms", "at most 1"]), "{table}");
+    assert!(has_row(&["fleet-any", "needs a fleet"]) && has_row(&["large", "cores"]), "{table}");
+    assert!(
+        ["scenario", "hasty"].iter().all(|it| dir.path().join("out").join(it).join("report.json").exists())
+    );
+    assert_eq!(Lab::start(dir.path(), "suite --dir . nothing").status(), Some(2));
+}
