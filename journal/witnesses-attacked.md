@@ -51,3 +51,19 @@ With windows of two slots, two forecasts of each row gave 1,094 ms at most, and 
 
 The liar also beats each half-measure, in the simulator: no wait for a credible block, a second seal ignored, and following a twentieth of the stake
 ([the planted bugs](../docs/checks.md)). Against the whole rule, 6,000 drawn seeds had no split after the healing, and three had one before it.
+
+## A second attack
+
+**Witnesses forgot.** They kept seals only for the slots whose pieces they took, and took none while the ledger was 32 slots behind finality. A liar can bring that
+about at a moment of its choice, by keeping back one final vote (`relapse`). The simulator had missed it because its final blocks took no time. The seals now have a
+range of their own, whose ends only move forward.
+
+**A word waited for a sync, inside a fixed deadline.** With syncs of 900 ms the chain all but stopped.
+
+| option | verdict |
+|---|---|
+| Speak one window beyond the synced one | A restart must then sit out two windows, each for a timeout. And skipping ahead moves the ready window by up to five. |
+| Start the deadline when our own sync is done | Every window costs a sync more, and a fast disk still gives up on slow ones. |
+| **Let our last vote in a window open the next** | Its sync is one that the certificate waits for anyway. A restart still sits out only one window in which it has yet to vote. |
+
+Forecasts of 10 validators for 120 s then skip no leader, with syncs of 500 ms or of 900.

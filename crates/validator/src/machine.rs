@@ -454,6 +454,7 @@ impl Validator {
             self.consensus.on_block(block, parent);
         }
         self.route_consensus();
+        self.witnesses.extend_reach(&mut self.cx, self.consensus.votor());
         self.committer.announce_next(&mut self.cx, &self.blocks);
     }
 }

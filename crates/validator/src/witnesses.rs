@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tidewater_chain::{
     Block, BlockId, Evidence, Header, Panel, Signers, Slot, Stake, ValidatorId, Window, quorum,
 };
-use tidewater_votor::Votor;
+use tidewater_votor::{SKIP_AHEAD_WINDOWS, Votor};
 
 use crate::blocks::Blocks;
 use crate::consensus::Arriving;
@@ -64,7 +64,7 @@ pub(crate) struct Witnesses {
     waiting: BTreeMap<BlockId, BlockId>,
     /// The first slot in which no earlier life of ours can have been a witness, once we know it.
     first_slot: Option<Slot>,
-    /// The window that is ready by our log even after a power cut; and a later one, with the sync that will make it so.
+    /// Our [`reach`] by our log even after a power cut; and a further one, with the sync that will make it so.
     durable: Window,
     syncing: Option<(Window, u64)>,
 }
@@ -75,11 +75,11 @@ impl Witnesses {
         self.first_slot = Some(slot);
     }
 
-    /// We vote again straight from our log, which does not say what we witnessed. That went no further than the ready
-    /// window, so we sit that one out, unless nobody has voted yet and the chain is only now beginning.
+    /// We vote again straight from our log, which does not say what we witnessed. That went no further than our
+    /// [`reach`], so we sit that out, unless nobody has voted yet and the chain is only now beginning.
     pub(crate) fn on_resumed(&mut self, votor: &Votor) {
         let is_beginning = votor.highest_certified() == 0 && votor.first_round(1).is_empty();
-        self.begin_at(votor.ready_window().plus(u64::from(!is_beginning)).first());
+        self.begin_at(reach(votor).plus(u64::from(!is_beginning)).first());
     }
 
     pub(crate) fn footprint(&self) -> usize {
@@ -120,7 +120,7 @@ impl Witnesses {
         witness: Option<ValidatorId>,
     ) -> Result<(), Forged> {
         let slot = seal.header.slot;
-        if slot <= cx.tip_slot || !view.blocks.live().assembler().is_live(slot) {
+        if !is_in_play(cx, view.votor(), slot) {
             return Ok(());
         }
         let is_news =
@@ -144,15 +144,18 @@ impl Witnesses {
         self.waiting.insert(block, parent);
     }
 
-    /// Sends all the seals that we owe our word on, once their window is ready.
+    /// Has our [`reach`] made durable. After a vote, the vote's own sync does that.
+    pub(crate) fn extend_reach(&mut self, cx: &mut Context, votor: &Votor) {
+        if self.first_slot.is_some() && self.syncing.is_none() && self.durable < reach(votor) {
+            self.syncing = Some((reach(votor), cx.effects.sync()));
+        }
+    }
+
+    /// Sends all the seals that we owe our word on, as far as our log reaches, for that is what a restart allows for.
     pub(crate) fn bear_witness(&mut self, cx: &mut Context, view: View) {
         let Some(first_slot) = self.first_slot else { return };
-        // No further than our log is ready, for that is what a restart allows for.
         if let Some((window, _)) = self.syncing.take_if(|&mut (_, sync)| cx.effects.is_synced(sync)) {
             self.durable = window;
-        }
-        if self.syncing.is_none() && self.durable < view.votor().ready_window() {
-            self.syncing = Some((view.votor().ready_window(), cx.effects.sync()));
         }
         for (_, sealed) in self.slots.range_mut(..=self.durable.last()) {
             if sealed.block.slot >= first_slot && std::mem::take(&mut sealed.is_owed) {
@@ -196,11 +199,28 @@ impl Witnesses {
 
     /// Forgets the slots that can no longer get a notar vote. To be called on every tick, and when the tip moves.
     pub(crate) fn forget(&mut self, cx: &Context, view: View) {
-        let is_kept = |slot| slot > cx.tip_slot && view.blocks.live().assembler().is_live(slot);
+        let is_kept = |slot| is_in_play(cx, view.votor(), slot);
         self.slots.retain(|&slot, _| is_kept(slot));
         self.waiting
             .retain(|block, _| is_kept(block.slot) || Window::of(block.slot) >= view.votor().ready_window());
     }
+}
+
+/// The last window that we may bear witness in: the first, from the ready one on, in which we have yet to vote.
+///
+/// Our last vote in a window is synced before it leaves. So when the votes make the next window ready, their voters' logs
+/// already reach that far, and however slow the disks are, no word waits for one.
+fn reach(votor: &Votor) -> Window {
+    let ready = votor.ready_window();
+    let is_voted = |&ahead: &u64| votor.first_vote(ready.plus(ahead).last()).is_some();
+    ready.plus((0..SKIP_AHEAD_WINDOWS).take_while(is_voted).count() as u64)
+}
+
+/// Whether the seals of `slot` are heard and kept. Both ends only ever move on, so a slot that we have forgotten never
+/// comes back for a second word.
+fn is_in_play(cx: &Context, votor: &Votor, slot: Slot) -> bool {
+    // One certificate can carry the ready window past all those that were skipped ahead.
+    slot > cx.tip_slot && Window::of(slot).0.abs_diff(votor.ready_window().0) <= SKIP_AHEAD_WINDOWS + 2
 }
 
 fn new_sealed(cx: &Context, seal: SealedHeader) -> Sealed {

@@ -29,7 +29,7 @@ impl Voter {
         let seal = sealed_by(bench, bench.test.chain.leader(block.slot), block);
         for witness in witnesses {
             ours.on_seal(&mut bench.cx, view!(bench), seal, Some(witness)).unwrap();
-            ours.bear_witness(&mut bench.cx, view!(bench));
+            ours.extend_reach(&mut bench.cx, bench.consensus.votor());
             bench.cx.effects.on_synced(u64::MAX);
             ours.bear_witness(&mut bench.cx, view!(bench));
         }
@@ -102,6 +102,25 @@ fn after_resuming_from_the_log_we_sit_out_the_ready_window() {
     voter.1.on_resumed(voter.0.consensus.votor());
     voter.hear(Header { slot: Window(2).last(), ..A }, [1]);
     assert_eq!(voter.witnessed(), []);
+}
+
+#[test]
+fn once_we_have_voted_through_a_window_we_speak_in_the_next_and_a_restart_sits_that_out() {
+    for (has_restarted, words) in [(false, 1), (true, 0)] {
+        let mut voter = Voter::new();
+        voter.0.consensus.vote_from(1);
+        let mut parent = voter.0.test.chain.genesis_block();
+        for block in voter.0.empty_blocks(Window(1).last()) {
+            voter.0.consensus.on_block(block.id(), std::mem::replace(&mut parent, block.id()));
+        }
+        voter.0.certify(Claim::Skip(1));
+        voter.1.begin_at(1);
+        if has_restarted {
+            voter.1.on_resumed(voter.0.consensus.votor());
+        }
+        voter.hear(Header { slot: Window(2).first(), ..A }, [1]);
+        assert_eq!(voter.witnessed().len(), words);
+    }
 }
 
 #[test]

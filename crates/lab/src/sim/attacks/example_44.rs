@@ -81,7 +81,9 @@ fn a_split_across_a_partition_is_safe_is_reported_and_ends_when_stake_returns() 
             splits += 1;
             for host in honest.clone() {
                 let stall = status(&world, host).stall.expect("all are stalled");
-                assert_eq!(Window::of(stall.slot), Window(2));
+                // The liar may lead again while the partition lasts, and have better luck then.
+                assert!((Window(2).first()..=stall.slot).all(|slot| cluster.chain.leader(slot) == LIAR));
+                assert!(stall.slot >= Window(2).first());
                 assert!(
                     matches!(stall.first_round[..], [(Vote::Notar(_), _), (Vote::Notar(_), _), ..]),
                     "{stall:?}"
