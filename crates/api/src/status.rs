@@ -66,6 +66,19 @@ pub struct Status {
     pub pending: u64,
     /// Where the chain is stuck, if it is.
     pub stall: Option<Stall>,
+    /// Whose answers are lacking, if it has restarted, can vote only from its log, and cannot yet trust that.
+    pub unanswered: Option<Unanswered>,
+}
+
+/// A validator trusts its log once 80% of the stake has answered that it knows of no vote which the log lacks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unanswered {
+    /// The validators that have not answered.
+    pub validators: Vec<u16>,
+    /// The stake that has, its own included.
+    pub answered_stake: u64,
+    /// Whether its operator has confirmed that its disk is no copy. Over 60% is then enough.
+    pub confirmed: bool,
 }
 
 /// A slot that gets no certificate.

@@ -120,6 +120,12 @@ impl Certificate {
         self.check(verifier).map(|()| Verified::assume(self))
     }
 
+    /// Each vote that it has signatures for.
+    pub fn parts(&self) -> impl Iterator<Item = (Vote, &Aggregate)> {
+        let fallback = self.claim.fallback_vote().zip(self.fallback_votes.as_ref());
+        self.votes.iter().map(|votes| (self.claim.vote(), votes)).chain(fallback)
+    }
+
     fn check(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         let committee = verifier.chain().committee(self.claim.slot());
         let mut parts = Vec::with_capacity(2);

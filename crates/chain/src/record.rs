@@ -48,6 +48,8 @@ pub enum Record {
     Leading(Slot),
     /// The log holds all that we signed from this slot on. Below it, we may have signed what we no longer know.
     Fence(Slot),
+    /// The log has been shown to lack a vote of ours, and vouches for nothing until the next fence.
+    Revocation,
     /// Another validator's proven misconduct.
     Evidence(Evidence),
 }
@@ -56,7 +58,7 @@ pub enum Record {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Recovered {
     /// The last [`Record::Fence`]. A log made by `init` begins with a fence at 0. `None` means that the log was
-    /// missing, or damaged after its last fence, and so cannot vouch for what we signed.
+    /// missing, or damaged or revoked after its last fence, and so cannot vouch for what we signed.
     pub fence: Option<Slot>,
     /// The certificates of the last final block, if it has its own.
     pub finality: Option<Finality>,

@@ -67,6 +67,7 @@ enum Command {
     Init(validator::Init),
     Run(validator::Run),
     Status(status::ShowStatus),
+    Confirm(validator::Confirm),
     /// Print completions for a shell
     #[command(after_help = "Example:\n  source <(tidewater completions bash)")]
     Completions {
@@ -101,6 +102,7 @@ impl Command {
             Self::Init(command) => command.run(out),
             Self::Run(command) => command.run(out),
             Self::Status(command) => return block_on(command.run(out)),
+            Self::Confirm(command) => command.run(out),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Cli::command(), "tidewater", &mut script);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
-use tidewater_api::{Phase, Stall, Status, Tally, Validators};
+use tidewater_api::{Phase, Stall, Status, Tally, Unanswered, Validators};
 use tidewater_chain::{Stake, Vote};
 use tidewater_client::Fault;
 
@@ -69,12 +69,15 @@ fn findings(status: &Status) -> Vec<String> {
             percent(status.banned_by_stake, status)
         )];
     }
+    if let Some(unanswered) = &status.unanswered {
+        return vec![explain_wait(unanswered, status)];
+    }
     // Until it has the chain, it can tell neither who votes nor whether the chain moves.
     if phase == Phase::CatchingUp {
         return vec![if finalized_slot > slot {
             format!("It is catching up, and is at slot {slot} of {finalized_slot}. It needs only time.")
         } else {
-            "It is catching up: it waits for validators with over 60% of the stake to say how far the chain has \
+            "It is catching up: it waits for validators with 60% of the stake to say how far the chain has \
              come. If this lasts, check that they are running, that they have the same chain id, and that its UDP \
              port is open both ways. On a chain that has never run, each needs `tidewater init` first."
                 .to_owned()
@@ -116,6 +119,23 @@ fn findings(status: &Status) -> Vec<String> {
     findings
 }
 
+fn explain_wait(unanswered: &Unanswered, status: &Status) -> String {
+    let (needed, advice) = match unanswered.confirmed {
+        true => ("over 60%", "Its disk is confirmed."),
+        false => (
+            "80%",
+            "If they stay away, and its data folder is the very one that it last ran on, run `tidewater confirm` on its \
+             machine. Never do that for a backup or any other copy.",
+        ),
+    };
+    format!(
+        "It has started, and trusts its log only once {needed} of the stake has answered it. So far {}% has. Check that \
+         the others are running, that they have the same chain id, and that its UDP port is open both ways. On a chain \
+         that has never run, each needs `tidewater init` first. {advice}",
+        percent(unanswered.answered_stake, status)
+    )
+}
+
 fn tally(stall: &Stall, status: &Status) -> String {
     let votes = stall.first_round.iter().map(|&Tally { vote, stake }| match vote {
         Vote::Notar(block) => format!("{}% for block {:.8}", percent(stake, status), block.hash.to_string()),
@@ -126,33 +146,39 @@ fn tally(stall: &Stall, status: &Status) -> String {
 
 fn details(status: &Status, committee: Option<&Validators>) -> String {
     let Status { validator, name, height, slot, since_final_ms, pending, .. } = status;
-    let members = committee.iter().flat_map(|committee| &committee.validators);
-    let mut silent: Vec<_> = members.filter(|member| status.silent.contains(&member.id)).collect();
-    silent.sort_by_key(|member| Reverse(member.stake));
-    let share = |stake| stake as f64 * 100. / status.total_stake as f64;
-    // Strangers choose the names, so they are escaped for the terminal.
-    let silent = silent.iter().map(|member| {
-        let own = if member.id == *validator { ", this one" } else { "" };
-        format!("{:?} ({:.2}%{own})", member.entry.name, share(member.stake))
-    });
-    let silent = match committee {
-        Some(_) => list(silent, "nobody"),
-        None => list(status.silent.iter().map(ToString::to_string), "nobody"),
-    };
     let last_final = match (height, status.serving) {
         (0, _) => "nothing yet".to_owned(),
         (_, false) => format!("height {height}, slot {slot}"),
         _ => format!("height {height}, slot {slot}, {:.1} s ago", *since_final_ms as f64 / 1000.),
     };
-    [
+    let mut lines = vec![
         format!("  validator  {validator} ({name:?})"),
         format!("  chain      {}", status.chain_id),
         format!("  final      {last_final}"),
         format!("  hears      votes from {}% of the stake", heard_percent(status)),
-        format!("  silent     {silent}"),
+        format!("  silent     {}", names(&status.silent, status, committee)),
         format!("  pending    {pending} transfers"),
-    ]
-    .join("\n")
+    ];
+    let lacking = status.unanswered.iter().map(|it| names(&it.validators, status, committee));
+    lines.extend(lacking.map(|names| format!("  lacks      answers from {names}")));
+    lines.join("\n")
+}
+
+/// The largest of `validators`.
+fn names(validators: &[u16], status: &Status, committee: Option<&Validators>) -> String {
+    let Some(committee) = committee else {
+        return list(validators.iter().map(ToString::to_string), "nobody");
+    };
+    let mut members: Vec<_> =
+        committee.validators.iter().filter(|member| validators.contains(&member.id)).collect();
+    members.sort_by_key(|member| Reverse(member.stake));
+    let share = |stake| stake as f64 * 100. / status.total_stake as f64;
+    // Strangers choose the names, so they are escaped for the terminal.
+    let names = members.iter().map(|member| {
+        let own = if member.id == status.validator { ", this one" } else { "" };
+        format!("{:?} ({:.2}%{own})", member.entry.name, share(member.stake))
+    });
+    list(names, "nobody")
 }
 
 /// The first few `items`, or `none`.

@@ -4,9 +4,9 @@ use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewater_node::{Config, Hooks, trace};
+use tidewater_node::{Config, Confirmation, Hooks, trace};
 use tracing_subscriber::EnvFilter;
 
 use crate::output::{Output, spinner};
@@ -33,6 +33,36 @@ impl Init {
         let words =
             format!("Created the log in the folder {folder}. Start the validator with `tidewater run`.");
         out.show(&words, &json!({ "data_dir": folder }))
+    }
+}
+
+/// Confirm to a waiting validator that its disk is no copy
+///
+/// A validator that has restarted into a stall votes again only once 80% of the stake has answered it, for its disk may be
+/// an old one. If `tidewater status` says that it is waiting, and you know that its data folder is the very one that it last
+/// ran on, this lets it go on. Never do it after restoring a backup or a snapshot, or moving to a standby: the validator
+/// could vote twice, and fork the chain. It holds until the validator stops. Run it on the validator's machine, as its user.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater confirm --config validator.toml")]
+pub(crate) struct Confirm {
+    /// The validator's config file
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_CONFIG", default_value = "validator.toml")]
+    config: PathBuf,
+}
+
+impl Confirm {
+    pub(crate) fn run(self, out: Output) -> Result<()> {
+        let confirmation = tidewater_node::confirm(&Config::load(&self.config)?.data_dir)?;
+        let words = match confirmation {
+            Confirmation::Taken | Confirmation::Repeated => {
+                "Confirmed, for this start. It votes again once over 60% of the stake has answered it."
+            }
+            Confirmation::Needless => "The validator is voting, and needs no confirmation.",
+            Confirmation::NotAwaited => bail!(
+                "the validator is not waiting for a confirmation, and has taken none; `tidewater status` says what it waits for"
+            ),
+        };
+        out.show(words, &json!({ "confirmation": confirmation }))
     }
 }
 

@@ -20,6 +20,7 @@ mod key_file;
 mod limit;
 mod metrics;
 mod node;
+mod operator;
 mod runtime;
 pub mod trace;
 
@@ -27,3 +28,4 @@ pub use config::Config;
 pub use hooks::Hooks;
 pub use key_file::{read_seed, write_seed};
 pub use node::{Node, init, run};
+pub use operator::{Confirmation, confirm};

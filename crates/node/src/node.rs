@@ -14,7 +14,7 @@ use crate::halt::Halt;
 use crate::http::{Listener, Server};
 use crate::identity::Identity;
 use crate::runtime::{Parts, Runtime};
-use crate::{Config, Hooks};
+use crate::{Config, Hooks, operator};
 
 /// Creates the log of a validator that has never run. Without it, a validator waits to hear from a chain that is
 /// moving, for it cannot know what it has signed.
@@ -22,17 +22,20 @@ pub fn init(config: &Config) -> Result<()> {
     Ok(tidewater_store::init(&config.data_dir, &Identity::load(config)?.chain)?)
 }
 
-/// Runs a validator until SIGINT, SIGTERM or a fatal error.
+/// Runs a validator until SIGINT, SIGTERM or a fatal error, and listens for its operator meanwhile.
 pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     let node = Node::start(config, hooks)?;
-    let signals = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    signals.block_on(async {
+    let signals = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let handle = node.runtime.handle();
+    let halt = node.halt.clone();
+    signals.block_on(async move {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
             _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
             _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
-            () = node.halt.raised() => {}
+            () = halt.raised() => {}
+            () = operator::serve(&config.data_dir, &handle) => {}
         }
         anyhow::Ok(())
     })?;
@@ -78,7 +81,7 @@ impl Node {
             tidewater_store::open(&config.data_dir, chain.clone(), &config.accounts, rand::random())?;
         if recovered.fence.is_none() {
             tracing::warn!(
-                "the log is missing or damaged, so this validator votes only once it has joined a chain that is \
+                "the log is missing, damaged or old, so this validator votes only once it has joined a chain that is \
                  moving; if it has never run, stop it and run `tidewater init` on an empty data folder"
             );
         }

@@ -26,6 +26,7 @@ pub(crate) enum Entry {
     Leading(Slot),
     Fence(Slot),
     Evidence(Evidence),
+    Revocation,
 }
 
 impl Entry {
@@ -35,7 +36,7 @@ impl Entry {
 
     pub(crate) fn kind(&self) -> Kind {
         match self {
-            Self::Vote(_) | Self::Leading(_) | Self::Fence(_) => Kind::Pledge,
+            Self::Vote(_) | Self::Leading(_) | Self::Fence(_) | Self::Revocation => Kind::Pledge,
             _ => Kind::Fact,
         }
     }

@@ -38,6 +38,7 @@ impl Live {
             }
             Entry::Leading(slot) => self.led = self.led.max(slot),
             Entry::Fence(slot) => self.fence = Some(slot),
+            Entry::Revocation => self.fence = None,
             Entry::Evidence(evidence) if self.has_room_for(chain, &evidence) => self.evidence.push(evidence),
             _ => {}
         }

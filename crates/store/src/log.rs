@@ -160,6 +160,7 @@ impl Log {
             Record::Certificate(certificate) => Entry::Certificate(certificate.clone()),
             Record::Leading(slot) => Entry::Leading(*slot),
             Record::Fence(slot) => Entry::Fence(*slot),
+            Record::Revocation => Entry::Revocation,
             Record::Evidence(evidence) if self.live.has_room_for(&self.chain, evidence) => {
                 self.archive.evidence.lock().push(evidence.clone());
                 Entry::Evidence(evidence.clone())

@@ -45,6 +45,8 @@ pub enum Event {
     },
     /// A stored final block failed its checksums, and should be fetched again.
     Damaged(BlockId),
+    /// The operator confirms that the disk is no copy: it holds all that this validator last wrote.
+    Confirm,
 }
 
 /// Something to do.

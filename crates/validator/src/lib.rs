@@ -49,11 +49,11 @@ pub use io::{Admission, Answer, Command, Event, Halt, PROOFS_PER_QUERY, Query};
 pub use job::{Job, Lane, Outcome, SlicePart};
 pub use machine::{Machine, Setup, Validator};
 pub use message::{
-    Ask, CLAIMS_PER_MESSAGE, Hello, Message, Report, SealedHeader, TRANSFERS_PER_MESSAGE, VOTES_PER_MESSAGE,
-    Welcome,
+    Ask, CLAIMS_PER_MESSAGE, Hello, LoggedVotes, Message, Reminder, Report, SealedHeader,
+    TRANSFERS_PER_MESSAGE, VOTES_PER_MESSAGE, Welcome,
 };
 pub use note::{Counter, Note};
-pub use status::{Phase, Stall, Status};
+pub use status::{Phase, Stall, Status, Unanswered};
 pub use tidewater_chain::{MAX_MESSAGE_BYTES, Priority, Recipients};
 pub use tidewater_rotor::Time;
 pub use tuning::Tuning;

@@ -163,6 +163,7 @@ impl Validator {
             pending: self.forwarder.pending(),
             since_final: progress.since_final(now),
             stall: stalled.then(|| Stall { slot, first_round: votor.first_round(slot) }),
+            unanswered: self.lifecycle.unanswered(&self.cx, view!(self), now),
         }
     }
 }
@@ -222,6 +223,7 @@ impl Validator {
                 self.repair.on_loaded(cx, query, answer);
             }
             Event::Damaged(block) => self.blocks.on_damaged(block),
+            Event::Confirm => self.lifecycle.confirm_log(cx),
         }
     }
 

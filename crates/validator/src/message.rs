@@ -5,18 +5,25 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_chain::{
-    BlockId, Certificate, Claim, Finality, Hash, Header, Height, MAX_BLOCK_TRANSFERS, Seal, Signature,
-    SignedVote, Signer, SliceHeader, Slot, Transfer, Vote,
+    Aggregate, BlockId, Certificate, Claim, Finality, Hash, Header, Height, MAX_BLOCK_TRANSFERS,
+    SLOTS_PER_WINDOW, Seal, Signature, SignedVote, Signer, SliceHeader, Slot, Transfer, Vote,
 };
 use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest};
+use tidewater_votor::{SKIP_AHEAD_WINDOWS, SLOTS_KEPT_BELOW_READY};
 
 use crate::{MAX_MESSAGE_BYTES, Priority};
 
 /// How many votes fit a message.
 pub const VOTES_PER_MESSAGE: usize = 10;
 
-/// How many claims, or votes without their signatures, fit a message.
+/// How many claims fit a message.
 pub const CLAIMS_PER_MESSAGE: usize = 32;
+
+/// How many slots a hello gives the log's votes for: more than lie between the first that a validator may resume in, and
+/// the last that it can have voted in.
+const LOGGED_SLOTS: usize = 128;
+const _: () =
+    assert!(LOGGED_SLOTS as u64 > SLOTS_KEPT_BELOW_READY + (SKIP_AHEAD_WINDOWS + 2) * SLOTS_PER_WINDOW);
 
 /// How many transfers fit a message.
 pub const TRANSFERS_PER_MESSAGE: usize = 8;
@@ -77,7 +84,7 @@ pub enum Message {
         banned: bool,
     },
     /// The sender has just started.
-    Hello(Hello),
+    Hello(Box<Hello>),
     /// Answers a hello.
     Welcome(Box<Welcome>),
     /// A seal, for one who may have seen another. The sender does not vouch for it.
@@ -150,13 +157,56 @@ pub struct Ask {
 pub struct Hello {
     /// Fresh on each start, so that an answer to an earlier self cannot be replayed.
     pub nonce: u128,
-    /// The first slot that `votes` covers.
-    pub from: Slot,
-    /// The votes in the sender's log.
-    pub votes: Vec<Vote>,
+    /// The highest slot that the sender knows to be final. It needs no certificate for that.
+    pub finalized: Slot,
+    /// The highest slot that it has any certificate for.
+    pub certified: Slot,
+    /// Its votes, if it has a log.
+    pub log: Option<LoggedVotes>,
 }
 
-/// Answers a [`Hello`]. The certificates behind its two claims are sent with it, and it counts only once they verify.
+/// Which kinds of vote a log has in each of its latest slots. It has none after them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LoggedVotes {
+    /// The first of those slots.
+    pub from: Slot,
+    /// For each, a bit for each kind.
+    kinds: [u8; LOGGED_SLOTS],
+}
+
+impl LoggedVotes {
+    /// Of a log that claims to have all `votes` from slot `from` on.
+    pub fn new(from: Slot, votes: &[Vote]) -> Self {
+        let from =
+            votes.iter().map(|it| it.slot().saturating_sub(LOGGED_SLOTS as u64 - 1)).fold(from, Slot::max);
+        let mut kinds = [0; LOGGED_SLOTS];
+        for vote in votes.iter().filter(|vote| vote.slot() >= from) {
+            kinds[(vote.slot() - from) as usize] |= Self::bit(vote);
+        }
+        Self { from, kinds }
+    }
+
+    /// Whether the log should have `vote` and has not. A second notar-fallback vote in a slot passes for the first, for
+    /// the two rule out the same.
+    pub fn lacks(&self, vote: &Vote) -> bool {
+        let lacks =
+            |place: u64| self.kinds.get(place as usize).is_none_or(|kinds| kinds & Self::bit(vote) == 0);
+        vote.slot().checked_sub(self.from).is_some_and(lacks)
+    }
+
+    fn bit(vote: &Vote) -> u8 {
+        match vote {
+            Vote::Notar(_) => 1,
+            Vote::NotarFallback(_) => 2,
+            Vote::Skip(_) => 4,
+            Vote::SkipFallback(_) => 8,
+            Vote::Final(_) => 16,
+        }
+    }
+}
+
+/// Answers a [`Hello`]. It counts only once the asker has verified certificates for its two claims, so those that the
+/// asker lacks are sent with it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Welcome {
     /// The hello's nonce.
@@ -170,7 +220,16 @@ pub struct Welcome {
     /// Whether the sender's own start is behind it. Until then its disk may be old, and its claims too low.
     pub voting: bool,
     /// A vote of the asker's that its hello did not list.
-    pub forgotten: Option<SignedVote>,
+    pub forgotten: Option<Reminder>,
+}
+
+/// Proves that a validator has cast a vote.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reminder {
+    /// The vote.
+    pub vote: Vote,
+    /// Its signature, alone or summed with others as in a certificate.
+    pub voters: Aggregate,
 }
 
 /// How many echoes there are for each `needed` pieces that are sent.

@@ -15,6 +15,8 @@ pub enum Note {
     Banned(bool),
     /// It has waited for its fence, and votes and leads from this slot on.
     Fenced(Slot),
+    /// It has trusted its log instead, and votes and leads from this slot on.
+    Resumed(Slot),
     /// These transfers reached this leader's queue. A sample: only ids whose first byte is below 4.
     Queued(Vec<TransferId>),
     /// These transfers were pending here, and can now never take effect. Clients are told so from the archive.
@@ -85,5 +87,6 @@ counters! {
     Evidence "evidence" "Proofs of misconduct found.",
     Fenced "fenced" "Starts after which we sat out the windows that we might have voted in.",
     ResumedFromLog "resumed_from_log" "Starts after which we trusted our log: the chain needed us, or too few voters answered.",
+    Confirmed "confirmed" "Times that our operator confirmed that the disk is no copy.",
     OldDisk "old_disk" "Starts on which a peer showed a vote of ours that our log lacked.",
 }

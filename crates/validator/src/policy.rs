@@ -33,7 +33,7 @@ pub(crate) struct Timing {
     pub(crate) overdue: Duration,
     /// The time between retries.
     pub(crate) retry: Duration,
-    /// How long a start waits for more answers, or for more of the stake to vote, before it relies on its own log.
+    /// How long one who trusts its log waits for more of the stake to vote, before it resumes from that log.
     pub(crate) start_patience: Duration,
     /// How long without a new certificate before our votes go to all again.
     pub(crate) standstill: Duration,
@@ -66,8 +66,6 @@ pub(crate) struct Timing {
     pub(crate) distance_step: Duration,
     /// How long a hello waits for its answers before it is sent again.
     pub(crate) hello_interval: Duration,
-    /// How long an answer to a hello shows that we are in touch with its sender.
-    pub(crate) answer_life: Duration,
 
     /// A block that began late stays open this much longer for its backlog, rather than leave it to wait a whole slot.
     pub(crate) grace: Duration,
@@ -117,7 +115,6 @@ impl Timing {
             presumed_one_way: ms * 50,
             distance_step: ms * 20,
             hello_interval: ms * 390,
-            answer_life: ms * 1_600,
             grace: slot / 4,
             shortest_block: slot / 16,
             echo_margin: ms * 60,
@@ -214,6 +211,9 @@ pub(crate) mod consensus {
 }
 
 pub(crate) mod lifecycle {
+
+    /// However many have not answered, we ask only so many in a tick. That goes round 1,200 in under a second.
+    pub(crate) const HELLOS_PER_TICK: usize = 32;
 
     /// A validator that is catching up is done when its ledger is this near finality.
     pub(crate) const CAUGHT_UP_SLOTS: u64 = 4;

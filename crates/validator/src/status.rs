@@ -43,6 +43,8 @@ pub struct Status {
     pub since_final: Duration,
     /// Set while no certificate has formed for much too long.
     pub stall: Option<Stall>,
+    /// Set while it can vote only from its log, and has too few answers to trust that.
+    pub unanswered: Option<Unanswered>,
 }
 
 /// Where the chain is stuck, and the votes that show why.
@@ -52,4 +54,15 @@ pub struct Stall {
     pub slot: Slot,
     /// The stake behind each first-round vote in it.
     pub first_round: Vec<(Vote, Stake)>,
+}
+
+/// What a validator that has just started is waiting for: more answers, or [`crate::Event::Confirm`].
+#[derive(Debug, Clone)]
+pub struct Unanswered {
+    /// Whose answers are lacking.
+    pub validators: Vec<ValidatorId>,
+    /// The stake that has answered, its own included.
+    pub answered_stake: Stake,
+    /// Whether its operator has confirmed the disk. It then needs only over 60%.
+    pub is_confirmed: bool,
 }

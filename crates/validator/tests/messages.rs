@@ -14,8 +14,8 @@ use tidewater_rotor::{
     BlockReply, BlockRequest, CodedSlice, MAX_NEEDED, MAX_PIECE_BYTES, PieceRequest, PieceSet, Redundancy,
 };
 use tidewater_validator::{
-    Ask, CLAIMS_PER_MESSAGE, Hello, MAX_MESSAGE_BYTES, Message, Report, SealedHeader, TRANSFERS_PER_MESSAGE,
-    VOTES_PER_MESSAGE, Welcome,
+    Ask, CLAIMS_PER_MESSAGE, Hello, LoggedVotes, MAX_MESSAGE_BYTES, Message, Reminder, Report, SealedHeader,
+    TRANSFERS_PER_MESSAGE, VOTES_PER_MESSAGE, Welcome,
 };
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/messages.txt");
@@ -37,7 +37,7 @@ fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> 
         fallback_votes: claim.fallback_vote().map(|_| all.clone()),
     };
     let [notarization, finalization] = [Claim::Notar(block), Claim::Final(block.slot)].map(certificate);
-    let (held, votes) = (vec![Claim::Notar(block); CLAIMS_PER_MESSAGE], vec![vote.vote; CLAIMS_PER_MESSAGE]);
+    let (held, log) = (vec![Claim::Notar(block); CLAIMS_PER_MESSAGE], LoggedVotes::new(6, &[vote.vote]));
     vec![
         ("votes", Message::Votes(vec![vote; VOTES_PER_MESSAGE])),
         ("ready", Message::Ready),
@@ -50,7 +50,7 @@ fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> 
         ("finality", Message::Finality(Box::new(Finality::TwoRounds { notarization, finalization }))),
         ("ping", Message::Ping(1_000)),
         ("pong", Message::Pong { stamp: 1_000, banned: true }),
-        ("hello", Message::Hello(Hello { nonce, from: 6, votes })),
+        ("hello", Message::Hello(Box::new(Hello { nonce, finalized: 5, certified: 6, log: Some(log) }))),
         (
             "welcome",
             Message::Welcome(Box::new(Welcome {
@@ -59,7 +59,9 @@ fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> 
                 certified: 6,
                 voted: 7,
                 voting: true,
-                forgotten: Some(vote),
+                forgotten: certificate(Claim::Notar(block))
+                    .votes
+                    .map(|voters| Reminder { vote: vote.vote, voters }),
             })),
         ),
     ]

@@ -64,6 +64,14 @@ impl Pool {
         self.certificates.keys().next_back().map_or(0, |&slot| slot).max(self.finalized.slot)
     }
 
+    /// Those that have votes, and those that have certificates.
+    pub(crate) fn slots_from(&self, from: Slot) -> impl Iterator<Item = Slot> {
+        self.votes
+            .range(from..)
+            .map(|(&slot, _)| slot)
+            .chain(self.certificates.range(from..).map(|(&slot, _)| slot))
+    }
+
     pub(crate) fn claims(&self) -> impl Iterator<Item = Claim> {
         self.certificates.values().flat_map(|held| held.iter()).map(|held| held.claim)
     }

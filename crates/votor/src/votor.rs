@@ -1,11 +1,11 @@
 //! The pool, the rules and the signature checks as one state machine.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_chain::{
-    BlockId, Certificate, Chain, Claim, Committee, Finality, SignedVote, Signer, Signers, Slot, Stake,
-    ValidatorId, Verified, Vote, Window,
+    Aggregate, BlockId, Certificate, Chain, Claim, Committee, Finality, SignedVote, Signer, Signers, Slot,
+    Stake, ValidatorId, Verified, Vote, Window,
 };
 
 use crate::certifier::{self, Inbox};
@@ -254,22 +254,34 @@ impl Votor {
         self.pool.votes.get(&slot).map_or_else(Vec::new, |votes| votes.ballot(voter).to_vec())
     }
 
-    /// All that are kept of `voter`'s votes from slot `from` on, the latest slot first. Their signatures may be unchecked.
-    pub fn votes_since(&self, voter: ValidatorId, from: Slot) -> impl Iterator<Item = SignedVote> {
-        self.pool.votes.range(from..).rev().flat_map(move |(_, votes)| votes.ballot(voter)).copied()
+    /// The latest vote of `voter`'s from slot `from` on that `is_sought`, and its signature: summed in a certificate, or
+    /// as it came, which may be unchecked.
+    pub fn find_vote(
+        &self,
+        voter: ValidatorId,
+        from: Slot,
+        is_sought: impl Fn(&Vote) -> bool,
+    ) -> Option<(Vote, Aggregate)> {
+        let alone = |signed: &SignedVote| {
+            (signed.vote, Aggregate { signers: [voter].into_iter().collect(), signature: signed.signature })
+        };
+        let slots: BTreeSet<_> = self.pool.slots_from(from.max(self.pool.vote_floor())).collect();
+        slots.into_iter().rev().find_map(|slot| {
+            let mut sent = self.pool.votes.get(&slot).into_iter().flat_map(|votes| votes.ballot(voter));
+            let mut certified = self.certificates(slot).flat_map(Certificate::parts);
+            sent.find(|signed| is_sought(&signed.vote)).map(alone).or_else(|| {
+                let found = certified.find(|(vote, it)| it.signers.contains(voter) && is_sought(vote));
+                found.map(|(vote, voters)| (vote, voters.clone()))
+            })
+        })
     }
 
     /// Who has cast `vote`, by their own word or a certificate's.
     pub fn voters(&self, vote: &Vote) -> Signers {
         let mut voters =
             self.pool.votes.get(&vote.slot()).map(|votes| votes.voters(vote)).unwrap_or_default();
-        for Certificate { claim, votes, fallback_votes } in self.certificates(vote.slot()) {
-            for (signed, part) in [(Some(claim.vote()), votes), (claim.fallback_vote(), fallback_votes)] {
-                if let Some(part) = part.as_ref().filter(|_| signed == Some(*vote)) {
-                    voters.extend(part.signers.iter());
-                }
-            }
-        }
+        let parts = self.certificates(vote.slot()).flat_map(Certificate::parts);
+        voters.extend(parts.filter(|(signed, _)| signed == vote).flat_map(|(_, part)| part.signers.iter()));
         voters
     }
 

@@ -10,14 +10,16 @@ use crate::format::{BlockId, Claim, Evidence, Finality, Signers, Vote};
 use crate::record::{Answer, Disk, Event, Line, Purpose};
 use crate::report::Rule;
 
-/// Whether a validator came back on an old disk during a stall, and so counts as Byzantine.
+/// Whether a validator came back on an old disk during a stall in which enough could answer it, and so may count as Byzantine.
 fn may_have_forgotten(case: &Case, validator: usize) -> bool {
+    let committee = &case.record.committee;
     case.timeline.periods.iter().any(|period| {
         let member = &period.members[validator];
         !period.live
             && !member.is_voting()
             && member.is_running()
             && matches!(member.restart, Some((_, Disk::Old)))
+            && committee.reaches(committee.stake_of(|id| period.members[id].is_running()), 80)
     })
 }
 

@@ -6,12 +6,14 @@ mod welcome;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::value_parser;
 use tidewater_chain::{Chain, MAX_VALIDATORS};
 use tidewater_client::{Client, Endpoint};
+use tidewater_node::{Config, Confirmation};
 
 use self::children::{Children, obituary};
 use self::folder::Folder;
@@ -21,11 +23,13 @@ use crate::signals::interruption;
 /// How long the validators have to become healthy.
 const START_LIMIT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const CONFIRM_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Start a chain on this machine, make a first transfer, and keep running
 ///
 /// Each validator is its own process, with its own ports and disk. SIGINT or SIGTERM stops them all. Started again
-/// on the same folder, it carries on the same chain.
+/// on the same folder, it carries on the same chain. It gives `tidewater confirm` to any of them that waits for it, so
+/// do not restore a backup into it.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  tidewater devnet\n  tidewater devnet --validators 7 --dir second --api-port 8800"
@@ -49,6 +53,7 @@ impl Devnet {
         let folder = Folder::lock(self.dir, self.api_port)?;
         let chain = folder.open(self.validators)?;
         let mut children = Children::start(&folder, chain.committee(0).ids().end)?;
+        confirm_disks(&folder, chain.committee(0).ids().end)?;
         let outcome = tokio::select! {
             () = interrupted => Ok(()),
             failure = serve(out, &folder, chain, &mut children) => failure,
@@ -82,6 +87,25 @@ async fn serve(out: Output, folder: &Folder, chain: Chain, children: &mut Childr
         note(&format!("To start it again: {} run --config {config} --api {api}", program()));
     }
     bail!("every validator has stopped; run this command again to carry on the chain")
+}
+
+/// Plays the operator from now on, also of validators that are started again by hand. Each has a thread, for one that is
+/// frozen is slow to answer.
+fn confirm_disks(folder: &Folder, count: u16) -> Result<()> {
+    for validator in 0..count {
+        let data_dir = Config::load(folder.config(validator))?.data_dir;
+        thread::Builder::new().spawn(move || {
+            loop {
+                thread::sleep(CONFIRM_INTERVAL);
+                if matches!(tidewater_node::confirm(&data_dir), Ok(Confirmation::Taken)) {
+                    note(&format!(
+                        "Too few have answered validator {validator}, so its disk has been confirmed."
+                    ));
+                }
+            }
+        })?;
+    }
+    Ok(())
 }
 
 async fn wait_until_healthy(validators: &[Endpoint]) {

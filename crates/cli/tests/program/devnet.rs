@@ -104,6 +104,20 @@ fn a_payment_outlasts_a_dead_validator_and_a_stall_and_is_made_once() {
     assert_eq!(folder.json(&format!("balance {bob} {api}"))["balance"], "1000000114");
 }
 
+/// Three of four are too few to trust a log, and the chain needs all three.
+#[test]
+fn a_devnet_confirms_the_disk_of_a_validator_that_is_started_again() {
+    let (folder, port) = (Folder::new(), free_ports(4));
+    let (_devnet, ready) = folder.devnet(4, port);
+    let killed = &pids(&ready)[..2];
+    killed.iter().for_each(|&pid| signal(pid, Signal::KILL));
+    eventually("they are gone", || !killed.iter().any(lingers));
+    let _again = folder.spawn("run --config validator-0/validator.toml", "again.log");
+    eventually("it is confirmed", || folder.read("again.log").contains("the operator confirms"));
+    let pay = format!("transfer --key alice.key --to {} --amount 7", folder.ok("address bob.key"));
+    assert_eq!(folder.json(&format!("{pay} --api 127.0.0.1:{port}"))["status"], "final");
+}
+
 #[test]
 fn bad_transfers_and_tampered_receipts_are_explained() {
     let (folder, port) = (Folder::new(), free_ports(1));

@@ -89,6 +89,29 @@ fn a_transfer_waits_for_a_validator_to_catch_up() {
     assert_eq!(folder.json("verify paid.json")["payment"]["amount"], "5");
 }
 
+/// Ana has enough of the stake to run the chain alone, and too little to trust her log unaided.
+#[test]
+fn an_operator_confirms_a_disk_for_one_start() {
+    let port = free_ports(2);
+    let folder = prepare(port);
+    folder.ok(&format!("{ASSEMBLE} ana.json=70 bo.json=30"));
+    folder.ok("init --config ana.toml");
+    let (status, confirm) = (format!("status --api 127.0.0.1:{port}"), "confirm --config ana.toml");
+    for _start in 0..2 {
+        folder.fails(confirm, &["no validator is running"]);
+        let _ana = folder.spawn("run --config ana.toml", "ana.log");
+        eventually("a warning", || folder.read("ana.log").contains("too few have answered"));
+        folder.fails(&status, &["70% has", "tidewater confirm", "answers from \"bo\" (30.00%)"]);
+        assert_eq!(folder.json(confirm)["confirmation"], "taken");
+        eventually("health", || folder.run(&status).status.success());
+        assert_eq!(folder.json(confirm)["confirmation"], "needless");
+    }
+    fs::remove_dir_all(folder.path("ana")).unwrap();
+    let _ana = folder.spawn("run --config ana.toml", "ana.log");
+    eventually("a wait", || folder.read("ana.log").contains("waiting for"));
+    folder.fails(confirm, &["has taken none"]);
+}
+
 #[test]
 fn keys_are_private_and_never_replaced() {
     let folder = Folder::new();

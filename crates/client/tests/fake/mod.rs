@@ -152,6 +152,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         banned_by_stake: 0,
         pending: 0,
         stall: None,
+        unanswered: None,
     })
 }
 

@@ -17,7 +17,7 @@ use tidewater_chain::{
 use tidewater_rotor::{
     Basis, BlockReply, BlockRequest, CodedSlice, Contents, Packer, PieceRequest, Redundancy,
 };
-use tidewater_validator::{Ask, Event, Hello, Message, SealedHeader, Welcome};
+use tidewater_validator::{Ask, Event, Hello, LoggedVotes, Message, SealedHeader, Welcome};
 
 use self::cluster::Cluster;
 use self::stamps::{Checker, LIAR, Stamp, TEST};
@@ -199,7 +199,10 @@ impl Liar<'_> {
             5 => Message::Forward { number: small as u32, transfers: self.batch().transfers().to_vec() },
             6 => Message::Taken { number: small as u32, congested: self.script.flag() },
             7 => Message::Pong { stamp: small, banned: small % 2 == 0 },
-            _ => Message::Hello(Hello { nonce: 0, from: slot, votes: vec![self.vote()] }),
+            _ => {
+                let log = Some(LoggedVotes::new(slot, &[self.vote()]));
+                Message::Hello(Box::new(Hello { nonce: 0, finalized: small, certified: small, log }))
+            }
         };
         let echo = Message::Echo { slot, slice: small as u8 };
         vec![request, Message::Returning(slot), Message::WantOneRound(slot), echo]
@@ -211,10 +214,10 @@ impl Liar<'_> {
         let asked: Vec<_> =
             overheard.filter(|it| matches!(it, Message::Hello(_) | Message::WantBlock(_))).collect();
         match self.script.recent(&asked, 4).copied().cloned() {
-            Some(Message::Hello(Hello { nonce, .. })) => {
+            Some(Message::Hello(hello)) => {
                 let (finalized, certified) = (self.slot(), self.slot());
                 vec![Message::Welcome(Box::new(Welcome {
-                    nonce,
+                    nonce: hello.nonce,
                     finalized,
                     certified,
                     voted: certified,

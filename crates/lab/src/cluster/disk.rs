@@ -22,10 +22,20 @@ pub(super) fn back_up(data: &Path) -> Result<()> {
 pub(super) fn prepare(data: &Path, disk: Disk, rng: &mut impl Rng) -> Result<()> {
     match disk {
         Disk::Intact => Ok(()),
-        Disk::Old => copy(&backup_of(data), data),
+        Disk::Old => copy(&backup_of(data), data).and_then(|()| files::create_dir(&mark_of(data))),
         Disk::Empty => files::remove(data),
         Disk::Damaged => damage(data, rng),
     }
+}
+
+/// Whether `data` has ever been restored from its backup.
+pub(super) fn is_restored(data: &Path) -> bool {
+    mark_of(data).exists()
+}
+
+/// On the disk, so that a lab that starts again after a power cut knows it too.
+fn mark_of(data: &Path) -> PathBuf {
+    data.with_extension("restored")
 }
 
 fn backup_of(data: &Path) -> PathBuf {

@@ -2,6 +2,7 @@
 
 mod child;
 mod disk;
+pub(crate) mod operator;
 mod shaping;
 pub mod trace;
 pub mod usage;
@@ -20,6 +21,7 @@ use tidewater_chain::ValidatorId;
 use tidewater_node::Config;
 
 pub use self::child::run_validator;
+use self::operator::Operator;
 use self::usage::Sampler;
 use crate::fault::{Disk, Fault};
 use crate::plan::Plan;
@@ -34,6 +36,7 @@ pub struct Cluster {
     conditions: Vec<Fault>,
     inside: PathBuf,
     sampler: Sampler,
+    operator: Operator,
     log: Log,
 }
 
@@ -56,6 +59,7 @@ impl Cluster {
             members: plan.validators_on(host).into_iter().map(member).collect::<Result<_>>()?,
             conditions: Vec::new(),
             sampler: Sampler::start(plan.clone(), &inside, address)?,
+            operator: Operator::start(plan.clone())?,
             log: Log::open(out, &host_log(address))?,
             inside,
             plan,
@@ -87,6 +91,7 @@ impl Cluster {
 
     /// Does this host's part of `fault`, and records it.
     pub fn inflict(&mut self, fault: &Fault) -> Result<()> {
+        self.operator.on_fault(fault);
         let mine =
             |ids: &[ValidatorId]| ids.iter().copied().filter(|id| self.members.contains_key(id)).collect();
         match fault {
@@ -125,6 +130,7 @@ impl Cluster {
     }
 
     fn start(&mut self, id: ValidatorId) -> Result<()> {
+        self.operator.on_start(id, self.members[&id].data.clone());
         let output = files::append(&output_path(&self.inside, id))?;
         let mut command = self.command(id)?;
         // In a group of its own, a Ctrl-C reaches it only through us, and is not mistaken for a crash.

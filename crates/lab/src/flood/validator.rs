@@ -11,8 +11,8 @@ use tidewater_chain::{
 };
 use tidewater_rotor::{BlockReply, BlockRequest, PieceRequest, PieceSet};
 use tidewater_validator::{
-    Ask, Command, Event, Hello, Machine, Message, Note, Phase, Recipients, TRANSFERS_PER_MESSAGE, Time,
-    Validator, Welcome,
+    Ask, Command, Event, Hello, LoggedVotes, Machine, Message, Note, Phase, Recipients,
+    TRANSFERS_PER_MESSAGE, Time, Validator, Welcome,
 };
 
 /// The pause between rounds, in which the validator inside does its duties. The send queue drops what it has no room for.
@@ -72,7 +72,12 @@ impl Flooder {
         vec![
             Message::Votes(vec![vote]),
             Message::Ask(Ask { finalized: 0, from: slot, held: Vec::new() }),
-            Message::Hello(Hello { nonce: rng.random(), from: 0, votes: Vec::new() }),
+            Message::Hello(Box::new(Hello {
+                nonce: rng.random(),
+                finalized: 0,
+                certified: 0,
+                log: Some(LoggedVotes::new(0, &[])),
+            })),
             Message::Welcome(Box::new(Welcome {
                 nonce: rng.random(),
                 finalized: slot,

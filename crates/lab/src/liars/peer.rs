@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewater_chain::{Finality, Hash, Header, SignedVote, Slot, ValidatorId, Vote, Window};
+use tidewater_chain::{Aggregate, Finality, Hash, Header, SignedVote, Slot, ValidatorId, Vote, Window};
 use tidewater_rotor::{BlockReply, BlockRequest, Parts, Piece, PieceRequest, PieceSet};
-use tidewater_validator::{Ask, Command, Message, Time, Welcome};
+use tidewater_validator::{Ask, Command, Message, Reminder, Time, Welcome};
 
 use super::lie::{Lie, Role};
 use super::plot::{Fate, Plot, send};
@@ -58,6 +58,10 @@ impl Peer {
     ) -> Fate {
         if plot.lie_as(Role::Peer, slot) == Some(Lie::FalseWelcome) {
             let heard = to.first().and_then(|asker| self.heard.get(asker));
+            let reminder = |SignedVote { vote, signature }| Reminder {
+                vote,
+                voters: Aggregate { signers: to.iter().copied().collect(), signature },
+            };
             match plot.rng.random_range(0..6) {
                 0 => {
                     *welcome = Welcome {
@@ -71,8 +75,8 @@ impl Peer {
                 }
                 1 => (welcome.certified, welcome.voted) = (Slot::MAX, Slot::MAX),
                 2 => (welcome.finalized, welcome.certified) = (slot + 1000, slot + 1000),
-                3 => welcome.forgotten = Some(plot.signer.sign_vote(Vote::Skip(slot + 1))),
-                4 => welcome.forgotten = heard.map(|votes| votes[plot.rng.random_range(0..2)]),
+                3 => welcome.forgotten = Some(reminder(plot.signer.sign_vote(Vote::Skip(slot + 1)))),
+                4 => welcome.forgotten = heard.map(|votes| reminder(votes[plot.rng.random_range(0..2)])),
                 _ => welcome.forgotten = None,
             }
         }

@@ -26,6 +26,8 @@ pub(super) enum Fault {
     Crash { host: HostId, after_commands: u32 },
     /// It starts again, if it is down. One that was waiting to crash does so first.
     Restart(HostId, Option<Mishap>),
+    /// Its disk is copied, for [`Mishap::Old`].
+    BackUp(HostId),
     /// A final block on its disk turns out to be damaged.
     Rot(HostId),
     /// Clients hand it this many transfers at once.

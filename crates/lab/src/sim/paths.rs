@@ -28,6 +28,7 @@ impl Paths {
             (!plan.doomed.is_empty(), "plan: some stay down"),
             (plan.is_schism, "plan: a schism"),
             (plan.is_siege, "plan: a siege"),
+            (plan.has_backup(), "plan: a backup is restored across a partition"),
             (plan.heal_at > 120 * SECOND, "plan: faults for over two minutes"),
             (plan.has_pile(), "plan: a pile of transfers"),
             (plan.stakes.len() > 2 * usize::from(plan.tuning.vote_collectors), "plan: collectors"),

@@ -12,7 +12,7 @@ use tidewater_validator::Tuning;
 
 use super::cluster::POOR_BALANCE;
 use super::faults::{self, Fault};
-use super::{MS, Micros, SECOND, schism, siege};
+use super::{MS, Micros, SECOND, restore, schism, siege};
 use crate::liars::Lie;
 use crate::{seed, stake};
 
@@ -30,6 +30,9 @@ const PILE_SEEDS: Range<u64> = 890_000..SIEGE_SEEDS.start;
 
 /// One seed in eight is a [`schism`], and all of these are.
 pub(super) const SCHISM_SEEDS: Range<u64> = 880_000..PILE_SEEDS.start;
+
+/// One in twenty of the other seeds has a [`restore`], and all of these have.
+pub(super) const RESTORE_SEEDS: Range<u64> = 870_000..SCHISM_SEEDS.start;
 
 /// Everything about a run that is drawn before it begins.
 #[derive(Debug, Clone)]
@@ -89,17 +92,22 @@ impl Plan {
         let mut plan = Self::draw_ordinary(seed);
         let rng = &mut seed::rng(seed, "siege", 0);
         let schism_rng = &mut seed::rng(seed, "schism", 0);
-        if (rng.random_ratio(1, 20) && !SCHISM_SEEDS.contains(&seed)) || SIEGE_SEEDS.contains(&seed) {
+        let restore_rng = &mut seed::rng(seed, "restore", 0);
+        if RESTORE_SEEDS.contains(&seed) {
+            plan = restore::draw(plan, restore_rng);
+        } else if (rng.random_ratio(1, 20) && !SCHISM_SEEDS.contains(&seed)) || SIEGE_SEEDS.contains(&seed) {
             plan = siege::draw(plan, rng);
         } else if schism_rng.random_ratio(1, 8) || SCHISM_SEEDS.contains(&seed) {
             plan = schism::draw(plan, schism_rng);
+        } else if restore_rng.random_ratio(1, 20) {
+            plan = restore::draw(plan, restore_rng);
         }
         let rng = &mut seed::rng(seed, "large committee", 0);
         if rng.random_ratio(1, 4) {
             plan.tuning.longest_short_fan_out = 0;
             plan.draw_collectors(rng);
         } else if rng.random_ratio(1, 8)
-            || ((plan.is_siege || plan.is_schism) && seed >= FIRST_SEED_WITH_COLLECTORS)
+            || ((plan.is_siege || plan.is_schism || plan.has_backup()) && seed >= FIRST_SEED_WITH_COLLECTORS)
         {
             plan.draw_collectors(rng);
         }
@@ -145,6 +153,10 @@ impl Plan {
 
     pub(super) fn has_long_fan_outs(&self) -> bool {
         self.tuning.has_long_fan_outs(self.stakes.len())
+    }
+
+    pub(super) fn has_backup(&self) -> bool {
+        self.faults.iter().any(|(_, fault)| matches!(fault, Fault::BackUp(_)))
     }
 
     pub(super) fn has_pile(&self) -> bool {

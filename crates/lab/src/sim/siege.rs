@@ -56,11 +56,11 @@ fn cast(plan: Plan, rng: &mut impl Rng) -> Plan {
     }
 }
 
-fn mask(validators: &[ValidatorId]) -> u64 {
+pub(super) fn mask(validators: &[ValidatorId]) -> u64 {
     validators.iter().map(|id| 1 << id).sum()
 }
 
-fn hosts_in(set: u64) -> impl Iterator<Item = HostId> {
+pub(super) fn hosts_in(set: u64) -> impl Iterator<Item = HostId> {
     (0..u64::BITS as HostId).filter(move |host| set >> host & 1 == 1)
 }
 

@@ -16,6 +16,9 @@ fn message(message: &Message) -> Option<String> {
         Message::Votes(votes) => format!("{:?}", Vec::from_iter(votes.iter().map(|signed| signed.vote))),
         Message::Certificate(certificate) => format!("Certificate({:?})", certificate.claim),
         Message::Witnessed(seal) => format!("Witnessed({} {:?})", seal.header.slot, seal.header.root),
+        Message::Hello(hello) => {
+            format!("Hello({}, final {}, certified {})", hello.nonce, hello.finalized, hello.certified)
+        }
         Message::Finality(finality) => format!("Finality({:?})", finality.block()),
         Message::Forward { number, transfers } => format!("Forward({number}, {} transfers)", transfers.len()),
         other => format!("{other:?}"),
@@ -26,7 +29,7 @@ pub(super) fn event(event: &Event) -> Option<String> {
     match event {
         Event::Message { from, message: it } => Some(format!("{from} {}", message(it)?)),
         Event::Submit { batch, .. } => Some(format!("Submit({:?})", batch.ids())),
-        Event::Damaged(_) => Some(format!("{event:?}")),
+        Event::Damaged(_) | Event::Confirm => Some(format!("{event:?}")),
         _ => None,
     }
 }
@@ -39,7 +42,9 @@ pub(super) fn command(command: &Command) -> Option<String> {
             format!("cuts {slot}.{index}, {basis:?}, with {} transfers", packed.count())
         }
         Command::Write(Record::Vote(signed)) => format!("casts {:?}", signed.vote),
-        Command::Write(record @ (Record::Leading(_) | Record::Fence(_))) => format!("writes {record:?}"),
+        Command::Write(record @ (Record::Leading(_) | Record::Fence(_) | Record::Revocation)) => {
+            format!("writes {record:?}")
+        }
         Command::Final { block, .. } => format!("FINAL {:?} at height {}", block.id(), block.header().height),
         Command::Admitted { .. } => format!("{command:?}"),
         Command::Note(Note::Certified(certificate)) => format!("certifies {:?}", certificate.claim),

@@ -161,6 +161,7 @@ impl<'a> World<'a> {
                 self.deliver(host, Input::Event(Box::new(Event::Damaged(block))))?;
             }
         }
+        self.confirm_disks()?;
         let honest = self.hosts.iter().filter(|host| host.honest);
         let running: Vec<_> = honest.filter_map(|host| Some((host.validator()?, &host.disk))).collect();
         let mut idle_liars = 0;
@@ -173,6 +174,29 @@ impl<'a> World<'a> {
             }
         }
         self.oracle.review(self.now, &running, idle_liars)
+    }
+
+    /// Plays the operators of validators that wait for one. They never confirm a restored disk. Once the network has
+    /// healed they confirm none while 80% of the stake is honest and able to answer, for that must be enough.
+    fn confirm_disks(&mut self) -> Verdict {
+        for index in 0..self.hosts.len() {
+            let host = &self.hosts[index];
+            let unanswered = host.validator().and_then(|it| it.status(host.clock(self.now)).unanswered);
+            if unanswered.is_none_or(|it| it.is_confirmed) || host.disk.is_restored() {
+                continue;
+            }
+            let can_answer =
+                |it: &&Host| it.honest && it.process.is_some() && it.disk.recover().fence.is_some();
+            let answering = self.plan.stake_of(self.hosts.iter().filter(can_answer).map(|it| &it.id));
+            if self.now < self.plan.heal_at || answering <= self.plan.under(80) {
+                self.confirm_disk(index)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn confirm_disk(&mut self, host: HostId) -> Verdict {
+        self.deliver(host, Input::Event(Box::new(Event::Confirm)))
     }
 
     fn submit(&mut self, host: HostId, count: usize) -> Verdict {
@@ -206,6 +230,7 @@ impl<'a> World<'a> {
                     .for_each(|it| it.crash_after_commands = Some(after_commands));
             }
             Fault::Restart(host, mishap) => self.restart(host, mishap)?,
+            Fault::BackUp(host) => self.hosts[host].disk.back_up(),
             Fault::Rot(host) => {
                 let disk = &mut self.hosts[host].disk;
                 let durable = &disk.finals()[..disk.durable_height() as usize];
@@ -244,7 +269,7 @@ impl<'a> World<'a> {
             survivors
                 .iter()
                 .try_for_each(|entry| self.oracle.on_durable(self.now, host.id, entry, &host.disk))?;
-            self.oracle.on_crash(host.id);
+            self.oracle.on_power_cut(host.id, &host.disk);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use tidewater_api::{Code, Health, Phase, Problem, Stall, Status, Tally, Validators};
+use tidewater_api::{Code, Health, Phase, Problem, Stall, Status, Tally, Unanswered, Validators};
 use tidewater_chain::{Chain, Genesis};
 use tidewater_validator::{self as validator, Validator};
 
@@ -55,6 +55,11 @@ pub(super) async fn status(State(api): Shared) -> Reply<Json<Status>> {
         stall: status.stall.map(|stall| Stall {
             slot: stall.slot,
             first_round: stall.first_round.into_iter().map(tally).collect(),
+        }),
+        unanswered: status.unanswered.map(|it| Unanswered {
+            validators: it.validators,
+            answered_stake: it.answered_stake,
+            confirmed: it.is_confirmed,
         }),
     }))
 }

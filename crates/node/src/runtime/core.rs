@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use tidewater_api as api;
 use tidewater_chain::{Block, Finality, FinalityProof, Record};
-use tidewater_validator::{Answer, Command, Event, Machine, Message, Note, Phase, Priority, Time};
+use tidewater_validator::{Answer, Command, Counter, Event, Machine, Message, Note, Phase, Priority, Time};
 use tokio::sync::mpsc::{self, error::TrySendError};
 
 use super::disk::Task;
@@ -161,6 +161,14 @@ impl Core {
             Note::Phase(phase) => {
                 self.shared.progress.caught_up.store(phase != Phase::CatchingUp, SeqCst);
                 tracing::info!(?phase, height = self.shared.height(), "entered a new phase");
+            }
+            Note::Fenced(slot) => {
+                tracing::info!(slot, "passed a fence, beyond all that it can have signed before")
+            }
+            Note::Resumed(slot) => tracing::info!(slot, "resumed from its log"),
+            Note::Count(Counter::OldDisk, amount) => {
+                tracing::warn!("the log lacks a vote of ours, so it is old, and has been revoked");
+                self.shared.metrics.count(Counter::OldDisk, amount);
             }
             Note::Serving(serving) => self.shared.progress.serving.store(serving, SeqCst),
             Note::Certified(certificate) => {

@@ -104,6 +104,11 @@ impl Handle {
         self.inbox.offer(Input::Event(Event::Submit { ticket, batch: Arc::new(batch) }))
     }
 
+    /// Passes on the operator's word that the disk is no copy.
+    pub(crate) fn confirm(&self) {
+        self.inbox.report(Event::Confirm);
+    }
+
     /// Runs `question`, which must be quick, on the core thread.
     pub(crate) async fn ask<T: Send + 'static>(
         &self,

@@ -12,6 +12,7 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Condition {
     Banned,
+    Unanswered,
     Waiting,
     Fetching,
     Withholding,
@@ -33,6 +34,7 @@ impl Vitals {
     /// Logs each change of condition, and a bad one again from time to time.
     pub(super) fn check(&mut self, now: Time, status: &Status) {
         let condition = match status.phase {
+            _ if status.unanswered.as_ref().is_some_and(|it| !it.is_confirmed) => Condition::Unanswered,
             _ if status.banned => Condition::Banned,
             Phase::CatchingUp if status.finalized_slot > status.tip.slot => Condition::Fetching,
             Phase::CatchingUp => Condition::Waiting,
@@ -54,8 +56,14 @@ impl Vitals {
                     "banned by its peers, so it takes no transfer; `tidewater status` says more"
                 );
             }
+            Condition::Unanswered => {
+                tracing::warn!(
+                    height,
+                    "too few have answered to trust the log; `tidewater status` says what to do"
+                );
+            }
             Condition::Waiting => {
-                tracing::info!(height, "waiting for over 60% of the stake to say how far the chain has come");
+                tracing::info!(height, "waiting for 60% of the stake to say how far the chain has come");
             }
             Condition::Fetching => tracing::info!(slot, of = status.finalized_slot, "catching up"),
             Condition::Withholding => {

@@ -7,6 +7,15 @@ use tidewater_chain::*;
 use crate::world::{World, append, certificate, eventually};
 
 #[test]
+fn a_revocation_holds_until_the_next_fence() {
+    let world = World::new(1, 1);
+    append(&mut world.open(), &[Record::Revocation]);
+    assert_eq!(world.open().recovered.fence, None);
+    append(&mut world.open(), &[Record::Fence(40)]);
+    assert_eq!(world.open().recovered.fence, Some(40));
+}
+
+#[test]
 fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
     let world = World::new(7, 5);
     let mut store = world.open();

@@ -1,6 +1,7 @@
 //! From a start to a first vote: whether we vote, and whether we answer clients. Also helps others with their starts.
 
 mod rejoin;
+mod roll;
 
 use tidewater_chain::{Certificate, Record, Recovered, Slot, ValidatorId, Vote};
 use tidewater_votor::{SLOTS_KEPT_BELOW_READY, Votor};
@@ -9,7 +10,7 @@ use self::rejoin::Rejoin;
 use crate::context::Context;
 use crate::policy::lifecycle::CAUGHT_UP_SLOTS;
 use crate::view::View;
-use crate::{Counter, Forged, Hello, Message, Note, Phase, Recipients, Welcome};
+use crate::{Counter, Forged, Hello, Message, Note, Phase, Recipients, Reminder, Time, Unanswered, Welcome};
 
 #[derive(Debug)]
 enum Life {
@@ -40,7 +41,7 @@ pub(crate) struct Lifecycle {
 
 impl Lifecycle {
     pub(crate) fn new(cx: &Context, nonce: u128, log: &Recovered) -> Self {
-        let rejoin = Rejoin::new(cx.me, cx.committee().size(), cx.timing, nonce, cx.tip_slot, log);
+        let rejoin = Rejoin::new(cx, nonce, log);
         Self { life: Life::Rejoining(Box::new(rejoin)), phase: Phase::CatchingUp, serving: false }
     }
 
@@ -66,7 +67,12 @@ impl Lifecycle {
 
     /// Where we will vote again, while we have the chain and are waiting for that.
     pub(crate) fn awaited_fence(&self) -> Option<Slot> {
-        self.rejoin()?.fence().map(|fence| fence.slot).filter(|_| self.phase == Phase::Observing)
+        self.rejoin()?.fence().filter(|_| self.phase == Phase::Observing)
+    }
+
+    /// Whose answers are lacking, while we wait for them or for our operator.
+    pub(crate) fn unanswered(&self, cx: &Context, view: View, now: Time) -> Option<Unanswered> {
+        self.rejoin()?.unanswered(cx, view, now)
     }
 
     /// Whether a certificate in `slot` shows who is voting now. To one who has just started, the certificates of a chain
@@ -83,36 +89,47 @@ impl Lifecycle {
         self.life = Life::Halted;
     }
 
+    /// Takes our operator's word that the disk is no copy. Nothing is written, so it holds for this start only.
+    pub(crate) fn confirm_log(&mut self, cx: &mut Context) {
+        if let Life::Rejoining(rejoin) = &mut self.life {
+            cx.effects.count(Counter::Confirmed, 1);
+            rejoin.confirm_log();
+        }
+    }
+
     /// To be called on every tick.
     pub(crate) fn advance(&mut self, cx: &mut Context, view: View) -> Option<Joined> {
-        let (votor, certified_at) = (view.votor(), view.consensus.progress().certified_at());
+        let votor = view.votor();
         let Life::Rejoining(rejoin) = &mut self.life else {
             self.update_phase(cx, view);
             return None;
         };
-        if let Some((hello, to)) = rejoin.poll_hello(cx.now, cx.now >= certified_at + cx.timing.overdue) {
-            cx.effects.send_all(Recipients::Many(to.into()), vec![Message::Hello(hello)]);
+        let (finalized, certified) = reach(votor);
+        rejoin.tally(cx, (finalized, certified));
+        let called = rejoin.call(cx, view);
+        if !called.is_empty() {
+            let hello = Message::Hello(rejoin.hello((finalized, certified)));
+            cx.effects.send_all(Recipients::Many(called.into()), vec![hello]);
         }
-        let (finalized, certified) = (votor.finalized().slot, votor.highest_certified());
-        rejoin.tally(cx.now, cx.committee(), (finalized, certified));
-        let needed =
-            rejoin.is_needed(cx.now, cx.committee(), certified_at, view.peers.presence().heard_stake());
-        let (fence, log_fence, last_receipt) = (rejoin.fence(), rejoin.log_fence(), rejoin.last_receipt());
+        let (fence, last_receipt) = (rejoin.fence(), rejoin.last_receipt());
+        let resumption = rejoin.poll_resumption(cx, view);
         self.update_phase(cx, view);
         if self.phase != Phase::Observing {
             return None;
         }
-        let joined = if let Some(fence) = fence.filter(|fence| votor.ready_window().first() >= fence.slot) {
-            cx.effects.write(Record::Fence(fence.slot));
-            cx.effects.count(if fence.is_sure { Counter::Fenced } else { Counter::ResumedFromLog }, 1);
-            cx.effects.note(Note::Fenced(fence.slot));
-            Joined::AtFence(fence.slot)
+        let joined = if let Some(fence) = fence.filter(|&fence| votor.ready_window().first() >= fence) {
+            cx.effects.write(Record::Fence(fence));
+            cx.effects.count(Counter::Fenced, 1);
+            cx.effects.note(Note::Fenced(fence));
+            Joined::AtFence(fence)
         } else {
-            let log_fence = log_fence.filter(|_| needed)?;
+            let log_fence = resumption?;
             cx.effects.count(Counter::ResumedFromLog, 1);
             // Peers keep no votes in earlier slots, so there they could not have shown us any.
             let kept_from = (certified + 1).saturating_sub(SLOTS_KEPT_BELOW_READY).max(finalized + 1);
-            Joined::FromLog(log_fence.max(kept_from))
+            let first_slot = log_fence.max(kept_from);
+            cx.effects.note(Note::Resumed(first_slot));
+            Joined::FromLog(first_slot)
         };
         let (Joined::AtFence(first_slot) | Joined::FromLog(first_slot)) = joined;
         self.life = Life::Joined { first_slot, last_receipt };
@@ -158,55 +175,71 @@ impl Lifecycle {
             return Ok(());
         }
         rejoin.on_answer(from, it);
-        match it.forgotten.filter(|signed| rejoin.has_forgotten(&signed.vote)) {
-            Some(signed) if cx.verifier.check_vote(cx.me, &signed) => distrust_log(cx, rejoin),
-            Some(_) => return Err(Forged),
-            None => {}
+        if let Some(Reminder { vote, voters }) =
+            it.forgotten.as_ref().filter(|it| rejoin.has_forgotten(&it.vote))
+        {
+            if !voters.signers.contains(cx.me) || !cx.verifier.check_votes(vote, voters) {
+                return Err(Forged);
+            }
+            revoke_log(cx, rejoin);
         }
         Ok(())
     }
 
-    /// A certificate shows our votes just as well as a peer can.
+    /// A certificate shows our votes just as well as a peer can. To be called before it is logged.
     pub(crate) fn on_certified(&mut self, cx: &mut Context, certificate: &Certificate) {
         let Life::Rejoining(rejoin) = &mut self.life else { return };
-        let Certificate { claim, votes, fallback_votes } = certificate;
-        rejoin.on_certified(cx.now, claim.slot());
-        let parts =
-            [Some(claim.vote()).zip(votes.as_ref()), claim.fallback_vote().zip(fallback_votes.as_ref())];
-        if parts.iter().flatten().any(|(vote, it)| it.signers.contains(cx.me) && rejoin.has_forgotten(vote)) {
-            distrust_log(cx, rejoin);
+        rejoin.on_certified(cx.now, certificate.claim.slot());
+        if certificate.parts().any(|(vote, it)| it.signers.contains(cx.me) && rejoin.has_forgotten(&vote)) {
+            revoke_log(cx, rejoin);
         }
     }
 
-    /// One that knows it has forgotten would understate how far the chain has come.
+    /// One that knows it has forgotten would understate how far the chain has come, and vouch for any log.
     pub(crate) fn can_answer_hellos(&self) -> bool {
-        self.rejoin().is_none_or(|rejoin| rejoin.log_fence().is_some() || rejoin.bearings().is_some())
+        self.rejoin().is_none_or(Rejoin::has_log)
     }
 
-    pub(crate) fn answer_hello(&self, cx: &mut Context, votor: &Votor, peer: ValidatorId, hello: &Hello) {
+    pub(crate) fn answer_hello(&mut self, cx: &mut Context, votor: &Votor, peer: ValidatorId, hello: &Hello) {
         let (finality, certified) = (votor.finality(), votor.highest_certified());
-        let mut certificates: Vec<_> = finality.iter().flat_map(|it| it.certificates()).cloned().collect();
+        let mut certificates: Vec<_> = finality.iter().flat_map(|it| it.certificates()).collect();
         let finalized = certificates.first().map_or(0, |certificate| certificate.claim.slot());
-        certificates.extend(votor.certificates(certified).next().filter(|_| certified > finalized).cloned());
+        certificates.extend(votor.certificates(certified).next().filter(|_| certified > finalized));
+        let certified = certificates.last().map_or(0, |certificate| certificate.claim.slot());
+        // When all have restarted, nearly all have these already.
+        let reached = |slot| if slot == finalized { hello.finalized } else { hello.certified };
+        certificates.retain(|it| it.claim.slot() > reached(it.claim.slot()));
+        let forgotten = hello.log.and_then(|log| votor.find_vote(peer, log.from, |vote| log.lacks(vote)));
         let welcome = Welcome {
             nonce: hello.nonce,
             finalized,
-            certified: certificates.last().map_or(0, |certificate| certificate.claim.slot()),
+            certified,
             voted: latest_notar_vote(votor),
             voting: matches!(self.life, Life::Joined { .. }),
-            forgotten: votor.votes_since(peer, hello.from).find(|signed| !hello.votes.contains(&signed.vote)),
+            forgotten: forgotten.map(|(vote, voters)| Reminder { vote, voters }),
         };
         let mut messages: Vec<_> =
-            certificates.into_iter().map(|it| Message::Certificate(Box::new(it))).collect();
+            certificates.into_iter().map(|it| Message::Certificate(Box::new(it.clone()))).collect();
         messages.push(Message::Welcome(Box::new(welcome)));
-        messages.extend(self.rejoin().and_then(|rejoin| rejoin.greet(peer)).map(Message::Hello));
+        if let Life::Rejoining(rejoin) = &mut self.life
+            && rejoin.greet(cx.now, peer)
+        {
+            messages.push(Message::Hello(rejoin.hello(reach(votor))));
+        }
         cx.effects.send_all(Recipients::One(peer), messages);
     }
 }
 
-fn distrust_log(cx: &mut Context, rejoin: &mut Rejoin) {
+/// Catching up buries what showed the log to be old, so the finding goes into the log, ahead of all that.
+fn revoke_log(cx: &mut Context, rejoin: &mut Rejoin) {
+    cx.effects.write_durably(Record::Revocation);
     cx.effects.count(Counter::OldDisk, 1);
-    rejoin.distrust_log();
+    rejoin.revoke_log();
+}
+
+/// The highest slots that we know to be final, and certified.
+fn reach(votor: &Votor) -> (Slot, Slot) {
+    (votor.finalized().slot, votor.highest_certified())
 }
 
 fn latest_notar_vote(votor: &Votor) -> Slot {

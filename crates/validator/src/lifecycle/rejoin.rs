@@ -2,66 +2,39 @@
 //!
 //! It cannot tell from its own disk that the disk is old. So it asks how far the chain has come, and sits out every window
 //! that its earlier self could have reached. Only those who are voting can tell it: whoever has just started, itself
-//! included, may be on an old disk. If too few of them answer it trusts its log instead, but only if it has one, and no
-//! peer shows a vote that the log lacks.
+//! included, may be on an old disk. Where no such fence comes it needs its log, and trusts that only if four fifths of the
+//! stake know of no vote that the log lacks, or its operator confirms that the disk is no copy.
 
-use std::collections::BTreeSet;
-
-use tidewater_chain::{Committee, Recovered, Slot, Stake, ValidatorId, Vote, Window, quorum};
+use tidewater_chain::{Recovered, Slot, Stake, ValidatorId, Vote, Window, quorum};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
-use crate::message::CLAIMS_PER_MESSAGE;
-use crate::policy::Timing;
-use crate::{Hello, Time, Welcome};
+use super::roll::{Claims, Roll, Standing};
+use crate::context::Context;
+use crate::view::View;
+use crate::{Hello, LoggedVotes, Time, Unanswered, Welcome};
 
-/// What an answer claimed.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Claims {
-    finalized: Slot,
-    certified: Slot,
-    voting: bool,
-}
-
-#[derive(Debug, Clone, Copy, Default)]
-struct Peer {
-    unproven: Option<Claims>,
-    /// When an answer last counted.
-    answered_at: Option<Time>,
-    /// Whether it was voting when it gave one that counted.
-    is_voter: bool,
-}
-
-/// Where we may vote again without regard to what we signed before.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Fence {
-    pub(super) slot: Slot,
-    /// Whether 60% of the stake stands behind it, all of it voting. Otherwise it is only as good as our log: it is there
-    /// so that liars who keep the chain moving, and never answer, cannot keep us out.
-    pub(super) is_sure: bool,
+/// A log that is not known to have lost anything.
+#[derive(Debug)]
+struct Log {
+    /// From which slot it claims to be complete.
+    fence: Slot,
+    votes: LoggedVotes,
+    is_confirmed: bool,
+    trusted_since: Option<Time>,
 }
 
 #[derive(Debug)]
 pub(super) struct Rejoin {
-    me: ValidatorId,
-    timing: Timing,
     nonce: u128,
-    /// From which slot the log is complete, if it can be trusted at all.
-    log_fence: Option<Slot>,
-    /// The log's votes, which are all that it has from `log_from` on.
-    log_votes: BTreeSet<Vote>,
-    log_from: Slot,
-    peers: Vec<Peer>,
-    /// The highest claims among the answers that have counted.
-    finalized: Slot,
-    certified: Slot,
+    log: Option<Log>,
+    roll: Roll,
     /// The highest notar vote that any answer has claimed, or that our log has.
     voted: Slot,
-    quorum_at: Option<Time>,
     /// How far the chain was final, once enough have answered to catch up by.
     bearings: Option<Slot>,
     last_receipt: Option<Slot>,
-    fence: Option<Fence>,
-    next_hello: Time,
+    /// Where we may vote again without regard to what we signed before.
+    fence: Option<Slot>,
     /// The last slot that our log has voted for a block in, and when a later one was last certified. What the others make
     /// of votes from before a restart of all does not show that the chain moves without us.
     log_head: Slot,
@@ -71,44 +44,37 @@ pub(super) struct Rejoin {
 }
 
 impl Rejoin {
-    pub(super) fn new(
-        me: ValidatorId,
-        peers: usize,
-        timing: Timing,
-        nonce: u128,
-        tip: Slot,
-        log: &Recovered,
-    ) -> Self {
-        let notar_votes = log.votes.iter().filter(|signed| matches!(signed.vote, Vote::Notar(_)));
-        let voted = notar_votes.map(|signed| signed.vote.slot()).fold(0, Slot::max);
+    pub(super) fn new(cx: &Context, nonce: u128, log: &Recovered) -> Self {
+        let votes = Vec::from_iter(log.votes.iter().map(|signed| signed.vote));
+        let voted =
+            votes.iter().filter(|vote| matches!(vote, Vote::Notar(_))).map(Vote::slot).fold(0, Slot::max);
+        let certified = log.certificates.iter().map(|it| it.claim.slot()).fold(cx.tip_slot, Slot::max);
+        let untrusted = |fence: Slot| Log {
+            fence,
+            votes: LoggedVotes::new(fence.max(cx.tip_slot + 1), &votes),
+            is_confirmed: false,
+            trusted_since: None,
+        };
         Self {
-            me,
-            log_head: voted,
-            moved_at: Time::ZERO,
-            timing,
             nonce,
-            log_fence: log.fence,
-            log_votes: log.votes.iter().map(|signed| signed.vote).collect(),
-            log_from: tip + 1,
-            peers: vec![Peer::default(); peers],
-            finalized: tip,
-            certified: log
-                .certificates
-                .iter()
-                .map(|certificate| certificate.claim.slot())
-                .fold(tip, Slot::max),
+            log: log.fence.map(untrusted),
+            roll: Roll::new(cx.me, cx.committee().size(), cx.timing.hello_interval, (cx.tip_slot, certified)),
             voted,
-            quorum_at: None,
             bearings: None,
             last_receipt: None,
             fence: None,
-            next_hello: Time::ZERO,
+            log_head: voted,
+            moved_at: Time::ZERO,
             needed_since: None,
         }
     }
 
     pub(super) fn nonce(&self) -> u128 {
         self.nonce
+    }
+
+    pub(super) fn has_log(&self) -> bool {
+        self.log.is_some()
     }
 
     pub(super) fn bearings(&self) -> Option<Slot> {
@@ -120,17 +86,13 @@ impl Rejoin {
         self.last_receipt
     }
 
-    pub(super) fn fence(&self) -> Option<Fence> {
-        self.fence.filter(|fence| fence.is_sure || self.log_fence.is_some())
-    }
-
-    fn has_sure_fence(&self) -> bool {
-        self.fence.is_some_and(|fence| fence.is_sure)
+    pub(super) fn fence(&self) -> Option<Slot> {
+        self.fence
     }
 
     /// Whether a certificate in `slot` shows that the chain has moved since the peers answered.
     pub(super) fn is_news(&self, slot: Slot) -> bool {
-        self.bearings.is_some() && slot > self.certified
+        self.bearings.is_some() && slot > self.roll.certified
     }
 
     pub(super) fn on_certified(&mut self, now: Time, slot: Slot) {
@@ -139,133 +101,116 @@ impl Rejoin {
         }
     }
 
-    pub(super) fn log_fence(&self) -> Option<Slot> {
-        self.log_fence
+    /// Whom to send a hello now. Nobody is asked twice, but for an answer that is lost, or that of one who votes by now.
+    pub(super) fn call(&mut self, cx: &Context, view: View) -> Vec<ValidatorId> {
+        let is_stalled = cx.now >= view.consensus.progress().certified_at() + cx.timing.overdue;
+        let (lacks_fence, lacks_trust) = (self.fence.is_none(), is_stalled && self.untrusted_log().is_some());
+        self.roll.call(cx.now, |peer, standing| match standing {
+            Standing::Unheard => lacks_fence || lacks_trust,
+            Standing::Starting => lacks_fence && view.peers.presence().is_heard(cx.now, peer),
+            Standing::Voting => false,
+        })
     }
 
-    /// A hello and whom to send it to, if one is due: all whose answer we lack, or need afresh, because of a stall or
-    /// because they may be voting by now.
-    pub(super) fn poll_hello(&mut self, now: Time, stalled: bool) -> Option<(Hello, Vec<ValidatorId>)> {
-        let may_resume = stalled && self.log_fence.is_some();
-        if now < self.next_hello || (self.has_sure_fence() && !may_resume) {
-            return None;
-        }
-        self.next_hello = now + self.timing.hello_interval;
-        let stale = |peer: &Peer| {
-            let is_old = |at| now >= at + self.timing.silence;
-            peer.answered_at.is_none_or(|at| is_old(at) && (may_resume || !peer.is_voter))
-        };
-        let to = (0..).zip(&self.peers).filter(|&(id, peer)| id != self.me && stale(peer)).map(|(id, _)| id);
-        Some((self.hello(), to.collect()))
+    /// Whether to answer the hello of `peer` with ours. Validators that start together then get their answers together.
+    /// One that got them a retry later would find the chain moving, and sit out nine windows.
+    pub(super) fn greet(&mut self, now: Time, peer: ValidatorId) -> bool {
+        self.roll.greet(now, peer)
     }
 
-    /// A hello for `peer`, who has just started and so may have missed ours. Validators that start together then get
-    /// their answers together. One that got them a retry later would find the chain moving, and sit out nine windows.
-    pub(super) fn greet(&self, peer: ValidatorId) -> Option<Hello> {
-        let Peer { unproven, answered_at, .. } = self.peers[usize::from(peer)];
-        (self.bearings.is_none() && unproven.is_none() && answered_at.is_none()).then(|| self.hello())
-    }
-
-    fn hello(&self) -> Hello {
-        let mut votes: Vec<_> = self.log_votes.iter().copied().collect();
-        votes.sort_by_key(|vote| std::cmp::Reverse(vote.slot()));
-        let from = votes.get(CLAIMS_PER_MESSAGE).map_or(0, |cut| cut.slot() + 1).max(self.log_from);
-        votes.retain(|vote| vote.slot() >= from);
-        Hello { nonce: self.nonce, from, votes }
+    pub(super) fn hello(&self, (finalized, certified): (Slot, Slot)) -> Box<Hello> {
+        Box::new(Hello {
+            nonce: self.nonce,
+            finalized,
+            certified,
+            log: self.log.as_ref().map(|log| log.votes),
+        })
     }
 
     pub(super) fn on_answer(&mut self, peer: ValidatorId, welcome: &Welcome) {
         let Welcome { finalized, certified, voted, voting, .. } = *welcome;
-        let claims = Claims { finalized, certified, voting };
         self.voted = self.voted.max(voted);
-        // Keeping the earlier claim lets its proof catch up, however fast the chain moves.
-        let kept = &mut self.peers[usize::from(peer)].unproven;
-        *kept = Some(kept.map_or(claims, |kept| kept.min(claims)));
+        self.roll.on_answer(peer, Claims { finalized, certified, voting });
     }
 
     /// Whether a signed `vote` of ours would show that the log is old.
     pub(super) fn has_forgotten(&self, vote: &Vote) -> bool {
-        self.log_fence.is_some_and(|fence| vote.slot() >= fence.max(self.log_from))
-            && !self.log_votes.contains(vote)
+        self.log.as_ref().is_some_and(|log| log.votes.lacks(vote))
     }
 
     /// What may rest on its word goes with it.
-    pub(super) fn distrust_log(&mut self) {
-        (self.log_fence, self.bearings, self.last_receipt) = (None, None, None);
+    pub(super) fn revoke_log(&mut self) {
+        (self.log, self.bearings, self.last_receipt) = (None, None, None);
     }
 
-    /// Counts the answers whose claims our own verified certificates have reached, so that a liar who claims too much
-    /// is merely not counted.
-    pub(super) fn tally(&mut self, now: Time, committee: &Committee, verified: (Slot, Slot)) {
-        for peer in &mut self.peers {
-            let proven =
-                |claims: &mut Claims| claims.finalized <= verified.0 && claims.certified <= verified.1;
-            if let Some(claims) = peer.unproven.take_if(proven) {
-                peer.answered_at = Some(now);
-                peer.is_voter |= claims.voting;
-                self.finalized = self.finalized.max(claims.finalized);
-                self.certified = self.certified.max(claims.certified);
-            }
-        }
-        if self.bearings.is_none() && !self.has_heard_enough(now, committee) {
-            return;
-        }
-        self.bearings.get_or_insert(self.finalized);
-        if !self.has_sure_fence() {
-            self.set_fence(committee);
-        }
-        if self.fence().is_some() {
-            // One of that block's voters has answered, and had logged a certificate for the slot before its window, which
-            // bounds what a liar can claim. The certificates count too, in case too many voters have lost their disks.
-            let last_receipt = self.voted.min(Window::of(self.certified + 1).last()).max(self.certified);
-            self.last_receipt.get_or_insert(last_receipt);
-        }
+    pub(super) fn confirm_log(&mut self) {
+        self.log.iter_mut().for_each(|log| log.is_confirmed = true);
     }
 
-    fn set_fence(&mut self, committee: &Committee) {
-        let is_sure = committee.reaches(self.stake_of(committee, |peer| peer.is_voter), quorum::CERTIFICATE);
-        if is_sure || self.fence.is_none() {
+    /// Works out what the answers allow, now that our certificates reach so far.
+    pub(super) fn tally(&mut self, cx: &Context, verified: (Slot, Slot)) {
+        self.roll.tally(verified);
+        let (committee, answered) = (cx.committee(), self.answered_stake(cx));
+        if let Some(log) = &mut self.log
+            && (committee.reaches(answered, quorum::TRUSTED_LOG)
+                || (log.is_confirmed && committee.exceeds(answered, quorum::CERTIFICATE)))
+        {
+            log.trusted_since.get_or_insert(cx.now);
+        }
+        // Our own word is worth no more than our log.
+        let is_trusted = self.trusted_since().is_some();
+        if is_trusted || committee.reaches(answered - committee.stake(cx.me), quorum::CERTIFICATE) {
+            self.bearings.get_or_insert(self.roll.finalized);
+        }
+        let certified = self.roll.certified;
+        if committee.reaches(self.roll.stake(committee, Standing::Voting), quorum::CERTIFICATE) {
             // Our earlier self was ready in some window W, so over 40% of honest stake had voted in W-1. One of them has
             // answered. It was ready in W-1-SKIP at least, so it holds a certificate from W-2-SKIP. We voted up to W+SKIP.
-            let fence = Window::of(self.certified).plus(2 * SKIP_AHEAD_WINDOWS + 3).first();
-            self.fence = Some(Fence { slot: fence.max(self.log_fence.unwrap_or(0)), is_sure });
+            let fence = Window::of(certified).plus(2 * SKIP_AHEAD_WINDOWS + 3).first();
+            self.fence.get_or_insert(fence.max(self.log.as_ref().map_or(0, |log| log.fence)));
+        }
+        if is_trusted || self.fence.is_some() {
+            // One of that block's voters has answered, and had logged a certificate for the slot before its window, which
+            // bounds what a liar can claim. The certificates count too, in case too many voters have lost their disks.
+            self.last_receipt.get_or_insert(self.voted.min(Window::of(certified + 1).last()).max(certified));
         }
     }
 
-    /// Our own word is worth no more than our log, so it counts only if we have one, and the others fall short.
-    fn has_heard_enough(&mut self, now: Time, committee: &Committee) -> bool {
-        let others = self.stake_of(committee, |peer| peer.answered_at.is_some());
-        if !committee.exceeds(others + committee.stake(self.me), quorum::CERTIFICATE) {
-            return false;
-        }
-        let quorum_at = *self.quorum_at.get_or_insert(now);
-        committee.reaches(others, quorum::CERTIFICATE)
-            || (self.log_fence.is_some() && now >= quorum_at + self.timing.start_patience)
-    }
-
-    /// Whether the chain has shown that it cannot move without us, to a validator that is in touch with it.
-    /// `progress_at` is when a certificate last formed, and `heard` is the stake that is voting.
-    pub(super) fn is_needed(
-        &mut self,
-        now: Time,
-        committee: &Committee,
-        progress_at: Time,
-        heard: Stake,
-    ) -> bool {
+    /// From which slot our log is complete, if it is trusted and there is no other way for us to vote.
+    pub(super) fn poll_resumption(&mut self, cx: &Context, view: View) -> Option<Slot> {
+        let trusted_since = self.trusted_since()?;
         self.needed_since = self.needed_since.filter(|&since| since >= self.moved_at);
-        if self.quorum_at.is_some() && !committee.reaches(heard, quorum::CERTIFICATE) {
+        if !cx.committee().reaches(view.peers.presence().heard_stake(), quorum::CERTIFICATE) {
             // This latches, so that validators that start together all resume, and not just the first 60%.
-            self.needed_since.get_or_insert(now);
+            self.needed_since.get_or_insert(cx.now);
         }
-        let is_fresh = |peer: &Peer| peer.answered_at.is_some_and(|at| now < at + self.timing.answer_life);
-        let fresh = self.stake_of(committee, is_fresh) + committee.stake(self.me);
-        let too_few = self.needed_since.is_some_and(|since| now >= since + self.timing.start_patience);
-        // Liars can say that they are ready and not vote, so a long stall is proof enough by itself.
-        let stuck = self.quorum_at.is_some_and(|at| now >= at.max(progress_at) + self.timing.stall);
-        committee.exceeds(fresh, quorum::CERTIFICATE) && (too_few || stuck)
+        let too_few = self.needed_since.is_some_and(|since| cx.now >= since + cx.timing.start_patience);
+        let is_stuck = cx.now >= self.fence_due(cx, view, trusted_since);
+        self.log.as_ref().map(|log| log.fence).filter(|_| too_few || is_stuck)
     }
 
-    fn stake_of(&self, committee: &Committee, counts: impl Fn(&Peer) -> bool) -> Stake {
-        (0..).zip(&self.peers).filter(|(_, peer)| counts(peer)).map(|(id, _)| committee.stake(id)).sum()
+    /// Whose answers are lacking, if we need our log and cannot trust it.
+    pub(super) fn unanswered(&self, cx: &Context, view: View, now: Time) -> Option<Unanswered> {
+        let log = self.untrusted_log().filter(|_| now >= self.fence_due(cx, view, Time::ZERO))?;
+        let (validators, answered_stake) = (self.roll.unheard(), self.answered_stake(cx));
+        Some(Unanswered { validators, answered_stake, is_confirmed: log.is_confirmed })
+    }
+
+    /// When one who has waited `since` then should have a fence, and have seen the chain move towards it. Liars can say
+    /// that they are ready and not vote, or vote and not answer, so it is time alone that tells.
+    fn fence_due(&self, cx: &Context, view: View, since: Time) -> Time {
+        self.fence.map_or(since, |_| since.max(view.consensus.progress().certified_at())) + cx.timing.stall
+    }
+
+    fn answered_stake(&self, cx: &Context) -> Stake {
+        self.roll.stake(cx.committee(), Standing::Starting) + cx.committee().stake(cx.me)
+    }
+
+    fn trusted_since(&self) -> Option<Time> {
+        self.log.as_ref()?.trusted_since
+    }
+
+    fn untrusted_log(&self) -> Option<&Log> {
+        self.log.as_ref().filter(|log| log.trusted_since.is_none())
     }
 }

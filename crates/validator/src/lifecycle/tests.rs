@@ -1,8 +1,11 @@
 use std::time::Duration;
 
-use tidewater_chain::{Claim, Signer, Window};
+use tidewater_chain::{Aggregate, Claim, SignedVote, Signer, Window};
 
 use super::*;
+use crate::Command;
+use crate::LoggedVotes;
+use crate::policy::lifecycle::HELLOS_PER_TICK;
 use crate::testing::Bench;
 use crate::view::view;
 
@@ -16,7 +19,11 @@ struct Starter(Bench, Lifecycle);
 
 impl Starter {
     fn new(log_fence: Option<Slot>) -> Self {
-        let bench = Bench::new(&[20, 10, 10, 10, 10, 10, 10, 10, 10]);
+        Self::among(&[20, 10, 10, 10, 10, 10, 10, 10, 10], log_fence)
+    }
+
+    fn among(stakes: &[u64], log_fence: Option<Slot>) -> Self {
+        let bench = Bench::new(stakes);
         let ours = Lifecycle::new(&bench.cx, NONCE, &Recovered { fence: log_fence, ..Recovered::default() });
         Self(bench, ours)
     }
@@ -34,7 +41,32 @@ impl Starter {
 
     /// An answer that shows a vote in slot 1, signed by `signer`.
     fn reminder(&self, signer: ValidatorId) -> Welcome {
-        Welcome { forgotten: Some(self.0.test.signer(signer).sign_vote(Vote::Skip(1))), ..STARTING }
+        let SignedVote { vote, signature } = self.0.test.signer(signer).sign_vote(Vote::Skip(1));
+        let voters = Aggregate { signers: [0].into_iter().collect(), signature };
+        Welcome { forgotten: Some(Reminder { vote, voters }), ..STARTING }
+    }
+
+    fn unanswered(&self) -> Option<Vec<ValidatorId>> {
+        let Self(bench, ours) = self;
+        ours.unanswered(&bench.cx, view!(bench), bench.cx.now).map(|it| it.validators)
+    }
+
+    /// Whom it has sent hellos since the last call.
+    fn asked(&mut self) -> Vec<ValidatorId> {
+        let recipients = |command| match command {
+            Command::Send { to, .. } => to.as_slice().to_vec(),
+            _ => Vec::new(),
+        };
+        self.0.commands().into_iter().flat_map(recipients).collect()
+    }
+
+    /// What it answers validator 1, whose log has `votes` and who has certificates up to `certified`.
+    fn answer(&mut self, certified: Slot, votes: &[Vote]) -> Vec<Message> {
+        let Self(bench, ours) = self;
+        let hello = Hello { nonce: 1, finalized: 0, certified, log: Some(LoggedVotes::new(1, votes)) };
+        bench.commands();
+        ours.answer_hello(&mut bench.cx, bench.consensus.votor(), 1, &hello);
+        bench.sent()
     }
 }
 
@@ -74,6 +106,74 @@ fn a_chain_that_needs_us_gets_us_from_the_log_unless_that_is_missing_or_old() {
     assert_eq!(joined(Some(0), false), Some(Joined::FromLog(1)));
     assert_eq!(joined(Some(0), true), None);
     assert_eq!(joined(None, false), None);
+}
+
+#[test]
+fn a_log_is_trusted_only_on_answers_from_four_fifths() {
+    let mut starter = Starter::new(Some(0));
+    starter.hear(1..=5, &STARTING);
+    assert_eq!((starter.after(600), starter.unanswered()), (None, None));
+    assert_eq!((starter.after(10_000), starter.unanswered()), (None, Some(vec![6, 7, 8])));
+    assert!(!starter.1.is_serving());
+    starter.hear([7], &STARTING);
+    assert_eq!((starter.after(600), starter.unanswered()), (Some(Joined::FromLog(1)), None));
+}
+
+#[test]
+fn or_on_the_operators_word_and_answers_from_over_three_fifths() {
+    let joined = |log_fence, peers| {
+        let mut starter = Starter::new(log_fence);
+        starter.1.confirm_log(&mut starter.0.cx);
+        starter.hear(1..=peers, &STARTING);
+        assert_eq!(starter.0.written(), [], "the word would outlast this start");
+        starter.after(600)
+    };
+    assert_eq!(joined(Some(0), 5), Some(Joined::FromLog(1)));
+    assert_eq!(joined(Some(0), 4), None);
+    assert_eq!(joined(None, 8), None);
+}
+
+#[test]
+fn a_log_that_is_shown_to_be_old_is_revoked_durably() {
+    let mut starter = Starter::new(Some(0));
+    starter.hear([8], &starter.reminder(0));
+    let commands = starter.0.commands();
+    assert!(commands.iter().any(|it| matches!(it, Command::Write(Record::Revocation))));
+    assert!(commands.iter().any(|it| matches!(it, Command::Sync(_))));
+    assert!(!starter.1.can_answer_hellos());
+}
+
+#[test]
+fn hellos_go_round_at_a_fixed_pace_and_not_again_to_those_who_have_answered() {
+    let mut starter = Starter::among(&[1; 100], None);
+    let mut asked = Vec::new();
+    for _ in 0..10 {
+        starter.after(20);
+        let batch = starter.asked();
+        assert!(batch.len() <= HELLOS_PER_TICK);
+        asked.extend(batch);
+    }
+    assert_eq!(asked, Vec::from_iter(1..100));
+    starter.hear(1..90, &STARTING);
+    starter.0.wait(Duration::from_secs(10));
+    starter.0.peers.hear(starter.0.cx.now, 5);
+    starter.after(0);
+    assert_eq!(starter.asked(), Vec::from_iter([5].into_iter().chain(90..100)), "5 votes by now");
+}
+
+#[test]
+fn an_answer_has_only_the_certificates_that_the_asker_lacks_and_shows_a_vote_from_any() {
+    let mut starter = Starter::new(Some(0));
+    starter.hear([1], &STARTING);
+    (1..=2).for_each(|slot| starter.0.certify(Claim::Skip(slot)));
+    let shown = |messages: Vec<Message>| match &messages[..] {
+        [Message::Welcome(welcome)] => welcome.forgotten.as_ref().map(|it| it.vote),
+        other => panic!("{other:?}"),
+    };
+    let votes = [Vote::Skip(1), Vote::Skip(2)];
+    assert_eq!(shown(starter.answer(2, &votes)), None);
+    assert_eq!(shown(starter.answer(2, &votes[1..])), Some(Vote::Skip(1)));
+    assert!(matches!(starter.answer(1, &votes)[..], [Message::Certificate(_), Message::Welcome(_)]));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod fence;
 mod properties;
+mod restore;
 mod search;
 mod steps;
 mod walk;

@@ -67,7 +67,7 @@ impl<'a> Judge<'a> {
 }
 
 /// The blocks that a pool calls final, when it is shown any two of `certificates`.
-fn final_blocks(world: &World, certificates: Bits) -> Vec<BlockId> {
+pub(crate) fn final_blocks(world: &World, certificates: Bits) -> Vec<BlockId> {
     let mut blocks = Vec::new();
     for pair in
         members(certificates).flat_map(|a| members(certificates >> a).map(move |b| 1 << a | 1 << (a + b)))
@@ -83,7 +83,7 @@ fn final_blocks(world: &World, certificates: Bits) -> Vec<BlockId> {
     blocks
 }
 
-fn unsafety(world: &World, certificates: Bits) -> Option<Violation> {
+pub(crate) fn unsafety(world: &World, certificates: Bits) -> Option<Violation> {
     let finals = final_blocks(world, certificates);
     let strays = |block: BlockId| finals.iter().any(|&f| f.slot <= block.slot && !world.descends(block, f));
     let bypasses = |claim| match claim {

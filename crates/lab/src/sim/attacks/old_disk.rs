@@ -1,6 +1,6 @@
 //! When a validator trusts its log, which may be old, and what the oracle then makes of it.
 
-use tidewater_chain::{Vote, Window};
+use tidewater_chain::{Stake, Vote, Window};
 use tidewater_validator::{Message, Phase};
 
 use super::{script, status};
@@ -54,7 +54,7 @@ fn it_does_not_resume_where_its_peers_no_longer_keep_votes() {
     assert_eq!(world.run_until(Micros::MAX), Ok(()));
 }
 
-/// The risk that remains. The first leader votes for its block, and nobody else sees either. All lose power, and it comes
+/// The exact assumption. The first leader votes for its block, and nobody else sees either. All lose power, and it comes
 /// back with the disk that `init` made, so it makes another block and votes for that. It counts as Byzantine for this,
 /// but every other rule still binds it, and with 11% it breaks no promise.
 #[test]
@@ -90,26 +90,36 @@ fn one_whose_lost_votes_nobody_holds_may_vote_twice_and_the_chain_stays_whole() 
     }
 }
 
-/// The others that answer hold 54%, and the liar's votes keep the chain moving, so neither a fence nor a stall comes.
-#[test]
-fn a_liar_that_votes_but_never_answers_cannot_keep_a_log_out() {
+/// Validator 1 restarts. The others that answer hold under 60%, and the liar's votes keep the chain moving, so neither a fence
+/// nor a stall comes. Returns its phase 2 s later, and 20 s later.
+fn beside_a_mute_liar(stakes: &[Stake], mishap: Option<Mishap>) -> [Phase; 2] {
     let heal_at = 4 * SECOND;
     let faults =
-        vec![(3 * SECOND, Fault::Crash { host: 1, after_commands: 0 }), (heal_at, Fault::Restart(1, None))];
+        vec![(3 * SECOND, Fault::Crash { host: 1, after_commands: 0 }), (heal_at, Fault::Restart(1, mishap))];
     let plan = Plan {
         lie: Some(Lie::WithholdRepair),
         byzantine: vec![0],
         faults,
         heal_at,
-        ..Plan::calm(0, vec![19, 27, 27, 27])
+        ..Plan::calm(0, stakes.to_vec())
     };
     let cluster = Cluster::new(&plan);
     let mut world = World::new(&plan, &cluster, false);
     assert_eq!(world.run_until(2 * SECOND), Ok(()));
     let mute = |_, _: &_, message| Some(message).filter(|it| !matches!(it, Message::Welcome(_)));
     script(&mut world, 0, Box::new(mute), Box::new(|_, _, _, _| ()));
-    assert_eq!(world.run_until(heal_at + 5 * SECOND), Ok(()));
-    assert_eq!(status(&world, 1).phase, Phase::Observing);
-    assert_eq!(world.run_until(heal_at + 20 * SECOND), Ok(()));
-    assert_eq!(status(&world, 1).phase, Phase::Voting);
+    [2, 20].map(|seconds| {
+        assert_eq!(world.run_until(heal_at + seconds * SECOND), Ok(()));
+        status(&world, 1).phase
+    })
+}
+
+#[test]
+fn a_liar_that_votes_but_never_answers_cannot_keep_a_log_out() {
+    assert_eq!(beside_a_mute_liar(&[19, 27, 27, 27], None), [Phase::Observing, Phase::Voting]);
+}
+
+#[test]
+fn nor_can_it_have_a_missing_one_trusted() {
+    assert!(!beside_a_mute_liar(&[19, 27, 27, 27], Some(Mishap::Empty)).contains(&Phase::Voting));
 }

@@ -140,6 +140,13 @@ impl<'a> Oracle<'a> {
     pub(super) fn on_crash(&mut self, id: ValidatorId) {
         self.desks[usize::from(id)].pending.clear();
         self.progress.on_crash(id);
+        self.memory.on_crash(id);
+    }
+
+    /// `disk` is what has survived.
+    pub(super) fn on_power_cut(&mut self, id: ValidatorId, disk: &Disk) {
+        self.on_crash(id);
+        self.memory.on_power_cut(id, disk);
     }
 
     /// A vote counts as cast from the moment that it is durable.
@@ -157,7 +164,10 @@ impl<'a> Oracle<'a> {
                 self.memory.on_leading(id, *slot);
                 self.progress.on_leading(id, *slot);
             }
-            Entry::Fence(slot) => self.progress.on_fence(id, *slot),
+            Entry::Fence(slot) => {
+                self.progress.on_fence(id, *slot);
+                self.memory.on_fence(id);
+            }
             _ => {}
         }
         Ok(())
@@ -208,7 +218,13 @@ impl<'a> Oracle<'a> {
     }
 
     /// Sees any command that neither writes nor sends.
-    pub(super) fn on_command(&mut self, now: Micros, id: ValidatorId, command: &Command) -> Verdict {
+    pub(super) fn on_command(
+        &mut self,
+        now: Micros,
+        id: ValidatorId,
+        command: &Command,
+        disk: &Disk,
+    ) -> Verdict {
         match command {
             Command::Final { block, proof } => self.on_final(now, id, block, proof),
             Command::Note(Note::Expired(ids)) => ids.iter().try_for_each(|transfer| {
@@ -217,17 +233,18 @@ impl<'a> Oracle<'a> {
                 self.paths.reach("transfer: expired");
                 self.history.check_expired(transfer, desk.height)
             }),
-            Command::Note(note) => self.on_note(now, id, note),
+            Command::Note(note) => self.on_note(now, id, note, disk),
             _ => Ok(()),
         }
     }
 
-    fn on_note(&mut self, now: Micros, id: ValidatorId, note: &Note) -> Verdict {
+    fn on_note(&mut self, now: Micros, id: ValidatorId, note: &Note, disk: &Disk) -> Verdict {
         match note {
             Note::Phase(phase) => self.progress.on_phase(now, id, *phase),
             Note::Serving(serving) => self.desks[usize::from(id)].serving = *serving,
             Note::Certified(certificate) => {
                 self.ballots.check_certificate(certificate)?;
+                self.memory.on_certified(id, certificate);
                 let verdict = self.ballots.on_certified(certificate.claim, &mut self.paths);
                 self.unless_outnumbered(verdict)?;
                 self.progress.on_certified(now, id, certificate.claim)?;
@@ -239,12 +256,14 @@ impl<'a> Oracle<'a> {
             }
             Note::Count(counter, _) => {
                 self.paths.on_count(*counter);
-                let misled = *counter == Counter::OldDisk && !self.memory.has_had_old_disk(id);
-                require!(!misled, "old disk", "{id} is talked out of trusting its sound log");
-                if matches!(counter, Counter::Fenced | Counter::ResumedFromLog) {
-                    self.check_caught_up(id, "votes")?;
-                    self.memory.on_voting(id, *counter == Counter::ResumedFromLog)?;
+                if *counter == Counter::OldDisk {
+                    self.memory.on_found_old(id, disk)?;
                 }
+            }
+            Note::Fenced(_) => self.check_caught_up(id, "votes")?,
+            Note::Resumed(first) => {
+                self.check_caught_up(id, "votes")?;
+                self.memory.on_resumed(id, *first, &mut self.paths)?;
             }
             _ => {}
         }
@@ -289,6 +308,11 @@ impl<'a> Oracle<'a> {
                 self.check_caught_up(id, "answers")?;
                 let verdict = self.check_not_trailing(id);
                 self.unless_outnumbered(verdict)?;
+            }
+            // A fifth of the stake is believed when it says so, and only a plan that is out for a fork gives liars that.
+            if verdict == Admission::Banned && self.plan.stake_of(&self.plan.byzantine) > self.plan.under(20)
+            {
+                continue;
             }
             let desk = &mut self.desks[usize::from(id)];
             self.history.check_admission(transfer_id, verdict, desk.height)?;
@@ -360,8 +384,9 @@ impl<'a> Oracle<'a> {
             self.history.check_archive(id, disk, validator.ledger().tip().height)?;
             for evidence in &disk.evidence {
                 let culprit = evidence.verify(&*self.cluster.verifier);
-                let is_guilty =
-                    culprit.is_ok_and(|it| self.plan.byzantine.contains(&it) || self.memory.is_excused(it));
+                let is_guilty = culprit.is_ok_and(|it| {
+                    self.plan.byzantine.contains(&it) || self.memory.may_contradict_itself(it)
+                });
                 require!(is_guilty, "no honest culprit", "{id} keeps {evidence:?}");
             }
             self.ballots.check_one_round(id, disk, self.progress.steady_for(id)..now)?;
@@ -369,10 +394,12 @@ impl<'a> Oracle<'a> {
         Ok(true)
     }
 
-    /// A validator that forgot its votes, in a way that the promises leave out, counts as Byzantine.
+    /// A validator cannot keep to votes that it has forgotten, and that none who answered it held.
     fn unless_excused(&self, id: ValidatorId, verdict: Verdict) -> Verdict {
         match verdict {
-            Err(Stop::Violation("no conflict" | "one word", _)) if self.memory.is_excused(id) => Ok(()),
+            Err(Stop::Violation("no conflict" | "one word", _)) if self.memory.may_contradict_itself(id) => {
+                Ok(())
+            }
             other => other,
         }
     }
@@ -383,7 +410,8 @@ impl<'a> Oracle<'a> {
             // The plan is out to find a fork, and these only herald it.
             Err(Stop::Violation("certificates agree", _)) if byzantine > self.plan.under(20) => Ok(()),
             Err(_)
-                if byzantine <= self.plan.under(20) && self.memory.suspect_stake() > self.plan.under(20) =>
+                if byzantine <= self.plan.under(20)
+                    && self.memory.byzantine_stake() > self.plan.under(20) =>
             {
                 Err(Stop::BeyondPromises)
             }

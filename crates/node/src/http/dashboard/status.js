@@ -33,6 +33,11 @@ function judge(status, heard) {
     const who = `Validators with ${percent(status.banned_by_stake, status.total_stake)}% of the stake have caught it sending something forged.`;
     return ["bad", "Banned", who, "It takes no transfer until ten minutes after the last time. Check its machine and who holds its key."];
   }
+  if (status.unanswered && !status.unanswered.confirmed) {
+    const { validators, answered_stake } = status.unanswered;
+    const why = `It has restarted, and trusts its log once 80% of the stake has answered. ${percent(answered_stake, status.total_stake)}% has.`;
+    return ["bad", "Waiting for answers", why, `It lacks those of ${number(validators.length)} validators. “tidewater status” names them, and says what to do.`];
+  }
   if (status.finalized_slot > status.slot && (status.phase === "catching_up" || !status.healthy)) {
     const reached = `It has slot ${number(status.slot)} of ${number(status.finalized_slot)}`;
     return ["slow", "Catching up", `${reached}, and is fetching the rest from its peers.`];

@@ -1,0 +1,115 @@
+//! Who has answered our hello, and whom to ask next.
+
+use std::time::Duration;
+
+use tidewater_chain::{Committee, Slot, Stake, ValidatorId};
+
+use crate::Time;
+use crate::policy::lifecycle::HELLOS_PER_TICK;
+
+/// What an answer claimed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Claims {
+    pub(super) finalized: Slot,
+    pub(super) certified: Slot,
+    pub(super) voting: bool,
+}
+
+/// What a peer was doing when it gave the best of its answers that have counted.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    #[default]
+    Unheard,
+    Starting,
+    Voting,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+struct Peer {
+    standing: Standing,
+    unproven: Option<Claims>,
+    ask_from: Time,
+}
+
+#[derive(Debug)]
+pub(super) struct Roll {
+    me: ValidatorId,
+    /// How long a hello waits for its answer.
+    interval: Duration,
+    peers: Vec<Peer>,
+    /// Each goes round from its own place, so that those who start together do not all ask the same peer at once.
+    last_asked: ValidatorId,
+    /// The highest claims among the answers that have counted, and our log.
+    pub(super) finalized: Slot,
+    pub(super) certified: Slot,
+}
+
+impl Roll {
+    pub(super) fn new(me: ValidatorId, size: usize, interval: Duration, logged: (Slot, Slot)) -> Self {
+        let (peers, (finalized, certified)) = (vec![Peer::default(); size], logged);
+        Self { me, interval, peers, last_asked: me, finalized, certified }
+    }
+
+    /// The next few peers that are `wanted`, and have not lately been asked.
+    pub(super) fn call(
+        &mut self,
+        now: Time,
+        wanted: impl Fn(ValidatorId, Standing) -> bool,
+    ) -> Vec<ValidatorId> {
+        let (first, size) = (self.last_asked + 1, self.peers.len() as ValidatorId);
+        let is_due = |&id: &ValidatorId| {
+            let peer = &self.peers[usize::from(id)];
+            id != self.me && now >= peer.ask_from && wanted(id, peer.standing)
+        };
+        let called = Vec::from_iter((first..size).chain(0..first).filter(is_due).take(HELLOS_PER_TICK));
+        for &id in &called {
+            (self.peers[usize::from(id)].ask_from, self.last_asked) = (now + self.interval, id);
+        }
+        called
+    }
+
+    /// Whether to ask `peer` out of turn, for it has just started and may have missed our hello.
+    pub(super) fn greet(&mut self, now: Time, peer: ValidatorId) -> bool {
+        let peer = &mut self.peers[usize::from(peer)];
+        let is_unheard = peer.standing == Standing::Unheard && peer.unproven.is_none();
+        if is_unheard {
+            peer.ask_from = now + self.interval;
+        }
+        is_unheard
+    }
+
+    pub(super) fn on_answer(&mut self, peer: ValidatorId, claims: Claims) {
+        // Keeping the earlier claim lets its proof catch up, however fast the chain moves.
+        let kept = &mut self.peers[usize::from(peer)].unproven;
+        *kept = Some(kept.map_or(claims, |kept| kept.min(claims)));
+    }
+
+    /// Counts the answers whose claims our own verified certificates have reached, so that a liar who claims too much
+    /// is merely not counted.
+    pub(super) fn tally(&mut self, (finalized, certified): (Slot, Slot)) {
+        for peer in &mut self.peers {
+            if let Some(claims) =
+                peer.unproven.take_if(|it| it.finalized <= finalized && it.certified <= certified)
+            {
+                peer.standing =
+                    peer.standing.max(if claims.voting { Standing::Voting } else { Standing::Starting });
+                self.finalized = self.finalized.max(claims.finalized);
+                self.certified = self.certified.max(claims.certified);
+            }
+        }
+    }
+
+    /// The stake of the others that have answered in this standing or a better one.
+    pub(super) fn stake(&self, committee: &Committee, least: Standing) -> Stake {
+        (0..)
+            .zip(&self.peers)
+            .filter(|(_, peer)| peer.standing >= least)
+            .map(|(id, _)| committee.stake(id))
+            .sum()
+    }
+
+    pub(super) fn unheard(&self) -> Vec<ValidatorId> {
+        let unheard = (0..).zip(&self.peers).filter(|(_, peer)| peer.standing == Standing::Unheard);
+        unheard.map(|(id, _)| id).filter(|&id| id != self.me).collect()
+    }
+}
