@@ -1,4 +1,4 @@
-//! What waits to be sent, and what goes next. Nothing goes while something of a higher priority waits.
+//! What waits to be sent, and what goes next. Nothing goes while something of a higher priority could.
 
 use std::{collections::VecDeque, num::NonZeroU32, ops::Range, sync::Arc, time::Duration};
 
@@ -86,7 +86,8 @@ impl<M> Default for SendQueue<M> {
 }
 
 impl<M: Payload> SendQueue<M> {
-    /// Sends no faster than this from now on.
+    /// Sends no faster than this from now on, but for live messages to one peer. Those are never a long burst, and
+    /// everyone waits for a leader's.
     pub fn limit(&mut self, datagrams_per_s: NonZeroU32) {
         self.datagram_time = Duration::from_secs(1) / datagrams_per_s.get();
     }
@@ -107,7 +108,11 @@ impl<M: Payload> SendQueue<M> {
 
     /// What to send next.
     pub fn pop(&mut self, now: Duration) -> Option<Run<M>> {
-        if self.drained_at >= now + LIMITED_BURST {
+        let has_direct = !self.lanes[Priority::Live as usize].direct.is_empty();
+        let is_held_back = self.drained_at >= now + LIMITED_BURST;
+        if has_direct && (is_held_back || self.lanes[Priority::Urgent as usize].cost_bytes == 0) {
+            return self.pop_from(Priority::Live);
+        } else if is_held_back {
             return None;
         }
         let run = self
@@ -239,6 +244,8 @@ mod tests {
         queue.try_push(Recipients::Many((0..1200).collect()), Priority::Live, messages(&[1400; 2]));
         assert_eq!(drain(&mut queue, Duration::ZERO).len(), 100);
         queue.try_push(Recipients::One(7), Priority::Urgent, messages(&[150]));
+        queue.try_push(Recipients::One(8), Priority::Live, messages(&[1400]));
+        assert_eq!(drain(&mut queue, Duration::ZERO), [(8, 1)]);
         let mut now = queue.due().unwrap();
         assert_eq!(drain(&mut queue, now)[0], (7, 1));
         while let Some(due) = queue.due() {
@@ -254,11 +261,12 @@ mod tests {
         queue.limit(NonZeroU32::new(18_000).unwrap());
         for relay in 0..256 {
             queue.try_push(Recipients::One(relay), Priority::Live, messages(&[1400]));
+            queue.try_push(Recipients::One(relay), Priority::Urgent, messages(&[150]));
         }
         let mut sent = drain(&mut queue, Duration::ZERO).len();
         while let Some(due) = queue.due() {
             sent += drain(&mut queue, due).len();
         }
-        assert_eq!(sent, 256);
+        assert_eq!(sent, 512);
     }
 }

@@ -27,7 +27,10 @@ const TUNING_COMMENTS: &[(&str, &str)] = &[
     ),
     ("repair_peer_mb_per_s", "The most repair to serve to one peer, from 1 up."),
     ("repair_total_mb_per_s", "The most repair to serve to all peers together, from 1 up."),
-    ("send_datagrams_per_s", "0 is no limit. Set one if the host's network drops bursts."),
+    (
+        "send_datagrams_per_s",
+        "How fast a message for many leaves, with an equal share of the relaying or less. 0 is no limit.",
+    ),
 ];
 
 /// How to run one validator. [`Config::render`] explains each setting.

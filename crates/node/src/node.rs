@@ -104,7 +104,7 @@ impl Node {
         };
 
         let (halt, workers, notes) = (Arc::default(), config.worker_count(), hooks.notes);
-        let datagrams_per_s = config.tuning.send_datagrams_per_s.try_into().ok();
+        let datagrams_per_s = config.tuning.pace(&chain, me);
         let parts = Parts {
             chain: chain.clone(),
             me,

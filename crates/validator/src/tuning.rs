@@ -1,12 +1,13 @@
 //! What an operator may tune.
 
 use std::fmt::Display;
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
-use tidewater_chain::MAX_BLOCK_TRANSFERS;
-use tidewater_rotor::MAX_NEEDED;
+use tidewater_chain::{Chain, MAX_BLOCK_TRANSFERS, ValidatorId};
+use tidewater_rotor::{MAX_NEEDED, Relays};
 
 /// The fewest pieces that may rebuild a full slice. A full block must fit the slice indexes left once its parent is ready.
 const MIN_SLICE_PIECES: u8 = 32;
@@ -35,7 +36,7 @@ pub struct Tuning {
     /// The most repair served to all peers together, in MB/s.
     #[serde(deserialize_with = "mb_per_s")]
     pub repair_total_mb_per_s: u32,
-    /// The most datagrams sent a second, or 0 for no limit. For a host whose network drops bursts.
+    /// How fast a message for many leaves, in datagrams a second, or 0 for no limit. See [`Self::pace`].
     pub send_datagrams_per_s: u32,
     /// The most validators that a message can go to without being a burst. No config file sets it: the simulator lowers
     /// it, so that a handful of validators take the paths of a large committee.
@@ -44,6 +45,15 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    /// The most datagrams a second that validator `me` sends. A processor writes 1,200 in 5 ms, and the queues on the way out
+    /// drop what they cannot hold, whatever its priority. The default is five times what an equal share of the relaying comes
+    /// to at full load, and a larger share gets more in proportion.
+    pub fn pace(&self, chain: &Chain, me: ValidatorId) -> Option<NonZeroU32> {
+        let (committee, cap) = (chain.committee(0), chain.genesis().parameters.relay_cap_percent);
+        let equal_shares = Relays::new(committee, cap).share(me) * committee.size() as f64;
+        NonZeroU32::new((f64::from(self.send_datagrams_per_s) * equal_shares.max(1.0)) as u32)
+    }
+
     /// Whether a message for all of so many validators is a burst that can fill a host's queues.
     pub fn has_long_fan_outs(&self, validators: usize) -> bool {
         validators > self.longest_short_fan_out
@@ -60,7 +70,7 @@ impl Default for Tuning {
             block_transfers: MAX_BLOCK_TRANSFERS,
             repair_peer_mb_per_s: 24,
             repair_total_mb_per_s: 32,
-            send_datagrams_per_s: 0,
+            send_datagrams_per_s: 40_000,
             longest_short_fan_out: 128,
         }
     }

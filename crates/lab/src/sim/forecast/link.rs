@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidewater_chain::ValidatorId;
 use tidewater_net::{self as net, Payload, Run, SendQueue};
-use tidewater_validator::{Message, Priority, Recipients, Tuning};
+use tidewater_validator::{Message, Priority, Recipients};
 
 use super::diary::{Diary, Thread};
 use super::stage::Stage;
@@ -65,9 +65,9 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub(super) fn new(me: ValidatorId, mbit: u64, tuning: &Tuning) -> Self {
+    pub(super) fn new(me: ValidatorId, mbit: u64, pace: Option<NonZeroU32>) -> Self {
         let (mut queue, arrivals) = (SendQueue::default(), Agenda::new());
-        if let Some(limit) = NonZeroU32::new(tuning.send_datagrams_per_s) {
+        if let Some(limit) = pace {
             queue.limit(limit);
         }
         Self { me, mbit, queue, sending_until: 0, arrivals, receiving_until: 0 }
