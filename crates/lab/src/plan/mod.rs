@@ -17,6 +17,7 @@ use tidewater_chain::{
     Accounts, Chain, Entry, Genesis, LinkKey, Member, Parameters, Stake, ValidatorId, ValidatorKeys,
 };
 use tidewater_node::Config;
+use tidewater_validator::Tuning;
 
 pub use self::cast::Role;
 pub use self::hosts::{FreePorts, Host, Merchant};
@@ -123,6 +124,13 @@ impl Plan {
         seed::secret(self.scenario.seed, "validator", id.into())
     }
 
+    /// The scenario's, but a liar keeps to no pace.
+    pub fn tuning(&self, id: ValidatorId) -> Result<Tuning> {
+        let tuning =
+            self.scenario.tuning.clone().try_into().context("the scenario's [tuning] has a mistake")?;
+        Ok(if self.is_honest(id) { tuning } else { Tuning { send_datagrams_per_s: 0, ..tuning } })
+    }
+
     fn write_config(&self, id: ValidatorId, data: &Path) -> Result<()> {
         let (path, place) = (self.config_path(id), usize::from(id));
         let loopback = self.hosts[self.placement[place]].address.parse().ok().filter(Ipv4Addr::is_loopback);
@@ -135,12 +143,7 @@ impl Plan {
             listen: Some(bind),
             api: bind,
             workers: self.scenario.workers,
-            tuning: self
-                .scenario
-                .tuning
-                .clone()
-                .try_into()
-                .context("the scenario's [tuning] has a mistake")?,
+            tuning: self.tuning(id)?,
         };
         let key = path.with_extension("key");
         files::remove(&key)?;

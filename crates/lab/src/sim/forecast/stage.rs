@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::{Mutex, RwLock};
 use tidewater_chain::{Accounts, Address, Allocation, Block, BlockId, Chain, ValidatorId};
 use tidewater_validator::Tuning;
@@ -31,7 +31,7 @@ pub(super) struct Stage {
     pub(super) machines: Machines,
     pub(super) chain: Arc<Chain>,
     pub(super) allocations: Vec<Allocation>,
-    pub(super) tuning: Tuning,
+    pub(super) tunings: Vec<Tuning>,
     pub(super) liars: Vec<ValidatorId>,
     /// Those that are honest and are never killed. They share the clients equally.
     pub(super) steady: Vec<ValidatorId>,
@@ -55,7 +55,7 @@ impl Stage {
             machines,
             chain: Arc::new(plan.new_chain(Accounts::of(allocations.iter().copied())?)?),
             allocations,
-            tuning: plan.scenario.tuning.clone().try_into().context("in the scenario's `tuning`")?,
+            tunings: plan.ids().map(|id| plan.tuning(id)).collect::<Result<_>>()?,
             liars,
             steady,
             shortest_wire: round_trips.map(|&ms| one_way(ms)).min().unwrap_or(LEAST_WIRE),

@@ -60,10 +60,8 @@ pub(super) fn misses(stage: &Stage, rows: &[Row], diaries: &[Diary]) -> Vec<Stri
             misses.push(format!("slot {slot} was decided only after {decided} ms"));
         }
     }
-    let (to_one, to_all) = most_served(diaries);
-    for (bytes, mb_per_s) in
-        [(to_one, stage.tuning.repair_peer_mb_per_s), (to_all, stage.tuning.repair_total_mb_per_s)]
-    {
+    let ((to_one, to_all), tuning) = (most_served(diaries), stage.tunings[0]);
+    for (bytes, mb_per_s) in [(to_one, tuning.repair_peer_mb_per_s), (to_all, tuning.repair_total_mb_per_s)] {
         if bytes > u64::from(mb_per_s) * 1_000_000 {
             misses.push(format!("{bytes} bytes were served in a second, on a budget of {mb_per_s} MB"));
         }
