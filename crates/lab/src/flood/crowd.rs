@@ -6,8 +6,8 @@ use std::thread;
 use std::time::Duration;
 
 use memchr::memmem;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use super::allow_many_files;
 use crate::clock::{Micros, now_us};
 
 /// How many requests each connection keeps unanswered.
@@ -35,8 +35,7 @@ const SILENT: &str = "/v1/blocks?from=1000000000";
 impl Crowd {
     /// Returns how many bytes were sent. A connection that is closed is opened again.
     pub(super) fn flood(&self, victim: SocketAddr, end_us: Micros) -> io::Result<usize> {
-        let files = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+        allow_many_files()?;
         let mut connections: Vec<Option<Connection>> = (0..self.connections).map(|_| None).collect();
         let (mut buffer, mut sent) = (vec![0; 1 << 20], 0);
         while now_us() < end_us {

@@ -5,21 +5,28 @@ mod client;
 mod crowd;
 mod old_receipts;
 mod overspender;
+mod seats;
 mod stranger;
 mod stuffer;
 mod validator;
 
+use std::io;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
+use tidewater_chain::Height;
 
 pub(crate) use self::stuffer::{Junk, Stuffer};
 pub(crate) use self::validator::Flooder;
 use crate::clock::{Micros, from_seconds, until};
+use crate::http::Api;
 use crate::plan::Plan;
 use crate::record::{EntryFile, FLOOD_SUFFIX};
 
@@ -35,6 +42,8 @@ pub enum Flood {
     FundedJunk,
     /// A client promises the same money at every validator, from ever new accounts.
     Overspender,
+    /// A client sends every validator copies of a transfer that is pending and cannot be paid.
+    Copies,
     /// Someone without a key sends datagrams to the first honest validator.
     Stranger,
     /// A client sends requests to that validator on many connections, and reads no answer.
@@ -45,6 +54,10 @@ pub enum Flood {
     Squatters,
     /// A client looks up old transfers there.
     OldReceipts,
+    /// 8,000 streams send it transfers that nobody can pay, and read no answer.
+    Deaf,
+    /// A client sends it good transfers, and reads no answer.
+    Hoarder,
 }
 
 impl Flood {
@@ -55,7 +68,7 @@ impl Flood {
 
     /// Whether it spends the money of accounts that the genesis must open for it.
     pub(crate) fn needs_funds(self) -> bool {
-        self.is_junk() || self == Self::Overspender
+        self.is_junk() || matches!(self, Self::Overspender | Self::Copies | Self::Hoarder)
     }
 }
 
@@ -66,9 +79,7 @@ pub(crate) fn begin(plan: &Arc<Plan>, out: &Path, start_us: Micros) -> Result<Ve
     for &flood in
         plan.scenario.floods.iter().filter(|&&flood| flood != Flood::Validator && !flood.needs_funds())
     {
-        let victim =
-            plan.ids().find(|&id| plan.is_honest(id)).context("a flood needs an honest validator")?;
-        let (address, chain) = (plan.address(victim).parse()?, plan.chain()?);
+        let (address, chain) = (victim(plan)?, plan.chain()?);
         let thread = thread::Builder::new().name("flood".to_owned()).spawn(move || {
             thread::sleep(until(start_us));
             let sent = match flood {
@@ -76,6 +87,7 @@ pub(crate) fn begin(plan: &Arc<Plan>, out: &Path, start_us: Micros) -> Result<Ve
                 Flood::Crowd => crowd::HASTY.flood(address, end_us),
                 Flood::Squatters => crowd::SQUATTERS.flood(address, end_us),
                 Flood::OldReceipts => old_receipts::flood(address, chain.id(), end_us),
+                Flood::Deaf => seats::deaf(address, chain.id(), end_us),
                 _ => client::flood(address, chain.id(), end_us),
             };
             let bytes = sent.with_context(|| format!("the {flood:?} flood failed"))?;
@@ -101,7 +113,34 @@ fn spend(flood: Flood, plan: Arc<Plan>, path: &Path, load_us: Range<Micros>) -> 
         file.append_flood(&Junk::new(flood, chain_id, &plan.scenario).all())?;
     } else {
         thread::sleep(until(load_us.start));
-        overspender::flood(plan, chain_id, load_us.end, &mut file)?;
+        match flood {
+            Flood::Copies => seats::copy(&plan, load_us.end, &mut file),
+            Flood::Hoarder => seats::hoard(&plan, victim(&plan)?, load_us.end, &mut file),
+            _ => overspender::flood(plan, chain_id, load_us.end, &mut file),
+        }?;
     }
     file.finish()
+}
+
+fn victim(plan: &Plan) -> Result<SocketAddr> {
+    let victim = plan.ids().find(|&id| plan.is_honest(id)).context("a flood needs an honest validator")?;
+    Ok(plan.address(victim).parse()?)
+}
+
+/// The greatest height that a validator reports.
+fn chain_height(plan: &Arc<Plan>) -> Result<Height> {
+    let (api, runtime) =
+        (Api::new(plan.clone())?, tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+    let statuses = runtime.block_on(join_all(plan.ids().map(|id| api.status(id))));
+    statuses
+        .into_iter()
+        .flatten()
+        .map(|status| status.height)
+        .max()
+        .context("no validator tells a flood its height")
+}
+
+fn allow_many_files() -> io::Result<()> {
+    let files = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?)
 }
