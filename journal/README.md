@@ -48,6 +48,7 @@ A page whose design has since been *replaced* says so at its top.
 - [Memory under floods, and in a long stall](floods.md): every queue, measured
 - [How submitted transfers reach the machine](api-intake.md): batching on the API's thread
 - [A crowd of connections](crowds.md): sharing that thread
+- [Seats that nobody can take from a merchant](seats.md): copies, and clients that read nothing
 - [The load generator](load-generator.md): measuring without hiding a stall
 
 ## The processor and the disk

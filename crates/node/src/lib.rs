@@ -17,7 +17,6 @@ mod hooks;
 mod http;
 mod identity;
 mod key_file;
-mod limit;
 mod metrics;
 mod node;
 mod operator;

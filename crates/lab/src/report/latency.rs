@@ -142,6 +142,8 @@ impl Traffic {
             }
         }
         client.counts.insert("attempts".to_owned(), attempts);
+        // A scenario may expect none.
+        client.counts.entry("busy".to_owned()).or_default();
         Ok(client)
     }
 

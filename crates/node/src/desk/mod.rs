@@ -1,6 +1,6 @@
 //! Takes clients' transfers, and gives each exactly one last answer.
 //!
-//! A transfer waits for its connection's [`turns`], and goes through [`intake`], which checks its signature, to the
+//! A transfer takes one of the [`seats`], waits for its connection's [`turns`], and goes through [`intake`], which checks its signature, to the
 //! machine, which admits it or not. The core reports admissions and final blocks on one channel, in order. So a
 //! transfer admitted as pending is in no block that came before, and [`waiting`] sees every block that comes after: no
 //! answer can fall between the two. All else, a transfer that was final already or seems to have expired, is
@@ -8,6 +8,7 @@
 
 mod credit;
 mod intake;
+mod seats;
 mod settle;
 mod standing;
 mod turns;
@@ -23,8 +24,8 @@ use tokio::sync::mpsc;
 
 pub(crate) use self::credit::Credit;
 pub(crate) use self::intake::MAX_BATCH;
+pub(crate) use self::seats::{Seat, Seats};
 pub(crate) use self::settle::receipt;
-use self::standing::{Seat, Seats};
 pub(crate) use self::turns::Caller;
 use self::turns::Turns;
 pub(crate) use self::waiter::{Answer, Outcome, Placed, Waiter};
@@ -43,16 +44,21 @@ pub(crate) struct Desk {
 
 impl Desk {
     /// Starts the desk's two tasks on the current runtime.
-    pub(crate) fn open(node: &Arc<Handle>, notices: mpsc::Receiver<Notice>) -> Self {
+    pub(crate) fn open(node: &Arc<Handle>, notices: mpsc::Receiver<Notice>, seats: Seats) -> Self {
         let (turns, tickets, busy_at) = (Arc::<Turns>::default(), Tickets::default(), BusyAt::default());
         tokio::spawn(intake::serve(node.clone(), turns.clone(), tickets.clone(), busy_at.clone()));
         tokio::spawn(waiting::serve(node.clone(), notices, tickets, busy_at));
-        Self { turns, seats: Seats::new() }
+        Self { turns, seats }
     }
 
-    /// Room for one more [`Waiter`], unless the desk is full.
-    pub(crate) fn seat(&self, caller: &Caller) -> Option<Seat> {
-        self.seats.take(&caller.standing)
+    /// Room for one more line, if there is some now.
+    pub(crate) fn try_seat(&self, caller: &Caller) -> Option<Seat> {
+        self.seats.try_take(&caller.standing)
+    }
+
+    /// Waits for room. Whatever else `caller` has seats for must have been submitted.
+    pub(crate) async fn seat(&self, caller: &Caller) -> Seat {
+        self.seats.take(&caller.standing).await
     }
 
     /// Takes up to [`MAX_BATCH`] transfers.

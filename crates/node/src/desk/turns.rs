@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -30,8 +31,13 @@ impl Default for Caller {
 }
 
 impl Caller {
-    pub(crate) fn credit(&self) -> Arc<Credit> {
-        self.standing.credit.clone()
+    pub(crate) fn credit(&self) -> &Credit {
+        &self.standing.credit
+    }
+
+    /// Whether it keeps shared seats from others by not reading its answers.
+    pub(crate) fn is_hoarding(&self, now: Instant) -> bool {
+        self.standing.holding.is_hoarding(now)
     }
 }
 
@@ -103,8 +109,6 @@ impl Turns {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
-
     use futures_util::FutureExt;
     use tidewater_api::Code;
     use tidewater_chain::testing::TestChain;
@@ -112,8 +116,7 @@ mod tests {
     use tokio::sync::mpsc;
 
     use super::*;
-    use crate::desk::standing::Seats;
-    use crate::desk::{Answer, Outcome};
+    use crate::desk::{Answer, Outcome, Seats};
 
     struct Client {
         caller: Arc<Caller>,
@@ -136,7 +139,7 @@ mod tests {
                 line: Some(line),
                 arrived: Instant::now(),
                 client: self.answers.0.clone(),
-                seat: Seats::new().take(&self.caller.standing).unwrap(),
+                seat: Seats::default().try_take(&self.caller.standing).unwrap(),
             };
             turns.join(&self.caller, (0..count as u64).map(waiter).collect()).now_or_never().is_some()
         }
@@ -154,7 +157,7 @@ mod tests {
         // Judges a batch, and counts the merchant's part of it.
         let serve = || {
             let (good, bad): (Vec<_>, _) = turns.next_batch().into_iter().partition(|w| merchant.sent(w));
-            good.iter().for_each(Waiter::admit);
+            good.iter().for_each(|waiter| waiter.admit(true));
             bad.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::InsufficientFunds)));
             good.len()
         };

@@ -24,8 +24,15 @@ pub(crate) struct Answer {
     pub(crate) id: Option<TransferId>,
     pub(crate) line: Option<u64>,
     pub(crate) outcome: Outcome,
-    /// Held until the client reads the answer.
+    /// Held until the socket has taken the answer.
     pub(crate) seat: Option<Seat>,
+}
+
+impl Answer {
+    /// For a line that is no transfer.
+    pub(crate) fn unreadable(line: u64, code: Code, seat: Seat) -> Self {
+        Self { id: None, line: Some(line), outcome: Outcome::rejected(code), seat: Some(seat.answered()) }
+    }
 }
 
 pub(crate) enum Outcome {
@@ -40,9 +47,11 @@ impl Outcome {
         Self::Rejected { code, retry_after: code.is_transient().then_some(crate::runtime::RETRY_AFTER) }
     }
 
-    fn is_clients_fault(&self) -> bool {
+    fn was_in_vain(&self) -> bool {
         match self {
-            Self::Pending | Self::Final(_) => false,
+            Self::Pending => false,
+            // It was final before it came.
+            Self::Final(placed) => placed.final_at.is_none(),
             Self::Expired => true,
             Self::Rejected { code, .. } => !code.is_transient(),
         }
@@ -87,16 +96,24 @@ impl Placed {
 impl Waiter {
     /// Gives the last answer. The client may have left.
     pub(super) fn answer(self, outcome: Outcome) {
-        if outcome.is_clients_fault() {
+        if outcome.was_in_vain() {
             self.seat.standing.lower();
         }
-        let _ =
-            self.client.send(Answer { id: Some(self.id), line: self.line, outcome, seat: Some(self.seat) });
+        let _ = self.client.send(Answer {
+            id: Some(self.id),
+            line: self.line,
+            outcome,
+            seat: Some(self.seat.answered()),
+        });
     }
 
-    /// The machine has taken the transfer.
-    pub(super) fn admit(&self) {
-        self.seat.standing.raise();
+    /// The machine has taken the transfer. A copy of one that waits already costs its sender nothing, and so is held against it.
+    pub(super) fn admit(&self, is_new: bool) {
+        if is_new {
+            self.seat.standing.raise()
+        } else {
+            self.seat.standing.lower()
+        }
         if self.line.is_none() {
             let _ = self.client.send(Answer {
                 id: Some(self.id),

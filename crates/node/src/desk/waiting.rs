@@ -68,8 +68,9 @@ impl Waiting {
         for (waiter, verdict) in verdicts {
             match verdict {
                 Admission::Pending => {
-                    waiter.admit();
-                    self.pending.entry(waiter.id).or_insert_with(|| Vec::with_capacity(1)).push(waiter);
+                    let waiters = self.pending.entry(waiter.id).or_insert_with(|| Vec::with_capacity(1));
+                    waiter.admit(waiters.is_empty());
+                    waiters.push(waiter);
                 }
                 Admission::Settled { height } => settled.entry(height).or_default().push(waiter),
                 Admission::TooEarly => waiter.answer(Outcome::rejected(Code::TooEarly)),

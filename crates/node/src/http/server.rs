@@ -21,7 +21,7 @@ use tokio::task::yield_now;
 use tokio_io_timeout::TimeoutStream;
 
 use super::floor::{Connection, Floor};
-use crate::desk::{Caller, Desk};
+use crate::desk::{Caller, Desk, Seats};
 use crate::halt::Halt;
 use crate::runtime::{Handle, Notice};
 
@@ -30,8 +30,11 @@ const MAX_CONNECTIONS: u64 = 8192;
 const ARRIVALS_PER_ROUND: usize = 16;
 /// Clients must never use up the file descriptors that the log needs.
 const RESERVED_FILES: u64 = 512;
-/// A connection's buffer each way, and so the longest request head.
-const BUFFER_BYTES: usize = 64 << 10;
+/// A connection's buffer each way, and so the longest request head. Every connection may fill a few.
+const BUFFER_BYTES: usize = 16 << 10;
+/// How much the kernel takes beyond what it can send at once. Left alone it takes megabytes for each client that reads nothing.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 32 << 10;
 /// How long a connection may take to send its next request's head.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a client may read nothing while an answer waits for it.
@@ -76,9 +79,10 @@ impl Server {
             let mut runtime = tokio::runtime::Builder::new_current_thread();
             runtime.thread_name("http-read").max_blocking_threads(READ_THREADS);
             runtime.thread_keep_alive(READ_THREAD_LIFETIME).enable_all().build()?.block_on(async {
-                let router = super::router(node.clone(), Desk::open(&node, notices));
+                let seats = Seats::default();
+                let router = super::router(node.clone(), Desk::open(&node, notices, seats.clone()));
                 let (arrive, arrivals) = mpsc::channel(ARRIVALS_PER_ROUND);
-                tokio::spawn(Floor::new(connection_limit(), node.metrics.clone()).serve(arrivals));
+                tokio::spawn(Floor::new(connection_limit(), seats, node.metrics.clone()).serve(arrivals));
                 tokio::spawn(accept(TcpListener::from_std(socket)?, router, arrive));
                 let _ = stopped.await;
                 Ok(())
@@ -109,9 +113,8 @@ async fn accept(listener: TcpListener, router: Router, arrive: mpsc::Sender<Conn
             continue;
         };
         let (caller, is_streaming) = (Arc::<Caller>::default(), Arc::<AtomicBool>::default());
-        let credit = caller.credit();
-        let work = Box::pin(converse(socket, router.clone(), caller, is_streaming.clone()));
-        arrival.send(Connection { credit, is_streaming, work });
+        let work = Box::pin(converse(socket, router.clone(), caller.clone(), is_streaming.clone()));
+        arrival.send(Connection { caller, is_streaming, work });
     }
 }
 
@@ -137,6 +140,8 @@ impl Alongside {
 /// Errors here are the client's own affair: it has left, or does not speak HTTP.
 async fn converse(socket: TcpStream, router: Router, caller: Arc<Caller>, is_streaming: Arc<AtomicBool>) {
     let _ = socket.set_nodelay(true);
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let (router, (alongside, mut side_work)) = (TowerToHyperService::new(router), mpsc::unbounded_channel());

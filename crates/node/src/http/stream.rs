@@ -1,6 +1,6 @@
 //! Submitting many transfers on one connection, with the answers flowing back as they happen.
 
-use std::iter;
+use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -10,21 +10,17 @@ use axum::extract::State;
 use axum::response::Response;
 use futures_util::StreamExt;
 use futures_util::stream::unfold;
-use tidewater_api::{Code, HEARTBEAT_INTERVAL, Inclusion, NDJSON, Rejection, StreamEvent, write_line};
+use tidewater_api::{HEARTBEAT_INTERVAL, Inclusion, NDJSON, Rejection, StreamEvent, write_line};
 use tidewater_chain::{Height, Transfer};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::yield_now;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use super::lines::{Line, Lines};
 use super::server::Alongside;
 use super::{Api, Shared, streaming};
-use crate::desk::{Answer, Caller, MAX_BATCH, Outcome, Placed, Waiter};
+use crate::desk::{Answer, Caller, MAX_BATCH, Outcome, Placed, Seat, Waiter};
 
-/// With this many transfers unanswered, or their answers unread, a stream's input waits.
-const MAX_UNANSWERED: usize = 65_536;
-/// A line refused before it got a seat is outside the desk's limit, so a stream may have far fewer of those.
-const UNSEATED_COST: usize = 256;
 /// Small enough that the client checks one chunk while the next is written.
 const CHUNK_BYTES: usize = 48 << 10;
 
@@ -41,8 +37,8 @@ pub(super) async fn submit_many(
     Extension(alongside): Extension<Alongside>,
     body: Body,
 ) -> Response {
-    let (room, (client, answers)) = (Arc::new(Semaphore::new(MAX_UNANSWERED)), mpsc::unbounded_channel());
-    let input = Input { api: api.clone(), caller, room: room.clone(), client };
+    let (client, answers) = mpsc::unbounded_channel();
+    let input = Input { api: api.clone(), caller, client };
     // Apart from the answer, it keeps reading while a client that is still sending reads nothing.
     alongside.run(async move {
         tokio::select! {
@@ -55,58 +51,74 @@ pub(super) async fn submit_many(
 
     let mut heartbeat = interval(HEARTBEAT_INTERVAL);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let output = Output { api, room, answers, heartbeat, proven: None };
+    let output = Output { api, answers, heartbeat, proven: None };
     streaming(NDJSON, unfold(output, async |mut output| Some((output.next_chunk().await?, output))))
 }
 
 struct Input {
     api: Arc<Api>,
     caller: Arc<Caller>,
-    room: Arc<Semaphore>,
     client: mpsc::UnboundedSender<Answer>,
 }
 
 impl Input {
     async fn read(&self, body: Body) {
-        let (mut chunks, mut lines) = (body.into_data_stream(), Lines::default());
+        let (mut chunks, mut lines, mut batch) = (body.into_data_stream(), Lines::default(), Vec::new());
         while let Some(chunk) = chunks.next().await {
             let Ok(chunk) = chunk else { return };
-            let mut rest = &chunk[..];
-            while !rest.is_empty() {
-                self.take(iter::from_fn(|| lines.next(&mut rest)).take(MAX_BATCH).collect()).await;
+            let (mut rest, arrived) = (&chunk[..], Instant::now());
+            while let Some(line) = lines.next(&mut rest) {
+                self.take(line, arrived, &mut batch).await;
             }
+            self.submit(&mut batch).await;
         }
-        self.take(lines.end_line().into_iter().collect()).await;
+        if let Some(line) = lines.end_line() {
+            self.take(line, Instant::now(), &mut batch).await;
+            self.submit(&mut batch).await;
+        }
     }
 
-    async fn take(&self, lines: Vec<Line>) {
-        let (arrived, mut waiters, mut cost) = (Instant::now(), Vec::with_capacity(lines.len()), 0);
-        for (line, parsed) in lines {
-            let id = parsed.ok().map(|transfer| transfer.id(&self.api.node.chain.id()));
-            let (line, client) = (Some(line), self.client.clone());
-            match (id.zip(parsed.ok()), self.api.desk.seat(&self.caller)) {
-                (Some((id, transfer)), Some(seat)) => {
-                    waiters.push(Waiter { id, transfer, line, arrived, client, seat })
-                }
-                _ => {
-                    let outcome = Outcome::rejected(parsed.err().unwrap_or(Code::Busy));
-                    let _ = client.send(Answer { id, line, outcome, seat: None });
-                    cost += UNSEATED_COST;
-                }
+    /// Waits for a seat, and then answers the line or adds it to the `batch`.
+    async fn take(&self, (line, parsed): Line, arrived: Instant, batch: &mut Vec<Waiter>) {
+        let free = self.api.desk.try_seat(&self.caller);
+        if free.is_none() || batch.len() == MAX_BATCH {
+            self.submit(batch).await;
+        }
+        let seat = match free {
+            Some(seat) => seat,
+            None => self.api.desk.seat(&self.caller).await,
+        };
+        match parsed {
+            Ok(transfer) => {
+                let (id, client) = (transfer.id(&self.api.node.chain.id()), self.client.clone());
+                batch.push(Waiter { id, transfer, line: Some(line), arrived, client, seat });
             }
+            Err(code) => drop(self.client.send(Answer::unreadable(line, code, seat))),
         }
-        if let Ok(room) = self.room.acquire_many((cost + waiters.len()) as u32).await {
-            room.forget();
+    }
+
+    async fn submit(&self, batch: &mut Vec<Waiter>) {
+        if !batch.is_empty() {
+            self.api.desk.submit(&self.caller, mem::take(batch)).await;
         }
-        if !waiters.is_empty() {
-            self.api.desk.submit(&self.caller, waiters).await;
-        }
+    }
+}
+
+/// Answers that keep their seats until the socket has taken them.
+#[derive(Default)]
+struct Chunk {
+    bytes: Vec<u8>,
+    seats: Vec<Seat>,
+}
+
+impl AsRef<[u8]> for Chunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 
 struct Output {
     api: Arc<Api>,
-    room: Arc<Semaphore>,
     answers: mpsc::UnboundedReceiver<Answer>,
     heartbeat: Interval,
     /// The block whose proof was sent last.
@@ -116,29 +128,28 @@ struct Output {
 impl Output {
     /// `None` once the input and every waiter are gone.
     async fn next_chunk(&mut self) -> Option<Bytes> {
-        let mut chunk = Vec::new();
+        let mut chunk = Chunk::default();
         tokio::select! {
             biased;
             _ = self.heartbeat.tick() => {
-                write_line(&StreamEvent::Heartbeat { height: self.api.node.height() }, &mut chunk);
+                write_line(&StreamEvent::Heartbeat { height: self.api.node.height() }, &mut chunk.bytes);
             }
             first = self.answers.recv() => self.write_answers(first?, &mut chunk),
         }
-        Some(chunk.into())
+        Some(Bytes::from_owner(chunk))
     }
 
-    fn write_answers(&mut self, first: Answer, chunk: &mut Vec<u8>) {
-        let (mut next, mut room, mut final_at, mut names) = (Some(first), 0, None, Vec::new());
-        while let Some(answer) = next {
-            room += if answer.seat.is_some() { 1 } else { UNSEATED_COST };
+    fn write_answers(&mut self, first: Answer, chunk: &mut Chunk) {
+        let (mut next, mut final_at, mut names) = (Some(first), None, Vec::new());
+        while let Some(mut answer) = next {
+            chunk.seats.extend(answer.seat.take());
             names.push(answer.outcome.name());
             if let Outcome::Final(placed) = &answer.outcome {
                 final_at = final_at.or(placed.final_at);
             }
-            self.write_answer(answer, chunk);
-            next = if chunk.len() < CHUNK_BYTES { self.answers.try_recv().ok() } else { None };
+            self.write_answer(answer, &mut chunk.bytes);
+            next = if chunk.bytes.len() < CHUNK_BYTES { self.answers.try_recv().ok() } else { None };
         }
-        self.room.add_permits(room);
 
         let metrics = &self.api.node.metrics;
         names.chunk_by(PartialEq::eq).for_each(|same| metrics.count_answers(same[0], same.len()));

@@ -70,8 +70,8 @@ async fn wait(
     patience: Duration,
 ) -> Option<Outcome> {
     let (arrived, (client, mut answers)) = (Instant::now(), mpsc::unbounded_channel());
-    let waiter = Waiter { id, transfer, line: None, arrived, client, seat: api.desk.seat(caller)? };
     let verdict = timeout(PATIENCE, async {
+        let waiter = Waiter { id, transfer, line: None, arrived, client, seat: api.desk.seat(caller).await };
         api.desk.submit(caller, vec![waiter]).await;
         answers.recv().await
     });

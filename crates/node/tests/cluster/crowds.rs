@@ -2,10 +2,11 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 use axum::body::Body;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tidewater_api::StreamEvent;
+use tidewater_api::{StreamEvent, write_line};
 
 use crate::harness::Cluster;
 
@@ -29,4 +30,31 @@ async fn silent_streams_shut_out_no_other() {
     let line = serde_json::to_vec(&cluster.transfer(0, 0, 1).await).unwrap();
     let events: Vec<StreamEvent> = cluster.send(0, "POST", "/v1/transfers/stream", line).await.lines();
     assert!(events.iter().any(|event| matches!(event, StreamEvent::Final(_))), "{events:?}");
+}
+
+#[tokio::test]
+async fn copies_of_a_pending_transfer_shut_out_no_other() {
+    // In a stall it stays pending.
+    let mut cluster = Cluster::running(2).await;
+    cluster.stop(1);
+    let mut line = Vec::new();
+    write_line(&cluster.transfer(0, 0, 1).await, &mut line);
+    let copies = line.repeat(65_536);
+    let send_copies = |_| {
+        let mut socket = TcpStream::connect(cluster.node(0).api_address()).unwrap();
+        write!(
+            socket,
+            "POST /v1/transfers/stream HTTP/1.1\r\nhost: x\r\ncontent-length: {}\r\n\r\n",
+            copies.len()
+        )
+        .unwrap();
+        // The validator may stop reading.
+        socket.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+        let _ = socket.write_all(&copies);
+        socket
+    };
+    let _streams: Vec<_> = (0..5).map(send_copies).collect();
+
+    let transfer = serde_json::to_vec(&cluster.transfer(0, 1, 1).await).unwrap();
+    assert_eq!(cluster.send(0, "POST", "/v1/transfers?wait_ms=0", transfer).await.0.status(), 202);
 }

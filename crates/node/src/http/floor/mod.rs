@@ -4,7 +4,7 @@
 //! busy ones would make that round last seconds, and the desk, which takes one final block a round, would fall behind
 //! the chain. So they all run within one task, which gives way to the desk every few milliseconds.
 //!
-//! There are three lanes, which get equal time: for connections that have [`Credit`], for others whose answer is a
+//! There are three lanes, which get equal time: for connections that have [credit](crate::desk::Credit), for others whose answer is a
 //! stream, and for the rest. So a crowd of requests holds up neither merchants nor those who follow the chain.
 
 mod lane;
@@ -23,7 +23,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::{unconstrained, yield_now};
 
 use self::lane::{Lane, Used};
-use crate::desk::Credit;
+use crate::desk::{Caller, Seats};
 use crate::metrics::Metrics;
 
 /// For how long one lane is served before the next lane, or the desk, has the thread.
@@ -35,6 +35,8 @@ const CLAIM_WITH_CREDIT: Duration = Duration::from_secs(10);
 const LONGEST_CLAIM_WITHOUT: Duration = Duration::from_secs(5);
 /// The latest arrivals keep their seats, up to one seat in this many, so that they have time to earn credit.
 const SEATS_PER_NEWCOMER: usize = 8;
+/// While the desk is short of room, this is how often those who hoard it are looked for.
+const HOARDING_CHECK: Duration = Duration::from_millis(100);
 
 const WITH_CREDIT: usize = 0;
 const STREAMING: usize = 1;
@@ -44,7 +46,7 @@ const LANES: usize = 3;
 type Id = u64;
 
 pub(super) struct Connection {
-    pub(super) credit: Arc<Credit>,
+    pub(super) caller: Arc<Caller>,
     /// Whether its latest answer is a stream.
     pub(super) is_streaming: Arc<AtomicBool>,
     /// All that is done for it. Dropping this closes it.
@@ -68,6 +70,8 @@ pub(super) struct Floor {
     lanes: [Lane; LANES],
     by_claim: BTreeSet<(Instant, Id)>,
     woken: Arc<Woken>,
+    desk_seats: Seats,
+    next_hoarding_check: Instant,
     metrics: Arc<Metrics>,
 }
 
@@ -91,9 +95,19 @@ impl Wake for Bell {
 }
 
 impl Floor {
-    pub(super) fn new(seats: usize, metrics: Arc<Metrics>) -> Self {
+    pub(super) fn new(seats: usize, desk_seats: Seats, metrics: Arc<Metrics>) -> Self {
         let (seated, lanes, by_claim, woken) = Default::default();
-        Self { seats, seated, next_id: 0, lanes, by_claim, woken, metrics }
+        Self {
+            seats,
+            seated,
+            next_id: 0,
+            lanes,
+            by_claim,
+            woken,
+            desk_seats,
+            next_hoarding_check: Instant::now(),
+            metrics,
+        }
     }
 
     /// Runs the connections that arrive, until it is dropped.
@@ -111,6 +125,7 @@ impl Floor {
                     self.seat(connection);
                 }
                 self.round();
+                self.close_hoarders(Instant::now());
                 yield_now().await;
             }
         })
@@ -134,6 +149,18 @@ impl Floor {
         self.seated
             .insert(id, Seated { connection, waker, used: Default::default(), opened, claim_ends: opened });
         self.metrics.connections.inc();
+    }
+
+    /// A client may read as slowly as it likes, until others need the room that its answers take.
+    fn close_hoarders(&mut self, now: Instant) {
+        if now < self.next_hoarding_check || !self.desk_seats.are_short() {
+            return;
+        }
+        self.next_hoarding_check = now + HOARDING_CHECK;
+        let hoarders = self.seated.iter().filter(|(_, seated)| seated.connection.caller.is_hoarding(now));
+        let hoarders = Vec::from_iter(hoarders.map(|(&id, _)| id));
+        self.metrics.count_drops("connections", hoarders.len());
+        hoarders.into_iter().for_each(|id| self.close(id));
     }
 
     fn close(&mut self, id: Id) {
@@ -161,11 +188,12 @@ impl Floor {
         let woken = mem::take(&mut *self.woken.ids.lock());
         for id in woken {
             let Some(Seated { connection, waker, used, .. }) = self.seated.get_mut(&id) else { continue };
-            let lane = match (connection.credit.is_left(waker), connection.is_streaming.load(Relaxed)) {
-                (true, _) => WITH_CREDIT,
-                (false, true) => STREAMING,
-                (false, false) => ASKING,
-            };
+            let lane =
+                match (connection.caller.credit().is_left(waker), connection.is_streaming.load(Relaxed)) {
+                    (true, _) => WITH_CREDIT,
+                    (false, true) => STREAMING,
+                    (false, false) => ASKING,
+                };
             (0..LANES)
                 .filter(|&other| other != lane)
                 .for_each(|other| self.lanes[other].leave(id, used[other]));
@@ -176,15 +204,15 @@ impl Floor {
     /// Returns how long it took.
     fn turn(&mut self, lane: usize, id: Id) -> Duration {
         let seated = self.seated.get_mut(&id).expect("a closed connection has left the lanes");
-        let Seated { connection: Connection { credit, work, .. }, waker, used, opened, claim_ends } = seated;
+        let Seated { connection: Connection { caller, work, .. }, waker, used, opened, claim_ends } = seated;
         let began = Instant::now();
         let is_over = work.as_mut().poll(&mut Context::from_waker(waker)).is_ready();
         let time = began.elapsed();
         self.lanes[lane].charge(&mut used[lane], time);
-        credit.spend(time);
+        caller.credit().spend(time);
         self.by_claim.remove(&(*claim_ends, id));
         *claim_ends = began
-            + match credit.is_left(waker) {
+            + match caller.credit().is_left(waker) {
                 true => CLAIM_WITH_CREDIT,
                 false => (began - *opened).min(LONGEST_CLAIM_WITHOUT),
             };
@@ -204,35 +232,35 @@ mod tests {
     use super::*;
 
     /// Gives a connection that does nothing its first turn, `age_s` after it opened. It is open for as long as somebody
-    /// else holds the credit.
-    fn seat_idle(floor: &mut Floor, transfers: usize, age_s: u64) -> Arc<Credit> {
-        let credit = Arc::<Credit>::default();
-        (0..transfers).for_each(|_| credit.earn());
+    /// else holds the caller.
+    fn seat_idle(floor: &mut Floor, transfers: usize, age_s: u64) -> Arc<Caller> {
+        let caller = Arc::<Caller>::default();
+        (0..transfers).for_each(|_| caller.credit().earn());
         floor.seat(Connection {
-            credit: credit.clone(),
+            caller: caller.clone(),
             is_streaming: Arc::default(),
             work: Box::pin(pending()),
         });
         floor.seated.get_mut(&(floor.next_id - 1)).unwrap().opened -= Duration::from_secs(age_s);
         floor.round();
-        credit
+        caller
     }
 
-    fn is_open(credit: &Arc<Credit>) -> bool {
-        Arc::strong_count(credit) > 1
+    fn is_open(caller: &Arc<Caller>) -> bool {
+        Arc::strong_count(caller) > 1
     }
 
     #[test]
     fn newcomers_unseat_each_other_and_neither_a_merchant_nor_a_follower() {
-        let mut floor = Floor::new(3, Arc::new(Metrics::new()));
+        let mut floor = Floor::new(3, Seats::default(), Arc::new(Metrics::new()));
         let clients = [(1000, 0), (0, 5), (0, 0), (0, 0), (0, 0)];
-        let credits = clients.map(|(transfers, age_s)| seat_idle(&mut floor, transfers, age_s));
-        assert_eq!(credits.each_ref().map(is_open), [true, true, false, false, true]);
+        let callers = clients.map(|(transfers, age_s)| seat_idle(&mut floor, transfers, age_s));
+        assert_eq!(callers.each_ref().map(is_open), [true, true, false, false, true]);
     }
 
     #[test]
     fn a_newcomer_outlasts_the_next_even_if_all_others_have_credit() {
-        let mut floor = Floor::new(SEATS_PER_NEWCOMER, Arc::new(Metrics::new()));
+        let mut floor = Floor::new(SEATS_PER_NEWCOMER, Seats::default(), Arc::new(Metrics::new()));
         (0..SEATS_PER_NEWCOMER).for_each(|_| drop(seat_idle(&mut floor, 1000, 0)));
         assert!([(); 2].map(|()| seat_idle(&mut floor, 0, 0)).iter().all(is_open));
     }
@@ -240,9 +268,9 @@ mod tests {
     #[test]
     fn a_round_ends_among_the_ever_busy_and_serves_streams_and_merchants() {
         let (mut floor, turns) =
-            (Floor::new(1000, Arc::new(Metrics::new())), Arc::new(Mutex::new(Vec::new())));
+            (Floor::new(1000, Seats::default(), Arc::new(Metrics::new())), Arc::new(Mutex::new(Vec::new())));
         let seat_busy = |name| {
-            let (credit, turns) = (Arc::<Credit>::default(), turns.clone());
+            let (caller, turns) = (Arc::<Caller>::default(), turns.clone());
             let work = poll_fn(move |context| {
                 turns.lock().push(name);
                 std::thread::sleep(SLICE);
@@ -250,12 +278,12 @@ mod tests {
                 Poll::Pending
             });
             let is_streaming = Arc::new((name == 998).into());
-            floor.seat(Connection { credit: credit.clone(), is_streaming, work: Box::pin(work) });
-            credit
+            floor.seat(Connection { caller: caller.clone(), is_streaming, work: Box::pin(work) });
+            caller
         };
-        let credits: Vec<_> = (0..1000).map(seat_busy).collect();
+        let callers: Vec<_> = (0..1000).map(seat_busy).collect();
         floor.round();
-        credits[999].earn();
+        callers[999].credit().earn();
         floor.round();
         floor.round();
         assert_eq!(*turns.lock(), [998, 0, 999, 998, 1, 998, 2]);
