@@ -2,25 +2,26 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::body::HttpBody;
+use axum::http::Method;
 use futures_util::future::BoxFuture;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::yield_now;
 use tokio_io_timeout::TimeoutStream;
 
-use super::floor::{Connection, Floor};
+use super::floor::{Connection, Errand, Floor};
 use crate::desk::{Caller, Desk, Seats};
 use crate::halt::Halt;
 use crate::runtime::{Handle, Notice};
@@ -112,9 +113,9 @@ async fn accept(listener: TcpListener, router: Router, arrive: mpsc::Sender<Conn
             tokio::time::sleep(PAUSE_AFTER_ERROR).await;
             continue;
         };
-        let (caller, is_streaming) = (Arc::<Caller>::default(), Arc::<AtomicBool>::default());
-        let work = Box::pin(converse(socket, router.clone(), caller.clone(), is_streaming.clone()));
-        arrival.send(Connection { caller, is_streaming, work });
+        let (caller, errand) = (Arc::<Caller>::default(), Arc::<Mutex<Errand>>::default());
+        let work = Box::pin(converse(socket, router.clone(), caller.clone(), errand.clone()));
+        arrival.send(Connection { caller, errand, work });
     }
 }
 
@@ -138,7 +139,7 @@ impl Alongside {
 }
 
 /// Errors here are the client's own affair: it has left, or does not speak HTTP.
-async fn converse(socket: TcpStream, router: Router, caller: Arc<Caller>, is_streaming: Arc<AtomicBool>) {
+async fn converse(socket: TcpStream, router: Router, caller: Arc<Caller>, errand: Arc<Mutex<Errand>>) {
     let _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
@@ -148,12 +149,18 @@ async fn converse(socket: TcpStream, router: Router, caller: Arc<Caller>, is_str
     let service = service_fn(move |mut request: hyper::Request<_>| {
         request.extensions_mut().insert(caller.clone());
         request.extensions_mut().insert(Alongside(alongside.clone()));
-        let (response, is_streaming) = (router.call(request), is_streaming.clone());
-        is_streaming.store(false, Relaxed);
+        let if_streamed =
+            if request.method() == Method::POST { Errand::Submitting } else { Errand::Following };
+        let (response, errand) = (router.call(request), errand.clone());
+        *errand.lock() = Errand::Asking;
         async move {
             // One request a turn, however many the client has sent ahead.
             yield_now().await;
-            response.await.inspect(|it| is_streaming.store(it.body().size_hint().exact().is_none(), Relaxed))
+            response.await.inspect(|it| {
+                if it.body().size_hint().exact().is_none() {
+                    *errand.lock() = if_streamed;
+                }
+            })
         }
     });
     let http = http1::Builder::new()

@@ -4,15 +4,14 @@
 //! busy ones would make that round last seconds, and the desk, which takes one final block a round, would fall behind
 //! the chain. So they all run within one task, which gives way to the desk every few milliseconds.
 //!
-//! There are three lanes, which get equal time: for connections that have [credit](crate::desk::Credit), for others whose answer is a
-//! stream, and for the rest. So a crowd of requests holds up neither merchants nor those who follow the chain.
+//! There are four lanes, which get equal time: one for connections that have [credit](crate::desk::Credit), and one for
+//! each [`Errand`] of the rest. So a crowd holds up neither merchants nor those who have come for something else.
 
 mod lane;
 
 use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Wake, Waker};
 use std::time::{Duration, Instant};
 
@@ -38,17 +37,26 @@ const SEATS_PER_NEWCOMER: usize = 8;
 /// While the desk is short of room, this is how often those who hoard it are looked for.
 const HOARDING_CHECK: Duration = Duration::from_millis(100);
 
+/// What a connection's latest request is for. That names its lane, unless it has credit.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Errand {
+    /// A stream of blocks or events.
+    Following = 1,
+    /// A stream of transfers.
+    Submitting,
+    /// One answer.
+    #[default]
+    Asking,
+}
+
 const WITH_CREDIT: usize = 0;
-const STREAMING: usize = 1;
-const ASKING: usize = 2;
-const LANES: usize = 3;
+const LANES: usize = Errand::Asking as usize + 1;
 
 type Id = u64;
 
 pub(super) struct Connection {
     pub(super) caller: Arc<Caller>,
-    /// Whether its latest answer is a stream.
-    pub(super) is_streaming: Arc<AtomicBool>,
+    pub(super) errand: Arc<Mutex<Errand>>,
     /// All that is done for it. Dropping this closes it.
     pub(super) work: BoxFuture<'static, ()>,
 }
@@ -188,12 +196,8 @@ impl Floor {
         let woken = mem::take(&mut *self.woken.ids.lock());
         for id in woken {
             let Some(Seated { connection, waker, used, .. }) = self.seated.get_mut(&id) else { continue };
-            let lane =
-                match (connection.caller.credit().is_left(waker), connection.is_streaming.load(Relaxed)) {
-                    (true, _) => WITH_CREDIT,
-                    (false, true) => STREAMING,
-                    (false, false) => ASKING,
-                };
+            let has_credit = connection.caller.credit().is_left(waker);
+            let lane = if has_credit { WITH_CREDIT } else { *connection.errand.lock() as usize };
             (0..LANES)
                 .filter(|&other| other != lane)
                 .for_each(|other| self.lanes[other].leave(id, used[other]));
@@ -236,11 +240,7 @@ mod tests {
     fn seat_idle(floor: &mut Floor, transfers: usize, age_s: u64) -> Arc<Caller> {
         let caller = Arc::<Caller>::default();
         (0..transfers).for_each(|_| caller.credit().earn());
-        floor.seat(Connection {
-            caller: caller.clone(),
-            is_streaming: Arc::default(),
-            work: Box::pin(pending()),
-        });
+        floor.seat(Connection { caller: caller.clone(), errand: Arc::default(), work: Box::pin(pending()) });
         floor.seated.get_mut(&(floor.next_id - 1)).unwrap().opened -= Duration::from_secs(age_s);
         floor.round();
         caller
@@ -277,8 +277,9 @@ mod tests {
                 context.waker().wake_by_ref();
                 Poll::Pending
             });
-            let is_streaming = Arc::new((name == 998).into());
-            floor.seat(Connection { caller: caller.clone(), is_streaming, work: Box::pin(work) });
+            let errand =
+                Arc::new(Mutex::new(if name == 998 { Errand::Following } else { Errand::Submitting }));
+            floor.seat(Connection { caller: caller.clone(), errand, work: Box::pin(work) });
             caller
         };
         let callers: Vec<_> = (0..1000).map(seat_busy).collect();
