@@ -78,11 +78,11 @@ fn doubtful_share(waiters: &[Waiter]) -> f64 {
 
 /// Answers the forged transfers, and returns the rest.
 fn check(node: &Handle, waiters: Vec<Waiter>) -> (Batch, Vec<Waiter>) {
-    let transfers: Vec<_> = waiters.iter().map(|waiter| waiter.transfer).collect();
+    let transfers: Vec<_> = waiters.iter().map(|waiter| *waiter.transfer).collect();
     let (mut batch, mut signed) = (Batch::default(), Vec::with_capacity(waiters.len()));
     for (waiter, is_signed) in waiters.into_iter().zip(node.verifier.check_transfers(&transfers)) {
         if is_signed {
-            batch.push(waiter.id, waiter.transfer);
+            batch.push(waiter.id, *waiter.transfer);
             signed.push(waiter);
         } else {
             waiter.answer(Outcome::rejected(Code::BadSignature));

@@ -1,10 +1,11 @@
 //! Room for the lines that clients send, from their arrival until the socket has taken their answers.
 //!
 //! Nobody is refused for want of a seat: its input waits. So that no client can make another wait, seats are of three kinds.
-//! Each connection has a few of its own. Half of the shared ones are for whoever comes first. The other half take a
-//! *pass*, which only a newly admitted transfer earns, so filling them costs about as much as filling the chain.
+//! Each connection has a few of its own. *Open* ones are for whoever comes first. *Reserved* ones take a *pass*, which only
+//! a new and good transfer earns, so filling those costs about as much as filling the chain.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -14,22 +15,29 @@ use super::standing::Standing;
 
 /// All that a connection can count on, whatever others do. It is enough to earn passes with.
 const OWN_SEATS: usize = 16;
-/// About 200 MB at worst.
-const SHARED_SEATS: usize = 262_144;
 /// The most shared seats that one connection holds.
 const MAX_BORROWED: usize = 65_536;
+/// Anyone can keep these full, so there are only enough for one connection.
+const OPEN_SEATS: usize = MAX_BORROWED;
+/// Eight full blocks' worth, which is about 150 MB of receipts.
+const RESERVED_SEATS: usize = 3 * MAX_BORROWED;
 
 /// One pays for the seat that the transfer took, and the other lets a merchant's flow grow.
 const PASSES_PER_TRANSFER: usize = 2;
 /// More than a connection has unchecked, and so yet to earn anything.
 const MAX_PASSES: usize = 2048;
 
-/// While seats are short, this is how long a connection may be behind with reading its answers.
+/// While seats are short, this is how long a connection may leave an answer unread.
 const READING_PATIENCE: Duration = Duration::from_secs(1);
 
-/// The shared seats, as a count of those that are taken.
+/// The shared seats. Only the API's one thread takes them.
 #[derive(Clone, Default)]
-pub(crate) struct Seats(Arc<Mutex<usize>>);
+pub(crate) struct Seats {
+    open: Taken,
+    reserved: Taken,
+}
+
+type Taken = Arc<AtomicUsize>;
 
 /// One connection's part in the seats.
 #[derive(Default)]
@@ -44,31 +52,37 @@ struct Counts {
     own: usize,
     borrowed: usize,
     passes: usize,
-    /// How many of its answers are unread, and since when there have been any.
+    /// How many of its answers are unread, and about when the oldest was given. They are read in order.
     unread: Option<(usize, Instant)>,
 }
 
 /// One line's room.
 pub(crate) struct Seat {
     pub(super) standing: Arc<Standing>,
-    borrowed_from: Option<Seats>,
-    is_answered: bool,
+    borrowed_from: Option<Taken>,
+    answered_at: Option<Instant>,
 }
 
 impl Seats {
     pub(super) fn try_take(&self, standing: &Arc<Standing>) -> Option<Seat> {
-        let (mut counts, mut taken) = (standing.holding.counts.lock(), self.0.lock());
-        let borrowed_from = if counts.own < OWN_SEATS {
+        let mut counts = standing.holding.counts.lock();
+        let seat =
+            |borrowed_from| Some(Seat { standing: standing.clone(), borrowed_from, answered_at: None });
+        if counts.own < OWN_SEATS {
             counts.own += 1;
-            None
-        } else if counts.borrowed < MAX_BORROWED && *taken < SHARED_SEATS {
-            counts.passes = counts.passes.checked_sub(usize::from(*taken >= SHARED_SEATS / 2))?;
-            (counts.borrowed, *taken) = (counts.borrowed + 1, *taken + 1);
-            Some(self.clone())
-        } else {
+            return seat(None);
+        }
+        let taken = if counts.borrowed == MAX_BORROWED {
             return None;
+        } else if counts.passes > 0 && self.reserved.load(Relaxed) < RESERVED_SEATS {
+            counts.passes -= 1;
+            &self.reserved
+        } else {
+            Some(&self.open).filter(|open| open.load(Relaxed) < OPEN_SEATS)?
         };
-        Some(Seat { standing: standing.clone(), borrowed_from, is_answered: false })
+        counts.borrowed += 1;
+        taken.fetch_add(1, Relaxed);
+        seat(Some(taken.clone()))
     }
 
     /// One who has to wait holds seats of its own, and so is woken in the end, whatever others do.
@@ -81,9 +95,9 @@ impl Seats {
         }
     }
 
-    /// Whether half of those that take a pass are gone too.
+    /// Whether half of the reserved ones are taken.
     pub(crate) fn are_short(&self) -> bool {
-        *self.0.lock() >= SHARED_SEATS / 4 * 3
+        self.reserved.load(Relaxed) >= RESERVED_SEATS / 2
     }
 }
 
@@ -105,8 +119,8 @@ impl Holding {
 impl Seat {
     /// From now on, only the client keeps it taken.
     pub(super) fn answered(mut self) -> Self {
-        self.is_answered = true;
-        self.standing.holding.counts.lock().unread.get_or_insert_with(|| (0, Instant::now())).0 += 1;
+        let now = *self.answered_at.insert(Instant::now());
+        self.standing.holding.counts.lock().unread.get_or_insert((0, now)).0 += 1;
         self
     }
 }
@@ -115,15 +129,17 @@ impl Drop for Seat {
     fn drop(&mut self) {
         let mut counts = self.standing.holding.counts.lock();
         match &self.borrowed_from {
-            Some(Seats(taken)) => {
+            Some(taken) => {
                 counts.borrowed -= 1;
-                *taken.lock() -= 1;
+                taken.fetch_sub(1, Relaxed);
             }
             None => counts.own -= 1,
         }
-        if self.is_answered {
-            counts.unread =
-                counts.unread.map(|(count, since)| (count - 1, since)).filter(|&(count, _)| count > 0);
+        if let Some(at) = self.answered_at {
+            counts.unread = counts
+                .unread
+                .map(|(count, since)| (count - 1, since.max(at)))
+                .filter(|&(count, _)| count > 0);
         }
         self.standing.holding.changed.notify_one();
     }
@@ -153,16 +169,16 @@ mod tests {
         let seats = Seats::default();
         let held =
             Vec::from_iter(repeat_with(|| take_all(&seats, &Arc::default(), false)).take(8192).flatten());
-        assert_eq!(held.len(), SHARED_SEATS / 2 + 8192 * OWN_SEATS);
+        assert_eq!(held.len(), OPEN_SEATS + 8192 * OWN_SEATS);
         assert_eq!(take_all(&seats, &Arc::default(), true).len(), OWN_SEATS + MAX_BORROWED);
     }
 
     #[test]
     fn one_good_transfer_buys_only_its_passes() {
-        let (seats, [first, second, third]) = (Seats::default(), <[Arc<Standing>; 3]>::default());
-        let _half = [first, second].map(|stranger| take_all(&seats, &stranger, false));
-        third.raise();
-        assert_eq!(take_all(&seats, &third, false).len(), OWN_SEATS + PASSES_PER_TRANSFER);
+        let (seats, [stranger, client]) = (Seats::default(), <[Arc<Standing>; 2]>::default());
+        let _open = take_all(&seats, &stranger, false);
+        client.raise();
+        assert_eq!(take_all(&seats, &client, false).len(), OWN_SEATS + PASSES_PER_TRANSFER);
     }
 
     #[test]

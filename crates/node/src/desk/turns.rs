@@ -135,7 +135,7 @@ mod tests {
         fn send(&self, turns: &Turns, count: usize) -> bool {
             let waiter = |line| Waiter {
                 id: Hash::ZERO,
-                transfer: self.transfer,
+                transfer: self.transfer.into(),
                 line: Some(line),
                 arrived: Instant::now(),
                 client: self.answers.0.clone(),

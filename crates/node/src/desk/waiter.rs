@@ -11,7 +11,8 @@ use super::Seat;
 
 pub(crate) struct Waiter {
     pub(crate) id: TransferId,
-    pub(crate) transfer: Transfer,
+    /// Boxed, for a waiter moves through several queues, each of which would keep room for it.
+    pub(crate) transfer: Box<Transfer>,
     /// Its line in a stream. A transfer that came alone has none, and is also told when it is pending.
     pub(crate) line: Option<u64>,
     pub(crate) arrived: Instant,

@@ -91,7 +91,7 @@ impl Input {
         match parsed {
             Ok(transfer) => {
                 let (id, client) = (transfer.id(&self.api.node.chain.id()), self.client.clone());
-                batch.push(Waiter { id, transfer, line: Some(line), arrived, client, seat });
+                batch.push(Waiter { id, transfer: transfer.into(), line: Some(line), arrived, client, seat });
             }
             Err(code) => drop(self.client.send(Answer::unreadable(line, code, seat))),
         }

@@ -71,7 +71,14 @@ async fn wait(
 ) -> Option<Outcome> {
     let (arrived, (client, mut answers)) = (Instant::now(), mpsc::unbounded_channel());
     let verdict = timeout(PATIENCE, async {
-        let waiter = Waiter { id, transfer, line: None, arrived, client, seat: api.desk.seat(caller).await };
+        let waiter = Waiter {
+            id,
+            transfer: transfer.into(),
+            line: None,
+            arrived,
+            client,
+            seat: api.desk.seat(caller).await,
+        };
         api.desk.submit(caller, vec![waiter]).await;
         answers.recv().await
     });
