@@ -89,7 +89,7 @@ impl Network {
             self.shared.count_drops(DropReason::TooLong, (offered - kept) * recipients);
         }
         let messages = messages.into();
-        if self.shared.agenda.lock().queue.try_push(to, priority, messages) {
+        if self.shared.agenda.lock().queue.try_push(self.shared.started.elapsed(), to, priority, messages) {
             self.shared.agenda_changed.notify_one();
         } else {
             self.shared.count_drops(DropReason::QueueFull, kept * recipients);
@@ -100,6 +100,11 @@ impl Network {
     /// can write it, and overruns any slower queue on the way.
     pub fn limit(&self, datagrams_per_s: NonZeroU32) {
         self.shared.agenda.lock().queue.limit(datagrams_per_s);
+    }
+
+    /// How long the oldest message of [`Priority::Live`] has waited to be sent, if there is one.
+    pub fn live_wait(&self) -> Option<Duration> {
+        self.shared.agenda.lock().queue.live_wait(self.shared.started.elapsed())
     }
 
     /// The counters as they stand. This visits every link: call it to report, not for each message.

@@ -48,6 +48,7 @@ impl<M> Run<M> {
 }
 
 struct Job<M> {
+    queued_at: Duration,
     to: Recipients,
     messages: Arc<[M]>,
     next_recipient: usize,
@@ -93,7 +94,13 @@ impl<M: Payload> SendQueue<M> {
     }
 
     /// Takes all of the messages, or none if they do not fit.
-    pub fn try_push(&mut self, to: Recipients, priority: Priority, messages: Arc<[M]>) -> bool {
+    pub fn try_push(
+        &mut self,
+        now: Duration,
+        to: Recipients,
+        priority: Priority,
+        messages: Arc<[M]>,
+    ) -> bool {
         let lane = &mut self.lanes[priority as usize];
         let cost = cost_bytes(&messages).saturating_mul(to.as_slice().len());
         let fits = cost <= LIMIT_BYTES[priority as usize] - lane.cost_bytes;
@@ -101,9 +108,15 @@ impl<M: Payload> SendQueue<M> {
             lane.cost_bytes += cost;
             let is_direct = priority == Priority::Live && matches!(to, Recipients::One(_));
             let jobs = if is_direct { &mut lane.direct } else { &mut lane.jobs };
-            jobs.push_back(Job { to, messages, next_recipient: 0, next_message: 0 });
+            jobs.push_back(Job { queued_at: now, to, messages, next_recipient: 0, next_message: 0 });
         }
         fits
+    }
+
+    /// How long the oldest live message has waited, if there is one.
+    pub fn live_wait(&self, now: Duration) -> Option<Duration> {
+        let Lane { direct, jobs, .. } = &self.lanes[Priority::Live as usize];
+        direct.front().into_iter().chain(jobs.front()).map(|job| now.saturating_sub(job.queued_at)).max()
     }
 
     /// What to send next.
@@ -186,30 +199,35 @@ mod tests {
     #[test]
     fn a_vote_overtakes_a_fan_out_between_recipients() {
         let mut queue = SendQueue::default();
-        queue.try_push(Recipients::One(9), Priority::Bulk, messages(&[1400]));
-        queue.try_push(Recipients::Many([3, 1, 2].into()), Priority::Live, messages(&[1400; 4]));
+        queue.try_push(Duration::ZERO, Recipients::One(9), Priority::Bulk, messages(&[1400]));
+        queue.try_push(
+            Duration::ZERO,
+            Recipients::Many([3, 1, 2].into()),
+            Priority::Live,
+            messages(&[1400; 4]),
+        );
         assert_eq!(queue.pop(Duration::ZERO).unwrap().to, 3);
-        queue.try_push(Recipients::One(7), Priority::Urgent, messages(&[150]));
+        queue.try_push(Duration::ZERO, Recipients::One(7), Priority::Urgent, messages(&[150]));
         assert_eq!(drain(&mut queue, Duration::ZERO), [(7, 1), (1, 4), (2, 4), (9, 1)]);
     }
 
     #[test]
     fn a_live_message_for_one_peer_overtakes_a_fan_out_but_not_a_vote() {
         let mut queue = SendQueue::default();
-        queue.try_push(Recipients::Many([3, 1].into()), Priority::Live, messages(&[1400; 2]));
+        queue.try_push(Duration::ZERO, Recipients::Many([3, 1].into()), Priority::Live, messages(&[1400; 2]));
         assert_eq!(queue.pop(Duration::ZERO).unwrap().to, 3);
-        queue.try_push(Recipients::One(7), Priority::Live, messages(&[1400]));
-        queue.try_push(Recipients::Many([4, 5].into()), Priority::Urgent, messages(&[150]));
+        queue.try_push(Duration::ZERO, Recipients::One(7), Priority::Live, messages(&[1400]));
+        queue.try_push(Duration::ZERO, Recipients::Many([4, 5].into()), Priority::Urgent, messages(&[150]));
         assert_eq!(drain(&mut queue, Duration::ZERO), [(4, 1), (5, 1), (7, 1), (1, 2)]);
     }
 
     #[test]
     fn a_run_ends_at_a_shorter_message_or_before_a_longer_one() {
         let mut queue = SendQueue::default();
-        queue.try_push(Recipients::One(1), Priority::Live, messages(&[]));
-        queue.try_push(Recipients::Many([].into()), Priority::Live, messages(&[5]));
-        queue.try_push(Recipients::One(1), Priority::Live, messages(&[9, 9, 5, 5, 9]));
-        queue.try_push(Recipients::One(2), Priority::Live, messages(&[9; MAX_RUN + 1]));
+        queue.try_push(Duration::ZERO, Recipients::One(1), Priority::Live, messages(&[]));
+        queue.try_push(Duration::ZERO, Recipients::Many([].into()), Priority::Live, messages(&[5]));
+        queue.try_push(Duration::ZERO, Recipients::One(1), Priority::Live, messages(&[9, 9, 5, 5, 9]));
+        queue.try_push(Duration::ZERO, Recipients::One(2), Priority::Live, messages(&[9; MAX_RUN + 1]));
         assert_eq!(drain(&mut queue, Duration::ZERO), [(1, 3), (1, 1), (1, 1), (2, MAX_RUN), (2, 1)]);
     }
 
@@ -217,8 +235,9 @@ mod tests {
     fn a_full_lane_refuses_until_it_drains_and_spares_the_others() {
         let mut queue = SendQueue::default();
         let everyone = Recipients::Many((0..2048).collect());
-        let push =
-            |queue: &mut SendQueue, priority| queue.try_push(everyone.clone(), priority, messages(&[896; 4]));
+        let push = |queue: &mut SendQueue, priority| {
+            queue.try_push(Duration::ZERO, everyone.clone(), priority, messages(&[896; 4]))
+        };
         let fill = |queue: &mut SendQueue| (0..100).filter(|_| push(queue, Priority::Live)).count();
         assert_eq!(fill(&mut queue), 16);
         assert!(push(&mut queue, Priority::Urgent));
@@ -229,7 +248,7 @@ mod tests {
     #[test]
     fn bulk_leaves_a_burst_at_a_time_and_saves_no_credit() {
         let mut queue = SendQueue::default();
-        queue.try_push(Recipients::One(1), Priority::Bulk, messages(&[1420; 3 * MAX_RUN]));
+        queue.try_push(Duration::ZERO, Recipients::One(1), Priority::Bulk, messages(&[1420; 3 * MAX_RUN]));
         assert_eq!(drain(&mut queue, Duration::from_secs(1)), [(1, MAX_RUN)]);
         let due = queue.due().unwrap();
         assert_eq!(drain(&mut queue, due), [(1, MAX_RUN)]);
@@ -241,10 +260,15 @@ mod tests {
     fn a_limit_spreads_a_fan_out_and_a_vote_still_goes_first() {
         let mut queue = SendQueue::default();
         queue.limit(NonZeroU32::new(40_000).unwrap());
-        queue.try_push(Recipients::Many((0..1200).collect()), Priority::Live, messages(&[1400; 2]));
+        queue.try_push(
+            Duration::ZERO,
+            Recipients::Many((0..1200).collect()),
+            Priority::Live,
+            messages(&[1400; 2]),
+        );
         assert_eq!(drain(&mut queue, Duration::ZERO).len(), 100);
-        queue.try_push(Recipients::One(7), Priority::Urgent, messages(&[150]));
-        queue.try_push(Recipients::One(8), Priority::Live, messages(&[1400]));
+        queue.try_push(Duration::ZERO, Recipients::One(7), Priority::Urgent, messages(&[150]));
+        queue.try_push(Duration::ZERO, Recipients::One(8), Priority::Live, messages(&[1400]));
         assert_eq!(drain(&mut queue, Duration::ZERO), [(8, 1)]);
         let mut now = queue.due().unwrap();
         assert_eq!(drain(&mut queue, now)[0], (7, 1));
@@ -260,8 +284,8 @@ mod tests {
         let mut queue = SendQueue::default();
         queue.limit(NonZeroU32::new(18_000).unwrap());
         for relay in 0..256 {
-            queue.try_push(Recipients::One(relay), Priority::Live, messages(&[1400]));
-            queue.try_push(Recipients::One(relay), Priority::Urgent, messages(&[150]));
+            queue.try_push(Duration::ZERO, Recipients::One(relay), Priority::Live, messages(&[1400]));
+            queue.try_push(Duration::ZERO, Recipients::One(relay), Priority::Urgent, messages(&[150]));
         }
         let mut sent = drain(&mut queue, Duration::ZERO).len();
         while let Some(due) = queue.due() {

@@ -14,8 +14,7 @@ use tidewater_chain::{Batch, BlockId, Hash, Header, MAX_BLOCK_TRANSFERS, Signers
 use crate::attempt::{Attempt, Ending};
 use crate::{BlockReply, BlockRequest, Time, Urn, segment};
 
-/// Segments of 41 KB under way, from one peer and from all. 50 MB/s across 200 ms takes 250.
-const MAX_SEGMENTS_PER_PEER: usize = 64;
+/// Segments of 41 KB under way, from all peers. 50 MB/s across 200 ms takes 250.
 const MAX_SEGMENTS: usize = 480;
 
 /// How often a fetch that lacks sources asks further peers.
@@ -297,13 +296,13 @@ impl Fetch {
         sources
     }
 
-    /// Hands segments to the first of `sources` that have room: those that nobody has been asked for, and then up to
+    /// Hands segments to the first of `sources` that are within their quotas: those that nobody has been asked for, and then up to
     /// `spare` that others have.
     pub(crate) fn assign(
         &mut self,
         now: Time,
         (want, spare): (&Want, usize),
-        sources: impl Iterator<Item = (ValidatorId, Source)>,
+        sources: impl Iterator<Item = (ValidatorId, Source, usize)>,
         load: &mut Tally,
         requests: &mut Requests,
     ) {
@@ -314,11 +313,11 @@ impl Fetch {
         let share = self.segments.len().div_ceil(expected.max(1));
         let racing = self.segments.iter().map(|segment| segment.attempts().len().saturating_sub(1));
         let mut spare = spare.saturating_sub(racing.sum());
-        for (source, Source { round_trip, .. }) in sources {
+        for (source, Source { round_trip, .. }, quota) in sources {
             let room = MAX_SEGMENTS.saturating_sub(load.values().sum());
             let busy = load.entry(source).or_default();
             let room = room
-                .min(MAX_SEGMENTS_PER_PEER.saturating_sub(*busy))
+                .min(quota.saturating_sub(*busy))
                 .min(share.saturating_sub(self.under_way().filter(|&other| other == source).count()));
             let mut open: Vec<_> =
                 self.wanted().filter(|(_, attempts)| attempts.iter().all(|it| it.source != source)).collect();

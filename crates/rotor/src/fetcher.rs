@@ -1,6 +1,6 @@
 //! Fetches blocks that are known by their hash (white paper Algorithm 4).
 //!
-//! Each block has a [`Fetch`] of its own. What they learn of a peer is shared here: one that is busy is given a rest, one
+//! Each block has a [`Fetch`] of its own. What they learn of a peer is shared here: one that is busy is asked for less, one
 //! that stalls goes to the back of the line, and one that lies is named to the caller, who keeps the list of the banned.
 
 use std::collections::BTreeMap;
@@ -11,14 +11,12 @@ use rand::Rng;
 use tidewater_chain::{Batch, Block, BlockId, Body, Hash, Header, MAX_BLOCK_TRANSFERS, ValidatorId};
 
 use crate::fetch::{Conduct, Fetch, Requests, Stallers, Tally, Want};
+use crate::quota::Quotas;
 use crate::{BlockReply, Time, Urn};
 
 /// How long a source that stalled stays at the back of the line. Otherwise each near liar would cost a round trip and
 /// more, for every block anew.
 const DISFAVOUR: Duration = Duration::from_secs(30);
-
-/// How long a source that has said that it is busy is asked for nothing. Its budget regains 20 segments in that time.
-const REST: Duration = Duration::from_millis(30);
 
 /// What a reply completed.
 #[derive(Debug)]
@@ -39,15 +37,14 @@ pub struct Fetcher {
     chain_id: Hash,
     fetches: BTreeMap<BlockId, Fetch>,
     stallers: Stallers,
-    /// Sources that are busy, and until when.
-    resting: BTreeMap<ValidatorId, Time>,
+    quotas: Quotas,
 }
 
 impl Fetcher {
     /// A fetcher with nothing to do.
     pub fn new(chain_id: Hash) -> Self {
-        let (fetches, stallers, resting) = Default::default();
-        Self { chain_id, fetches, stallers, resting }
+        let (fetches, stallers, quotas) = Default::default();
+        Self { chain_id, fetches, stallers, quotas }
     }
 
     /// How many fetches are under way.
@@ -67,7 +64,9 @@ impl Fetcher {
             fetch.chase(now, block, &mut self.stallers, &mut requests);
             fetch.under_way().for_each(|source| *load.entry(source).or_default() += 1);
         }
-        self.resting.retain(|_, until| now < *until);
+        if self.fetches.is_empty() {
+            self.quotas = Quotas::default();
+        }
         for want in wants {
             let fetch = self.fetches.entry(want.block).or_default();
             fetch.search(now, want, peers, &mut duties, rng, &mut requests);
@@ -79,8 +78,8 @@ impl Fetcher {
         for (want, spare) in bodies.map(|want| (want, 0)).chain(racing) {
             let fetch = self.fetches.entry(want.block).or_default();
             let sources = fetch.rank_sources(now, &self.stallers);
-            let awake = sources.into_iter().filter(|(peer, _)| !self.resting.contains_key(peer));
-            fetch.assign(now, (want, spare), awake, &mut load, &mut requests);
+            let sources = sources.into_iter().map(|(peer, source)| (peer, source, self.quotas.of(now, peer)));
+            fetch.assign(now, (want, spare), sources, &mut load, &mut requests);
         }
         requests
     }
@@ -95,9 +94,12 @@ impl Fetcher {
             | BlockReply::Busy { block, segment } => (block, segment),
         };
         match self.fetches.get_mut(&block)?.on_segment(now, &self.chain_id, from, segment, reply)? {
-            Conduct::Delivered => self.finish(block),
+            Conduct::Delivered => {
+                self.quotas.on_delivered(from);
+                self.finish(block)
+            }
             Conduct::Busy => {
-                self.resting.insert(from, now + REST);
+                self.quotas.on_refused(now, from);
                 None
             }
             Conduct::Lied => {

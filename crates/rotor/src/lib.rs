@@ -17,6 +17,7 @@ mod fetch;
 mod fetcher;
 mod packed;
 mod piece;
+mod quota;
 mod reed_solomon;
 mod relays;
 mod repair;

@@ -1,7 +1,7 @@
 //! What repair asks and answers (white paper Definition 19).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Block, BlockId, Hash, Header, Slot, Transfer};
+use tidewater_chain::{Block, BlockId, Hash, Header, Slot, TRANSFER_BYTES, Transfer};
 
 use crate::segment::{CHUNK_TRANSFERS, SEGMENT_LEVELS, SEGMENT_TRANSFERS};
 
@@ -91,6 +91,12 @@ impl BlockRequest {
     pub fn block(&self) -> BlockId {
         let (Self::Header(block) | Self::Segment { block, .. }) = *self;
         block
+    }
+
+    /// The most bytes of transfers that it can bring.
+    pub fn most_transfer_bytes(&self) -> usize {
+        let Self::Segment { chunks, .. } = self else { return 0 };
+        chunks.count_ones() as usize * CHUNK_TRANSFERS * TRANSFER_BYTES
     }
 
     /// The answer, from the block asked about.

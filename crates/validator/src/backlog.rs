@@ -13,6 +13,16 @@ struct Lap {
     has_rested: bool,
 }
 
+/// How the workers did in a lap.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Pace {
+    /// The work done a second.
+    pub(crate) per_s: f64,
+    /// They had no rest, and a job has waited long. So that is all that they can do, whoever sent the work and however it
+    /// was timed. Workers that merely stumbled have rested.
+    pub(crate) is_behind: bool,
+}
+
 /// Jobs are taken to end in the order in which they began, which is nearly so.
 #[derive(Debug, Default)]
 pub(crate) struct Backlog {
@@ -36,11 +46,11 @@ impl Backlog {
         self.waiting.is_empty()
     }
 
-    /// The work done a second since the last call, if the workers have had no rest and the oldest job has waited `behind`.
-    /// That is all that they can do, whoever sent the work and however it was timed. Workers that merely stumbled have rested.
-    pub(crate) fn end_lap(&mut self, now: Time, behind: Duration) -> Option<f64> {
+    /// How the workers have done since the last call. A job that has waited `behind` has waited long.
+    pub(crate) fn end_lap(&mut self, now: Time, behind: Duration) -> Pace {
         let lap = std::mem::replace(&mut self.lap, Lap { since: now, ..Lap::default() });
         let is_behind = self.waiting.front().is_some_and(|&(begun, _)| now >= begun + behind);
-        (is_behind && !lap.has_rested).then(|| lap.done as f64 / (now - lap.since).as_secs_f64())
+        let per_s = lap.done as f64 / (now - lap.since).as_secs_f64().max(f64::EPSILON);
+        Pace { per_s, is_behind: is_behind && !lap.has_rested }
     }
 }

@@ -12,6 +12,9 @@ use crate::{Job, Message, Note, Outcome, Priority, Recipients};
 /// The most proofs that answer one [`Query::Proofs`].
 pub const PROOFS_PER_QUERY: usize = 48;
 
+/// How often the send queue is looked at, for an [`Event::Unsent`].
+pub const UNSENT_INTERVAL: Duration = Duration::from_millis(100);
+
 /// Something that happened.
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "moved once; a box would cost more")]
@@ -43,6 +46,9 @@ pub enum Event {
         /// What the archive said.
         answer: Answer,
     },
+    /// The oldest message of [`Priority::Live`] in the send queue has waited this long. Said every [`UNSENT_INTERVAL`],
+    /// while there is one.
+    Unsent(Duration),
     /// A stored final block failed its checksums, and should be fetched again.
     Damaged(BlockId),
     /// The operator confirms that the disk is no copy: it holds all that this validator last wrote.

@@ -15,17 +15,17 @@
 //! | `lifecycle` | from a start to a first vote |
 //! | `finality` | announcing and logging final blocks; old certificates |
 //! | `repair` | serving pieces and blocks to peers |
-//! | `capacity` | how large a block may be |
+//! | `flow` | how large a block may be, and how fast others may catch up |
 //! | `leader` | taking transfers in, building our blocks, and dealing their pieces |
 //! | `forwarder` | our clients' transfers, until they are final |
 
 mod backlog;
 mod blocks;
-mod capacity;
 mod consensus;
 mod context;
 mod effects;
 mod finality;
+mod flow;
 mod forwarder;
 mod io;
 mod job;
@@ -45,7 +45,7 @@ mod tuning;
 mod view;
 mod witnesses;
 
-pub use io::{Admission, Answer, Command, Event, Halt, PROOFS_PER_QUERY, Query};
+pub use io::{Admission, Answer, Command, Event, Halt, PROOFS_PER_QUERY, Query, UNSENT_INTERVAL};
 pub use job::{Job, Lane, Outcome, SlicePart};
 pub use machine::{Machine, Setup, Validator};
 pub use message::{

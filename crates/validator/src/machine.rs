@@ -1,6 +1,7 @@
 //! Holds the components, and carries what each puts out to those that need it. It decides nothing itself.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -12,11 +13,11 @@ use tidewater_ledger::Ledger;
 use tidewater_rotor::{CodedSlice, Piece, Relays, Via};
 
 use crate::blocks::{self, Arrival, Blocks};
-use crate::capacity::Capacity;
 use crate::consensus::{self, Consensus};
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::finality::Committer;
+use crate::flow::Flow;
 use crate::forwarder::Forwarder;
 use crate::leader::Leader;
 use crate::lifecycle::{Joined, Lifecycle};
@@ -73,7 +74,7 @@ pub struct Validator {
     lifecycle: Lifecycle,
     committer: Committer,
     repair: Repair,
-    capacity: Capacity,
+    flow: Flow,
     leader: Leader,
     forwarder: Forwarder,
 }
@@ -107,7 +108,7 @@ impl Validator {
             witnesses: Witnesses::default(),
             committer: Committer::default(),
             repair: Repair::new(&cx),
-            capacity: Capacity::new(),
+            flow: Flow::new(),
             forwarder: Forwarder::new(&cx, outbox_seed, first_number),
             blocks: Blocks::new(&mut cx, &relays, ledger, recovered.blocks),
             leader: Leader::new(&cx, relays, intake_seed, recovered.led),
@@ -222,6 +223,7 @@ impl Validator {
                 }
                 self.repair.on_loaded(cx, query, answer);
             }
+            Event::Unsent(waited) => self.flow.on_unsent(cx, waited),
             Event::Damaged(block) => self.blocks.on_damaged(block),
             Event::Confirm => self.lifecycle.confirm_log(cx),
         }
@@ -230,7 +232,12 @@ impl Validator {
     fn on_submit(&mut self, ticket: u64, batch: &Batch) {
         let verdicts = match self.lifecycle.is_serving() {
             true if self.peers.is_outcast() => vec![Admission::Banned; batch.ids().len()],
-            true => self.forwarder.admit(&self.cx, self.blocks.ledger(), self.block_limit(), batch),
+            true => self.forwarder.admit(
+                &self.cx,
+                self.blocks.ledger(),
+                self.flow.expected_limit(&self.cx),
+                batch,
+            ),
             false => vec![Admission::CatchingUp; batch.ids().len()],
         };
         self.cx.effects.push(Command::Admitted { ticket, verdicts });
@@ -252,9 +259,13 @@ impl Validator {
             Message::Ask(_) | Message::Hello(_) => {}
             Message::WantOneRound(slot) => self.answer_one_round(from, slot),
             Message::Ping(stamp) => self.answer_ping(from, stamp),
-            Message::Pong { stamp, banned } => peers.on_pong(cx.now, from, stamp, banned),
-            Message::Taken { number, congested } => {
-                self.forwarder.on_taken(cx, view!(self), from, number, congested)
+            Message::Pong { stamp, banned } => {
+                peers.on_pong(cx.now, from, stamp, banned);
+                self.flow.on_pong(cx.now, from, stamp);
+            }
+            Message::Taken { numbers, queue_ms } => {
+                let queue = Duration::from_millis(queue_ms.into());
+                self.forwarder.on_taken(cx, peers, from, numbers, queue);
             }
             Message::Echo { slot, slice } => self.leader.on_echo(cx.now, from, slot, slice),
             Message::WantPieces(request) => self.repair.serve_pieces(cx, blocks, from, &request),
@@ -273,17 +284,14 @@ impl Validator {
             Message::RepairedPiece(piece) => self.on_piece(from, *piece, Via::Repair, false),
             Message::Witnessed(seal) => self.on_seal(from, *seal, Some(from)),
             Message::Seal(seal) => self.on_seal(from, *seal, None),
-            Message::Report(report) => self.capacity.on_report(cx.now, from, report),
+            Message::Report(report) => self.flow.on_report(cx.now, from, report),
             Message::Block(reply) => {
                 if blocks.on_reply(cx, from, reply) {
                     self.fetch();
                 }
             }
             Message::Finality(finality) => self.committer.on_proof(cx, blocks, from, finality),
-            Message::Forward { number, transfers } => {
-                let limit = self.block_limit();
-                self.leader.on_forward(&mut self.cx, from, (number, transfers), limit);
-            }
+            Message::Forward { number, transfers } => self.leader.on_forward(cx, from, number, transfers),
         }
     }
 
@@ -375,10 +383,10 @@ impl Validator {
         self.blocks.repair_pieces(&mut self.cx, &self.peers, &self.consensus);
         self.fetch();
         self.committer.search_proofs(&mut self.cx, view!(self));
-        self.capacity.tick(&mut self.cx, view!(self));
+        self.flow.tick(&mut self.cx, view!(self), self.repair.take_shortage());
         self.chase_transfers();
         self.witnesses.forget(&self.cx, view!(self));
-        self.repair.expire(self.cx.now);
+        self.repair.tick(self.cx.now, self.flow.catch_up_share());
         self.leader.wake();
     }
 
@@ -430,7 +438,8 @@ impl Validator {
             self.peers.measure(&mut self.cx, leader);
         }
         self.leader.expect_transfers(&self.cx, view!(self));
-        self.forwarder.chase(&mut self.cx, view!(self));
+        let limit = self.flow.expected_limit(&self.cx);
+        self.forwarder.chase(&mut self.cx, view!(self), limit);
     }
 
     /// The work that cannot wait for a tick.
@@ -443,13 +452,14 @@ impl Validator {
         }
         self.leader.flush_dealt(&mut self.cx);
         self.blocks.flush_run(&mut self.cx, &self.peers, &self.consensus);
-        if let Some(ours) = self.forwarder.flush(&mut self.cx, view!(self)) {
+        let (limit, expected_limit) = (self.block_limit(), self.flow.expected_limit(&self.cx));
+        if let Some(ours) = self.forwarder.flush(&mut self.cx, view!(self), expected_limit) {
             self.leader.on_own(&mut self.cx, ours);
             self.mind_own_queue();
         }
         self.route_consensus();
         self.lead();
-        let limit = self.block_limit();
+        self.leader.answer_forwarders(&mut self.cx, limit);
         self.leader.check_forwarded(&mut self.cx, limit);
         self.witnesses.bear_witness(&mut self.cx, view!(self));
         while let Some((block, parent)) = self.witnesses.poll(&mut self.cx, view!(self)) {
@@ -513,7 +523,7 @@ impl Validator {
     }
 
     fn lead(&mut self) {
-        let (limit, redundancy) = (self.block_limit(), self.capacity.redundancy());
+        let (limit, redundancy) = (self.block_limit(), self.flow.redundancy());
         let cut =
             self.leader.poll(&mut self.cx, view!(self), self.lifecycle.voting_from(), (limit, redundancy));
         let Some(slice) = cut else { return };
@@ -556,12 +566,11 @@ impl Validator {
 
     /// As a leader we tell ourselves what we would tell another forwarder.
     fn mind_own_queue(&mut self) {
-        if self.leader.is_congested(&self.cx, self.cx.me, self.block_limit()) {
-            self.forwarder.on_congestion(&self.cx, view!(self), self.cx.me);
-        }
+        let queue = self.leader.queue_for(&self.cx, self.cx.me, self.block_limit());
+        self.forwarder.on_queue(&self.cx, queue);
     }
 
     fn block_limit(&self) -> usize {
-        self.capacity.block_limit(&self.cx)
+        self.flow.block_limit(&self.cx)
     }
 }

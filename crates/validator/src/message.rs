@@ -1,6 +1,6 @@
 //! What validators say to each other. Each message is one datagram, in Borsh.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -27,6 +27,9 @@ const _: () =
 
 /// How many transfers fit a message.
 pub const TRANSFERS_PER_MESSAGE: usize = 8;
+
+/// How many runs of numbers a [`Message::Taken`] holds at most.
+pub(crate) const RUNS_PER_MESSAGE: usize = 64;
 
 /// One datagram.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,12 +70,12 @@ pub enum Message {
         /// The transfers.
         transfers: Vec<Transfer>,
     },
-    /// The leader got a [`Message::Forward`].
+    /// The leader has taken some of the receiver's [`Message::Forward`]s.
     Taken {
-        /// Which.
-        number: u32,
-        /// It has enough waiting for the rest of its turn.
-        congested: bool,
+        /// Which, in runs.
+        numbers: Vec<RangeInclusive<u32>>,
+        /// About how long the receiver's next transfer would wait for a block, behind those that the leader has.
+        queue_ms: u16,
     },
     /// Measures the round trip. Carries a stamp that only its sender can make or read.
     Ping(u64),
@@ -131,14 +134,14 @@ impl SealedHeader {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// How many transfers a slot it can keep up with.
-    pub room: u16,
+    pub capacity: u16,
     /// The share of relayed pieces that do not reach it.
     pub lost_percent: u8,
 }
 
 impl Report {
     /// Nothing is wrong.
-    pub const WELL: Self = Self { room: MAX_BLOCK_TRANSFERS as u16, lost_percent: 0 };
+    pub const WELL: Self = Self { capacity: MAX_BLOCK_TRANSFERS as u16, lost_percent: 0 };
 }
 
 /// Asks for the certificates that the sender lacks, and for the receiver's own votes.

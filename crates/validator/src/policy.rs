@@ -75,12 +75,10 @@ pub(crate) struct Timing {
     pub(crate) echo_margin: Duration,
     /// A slice that is dealt again is overdue, but the queue that dropped it may still be full. It leaves over this long.
     pub(crate) repeat_spread: Duration,
-    /// How long a leader's word that it is congested holds. What it leaves goes to the next leaders, so it outlasts a window.
+    /// How long a leader's word that it is congested holds. What it leaves goes to the next leader, so it lasts a window.
     pub(crate) congestion: Duration,
-    /// How long a congested leader is left alone.
-    pub(crate) congestion_pause: Duration,
-    /// How long a leader takes to get through the transfers that all may have on their way to it at first.
-    pub(crate) intake_drain: Duration,
+    /// By how much a datagram may be overtaken on its way, and not count as lost.
+    pub(crate) reordering: Duration,
 }
 
 impl Timing {
@@ -120,9 +118,14 @@ impl Timing {
             echo_margin: ms * 60,
             repeat_spread: ms * 32,
             congestion: slot * 4,
-            congestion_pause: slot / 8,
-            intake_drain: slot / 4,
+            reordering: ms * 10,
         }
+    }
+
+    /// A leader pays for a datagram whether it holds one transfer or eight. So a forwarder leaves this gap before one that
+    /// is not full, and the leader between its answers to one forwarder: 8,000 a second in all, or one a tick for each.
+    pub(crate) fn forward_gap(&self, validators: usize) -> Duration {
+        (Duration::from_micros(125) * validators as u32).min(self.tick)
     }
 }
 
@@ -297,6 +300,9 @@ pub(crate) mod repair {
     /// What reading and hashing a transfer is charged.
     pub(crate) const READ_TRANSFER_COST_BYTES: usize = 40;
 
+    /// One who asks for a block this many slots below our tip cannot be in time for the vote, and is catching up.
+    pub(crate) const OLD_SLOTS: u64 = 2;
+
     /// The latest final blocks, which those just behind will want.
     pub(crate) const RECENT_BLOCKS: usize = 6;
 
@@ -326,9 +332,9 @@ pub(crate) mod leader {
     /// The most slices sent while the parent is not ready.
     pub(crate) const MAX_OPTIMISTIC_SLICES: u8 = 48;
 
-    /// A backlog goes out at no more than this many times the rate of blocks at their limit, and not in one burst that
-    /// would overflow sockets. A window's first block has only about half a slot.
-    pub(crate) const DRAIN_SPEEDUP: f64 = 2.5;
+    /// A backlog goes out at no more than this many times the rate of blocks at their limit, which just lets a full one leave
+    /// before its closing slices. Queues overflow by the rate, so a limit on the size alone would not spare them.
+    pub(crate) const DRAIN_SPEEDUP: f64 = 1.25;
 
     /// The slices of a block's last so long get all the pieces that they can have, for the vote waits for them, and a far
     /// relay is about this much later than the others. A backlog is paced to have left before then.
@@ -369,17 +375,7 @@ pub(crate) mod leader {
 
 pub(crate) mod forwarder {
     use crate::message::TRANSFERS_PER_MESSAGE;
-    use std::time::Duration;
     use tidewater_chain::MAX_BLOCK_TRANSFERS;
-
-    /// A leader pays for a datagram, and for its answer, whether it holds one transfer or eight. So each validator leaves
-    /// this gap, times the number of validators, before it sends one that is not full: 8,000 a second between them.
-    pub(crate) const GAP_PER_VALIDATOR: Duration = Duration::from_micros(125);
-
-    /// The credit that a new leader starts with falls by this factor if the last one lost most of what we sent and more than that credit, and
-    /// otherwise rises by it. It never falls below two datagrams.
-    pub(crate) const CREDIT_STEP: usize = 4;
-    pub(crate) const LEAST_CREDIT: usize = 2 * TRANSFERS_PER_MESSAGE;
 
     /// The most transfers sent in one go, however much credit there is.
     pub(crate) const MAX_AT_ONCE: usize = 256 * TRANSFERS_PER_MESSAGE;
@@ -400,7 +396,9 @@ pub(crate) mod forwarder {
     pub(crate) const LIGHT_SENDER: usize = 4;
 }
 
-pub(crate) mod capacity {
+pub(crate) mod flow {
+    use std::time::Duration;
+
     /// A leader follows the worst that this share of the stake reports. It is more than liars hold, by enough that one
     /// slow honest machine does not put the choice in their hands.
     pub(crate) const FOLLOWED_PERCENT: u64 = 25;
@@ -408,17 +406,34 @@ pub(crate) mod capacity {
     /// The present leader and the next ones are told, so that each has heard a few reports before it begins.
     pub(crate) const LEADERS_TOLD: usize = 3;
 
-    /// In each slot, our room grows by this factor, or retreats to that share of what we managed. Between them the
+    /// In each slot, our capacity grows by this factor, or retreats to that share of what we managed. Between them the
     /// machines stay about 95% busy. A hiccup of a machine looks like no throughput at all, hence the last.
     pub(crate) const GROWTH: f64 = 1.0625;
     pub(crate) const RETREAT: f64 = 0.875;
     pub(crate) const STEEPEST_RETREAT: f64 = 0.5;
 
-    /// Any machine checks this many transfers in a slot, and growth from here to a full block takes 20 s.
-    pub(crate) const LEAST_ROOM: u16 = 1_000;
+    /// A link of 5 Mbit/s carries blocks of this size, and growth from here to a full block takes half a minute.
+    pub(crate) const LEAST_CAPACITY: u16 = 250;
 
-    /// Lying relays can lose a quarter of the pieces, and a bad wire some more. A third means that queues are overflowing.
-    pub(crate) const OVERLOAD_LOSS_PERCENT: u8 = 34;
+    /// Where queues lose this share of the pieces, the code has no more to spare, and votes are lost as often.
+    pub(crate) const HARMFUL_LOSS_PERCENT: u8 = 25;
+
+    /// Beside live blocks, those who are catching up get one part in so many of the budget for repair, or in as many as there
+    /// are validators if those are fewer. It is a quarter of what a validator relays at full load, and with a fifth of them
+    /// catching up it gives each the pace of a full chain.
+    pub(crate) const CATCH_UP_ONE_IN: usize = 16;
+
+    /// While they want more and there is no sign of a queue, their part grows by this factor in each slot.
+    pub(crate) const CATCH_UP_GROWTH: f64 = 1.25;
+
+    /// Two round trips to one peer that differ by this much have not both found the way clear.
+    pub(crate) const UNEVEN: Duration = Duration::from_millis(5);
+
+    /// How many pairs of pings are kept, which is a second's worth; how many newer ones are begun before one is finished,
+    /// so that a burst has time to pass; and how many must have come back for a verdict.
+    pub(crate) const PAIRS: usize = 24;
+    pub(crate) const PAIR_GAP: usize = 2;
+    pub(crate) const LEAST_PAIRS: usize = 6;
 
     /// The least code has this much to spare, so it is not worth a report.
     pub(crate) const NEGLIGIBLE_LOSS_PERCENT: u8 = 1;

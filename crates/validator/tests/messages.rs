@@ -92,7 +92,7 @@ fn about_blocks(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)>
         ("busy", Message::Block(BlockReply::Busy { block: block.id(), segment: 3 })),
         ("ancestors", Message::Block(BlockReply::Ancestors(vec![*block.header(); 11]))),
         ("forward", Message::Forward { number: 9, transfers: transfers[..TRANSFERS_PER_MESSAGE].to_vec() }),
-        ("taken", Message::Taken { number: 9, congested: true }),
+        ("taken", Message::Taken { numbers: vec![3..=7, 9..=9], queue_ms: 450 }),
     ]
 }
 

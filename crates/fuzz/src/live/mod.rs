@@ -197,7 +197,10 @@ impl Liar<'_> {
             }),
             4 => Message::WantFinality(slot),
             5 => Message::Forward { number: small as u32, transfers: self.batch().transfers().to_vec() },
-            6 => Message::Taken { number: small as u32, congested: self.script.flag() },
+            6 => Message::Taken {
+                numbers: vec![small as u32..=self.script.byte().into()],
+                queue_ms: self.script.below(1 << 16) as u16,
+            },
             7 => Message::Pong { stamp: small, banned: small % 2 == 0 },
             _ => {
                 let log = Some(LoggedVotes::new(slot, &[self.vote()]));

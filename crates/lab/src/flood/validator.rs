@@ -89,7 +89,7 @@ impl Flooder {
             Message::Ping(rng.random()),
             Message::Pong { stamp: rng.random(), banned: true },
             Message::Forward { number: rng.random(), transfers: transfers.collect() },
-            Message::Taken { number: rng.random(), congested: false },
+            Message::Taken { numbers: vec![rng.random()..=rng.random()], queue_ms: 0 },
             Message::WantPieces(PieceRequest { slot, slice: 0, held: PieceSet::default() }),
             Message::WantBlock(BlockRequest::Header(block)),
             Message::WantBlock(segment),

@@ -119,7 +119,11 @@ impl Liar {
             Event::Message { from, message: Message::Forward { number, transfers } } => {
                 self.leader.hoard.see(transfers);
                 if self.plot.lie_as(lie::Role::Leader, self.present_slot()) == Some(Lie::Censor) {
-                    send(&[*from], vec![Message::Taken { number: *number, congested: false }], out);
+                    send(
+                        &[*from],
+                        vec![Message::Taken { numbers: vec![*number..=*number], queue_ms: 0 }],
+                        out,
+                    );
                     return Event::Tick;
                 }
             }

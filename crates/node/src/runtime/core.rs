@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use tidewater_api as api;
 use tidewater_chain::{Block, Finality, FinalityProof, Record};
-use tidewater_validator::{Answer, Command, Counter, Event, Machine, Message, Note, Phase, Priority, Time};
+use tidewater_validator::{
+    Answer, Command, Counter, Event, Machine, Message, Note, Phase, Priority, Time, UNSENT_INTERVAL,
+};
 use tokio::sync::mpsc::{self, error::TrySendError};
 
 use super::disk::Task;
@@ -60,7 +62,12 @@ impl Core {
         let mut turn = Vec::new();
         let mut vitals = Vitals::new(self.shared.chain.committee(0).total());
         let mut check_at = Time::ZERO + CHECK_INTERVAL;
+        let mut look_at = Time::ZERO;
         loop {
+            if self.now() >= look_at {
+                look_at = self.now() + UNSENT_INTERVAL;
+                self.shared.network.live_wait().map_or(Ok(()), |it| self.handle(Event::Unsent(it)))?;
+            }
             if self.machine.deadline() <= self.now() {
                 self.handle(Event::Tick)?;
             }

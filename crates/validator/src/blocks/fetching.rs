@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_chain::{BlockId, Header, Signers, ValidatorId, Vote};
+use tidewater_chain::{BlockId, Header, Signers, Slot, ValidatorId, Vote};
 use tidewater_rotor::{BlockReply, Fetched, Fetcher, Urn, Want};
 
 use crate::consensus::Consensus;
@@ -15,6 +15,7 @@ use crate::policy::blocks::{
     CANDIDATES_RECENT, MAX_DAMAGED, RECENT_SLOTS, SOURCES_OLD, SOURCES_RECENT, SPARE_SEGMENTS_RECENT,
     SPARE_SEGMENTS_TO_LEAD,
 };
+use crate::policy::repair::OLD_SLOTS;
 use crate::{Message, Time};
 
 /// A block that we lack, and how far Rotor has come with its slot.
@@ -22,20 +23,32 @@ pub(super) struct Missing {
     pub(super) block: BlockId,
     pub(super) since: Time,
     pub(super) header: Option<Header>,
+    pub(super) is_final: bool,
     /// Pieces are still coming.
     pub(super) is_streaming: bool,
     /// All its slices seem to be here, and to wait only for work or for their parent.
     pub(super) has_arrived: bool,
 }
 
+/// How our ledger stands to the final chain.
+#[derive(Clone, Copy)]
+struct Lag {
+    /// An old block is yet to be fetched.
+    is_long: bool,
+    /// It does not move, though no final block is known to be lacking. So slices that seem to be all here will not do.
+    is_stuck: bool,
+}
+
 pub(super) struct Fetching {
     fetcher: Fetcher,
+    /// The ledger's tip, and when it last moved or had a block to wait for.
+    moving: (Slot, Time),
     damaged: BTreeSet<BlockId>,
 }
 
 impl Fetching {
     pub(super) fn new(cx: &Context) -> Self {
-        Self { fetcher: Fetcher::new(cx.chain.id()), damaged: BTreeSet::new() }
+        Self { fetcher: Fetcher::new(cx.chain.id()), moving: Default::default(), damaged: BTreeSet::new() }
     }
 
     pub(super) fn footprint(&self) -> usize {
@@ -73,10 +86,21 @@ impl Fetching {
             likely: Arc::default(),
             vouched: None,
         });
-        let now = cx.now;
+        let (now, finalized) = (cx.now, consensus.votor().finalized().slot);
+        let is_gap = |it: &Missing| it.is_final && !it.has_arrived;
+        if self.moving.0 != cx.tip_slot || missing.iter().any(is_gap) {
+            self.moving = (cx.tip_slot, now);
+        }
+        let lag = Lag {
+            is_long: missing.iter().any(|it| is_gap(it) && it.block.slot + RECENT_SLOTS < finalized),
+            is_stuck: now >= self.moving.1 + cx.timing.standstill,
+        };
         let heard = LazyCell::new(|| Arc::new(peers.trusted_and_heard(now)));
-        let wants: Vec<_> =
-            missing.iter().filter_map(|it| plan(cx, peers, consensus, &heard, it)).chain(damaged).collect();
+        let wants: Vec<_> = missing
+            .iter()
+            .filter_map(|it| plan(cx, peers, consensus, &heard, it, lag))
+            .chain(damaged)
+            .collect();
         for (peer, request) in self.fetcher.poll(cx.now, &wants, peers.trusted(), &mut cx.rng) {
             cx.effects.send(peer, Message::WantBlock(request));
         }
@@ -90,6 +114,7 @@ fn plan(
     consensus: &Consensus,
     heard: &Arc<Urn>,
     missing: &Missing,
+    lag: Lag,
 ) -> Option<Want> {
     let (block, waited, votor) = (missing.block, cx.now - missing.since, consensus.votor());
     // A leader can make any block seem to stream. So not once we have given up on it, nor while our own window waits.
@@ -97,7 +122,9 @@ fn plan(
     if missing.is_streaming && waited < cx.timing.patience && can_wait {
         return None;
     }
-    let recent = block.slot + RECENT_SLOTS >= votor.finalized().slot;
+    // One who lags cannot use the latest blocks yet, and would take the budget that is meant for those who can.
+    let recent = !lag.is_long && block.slot + RECENT_SLOTS >= votor.finalized().slot;
+    let is_in_turn = !lag.is_long || block.slot + OLD_SLOTS <= votor.finalized().slot;
     let voters = if recent { votor.voters(&Vote::Notar(block)) } else { Signers::default() };
     let has_voters = heard.peers().iter().any(|&peer| voters.contains(peer));
     let likely = if has_voters { Arc::new(heard.only(|peer| voters.contains(peer))) } else { heard.clone() };
@@ -108,7 +135,7 @@ fn plan(
         (header, holders.map(|peer| (peer, peers.one_way(cx, peer) * 2)).collect())
     });
     let sources = if recent { SOURCES_RECENT } else { SOURCES_OLD };
-    let body = !missing.has_arrived || waited >= cx.timing.standstill;
+    let body = is_in_turn && (!missing.has_arrived || (lag.is_stuck && waited >= cx.timing.standstill));
     let candidates = if recent && body { CANDIDATES_RECENT } else { 1 };
     let spare_segments = match recent {
         true if holds_up_our_window(cx, peers, consensus, block) => SPARE_SEGMENTS_TO_LEAD,

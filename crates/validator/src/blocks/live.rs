@@ -13,7 +13,7 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::message::is_echoed;
 use crate::peers::Peers;
-use crate::policy::blocks::{EARLY_PIECES_AT_ONCE, MAX_PIECE_REQUESTS, PEERS_DRAWN};
+use crate::policy::blocks::{BEHIND_SLOTS, EARLY_PIECES_AT_ONCE, MAX_PIECE_REQUESTS, PEERS_DRAWN};
 use crate::{Counter, Job, Message, Note, Time};
 
 /// What pieces have shown.
@@ -57,9 +57,9 @@ impl Live {
     /// Slots are live from a little before the ready `window` up to the last leader that could be building, unless we
     /// are far behind. Returns the first.
     pub(super) fn move_to(&mut self, cx: &Context, window: Window, is_behind: bool) -> Slot {
-        // One certificate can carry the head past all the windows that were skipped ahead, and come before its block does.
-        let behind = (SKIP_AHEAD_WINDOWS + 2) * SLOTS_PER_WINDOW;
-        let first = window.first().saturating_sub(behind).max(cx.tip_slot.saturating_sub(1)).max(1);
+        // One who is closing a gap keeps the slices that come meanwhile, or it would have to fetch those blocks too.
+        let oldest = window.first().saturating_sub(BEHIND_SLOTS + SLOTS_PER_WINDOW);
+        let first = oldest.max(cx.tip_slot.saturating_sub(1)).max(1);
         let last = if is_behind { 0 } else { window.plus(SKIP_AHEAD_WINDOWS + 1).last() };
         self.assembler.set_live(first..=last);
         first

@@ -290,6 +290,7 @@ impl Blocks {
             block,
             since: wanted.since.unwrap_or(cx.now),
             header: wanted.header,
+            is_final: self.held.is_proven(block),
             is_streaming: latest_piece_at.is_some_and(|at| cx.now < at + cx.timing.retry),
             has_arrived: incoming
                 .is_some_and(|it| it.has_arrived(cx, block.slot) && !it.parent().is_some_and(is_other)),

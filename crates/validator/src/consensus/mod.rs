@@ -290,11 +290,6 @@ impl Consensus {
         (from..).find(|&slot| !self.votor.is_certified(slot)).expect("only so many slots are certified")
     }
 
-    /// Since when we have been waiting to vote in `window`, if we are.
-    pub(crate) fn waiting_since(&self, window: Window) -> Option<Time> {
-        self.pacemaker.waiting_since(window)
-    }
-
     /// Whether all are listening for our words, where most validators are heard only by collectors.
     pub(crate) fn is_watched(&self, cx: &Context) -> bool {
         heartbeat::is_watched(cx, outlook!(self))

@@ -60,11 +60,6 @@ impl Pacemaker {
         (self.slot_since, self.window_since, self.head.1) = (now, now, now);
     }
 
-    /// Since when we have been waiting to vote in `window`, if we are.
-    pub(super) fn waiting_since(&self, window: Window) -> Option<Time> {
-        (Window::of(self.slot) == window).then_some(self.window_since)
-    }
-
     /// Whether that slot has timed out. `latest_slice` is when its highest slice began, and whether that is the last.
     pub(super) fn has_expired(&self, now: Time, latest_slice: Option<(Time, bool)>) -> bool {
         let Timing { slot: block_time, late, quiet, .. } = self.timing;

@@ -4,7 +4,9 @@ mod courier;
 mod outbox;
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use tidewater_chain::{
     Batch, Block, Height, MAX_VALIDITY_BLOCKS, Slot, Transfer, TransferId, ValidatorId, Window,
@@ -15,21 +17,13 @@ use self::courier::Courier;
 use self::outbox::Outbox;
 use crate::context::Context;
 use crate::message::TRANSFERS_PER_MESSAGE;
+use crate::peers::Peers;
 use crate::view::View;
 use crate::{Admission, Counter, Message, Note, Recipients, Time};
-
-/// A leader to forward to.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-struct Route {
-    window: Window,
-    leader: ValidatorId,
-}
 
 pub(crate) struct Forwarder {
     outbox: Outbox,
     courier: Courier,
-    /// The windows whose own leaders have said that they have all that they can take.
-    congested: BTreeSet<Window>,
 }
 
 impl Forwarder {
@@ -37,7 +31,6 @@ impl Forwarder {
         Self {
             outbox: Outbox::new(seed),
             courier: Courier::new(cx.committee().size(), cx.timing, first_number),
-            congested: BTreeSet::new(),
         }
     }
 
@@ -54,7 +47,7 @@ impl Forwarder {
         self.courier.deadline()
     }
 
-    /// The verdict on each transfer, while blocks hold up to `block_limit`.
+    /// The verdict on each transfer, while we reckon with blocks of up to `block_limit`.
     pub(crate) fn admit(
         &mut self,
         cx: &Context,
@@ -62,7 +55,7 @@ impl Forwarder {
         block_limit: usize,
         batch: &Batch,
     ) -> Vec<Admission> {
-        let equal_share = (block_limit / cx.committee().size()).max(TRANSFERS_PER_MESSAGE);
+        let equal_share = equal_share(cx, block_limit);
         ledger.warm(batch.transfers().iter().map(|transfer| &transfer.payment));
         let admit = |(id, transfer): (&TransferId, &Transfer)| {
             let (payment, height) = (&transfer.payment, ledger.tip().height);
@@ -98,85 +91,86 @@ impl Forwarder {
         self.outbox.on_final(block);
     }
 
+    /// `queue` is how long our next transfer would wait at `from`.
     pub(crate) fn on_taken(
         &mut self,
         cx: &Context,
-        view: View,
+        peers: &Peers,
         from: ValidatorId,
-        number: u32,
-        congested: bool,
+        numbers: Vec<RangeInclusive<u32>>,
+        queue: Duration,
     ) {
-        if self.courier.on_taken(cx.now, from, number, congested) && congested {
-            self.on_congestion(cx, view, from);
+        // More is to arrive when the leader has half a slot's work left.
+        let early_by = queue.saturating_sub(peers.one_way(cx, from) * 2 + cx.timing.slot / 2);
+        if self.courier.on_taken(cx.now, from, numbers, early_by.min(cx.timing.slot * 2)) {
+            self.on_queue(cx, queue);
         }
     }
 
-    /// `leader`, who may be us, has all that it can take. What is left for it would come too late for the next one's
-    /// first block, so we go on to that one now. If it has enough too, clients must wait.
-    pub(crate) fn on_congestion(&mut self, cx: &Context, view: View, leader: ValidatorId) {
-        let [current, next] = leaders(cx, view);
-        self.congested.retain(|&window| window >= current.window);
-        self.congested.extend([current, next].iter().filter(|it| it.leader == leader).map(|it| it.window));
-        if leader == next.leader {
+    /// If the leader, who may be us, has more than its next block can take, clients may have to wait.
+    pub(crate) fn on_queue(&mut self, cx: &Context, queue: Duration) {
+        if queue >= cx.timing.slot {
             self.outbox.on_congestion(cx.now + cx.timing.congestion);
         }
     }
 
     /// Sends what is due. If we are the leader to send to, returns it instead.
-    pub(crate) fn flush(&mut self, cx: &mut Context, view: View) -> Option<Vec<Forwarded>> {
+    pub(crate) fn flush(
+        &mut self,
+        cx: &mut Context,
+        view: View,
+        block_limit: usize,
+    ) -> Option<Vec<Forwarded>> {
         self.courier.deadline().filter(|&due| cx.now >= due)?;
-        let (route, also) = routes(cx, view, &self.congested);
-        self.courier.aim(route.leader, self.outbox.usual_per_block());
+        let window = self.aim(cx, view, block_limit);
         let mut ids = self.courier.take_needless(|id| !self.outbox.is_waiting(id));
         ids.extend(self.courier.take(cx.now));
-        let transfers = self.outbox.dispatch(cx.now, route.window, &ids);
-        // The copy for the old leader is worth one try, so its answer is not waited for.
-        let copies = also.map(|old| (old.leader, false)).into_iter().chain([(route.leader, true)]);
-        let mut ours = None;
-        for (leader, is_tracked) in copies {
-            if leader == cx.me {
-                ours = Some(
-                    transfers
-                        .iter()
-                        .map(|&(id, transfer)| Forwarded { forwarder: leader, id, transfer })
-                        .collect(),
-                );
-                continue;
-            }
-            let expected_at = cx.now + view.peers.one_way(cx, leader) * 2;
-            let message = |bundle: &[(TransferId, Transfer)]| {
-                let (ids, transfers) = bundle.iter().copied().unzip();
-                let number = if is_tracked { self.courier.track(leader, ids, expected_at) } else { 0 };
-                Message::Forward { number, transfers }
-            };
-            cx.effects.send_all(
-                Recipients::One(leader),
-                transfers.chunks(TRANSFERS_PER_MESSAGE).map(message).collect(),
-            );
+        let (transfers, leader) = (self.outbox.dispatch(cx.now, window, &ids), cx.leader(window));
+        if leader == cx.me {
+            let own = |(id, transfer)| Forwarded { forwarder: leader, id, transfer };
+            return Some(transfers.into_iter().map(own).collect());
         }
-        ours
+        let back_at = cx.now + view.peers.one_way(cx, leader) * 2;
+        let message = |bundle: &[(TransferId, Transfer)]| {
+            let (ids, transfers) = bundle.iter().copied().unzip();
+            Message::Forward { number: self.courier.track(ids, back_at), transfers }
+        };
+        let messages = transfers.chunks(TRANSFERS_PER_MESSAGE).map(message).collect();
+        cx.effects.send_all(Recipients::One(leader), messages);
+        None
+    }
+
+    /// Turns the courier to the leader of the window to send for, and returns that.
+    fn aim(&mut self, cx: &Context, view: View, block_limit: usize) -> Window {
+        let window = target(cx, view);
+        // Between all validators, that is a block or a little more, however unequal their loads are.
+        let credit = self.outbox.usual_per_block() + equal_share(cx, block_limit) / 2;
+        self.courier.aim(cx.leader(window), credit);
+        window
     }
 
     /// Sends again what was lost or left out. To be called on every tick.
-    pub(crate) fn chase(&mut self, cx: &mut Context, view: View) {
-        self.courier.aim(routes(cx, view, &self.congested).0.leader, self.outbox.usual_per_block());
+    pub(crate) fn chase(&mut self, cx: &mut Context, view: View, block_limit: usize) {
+        self.aim(cx, view, block_limit);
         let mut lost = self.courier.take_lost(cx.now);
         lost.retain(|id| !self.outbox.is_seen(id));
+        let lost = self.outbox.recall(lost);
         cx.effects.count(Counter::ForwardsLost, lost.len());
-        self.courier.push_old(self.outbox.recall(lost));
+        self.courier.push_old(lost);
         self.review(cx, view);
     }
 
     /// Goes through the next part of the outbox. A transfer is missing if it was sent for a window other than the one
     /// that we now send for, and is not expected in any of its blocks.
     pub(crate) fn review(&mut self, cx: &mut Context, view: View) {
-        let (target, current) = (routes(cx, view, &self.congested).0.window, view.votor().ready_window());
+        let target = target(cx, view);
         let (mut standing, mut over) = (BTreeMap::new(), BTreeMap::new());
         let may_stand = |slot| {
             *standing.entry(slot).or_insert_with(|| slot > cx.tip_slot && !view.consensus.is_doubtful(slot))
         };
+        // That the chain has gone on is not enough: if its blocks are late in reaching us, all would seem left out.
         let is_over = |window: Window| {
-            window < current
+            window.last() <= cx.tip_slot
                 || view.consensus.is_given_up(window)
                 || view.blocks.held().in_slot(window.last()).next().is_some()
         };
@@ -210,48 +204,20 @@ fn refusal(rejection: Rejection) -> Admission {
     }
 }
 
-/// Who is building now, and who is next.
-fn leaders(cx: &Context, view: View) -> [Route; 2] {
-    let after = |window| view.next_live_window(cx, window);
-    let ready = view.votor().ready_window();
-    // The next leader is at work a round of votes before its window is ready.
-    let has_ended = view.consensus.is_given_up(ready)
-        || view.blocks.live().closed_at(cx, view.peers, ready.last()).is_some();
-    let current = if has_ended { after(ready) } else { ready };
-    [current, after(current)].map(|window| Route { window, leader: cx.leader(window) })
+/// A block's transfers, divided among all validators.
+fn equal_share(cx: &Context, block_limit: usize) -> usize {
+    (block_limit / cx.committee().size()).max(TRANSFERS_PER_MESSAGE)
 }
 
-/// Where a transfer sent now should go. Around a change of leader, when it may or may not be in time for the old
-/// one, it goes to both: missing a window's end would cost it a round trip.
-fn routes(cx: &Context, view: View, congested: &BTreeSet<Window>) -> (Route, Option<Route>) {
-    let [current, next] = leaders(cx, view);
-    if congested.contains(&current.window) {
-        return (next, None);
-    }
-    let is_under_way = !view.consensus.is_given_up(view.votor().ready_window());
-    let Some(ends_at) = end_of(cx, view, current.window).filter(|_| is_under_way) else {
-        return (current, None);
+/// The window for which to send a transfer now: the one being built, unless it might arrive too late for that.
+fn target(cx: &Context, view: View) -> Window {
+    let is_too_late = |window: Window| {
+        let arrival = cx.now + view.peers.one_way(cx, cx.leader(window)) + cx.timing.jitter;
+        view.blocks.live().due_at(cx, view.peers, window.last()).is_some_and(|end| arrival >= end)
     };
-    let (arrival, doubt) = (cx.now + view.peers.one_way(cx, current.leader), cx.timing.jitter);
-    if arrival + doubt < ends_at {
-        (current, None)
-    } else {
-        (next, Some(current).filter(|_| arrival < ends_at + doubt && current.leader != next.leader))
-    }
-}
-
-/// When the last block of `window`, which is being built, is due to close.
-fn end_of(cx: &Context, view: View, window: Window) -> Option<Time> {
-    let closed_at = |slot| view.blocks.live().closed_at(cx, view.peers, slot);
-    let rest_after = |slot| cx.timing.slot * (window.last() - slot) as u32;
-    window.slots().rev().find_map(|slot| Some(closed_at(slot)? + rest_after(slot))).or_else(|| {
-        // Its first block closes a slot after the last one did, but not before its parent is ready.
-        let ready = view.votor().ready_window();
-        let parent =
-            if window > ready { ready.last() } else { view.votor().ready_parents(ready).first()?.slot };
-        let cadence = closed_at(parent).map(|at| at + cx.timing.slot);
-        Some(cadence.max(view.consensus.waiting_since(window))? + rest_after(window.first()))
-    })
+    let ready = view.votor().ready_window();
+    let is_over = view.consensus.is_given_up(ready) || is_too_late(ready);
+    if is_over { view.next_live_window(cx, ready) } else { ready }
 }
 
 #[cfg(test)]

@@ -29,17 +29,17 @@ impl Sender {
         ours.admit(&bench.cx, bench.blocks.ledger(), 1_000, &batch)
     }
 
-    fn answer(&mut self, from: ValidatorId, number: u32, congested: bool) {
+    fn answer(&mut self, from: ValidatorId, number: u32, queue_ms: u64) {
         let Self(bench, ours) = self;
-        ours.on_taken(&bench.cx, view!(bench), from, number, congested);
+        ours.on_taken(&bench.cx, &bench.peers, from, vec![number..=number], Duration::from_millis(queue_ms));
     }
 
     /// The recipient and the number of each datagram that leaves after so long.
     fn sent_after(&mut self, ms: u64) -> Vec<(ValidatorId, u32)> {
         let Self(bench, ours) = self;
         bench.wait(Duration::from_millis(ms));
-        ours.chase(&mut bench.cx, view!(bench));
-        ours.flush(&mut bench.cx, view!(bench));
+        ours.chase(&mut bench.cx, view!(bench), 1_000);
+        ours.flush(&mut bench.cx, view!(bench), 1_000);
         let mut sent = Vec::new();
         for command in bench.commands() {
             let Command::Send { to: Recipients::One(to), messages, .. } = command else { continue };
@@ -67,9 +67,9 @@ fn a_transfer_is_sent_again_until_the_leader_itself_has_taken_it() {
     let leader = sender.0.cx.leader(Window(1));
     sender.admit(&[(1, 9)]);
     assert_eq!(sender.sent_after(0), [(leader, 1)]);
-    sender.answer(stranger(leader), 1, false);
+    sender.answer(stranger(leader), 1, 0);
     assert_eq!([20, 1_000].map(|ms| sender.sent_after(ms)), [vec![], vec![(leader, 2)]]);
-    sender.answer(leader, 2, false);
+    sender.answer(leader, 2, 0);
     assert_eq!(sender.sent_after(1_000), []);
 }
 
@@ -79,7 +79,7 @@ fn a_transfer_in_a_block_that_is_skipped_goes_to_the_next_leader() {
     let [first, next] = [1, 2].map(|window| sender.0.cx.leader(Window(window)));
     sender.admit(&[(1, 9)]);
     assert_eq!(sender.sent_after(0), [(first, 1)]);
-    sender.answer(first, 1, false);
+    sender.answer(first, 1, 0);
     sender.1.on_seen(1, &[sender.0.test.transfer(0, 1, 1, 0, 9).id(&sender.0.cx.chain.id())]);
     assert_eq!(sender.sent_after(1_000), []);
     Window(1).slots().for_each(|slot| sender.0.certify(Claim::Skip(slot)));
@@ -87,22 +87,35 @@ fn a_transfer_in_a_block_that_is_skipped_goes_to_the_next_leader() {
 }
 
 #[test]
-fn a_leader_that_has_enough_is_passed_for_the_next_and_no_further() {
+fn silence_is_met_with_one_datagram_at_growing_intervals_and_its_answer_shows_what_was_lost() {
     let mut sender = Sender::new();
-    let [first, next] = [1, 2].map(|window| sender.0.cx.leader(Window(window)));
-    for (number, to) in (1..).zip([first, next, next]) {
-        sender.admit(&[(number.into(), 9)]);
-        assert_eq!(sender.sent_after(100), [(to, number)]);
-        sender.answer(to, number, true);
-    }
+    let leader = sender.0.cx.leader(Window(1));
+    sender.admit(&Vec::from_iter((1..=56).map(|amount| (amount, 9))));
+    assert_eq!(sender.sent_after(0).len(), 7);
+    let tries = Vec::from_iter((0..50).flat_map(|_| sender.sent_after(20)));
+    assert_eq!(tries, [8, 9, 10, 11].map(|number| (leader, number)));
+    (5..=6).chain(8..=11).for_each(|number| sender.answer(leader, number, 0));
+    assert_eq!(sender.sent_after(20), [(leader, 12)], "only the seventh");
 }
 
 #[test]
-fn the_next_leader_cannot_take_from_this_one() {
+fn a_leader_with_a_queue_is_left_alone_until_it_will_soon_need_more() {
+    let mut sender = Sender::new();
+    let leader = sender.0.cx.leader(Window(1));
+    sender.admit(&[(100, 9)]);
+    assert_eq!(sender.sent_after(0), [(leader, 1)]);
+    sender.answer(leader, 1, 500);
+    sender.admit(&[(1, 9)]);
+    assert_eq!([180, 20].map(|ms| sender.sent_after(ms)), [vec![], vec![(leader, 2)]]);
+}
+
+#[test]
+fn the_next_leader_cannot_hold_up_what_is_for_this_one() {
     let mut sender = Sender::new();
     let [first, next] = [1, 2].map(|window| sender.0.cx.leader(Window(window)));
-    let Sender(bench, ours) = &mut sender;
-    ours.on_congestion(&bench.cx, view!(bench), next);
     sender.admit(&[(1, 9)]);
     assert_eq!(sender.sent_after(0), [(first, 1)]);
+    sender.answer(next, 1, 500);
+    sender.admit(&[(2, 9)]);
+    assert_eq!(sender.sent_after(20), [(first, 2)]);
 }

@@ -89,7 +89,7 @@ impl Builder {
     }
 
     /// How many more transfers it can hold.
-    pub(super) fn room(&self) -> usize {
+    fn room(&self) -> usize {
         self.most_transfers.saturating_sub(self.forwarders.len())
     }
 

@@ -78,14 +78,13 @@ impl Intake {
     }
 
     pub(super) fn has_room(&self, forwarder: ValidatorId) -> bool {
-        !self.is_behind(forwarder, INTAKE_ROOM)
+        self.unchecked.len() + self.queue.len() < INTAKE_ROOM || self.ahead_of(forwarder) < INTAKE_ROOM
     }
 
-    /// Whether `count` transfers have their turns before the next one from `forwarder` would.
-    pub(super) fn is_behind(&self, forwarder: ValidatorId, count: usize) -> bool {
+    /// How many transfers have their turns before the next one from `forwarder` would.
+    pub(super) fn ahead_of(&self, forwarder: ValidatorId) -> usize {
         let own = self.held[usize::from(forwarder)];
-        self.unchecked.len() + self.queue.len() >= count
-            && self.held.iter().map(|&held| held.min(own)).sum::<u32>() as usize >= count
+        self.held.iter().map(|&held| held.min(own)).sum::<u32>() as usize
     }
 
     pub(super) fn set_yielding(&mut self, is_yielding: bool) {

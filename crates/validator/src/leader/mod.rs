@@ -1,15 +1,19 @@
 //! Leads our windows: takes in transfers, chooses the parent, cuts the slices, and keeps the cadence (white paper 2.7).
 
+mod answers;
 mod builder;
 mod dealer;
 mod echoes;
 mod intake;
+
+use std::time::Duration;
 
 use tidewater_chain::{Block, BlockId, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window};
 use tidewater_ledger::Forwarded;
 use tidewater_rotor::{CodedSlice, Piece, Redundancy, Relays};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
+use self::answers::Answers;
 use self::builder::{Builder, Cut, Footing};
 use self::dealer::Dealer;
 use self::intake::Intake;
@@ -22,12 +26,11 @@ use crate::{Counter, Job, Message, Note, Time, Tuning};
 
 pub(crate) struct Leader {
     intake: Intake,
+    answers: Answers,
     builder: Option<Builder>,
     dealer: Dealer,
     /// When there may next be something to build.
     due: Option<Time>,
-    /// The window that is ready, and the next two that are not skipped ahead.
-    near: [Window; 3],
     /// The last window that we have begun, in this life or an earlier one. None is begun twice.
     begun: Window,
     /// The window that the log says we are about to lead, and the sync that makes it so.
@@ -42,10 +45,10 @@ impl Leader {
     pub(crate) fn new(cx: &Context, relays: Relays, seed: u64, led: Slot) -> Self {
         Self {
             intake: Intake::new(cx.committee().size(), seed),
+            answers: Answers::default(),
             builder: None,
             dealer: Dealer::new(relays),
             due: None,
-            near: Default::default(),
             begun: Window::of(led),
             claimed: None,
             earliest_close: Time::ZERO,
@@ -53,27 +56,40 @@ impl Leader {
     }
 
     pub(crate) fn deadline(&self) -> Option<Time> {
-        [self.intake.deadline(), self.dealer.deadline(), self.due].into_iter().flatten().min()
+        [self.intake.deadline(), self.answers.deadline(), self.dealer.deadline(), self.due]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Takes transfers only while a window of ours is near. To be called on every tick.
     pub(crate) fn expect_transfers(&mut self, cx: &Context, view: View) {
         let current = view.votor().ready_window();
         let next = view.next_live_window(cx, current);
-        self.near = [current, next, view.next_live_window(cx, next)];
-        self.intake.expect(self.near.into_iter().find(|&window| cx.leader(window) == cx.me));
+        let near = [current, next, view.next_live_window(cx, next)];
+        let ours = near.into_iter().find(|&window| cx.leader(window) == cx.me);
+        self.intake.expect(ours);
+        if ours.is_none() {
+            self.answers = Answers::default();
+        }
     }
 
     pub(crate) fn on_forward(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         from: ValidatorId,
-        (number, transfers): (u32, Vec<Transfer>),
-        block_limit: usize,
+        number: u32,
+        transfers: Vec<Transfer>,
     ) {
         if self.intake.take(cx.now, from, transfers) {
-            let congested = self.is_congested(cx, from, block_limit);
-            cx.effects.send(from, Message::Taken { number, congested });
+            self.answers.on_taken(cx.now, cx.timing.forward_gap(cx.committee().size()), from, number);
+        }
+    }
+
+    pub(crate) fn answer_forwarders(&mut self, cx: &mut Context, block_limit: usize) {
+        while let Some((to, numbers)) = self.answers.poll(cx.now) {
+            let queue_ms = self.queue_for(cx, to, block_limit).as_millis().try_into().unwrap_or(u16::MAX);
+            cx.effects.send(to, Message::Taken { numbers, queue_ms });
         }
     }
 
@@ -97,15 +113,9 @@ impl Leader {
         self.enqueue(cx, taken);
     }
 
-    /// Whether the rest of our turn, in blocks of this size, is spoken for by what is ahead of `forwarder`'s next transfer.
-    pub(crate) fn is_congested(&self, cx: &Context, forwarder: ValidatorId, block_limit: usize) -> bool {
-        let begun = self.builder.as_ref().map_or(self.begun.last(), Builder::slot);
-        let is_ours = |&slot: &Slot| cx.chain.leader(slot) == cx.me;
-        let coming = self.near.into_iter().flat_map(Window::slots).filter(|&slot| slot > begun);
-        let blocks =
-            coming.skip_while(|slot| self.builder.is_none() && !is_ours(slot)).take_while(is_ours).count();
-        self.intake
-            .is_behind(forwarder, blocks * block_limit + self.builder.as_ref().map_or(0, Builder::room))
+    /// How long blocks of this size take to get through what stands ahead of `forwarder`'s next transfer.
+    pub(crate) fn queue_for(&self, cx: &Context, forwarder: ValidatorId, block_limit: usize) -> Duration {
+        cx.timing.slot * self.intake.ahead_of(forwarder) as u32 / block_limit as u32
     }
 
     fn enqueue(&mut self, cx: &mut Context, transfers: Vec<Forwarded>) {

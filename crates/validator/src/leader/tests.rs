@@ -86,14 +86,12 @@ fn the_next_block_closes_a_slot_after_the_last_was_due_however_late_it_began() {
 }
 
 #[test]
-fn before_our_turn_we_check_only_on_idle_workers_and_have_enough_once_its_blocks_are_spoken_for() {
+fn before_our_turn_we_check_only_on_idle_workers_and_say_how_long_our_queue_is() {
     let First(mut bench, mut ours) = First::new(0);
     let forwarder = (bench.cx.me + 1) % 5;
     ours.expect_transfers(&bench.cx, view!(bench));
-    let slots = (1..).take_while(|&slot| bench.cx.chain.leader(slot) == bench.cx.me).count();
-    let transfers = (0..slots).map(|it| bench.test.transfer(0, 1, 1, it as _, 10)).collect();
-    ours.on_forward(&mut bench.cx, forwarder, (1, transfers), 1);
-    assert_eq!([1, 2].map(|limit| ours.is_congested(&bench.cx, forwarder, limit)), [true, false]);
+    ours.on_forward(&bench.cx, forwarder, 1, vec![bench.test.transfer(0, 1, 1, 0, 10)]);
+    assert_eq!([1, 2].map(|limit| ours.queue_for(&bench.cx, forwarder, limit).as_millis()), [400, 200]);
 
     bench.wait(Duration::from_secs(1));
     bench.cx.effects.backlog().on_begun(bench.cx.now, 1);

@@ -152,7 +152,11 @@ impl Peers {
     }
 
     pub(crate) fn ping(&self, now: Time) -> Message {
-        Message::Ping(self.stamps.make(now))
+        Message::Ping(self.stamp(now))
+    }
+
+    pub(crate) fn stamp(&self, now: Time) -> u64 {
+        self.stamps.make(now)
     }
 
     /// A false stamp is no forgery: it may answer an earlier life of ours.

@@ -1,4 +1,7 @@
 //! Answers peers' requests for pieces, blocks and old certificates, within a budget.
+//!
+//! Those who are catching up would take all of it, all at once, from machines that live blocks need. So they also have a
+//! smaller budget of their own, which [`crate::flow`] sets.
 
 mod library;
 
@@ -11,21 +14,30 @@ use self::library::Library;
 use crate::blocks::Blocks;
 use crate::context::Context;
 use crate::policy::blocks::ANCESTORS_SENT;
-use crate::policy::repair::{READ_COST_BYTES, READ_TRANSFER_COST_BYTES, REQUEST_COST_BYTES};
+use crate::policy::repair::{OLD_SLOTS, READ_COST_BYTES, READ_TRANSFER_COST_BYTES, REQUEST_COST_BYTES};
 use crate::{Answer, Command, Counter, Message, Query, Recipients, Time};
 
 pub(crate) struct Repair {
     library: Library,
     budget: Budget,
+    /// As large as `budget`, but each byte counts `1 / catch_up_share` times.
+    catch_up: Budget,
+    catch_up_share: f64,
+    /// Whether that has refused a request since we were last asked.
+    is_short: bool,
 }
 
 impl Repair {
     pub(crate) fn new(cx: &Context) -> Self {
         let [to_one, to_all] = [cx.tuning.repair_peer_mb_per_s, cx.tuning.repair_total_mb_per_s];
         let bytes = |mb: u32| u64::from(mb) * 1_000_000;
+        let budget = Budget::new(cx.committee().size(), bytes(to_one), bytes(to_all));
         Self {
             library: Library::default(),
-            budget: Budget::new(cx.committee().size(), bytes(to_one), bytes(to_all)),
+            catch_up: budget.clone(),
+            budget,
+            catch_up_share: 1.0,
+            is_short: false,
         }
     }
 
@@ -34,8 +46,14 @@ impl Repair {
     }
 
     /// To be called on every tick.
-    pub(crate) fn expire(&mut self, now: Time) {
+    pub(crate) fn tick(&mut self, now: Time, catch_up_share: f64) {
         self.library.expire(now);
+        self.catch_up_share = catch_up_share;
+    }
+
+    /// Whether one who is catching up has been refused since the last call.
+    pub(crate) fn take_shortage(&mut self) -> bool {
+        std::mem::take(&mut self.is_short)
     }
 
     pub(crate) fn serve_pieces(
@@ -59,7 +77,7 @@ impl Repair {
         peer: ValidatorId,
         request: BlockRequest,
     ) -> Option<Message> {
-        if !self.may_serve(cx, peer) {
+        if !self.may_catch_up(cx, peer, request) || !self.may_serve(cx, peer) {
             let BlockRequest::Segment { block, segment, .. } = request else { return None };
             return Some(Message::Block(BlockReply::Busy { block, segment }));
         }
@@ -108,6 +126,16 @@ impl Repair {
             }
             (Query::Proofs { .. }, _) => {}
         }
+    }
+
+    /// Whether `request` is not for the transfers of an old block, or else within the budget for those.
+    fn may_catch_up(&mut self, cx: &mut Context, peer: ValidatorId, request: BlockRequest) -> bool {
+        let is_old = request.block().slot.saturating_add(OLD_SLOTS) <= cx.tip_slot;
+        let cost = (request.most_transfer_bytes() as f64 / self.catch_up_share) as usize;
+        let allowed = !is_old || cost == 0 || self.catch_up.spend(cx.now, peer, cost);
+        self.is_short |= !allowed;
+        cx.effects.count(Counter::RepairsRefused, usize::from(!allowed));
+        allowed
     }
 
     /// Whether to answer a request from `peer`, who is charged for it.

@@ -44,7 +44,7 @@ fn one_read_serves_all_who_ask_until_nobody_has_for_a_while() {
     server.ask_for_header(3, &block);
     assert_eq!(server.work(), (0, vec![1, 2, 3]));
     server.0.wait(LOADED_LIFE);
-    server.1.expire(server.0.cx.now);
+    server.1.tick(server.0.cx.now, 1.0);
     server.ask_for_header(3, &block);
     assert_eq!(server.work(), (1, vec![]));
 }
@@ -62,6 +62,20 @@ fn only_so_many_reads_are_under_way_and_one_that_fails_makes_room() {
     server.1.on_loaded(&mut server.0.cx, Query::Block(blocks[1].id()), Answer::Block(blocks[2].clone()));
     blocks.iter().for_each(|block| server.ask_for_header(2, block));
     assert_eq!(server.work(), (2, vec![]));
+}
+
+#[test]
+fn old_blocks_are_served_within_their_share_and_leave_the_rest_for_the_latest() {
+    let mut server = Server::new(3);
+    let [old, _, latest] = &server.0.empty_blocks(3)[..] else { panic!("three") };
+    server.1.tick(Time::ZERO, 1.0 / 16.0);
+    [old, latest].into_iter().for_each(|block| server.1.on_final(block.clone()));
+    let mut served = |block: &Block| {
+        let request = BlockRequest::Segment { block: block.id(), segment: 0, chunks: u32::MAX };
+        (0..50).take_while(|_| server.ask(1, request).is_none()).count()
+    };
+    assert_eq!([served(old), served(latest)], [5, 50]);
+    assert_eq!([server.1.take_shortage(), server.1.take_shortage()], [true, false]);
 }
 
 #[test]

@@ -16,7 +16,7 @@ impl Tactic for Mislead {
         let leaders = [0, 1, 2].map(|ahead| scene.plot.chain().leader(window.plus(ahead).first()));
         let leaders: Vec<_> = leaders.into_iter().filter(|&leader| leader != scene.plot.me).collect();
         for slot in 0..window.slots().count() as u32 {
-            let report = Message::Report(Report { room: 0, lost_percent: 100 });
+            let report = Message::Report(Report { capacity: 0, lost_percent: 100 });
             scene.send(scene.plot.chain().slot_time() * slot, &leaders, vec![report]);
         }
     }
@@ -34,7 +34,7 @@ impl Tactic for Mislead {
                 || usize::from(piece.index) * 100 >= header.pieces() * DEALT_PERCENT
         });
         match message {
-            Message::Taken { number, .. } => Some(Message::Taken { number, congested: true }),
+            Message::Taken { numbers, .. } => Some(Message::Taken { numbers, queue_ms: u16::MAX }),
             Message::Report(_) => None,
             _ => (!is_lost).then_some(message),
         }

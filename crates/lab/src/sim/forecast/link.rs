@@ -73,10 +73,20 @@ impl Link {
         Self { me, mbit, queue, sending_until: 0, arrivals, receiving_until: 0 }
     }
 
-    /// Queues messages at the time that [`Self::transmit_until`] has reached, and says whether there was room.
-    pub(super) fn send(&mut self, to: Recipients, priority: Priority, messages: Vec<Message>) -> bool {
+    /// Queues messages at `now`, which [`Self::transmit_until`] has reached, and says whether there was room.
+    pub(super) fn send(
+        &mut self,
+        now: Nanos,
+        to: Recipients,
+        priority: Priority,
+        messages: Vec<Message>,
+    ) -> bool {
         let datagrams = messages.into_iter().map(|message| Datagram { bytes: message.size(), message });
-        self.queue.try_push(to, priority, datagrams.collect())
+        self.queue.try_push(Duration::from_nanos(now), to, priority, datagrams.collect())
+    }
+
+    pub(super) fn live_wait(&self, now: Nanos) -> Option<Duration> {
+        self.queue.live_wait(Duration::from_nanos(now))
     }
 
     pub(super) fn transmit_until(

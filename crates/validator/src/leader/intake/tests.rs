@@ -53,10 +53,10 @@ fn only_those_who_would_wait_long_hear_of_congestion() {
     let mut intake = next_leader();
     forward(&mut intake, LIAR, 0..TURN);
     forward(&mut intake, HONEST, 0..TURN / 2 - 1);
-    assert!(intake.is_behind(LIAR, TURN));
-    assert!(!intake.is_behind(HONEST, TURN));
+    assert!(intake.ahead_of(LIAR) >= TURN);
+    assert!(intake.ahead_of(HONEST) < TURN);
     forward(&mut intake, HONEST, TURN..TURN + 1);
-    assert!(intake.is_behind(HONEST, TURN));
+    assert!(intake.ahead_of(HONEST) >= TURN);
 }
 
 #[test]

@@ -1,0 +1,172 @@
+//! The one controller of load: how large a block may be, how many spare pieces it needs, and how fast those who are
+//! catching up are served. `docs/flow.md` explains it.
+//!
+//! Once a slot each validator looks at the queues in front of its workers, its disk and its link, and for signs of those
+//! in the network. If one of them is too long, it retreats below the load that it has been seen to carry, and tells the
+//! coming leaders. A leader follows what a quarter of the stake reports, which liars cannot move.
+
+mod losses;
+mod reports;
+mod soundings;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidewater_chain::{MAX_BLOCK_TRANSFERS, SLOTS_PER_WINDOW, ValidatorId};
+use tidewater_rotor::Redundancy;
+
+use self::losses::Losses;
+use self::reports::Reports;
+use self::soundings::Soundings;
+use crate::context::Context;
+use crate::policy::flow::{
+    CATCH_UP_GROWTH, CATCH_UP_ONE_IN, GROWTH, HARMFUL_LOSS_PERCENT, LEAST_CAPACITY, NEGLIGIBLE_LOSS_PERCENT,
+    RETREAT, STEEPEST_RETREAT,
+};
+use crate::view::View;
+use crate::{Report, Time};
+
+/// What has been seen since the last look.
+#[derive(Debug, Default)]
+struct Signs {
+    /// Pieces have waited too long to leave.
+    is_link_behind: bool,
+    /// A certificate has been overdue.
+    is_chain_late: bool,
+    /// One who is catching up has been refused.
+    is_catch_up_short: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Flow {
+    /// How many transfers a slot we can keep up with.
+    capacity: f64,
+    /// The part of the budget for repair that those who are catching up may use.
+    catch_up_share: f64,
+    /// How often the limit is halved because nothing becomes final, whatever the reason and whatever is reported.
+    halvings: u32,
+    next_look: Time,
+    signs: Signs,
+    /// How many transfers our workers got through in each of the last few slots.
+    carried: VecDeque<f64>,
+    losses: Losses,
+    soundings: Soundings,
+    reports: Reports,
+}
+
+/// What it is told.
+impl Flow {
+    pub(crate) fn new() -> Self {
+        let (next_look, signs, carried, losses, soundings, reports) = Default::default();
+        let (capacity, catch_up_share) = (MAX_BLOCK_TRANSFERS as f64, 1.0);
+        Self { capacity, catch_up_share, halvings: 0, next_look, signs, carried, losses, soundings, reports }
+    }
+
+    pub(crate) fn on_report(&mut self, now: Time, from: ValidatorId, report: Report) {
+        self.reports.note(now, from, report);
+    }
+
+    pub(crate) fn on_pong(&mut self, now: Time, from: ValidatorId, stamp: u64) {
+        self.soundings.on_pong(now, from, stamp);
+    }
+
+    /// The oldest piece or forward in our own send queue has `waited` so long.
+    pub(crate) fn on_unsent(&mut self, cx: &Context, waited: Duration) {
+        self.signs.is_link_behind |= waited >= cx.timing.patience;
+    }
+
+    /// To be called on every tick, with whether one who is catching up has been refused since the last.
+    pub(crate) fn tick(&mut self, cx: &mut Context, view: View, is_catch_up_short: bool) {
+        self.signs.is_catch_up_short |= is_catch_up_short;
+        let progress = view.consensus.progress();
+        self.signs.is_chain_late |= progress.is_overdue(cx.now);
+        let stalled_for = progress.since_final(cx.now).saturating_sub(cx.timing.stall);
+        self.halvings = stalled_for.div_duration_f32(cx.timing.slot) as u32;
+        if self.is_loaded() {
+            self.soundings.sound(cx, view.peers);
+        } else {
+            self.soundings = Soundings::default();
+        }
+        if cx.now >= self.next_look {
+            self.next_look = cx.now + cx.timing.slot;
+            self.losses.count(cx, view.blocks.live().assembler(), view.consensus.first_uncertified());
+            let report = self.look(cx);
+            self.reports.send(cx, view, report);
+        }
+        self.reports.tally(cx);
+    }
+}
+
+/// What it decides.
+impl Flow {
+    /// The most transfers in a block, as far as we have been told. Only the coming leaders are.
+    pub(crate) fn block_limit(&self, cx: &Context) -> usize {
+        let followed = self.reports.followed().capacity.unbounded_shr(self.halvings);
+        usize::from(followed.max(LEAST_CAPACITY)).min(cx.tuning.block_transfers)
+    }
+
+    /// What a forwarder expects the limit to be: the others mostly find what we do.
+    pub(crate) fn expected_limit(&self, cx: &Context) -> usize {
+        self.block_limit(cx).min(self.capacity as usize)
+    }
+
+    /// Enough pieces that as large a share of them may be late as when none is lost.
+    pub(crate) fn redundancy(&self) -> Redundancy {
+        Redundancy::LEAST.despite_loss(self.reports.followed().lost_percent)
+    }
+
+    pub(crate) fn catch_up_share(&self) -> f64 {
+        self.catch_up_share
+    }
+
+    fn look(&mut self, cx: &mut Context) -> Report {
+        let (signs, lost_percent) = (std::mem::take(&mut self.signs), self.losses.percent());
+        let lap = cx.effects.backlog().end_lap(cx.now, cx.timing.behind);
+        let carried = lap.per_s * cx.timing.slot.as_secs_f64();
+        self.carried.truncate(SLOTS_PER_WINDOW as usize - 1);
+        self.carried.push_front(carried);
+
+        // Loss and lateness come of bad wires and of liars too, and then a smaller block cures nothing. And queues that do
+        // no harm only show that the network is used.
+        let has_queues = self.soundings.show_queues();
+        let is_harmed = signs.is_chain_late || lost_percent >= HARMFUL_LOSS_PERCENT;
+        let is_swamped = (has_queues && is_harmed)
+            || signs.is_link_behind
+            || cx.effects.is_disk_behind(cx.now, cx.timing.slot);
+
+        let next = match (lap.is_behind, is_swamped) {
+            (true, _) => carried * RETREAT,
+            (false, true) => (self.most_carried() * RETREAT).min(self.capacity / GROWTH),
+            (false, false) => f64::MAX,
+        };
+        self.capacity = next
+            .clamp(self.capacity * STEEPEST_RETREAT, self.capacity * GROWTH)
+            .clamp(LEAST_CAPACITY.into(), MAX_BLOCK_TRANSFERS as f64);
+
+        let (share, usual) = (self.catch_up_share, 1.0 / cx.committee().size().min(CATCH_UP_ONE_IN) as f64);
+        self.catch_up_share = if is_swamped {
+            usual / 2.0
+        } else if !self.is_loaded() {
+            (share * 2.0).min(1.0)
+        } else if signs.is_catch_up_short && !has_queues {
+            (share * CATCH_UP_GROWTH).min(1.0)
+        } else {
+            usual
+        };
+
+        let lost_percent = if lost_percent <= NEGLIGIBLE_LOSS_PERCENT { 0 } else { lost_percent };
+        Report { capacity: self.capacity as u16, lost_percent }
+    }
+
+    /// Otherwise there is next to nothing to send less of, or to yield to.
+    fn is_loaded(&self) -> bool {
+        self.most_carried() > f64::from(LEAST_CAPACITY) / 2.0
+    }
+
+    /// A slot in which a leader sent little says nothing of what we can carry.
+    fn most_carried(&self) -> f64 {
+        self.carried.iter().copied().fold(0.0, f64::max)
+    }
+}

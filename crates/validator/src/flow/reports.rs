@@ -1,0 +1,62 @@
+//! What validators tell the coming leaders of how they are coping, and what a leader makes of it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tidewater_chain::{Signers, Stake, ValidatorId};
+
+use crate::context::Context;
+use crate::policy::flow::{FOLLOWED_PERCENT, LEADERS_TOLD};
+use crate::view::View;
+use crate::{Message, Recipients, Report, Time};
+
+#[derive(Debug, Default)]
+pub(super) struct Reports {
+    /// The latest from each validator, ourselves included, and when it came.
+    latest: BTreeMap<ValidatorId, (Report, Time)>,
+    followed: Option<Report>,
+}
+
+impl Reports {
+    pub(super) fn note(&mut self, now: Time, from: ValidatorId, report: Report) {
+        self.latest.insert(from, (report, now));
+    }
+
+    /// Tells the coming leaders, unless all is well.
+    pub(super) fn send(&mut self, cx: &mut Context, view: View, report: Report) {
+        self.note(cx.now, cx.me, report);
+        let next = |&window: &_| Some(view.next_live_window(cx, window));
+        let coming = std::iter::successors(Some(view.votor().ready_window()), next).take(LEADERS_TOLD);
+        let leaders: Signers = coming.map(|window| cx.leader(window)).filter(|&id| id != cx.me).collect();
+        if report != Report::WELL && leaders != Signers::default() {
+            cx.effects.send_all(Recipients::Many(leaders.iter().collect()), vec![Message::Report(report)]);
+        }
+    }
+
+    pub(super) fn tally(&mut self, cx: &Context) {
+        self.latest.retain(|_, (_, at)| cx.now < *at + cx.timing.report_life);
+        let capacity = self.percentile(cx, |report| report.capacity);
+        let loss = self.percentile(cx, |report| Reverse(report.lost_percent));
+        self.followed =
+            capacity.zip(loss).map(|(capacity, Reverse(lost_percent))| Report { capacity, lost_percent });
+    }
+
+    /// The worst that a quarter of the stake reported at the last tally.
+    pub(super) fn followed(&self) -> Report {
+        self.followed.unwrap_or(Report::WELL)
+    }
+
+    /// The least `measure` that the followed share of the stake reports or undercuts, if so much has reported.
+    fn percentile<T: Ord + Copy>(&self, cx: &Context, measure: impl Fn(&Report) -> T) -> Option<T> {
+        let committee = cx.committee();
+        let mut reports: Vec<_> =
+            self.latest.iter().map(|(&id, (it, _))| (measure(it), committee.stake(id))).collect();
+        reports.sort_unstable();
+        let mut sum: Stake = 0;
+        let is_enough = |&(_, stake): &(T, Stake)| {
+            sum += stake;
+            committee.reaches(sum, FOLLOWED_PERCENT)
+        };
+        reports.into_iter().find(is_enough).map(|(value, _)| value)
+    }
+}

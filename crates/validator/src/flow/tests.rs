@@ -1,0 +1,148 @@
+use tidewater_rotor::Arrivals;
+
+use super::*;
+use crate::testing::Bench;
+use crate::view::view;
+use crate::{Command, Message, Recipients};
+
+const SLOT: Duration = Duration::from_millis(400);
+
+/// What a leader among twenty equal validators follows, once so many have sent it `report`.
+fn followed(reporters: ValidatorId, report: Report) -> (usize, Redundancy) {
+    let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new());
+    (1..=reporters).for_each(|from| flow.on_report(Time::ZERO, from, report));
+    flow.tick(&mut bench.cx, view!(bench), false);
+    (flow.block_limit(&bench.cx), flow.redundancy())
+}
+
+#[test]
+fn a_fifth_of_the_stake_moves_nothing_and_a_quarter_is_followed() {
+    let worst = Report { capacity: 0, lost_percent: 255 };
+    assert_eq!(followed(4, worst), (MAX_BLOCK_TRANSFERS, Redundancy::LEAST));
+    assert_eq!(followed(5, worst), (LEAST_CAPACITY.into(), Redundancy::MOST));
+    let some = Report { capacity: 9_000, lost_percent: 6 };
+    assert_eq!(followed(5, some), (9_000, Redundancy::from_percent(165)));
+}
+
+/// Our capacity after a slot in which a full block came at once, and `checked` of its transfers were checked.
+fn capacity_after_a_burst(checked: usize) -> u16 {
+    let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new());
+    (0..100).for_each(|_| bench.cx.effects.backlog().on_begun(Time::ZERO, 1_000));
+    (0..checked / 1_000).for_each(|_| bench.cx.effects.backlog().on_done());
+    bench.wait(SLOT);
+    flow.look(&mut bench.cx).capacity
+}
+
+#[test]
+fn workers_that_stumble_for_half_a_slot_are_not_behind() {
+    let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new());
+    bench.wait(SLOT / 2);
+    bench.cx.effects.backlog().on_begun(bench.cx.now, 1_000);
+    bench.wait(SLOT / 2);
+    assert_eq!(flow.look(&mut bench.cx), Report::WELL);
+}
+
+#[test]
+fn a_burst_costs_a_fast_machine_nothing_and_shows_what_a_slow_one_manages() {
+    assert_eq!([40_000, 16_000, 0].map(capacity_after_a_burst), [24_000, 14_000, 12_000]);
+}
+
+#[test]
+fn one_leader_cannot_feign_a_loss() {
+    let (mut losses, arrivals) = (Losses::default(), |relayed| Arrivals { relayed, total: 100 });
+    losses.note(1, arrivals(97));
+    (0..8).for_each(|_| losses.note(2, arrivals(50)));
+    assert_eq!(losses.percent(), 3);
+    losses.note(3, arrivals(60));
+    assert_eq!(losses.percent(), 40);
+}
+
+#[test]
+fn only_one_who_is_not_well_reports() {
+    let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new());
+    flow.tick(&mut bench.cx, view!(bench), false);
+    assert_eq!(bench.sent(), []);
+    bench.cx.effects.backlog().on_begun(Time::ZERO, 1);
+    bench.wait(SLOT);
+    flow.tick(&mut bench.cx, view!(bench), false);
+    assert_eq!(bench.sent(), [Message::Report(Report { capacity: 12_000, lost_percent: 0 })]);
+}
+
+/// Validator 0 of a chain that carries 16,000 transfers a slot. Ten honest validators hold 81%, and nineteen liars the rest.
+struct Loaded(Bench, Flow);
+
+impl Loaded {
+    fn new(lost_percent: usize) -> Self {
+        let mut flow = Flow::new();
+        let arrivals = Arrivals { relayed: 100 - lost_percent, total: 100 };
+        [1, 2].into_iter().for_each(|leader| flow.losses.note(leader, arrivals));
+        Self(Bench::new(&[&[81; 10][..], &[10; 19]].concat()), flow)
+    }
+
+    /// Plays so many slots, in which a ping to a peer takes `round_trip_ms(peer, tick)`. Returns the capacity.
+    fn play(&mut self, slots: u64, is_short: bool, round_trip_ms: impl Fn(ValidatorId, u64) -> u64) -> u16 {
+        let Self(bench, flow) = self;
+        let mut look = || {
+            for tick in 0..20 {
+                flow.soundings.sound(&mut bench.cx, &bench.peers);
+                for command in bench.commands() {
+                    let Command::Send { to: Recipients::One(to), messages, .. } = command else { continue };
+                    let [Message::Ping(stamp)] = messages[..] else { continue };
+                    flow.on_pong(bench.cx.now + Duration::from_millis(round_trip_ms(to, tick)), to, stamp);
+                }
+                bench.wait(SLOT / 20);
+            }
+            bench.cx.effects.backlog().on_begun(bench.cx.now, 16_000);
+            bench.cx.effects.backlog().on_done();
+            flow.signs.is_catch_up_short = is_short;
+            flow.look(&mut bench.cx).capacity
+        };
+        (0..slots).map(|_| look()).min().unwrap()
+    }
+}
+
+fn through_queues(_: ValidatorId, tick: u64) -> u64 {
+    100 + tick * 7
+}
+
+#[test]
+fn it_takes_both_queues_and_harm_to_retreat_below_what_was_carried() {
+    assert_eq!(Loaded::new(10).play(9, false, through_queues), 24_000);
+    assert_eq!(Loaded::new(45).play(9, false, |_, _| 700), 24_000);
+    assert_eq!(Loaded::new(45).play(1, false, through_queues), 14_000);
+}
+
+#[test]
+fn liars_who_drop_pieces_and_answer_unevenly_move_nothing() {
+    let round_trip_ms = |peer, tick| if peer < 10 { 100 } else { through_queues(peer, tick) };
+    assert_eq!(Loaded::new(45).play(500, false, round_trip_ms), 24_000);
+}
+
+#[test]
+fn a_send_queue_that_stands_is_enough() {
+    let mut loaded = Loaded::new(0);
+    loaded.1.on_unsent(&loaded.0.cx, SLOT);
+    assert_eq!(loaded.play(1, false, |_, _| 100), 14_000);
+}
+
+#[test]
+fn those_who_catch_up_get_more_until_there_are_queues_and_yield_before_blocks_do() {
+    let mut loaded = Loaded::new(0);
+    loaded.play(1, false, |_, _| 100);
+    assert_eq!(loaded.1.catch_up_share(), 1.0 / 16.0);
+    loaded.play(13, true, |_, _| 100);
+    assert_eq!(loaded.1.catch_up_share(), 1.0);
+    assert_eq!((loaded.play(3, true, through_queues), loaded.1.catch_up_share()), (24_000, 1.0 / 16.0));
+}
+
+#[test]
+fn while_nothing_becomes_final_the_limit_halves_in_each_slot() {
+    let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new());
+    let limit_after = |wait| {
+        bench.wait(wait);
+        flow.tick(&mut bench.cx, view!(bench), false);
+        flow.block_limit(&bench.cx)
+    };
+    let waits = [SLOT * 6, SLOT, SLOT, SLOT * 1_000];
+    assert_eq!(waits.map(limit_after), [24_000, 12_000, 6_000, LEAST_CAPACITY.into()]);
+}

@@ -1,0 +1,79 @@
+//! What a leader owes its forwarders: the numbers of the datagrams that it has taken.
+//!
+//! Answers leave ahead of the leader's own pieces. So each forwarder is answered once in a while, for all that it has
+//! sent, and no flood makes that more often. An answer repeats the earlier ones, so one that is lost costs nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rangemap::RangeInclusiveSet;
+use tidewater_chain::ValidatorId;
+
+use crate::Time;
+use crate::message::RUNS_PER_MESSAGE;
+
+#[derive(Debug, Default)]
+struct Account {
+    taken: RangeInclusiveSet<u32>,
+    is_owed: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Answers {
+    accounts: BTreeMap<ValidatorId, Account>,
+    due: VecDeque<(Time, ValidatorId)>,
+}
+
+impl Answers {
+    /// `forwarder` will be answered after `wait` at the latest.
+    pub(super) fn on_taken(&mut self, now: Time, wait: Duration, forwarder: ValidatorId, number: u32) {
+        let Account { taken, is_owed } = self.accounts.entry(forwarder).or_default();
+        taken.insert(number..=number);
+        if let Some(oldest) = taken.first().filter(|_| taken.len() > RUNS_PER_MESSAGE) {
+            taken.remove(oldest.clone());
+        }
+        if !std::mem::replace(is_owed, true) {
+            self.due.push_back((now + wait, forwarder));
+        }
+    }
+
+    pub(super) fn deadline(&self) -> Option<Time> {
+        self.due.front().map(|&(at, _)| at)
+    }
+
+    /// The next answer that is due.
+    pub(super) fn poll(&mut self, now: Time) -> Option<(ValidatorId, Vec<RangeInclusive<u32>>)> {
+        self.deadline().filter(|&due| now >= due)?;
+        let (_, forwarder) = self.due.pop_front()?;
+        let account = self.accounts.get_mut(&forwarder)?;
+        account.is_owed = false;
+        Some((forwarder, account.taken.iter().cloned().collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WAIT: Duration = Duration::from_millis(5);
+
+    #[test]
+    fn a_flood_gets_one_answer_of_one_datagram() {
+        let mut answers = Answers::default();
+        (0..100_000).for_each(|number| answers.on_taken(Time::ZERO, WAIT, 1, 2 * number));
+        assert_eq!(answers.poll(Time::ZERO), None);
+        let sizes = std::iter::from_fn(|| answers.poll(Time::ZERO + WAIT)).map(|(_, runs)| runs.len());
+        assert_eq!(Vec::from_iter(sizes), [RUNS_PER_MESSAGE]);
+    }
+
+    #[test]
+    fn an_answer_repeats_the_earlier_ones() {
+        let mut answers = Answers::default();
+        let mut answer = |number| {
+            answers.on_taken(Time::ZERO, WAIT, 1, number);
+            answers.poll(Time::ZERO + WAIT).unwrap().1
+        };
+        assert_eq!([7, 9, 8].map(&mut answer), [vec![7..=7], vec![7..=7, 9..=9], vec![7..=9]]);
+    }
+}
