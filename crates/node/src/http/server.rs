@@ -31,8 +31,8 @@ const MAX_CONNECTIONS: u64 = 8192;
 const ARRIVALS_PER_ROUND: usize = 16;
 /// Clients must never use up the file descriptors that the log needs.
 const RESERVED_FILES: u64 = 512;
-/// A connection's buffer each way, and so the longest request head. Every connection may fill a few.
-const BUFFER_BYTES: usize = 16 << 10;
+/// A connection's buffer each way, and so the longest request head. Every connection may fill a few, so it is the least there is.
+const BUFFER_BYTES: usize = 8 << 10;
 /// How much the kernel takes beyond what it can send at once. Left alone it takes megabytes for each client that reads nothing.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 32 << 10;
