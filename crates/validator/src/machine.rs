@@ -345,7 +345,10 @@ impl Validator {
                 self.leader.on_checked(cx, genuine);
                 self.mind_own_queue();
             }
-            Outcome::Finality(_, Some(finality)) => self.prove(*finality),
+            Outcome::Finality(_, Some(finality)) => {
+                finality.certificates().into_iter().for_each(|it| self.lifecycle.on_certified(cx, it));
+                self.prove(*finality);
+            }
             Outcome::Finality(from, None) => self.peers.ban(cx, from),
         }
     }
