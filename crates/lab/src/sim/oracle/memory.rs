@@ -40,15 +40,12 @@ pub(super) struct Memory<'a> {
     had_old_disk: BTreeSet<ValidatorId>,
     /// Those that have found their log to be old and passed no fence since, each with how long the log then was.
     found_old: BTreeMap<ValidatorId, usize>,
-    /// Those that nobody who answered could have told. They may contradict themselves.
-    untold: BTreeSet<ValidatorId>,
-    /// Those of them that no honest validator at all could have told. They count as Byzantine.
     excused: BTreeSet<ValidatorId>,
 }
 
 impl<'a> Memory<'a> {
     pub(super) fn new(plan: &'a Plan) -> Self {
-        let (had_old_disk, found_old, untold, excused) = Default::default();
+        let (had_old_disk, found_old, excused) = Default::default();
         Self {
             plan,
             starts: 0,
@@ -56,22 +53,16 @@ impl<'a> Memory<'a> {
             led: vec![0; plan.stakes.len()],
             had_old_disk,
             found_old,
-            untold,
             excused,
         }
     }
 
-    pub(super) fn may_contradict_itself(&self, id: ValidatorId) -> bool {
-        self.untold.contains(&id)
+    pub(super) fn is_excused(&self, id: ValidatorId) -> bool {
+        self.excused.contains(&id)
     }
 
-    /// The stake that may have said different things to different validators.
+    /// The stake that counts as Byzantine.
     pub(super) fn suspect_stake(&self) -> Stake {
-        self.plan.stake_of(self.plan.byzantine.iter().chain(&self.untold))
-    }
-
-    /// The stake that counts as Byzantine when a promise breaks.
-    pub(super) fn byzantine_stake(&self) -> Stake {
         self.plan.stake_of(self.plan.byzantine.iter().chain(&self.excused))
     }
 
@@ -195,14 +186,10 @@ impl<'a> Memory<'a> {
             "old disk",
             "{id} trusts its log, though {holders:?} have all along held some of {lost:?}"
         );
-        if self.had_old_disk.contains(&id) && (!lost.is_empty() || *lost_window) {
-            let is_excused = holders_before(u64::MAX).is_empty();
-            paths.reach(match is_excused {
-                true => "old disk: trusted, for only liars held what it lacks",
-                false => "old disk: trusted, for those who held what it lacks were silent",
-            });
-            self.excused.extend(is_excused.then_some(id));
-            self.untold.insert(id);
+        let has_lost = self.had_old_disk.contains(&id) && (!lost.is_empty() || *lost_window);
+        if has_lost && holders_before(u64::MAX).is_empty() {
+            paths.reach("old disk: trusted, for only liars held what it lacks");
+            self.excused.insert(id);
         }
         Ok(())
     }

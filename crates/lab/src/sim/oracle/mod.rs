@@ -384,9 +384,8 @@ impl<'a> Oracle<'a> {
             self.history.check_archive(id, disk, validator.ledger().tip().height)?;
             for evidence in &disk.evidence {
                 let culprit = evidence.verify(&*self.cluster.verifier);
-                let is_guilty = culprit.is_ok_and(|it| {
-                    self.plan.byzantine.contains(&it) || self.memory.may_contradict_itself(it)
-                });
+                let is_guilty =
+                    culprit.is_ok_and(|it| self.plan.byzantine.contains(&it) || self.memory.is_excused(it));
                 require!(is_guilty, "no honest culprit", "{id} keeps {evidence:?}");
             }
             self.ballots.check_one_round(id, disk, self.progress.steady_for(id)..now)?;
@@ -394,12 +393,10 @@ impl<'a> Oracle<'a> {
         Ok(true)
     }
 
-    /// A validator cannot keep to votes that it has forgotten, and that none who answered it held.
+    /// A validator that forgot votes which no honest validator held counts as Byzantine.
     fn unless_excused(&self, id: ValidatorId, verdict: Verdict) -> Verdict {
         match verdict {
-            Err(Stop::Violation("no conflict" | "one word", _)) if self.memory.may_contradict_itself(id) => {
-                Ok(())
-            }
+            Err(Stop::Violation("no conflict" | "one word", _)) if self.memory.is_excused(id) => Ok(()),
             other => other,
         }
     }
@@ -410,8 +407,7 @@ impl<'a> Oracle<'a> {
             // The plan is out to find a fork, and these only herald it.
             Err(Stop::Violation("certificates agree", _)) if byzantine > self.plan.under(20) => Ok(()),
             Err(_)
-                if byzantine <= self.plan.under(20)
-                    && self.memory.byzantine_stake() > self.plan.under(20) =>
+                if byzantine <= self.plan.under(20) && self.memory.suspect_stake() > self.plan.under(20) =>
             {
                 Err(Stop::BeyondPromises)
             }
