@@ -66,6 +66,7 @@ A page whose design has since been *replaced* says so at its top.
 
 - [When a restarted validator may vote](restarts.md): the fence
 - [Whose answers set a fence](who-sets-the-fence.md): a fork, and its cure
+- [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word
 - [Answers after everyone has lost power](receipts-and-power-cuts.md): why no answer trails a receipt
 
 ## The code and its checks

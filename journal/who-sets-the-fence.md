@@ -1,5 +1,7 @@
 # Whose answers set a fence
 
+*Partly replaced:* when a log is trusted is now as in [restored backups](restored-backups.md).
+
 **The problem.** A validator counted its own stake towards the 60% of answers whenever the others fell short for 600 ms. With
 19% lying, a wiped 2% took its fence from a stalled 40%, the liar and itself, voted twice, and honest validators finalized
 different blocks (`sim/attacks/empty_disk.rs`). The same script forks the chain with a damaged log, with a log that has been
