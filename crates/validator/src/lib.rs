@@ -34,6 +34,7 @@ mod lifecycle;
 mod machine;
 mod message;
 mod note;
+mod paced;
 mod peers;
 mod policy;
 mod progress;

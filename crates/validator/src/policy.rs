@@ -22,9 +22,8 @@ pub(crate) struct Timing {
     pub(crate) report_life: Duration,
     /// How long a leader may go without starting a slice.
     pub(crate) quiet: Duration,
-    /// How long a vote waits if too few witnesses have decided for its block: there and back, the longest way. It is a
-    /// constant, for whatever is measured can be steered.
-    pub(crate) witness_wait: Duration,
+    /// Δ: the longest that a datagram takes on a healthy network. It is a constant, for whatever is measured can be steered.
+    pub(crate) longest_way: Duration,
     /// How often a leader sends a slice when it has none to fill.
     pub(crate) slice_interval: Duration,
     /// The least time after which an answer that has not come is taken for lost.
@@ -93,7 +92,7 @@ impl Timing {
             behind: ms * 100,
             report_life: slot * 3,
             quiet: ms * 480,
-            witness_wait: ms * 320,
+            longest_way: ms * 160,
             slice_interval: ms * 110,
             patience,
             overdue: slot + patience,
@@ -176,15 +175,15 @@ pub(crate) mod consensus {
     pub(crate) const BUNDLED_SLOTS: u64 = 5;
     pub(crate) const BUNDLE_STAGGER_SLOTS: u64 = 4;
 
-    /// A slot is contested if more than one collector in so many has sent its vote to all, which liars can seldom feign.
-    pub(crate) const ALARMED_ONE_IN: usize = 3;
+    /// Each collector sends its certificates to so much of the stake that a validator gets about this many copies.
+    pub(crate) const CERTIFICATE_COPIES: u64 = 10;
 
     /// Others look [`SKIP_AHEAD_WINDOWS`] ahead for absent leaders, and each skipped run of windows brings that much more
     /// into view at once. A leader makes itself heard by all from this many windows before its own.
     pub(crate) const ANNOUNCED_WINDOWS: u64 = 3 * (SKIP_AHEAD_WINDOWS + 1);
 
     /// Where votes go to collectors, each peer still gets a word from us once in so many ticks, for its operator to see.
-    pub(crate) const ROLL_CALL_TICKS: usize = 256;
+    pub(crate) const ROLL_CALL_TICKS: usize = 512;
 
     /// A coming leader whose word is overdue is pinged once in so many ticks. That is a dozen tries before it counts as
     /// silent, and with a quarter of the datagrams lost, eight too often all fail.
@@ -449,8 +448,7 @@ mod tests {
     /// The longest way from a slot's start to its certificate, as `docs/flow.md` tells it.
     #[test]
     fn the_worst_slot_takes_under_two_seconds() {
-        let Timing { slot, late, tick, witness_wait, .. } = Timing::new(Duration::from_millis(400));
-        let one_way = witness_wait / 2;
+        let Timing { slot, late, tick, longest_way: one_way, .. } = Timing::new(Duration::from_millis(400));
         let last_start = one_way;
         let last_first_vote = last_start + slot + late + tick * 2;
         let fetch_begins = last_first_vote + one_way + tick;

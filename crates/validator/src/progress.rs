@@ -44,13 +44,18 @@ impl Progress {
         self.certified_at
     }
 
+    /// For how long the chain has been waiting for that slot.
+    pub(crate) fn waited(&self, now: Time) -> Duration {
+        now.saturating_since(self.awaited.1)
+    }
+
     pub(crate) fn since_final(&self, now: Time) -> Duration {
         now.saturating_since(self.finalized_at)
     }
 
     /// Whether the awaited slot should have had its certificate by now.
     pub(crate) fn is_overdue(&self, now: Time) -> bool {
-        now >= self.awaited.1 + self.timing.overdue
+        self.waited(now) >= self.timing.overdue
     }
 
     /// Whether no certificate has formed for much too long.

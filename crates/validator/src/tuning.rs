@@ -21,7 +21,7 @@ pub struct Tuning {
     pub skip_ahead: bool,
     /// Vote to skip a slot as soon as its leader is seen to equivocate.
     pub skip_on_equivocation: bool,
-    /// Send routine votes only to the leaders of this many coming windows, who send the certificates to all. With 0, or
+    /// Send routine votes only to the leaders of this many coming windows, who send out the certificates. With 0, or
     /// in a committee of up to twice this size, every vote goes to all. Validators that differ in it only lose time.
     pub vote_collectors: u16,
     /// How many pieces rebuild a full slice of ours, from 32 to 128.

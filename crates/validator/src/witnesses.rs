@@ -45,7 +45,7 @@ impl Sealed {
     /// From when we may vote for the block, unless another seal comes first.
     fn cleared_at(&self, cx: &Context) -> Option<Time> {
         let wait =
-            if self.panel.is_decisive(self.weight) { Default::default() } else { cx.timing.witness_wait };
+            if self.panel.is_decisive(self.weight) { Default::default() } else { cx.timing.longest_way * 2 };
         self.credible_since.filter(|_| self.rival.is_none()).map(|since| since + wait)
     }
 

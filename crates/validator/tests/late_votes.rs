@@ -104,11 +104,15 @@ impl Voter {
         }
     }
 
-    /// Lets sixteen slots' time pass. Says how many ms after the collectors all peers were sent the vote, each time.
+    /// Lets sixteen slots' time pass. Says how many ms after the collectors the vote began to go to all peers, each time.
     fn sent_to_all_after_ms(mut self) -> Vec<u128> {
         self.wait(6_400);
-        let to_all = self.sent.iter().filter(|&&(_, count)| count + 1 == usize::from(VALIDATORS));
-        to_all.map(|&(at, _)| (at - self.sent[0].0).as_millis()).collect()
+        let after_collectors = |runs: &[(Time, usize)]| {
+            let &[(at, 128), (next_tick, 1)] = runs else { panic!("not all 129 peers: {runs:?}") };
+            assert_eq!(next_tick, at + Duration::from_millis(20));
+            (at - self.sent[0].0).as_millis()
+        };
+        self.sent[1..].chunks(2).map(after_collectors).collect()
     }
 }
 

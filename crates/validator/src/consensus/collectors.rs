@@ -1,9 +1,9 @@
-//! Sends routine votes to a few collectors, who send the certificates to all. The white paper sends every vote to all,
-//! which among 1,200 validators is 6,000 datagrams a second each way.
+//! Sends routine votes to a few collectors, who send the certificates to those near them. The white paper sends every
+//! vote to all, which among 1,200 validators is 6,000 datagrams a second each way.
 //!
 //! A slot's collectors are the leaders of its window and the next few dozen. So they are drawn by stake, and whoever is
 //! about to lead has been hearing from everyone. Nothing rests on them: a vote that has not done its work in time goes
-//! to all after all, and while the chain is late every vote does.
+//! to all after all, and once a slot is past its deadline every vote does.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use tidewater_chain::{Claim, SignedVote, Signers, Slot, ValidatorId, Vote, Windo
 use super::outlook::Outlook;
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::policy::consensus::{ALARMED_ONE_IN, BUNDLE_STAGGER_SLOTS, BUNDLED_SLOTS};
+use crate::policy::consensus::{BUNDLE_STAGGER_SLOTS, BUNDLED_SLOTS, CERTIFICATE_COPIES};
 use crate::{Message, Recipients, Time};
 
 #[derive(Debug, Default)]
@@ -30,7 +30,7 @@ impl Collectors {
         it: Outlook,
         votes: &[SignedVote],
     ) -> bool {
-        let is_routine = |signed: &SignedVote| matches!(signed.vote, Vote::Notar(_) | Vote::Final(_));
+        let is_routine = |signed: &SignedVote| is_routine(cx, it, signed.vote);
         if votes.is_empty() || !it.relies_on_collectors(cx) || !votes.iter().all(is_routine) {
             return false;
         }
@@ -54,6 +54,16 @@ impl Collectors {
     }
 }
 
+/// Whether only its certificate is of use to the others. A vote to skip the window in play tells them that they may have
+/// to fall back, and one to skip our own that they need not wait for us.
+fn is_routine(cx: &Context, outlook: Outlook, vote: Vote) -> bool {
+    match vote {
+        Vote::Notar(_) | Vote::Final(_) => true,
+        Vote::Skip(slot) => Window::of(slot) > outlook.votor.ready_window() && cx.chain.leader(slot) != cx.me,
+        Vote::NotarFallback(_) | Vote::SkipFallback(_) => false,
+    }
+}
+
 fn seats(cx: &Context, slot: Slot) -> impl Iterator<Item = ValidatorId> {
     cx.coming_leaders(slot, cx.tuning.vote_collectors.into())
 }
@@ -68,12 +78,18 @@ pub(super) fn include_us(cx: &Context, slot: Slot) -> bool {
     seats(cx, slot).any(|collector| collector == cx.me)
 }
 
-/// Whether we send a certificate for `claim` to all: if we collect for its slot, and our machine is not leading.
-pub(super) fn publishes(cx: &Context, peers: &Peers, outlook: Outlook, claim: Claim) -> bool {
-    matches!(claim, Claim::FastFinal(_) | Claim::Notar(_) | Claim::Final(_))
-        && cx.has_collectors()
-        && !peers.is_in_household(cx.leader(outlook.votor.ready_window()))
-        && include_us(cx, claim.slot())
+/// To whom we send a certificate for `claim`, if we collect for its slot. The far ones have nearer collectors, and gossip
+/// fills the gaps. They are measured by stake, for liars may be most of the heads.
+pub(super) fn audience(cx: &Context, peers: &Peers, claim: Claim) -> Option<Vec<ValidatorId>> {
+    (cx.has_collectors() && include_us(cx, claim.slot())).then(|| {
+        let mut left = cx.committee().total() * CERTIFICATE_COPIES / u64::from(cx.tuning.vote_collectors);
+        let fits = |&peer: &ValidatorId| {
+            let has_room = left > 0;
+            left = left.saturating_sub(cx.committee().stake(peer));
+            has_room
+        };
+        peers.nearest_first().iter().copied().take_while(fits).collect()
+    })
 }
 
 /// Whether a vote in `slot` that went to the collectors `at` that time must now go to all.
@@ -93,24 +109,18 @@ fn can_wait(cx: &Context, outlook: Outlook, slot: Slot) -> bool {
     slot <= outlook.votor.finalized().slot && cx.has_long_fan_outs()
 }
 
-/// Whether `slot` is likely to need the fallback votes. A collector sees the first round split, by more than liars
-/// could make up. The others notice when enough collectors have therefore sent their own votes to all.
+/// Whether `slot` is likely to need the fallback votes: more than liars could make up have voted to skip it, in play.
 fn is_contested(cx: &Context, Outlook { votor, .. }: Outlook, slot: Slot) -> bool {
-    if votor.is_certified(slot) {
-        return false;
-    }
-    if include_us(cx, slot) {
-        let dissent = votor.first_round(slot).iter().skip(1).map(|&(_, stake)| stake).sum();
-        return cx.committee().reaches(dissent, quorum::SOME_HONEST);
-    }
-    let alarmed = seats(cx, slot).filter(|&collector| !votor.votes_of(collector, slot).is_empty());
-    alarmed.count() * ALARMED_ONE_IN > cx.tuning.vote_collectors.into()
+    Window::of(slot) <= votor.ready_window()
+        && !votor.is_certified(slot)
+        && cx.committee().reaches(votor.skip_stake(slot), quorum::SOME_HONEST)
 }
 
 /// A final slot is not enough for a notar vote, or collectors could keep back a one-round certificate.
 fn has_done_its_work(outlook: Outlook, vote: Vote) -> bool {
     match vote {
         Vote::Notar(block) => outlook.votor.one_round_certificate(block.slot).is_some(),
+        Vote::Skip(slot) => outlook.votor.is_certified(slot),
         _ => vote.slot() <= outlook.votor.finalized().slot,
     }
 }

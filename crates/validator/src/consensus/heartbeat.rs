@@ -8,6 +8,7 @@ use tidewater_votor::SKIP_AHEAD_WINDOWS;
 use super::collectors;
 use super::outlook::Outlook;
 use crate::context::Context;
+use crate::paced::Paced;
 use crate::peers::Peers;
 use crate::policy::consensus::{ANNOUNCED_WINDOWS, HAIL_TICKS, ROLL_CALL_TICKS};
 use crate::{Message, Recipients, Time};
@@ -32,12 +33,19 @@ impl Heartbeat {
         self.to_collectors_at = cx.now + cx.timing.word_after_vote;
     }
 
-    pub(super) fn announce_ready(&mut self, cx: &mut Context, peers: &Peers, outlook: Outlook) {
+    pub(super) fn announce_ready(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        outlook: Outlook,
+        to_all: &mut Paced,
+    ) {
         let (slot, next) = (outlook.votor.ready_window().first(), cx.now + cx.timing.word_after_word);
-        let is_collected = outlook.relies_on_collectors(cx);
+        // Until then the votes that go to all speak for us.
+        let is_collected = outlook.has_waited_under(cx, cx.timing.standstill);
         if cx.now >= self.to_all_at && (!is_collected || leads_soon(cx, slot)) {
             (self.to_all_at, self.to_collectors_at) = (next, next);
-            cx.effects.send_all(peers.everyone(), vec![Message::Ready]);
+            to_all.send(cx, peers, vec![Message::Ready]);
         } else if cx.now >= self.to_collectors_at && is_collected {
             self.to_collectors_at = next;
             cx.effects.send_all(Recipients::Many(collectors::of(cx, peers, slot)), vec![Message::Ready]);

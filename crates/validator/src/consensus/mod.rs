@@ -19,6 +19,7 @@ use self::outlook::Outlook;
 use self::pacemaker::Pacemaker;
 use self::recovery::Recovery;
 use crate::context::Context;
+use crate::paced::Paced;
 use crate::peers::Peers;
 use crate::policy::consensus::GOSSIP_PEERS;
 use crate::progress::Progress;
@@ -43,6 +44,7 @@ pub(crate) struct Consensus {
     pacemaker: Pacemaker,
     collectors: Collectors,
     heartbeat: Heartbeat,
+    to_all: Paced,
     recovery: Recovery,
     /// The last window that an earlier life of ours claimed, and when to tell the others not to wait for it.
     forfeit: Option<(Window, Time)>,
@@ -72,6 +74,7 @@ impl Consensus {
             pacemaker: Pacemaker::new(cx.timing, spread),
             collectors: Collectors::default(),
             heartbeat: Heartbeat::default(),
+            to_all: Paced::default(),
             recovery,
             forfeit: None,
         }
@@ -142,14 +145,11 @@ impl Consensus {
     pub(crate) fn on_certified(&mut self, cx: &mut Context, peers: &Peers, it: Certificate, collects: bool) {
         // Logged ahead of the votes that it leads to: a restarting peer relies on our knowing how far we had come.
         cx.effects.write(Record::Certificate(it.clone()));
-        // Those near us come first, for the others have nearer collectors.
-        let to = if collects && collectors::publishes(cx, peers, outlook!(self), it.claim) {
-            peers.nearest_first().clone()
-        } else {
-            peers.trusted().draw(&mut cx.rng, GOSSIP_PEERS).into()
-        };
+        let mut to = collectors::audience(cx, peers, it.claim).filter(|_| collects).unwrap_or_default();
+        let gossip = peers.trusted().draw(&mut cx.rng, GOSSIP_PEERS);
+        to.extend(Vec::from_iter(gossip.into_iter().filter(|peer| !to.contains(peer))));
         let certificate = Box::new(it);
-        cx.effects.send_all(Recipients::Many(to), vec![Message::Certificate(certificate.clone())]);
+        cx.effects.send_all(Recipients::Many(to.into()), vec![Message::Certificate(certificate.clone())]);
         cx.effects.note(Note::Certified(certificate));
     }
 
@@ -184,7 +184,7 @@ impl Consensus {
     fn broadcast(&mut self, cx: &mut Context, peers: &Peers, votes: &[SignedVote]) {
         if !votes.is_empty() {
             self.heartbeat.on_sent_to_all(cx, outlook!(self));
-            cx.effects.send_all(peers.everyone(), Message::votes(votes));
+            self.to_all.send(cx, peers, Message::votes(votes));
         }
     }
 }
@@ -200,6 +200,11 @@ impl Consensus {
             let prompt = peers.presence().prompt_stake(cx.now, committee) + committee.stake(cx.me);
             self.pacemaker.on_probe(since_final, committee.reaches(prompt, quorum::CERTIFICATE));
         }
+    }
+
+    /// Goes on with what we are saying to all.
+    pub(crate) fn pace(&mut self, cx: &mut Context, peers: &Peers) {
+        self.to_all.tick(cx, peers);
     }
 
     pub(crate) fn hail_leaders(&self, cx: &mut Context, peers: &Peers) {
@@ -265,7 +270,7 @@ impl Consensus {
 
     /// Says that we are voting, to those whom no vote has lately told.
     pub(crate) fn announce_ready(&mut self, cx: &mut Context, peers: &Peers) {
-        self.heartbeat.announce_ready(cx, peers, outlook!(self));
+        self.heartbeat.announce_ready(cx, peers, outlook!(self), &mut self.to_all);
     }
 
     /// Says that we will vote again from `fence` on.

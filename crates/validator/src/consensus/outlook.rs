@@ -1,5 +1,7 @@
 //! What the votes and certificates so far say of the chain.
 
+use std::time::Duration;
+
 use tidewater_chain::{Slot, ValidatorId, Vote, quorum};
 use tidewater_votor::Votor;
 
@@ -23,10 +25,17 @@ pub(super) struct Outlook<'a> {
 }
 
 impl Outlook<'_> {
-    /// A late slot may need the fallback votes, and for those each validator must see the first round for itself
-    /// (Definition 16). Or its collectors may be gone.
+    /// A slot that is past its deadline may need the fallback votes, and for those each validator must see the first round
+    /// for itself (Definition 16). Or its collectors may be gone. Before then it is only late, and more datagrams would
+    /// make it later.
     pub(super) fn relies_on_collectors(self, cx: &Context) -> bool {
-        cx.has_collectors() && !self.progress.is_overdue(cx.now)
+        self.has_waited_under(cx, cx.timing.slot + cx.timing.late)
+    }
+
+    /// Whether collectors are in use, and the chain has not waited so long for its next certificate.
+    pub(super) fn has_waited_under(self, cx: &Context, limit: Duration) -> bool {
+        cx.has_collectors()
+            && (self.progress.waited(cx.now) < limit || self.votor.is_certified(self.progress.awaited()))
     }
 
     pub(super) fn is_doubtful(self, slot: Slot) -> bool {

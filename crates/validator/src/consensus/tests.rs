@@ -64,6 +64,30 @@ fn a_vote_that_the_collectors_make_nothing_of_goes_to_all() {
 }
 
 #[test]
+fn it_goes_to_all_early_only_once_more_than_liars_have_voted_to_skip() {
+    let (mut bench, block) = voter();
+    sync(&mut bench, 1);
+    let has_gone = [1, 2].map(|peer| {
+        bench.consensus.on_votes(peer, vec![bench.test.signer(peer).sign_vote(Vote::Skip(1))]);
+        bench.settle();
+        bench.consensus.bypass_collectors(&mut bench.cx, &bench.peers);
+        votes_sent(&mut bench).contains(&(Vote::Notar(block), VALIDATORS - 1))
+    });
+    assert_eq!(has_gone, [false, true]);
+}
+
+#[test]
+fn a_late_vote_goes_to_the_collectors_until_its_slot_is_past_its_deadline() {
+    for (late_ms, goes_to_all) in [(879, false), (880, true)] {
+        let (mut bench, block) = voter();
+        bench.consensus.recover(&mut bench.cx, &bench.peers, None);
+        bench.wait(Duration::from_millis(late_ms));
+        sync(&mut bench, 1);
+        assert_eq!(votes_sent(&mut bench).contains(&(Vote::Notar(block), VALIDATORS - 1)), goes_to_all);
+    }
+}
+
+#[test]
 fn we_join_those_who_skip_a_slot_once_they_leave_too_few_to_notarize_it() {
     let mut bench = Bench::new(&[1; VALIDATORS]);
     bench.cx.tuning.skip_ahead = false;
