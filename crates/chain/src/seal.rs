@@ -8,10 +8,13 @@ use serde::{Deserialize, Serialize};
 use crate::{BlockId, Committee, Signature, Slot, Stake, ValidatorId, quorum};
 
 /// How many seats a panel has, in a committee that is larger than that.
-pub const WITNESS_SEATS: u64 = 384;
+pub const WITNESS_SEATS: u64 = 208;
 
-/// Two blocks can each have this many seats only if liars hold a third of them.
-const DECISIVE_SEATS: u64 = WITNESS_SEATS * 2 / 3;
+/// Liars hold fewer seats than this, and honest validators that run hold at least as many, in all but a bad draw.
+const CREDIBLE_SEATS: u64 = 80;
+
+/// Two blocks that each have this many seats share [`CREDIBLE_SEATS`].
+const DECISIVE_SEATS: u64 = (WITNESS_SEATS + CREDIBLE_SEATS).div_ceil(2);
 
 /// A block's id, signed by the leader of its slot. A correct leader signs one for a slot at most.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -47,7 +50,7 @@ impl Panel {
         Self {
             weights: seated.chunk_by(|a, b| a == b).map(|seats| (seats[0], seats.len() as Stake)).collect(),
             decisive: DECISIVE_SEATS,
-            credible: percent_of(WITNESS_SEATS, quorum::SOME_ALIVE),
+            credible: CREDIBLE_SEATS,
         }
     }
 
@@ -90,18 +93,26 @@ mod tests {
     #[test]
     fn a_bad_draw_is_rarer_than_one_slot_in_a_billion() {
         let panel = Panel::of(&Committee::new(Hash::ZERO, std::iter::repeat_n(1, 1_200)), 1);
-        let two_decided = binomial_tail(0.2, 2 * panel.decisive - WITNESS_SEATS);
+        assert_eq!((panel.decisive, panel.credible), (144, 80));
+        let too_many_liars = binomial_tail(0.2, panel.credible.min(2 * panel.decisive - WITNESS_SEATS));
         let too_few_alive = binomial_tail(0.4, WITNESS_SEATS - panel.credible + 1);
-        assert!((6e-10..1e-9).contains(&(two_decided + too_few_alive)), "{two_decided} {too_few_alive}");
+        assert_eq!(format!("{too_many_liars:.1e} {too_few_alive:.1e}"), "6.8e-10 1.2e-10");
+        assert!(too_many_liars + too_few_alive < 1e-9);
+    }
+
+    #[test]
+    fn with_a_fifth_silent_nearly_every_block_is_still_decided() {
+        let undecided = |silent| binomial_tail(silent, WITNESS_SEATS - DECISIVE_SEATS + 1);
+        assert_eq!(format!("{:.1e} {:.2}", undecided(0.2), undecided(0.25)), "8.2e-5 0.02");
     }
 
     #[test]
     fn seats_follow_stake_and_change_with_the_slot() {
-        let committee = Committee::new(Hash::ZERO, (0..1_200).map(|id| if id < 400 { 4 } else { 1 }));
+        let committee = Committee::new(Hash::ZERO, (0..1_200).map(|id| if id < 400 { 6 } else { 1 }));
         let panels: Vec<_> = (1..=50).map(|slot| Panel::of(&committee, slot)).collect();
         for panel in &panels {
             assert_eq!(committee.ids().map(|id| panel.weight(id)).sum::<Stake>(), WITNESS_SEATS);
-            assert_eq!((0..400).map(|id| panel.weight(id)).sum::<Stake>(), WITNESS_SEATS * 2 / 3);
+            assert_eq!((0..400).map(|id| panel.weight(id)).sum::<Stake>(), WITNESS_SEATS * 3 / 4);
         }
         let of_every_other: Stake =
             panels.iter().flat_map(|it| (0..1_200).step_by(2).map(|id| it.weight(id))).sum();
