@@ -7,7 +7,7 @@ A page whose design has since been *replaced* says so at its top.
 
 ## Voting and time
 
-- [Two slots to a window](window-length.md): four slots to a leader, two, or one
+- [Two slots to a window](window-length.md): four slots to a leader, two, or one; *replaced*
 - [The slot clock](slot-clock.md): closing blocks on a cadence; 400 ms against 200
 - [Skipping dead leaders ahead of time](dead-leaders.md): voting to skip before a timeout
 - [Leaders that withhold](withholding.md): what liars who keep blocks back cost
@@ -18,6 +18,7 @@ A page whose design has since been *replaced* says so at its top.
 - [A certified block that nobody holds](lost-blocks.md): why a fallback vote may wait for the block
 - [Blocks that only liars know to be final](unsettled-blocks.md): bounding a chain that is certified but not final
 - [Fetching a long chain that is not final](long-stretches.md): coming back to such a chain
+- [One rule for the standstill](standstill.md): three halts, the end of pausing, and how timeouts grow
 - [The two seconds after a heal](healing.md): why finality was slow after a partition; partly *replaced*
 
 ## Moving blocks
@@ -39,7 +40,7 @@ A page whose design has since been *replaced* says so at its top.
 - [Getting a transfer to the leader](forwarding.md): aiming at the right leader, and pacing
 - [What to do with a transfer that can no longer be paid](unpayable.md): why none is kept in case the funds return
 - [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines
-- [Pausing offenders](pausing.md): with and without, and two ways out that a liar found
+- [Pausing offenders](pausing.md): with and without, and two ways out that a liar found; *replaced*
 - [A new leader's first block](first-blocks.md): what real machines showed that forecasts had not
 - [The clock and the flow, attacked](clock-attacked.md): five aimed liars, and what still works
 - [Blocks that the machines can carry](overload.md): the throttle; *replaced*

@@ -1,5 +1,7 @@
 # Pausing offenders
 
+*Replaced:* no leader is paused any more. [The standstill](standstill.md) says why.
+
 **The problem.** A leader that withholds or drips its blocks costs everyone a timeout, and could do so at every turn for ever. With 19% lying, such windows come in runs, and the runs set p99.
 
 **Options.** Skip the turns of a leader whose windows keep failing, or do not. `tuning.pause_offenders` is the switch, and it stays, as the one for skipping ahead does.

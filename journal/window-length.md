@@ -1,5 +1,7 @@
 # Two slots to a window
 
+*Replaced:* a window has four slots again. [The standstill](standstill.md#no-pauses-and-four-slots) says why.
+
 **The problem.** A leader whose blocks are valid and empty breaks no rule, and holds up every transfer for its whole window. With the white
 paper's four slots, 19% of the stake censoring and 20% crashed, p99 was 3.5 to 4 s, against a goal of 2.5. No timeout or pause helps, since
 nothing is late. But each change of leader has a price: its first block waits for a certificate, forwarders must aim anew, and a liar who

@@ -34,15 +34,10 @@ pub(crate) struct Timing {
     pub(crate) retry: Duration,
     /// How long one who trusts its log waits for more of the stake to vote, before it resumes from that log.
     pub(crate) start_patience: Duration,
-    /// How long without a new certificate before our votes go to all again.
+    /// How long with nothing final before we offer all that we hold.
     pub(crate) standstill: Duration,
     /// How long without a new certificate is a stall: longer than any slot may take.
     pub(crate) stall: Duration,
-    /// How long with nothing final before timeouts grow.
-    pub(crate) timeouts_grow_after: Duration,
-    /// While pings come back promptly, slots are owed their two seconds, and a fault that spares pings would end
-    /// unnoticed. So timeouts then stay short, until after this long a slow chain is better than none.
-    pub(crate) last_resort: Duration,
 
     /// How long a validator may go unheard before it counts as silent.
     pub(crate) silence: Duration,
@@ -100,8 +95,6 @@ impl Timing {
             start_patience: ms * 600,
             standstill: ms * 1_100,
             stall: ms * 2_200,
-            timeouts_grow_after: slot * 25,
-            last_resort: slot * 1_500,
             silence,
             word_after_vote: ms * 450,
             word_after_word: silence / 3,
@@ -148,6 +141,11 @@ pub(crate) mod peers {
 
     /// How many peers are looked at in each turn in case they have never been measured. In turn alone, 1,200 would take 24 s.
     pub(crate) const NEWCOMERS_PER_TURN: usize = 32;
+
+    /// A probe for a heal pings each peer once in so many ticks, or less often if that would be too many pings in a tick.
+    /// Among 1,200 a round takes 760 ms.
+    pub(crate) const LEAST_PROBE_TICKS: usize = 10;
+    pub(crate) const PROBES_PER_TICK: usize = 32;
 
     /// It takes two missed roll calls before an operator is told that a peer is silent.
     pub(crate) const MISSED_ROLL_CALLS: u32 = 2;
@@ -207,9 +205,11 @@ pub(crate) mod consensus {
     /// The most votes sent again at a time: two datagrams.
     pub(crate) const VOTES_RESENT: usize = 2 * VOTES_PER_MESSAGE;
 
-    /// In a long standstill each timeout is this much longer than the last (white paper 3.4), up to a limit.
-    pub(crate) const TIMEOUT_GROWTH: f64 = 1.05;
-    pub(crate) const MAX_STRETCH: f64 = 100.0;
+    /// Timeouts grow once the failed windows outnumber the timely ones by more than this, which liars bring about in one
+    /// window in 300. They grow by that factor with each further one, to a hundredfold.
+    pub(crate) const FREE_FAILURES: u8 = 4;
+    pub(crate) const TIMEOUT_GROWTH: f64 = 1.25;
+    pub(crate) const MOST_FAILURES: u8 = FREE_FAILURES + 21;
 }
 
 pub(crate) mod lifecycle {

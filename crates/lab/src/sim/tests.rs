@@ -105,7 +105,8 @@ fn a_repair_storm_is_fetched_by_those_whom_it_starves() {
 fn assert_lost_blocks_are_passed(away: &[(Micros, Fault)], heal_at: Micros) {
     let censored = |to, message: &Message| match message {
         Message::Votes(votes) => to == 0 && votes.iter().any(|signed| (9..=12).contains(&signed.vote.slot())),
-        Message::Block(reply) => !matches!(reply, BlockReply::Header(_)),
+        // An empty block is all header, so a later one could be fetched, and become final.
+        Message::Block(reply) => !matches!(reply, BlockReply::Header(header) if header.slot <= 12),
         Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) => true,
         _ => false,
     };
@@ -244,4 +245,40 @@ fn a_pause_of_all_costs_no_leader_its_window() {
 fn leaders_beyond_an_even_split_are_not_taken_for_absent() {
     let halves = [[0b111_0000; 4].as_slice(), &[0b1111; 3]].concat();
     assert!(!paths_after(|at| vec![(at, Fault::Partition(halves.clone()))]).has("skipped_ahead"));
+}
+
+/// Every vote is needed, and a third of all datagrams is lost for good. Nobody learns what another lacks.
+#[test]
+fn blocks_keep_becoming_final_though_no_question_ever_arrives() {
+    let censored = |_, message: &Message| matches!(message, Message::Ask(_));
+    let weather = Weather { loss_percent: 33, censored: Some(censored), ..Weather::default() };
+    let faults =
+        vec![(SECOND, Fault::Crash { host: 0, after_commands: 0 }), (SECOND, Fault::Weather(weather))];
+    for seed in 0..4 {
+        let plan = Plan {
+            faults: faults.clone(),
+            heal_at: 1_000 * SECOND,
+            ..Plan::calm(seed, vec![39, 21, 20, 20])
+        };
+        assert_finality_goes_on(&plan);
+    }
+}
+
+/// The timeouts are made for a tenth of this delay. A liar holds a fifth, and pings come back too late to show a heal.
+#[test]
+fn blocks_keep_becoming_final_on_a_network_that_is_far_too_slow() {
+    for seed in 0..4 {
+        let plan = with_liars(seed, Lie::WithholdVotes, &[19], &[27, 27, 27]);
+        assert_finality_goes_on(&Plan { diameter: 1_600 * MS, heal_at: 1_000 * SECOND, ..plan });
+    }
+}
+
+fn assert_finality_goes_on(plan: &Plan) {
+    let cluster = Cluster::new(plan);
+    let mut world = World::new(plan, &cluster, false);
+    let heights = [60, 120, 180].map(|seconds| {
+        assert_eq!(world.run_until(seconds * SECOND), Ok(()), "seed {}", plan.seed);
+        world.hosts[1].validator().unwrap().ledger().tip().height
+    });
+    assert!(heights[0] + 4 < heights[1] && heights[1] + 4 < heights[2], "seed {}: {heights:?}", plan.seed);
 }

@@ -163,8 +163,17 @@ impl Held {
         *wanted = wanted.split_off(&first_after(slot));
     }
 
-    /// Wants `blocks` for their votes, in place of those that were. Not so their parents: we can vote for a block only
-    /// if its parent has a certificate, or our vote.
+    /// Adds to `blocks` the ancestors that they wait for. Those have a certificate, but we may not have been shown it.
+    pub(super) fn add_awaited_ancestors(&self, blocks: &mut BTreeSet<BlockId>) {
+        let is_awaited = |block: &BlockId| !self.is_executed(*block) && !self.certified.contains(block);
+        for mut block in Vec::from_iter(blocks.iter().copied()) {
+            while let Some(parent) = self.parent(block).filter(is_awaited).filter(|&it| blocks.insert(it)) {
+                block = parent;
+            }
+        }
+    }
+
+    /// Wants `blocks` for their votes, in place of those that were.
     pub(super) fn support_only(&mut self, blocks: &BTreeSet<BlockId>) {
         self.wanted.of_mut(Reason::Supported).retain(|block, _| blocks.contains(block));
         blocks.range(first_after(self.floor)..).for_each(|&block| self.want(block, Reason::Supported));

@@ -9,7 +9,7 @@ use crate::Time;
 /// Why a block is wanted. A later reason replaces an earlier one.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Reason {
-    /// It has the votes that `SafeToNotar` asks for. It may be lost for good, with the few honest peers that held it.
+    /// Votes name it or a descendant. It may be lost for good, with the few honest peers that held it.
     Supported,
     /// It or a descendant has a certificate. Honest peers keep it until a later block is final.
     Certified,

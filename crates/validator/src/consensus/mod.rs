@@ -5,9 +5,11 @@ mod heartbeat;
 mod outlook;
 mod pacemaker;
 mod recovery;
+mod standstill;
+mod stretch;
 
 use tidewater_chain::{
-    Block, BlockId, Certificate, Finality, Record, Recovered, SignedVote, Slot, ValidatorId, Verified,
+    Block, BlockId, Certificate, Finality, Record, Recovered, SignedVote, Slot, ValidatorId, Verified, Vote,
     Window, quorum,
 };
 use tidewater_votor::{Checked, SKIP_AHEAD_WINDOWS, Votor};
@@ -18,6 +20,7 @@ pub(crate) use self::outlook::Arriving;
 use self::outlook::Outlook;
 use self::pacemaker::Pacemaker;
 use self::recovery::Recovery;
+use self::standstill::Standstill;
 use crate::context::Context;
 use crate::paced::Paced;
 use crate::peers::Peers;
@@ -46,6 +49,7 @@ pub(crate) struct Consensus {
     heartbeat: Heartbeat,
     to_all: Paced,
     recovery: Recovery,
+    standstill: Standstill,
     /// The last window that an earlier life of ours claimed, and when to tell the others not to wait for it.
     forfeit: Option<(Window, Time)>,
 }
@@ -76,6 +80,7 @@ impl Consensus {
             heartbeat: Heartbeat::default(),
             to_all: Paced::default(),
             recovery,
+            standstill: Standstill::default(),
             forfeit: None,
         }
     }
@@ -191,14 +196,20 @@ impl Consensus {
 
 /// What is due on every tick.
 impl Consensus {
-    /// In a standstill, finds out when the network heals.
+    /// While stretched timeouts keep a slot waiting, finds out whether the fault has healed. It has not if our own disk
+    /// is slow, and then the others are spared the pings.
     pub(crate) fn probe_network(&mut self, cx: &mut Context, peers: &mut Peers) {
-        let since_final = self.progress.since_final(cx.now);
-        if self.pacemaker.is_in_standstill(since_final) {
+        if self.pacemaker.is_stretched()
+            && self.progress.is_overdue(cx.now)
+            && !cx.effects.was_disk_slow(cx.timing.patience)
+        {
             peers.probe(cx);
+            let mut prompt = peers.presence().prompt(cx.now);
+            prompt.insert(cx.me);
             let committee = cx.committee();
-            let prompt = peers.presence().prompt_stake(cx.now, committee) + committee.stake(cx.me);
-            self.pacemaker.on_probe(since_final, committee.reaches(prompt, quorum::CERTIFICATE));
+            if committee.reaches(prompt.iter().map(|id| committee.stake(id)).sum(), quorum::CERTIFICATE) {
+                self.pacemaker.on_prompt(&prompt);
+            }
         }
     }
 
@@ -226,13 +237,13 @@ impl Consensus {
         {
             self.pacemaker.wait_for(cx.now, slot, self.first_uncertified());
             let block = arriving(cx, slot);
-            if self.is_led_by_absentee(cx, peers, window)
-                || block.is_hopeless
+            let is_futile = block.is_hopeless || self.is_led_by_absentee(cx, peers, window);
+            if is_futile
                 || outlook!(self).is_abandoned(cx, slot)
                 || self.pacemaker.has_expired(cx.now, block.latest_slice)
             {
                 cx.effects.count(Counter::Timeouts, 1);
-                self.pacemaker.on_timeout(self.progress.since_final(cx.now));
+                self.pacemaker.on_timeout(!is_futile && peers.presence().is_heard(cx.now, cx.leader(window)));
                 self.votor.on_timeout(slot);
             }
         }
@@ -248,15 +259,16 @@ impl Consensus {
         }
     }
 
-    /// Asks for what the pool lacks. `parent` is what the ready window's first block builds on, if that is known.
+    /// Asks for what the pool lacks, and in a standstill offers what it holds. `parent` is what the ready window's first block builds on, if that is known.
     pub(crate) fn recover(&mut self, cx: &mut Context, peers: &Peers, parent: Option<BlockId>) {
         self.progress.tick(cx.now, self.first_uncertified());
         self.recovery.ask_for_overdue(cx, peers, outlook!(self), parent);
+        self.standstill.offer_page(cx, outlook!(self));
     }
 
     /// In a standstill, sends our open votes to all again. Returns the slot that the chain is stuck in.
     pub(crate) fn resend(&mut self, cx: &mut Context, peers: &Peers) -> Option<Slot> {
-        let votes = self.recovery.due_again(cx, outlook!(self))?;
+        let votes = self.standstill.votes_due(cx, outlook!(self))?;
         self.broadcast(cx, peers, &votes);
         Some(self.progress.awaited())
     }
@@ -298,6 +310,19 @@ impl Consensus {
     /// Whether all are listening for our words, where most validators are heard only by collectors.
     pub(crate) fn is_watched(&self, cx: &Context) -> bool {
         heartbeat::is_watched(cx, outlook!(self))
+    }
+
+    /// The blocks that their leader's own votes name, and that we are still waiting for because timeouts have grown.
+    pub(crate) fn long_awaited(&self, cx: &Context) -> impl Iterator<Item = BlockId> {
+        let window = self.votor.ready_window();
+        let leader = cx.leader(window);
+        let open = window
+            .slots()
+            .filter(|&slot| self.pacemaker.is_stretched() && self.votor.first_vote(slot).is_none());
+        open.flat_map(move |slot| self.votor.votes_of(leader, slot)).filter_map(|signed| match signed.vote {
+            Vote::Notar(block) => Some(block),
+            _ => None,
+        })
     }
 
     /// Whether we expect no block to stand in `slot`.

@@ -5,20 +5,21 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Slot, Window};
+use tidewater_chain::{Signers, Slot, Window};
 
+use super::stretch::Stretch;
 use crate::Time;
 use crate::policy::Timing;
-use crate::policy::consensus::{MAX_STRETCH, TIMEOUT_GROWTH};
 
 #[derive(Debug)]
 pub(super) struct Pacemaker {
     timing: Timing,
     /// Ours alone, so that validators do not all time out at once.
     spread: Duration,
-    stretch: f64,
-    /// Whether the network was healthy when last probed.
-    was_healthy: bool,
+    stretch: Stretch,
+    /// Whether a block has become final while we were in this window, and whether one of its own was not on time.
+    saw_final: bool,
+    was_late: bool,
     /// The slot that we are waiting to vote in, since when, and since when we have been in its window.
     slot: Slot,
     slot_since: Time,
@@ -33,8 +34,9 @@ impl Pacemaker {
         Self {
             timing,
             spread,
-            stretch: 1.0,
-            was_healthy: false,
+            stretch: Stretch::default(),
+            saw_final: false,
+            was_late: false,
             slot: 0,
             slot_since: zero,
             window_since: zero,
@@ -48,7 +50,10 @@ impl Pacemaker {
             self.head = (head, now);
         }
         if Window::of(slot) != Window::of(self.slot) {
-            self.window_since = now;
+            if self.saw_final && !self.was_late {
+                self.stretch.on_timely_window();
+            }
+            (self.window_since, self.saw_final, self.was_late) = (now, false, false);
         }
         if slot != self.slot {
             (self.slot, self.slot_since) = (slot, now);
@@ -61,10 +66,14 @@ impl Pacemaker {
     }
 
     /// Whether that slot has timed out. `latest_slice` is when its highest slice began, and whether that is the last.
-    pub(super) fn has_expired(&self, now: Time, latest_slice: Option<(Time, bool)>) -> bool {
+    pub(super) fn has_expired(&mut self, now: Time, latest_slice: Option<(Time, bool)>) -> bool {
+        self.was_late |= self.is_past_deadline(now, latest_slice, self.stretch.next_lower());
+        self.is_past_deadline(now, latest_slice, self.stretch.factor())
+    }
+
+    fn is_past_deadline(&self, now: Time, latest_slice: Option<(Time, bool)>, stretch: f64) -> bool {
         let Timing { slot: block_time, late, quiet, .. } = self.timing;
-        let has_passed =
-            |since: Time, wait: Duration| now >= since + wait.mul_f64(self.stretch) + self.spread;
+        let has_passed = |since: Time, wait: Duration| now >= since + wait.mul_f64(stretch) + self.spread;
         let blocks = (self.slot - Window::of(self.slot).first() + 1) as u32;
         // A leader cannot bank time by rushing, nor by keeping an earlier block from us until the last moment.
         let began = if self.head.0 >= self.slot { self.slot_since.min(self.head.1) } else { self.slot_since };
@@ -77,43 +86,31 @@ impl Pacemaker {
         has_passed(due, late) || has_gone_quiet
     }
 
-    /// Whether nothing has become final for so long that timeouts grow.
-    pub(super) fn is_in_standstill(&self, since_final: Duration) -> bool {
-        since_final >= self.timing.timeouts_grow_after
-    }
-
-    /// A network that has just healed explains the standstill, however long that has been.
-    pub(super) fn on_probe(&mut self, since_final: Duration, healthy: bool) {
-        let has_healed = !std::mem::replace(&mut self.was_healthy, healthy);
-        if healthy && (has_healed || since_final < self.timing.last_resort) {
-            self.stretch = 1.0;
-        }
-    }
-
-    pub(super) fn on_timeout(&mut self, since_final: Duration) {
-        if self.is_in_standstill(since_final) {
-            self.stretch = (self.stretch * TIMEOUT_GROWTH).min(MAX_STRETCH);
+    /// We have given up on the window. It was `in_vain` if a longer wait might have done.
+    pub(super) fn on_timeout(&mut self, in_vain: bool) {
+        self.was_late = true;
+        if in_vain {
+            self.stretch.on_failed_window();
         }
     }
 
     pub(super) fn on_finalized(&mut self) {
-        self.stretch = 1.0;
+        self.saw_final = true;
+    }
+
+    pub(super) fn is_stretched(&self) -> bool {
+        self.stretch.is_on()
+    }
+
+    /// See [`Stretch::on_prompt`].
+    pub(super) fn on_prompt(&mut self, prompt: &Signers) {
+        self.stretch.on_prompt(prompt);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// The stretch after a timeout in each of these seconds of a standstill.
-    fn stretch_after(seconds: std::ops::Range<u64>, is_healthy: impl Fn(u64) -> bool) -> f64 {
-        let mut pacemaker = Pacemaker::new(Timing::new(Duration::from_millis(400)), Duration::ZERO);
-        for second in seconds {
-            pacemaker.on_timeout(Duration::from_secs(second));
-            pacemaker.on_probe(Duration::from_secs(second), is_healthy(second));
-        }
-        pacemaker.stretch
-    }
 
     /// When we give up on slot 2, whose leader starts a slice every 30 ms. Slot 1 is certified at 0.
     fn gives_up_at_ms(voted_at_ms: u64) -> u64 {
@@ -132,15 +129,21 @@ mod tests {
     }
 
     #[test]
-    fn timeouts_grow_while_pings_are_slow_and_go_back_when_they_are_not() {
-        assert!(stretch_after(0..30, |_| false) > 2.0);
-        assert_eq!(stretch_after(0..30, |second| second == 29), 1.0);
-        assert_eq!(stretch_after(0..700, |second| second == 699), 1.0);
-    }
-
-    #[test]
-    fn with_prompt_pings_timeouts_grow_only_as_a_last_resort() {
-        assert_eq!(stretch_after(0..600, |_| true), 1.0);
-        assert!(stretch_after(0..620, |_| true) > 2.0);
+    fn timeouts_shrink_only_if_blocks_are_final_and_shorter_ones_would_have_done() {
+        for (first_slice_ms, is_final, shrinks) in
+            [(100, true, true), (100, false, false), (900, true, false)]
+        {
+            let mut pacemaker = Pacemaker::new(Timing::new(Duration::from_millis(400)), Duration::ZERO);
+            (0..10).for_each(|_| pacemaker.on_timeout(true));
+            for window in 1..20 {
+                let (began, slot) = (Time::from_millis(window * 2_000), Window(window).first());
+                pacemaker.wait_for(began, slot, slot);
+                assert!(!pacemaker.has_expired(began + Duration::from_millis(first_slice_ms), None));
+                if is_final {
+                    pacemaker.on_finalized();
+                }
+            }
+            assert_eq!(!pacemaker.is_stretched(), shrinks);
+        }
     }
 }

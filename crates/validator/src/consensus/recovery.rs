@@ -2,15 +2,17 @@
 //!
 //! With 39% of the stake silent, every remaining vote is needed. So on every tick a validator works out what its pool
 //! [lacks](Lack), and when that should have come. For what is overdue it asks the voters that it has not heard from, and
-//! a few others who may have the certificate. If nothing has been certified for a second, it also sends its own votes to
-//! all again.
+//! a few others who may have the certificate. It asks ever less often while that is of no use, for late is not lost.
+//!
+//! This only saves time. [The standstill](super::standstill) gets the chain going without it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::Rng;
 use tidewater_chain::{BlockId, Claim, SignedVote, Signers, Slot, ValidatorId, Vote, Window, quorum};
-use tidewater_votor::{SKIP_AHEAD_WINDOWS, Votor};
+use tidewater_votor::Votor;
 
 use super::collectors;
 use super::outlook::Outlook;
@@ -28,8 +30,9 @@ pub(super) struct Recovery {
     /// The slots that we voted in and that are not settled, with the time of our last vote in each.
     open: BTreeMap<Slot, Time>,
     next_ask: Time,
+    /// How long we waited after the last ask, if something has been overdue ever since.
+    gap: Duration,
     next_gap_search: Time,
-    next_resend: Time,
 }
 
 /// An overdue certificate.
@@ -60,12 +63,15 @@ impl Recovery {
             self.next_gap_search = cx.now + cx.timing.retry;
             ask_for_gaps(cx, peers, outlook);
         }
+        let of_parent = parent.and_then(|parent| lack_of_parent(votor, parent));
+        let lacks = [self.lack_of_outcome(cx, outlook), lack_of_progress(cx, outlook), of_parent];
+        let Some(earliest) = lacks.iter().flatten().map(|lack| lack.slot).min() else {
+            (self.gap, self.next_ask) = (Duration::ZERO, self.next_ask.min(cx.now + cx.timing.retry));
+            return;
+        };
         if cx.now < self.next_ask {
             return;
         }
-        let of_parent = parent.and_then(|parent| lack_of_parent(votor, parent));
-        let lacks = [self.lack_of_outcome(cx, outlook), lack_of_progress(cx, outlook), of_parent];
-        let Some(earliest) = lacks.iter().flatten().map(|lack| lack.slot).min() else { return };
         // One question covers them all, and the window in play with the slot before it.
         let in_play = Window::of(progress.awaited()).first() - 1;
         let from = earliest.min(in_play).max(votor.finalized().slot + 1);
@@ -73,7 +79,8 @@ impl Recovery {
         let missing: Signers =
             awaited.flat_map(|vote| missing_voters(votor, peers.heard(cx.now), vote)).collect();
 
-        self.next_ask = cx.now + cx.timing.retry + cx.timing.tick.mul_f32(cx.rng.random());
+        self.gap = (self.gap * 2).clamp(cx.timing.retry, cx.timing.standstill);
+        self.next_ask = cx.now + self.gap + cx.timing.tick.mul_f32(cx.rng.random());
         let mut asked: Signers = peers
             .trusted()
             .only(|peer| missing.contains(peer))
@@ -83,19 +90,6 @@ impl Recovery {
         asked.extend(peers.trusted().draw(&mut cx.rng, OTHERS_ASKED));
         cx.effects.count(Counter::Asks, 1);
         cx.effects.send_all(Recipients::Many(asked.iter().collect()), vec![ask_from(votor, from)]);
-    }
-
-    /// Our open votes, if nothing has been certified for so long that they should go to all again.
-    pub(super) fn due_again(&mut self, cx: &mut Context, outlook: Outlook) -> Option<Vec<SignedVote>> {
-        let Outlook { votor, progress } = outlook;
-        if cx.now < (progress.certified_at() + cx.timing.standstill).max(self.next_resend) {
-            return None;
-        }
-        // As often as we would otherwise say that we are ready, so it costs no more datagrams.
-        self.next_resend = cx.now + cx.timing.patience;
-        cx.effects.count(Counter::Standstills, 1);
-        let first = Window::of(progress.awaited()).first().max(votor.finalized().slot + 1);
-        Some(own_votes(cx, votor, first..votor.ready_window().plus(SKIP_AHEAD_WINDOWS).last() + 1))
     }
 
     /// The certificate that our earliest unanswered vote should have led to.
@@ -179,7 +173,7 @@ fn missing_voters(votor: &Votor, mut peers: Vec<ValidatorId>, vote: Vote) -> Vec
 }
 
 /// Our synced votes in `slots`, the earliest first.
-fn own_votes(cx: &Context, votor: &Votor, slots: Range<Slot>) -> Vec<SignedVote> {
+pub(super) fn own_votes(cx: &Context, votor: &Votor, slots: Range<Slot>) -> Vec<SignedVote> {
     slots.flat_map(|slot| votor.votes_of(cx.me, slot)).take(VOTES_RESENT).collect()
 }
 

@@ -26,8 +26,8 @@ use self::stamps::Stamps;
 use crate::context::Context;
 use crate::policy::consensus::ROLL_CALL_TICKS;
 use crate::policy::peers::{
-    ANSWERS_PER_PEER_PER_S, MISSED_ROLL_CALLS, NEWCOMERS_PER_TURN, TURNS_PER_ORDERING, WORDS_PER_PEER_PER_S,
-    words_per_s,
+    ANSWERS_PER_PEER_PER_S, LEAST_PROBE_TICKS, MISSED_ROLL_CALLS, NEWCOMERS_PER_TURN, PROBES_PER_TICK,
+    TURNS_PER_ORDERING, WORDS_PER_PEER_PER_S, words_per_s,
 };
 use crate::{Message, Note, Recipients, Time};
 
@@ -207,10 +207,14 @@ impl Peers {
         }
     }
 
-    /// Pings all, unless that has lately been done.
+    /// Pings the next few peers in turn. To be called on every tick for which it matters who answers promptly.
     pub(crate) fn probe(&mut self, cx: &mut Context) {
-        if self.presence.start_probe(cx.now) {
-            cx.effects.send_all(self.everyone(), vec![self.ping(cx.now)]);
+        let ticks = cx.committee().size().div_ceil(PROBES_PER_TICK).max(LEAST_PROBE_TICKS);
+        let due =
+            cx.committee().ids().skip((self.presence.turn() + usize::from(cx.me)) % ticks).step_by(ticks);
+        let due = Vec::from_iter(due.filter(|&peer| peer != cx.me));
+        if !due.is_empty() {
+            cx.effects.send_all(Recipients::Many(due.into()), vec![self.ping(cx.now)]);
         }
     }
 

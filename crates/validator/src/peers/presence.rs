@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Committee, Slot, Stake, ValidatorId, quorum};
+use tidewater_chain::{Committee, Signers, Slot, Stake, ValidatorId, quorum};
 
 use crate::Time;
 use crate::policy::Timing;
@@ -28,22 +28,13 @@ pub(crate) struct Presence {
     /// Since when 60% of the stake has been heard without a break.
     quorum_since: Option<Time>,
     surveyed_at: Time,
-    next_probe: Time,
     turn: usize,
 }
 
 impl Presence {
     pub(super) fn new(validators: usize, timing: Timing) -> Self {
         let peers = vec![Peer::default(); validators];
-        Self {
-            peers,
-            timing,
-            heard_stake: 0,
-            quorum_since: None,
-            surveyed_at: Time::ZERO,
-            next_probe: Time::ZERO,
-            turn: 0,
-        }
+        Self { peers, timing, heard_stake: 0, quorum_since: None, surveyed_at: Time::ZERO, turn: 0 }
     }
 
     pub(super) fn hear(&mut self, now: Time, peer: ValidatorId) {
@@ -124,20 +115,14 @@ impl Presence {
         self.turn
     }
 
-    /// Whether to ping all peers now.
-    pub(super) fn start_probe(&mut self, now: Time) -> bool {
-        let due = now >= self.next_probe;
-        if due {
-            self.next_probe = now + self.timing.longest_round_trip;
-        }
-        due
-    }
-
-    /// The stake of the peers that have lately answered a ping promptly.
-    pub(crate) fn prompt_stake(&self, now: Time, committee: &Committee) -> Stake {
-        self.stake_where(committee, |peer| {
-            peer.prompt_at.is_some_and(|at| now < at + self.timing.outlived_by)
-        })
+    /// The peers that are voting, and have lately answered a ping promptly.
+    pub(crate) fn prompt(&self, now: Time) -> Signers {
+        let is_recent = |at: Option<Time>| at.is_some_and(|at| now < at + self.timing.silence);
+        let peers = (0..).zip(&self.peers);
+        peers
+            .filter(|(_, peer)| is_recent(peer.prompt_at) && is_recent(peer.heard_at))
+            .map(|(id, _)| id)
+            .collect()
     }
 
     /// Keeps the shortest recent round trip, for a longer one has only met a queue.

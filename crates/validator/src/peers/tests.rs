@@ -47,8 +47,10 @@ fn a_peer_cannot_seem_nearer_than_it_is() {
         bench.peers.on_pong(now, 1, guess, false);
     }
     assert_eq!(bench.peers.presence().round_trip(1), None);
-    assert_eq!(bench.peers.presence().prompt_stake(now, bench.cx.committee()), 0);
+    bench.peers.hear(now, 1);
+    assert!(!bench.peers.presence().prompt(now).contains(1));
     bench.peers.on_pong(now, 1, stamp, false);
+    assert!(bench.peers.presence().prompt(now).contains(1));
     assert_eq!(bench.peers.presence().round_trip(1), Some(round_trip));
 }
 

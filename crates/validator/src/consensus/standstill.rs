@@ -1,0 +1,57 @@
+//! While nothing becomes final, offers all that we hold since the last final block (white paper 3.3).
+//!
+//! [Asking](super::recovery) is quicker, but needs us to know what we lack. This needs nobody to know anything. Whoever
+//! takes a certificate wants its block and that block's ancestors, and [timeouts grow](super::stretch) meanwhile.
+//!
+//! The paper sends everything to all. Here that is left to the votes in play, which each must have from us. The rest goes
+//! to one peer at a time, a page at a time, so it costs the same however large the committee or long the standstill. A
+//! peer to whom a certificate is news passes it on.
+
+use rand::Rng;
+use tidewater_chain::{SignedVote, ValidatorId, Window};
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
+
+use super::outlook::Outlook;
+use super::recovery::{answer, own_votes};
+use crate::context::Context;
+use crate::policy::consensus::ASK_SLOTS;
+use crate::{Ask, Counter, Time};
+
+#[derive(Debug, Default)]
+pub(super) struct Standstill {
+    pages_offered: usize,
+    next_page: Time,
+    next_votes: Time,
+}
+
+impl Standstill {
+    /// Sends the next peer in turn our certificates and votes in a page of slots, as if it had asked and held none.
+    pub(super) fn offer_page(&mut self, cx: &mut Context, outlook: Outlook) {
+        let Outlook { votor, progress } = outlook;
+        if progress.since_final(cx.now) < cx.timing.standstill || cx.now < self.next_page {
+            return;
+        }
+        self.next_page = cx.now + cx.timing.retry;
+        self.pages_offered += 1;
+        let peer = ((usize::from(cx.me) + self.pages_offered) % cx.committee().size()) as ValidatorId;
+        let first = votor.finalized().slot + 1;
+        let pages = votor.highest_certified().saturating_sub(first) / ASK_SLOTS + 1;
+        let from = first + cx.rng.random_range(0..pages) * ASK_SLOTS;
+        if peer != cx.me {
+            answer(cx, outlook, peer, &Ask { finalized: 0, from, held: Vec::new() });
+        }
+    }
+
+    /// Our votes in play, if the chain has waited so long for one slot that they are due to go to all again.
+    pub(super) fn votes_due(&mut self, cx: &mut Context, outlook: Outlook) -> Option<Vec<SignedVote>> {
+        let Outlook { votor, progress } = outlook;
+        if progress.waited(cx.now) < cx.timing.standstill || cx.now < self.next_votes {
+            return None;
+        }
+        // As often as we would otherwise say that we are ready, so it costs no more datagrams.
+        self.next_votes = cx.now + cx.timing.patience;
+        cx.effects.count(Counter::Standstills, 1);
+        let first = Window::of(progress.awaited()).first().max(votor.finalized().slot + 1);
+        Some(own_votes(cx, votor, first..votor.ready_window().plus(SKIP_AHEAD_WINDOWS).last() + 1))
+    }
+}
