@@ -22,8 +22,6 @@ pub(crate) struct Effects {
     synced: u64,
     /// Our votes, each with the sync that it waits for, and since when.
     unsynced_votes: VecDeque<(u64, Time, SignedVote)>,
-    /// How long the last vote that was synced had waited.
-    last_vote_wait: Duration,
 }
 
 impl Effects {
@@ -39,11 +37,6 @@ impl Effects {
     /// Whether a vote has waited this long for its sync.
     pub(crate) fn is_disk_behind(&self, now: Time, behind: Duration) -> bool {
         self.unsynced_votes.front().is_some_and(|&(_, since, _)| now >= since + behind)
-    }
-
-    /// Whether the last vote that was synced had waited this long.
-    pub(crate) fn was_disk_slow(&self, slow: Duration) -> bool {
-        self.last_vote_wait >= slow
     }
 
     pub(crate) fn push(&mut self, command: Command) {
@@ -122,9 +115,6 @@ impl Effects {
     pub(crate) fn on_synced(&mut self, sync: u64) -> Vec<SignedVote> {
         self.synced = self.synced.max(sync);
         let durable = self.unsynced_votes.partition_point(|&(needed, ..)| needed <= sync);
-        if let Some(&(_, since, _)) = self.unsynced_votes.range(..durable).next_back() {
-            self.last_vote_wait = self.now.saturating_since(since);
-        }
         self.unsynced_votes.drain(..durable).map(|(.., vote)| vote).collect()
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Timing {
     pub(crate) standstill: Duration,
     /// How long without a new certificate is a stall: longer than any slot may take.
     pub(crate) stall: Duration,
+    /// How long with nothing final before timeouts grow. Liars hardly ever lead for so long on end.
+    pub(crate) timeouts_grow_after: Duration,
 
     /// How long a validator may go unheard before it counts as silent.
     pub(crate) silence: Duration,
@@ -95,6 +97,7 @@ impl Timing {
             start_patience: ms * 600,
             standstill: ms * 1_100,
             stall: ms * 2_200,
+            timeouts_grow_after: slot * 25,
             silence,
             word_after_vote: ms * 450,
             word_after_word: silence / 3,
@@ -205,11 +208,9 @@ pub(crate) mod consensus {
     /// The most votes sent again at a time: two datagrams.
     pub(crate) const VOTES_RESENT: usize = 2 * VOTES_PER_MESSAGE;
 
-    /// Timeouts grow once the failed windows outnumber the timely ones by more than this, which liars bring about in one
-    /// window in 300. They grow by that factor with each further one, to a hundredfold.
-    pub(crate) const FREE_FAILURES: u8 = 4;
-    pub(crate) const TIMEOUT_GROWTH: f64 = 1.25;
-    pub(crate) const MOST_FAILURES: u8 = FREE_FAILURES + 21;
+    /// In a long standstill each timeout is this much longer than the last (white paper 3.4), up to a hundredfold.
+    pub(crate) const TIMEOUT_GROWTH: f64 = 1.05;
+    pub(crate) const MAX_STRETCH_STEPS: u8 = 94;
 }
 
 pub(crate) mod lifecycle {

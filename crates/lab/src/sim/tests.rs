@@ -276,7 +276,7 @@ fn blocks_keep_becoming_final_on_a_network_that_is_far_too_slow() {
 fn assert_finality_goes_on(plan: &Plan) {
     let cluster = Cluster::new(plan);
     let mut world = World::new(plan, &cluster, false);
-    let heights = [60, 120, 180].map(|seconds| {
+    let heights = [300, 400, 500].map(|seconds| {
         assert_eq!(world.run_until(seconds * SECOND), Ok(()), "seed {}", plan.seed);
         world.hosts[1].validator().unwrap().ledger().tip().height
     });

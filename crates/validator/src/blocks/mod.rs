@@ -268,9 +268,7 @@ impl Blocks {
         self.held.forget_certified_up_to(votor.finalized().slot.saturating_sub(BEHIND_SLOTS));
         let mut named = votor.supported_blocks().collect();
         self.held.add_awaited_ancestors(&mut named);
-        // Of a block that has begun to come, only the missing pieces are asked for.
-        let is_unseen = |block: &BlockId| self.live.assembler().latest_piece_at(block.slot).is_none();
-        named.extend(consensus.long_awaited(cx).filter(is_unseen));
+        named.extend(consensus.long_awaited(cx));
         self.held.support_only(&named);
         let mut next = self.held.next_to_fetch(cx.now, self.ledger.tip(), self.is_behind(votor));
         for (block, wanted) in next.iter_mut().filter(|(_, wanted)| wanted.header.is_none()) {

@@ -196,20 +196,14 @@ impl Consensus {
 
 /// What is due on every tick.
 impl Consensus {
-    /// While stretched timeouts keep a slot waiting, finds out whether the fault has healed. It has not if our own disk
-    /// is slow, and then the others are spared the pings.
+    /// While stretched timeouts keep a slot waiting, finds out whether the network has healed.
     pub(crate) fn probe_network(&mut self, cx: &mut Context, peers: &mut Peers) {
-        if self.pacemaker.is_stretched()
-            && self.progress.is_overdue(cx.now)
-            && !cx.effects.was_disk_slow(cx.timing.patience)
-        {
+        if self.is_waiting_longer(cx.now) {
             peers.probe(cx);
-            let mut prompt = peers.presence().prompt(cx.now);
+            let (committee, mut prompt) = (cx.committee(), peers.presence().prompt(cx.now));
             prompt.insert(cx.me);
-            let committee = cx.committee();
-            if committee.reaches(prompt.iter().map(|id| committee.stake(id)).sum(), quorum::CERTIFICATE) {
-                self.pacemaker.on_prompt(&prompt);
-            }
+            let stake = prompt.iter().map(|id| committee.stake(id)).sum();
+            self.pacemaker.on_probe(committee.reaches(stake, quorum::CERTIFICATE).then_some(prompt));
         }
     }
 
@@ -237,13 +231,13 @@ impl Consensus {
         {
             self.pacemaker.wait_for(cx.now, slot, self.first_uncertified());
             let block = arriving(cx, slot);
-            let is_futile = block.is_hopeless || self.is_led_by_absentee(cx, peers, window);
-            if is_futile
+            if self.is_led_by_absentee(cx, peers, window)
+                || block.is_hopeless
                 || outlook!(self).is_abandoned(cx, slot)
                 || self.pacemaker.has_expired(cx.now, block.latest_slice)
             {
                 cx.effects.count(Counter::Timeouts, 1);
-                self.pacemaker.on_timeout(!is_futile && peers.presence().is_heard(cx.now, cx.leader(window)));
+                self.pacemaker.on_timeout(self.progress.since_final(cx.now));
                 self.votor.on_timeout(slot);
             }
         }
@@ -315,10 +309,9 @@ impl Consensus {
     /// The blocks that their leader's own votes name, and that we are still waiting for because timeouts have grown.
     pub(crate) fn long_awaited(&self, cx: &Context) -> impl Iterator<Item = BlockId> {
         let window = self.votor.ready_window();
-        let leader = cx.leader(window);
-        let open = window
-            .slots()
-            .filter(|&slot| self.pacemaker.is_stretched() && self.votor.first_vote(slot).is_none());
+        let (leader, is_waiting_longer) = (cx.leader(window), self.is_waiting_longer(cx.now));
+        let open =
+            window.slots().filter(move |&slot| is_waiting_longer && self.votor.first_vote(slot).is_none());
         open.flat_map(move |slot| self.votor.votes_of(leader, slot)).filter_map(|signed| match signed.vote {
             Vote::Notar(block) => Some(block),
             _ => None,
@@ -341,6 +334,11 @@ impl Consensus {
         let live =
             ahead.find(|&ahead| !self.is_given_up(ahead) && !self.is_led_by_absentee(cx, peers, ahead));
         live.unwrap_or(window.plus(SKIP_AHEAD_WINDOWS + 1))
+    }
+
+    /// Whether stretched timeouts are keeping a slot waiting.
+    fn is_waiting_longer(&self, now: Time) -> bool {
+        self.pacemaker.is_stretched() && self.progress.is_overdue(now)
     }
 
     /// A leader that is here but will not lead says so with a vote to skip its own window.

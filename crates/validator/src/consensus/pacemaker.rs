@@ -51,7 +51,7 @@ impl Pacemaker {
         }
         if Window::of(slot) != Window::of(self.slot) {
             if self.saw_final && !self.was_late {
-                self.stretch.on_timely_window();
+                self.stretch.shrink();
             }
             (self.window_since, self.saw_final, self.was_late) = (now, false, false);
         }
@@ -67,8 +67,8 @@ impl Pacemaker {
 
     /// Whether that slot has timed out. `latest_slice` is when its highest slice began, and whether that is the last.
     pub(super) fn has_expired(&mut self, now: Time, latest_slice: Option<(Time, bool)>) -> bool {
-        self.was_late |= self.is_past_deadline(now, latest_slice, self.stretch.next_lower());
-        self.is_past_deadline(now, latest_slice, self.stretch.factor())
+        self.was_late |= self.is_past_deadline(now, latest_slice, self.stretch.factor_after(1));
+        self.is_past_deadline(now, latest_slice, self.stretch.factor_after(0))
     }
 
     fn is_past_deadline(&self, now: Time, latest_slice: Option<(Time, bool)>, stretch: f64) -> bool {
@@ -86,11 +86,10 @@ impl Pacemaker {
         has_passed(due, late) || has_gone_quiet
     }
 
-    /// We have given up on the window. It was `in_vain` if a longer wait might have done.
-    pub(super) fn on_timeout(&mut self, in_vain: bool) {
+    pub(super) fn on_timeout(&mut self, since_final: Duration) {
         self.was_late = true;
-        if in_vain {
-            self.stretch.on_failed_window();
+        if since_final >= self.timing.timeouts_grow_after {
+            self.stretch.grow();
         }
     }
 
@@ -102,9 +101,9 @@ impl Pacemaker {
         self.stretch.is_on()
     }
 
-    /// See [`Stretch::on_prompt`].
-    pub(super) fn on_prompt(&mut self, prompt: &Signers) {
-        self.stretch.on_prompt(prompt);
+    /// See [`Stretch::on_probe`].
+    pub(super) fn on_probe(&mut self, prompt: Option<Signers>) {
+        self.stretch.on_probe(prompt);
     }
 }
 
@@ -134,7 +133,7 @@ mod tests {
             [(100, true, true), (100, false, false), (900, true, false)]
         {
             let mut pacemaker = Pacemaker::new(Timing::new(Duration::from_millis(400)), Duration::ZERO);
-            (0..10).for_each(|_| pacemaker.on_timeout(true));
+            (0..15).for_each(|_| pacemaker.on_timeout(Duration::MAX));
             for window in 1..20 {
                 let (began, slot) = (Time::from_millis(window * 2_000), Window(window).first());
                 pacemaker.wait_for(began, slot, slot);

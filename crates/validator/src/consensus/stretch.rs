@@ -1,85 +1,99 @@
 //! By how much timeouts are stretched (white paper 3.4), for a chain that is slower than they allow, whatever the reason.
 //!
-//! It goes by a count: one up for a window that was waited for in vain, and one down for a window that was on time and
-//! made a block final. Liars lead too few windows to drive it up.
+//! A heal must shorten them at once, and pings are all that show one. But liars answer pings as they please, and some
+//! faults spare them. So there are two stretches, for while pings are prompt and for while they are not. Every timeout of
+//! a standstill adds to the one that was in force, so no coming and going keeps both short.
 
 use tidewater_chain::Signers;
 
-use crate::policy::consensus::{FREE_FAILURES, MOST_FAILURES, TIMEOUT_GROWTH};
+use crate::policy::consensus::{MAX_STRETCH_STEPS, TIMEOUT_GROWTH};
 
 #[derive(Debug, Default)]
 pub(super) struct Stretch {
-    failures: u8,
-    /// Those who have already shown the network to be well, since the chain last was.
-    vouchers: Signers,
+    /// Whether enough for a certificate answered promptly, when last probed.
+    is_prompt: bool,
+    steps_if_prompt: u8,
+    steps_if_slow: u8,
+    /// All who have been among those enough, since timeouts began to grow.
+    answered: Signers,
 }
 
 impl Stretch {
+    /// Whether it matters how pings come back.
     pub(super) fn is_on(&self) -> bool {
-        self.failures > FREE_FAILURES
+        self.steps_if_prompt > 0 || self.steps_if_slow > 0
     }
 
-    pub(super) fn factor(&self) -> f64 {
-        factor_after(self.failures)
+    /// The factor, as it would be after so many `timely` windows.
+    pub(super) fn factor_after(&self, timely: u8) -> f64 {
+        let steps = if self.is_prompt { self.steps_if_prompt } else { self.steps_if_slow };
+        TIMEOUT_GROWTH.powi(steps.saturating_sub(timely).into())
     }
 
-    /// What the factor would be one step down. A window is on time if that would have done.
-    pub(super) fn next_lower(&self) -> f64 {
-        factor_after(self.failures.saturating_sub(1))
+    pub(super) fn grow(&mut self) {
+        let steps = if self.is_prompt { &mut self.steps_if_prompt } else { &mut self.steps_if_slow };
+        *steps = (*steps + 1).min(MAX_STRETCH_STEPS);
     }
 
-    pub(super) fn on_failed_window(&mut self) {
-        self.failures = (self.failures + 1).min(MOST_FAILURES);
-    }
-
-    pub(super) fn on_timely_window(&mut self) {
-        match self.failures.checked_sub(1) {
-            Some(fewer) => self.failures = fewer,
-            None => self.vouchers = Signers::default(),
+    pub(super) fn shrink(&mut self) {
+        self.steps_if_prompt = self.steps_if_prompt.saturating_sub(1);
+        self.steps_if_slow = if self.is_prompt { 0 } else { self.steps_if_slow.saturating_sub(1) };
+        if !self.is_on() {
+            *self = Self::default();
         }
     }
 
-    /// These validators, who are enough for a certificate, answer promptly. That is a heal if one of them is new. So a
-    /// fault that pings do not show, or a liar who comes and goes, cannot keep the timeouts short for ever.
-    pub(super) fn on_prompt(&mut self, prompt: &Signers) {
-        if prompt.iter().filter(|&validator| self.vouchers.insert(validator)).count() > 0 {
-            self.failures = 0;
+    /// Takes those who answer promptly, if they are enough. One who is new among them may be all that was lacking.
+    pub(super) fn on_probe(&mut self, prompt: Option<Signers>) {
+        self.is_prompt = prompt.is_some();
+        if prompt.iter().flat_map(Signers::iter).filter(|&it| self.answered.insert(it)).count() > 0 {
+            self.steps_if_prompt = 0;
         }
     }
-}
-
-fn factor_after(failures: u8) -> f64 {
-    TIMEOUT_GROWTH.powi(failures.saturating_sub(FREE_FAILURES).into())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn fail(stretch: &mut Stretch, windows: usize) {
-        (0..windows).for_each(|_| stretch.on_failed_window());
+    /// Each timeout comes after a probe that found `prompt`.
+    fn time_out(stretch: &mut Stretch, times: usize, prompt: Option<std::ops::Range<u16>>) {
+        for _ in 0..times {
+            stretch.on_probe(prompt.clone().map(Signers::from_iter));
+            stretch.grow();
+        }
     }
 
     #[test]
-    fn timeouts_grow_with_failed_windows_and_shrink_a_step_with_each_timely_one() {
-        let mut stretch = Stretch::default();
-        fail(&mut stretch, FREE_FAILURES.into());
-        assert_eq!(stretch.factor(), 1.0);
-        fail(&mut stretch, 3);
-        stretch.on_timely_window();
-        assert_eq!(stretch.factor(), TIMEOUT_GROWTH.powi(2));
-        fail(&mut stretch, 1_000);
-        assert!((100.0..200.0).contains(&stretch.factor()));
+    fn timeouts_grow_whatever_pings_show_and_shrink_by_steps() {
+        for prompt in [None, Some(0..4)] {
+            let mut stretch = Stretch::default();
+            time_out(&mut stretch, 20, prompt.clone());
+            stretch.shrink();
+            assert!((2.5..2.6).contains(&stretch.factor_after(0)));
+            time_out(&mut stretch, 1_000, prompt);
+            assert!((95.0..105.0).contains(&stretch.factor_after(0)));
+        }
     }
 
     #[test]
-    fn only_a_validator_that_is_newly_prompt_shows_a_heal() {
+    fn pings_that_turn_prompt_or_a_validator_that_returns_reset_them() {
+        for before in [None, Some(0..3)] {
+            let mut stretch = Stretch::default();
+            time_out(&mut stretch, 20, before);
+            stretch.on_probe(Some((0..4).collect()));
+            assert_eq!(stretch.factor_after(0), 1.0);
+        }
+    }
+
+    #[test]
+    fn a_liar_that_comes_and_goes_does_not_keep_them_short() {
         let mut stretch = Stretch::default();
-        let is_reset = [0..4, 0..3, 0..4, 1..5].map(|prompt| {
-            fail(&mut stretch, 10);
-            stretch.on_prompt(&prompt.collect());
-            !stretch.is_on()
-        });
-        assert_eq!(is_reset, [true, false, false, true]);
+        for prompt in [Some(0..4), Some(0..3), None].into_iter().cycle().take(60) {
+            time_out(&mut stretch, 1, prompt);
+        }
+        assert!(stretch.factor_after(0) > 2.0);
+        stretch.on_probe(Some((0..4).collect()));
+        assert!(stretch.factor_after(0) > 2.0);
     }
 }
