@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tidewater_chain::{BlockId, Certificate, Claim, Finality, Slot, Stake, ValidatorId, Vote};
+use tidewater_chain::{Block, BlockId, Certificate, Claim, Finality, Slot, Stake, ValidatorId, Vote, Window};
 
 use super::{Verdict, require};
 use crate::sim::disk::Disk;
@@ -23,6 +23,8 @@ struct Tally {
 pub(super) struct Ballots<'a> {
     plan: &'a Plan,
     slots: BTreeMap<Slot, Tally>,
+    /// Of the blocks that honest validators hold.
+    parents: BTreeMap<BlockId, BlockId>,
 }
 
 /// Lemmas 20 and 22.
@@ -45,7 +47,11 @@ fn excludes(a: Claim, b: Claim) -> bool {
 
 impl<'a> Ballots<'a> {
     pub(super) fn new(plan: &'a Plan) -> Self {
-        Self { plan, slots: BTreeMap::new() }
+        Self { plan, slots: BTreeMap::new(), parents: BTreeMap::new() }
+    }
+
+    pub(super) fn on_held(&mut self, block: &Block) {
+        self.parents.insert(block.id(), block.header().parent);
     }
 
     pub(super) fn cast_by(&self, id: ValidatorId) -> impl Iterator<Item = Vote> {
@@ -88,7 +94,7 @@ impl<'a> Ballots<'a> {
             );
         }
         require!(
-            self.is_justified(vote, &own, suspect),
+            self.is_justified(vote, &own, suspect) && self.fits_window(id, vote, disk),
             "voting rules",
             "{id} casts {vote:?}, having cast {own:?}"
         );
@@ -116,6 +122,41 @@ impl<'a> Ballots<'a> {
                 let beside_the_best = notars.iter().sum::<Stake>() - notars.iter().max().unwrap_or(&0);
                 has_notarized && reaches(skip + beside_the_best, 40)
             }
+        }
+    }
+
+    /// What ties a slot to those around it. A notar vote needs a ready parent, or within a window a vote for the parent. A
+    /// notar-fallback vote there waits for the parent's certificate, and either fallback vote gives up the slots after it.
+    fn fits_window(&self, id: ValidatorId, vote: Vote, disk: &Disk) -> bool {
+        let has_cast = |vote: Vote| self.voters(vote).any(|&voter| voter == id);
+        let has_voted_in = |slot| {
+            let mut votes = self.slots.get(&slot).into_iter().flat_map(|tally| tally.voters.keys());
+            votes.any(|&vote| matches!(vote, Vote::Notar(_) | Vote::Skip(_)) && has_cast(vote))
+        };
+        let is_certified = |block: &BlockId| {
+            let mut claims = self.slots.get(&block.slot).into_iter().flat_map(|tally| &tally.claims);
+            block.slot <= disk.tip().slot || claims.any(|claim| claim.vote() == Vote::Notar(*block))
+        };
+        let (slot, is_first) = (vote.slot(), Window::starts_at(vote.slot()));
+        let has_claim =
+            |claim: Claim| self.slots.get(&claim.slot()).is_some_and(|it| it.claims.contains(&claim));
+        let is_ready = |parent: &BlockId| {
+            is_certified(parent) && (parent.slot + 1..slot).map(Claim::Skip).all(has_claim)
+        };
+        let has_given_up = || (slot..=Window::of(slot).last()).all(has_voted_in);
+        match vote {
+            // A final block's parent was ready for others.
+            Vote::Notar(block) if is_first => {
+                has_claim(Claim::Notar(block))
+                    || has_claim(Claim::FastFinal(block))
+                    || self.parents.get(&block).is_some_and(is_ready)
+            }
+            Vote::Notar(block) => self.parents.get(&block).is_some_and(|&it| has_cast(Vote::Notar(it))),
+            Vote::NotarFallback(block) => {
+                has_given_up() && (is_first || self.parents.get(&block).is_some_and(is_certified))
+            }
+            Vote::SkipFallback(_) => has_given_up(),
+            Vote::Skip(_) | Vote::Final(_) => true,
         }
     }
 

@@ -159,6 +159,12 @@ impl<'a> Oracle<'a> {
                 self.unless_excused(id, verdict)?;
                 self.check_split(signed.vote)?;
             }
+            Entry::Block(block) => self.ballots.on_held(block),
+            // A crash may come between this and the note of it.
+            Entry::Certificate(certificate) => {
+                let verdict = self.ballots.on_certified(certificate.claim, &mut self.paths);
+                self.unless_outnumbered(verdict)?;
+            }
             Entry::Leading(slot) => {
                 self.conduct.on_leading(id, *slot);
                 self.memory.on_leading(id, *slot);
