@@ -27,6 +27,8 @@ impl Paths {
             (plan.lie.is_none() && !plan.byzantine.is_empty(), "plan: twins"),
             (!plan.doomed.is_empty(), "plan: some stay down"),
             (plan.is_schism, "plan: a schism"),
+            (plan.sync_time > 0, "plan: slow disks"),
+            (plan.commit_time > 0, "plan: final blocks take time"),
             (plan.is_siege, "plan: a siege"),
             (plan.has_backup(), "plan: a backup is restored across a partition"),
             (plan.heal_at > 120 * SECOND, "plan: faults for over two minutes"),

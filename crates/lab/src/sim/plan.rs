@@ -34,6 +34,9 @@ pub(super) const SCHISM_SEEDS: Range<u64> = 880_000..PILE_SEEDS.start;
 /// One in twenty of the other seeds has a [`restore`], and all of these have.
 pub(super) const RESTORE_SEEDS: Range<u64> = 870_000..SCHISM_SEEDS.start;
 
+/// In one seed in sixteen all disks are slow, and in all of these.
+const SLOW_DISK_SEEDS: Range<u64> = 860_000..RESTORE_SEEDS.start;
+
 /// Everything about a run that is drawn before it begins.
 #[derive(Debug, Clone)]
 pub(super) struct Plan {
@@ -48,6 +51,10 @@ pub(super) struct Plan {
     /// The longest one-way delay of a healthy network.
     pub(super) diameter: Micros,
     pub(super) transfers_per_s: u64,
+    /// How long every host takes over each final block.
+    pub(super) commit_time: Micros,
+    /// How much longer every sync takes. The healing does not end that.
+    pub(super) sync_time: Micros,
 
     pub(super) byzantine: Vec<ValidatorId>,
     /// `None` makes them twins: two honest processes with one key.
@@ -76,6 +83,8 @@ impl Plan {
             real_decoding: false,
             diameter: 100 * MS,
             transfers_per_s: 4,
+            commit_time: 0,
+            sync_time: 0,
             byzantine: Vec::new(),
             lie: None,
             forgetful: Vec::new(),
@@ -110,6 +119,11 @@ impl Plan {
             || ((plan.is_siege || plan.is_schism || plan.has_backup()) && seed >= FIRST_SEED_WITH_COLLECTORS)
         {
             plan.draw_collectors(rng);
+        }
+        plan.commit_time = pick(&mut seed::rng(seed, "commit time", 0), &[0, 50, 250, 1_000]);
+        let rng = &mut seed::rng(seed, "slow disks", 0);
+        if rng.random_ratio(1, 16) || SLOW_DISK_SEEDS.contains(&seed) {
+            plan.sync_time = pick(rng, &[100, 300, 500, 900]) * MS;
         }
         let rng = &mut seed::rng(seed, "pile", 0);
         if (rng.random_ratio(1, 200) || PILE_SEEDS.contains(&seed)) && !plan.real_signatures {
@@ -149,6 +163,11 @@ impl Plan {
     /// How long the promises let a vote wait for others to leave with: eight slots, in a large committee.
     pub(super) fn longest_vote_wait(&self) -> Micros {
         if self.has_long_fan_outs() { 8 * 400 * MS } else { 0 }
+    }
+
+    /// Promise 4 leaves no time for syncs that outlast a slot. A slot may wait for two: its first round's, and its fallback's.
+    pub(super) fn disk_allowance(&self) -> Micros {
+        if self.sync_time > 400 * MS { 2 * self.sync_time } else { 0 }
     }
 
     pub(super) fn has_long_fan_outs(&self) -> bool {

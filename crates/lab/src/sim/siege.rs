@@ -16,8 +16,9 @@ use super::{MS, Micros, SECOND};
 use crate::liars::Lie;
 use crate::{seed, stake};
 
-/// What liars do besides withholding. None equivocates: across a partition that splits the votes, and the siege is over.
-const LIES: &[Lie] = &[Lie::FalseWelcome, Lie::FalseWelcome, Lie::WithholdRepair, Lie::Censor, Lie::Flood];
+/// What liars do besides withholding. Only the last equivocates, and late: across a partition that splits the votes, and the siege is over.
+const LIES: &[Lie] =
+    &[Lie::FalseWelcome, Lie::FalseWelcome, Lie::WithholdRepair, Lie::Censor, Lie::Flood, Lie::Relapse];
 
 /// Gives `plan` the cluster and the faults of a siege.
 pub(super) fn draw(plan: Plan, rng: &mut impl Rng) -> Plan {

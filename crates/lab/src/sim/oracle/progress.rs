@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{Chain, Claim, Header, Height, Recovered, Slot, Stake, ValidatorId, Vote, Window};
 use tidewater_validator::{Phase, Validator};
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::{Stop, Verdict, require};
 use crate::sim::plan::Plan;
@@ -142,9 +143,10 @@ impl<'a> Progress<'a> {
     }
 
     /// Since when `id` has been owed its turn in `slot`. One that waits for its fence has had time to say that it will
-    /// be back.
+    /// be back, but it claims its window only then, which on a slow disk is too late.
     fn owed_since(&self, id: ValidatorId, slot: Slot) -> Micros {
         let fenced = self.runners.get(&id).filter(|runner| runner.fence.is_some_and(|fence| slot >= fence));
+        let fenced = fenced.filter(|_| self.plan.disk_allowance() == 0);
         match self.steady_since.zip(fenced.and_then(|runner| runner.caught_up_since)) {
             Some((steady, caught_up)) => steady.max(caught_up),
             None => self.steady_for(id),
@@ -180,7 +182,7 @@ impl<'a> Progress<'a> {
         }
         let waited = now.saturating_sub(since);
         require!(
-            waited <= SLOT_LIMIT,
+            waited <= SLOT_LIMIT + self.plan.disk_allowance(),
             "two seconds",
             "{id} has waited {} ms for slot {frontier}",
             waited / MS
@@ -203,7 +205,11 @@ impl<'a> Progress<'a> {
         for slot in (header.parent.slot + 1..=header.slot).filter(|_| is_news) {
             let leader = self.chain.leader(slot);
             let doubted_at = self.first_skip_at.get(&Window::of(slot)).copied().unwrap_or(now);
-            let excused = doubted_at <= self.owed_since(leader, slot).saturating_add(SETTLING)
+            // Nobody prepares for a window beyond those that may be skipped ahead, so its words wait for a sync.
+            let is_sudden = Window::of(slot) > Window::of(header.parent.slot).plus(SKIP_AHEAD_WINDOWS);
+            let excused = (is_sudden && self.plan.disk_allowance() > 0)
+                || doubted_at
+                    <= self.owed_since(leader, slot).saturating_add(SETTLING + self.plan.disk_allowance())
                 || self.runners.get(&leader).is_some_and(|it| it.led == Some(Window::of(slot)));
             require!(
                 slot == header.slot || excused,
