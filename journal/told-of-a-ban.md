@@ -14,3 +14,5 @@ leaders goes on to the next. The simulator's oracle fails a run in which an hone
 
 **The price** is the wait for the pings: up to 3.2 s in a small committee. Among 1,200, where a round of pings takes 24 s, a fifth of
 equal stakes has answered in about 5 s, and the end of a ban takes up to a round to show. Those two are worked out, not measured.
+
+**What ran.** In `floods.toml` on ef34c0b, where one of the flooders forges, its own clients were answered `banned` and went elsewhere.

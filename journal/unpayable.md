@@ -21,3 +21,7 @@ then, the answer is `busy`, which means "send it again".
 
 **The price.** A wallet that overdraws for a few seconds must send the refused transfers again. It had to be ready for that before,
 since admission refuses them in the same seconds.
+
+**What ran.** On a devnet of four, 200 merchants each paid 50 and then their last 950, while an attacker left thousands of transfers unpayable.
+At 25def5c three were told `insufficient_funds` and paid. At 29784a0 none was, and the attacker could keep no transfers pending.
+`overspender.toml` passes on ef34c0b with a p99 of 813 ms, and nobody told `busy`.
