@@ -337,7 +337,7 @@ pub(crate) mod leader {
     pub(crate) const DRAIN_SPEEDUP: f64 = 1.25;
 
     /// The slices of a block's last so long get all the pieces that they can have, for the vote waits for them, and a far
-    /// relay is about this much later than the others. A backlog is paced to have left before then.
+    /// relay is about this much later than the others.
     pub(crate) const CLOSING: Duration = Duration::from_millis(70);
 
     /// The most transfers tried in one go. Those that fail fill no slice, so nothing else would end a run of them.

@@ -58,7 +58,7 @@ pub(super) struct Builder {
     packer: Packer,
     /// Who brought each transfer so far.
     forwarders: Vec<ValidatorId>,
-    /// When the last slice went out, if one has.
+    /// When the window's last slice went out, if one has.
     cut_at: Option<Time>,
 }
 
@@ -78,6 +78,11 @@ impl Builder {
             forwarders: Vec::new(),
             cut_at: None,
         }
+    }
+
+    /// The same, as the block after one of ours that closed `now`.
+    pub(super) fn following(self, now: Time) -> Self {
+        Self { cut_at: Some(now), ..self }
     }
 
     pub(super) fn slot(&self) -> Slot {
@@ -140,7 +145,7 @@ impl Builder {
     pub(super) fn deadline(&self) -> Option<Time> {
         let Some(cut_at) = self.cut_at else { return Some(Time::ZERO) };
         let limit = if self.is_ready() { MAX_SLICES - 1 } else { MAX_OPTIMISTIC_SLICES };
-        let wait = if self.is_slice_full() { self.pace(cut_at) } else { self.timing.slice_interval };
+        let wait = if self.is_slice_full() { self.pace() } else { self.timing.slice_interval };
         let slice = (self.sent.len() < limit.into()).then_some(cut_at + wait);
         let close = self.is_ready().then_some(self.close_at + self.grace());
         slice.into_iter().chain(close).min()
@@ -189,13 +194,10 @@ impl Builder {
         (self.trial, self.packer) = (None, Packer::new(0));
     }
 
-    /// The time between full slices. A backlog is spread over what is left of the slot, which delays nobody, because
-    /// every validator checks it at the same time as it is sent.
-    fn pace(&self, cut_at: Time) -> Duration {
-        let slice = self.unsent.ids().len();
-        let fastest = (self.timing.slot * slice as u32 / self.most_transfers as u32).div_f64(DRAIN_SPEEDUP);
-        let time = self.close_at.saturating_since(cut_at + CLOSING);
-        fastest.max(time / (self.room() + slice).div_ceil(slice) as u32)
+    /// The least time between full slices.
+    fn pace(&self) -> Duration {
+        let share = self.unsent.ids().len() as f64 / self.most_transfers as f64;
+        self.timing.slot.mul_f64(share / DRAIN_SPEEDUP)
     }
 
     fn grace(&self) -> Duration {

@@ -190,7 +190,8 @@ impl Leader {
         cx.effects.count(Counter::BlockBytes, block.body().ids().len() * TRANSFER_BYTES);
         let next = (builder.slot() + 1, Footing::Ready(block.id()));
         if !Window::starts_at(next.0) {
-            self.builder = Some(self.begin_block(cx, peers, next, builder.next_close(cx.now), limit));
+            self.builder =
+                Some(self.begin_block(cx, peers, next, builder.next_close(cx.now), limit).following(cx.now));
         }
     }
 
