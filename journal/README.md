@@ -42,6 +42,8 @@ A page whose design has since been *replaced* says so at its top.
 - [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines
 - [Pausing offenders](pausing.md): with and without, and two ways out that a liar found; *replaced*
 - [A new leader's first block](first-blocks.md): what real machines showed that forecasts had not
+- [A leader that does not wait for its parent](early-start.md): slices that propose, and a last one that names the parent
+- [Pacing every fan-out](pacing.md): why half-idle machines dropped datagrams
 - [The clock and the flow, attacked](clock-attacked.md): five aimed liars, and what still works
 - [Blocks that the machines can carry](overload.md): the throttle; *replaced*
 - [Machines that drop bursts](shared-machines.md): several validators behind one queue; partly *replaced*

@@ -1,5 +1,7 @@
 # A new leader's first block
 
+The leader has since [stopped waiting for its parent](early-start.md), which replaced most of what is tried here.
+
 **The problem.** The new flow control carried 60,000/s in every forecast. On real machines, 150 validators carried 48,000/s and no more, and at that load a backlog that once began
 did not end. Every run here is `fleet` on 31 machines of 8 cores with AVX-512, about five validators to each, in five sites with the profile's delays and loss. Each figure is one run.
 
