@@ -29,6 +29,7 @@ impl Paths {
             (plan.is_schism, "plan: a schism"),
             (plan.sync_time > 0, "plan: slow disks"),
             (plan.commit_time > 0, "plan: final blocks take time"),
+            (plan.is_crawl, "plan: a crawl"),
             (plan.is_siege, "plan: a siege"),
             (plan.has_backup(), "plan: a backup is restored across a partition"),
             (plan.heal_at > 120 * SECOND, "plan: faults for over two minutes"),

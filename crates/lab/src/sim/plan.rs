@@ -12,6 +12,7 @@ use tidewater_validator::Tuning;
 
 use super::cluster::POOR_BALANCE;
 use super::faults::{self, Fault};
+use super::network::Weather;
 use super::{MS, Micros, SECOND, restore, schism, siege};
 use crate::liars::Lie;
 use crate::{seed, stake};
@@ -36,6 +37,9 @@ pub(super) const RESTORE_SEEDS: Range<u64> = 870_000..SCHISM_SEEDS.start;
 
 /// In one seed in sixteen all disks are slow, and in all of these.
 const SLOW_DISK_SEEDS: Range<u64> = 860_000..RESTORE_SEEDS.start;
+
+/// One seed in four hundred is a crawl, and all of these are.
+const CRAWL_SEEDS: Range<u64> = 850_000..SLOW_DISK_SEEDS.start;
 
 /// Everything about a run that is drawn before it begins.
 #[derive(Debug, Clone)]
@@ -68,6 +72,8 @@ pub(super) struct Plan {
     pub(super) heal_at: Micros,
     pub(super) is_siege: bool,
     pub(super) is_schism: bool,
+    /// Until the healing the network is far slower than timeouts allow, and nothing else is wrong with it.
+    pub(super) is_crawl: bool,
 }
 
 impl Plan {
@@ -93,6 +99,7 @@ impl Plan {
             heal_at: 2 * SECOND,
             is_siege: false,
             is_schism: false,
+            is_crawl: false,
         }
     }
 
@@ -110,6 +117,12 @@ impl Plan {
             plan = schism::draw(plan, schism_rng);
         } else if restore_rng.random_ratio(1, 20) {
             plan = restore::draw(plan, restore_rng);
+        }
+        let rng = &mut seed::rng(seed, "crawl", 0);
+        if (rng.random_ratio(1, 400) && !(CRAWL_SEEDS.start..SIEGE_SEEDS.end).contains(&seed))
+            || CRAWL_SEEDS.contains(&seed)
+        {
+            plan = Self::draw_ordinary(seed).into_crawl(rng);
         }
         let rng = &mut seed::rng(seed, "large committee", 0);
         if rng.random_ratio(1, 4) {
@@ -154,6 +167,21 @@ impl Plan {
             plan.draw_collectors(rng);
         }
         plan
+    }
+
+    fn into_crawl(self, rng: &mut impl Rng) -> Self {
+        let longest_delay = pick(rng, &[2, 3, 5]) * SECOND;
+        let weather = Weather { slow_links_percent: 100, longest_delay, ..Weather::default() };
+        Self {
+            faults: vec![(2 * SECOND, Fault::Weather(weather))],
+            heal_at: rng.random_range(260 * SECOND..320 * SECOND),
+            doomed: Vec::new(),
+            // These cost too much over minutes.
+            real_signatures: false,
+            real_decoding: false,
+            is_crawl: true,
+            ..self
+        }
     }
 
     fn draw_collectors(&mut self, rng: &mut impl Rng) {

@@ -21,6 +21,9 @@ const SETTLING: Micros = 2 * SECOND;
 const STEADY_RUN: Micros = 5 * SECOND;
 const PATIENCE: Micros = 90 * SECOND;
 
+/// How long a network that is only slow may keep blocks from becoming final, while timeouts grow.
+const CRAWL_PATIENCE: Micros = 240 * SECOND;
+
 /// The most entries that a validator may keep, and how many more for each slot that it has not yet settled.
 const BASE_FOOTPRINT: usize = 200;
 const FOOTPRINT_PER_SLOT: usize = 10;
@@ -67,6 +70,8 @@ pub(super) struct Progress<'a> {
     /// The last window that each validator has been seen to claim on its disk.
     claimed: BTreeMap<ValidatorId, Window>,
     height_at_healing: Height,
+    /// When a block last became final for the first time.
+    news_at: Micros,
     highest_certified: Slot,
     first_skip_at: BTreeMap<Window, Micros>,
 }
@@ -84,6 +89,7 @@ impl<'a> Progress<'a> {
             cornerless_since: None,
             claimed,
             height_at_healing: 0,
+            news_at: 0,
             highest_certified: 0,
             first_skip_at,
         }
@@ -199,6 +205,7 @@ impl<'a> Progress<'a> {
     ) -> Verdict {
         self.on_certified(now, id, Claim::Final(header.slot))?;
         self.runners.entry(id).and_modify(|runner| runner.height = header.height);
+        self.news_at = if is_news { now } else { self.news_at };
         if now <= self.plan.heal_at {
             self.height_at_healing = self.height_at_healing.max(header.height);
         }
@@ -235,6 +242,8 @@ impl<'a> Progress<'a> {
         self.survey(now);
         self.runners.keys().try_for_each(|&id| self.check_slot_time(now, id))?;
         if now < self.plan.heal_at {
+            let moves = !self.plan.is_crawl || now < self.news_at + CRAWL_PATIENCE;
+            require!(moves, "live while slow", "nothing is final since {} ms", self.news_at / MS);
             return Ok(false);
         }
         let lagging = self.runners.iter().find_map(|(id, runner)| match runner.voting_since {
