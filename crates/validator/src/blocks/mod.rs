@@ -337,6 +337,10 @@ impl Blocks {
         if !self.fetching.on_mended(id) && (id.slot <= cx.tip_slot || self.held.get(id).is_some()) {
             return;
         }
+        // It was asked for before its header was known.
+        if !self.held.is_proven(id) && !self.held.has_room_for(&header) {
+            return self.on_header(id, header);
+        }
         cx.effects.count(Counter::BlocksFetched, 1);
         cx.effects.note(Note::Fetched(id));
         let parts = batches.iter().filter_map(|batch| cx.effects.write_part(id.slot, batch)).collect();
