@@ -2,7 +2,7 @@
 //!
 //! With 39% of the stake silent, every remaining vote is needed. So on every tick a validator works out what its pool
 //! [lacks](Lack), and when that should have come. For what is overdue it asks the voters that it has not heard from, and
-//! a few others who may have the certificate. It asks ever less often while that is of no use, for late is not lost.
+//! a few others who may have the certificate. It asks ever less often for the same slot, for late is not lost.
 //!
 //! This only saves time. [The standstill](super::standstill) gets the chain going without it.
 
@@ -30,7 +30,8 @@ pub(super) struct Recovery {
     /// The slots that we voted in and that are not settled, with the time of our last vote in each.
     open: BTreeMap<Slot, Time>,
     next_ask: Time,
-    /// How long we waited after the last ask, if something has been overdue ever since.
+    /// The earliest slot that something is overdue in, and how long we waited after the last ask for that.
+    lacking: Option<Slot>,
     gap: Duration,
     next_gap_search: Time,
 }
@@ -65,13 +66,11 @@ impl Recovery {
         }
         let of_parent = parent.and_then(|parent| lack_of_parent(votor, parent));
         let lacks = [self.lack_of_outcome(cx, outlook), lack_of_progress(cx, outlook), of_parent];
-        let Some(earliest) = lacks.iter().flatten().map(|lack| lack.slot).min() else {
+        let earliest = lacks.iter().flatten().map(|lack| lack.slot).min();
+        if std::mem::replace(&mut self.lacking, earliest) != earliest {
             (self.gap, self.next_ask) = (Duration::ZERO, self.next_ask.min(cx.now + cx.timing.retry));
-            return;
-        };
-        if cx.now < self.next_ask {
-            return;
         }
+        let Some(earliest) = earliest.filter(|_| cx.now >= self.next_ask) else { return };
         // One question covers them all, and the window in play with the slot before it.
         let in_play = Window::of(progress.awaited()).first() - 1;
         let from = earliest.min(in_play).max(votor.finalized().slot + 1);

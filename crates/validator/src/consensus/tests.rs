@@ -118,3 +118,27 @@ fn a_standstill_is_about_the_slot_in_play_though_an_old_one_has_no_certificate()
     assert!(bench.sent().iter().any(is_in_play));
     assert_eq!(bench.consensus.resend(&mut bench.cx, &bench.peers), Some(in_play));
 }
+
+/// The skip certificates of a window come one by one, long after our votes, so something is overdue all the while.
+#[test]
+fn asks_that_have_grown_rare_are_prompt_again_for_the_next_certificate_that_is_lacking() {
+    let mut bench = Bench::new(&[1; VALIDATORS]);
+    bench.consensus.vote_from(1);
+    bench.consensus.votor.skip_ahead(Window(1));
+    bench.settle();
+    (1..=4).for_each(|number| sync(&mut bench, number));
+    let asks_within = |bench: &mut Bench, ticks: u32| {
+        let asks = (0..ticks).filter(|_| {
+            bench.wait(bench.cx.timing.tick);
+            bench.consensus.recover(&mut bench.cx, &bench.peers, None);
+            bench.sent().iter().any(|it| matches!(it, Message::Ask(_)))
+        });
+        asks.count()
+    };
+    asks_within(&mut bench, 200);
+    while asks_within(&mut bench, 1) == 0 {}
+    let ticks = bench.cx.timing.retry.div_duration_f32(bench.cx.timing.tick) as u32 + 2;
+    assert_eq!(asks_within(&mut bench, ticks), 0);
+    bench.certify(Claim::Skip(1));
+    assert_eq!(asks_within(&mut bench, ticks), 1);
+}
