@@ -16,17 +16,15 @@ use crate::{Time, Tuning};
 /// How much we know of a block's parent. Each block here has been executed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Footing {
-    /// Nothing, but that it will likely descend from this block.
-    Above(BlockId),
-    /// It is this one, unless that is skipped after all.
-    Likely(BlockId),
+    /// It will likely descend from this certified block, and may well be the second, if there is one.
+    Above(BlockId, Option<BlockId>),
     /// We may close the block on this one.
     Ready(BlockId),
 }
 
 impl Footing {
     pub(super) fn block(self) -> BlockId {
-        let (Self::Above(block) | Self::Likely(block) | Self::Ready(block)) = self;
+        let (Self::Above(block, _) | Self::Ready(block)) = self;
         block
     }
 }
@@ -156,9 +154,9 @@ impl Builder {
         self.deadline().filter(|&due| now >= due)?;
         let last = self.is_ready() && now >= self.close_at + self.grace();
         let basis = match self.footing {
-            Footing::Above(_) => Basis::Unknown,
+            Footing::Above(_, likely) => likely.map_or(Basis::Unknown, Basis::On),
             Footing::Ready(parent) if self.is_stale(now) => Basis::AloneOn(parent),
-            Footing::Likely(parent) | Footing::Ready(parent) => Basis::On(parent),
+            Footing::Ready(parent) => Basis::On(parent),
         };
         let (index, batch) = (self.sent.len() as u8, Arc::new(std::mem::take(&mut self.unsent)));
         self.sent.push(batch.clone());

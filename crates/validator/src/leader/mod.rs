@@ -8,7 +8,7 @@ mod intake;
 
 use std::time::Duration;
 
-use tidewater_chain::{Block, BlockId, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window};
+use tidewater_chain::{Block, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window};
 use tidewater_ledger::Forwarded;
 use tidewater_rotor::{CodedSlice, Piece, Redundancy, Relays};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
@@ -270,22 +270,18 @@ impl Leader {
     }
 }
 
-/// What the first block of `window` has to stand on. We need not have voted for a likely parent yet.
+/// What the first block of `window` has to stand on. What fails there is dropped, so that must have a certificate: the
+/// leader before us can show us alone a block in which it has paid all that it censors.
 fn footing(view: View, window: Window) -> Footing {
     let (ledger, current) = (view.ledger(), view.votor().ready_window());
     if let Some(parent) = view.votor().ready_parents(window).into_iter().find(|&it| ledger.contains(it)) {
         return Footing::Ready(parent);
     }
-    let may_stand = |block: &BlockId| {
-        block.slot == ledger.tip().slot
-            || (block.slot < window.first() && !view.consensus.is_doubtful(block.slot))
-    };
-    let highest = ledger.blocks().find(may_stand).expect("the tip stands");
-    if window > current && highest.slot == current.last() {
-        Footing::Likely(highest)
-    } else {
-        Footing::Above(highest)
-    }
+    let standing =
+        || ledger.blocks().filter(|it| it.slot < window.first() && !view.consensus.is_doubtful(it.slot));
+    let certified = standing().find(|&block| view.votor().is_block_certified(block));
+    let likely = standing().find(|block| window > current && block.slot == current.last());
+    Footing::Above(certified.or_else(|| ledger.blocks().last()).expect("it contains its tip"), likely)
 }
 
 #[cfg(test)]
