@@ -37,6 +37,8 @@ struct Lag {
     is_long: bool,
     /// It does not move, though no final block is known to be lacking. So slices that seem to be all here will not do.
     is_stuck: bool,
+    /// The first slot whose block is wanted and has not arrived.
+    first_absent: Option<Slot>,
 }
 
 pub(super) struct Fetching {
@@ -94,6 +96,7 @@ impl Fetching {
         let lag = Lag {
             is_long: missing.iter().any(|it| is_gap(it) && it.block.slot + RECENT_SLOTS < finalized),
             is_stuck: now >= self.moving.1 + cx.timing.standstill,
+            first_absent: missing.iter().filter(|it| !it.has_arrived).map(|it| it.block.slot).min(),
         };
         let heard = LazyCell::new(|| Arc::new(peers.trusted_and_heard(now)));
         let wants: Vec<_> = missing
@@ -135,7 +138,10 @@ fn plan(
         (header, holders.map(|peer| (peer, peers.one_way(cx, peer) * 2)).collect())
     });
     let sources = if recent { SOURCES_RECENT } else { SOURCES_OLD };
-    let body = is_in_turn && (!missing.has_arrived || (lag.is_stuck && waited >= cx.timing.standstill));
+    // Slices may be another block's. That shows only once their parent is here, and one by one would take too long.
+    let is_doubted = (!can_wait && lag.first_absent.is_some_and(|slot| slot < block.slot))
+        || (lag.is_stuck && waited >= cx.timing.standstill);
+    let body = is_in_turn && (!missing.has_arrived || is_doubted);
     let candidates = if recent && body { CANDIDATES_RECENT } else { 1 };
     let spare_segments = match recent {
         true if holds_up_our_window(cx, peers, consensus, block) => SPARE_SEGMENTS_TO_LEAD,
