@@ -116,7 +116,7 @@ impl Validator {
         };
         validator.consensus.votor().claims().for_each(|claim| validator.blocks.on_certified(claim));
         validator.route_blocks();
-        validator.blocks.follow_head(&validator.cx, validator.consensus.votor());
+        validator.blocks.follow_head(&mut validator.cx, validator.consensus.votor());
         validator
     }
 
@@ -484,7 +484,7 @@ impl Validator {
                 consensus::Output::Finalized(finality) => {
                     self.consensus.on_finalized(self.cx.now);
                     self.prove(finality);
-                    self.blocks.follow_head(&self.cx, self.consensus.votor());
+                    self.blocks.follow_head(&mut self.cx, self.consensus.votor());
                 }
                 // If we do not have it, it is being fetched.
                 consensus::Output::WantHeader(block) => {
@@ -504,7 +504,7 @@ impl Validator {
         }
         let collects = self.lifecycle.phase() != Phase::CatchingUp;
         self.consensus.on_certified(&mut self.cx, &self.peers, certificate, collects);
-        self.blocks.follow_head(&self.cx, self.consensus.votor());
+        self.blocks.follow_head(&mut self.cx, self.consensus.votor());
         self.leader.wake();
     }
 
@@ -561,7 +561,7 @@ impl Validator {
         self.forwarder.on_final(&block);
         self.repair.on_final(block);
         self.witnesses.forget(&self.cx, view!(self));
-        self.blocks.follow_head(&self.cx, self.consensus.votor());
+        self.blocks.follow_head(&mut self.cx, self.consensus.votor());
         self.blocks.execute_waiting(&mut self.cx);
         self.route_blocks();
         self.forwarder.review(&mut self.cx, view!(self));

@@ -207,9 +207,6 @@ impl Incoming {
         ledger: &Ledger,
         header: impl Fn(BlockId) -> Option<Header>,
     ) -> Option<Made> {
-        if self.resolve(cx, slot, ledger).is_none() {
-            self.void();
-        }
         let kept = self.making.take().filter(|making| Some(making.draft.parent()) == self.parent);
         let parent = self.parent.filter(|&parent| ledger.contains(parent))?;
         let mut making = kept.or_else(|| Some(Making::new(header(parent)?, ledger.begin(parent)?)))?;
@@ -231,20 +228,18 @@ impl Incoming {
         None
     }
 
-    /// Looks up the account numbers of the slices whose numbering the ledger has, and has their signatures checked. Fails
-    /// if a number has no account.
-    fn resolve(&mut self, cx: &mut Context, slot: Slot, ledger: &Ledger) -> Option<()> {
+    /// Looks up the account numbers of the slices whose numbering the ledger has, and has their signatures checked.
+    pub(super) fn check(&mut self, cx: &mut Context, slot: Slot, ledger: &Ledger) {
         for (&slice, waiting) in &mut self.slices {
             let is_known = waiting.numbering <= Some(ledger.tip().height);
             let Some(packed) = waiting.packed.take_if(|_| is_known) else { continue };
             let numbering = waiting.numbering.and_then(|height| ledger.numbering(height));
-            for (index, transfers) in packed.resolve(numbering.as_ref())?.chunks(CHECKED_AT_ONCE).enumerate()
-            {
+            let Some(transfers) = packed.resolve(numbering.as_ref()) else { return self.void() };
+            for (index, transfers) in transfers.chunks(CHECKED_AT_ONCE).enumerate() {
                 waiting.parts.push(None);
                 cx.effects.run(Job::Check(SlicePart { slot, slice, index }, transfers.to_vec()));
             }
         }
-        Some(())
     }
 }
 

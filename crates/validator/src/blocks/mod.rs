@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Batch, Block, BlockId, Body, Claim, Finality, Header, Record, SliceHeader, Slot, ValidatorId,
+    Batch, Block, BlockId, Body, Claim, Finality, Header, Record, SliceHeader, Slot, ValidatorId, Window,
 };
 use tidewater_ledger::{Ledger, Rejection};
 use tidewater_rotor::{BlockReply, CodedSlice, Contents, Fetched, Relays};
@@ -54,6 +54,8 @@ pub(crate) struct Blocks {
     held: Held,
     live: Live,
     incoming: BTreeMap<Slot, Incoming>,
+    /// The window that is ready.
+    window: Window,
     fetching: Fetching,
     outputs: VecDeque<Output>,
 }
@@ -67,6 +69,7 @@ impl Blocks {
             ledger,
             live: Live::new(cx, relays),
             incoming: BTreeMap::new(),
+            window: Window::default(),
             fetching: Fetching::new(cx),
             outputs: VecDeque::new(),
         };
@@ -83,9 +86,12 @@ impl Blocks {
     }
 
     /// To be called whenever a certificate or a final block may have moved the chain's head.
-    pub(crate) fn follow_head(&mut self, cx: &Context, votor: &Votor) {
+    pub(crate) fn follow_head(&mut self, cx: &mut Context, votor: &Votor) {
         let first = self.live.move_to(cx, votor.ready_window(), self.is_behind(votor));
         self.incoming.retain(|&slot, _| slot >= first && slot > cx.tip_slot);
+        if std::mem::replace(&mut self.window, votor.ready_window()) != self.window {
+            self.execute_waiting(cx);
+        }
     }
 
     pub(crate) fn on_arrival(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus, it: Arrival) {
@@ -175,10 +181,15 @@ impl Blocks {
 
     /// Returns the block, if one came of it.
     fn advance_incoming(&mut self, cx: &mut Context, slot: Slot) -> Option<Arc<Block>> {
-        let Self { incoming, ledger, held, .. } = self;
+        let Self { incoming, ledger, held, window, .. } = self;
+        let incoming = incoming.get_mut(&slot)?;
+        // Workers take jobs as they come, so a leader that has started early could bury the end of the block before its own.
+        if slot <= window.last() || held.in_slot(window.last()).next().is_some() {
+            incoming.check(cx, slot, ledger);
+        }
         let tip = *ledger.tip();
         let header = |block: BlockId| if block.slot == tip.slot { Some(tip) } else { held.header(block) };
-        let Made { block, draft, parts } = incoming.get_mut(&slot)?.advance(cx, slot, ledger, header)?;
+        let Made { block, draft, parts } = incoming.advance(cx, slot, ledger, header)?;
         cx.effects.write(Record::Block { header: *block.header(), parts });
         self.ledger.insert(draft, &block);
         self.on_executed(cx, &block);

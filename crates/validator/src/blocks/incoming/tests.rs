@@ -57,6 +57,7 @@ impl Receiver {
 
     fn advance(&mut self) -> Option<Arc<Block>> {
         let Bench { cx, blocks, .. } = &mut self.bench;
+        self.incoming.check(cx, SLOT, blocks.ledger());
         let made = self.incoming.advance(cx, SLOT, blocks.ledger(), |block| blocks.held().header(block));
         made.map(|made| made.block)
     }
