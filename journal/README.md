@@ -45,6 +45,7 @@ A page whose design has since been *replaced* says so at its top.
 - [A leader that does not wait for its parent](early-start.md): slices that propose, and a last one that names the parent
 - [Pacing every fan-out](pacing.md): why half-idle machines dropped datagrams
 - [The clock and the flow, attacked](clock-attacked.md): five aimed liars, and what still works
+- [The early start, attacked](early-start-attacked.md): three liars that did harm, and their mends
 - [Blocks that the machines can carry](overload.md): the throttle; *replaced*
 - [Machines that drop bursts](shared-machines.md): several validators behind one queue; partly *replaced*
 - [Nobody spends another's share](shares.md): fairness under junk transfers

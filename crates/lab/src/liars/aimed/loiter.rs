@@ -1,5 +1,6 @@
 //! Wastes its window, and then votes to skip it, as an honest leader would that cannot lead. [`Lie::Loiter`] wastes only
-//! time. [`Lie::Swamp`] leaves everyone's workers so much to check that the next leader may be given up on.
+//! time. [`Lie::Swamp`] leaves everyone's workers so much to check that the next leader may be given up on, and
+//! [`Lie::Forestall`] does that to the leader before.
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use tidewater_rotor::{Basis, CodedSlice, Contents, MAX_NEEDED, Packer, Redundanc
 use tidewater_validator::{Job, Message};
 
 use super::tail::Tail;
-use super::{Lie, Scene, Tactic, slot_of};
+use super::{Lie, Scene, Tactic, piece_of, slot_of};
 use crate::liars::post::Post;
 use crate::liars::slices::Slice;
 
@@ -20,17 +21,22 @@ const TAIL_SLICES: u8 = 24;
 const JUNK_SLICES: u8 = 70;
 const JUNK_GAP: Duration = Duration::from_micros(1_600);
 
+/// From the end of the last block but one before its window. What is too early by then waits at its relays.
+const FORESTALLS_AFTER: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
 pub(super) struct Loiter {
     /// A well-signed transfer, for the junk.
     genuine: Option<Transfer>,
+    /// The last window that we have filled before its turn.
+    forestalled: Window,
 }
 
 impl Loiter {
     /// Fills every slot of `window`. Each lacks its first slice, so that nothing shows the block to be invalid.
-    fn swamp(&self, scene: &mut Scene, window: Window) {
+    fn swamp(&self, scene: &mut Scene, window: Window, mut after: Duration) {
         let Some(transfer) = self.genuine else { return };
-        let (ledger, mut after) = (scene.validator.ledger(), Duration::ZERO);
+        let ledger = scene.validator.ledger();
         let (mut packer, numbering) =
             (Packer::new(ledger.tip().height), ledger.numbering(ledger.tip().height));
         while Contents::has_room(&packer, MAX_NEEDED) {
@@ -54,16 +60,36 @@ impl Tactic for Loiter {
     fn on_window(&mut self, scene: &mut Scene, window: Window) {
         if scene.leads(window.first()) {
             let all = Vec::from_iter(scene.plot.peers());
-            let after = if scene.plot.lie == Lie::Swamp {
-                self.swamp(scene, window);
-                JUNK_GAP * u32::from(JUNK_SLICES) * window.slots().count() as u32
-            } else {
-                let parent = scene.validator.ledger().tip().parent;
-                Tail::new(scene, (window.first(), 0), parent, TAIL_SLICES).drip(scene, Duration::ZERO, &all);
-                RESIGNS_AFTER
+            let after = match scene.plot.lie {
+                Lie::Swamp => {
+                    self.swamp(scene, window, Duration::ZERO);
+                    JUNK_GAP * u32::from(JUNK_SLICES) * window.slots().count() as u32
+                }
+                Lie::Forestall => Duration::ZERO,
+                _ => {
+                    let parent = scene.validator.ledger().tip().parent;
+                    Tail::new(scene, (window.first(), 0), parent, TAIL_SLICES).drip(
+                        scene,
+                        Duration::ZERO,
+                        &all,
+                    );
+                    RESIGNS_AFTER
+                }
             };
             let votes = window.slots().map(|slot| scene.plot.signer.sign_vote(Vote::Skip(slot))).collect();
             scene.send(after, &all, vec![Message::Votes(votes)]);
+        }
+    }
+
+    fn on_receive(&mut self, scene: &mut Scene, _: ValidatorId, message: &mut Message) {
+        let Some(header) = piece_of(message).map(|piece| piece.slice.header).filter(|it| it.last) else {
+            return;
+        };
+        let (slot, window) = (header.slot + 2, Window::of(header.slot + 2));
+        let is_next = Window::starts_at(slot) && scene.leads(slot) && !scene.leads(header.slot);
+        if scene.plot.lie == Lie::Forestall && is_next && self.forestalled < window {
+            self.forestalled = window;
+            self.swamp(scene, window, FORESTALLS_AFTER);
         }
     }
 
