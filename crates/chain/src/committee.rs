@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 
-use crate::{Domain, Hash, Signers, Slot, Window};
+use crate::{Domain, Hash, Signers, Slot, WITNESS_SEATS, Window};
 
 /// A validator's place in the committee.
 pub type ValidatorId = u16;
@@ -74,10 +74,10 @@ impl Committee {
 
     /// Who has `seat` on the panel of `slot`. The stake is laid end to end and cut into one equal stretch for each seat,
     /// which is drawn from that stretch alone. So a later seat never goes to a lower id.
-    pub(crate) fn witness(&self, slot: Slot, seat: u64, seats: u64) -> ValidatorId {
+    pub(crate) fn witness(&self, slot: Slot, seat: u64) -> ValidatorId {
         let point = u128::from(seat) * u128::from(self.total())
-            + u128::from(self.draw(Domain::Witness, &(slot, seat, seats)));
-        self.owner((point / u128::from(seats)) as Stake)
+            + u128::from(self.draw(Domain::Witness, &(slot, seat)));
+        self.owner((point / u128::from(WITNESS_SEATS)) as Stake)
     }
 
     /// A number below the total stake.

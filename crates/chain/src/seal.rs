@@ -13,10 +13,8 @@ pub const WITNESS_SEATS: u64 = 208;
 /// Liars hold fewer seats than this, and honest validators that run hold at least as many, in all but a bad draw.
 const CREDIBLE_SEATS: u64 = 80;
 
-/// The same for the small panel that speaks first.
-const FIRST_SEATS: u64 = 96;
-const FIRST_CREDIBLE_SEATS: u64 = 48;
-const FIRST_DECISIVE_SEATS: u64 = (FIRST_SEATS + FIRST_CREDIBLE_SEATS).div_ceil(2);
+/// Two blocks that each have this many seats share [`CREDIBLE_SEATS`].
+const DECISIVE_SEATS: u64 = (WITNESS_SEATS + CREDIBLE_SEATS).div_ceil(2);
 
 /// A block's id, signed by the leader of its slot. A correct leader signs one for a slot at most.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -48,19 +46,12 @@ impl Panel {
                 credible: percent_of(committee.total(), quorum::SOME_ALIVE),
             };
         }
-        Self::drawn(committee, slot, FIRST_SEATS, FIRST_DECISIVE_SEATS, FIRST_CREDIBLE_SEATS)
-    }
-
-    /// Those who speak if too few of the first panel do. They can make a block credible, and never decide it.
-    pub fn reserve(committee: &Committee, slot: Slot) -> Self {
-        let seats = if committee.size() as u64 <= WITNESS_SEATS { 0 } else { WITNESS_SEATS };
-        Self::drawn(committee, slot, seats, Stake::MAX, CREDIBLE_SEATS)
-    }
-
-    fn drawn(committee: &Committee, slot: Slot, seats: u64, decisive: Stake, credible: Stake) -> Self {
-        let seated: Vec<_> = (0..seats).map(|seat| committee.witness(slot, seat, seats)).collect();
-        let weights = seated.chunk_by(|a, b| a == b).map(|seats| (seats[0], seats.len() as Stake)).collect();
-        Self { weights, decisive, credible }
+        let seated: Vec<_> = (0..WITNESS_SEATS).map(|seat| committee.witness(slot, seat)).collect();
+        Self {
+            weights: seated.chunk_by(|a, b| a == b).map(|seats| (seats[0], seats.len() as Stake)).collect(),
+            decisive: DECISIVE_SEATS,
+            credible: CREDIBLE_SEATS,
+        }
     }
 
     /// The witnesses.
@@ -89,21 +80,30 @@ mod tests {
     use super::*;
     use crate::Hash;
 
-    /// The chance of at least `least` successes in so many `tries`.
-    fn binomial_tail(tries: u64, chance: f64, least: u64) -> f64 {
+    /// The chance of at least `least` successes in [`WITNESS_SEATS`] tries.
+    fn binomial_tail(chance: f64, least: u64) -> f64 {
+        let seats = WITNESS_SEATS as f64;
         let next = |term: &mut f64, k: u64| {
-            let following = *term * (tries - k) as f64 / (k + 1) as f64 * chance / (1.0 - chance);
+            let following = *term * (seats - k as f64) / (k + 1) as f64 * chance / (1.0 - chance);
             Some(std::mem::replace(term, following))
         };
-        (0..=tries).scan((1.0 - chance).powf(tries as f64), next).skip(least as usize).sum()
+        (0..=WITNESS_SEATS).scan((1.0 - chance).powf(seats), next).skip(least as usize).sum()
     }
 
     #[test]
     fn a_bad_draw_is_rarer_than_one_slot_in_a_billion() {
-        let too_many_liars = binomial_tail(FIRST_SEATS, 0.2, FIRST_CREDIBLE_SEATS)
-            + binomial_tail(WITNESS_SEATS, 0.2, CREDIBLE_SEATS);
-        let too_few_alive = binomial_tail(WITNESS_SEATS, 0.4, WITNESS_SEATS - CREDIBLE_SEATS + 1);
+        let panel = Panel::of(&Committee::new(Hash::ZERO, std::iter::repeat_n(1, 1_200)), 1);
+        assert_eq!((panel.decisive, panel.credible), (144, 80));
+        let too_many_liars = binomial_tail(0.2, panel.credible.min(2 * panel.decisive - WITNESS_SEATS));
+        let too_few_alive = binomial_tail(0.4, WITNESS_SEATS - panel.credible + 1);
+        assert_eq!(format!("{too_many_liars:.1e} {too_few_alive:.1e}"), "6.8e-10 1.2e-10");
         assert!(too_many_liars + too_few_alive < 1e-9);
+    }
+
+    #[test]
+    fn with_a_fifth_silent_nearly_every_block_is_still_decided() {
+        let undecided = |silent| binomial_tail(silent, WITNESS_SEATS - DECISIVE_SEATS + 1);
+        assert_eq!(format!("{:.1e} {:.2}", undecided(0.2), undecided(0.25)), "8.2e-5 0.02");
     }
 
     #[test]
@@ -111,12 +111,12 @@ mod tests {
         let committee = Committee::new(Hash::ZERO, (0..1_200).map(|id| if id < 400 { 6 } else { 1 }));
         let panels: Vec<_> = (1..=50).map(|slot| Panel::of(&committee, slot)).collect();
         for panel in &panels {
-            assert_eq!(committee.ids().map(|id| panel.weight(id)).sum::<Stake>(), FIRST_SEATS);
-            assert_eq!((0..400).map(|id| panel.weight(id)).sum::<Stake>(), FIRST_SEATS * 3 / 4);
+            assert_eq!(committee.ids().map(|id| panel.weight(id)).sum::<Stake>(), WITNESS_SEATS);
+            assert_eq!((0..400).map(|id| panel.weight(id)).sum::<Stake>(), WITNESS_SEATS * 3 / 4);
         }
         let of_every_other: Stake =
             panels.iter().flat_map(|it| (0..1_200).step_by(2).map(|id| it.weight(id))).sum();
-        assert!(of_every_other.abs_diff(25 * FIRST_SEATS) < 300 && panels[0] != panels[1]);
+        assert!(of_every_other.abs_diff(25 * WITNESS_SEATS) < 300 && panels[0] != panels[1]);
     }
 
     #[test]

@@ -26,9 +26,6 @@ struct Sealed {
     panel: Panel,
     witnesses: Signers,
     weight: Stake,
-    reserve: Panel,
-    reserve_weight: Stake,
-    seen_at: Time,
     /// Since when an honest witness has surely been among them.
     credible_since: Option<Time>,
     /// We are on the panel, and have yet to say so.
@@ -41,10 +38,7 @@ impl Sealed {
     fn count(&mut self, now: Time, witness: ValidatorId) {
         if self.witnesses.insert(witness) {
             self.weight += self.panel.weight(witness);
-            self.reserve_weight += self.reserve.weight(witness);
-            let is_credible =
-                self.panel.is_credible(self.weight) || self.reserve.is_credible(self.reserve_weight);
-            self.credible_since = self.credible_since.or(is_credible.then_some(now));
+            self.credible_since = self.credible_since.or(self.panel.is_credible(self.weight).then_some(now));
         }
     }
 
@@ -164,9 +158,7 @@ impl Witnesses {
             self.durable = window;
         }
         for (_, sealed) in self.slots.range_mut(..=self.durable.last()) {
-            let is_called = sealed.panel.weight(cx.me) > 0
-                || (sealed.credible_since.is_none() && cx.now >= sealed.seen_at + cx.timing.longest_way);
-            if sealed.block.slot >= first_slot && is_called && std::mem::take(&mut sealed.is_owed) {
+            if sealed.block.slot >= first_slot && std::mem::take(&mut sealed.is_owed) {
                 sealed.count(cx.now, cx.me);
                 cx.effects.send_all(view.peers.everyone(), vec![Message::Witnessed(Box::new(sealed.seal))]);
             }
@@ -233,17 +225,13 @@ fn is_in_play(cx: &Context, votor: &Votor, slot: Slot) -> bool {
 
 fn new_sealed(cx: &Context, seal: SealedHeader) -> Sealed {
     let panel = Panel::of(cx.committee(), seal.header.slot);
-    let reserve = Panel::reserve(cx.committee(), seal.header.slot);
-    let is_owed = panel.weight(cx.me) + reserve.weight(cx.me) > 0;
+    let is_owed = panel.weight(cx.me) > 0;
     Sealed {
         block: seal.header.id(&cx.chain.id()),
         seal,
         panel,
         witnesses: Signers::default(),
         weight: 0,
-        reserve,
-        reserve_weight: 0,
-        seen_at: cx.now,
         credible_since: None,
         is_owed,
         rival: None,
