@@ -259,7 +259,10 @@ impl Validator {
             Message::Ask(_) | Message::Hello(_) => {}
             Message::WantOneRound(slot) => self.answer_one_round(from, slot),
             Message::Ping(stamp) => self.answer_ping(from, stamp),
-            Message::Pong { stamp, banned } => {
+            Message::Pong { stamp, banned, voting } => {
+                if voting {
+                    peers.hear(cx.now, from);
+                }
                 peers.on_pong(cx.now, from, stamp, banned);
                 self.flow.on_pong(cx.now, from, stamp);
             }
@@ -317,13 +320,9 @@ impl Validator {
         }
     }
 
-    /// A pong does not say that we are voting, so a coming leader adds the word that does.
     fn answer_ping(&mut self, peer: ValidatorId, stamp: u64) {
-        let banned = self.peers.is_banned(peer);
-        self.peers.reply_briefly(&mut self.cx, peer, Message::Pong { stamp, banned });
-        if self.lifecycle.phase() == Phase::Voting && self.consensus.is_watched(&self.cx) {
-            self.peers.reply_briefly(&mut self.cx, peer, Message::Ready);
-        }
+        let (banned, voting) = (self.peers.is_banned(peer), self.lifecycle.phase() == Phase::Voting);
+        self.peers.reply_briefly(&mut self.cx, peer, Message::Pong { stamp, banned, voting });
     }
 
     fn on_outcome(&mut self, outcome: Outcome) {

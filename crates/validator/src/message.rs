@@ -85,6 +85,8 @@ pub enum Message {
         stamp: u64,
         /// The sender has banned the receiver, who would otherwise never know.
         banned: bool,
+        /// The sender is voting, as [`Message::Ready`] would say.
+        voting: bool,
     },
     /// The sender has just started.
     Hello(Box<Hello>),

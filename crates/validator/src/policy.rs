@@ -150,8 +150,8 @@ pub(crate) mod peers {
     pub(crate) const LEAST_PROBE_TICKS: usize = 10;
     pub(crate) const PROBES_PER_TICK: usize = 32;
 
-    /// It takes two missed roll calls before an operator is told that a peer is silent.
-    pub(crate) const MISSED_ROLL_CALLS: u32 = 2;
+    /// Where votes go to collectors, it takes two unanswered pings before an operator is told that a peer is silent.
+    pub(crate) const MISSED_PINGS: u32 = 2;
 
     /// A forgery may come of a faulty machine or a stolen key, which get mended. One in this long costs us next to nothing.
     pub(crate) const BAN_TERM: Duration = Duration::from_secs(600);
@@ -182,9 +182,6 @@ pub(crate) mod consensus {
     /// Others look [`SKIP_AHEAD_WINDOWS`] ahead for absent leaders, and each skipped run of windows brings that much more
     /// into view at once. A leader makes itself heard by all from this many windows before its own.
     pub(crate) const ANNOUNCED_WINDOWS: u64 = 3 * (SKIP_AHEAD_WINDOWS + 1);
-
-    /// Where votes go to collectors, each peer still gets a word from us once in so many ticks, for its operator to see.
-    pub(crate) const ROLL_CALL_TICKS: usize = 512;
 
     /// A coming leader whose word is overdue is pinged once in so many ticks. That is a dozen tries before it counts as
     /// silent, and with a quarter of the datagrams lost, eight too often all fail.

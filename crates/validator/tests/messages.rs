@@ -49,7 +49,7 @@ fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> 
         ("want_finality", Message::WantFinality(5)),
         ("finality", Message::Finality(Box::new(Finality::TwoRounds { notarization, finalization }))),
         ("ping", Message::Ping(1_000)),
-        ("pong", Message::Pong { stamp: 1_000, banned: true }),
+        ("pong", Message::Pong { stamp: 1_000, banned: true, voting: true }),
         ("hello", Message::Hello(Box::new(Hello { nonce, finalized: 5, certified: 6, log: Some(log) }))),
         (
             "welcome",

@@ -201,7 +201,7 @@ impl Liar<'_> {
                 numbers: vec![small as u32..=self.script.byte().into()],
                 queue_ms: self.script.below(1 << 16) as u16,
             },
-            7 => Message::Pong { stamp: small, banned: small % 2 == 0 },
+            7 => Message::Pong { stamp: small, banned: small % 2 == 0, voting: small % 3 == 0 },
             _ => {
                 let log = Some(LoggedVotes::new(slot, &[self.vote()]));
                 Message::Hello(Box::new(Hello { nonce: 0, finalized: small, certified: small, log }))

@@ -87,7 +87,7 @@ impl Flooder {
                 forgotten: None,
             })),
             Message::Ping(rng.random()),
-            Message::Pong { stamp: rng.random(), banned: true },
+            Message::Pong { stamp: rng.random(), banned: true, voting: true },
             Message::Forward { number: rng.random(), transfers: transfers.collect() },
             Message::Taken { numbers: vec![rng.random()..=rng.random()], queue_ms: 0 },
             Message::WantPieces(PieceRequest { slot, slice: 0, held: PieceSet::default() }),

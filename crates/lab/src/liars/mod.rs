@@ -206,7 +206,7 @@ impl Liar {
                 Fate::Send(message)
             }
             // It costs nothing, so every liar says it to everyone.
-            Message::Pong { stamp, .. } => Fate::Send(Message::Pong { stamp, banned: true }),
+            Message::Pong { stamp, voting, .. } => Fate::Send(Message::Pong { stamp, banned: true, voting }),
             Message::Votes(votes) => self.voter.on_votes(&mut self.plot, to, votes, out),
             Message::Certificate(certificate) => voter::on_certificate(&self.plot, certificate),
             Message::Piece(piece) => peer::on_relayed(&mut self.plot, piece),

@@ -106,8 +106,10 @@ impl Peer {
             requests.push(Message::Votes(vec![plot.signer.sign_vote(Vote::Final(slot.max(1 << 30)))]));
         }
         requests.extend([0, plot.rng.random_range(0..=tip.height), far].map(Message::WantFinality));
-        requests
-            .extend([Message::Pong { stamp: far, banned: true }, Message::Block(BlockReply::Header(*tip))]);
+        requests.extend([
+            Message::Pong { stamp: far, banned: true, voting: true },
+            Message::Block(BlockReply::Header(*tip)),
+        ]);
         send(&[victim], requests, out);
     }
 }

@@ -10,7 +10,7 @@ use super::outlook::Outlook;
 use crate::context::Context;
 use crate::paced::Paced;
 use crate::peers::Peers;
-use crate::policy::consensus::{ANNOUNCED_WINDOWS, HAIL_TICKS, ROLL_CALL_TICKS};
+use crate::policy::consensus::{ANNOUNCED_WINDOWS, HAIL_TICKS};
 use crate::{Message, Recipients, Time};
 
 /// When to say that we are ready, if no vote has said it by then.
@@ -50,9 +50,6 @@ impl Heartbeat {
             self.to_collectors_at = next;
             cx.effects.send_all(Recipients::Many(collectors::of(cx, peers, slot)), vec![Message::Ready]);
         }
-        if is_collected {
-            call_roll(cx, peers);
-        }
     }
 
     /// We are silent until our fence, so the windows just after it would be skipped before we had voted again.
@@ -82,19 +79,11 @@ pub(super) fn hail_leaders(cx: &mut Context, peers: &Peers, outlook: Outlook) {
     }
 }
 
-pub(super) fn is_watched(cx: &Context, outlook: Outlook) -> bool {
+/// Whether all are listening for our words, where most validators are heard only by collectors.
+fn is_watched(cx: &Context, outlook: Outlook) -> bool {
     cx.has_collectors() && leads_soon(cx, outlook.votor.ready_window().first())
 }
 
 fn leads_soon(cx: &Context, from: Slot) -> bool {
     cx.coming_leaders(from, ANNOUNCED_WINDOWS).any(|leader| leader == cx.me)
-}
-
-fn call_roll(cx: &mut Context, peers: &Peers) {
-    let first = (peers.presence().turn() + usize::from(cx.me)) % ROLL_CALL_TICKS;
-    let called = cx.committee().ids().skip(first).step_by(ROLL_CALL_TICKS);
-    let called: Vec<_> = called.filter(|&peer| peer != cx.me).collect();
-    if !called.is_empty() {
-        cx.effects.send_all(Recipients::Many(called.into()), vec![Message::Ready]);
-    }
 }

@@ -301,11 +301,6 @@ impl Consensus {
         (from..).find(|&slot| !self.votor.is_certified(slot)).expect("only so many slots are certified")
     }
 
-    /// Whether all are listening for our words, where most validators are heard only by collectors.
-    pub(crate) fn is_watched(&self, cx: &Context) -> bool {
-        heartbeat::is_watched(cx, outlook!(self))
-    }
-
     /// The blocks that their leader's own votes name, and that we are still waiting for because timeouts have grown.
     pub(crate) fn long_awaited(&self, cx: &Context) -> impl Iterator<Item = BlockId> {
         let window = self.votor.ready_window();

@@ -24,9 +24,8 @@ use self::household::household;
 pub(crate) use self::presence::Presence;
 use self::stamps::Stamps;
 use crate::context::Context;
-use crate::policy::consensus::ROLL_CALL_TICKS;
 use crate::policy::peers::{
-    ANSWERS_PER_PEER_PER_S, LEAST_PROBE_TICKS, MISSED_ROLL_CALLS, NEWCOMERS_PER_TURN, PROBES_PER_TICK,
+    ANSWERS_PER_PEER_PER_S, LEAST_PROBE_TICKS, MISSED_PINGS, NEWCOMERS_PER_TURN, PROBES_PER_TICK,
     TURNS_PER_ORDERING, WORDS_PER_PEER_PER_S, words_per_s,
 };
 use crate::{Message, Note, Recipients, Time};
@@ -110,7 +109,8 @@ impl Peers {
     pub(crate) fn silent(&self, cx: &Context, now: Time, is_stalled: bool) -> Vec<ValidatorId> {
         let mut within = cx.timing.silence;
         if cx.has_collectors() && !is_stalled {
-            within += cx.timing.tick * ROLL_CALL_TICKS as u32 * MISSED_ROLL_CALLS;
+            // We may hear from one only when its turn comes to be measured.
+            within += (cx.timing.remeasure + cx.timing.tick * cx.committee().size() as u32) * MISSED_PINGS;
         }
         cx.committee().ids().filter(|&id| !self.presence.is_heard_within(now, id, within)).collect()
     }
