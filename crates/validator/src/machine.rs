@@ -369,6 +369,7 @@ impl Validator {
         self.next_tick = self.cx.now + self.cx.timing.tick;
         self.peers.survey(&mut self.cx);
         self.advance_lifecycle();
+        self.witnesses.pace(&mut self.cx, &self.peers);
         self.consensus.pace(&mut self.cx, &self.peers);
         self.consensus.probe_network(&mut self.cx, &mut self.peers);
         self.peers.measure_in_turn(&mut self.cx);

@@ -13,6 +13,7 @@ use tidewater_votor::{SKIP_AHEAD_WINDOWS, Votor};
 use crate::blocks::Blocks;
 use crate::consensus::Arriving;
 use crate::context::Context;
+use crate::paced::Paced;
 use crate::peers::Peers;
 use crate::policy::consensus::GOSSIP_PEERS;
 use crate::view::View;
@@ -57,7 +58,7 @@ impl Sealed {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Witnesses {
     slots: BTreeMap<Slot, Sealed>,
     /// Executed blocks that we may not vote for yet, each with its parent.
@@ -67,6 +68,15 @@ pub(crate) struct Witnesses {
     /// Our [`reach`] by our log even after a power cut; and a further one, with the sync that will make it so.
     durable: Window,
     syncing: Option<(Window, u64)>,
+    words: Paced,
+}
+
+impl Default for Witnesses {
+    fn default() -> Self {
+        let (slots, waiting, first_slot, durable, syncing) = Default::default();
+        // Twice as fast as votes, for only a sixth of a large committee speaks, and every vote waits for it.
+        Self { slots, waiting, first_slot, durable, syncing, words: Paced::new(2) }
+    }
 }
 
 impl Witnesses {
@@ -103,10 +113,14 @@ impl Witnesses {
     /// Seals a block of ours, and hands the seal to its witnesses.
     pub(crate) fn seal(&mut self, cx: &mut Context, peers: &Peers, block: &Block) {
         let mut sealed = new_sealed(cx, SealedHeader::new(block.id(), *block.header(), &*cx.signer));
-        // If we are one of them, it is our word as a witness too, which all must have.
-        let is_witness = std::mem::take(&mut sealed.is_owed);
-        let to = peers.all().iter().copied().filter(|&peer| is_witness || sealed.panel.weight(peer) > 0);
-        cx.effects.send_all(Recipients::Many(to.collect()), vec![Message::Witnessed(Box::new(sealed.seal))]);
+        let word = vec![Message::Witnessed(Box::new(sealed.seal))];
+        let (panel, others): (Vec<_>, Vec<_>) =
+            peers.all().iter().partition(|&&peer| sealed.panel.weight(peer) > 0);
+        cx.effects.send_all(Recipients::Many(panel.into()), word.clone());
+        // If we are one of them, it is our word as a witness too, which the others must have.
+        if std::mem::take(&mut sealed.is_owed) {
+            self.words.send_to(cx, peers, others.into(), word);
+        }
         sealed.count(cx.now, cx.me);
         self.slots.insert(block.id().slot, sealed);
     }
@@ -160,9 +174,14 @@ impl Witnesses {
         for (_, sealed) in self.slots.range_mut(..=self.durable.last()) {
             if sealed.block.slot >= first_slot && std::mem::take(&mut sealed.is_owed) {
                 sealed.count(cx.now, cx.me);
-                cx.effects.send_all(view.peers.everyone(), vec![Message::Witnessed(Box::new(sealed.seal))]);
+                self.words.send(cx, view.peers, vec![Message::Witnessed(Box::new(sealed.seal))]);
             }
         }
+    }
+
+    /// Goes on with the words that we are sending. To be called on every tick.
+    pub(crate) fn pace(&mut self, cx: &mut Context, peers: &Peers) {
+        self.words.tick(cx, peers);
     }
 
     /// An executed block that we may now vote for, and its parent.

@@ -44,11 +44,9 @@ impl Collectors {
     /// The votes that must now go to all.
     pub(super) fn take_overdue(&mut self, cx: &Context, outlook: Outlook) -> Vec<SignedVote> {
         self.entrusted.retain(|(_, signed)| !has_done_its_work(outlook, signed.vote));
-        let is_due =
-            self.entrusted.iter().any(|&(at, signed)| is_overdue(cx, outlook, at, signed.vote.slot()));
+        let is_due = self.entrusted.iter().any(|&(at, signed)| is_overdue(cx, outlook, at, signed.vote));
         let leaving = self.entrusted.extract_if(.., |&mut (at, signed)| {
-            let slot = signed.vote.slot();
-            is_due && (can_wait(cx, outlook, slot) || is_overdue(cx, outlook, at, slot))
+            is_due && (can_wait(cx, outlook, signed.vote) || is_overdue(cx, outlook, at, signed.vote))
         });
         leaving.map(|(_, signed)| signed).collect()
     }
@@ -92,9 +90,10 @@ pub(super) fn audience(cx: &Context, peers: &Peers, claim: Claim) -> Option<Vec<
     })
 }
 
-/// Whether a vote in `slot` that went to the collectors `at` that time must now go to all.
-fn is_overdue(cx: &Context, outlook: Outlook, at: Time, slot: Slot) -> bool {
-    if can_wait(cx, outlook, slot) {
+/// Whether a vote that went to the collectors `at` that time must now go to all.
+fn is_overdue(cx: &Context, outlook: Outlook, at: Time, vote: Vote) -> bool {
+    let slot = vote.slot();
+    if can_wait(cx, outlook, vote) {
         let slots = BUNDLED_SLOTS + u64::from(cx.me) % BUNDLE_STAGGER_SLOTS;
         outlook.votor.highest_certified() >= slot + slots || cx.now >= at + cx.timing.slot * slots as u32
     } else {
@@ -104,9 +103,11 @@ fn is_overdue(cx: &Context, outlook: Outlook, at: Time, slot: Slot) -> bool {
     }
 }
 
-/// Two rounds are often a sign of full queues, which a vote from all to all in each slot would keep full.
-fn can_wait(cx: &Context, outlook: Outlook, slot: Slot) -> bool {
-    slot <= outlook.votor.finalized().slot && cx.has_long_fan_outs()
+/// Whether only a one-round certificate could still use `vote`. Two rounds are often a sign of full queues, which a vote
+/// from all to all in each slot would keep full.
+fn can_wait(cx: &Context, Outlook { votor, .. }: Outlook, vote: Vote) -> bool {
+    cx.has_long_fan_outs()
+        && matches!(vote, Vote::Notar(block) if !votor.wants(&Claim::Notar(block)) || block.slot <= votor.finalized().slot)
 }
 
 /// Whether `slot` is likely to need the fallback votes: more than liars could make up have voted to skip it, in play.

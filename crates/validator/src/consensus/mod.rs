@@ -78,7 +78,7 @@ impl Consensus {
             pacemaker: Pacemaker::new(cx.timing, spread),
             collectors: Collectors::default(),
             heartbeat: Heartbeat::default(),
-            to_all: Paced::default(),
+            to_all: Paced::new(1),
             recovery,
             standstill: Standstill::default(),
             forfeit: None,

@@ -64,6 +64,22 @@ fn a_vote_that_the_collectors_make_nothing_of_goes_to_all() {
 }
 
 #[test]
+fn in_a_large_committee_it_waits_while_the_second_round_is_still_in_time() {
+    let (mut bench, block) = voter();
+    bench.cx.tuning.longest_short_fan_out = VALIDATORS - 1;
+    sync(&mut bench, 1);
+    bench.wait(bench.cx.timing.overdue);
+    bench.certify(Claim::Notar(block));
+    sync(&mut bench, 2);
+    let sent_to_all = [Duration::ZERO, bench.cx.timing.overdue].map(|wait| {
+        bench.wait(wait);
+        bench.consensus.bypass_collectors(&mut bench.cx, &bench.peers);
+        Vec::from_iter(votes_sent(&mut bench).into_iter().filter(|it| it.1 == VALIDATORS - 1).map(|it| it.0))
+    });
+    assert_eq!(sent_to_all, [vec![], vec![Vote::Notar(block), Vote::Final(1)]]);
+}
+
+#[test]
 fn it_goes_to_all_early_only_once_more_than_liars_have_voted_to_skip() {
     let (mut bench, block) = voter();
     sync(&mut bench, 1);
