@@ -1,6 +1,6 @@
 //! What validators say to each other. Each message is one datagram, in Borsh.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -240,10 +240,9 @@ pub struct Reminder {
 /// How many echoes there are for each `needed` pieces that are sent.
 const ECHOES_PER_NEEDED: usize = 16;
 
-/// Whether the relay of these `pieces` of a slice is to send the leader a [`Message::Echo`].
-pub(crate) fn is_echoed(header: &SliceHeader, mut pieces: Range<usize>) -> bool {
-    let stride = usize::from(header.needed).div_ceil(ECHOES_PER_NEEDED);
-    pieces.any(|index| index.is_multiple_of(stride))
+/// The piece whose [`Message::Echo`] speaks for the piece at `index`. Only the relays of those send one.
+pub(crate) fn echoed_piece(header: &SliceHeader, index: usize) -> usize {
+    index - index % usize::from(header.needed).div_ceil(ECHOES_PER_NEEDED)
 }
 
 impl Message {

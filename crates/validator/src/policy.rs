@@ -116,12 +116,6 @@ impl Timing {
             reordering: ms * 10,
         }
     }
-
-    /// A leader pays for a datagram whether it holds one transfer or eight. So a forwarder leaves this gap before one that
-    /// is not full, and the leader between its answers to one forwarder: 8,000 a second in all, or one a tick for each.
-    pub(crate) fn forward_gap(&self, validators: usize) -> Duration {
-        (Duration::from_micros(125) * validators as u32).min(self.tick)
-    }
 }
 
 pub(crate) mod peers {
@@ -225,6 +219,9 @@ pub(crate) mod blocks {
     /// A validator whose ledger is this many slots behind finality stops serving and catches up. It is more than a run of
     /// skipped windows.
     pub(crate) const BEHIND_SLOTS: u64 = 32;
+
+    /// The slices of so many slots are kept while they wait for their parent, at 2 MB for a full block.
+    pub(crate) const KEPT_SLOTS: u64 = 2 * BEHIND_SLOTS;
 
     /// How long a relay waits for the rest of a run, and the most pieces that it sends together.
     pub(crate) const RUN_WAIT: Duration = Duration::from_millis(1);
@@ -340,11 +337,11 @@ pub(crate) mod leader {
     /// The most transfers tried in one go. Those that fail fill no slice, so nothing else would end a run of them.
     pub(crate) const MAX_TRIES: usize = 2048;
 
-    /// A slice is dealt again once this many echoes are overdue, if they are two fifths of those that should have come.
+    /// Nothing of a slice is dealt again until this many of its echoes are overdue.
     pub(crate) const LEAST_MISSING: usize = 5;
 
-    /// Bounds what lying relays, or a machine that is merely slow, can add to a block's upload.
-    pub(crate) const MAX_REPEATS_PER_SLOT: u8 = 8;
+    /// Bounds what lying relays, or a machine that is merely slow, can add to a block's upload: eight whole slices.
+    pub(crate) const MAX_REPEATED_PIECES: usize = 2048;
 
     /// How many echoes' lateness is remembered, and for how long a late one is listened for.
     pub(crate) const LATENESS_SAMPLES: usize = 32;
@@ -372,7 +369,13 @@ pub(crate) mod leader {
 
 pub(crate) mod forwarder {
     use crate::message::TRANSFERS_PER_MESSAGE;
+    use std::time::Duration;
     use tidewater_chain::MAX_BLOCK_TRANSFERS;
+
+    /// A leader pays for a datagram whether it says little or much. So it answers each forwarder once in this time, times
+    /// their number, which makes 8,000 answers a second. A forwarder leaves as long, but at most a tick, before a datagram
+    /// that is not full.
+    pub(crate) const GAP_PER_FORWARDER: Duration = Duration::from_micros(125);
 
     /// The most transfers sent in one go, however much credit there is.
     pub(crate) const MAX_AT_ONCE: usize = 256 * TRANSFERS_PER_MESSAGE;
@@ -409,18 +412,24 @@ pub(crate) mod flow {
     pub(crate) const RETREAT: f64 = 0.875;
     pub(crate) const STEEPEST_RETREAT: f64 = 0.5;
 
+    /// Among queues it grows by no more than this, for it takes a window to learn of a step too far.
+    pub(crate) const CAREFUL_STEP: f64 = 250.0;
+
+    /// What we can carry is judged by the best of so many slots, which is more than liars often lead in a row.
+    pub(crate) const REMEMBERED_SLOTS: usize = 12;
+
     /// A link of 5 Mbit/s carries blocks of this size, and growth from here to a full block takes half a minute.
     pub(crate) const LEAST_CAPACITY: u16 = 250;
 
-    /// Where queues lose this share of the pieces, the code has no more to spare, and votes are lost as often.
-    pub(crate) const HARMFUL_LOSS_PERCENT: u8 = 25;
+    /// Queues that lose this share of the pieces lose votes and whole slices too.
+    pub(crate) const HARMFUL_LOSS_PERCENT: u8 = 10;
 
     /// Beside live blocks, those who are catching up get one part in so many of the budget for repair, or in as many as there
     /// are validators if those are fewer. It is a quarter of what a validator relays at full load, and with a fifth of them
     /// catching up it gives each the pace of a full chain.
     pub(crate) const CATCH_UP_ONE_IN: usize = 16;
 
-    /// While they want more and there is no sign of a queue, their part grows by this factor in each slot.
+    /// While they want more and round trips differ by under half of [`UNEVEN`], their part grows by this factor in each slot.
     pub(crate) const CATCH_UP_GROWTH: f64 = 1.25;
 
     /// Two round trips to one peer that differ by this much have not both found the way clear.

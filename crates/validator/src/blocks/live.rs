@@ -11,9 +11,9 @@ use super::early::{Arrival, Early};
 use super::relay::{Run, relay};
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::message::is_echoed;
+use crate::message::echoed_piece;
 use crate::peers::Peers;
-use crate::policy::blocks::{BEHIND_SLOTS, EARLY_PIECES_AT_ONCE, MAX_PIECE_REQUESTS, PEERS_DRAWN};
+use crate::policy::blocks::{EARLY_PIECES_AT_ONCE, MAX_PIECE_REQUESTS, PEERS_DRAWN};
 use crate::{Counter, Job, Message, Note, Time};
 
 /// What pieces have shown.
@@ -55,14 +55,13 @@ impl Live {
     }
 
     /// Slots are live from a little before the ready `window` up to the last leader that could be building, unless we
-    /// are far behind. Returns the first.
-    pub(super) fn move_to(&mut self, cx: &Context, window: Window, is_behind: bool) -> Slot {
-        // One who is closing a gap keeps the slices that come meanwhile, or it would have to fetch those blocks too.
-        let oldest = window.first().saturating_sub(BEHIND_SLOTS + SLOTS_PER_WINDOW);
-        let first = oldest.max(cx.tip_slot.saturating_sub(1)).max(1);
-        let last = if is_behind { 0 } else { window.plus(SKIP_AHEAD_WINDOWS + 1).last() };
+    /// `are_far_behind`.
+    pub(super) fn move_to(&mut self, cx: &Context, window: Window, are_far_behind: bool) {
+        // One certificate can carry the head past all the windows that were skipped ahead, and come before its block does.
+        let behind = (SKIP_AHEAD_WINDOWS + 2) * SLOTS_PER_WINDOW;
+        let first = window.first().saturating_sub(behind).max(cx.tip_slot.saturating_sub(1)).max(1);
+        let last = if are_far_behind { 0 } else { window.plus(SKIP_AHEAD_WINDOWS + 1).last() };
         self.assembler.set_live(first..=last);
-        first
     }
 
     /// Keeps a slice that we rebuilt or made, to serve repairs from.
@@ -117,7 +116,7 @@ impl Live {
         let via = if via == Via::Leader && !may_ask() { Via::Relay } else { via };
         if self.take(cx, from, &piece, via) {
             let index = usize::from(piece.index);
-            if is_echoed(&piece.slice.header, index..index + 1) {
+            if echoed_piece(&piece.slice.header, index) == index {
                 cx.effects.send(from, Message::Echo { slot, slice });
             }
             self.run.push(cx.now, piece);

@@ -31,7 +31,7 @@ use self::wanted::Wanted;
 use crate::consensus::{Arriving, Consensus};
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::policy::blocks::BEHIND_SLOTS;
+use crate::policy::blocks::{BEHIND_SLOTS, KEPT_SLOTS};
 use crate::{Counter, Job, Note, SlicePart, Time};
 
 /// What the other components need to know.
@@ -87,9 +87,11 @@ impl Blocks {
 
     /// To be called whenever a certificate or a final block may have moved the chain's head.
     pub(crate) fn follow_head(&mut self, cx: &mut Context, votor: &Votor) {
-        let first = self.live.move_to(cx, votor.ready_window(), self.is_behind(votor));
-        self.incoming.retain(|&slot, _| slot >= first && slot > cx.tip_slot);
-        if std::mem::replace(&mut self.window, votor.ready_window()) != self.window {
+        // One who is closing a gap keeps the slices that come meanwhile, or it would have to fetch those blocks too.
+        let window = votor.ready_window();
+        self.live.move_to(cx, window, votor.finalized().slot > cx.tip_slot + KEPT_SLOTS);
+        self.incoming.retain(|&slot, _| slot > cx.tip_slot && slot + KEPT_SLOTS >= window.first());
+        if std::mem::replace(&mut self.window, window) != window {
             self.execute_waiting(cx);
         }
     }

@@ -38,6 +38,11 @@ impl Losses {
         self.latest[0] = Some((leader, (100 * (total - relayed) / total.max(1)) as u8));
     }
 
+    /// What the last block lost, whatever its leader made of that.
+    pub(super) fn latest_percent(&self) -> u8 {
+        self.latest[0].map_or(0, |(_, percent)| percent)
+    }
+
     pub(super) fn percent(&self) -> u8 {
         self.latest.map(|it| it.map_or(0, |(_, percent)| percent)).into_iter().min().unwrap_or(0)
     }

@@ -14,7 +14,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_chain::{MAX_BLOCK_TRANSFERS, SLOTS_PER_WINDOW, ValidatorId};
+use tidewater_chain::{MAX_BLOCK_TRANSFERS, ValidatorId};
 use tidewater_rotor::Redundancy;
 
 use self::losses::Losses;
@@ -22,8 +22,8 @@ use self::reports::Reports;
 use self::soundings::Soundings;
 use crate::context::Context;
 use crate::policy::flow::{
-    CATCH_UP_GROWTH, CATCH_UP_ONE_IN, GROWTH, HARMFUL_LOSS_PERCENT, LEAST_CAPACITY, NEGLIGIBLE_LOSS_PERCENT,
-    RETREAT, STEEPEST_RETREAT,
+    CAREFUL_STEP, CATCH_UP_GROWTH, CATCH_UP_ONE_IN, GROWTH, HARMFUL_LOSS_PERCENT, LEAST_CAPACITY,
+    NEGLIGIBLE_LOSS_PERCENT, REMEMBERED_SLOTS, RETREAT, STEEPEST_RETREAT, UNEVEN,
 };
 use crate::view::View;
 use crate::{Report, Time};
@@ -125,13 +125,14 @@ impl Flow {
         let (signs, lost_percent) = (std::mem::take(&mut self.signs), self.losses.percent());
         let lap = cx.effects.backlog().end_lap(cx.now, cx.timing.behind);
         let carried = lap.per_s * cx.timing.slot.as_secs_f64();
-        self.carried.truncate(SLOTS_PER_WINDOW as usize - 1);
+        self.carried.truncate(REMEMBERED_SLOTS - 1);
         self.carried.push_front(carried);
 
         // Loss and lateness come of bad wires and of liars too, and then a smaller block cures nothing. And queues that do
         // no harm only show that the network is used.
-        let has_queues = self.soundings.show_queues();
-        let is_harmed = signs.is_chain_late || lost_percent >= HARMFUL_LOSS_PERCENT;
+        let unevenness = self.soundings.unevenness();
+        let has_queues = unevenness >= UNEVEN;
+        let is_harmed = signs.is_chain_late || self.losses.latest_percent() >= HARMFUL_LOSS_PERCENT;
         let is_swamped = (has_queues && is_harmed)
             || signs.is_link_behind
             || cx.effects.is_disk_behind(cx.now, cx.timing.slot);
@@ -139,6 +140,7 @@ impl Flow {
         let next = match (lap.is_behind, is_swamped) {
             (true, _) => carried * RETREAT,
             (false, true) => (self.most_carried() * RETREAT).min(self.capacity / GROWTH),
+            (false, false) if has_queues => self.capacity + CAREFUL_STEP,
             (false, false) => f64::MAX,
         };
         self.capacity = next
@@ -150,12 +152,14 @@ impl Flow {
             usual / 2.0
         } else if !self.is_loaded() {
             (share * 2.0).min(1.0)
-        } else if signs.is_catch_up_short && !has_queues {
+        } else if signs.is_catch_up_short && unevenness < UNEVEN / 2 {
             (share * CATCH_UP_GROWTH).min(1.0)
         } else {
             usual
         };
 
+        // More pieces would only add to a loss that comes of queues. Smaller blocks see to that much of it.
+        let lost_percent = lost_percent.saturating_sub(if has_queues { HARMFUL_LOSS_PERCENT } else { 0 });
         let lost_percent = if lost_percent <= NEGLIGIBLE_LOSS_PERCENT { 0 } else { lost_percent };
         Report { capacity: self.capacity as u16, lost_percent }
     }

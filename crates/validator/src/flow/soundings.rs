@@ -1,7 +1,7 @@
 //! Finds out whether datagrams stand in queues between us and our peers, where we cannot look.
 //!
 //! A wire takes the same time twice, however long it is, and a queue does not. So peers drawn by stake are pinged twice,
-//! and we count how often the two round trips differ. Liars can make only their own differ.
+//! and we see by how much the two round trips differ. Liars can make only their own differ.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use tidewater_chain::ValidatorId;
 
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::policy::flow::{LEAST_PAIRS, PAIR_GAP, PAIRS, UNEVEN};
+use crate::policy::flow::{LEAST_PAIRS, PAIR_GAP, PAIRS};
 use crate::{Message, Time};
 
 #[derive(Debug)]
@@ -27,9 +27,9 @@ struct Pair {
 }
 
 impl Pair {
-    fn is_uneven(&self) -> Option<bool> {
+    fn difference(&self) -> Option<Duration> {
         let [first, second] = &self.pings[..] else { return None };
-        Some(first.round_trip?.abs_diff(second.round_trip?) >= UNEVEN)
+        Some(first.round_trip?.abs_diff(second.round_trip?))
     }
 }
 
@@ -58,9 +58,10 @@ impl Soundings {
         }
     }
 
-    /// Whether two thirds of the pairs that came back are uneven. Pings that are lost say nothing either way.
-    pub(super) fn show_queues(&self) -> bool {
-        let pairs = Vec::from_iter(self.0.iter().filter_map(Pair::is_uneven));
-        pairs.len() >= LEAST_PAIRS && pairs.iter().filter(|&&it| it).count() * 3 >= pairs.len() * 2
+    /// By how much two thirds of the pairs that came back differ, at least. Pings that are lost say nothing either way.
+    pub(super) fn unevenness(&self) -> Duration {
+        let mut differences = Vec::from_iter(self.0.iter().filter_map(Pair::difference));
+        differences.sort_unstable();
+        if differences.len() < LEAST_PAIRS { Duration::ZERO } else { differences[differences.len() / 3] }
     }
 }

@@ -107,7 +107,7 @@ fn through_queues(_: ValidatorId, tick: u64) -> u64 {
 
 #[test]
 fn it_takes_both_queues_and_harm_to_retreat_below_what_was_carried() {
-    assert_eq!(Loaded::new(10).play(9, false, through_queues), 24_000);
+    assert_eq!(Loaded::new(9).play(9, false, through_queues), 24_000);
     assert_eq!(Loaded::new(45).play(9, false, |_, _| 700), 24_000);
     assert_eq!(Loaded::new(45).play(1, false, through_queues), 14_000);
 }
@@ -116,6 +116,14 @@ fn it_takes_both_queues_and_harm_to_retreat_below_what_was_carried() {
 fn liars_who_drop_pieces_and_answer_unevenly_move_nothing() {
     let round_trip_ms = |peer, tick| if peer < 10 { 100 } else { through_queues(peer, tick) };
     assert_eq!(Loaded::new(45).play(500, false, round_trip_ms), 24_000);
+}
+
+#[test]
+fn among_queues_we_grow_with_care_and_ask_for_no_more_pieces_for_the_loss_that_they_explain() {
+    let [mut clear, mut queued] = [9, 9].map(Loaded::new);
+    (clear.1.capacity, queued.1.capacity) = (16_000.0, 16_000.0);
+    assert_eq!([clear.play(1, false, |_, _| 100), queued.play(1, false, through_queues)], [17_000, 16_250]);
+    assert_eq!([clear, queued].map(|mut it| it.1.look(&mut it.0.cx).lost_percent), [9, 0]);
 }
 
 #[test]

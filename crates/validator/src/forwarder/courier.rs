@@ -13,7 +13,7 @@ use tidewater_chain::{MAX_BLOCK_TRANSFERS, TransferId, ValidatorId};
 use crate::Time;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::policy::Timing;
-use crate::policy::forwarder::MAX_AT_ONCE;
+use crate::policy::forwarder::{GAP_PER_FORWARDER, MAX_AT_ONCE};
 
 #[derive(Debug)]
 struct Datagram {
@@ -43,8 +43,9 @@ struct Line {
 pub(super) struct Courier {
     timing: Timing,
     unsent: VecDeque<TransferId>,
-    /// The least time from a datagram to a next one that is not full, and when that is over.
-    gap: Duration,
+    /// The longest that a leader holds back its answer.
+    answer_wait: Duration,
+    /// No datagram that is not full leaves sooner.
     gap_until: Time,
     next_number: u32,
     line: Line,
@@ -55,7 +56,7 @@ impl Courier {
         Self {
             timing,
             unsent: VecDeque::new(),
-            gap: timing.forward_gap(validators),
+            answer_wait: GAP_PER_FORWARDER * validators as u32,
             gap_until: Time::ZERO,
             next_number: first_number,
             line: Line::default(),
@@ -97,7 +98,7 @@ impl Courier {
     pub(super) fn take(&mut self, now: Time) -> Vec<TransferId> {
         let waiting = self.unsent.len();
         let ripe = if now >= self.gap_until { waiting } else { waiting - waiting % TRANSFERS_PER_MESSAGE };
-        self.gap_until = now + self.gap;
+        self.gap_until = now + self.answer_wait.min(self.timing.tick);
         // Credit may be overdrawn to fill a datagram, or each answer would set off one as empty as the last.
         let left = self.line.credit.saturating_sub(self.line.in_flight);
         self.unsent.drain(..ripe.min(left.next_multiple_of(TRANSFERS_PER_MESSAGE)).min(MAX_AT_ONCE)).collect()
@@ -107,7 +108,9 @@ impl Courier {
     pub(super) fn track(&mut self, ids: Vec<TransferId>, back_at: Time) -> u32 {
         self.line.in_flight += ids.len();
         self.next_number = self.next_number.wrapping_add(1);
-        self.line.unanswered.insert(self.next_number, Datagram { ids, expected_at: back_at + self.gap });
+        self.line
+            .unanswered
+            .insert(self.next_number, Datagram { ids, expected_at: back_at + self.answer_wait });
         self.next_number
     }
 
@@ -143,7 +146,7 @@ impl Courier {
             let expected_at = oldest.get().expected_at;
             if expected_at + self.timing.reordering > line.answered_up_to {
                 let wait = self.timing.jitter * 2_u32.saturating_pow(line.tries);
-                if now < expected_at.max(line.silent_since) + wait {
+                if now < expected_at.max(line.silent_since + self.answer_wait) + wait {
                     break;
                 }
                 (line.silent_since, line.tries) = (now, line.tries + 1);

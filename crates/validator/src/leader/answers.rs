@@ -5,13 +5,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 use tidewater_chain::ValidatorId;
 
 use crate::Time;
 use crate::message::RUNS_PER_MESSAGE;
+use crate::policy::forwarder::GAP_PER_FORWARDER;
 
 #[derive(Debug, Default)]
 struct Account {
@@ -26,15 +26,14 @@ pub(super) struct Answers {
 }
 
 impl Answers {
-    /// `forwarder` will be answered after `wait` at the latest.
-    pub(super) fn on_taken(&mut self, now: Time, wait: Duration, forwarder: ValidatorId, number: u32) {
+    pub(super) fn on_taken(&mut self, now: Time, forwarder: ValidatorId, number: u32) {
         let Account { taken, is_owed } = self.accounts.entry(forwarder).or_default();
         taken.insert(number..=number);
         if let Some(oldest) = taken.first().filter(|_| taken.len() > RUNS_PER_MESSAGE) {
             taken.remove(oldest.clone());
         }
         if !std::mem::replace(is_owed, true) {
-            self.due.push_back((now + wait, forwarder));
+            self.due.push_back((now + GAP_PER_FORWARDER * self.accounts.len() as u32, forwarder));
         }
     }
 
@@ -56,23 +55,29 @@ impl Answers {
 mod tests {
     use super::*;
 
-    const WAIT: Duration = Duration::from_millis(5);
-
     #[test]
     fn a_flood_gets_one_answer_of_one_datagram() {
         let mut answers = Answers::default();
-        (0..100_000).for_each(|number| answers.on_taken(Time::ZERO, WAIT, 1, 2 * number));
+        (0..100_000).for_each(|number| answers.on_taken(Time::ZERO, 1, 2 * number));
         assert_eq!(answers.poll(Time::ZERO), None);
-        let sizes = std::iter::from_fn(|| answers.poll(Time::ZERO + WAIT)).map(|(_, runs)| runs.len());
+        let sizes =
+            std::iter::from_fn(|| answers.poll(Time::ZERO + GAP_PER_FORWARDER)).map(|(_, runs)| runs.len());
         assert_eq!(Vec::from_iter(sizes), [RUNS_PER_MESSAGE]);
+    }
+
+    #[test]
+    fn the_more_forwarders_there_are_the_longer_each_waits() {
+        let mut answers = Answers::default();
+        (0..1200).for_each(|forwarder| answers.on_taken(Time::ZERO, forwarder, 1));
+        assert_eq!(std::iter::from_fn(|| answers.poll(Time::from_millis(100))).count(), 800);
     }
 
     #[test]
     fn an_answer_repeats_the_earlier_ones() {
         let mut answers = Answers::default();
         let mut answer = |number| {
-            answers.on_taken(Time::ZERO, WAIT, 1, number);
-            answers.poll(Time::ZERO + WAIT).unwrap().1
+            answers.on_taken(Time::ZERO, 1, number);
+            answers.poll(Time::ZERO + GAP_PER_FORWARDER).unwrap().1
         };
         assert_eq!([7, 9, 8].map(&mut answer), [vec![7..=7], vec![7..=7, 9..=9], vec![7..=9]]);
     }

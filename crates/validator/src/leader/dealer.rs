@@ -5,15 +5,14 @@
 //! time to spare leaves a part at a time.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_chain::{SliceHeader, Slot, ValidatorId, quorum};
 use tidewater_rotor::{CodedSlice, Piece, Relays, Seating};
 
-use super::echoes::Echoes;
+use super::echoes::{Echo, Echoes};
 use crate::context::Context;
-use crate::message::is_echoed;
+use crate::message::echoed_piece;
 use crate::peers::Peers;
 use crate::policy::leader::{LONGEST_SPREAD, PARTS};
 use crate::{Counter, Message, Recipients, Time};
@@ -22,7 +21,7 @@ use crate::{Counter, Message, Recipients, Time};
 #[derive(Debug)]
 struct Hand {
     relay: ValidatorId,
-    pieces: Range<usize>,
+    pieces: Vec<usize>,
     at: Time,
 }
 
@@ -64,15 +63,16 @@ impl Dealer {
     pub(super) fn deal(&mut self, cx: &mut Context, peers: &Peers, coded: CodedSlice) -> Vec<Piece> {
         let SliceHeader { slot, index, .. } = coded.slice().header;
         let gone_by = self.being_coded.remove(&(slot, index)).unwrap_or_default();
-        self.deal_by(cx, peers, coded, gone_by)
+        let all = Vec::from_iter(0..coded.total());
+        self.deal_by(cx, peers, (coded, all), gone_by)
     }
 
-    /// Deals again, to other relays, the slices that did not reach theirs. Our own share is left out, for no
+    /// Deals again, to other relays, the pieces of a slice of which too many did not reach theirs. Our own share is left out, for no
     /// validator relays a piece twice.
     pub(super) fn repeat_lost(&mut self, cx: &mut Context, peers: &Peers) {
-        for coded in self.echoes.take_lost(cx.now) {
+        for lost in self.echoes.take_lost(cx.now) {
             cx.effects.count(Counter::SlicesRepeated, 1);
-            self.deal_by(cx, peers, coded, cx.now + cx.timing.repeat_spread);
+            self.deal_by(cx, peers, lost, cx.now + cx.timing.repeat_spread);
         }
     }
 
@@ -91,44 +91,50 @@ impl Dealer {
         }
     }
 
-    fn deal_by(&mut self, cx: &mut Context, peers: &Peers, coded: CodedSlice, gone_by: Time) -> Vec<Piece> {
-        let (mut ours, mut echoing) = (Vec::new(), Vec::new());
-        for Hand { relay, pieces, at } in self.hands(cx, &coded, gone_by) {
+    fn deal_by(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        (coded, dealt): (CodedSlice, Vec<usize>),
+        gone_by: Time,
+    ) -> Vec<Piece> {
+        let (mut ours, mut echoes, header) = (Vec::new(), Vec::new(), coded.slice().header);
+        for Hand { relay, pieces, at } in self.hands(cx, &dealt, gone_by) {
             if relay == cx.me {
-                ours.extend(pieces.map(|index| coded.piece(index)));
+                ours.extend(pieces.iter().map(|&index| coded.piece(index)));
                 continue;
             }
-            if is_echoed(&coded.slice().header, pieces.clone()) {
-                echoing.extend(
-                    peers.presence().round_trip(relay).map(|it| (relay, at + it + cx.timing.echo_margin)),
-                );
+            let echoed = Vec::from_iter(pieces.iter().copied().filter(|&it| echoed_piece(&header, it) == it));
+            if let Some(round_trip) = peers.presence().round_trip(relay).filter(|_| !echoed.is_empty()) {
+                echoes.push(Echo::new(relay, echoed, at + round_trip + cx.timing.echo_margin));
             }
-            let message = |index| Message::Relay {
-                piece: Box::new(coded.piece(index)),
-                ends_run: index + 1 == pieces.end,
+            let message = |index: &usize| Message::Relay {
+                piece: Box::new(coded.piece(*index)),
+                ends_run: Some(index) == pieces.last(),
             };
-            let messages: Vec<_> = pieces.clone().map(message).collect();
+            let messages: Vec<_> = pieces.iter().map(message).collect();
             cx.effects.count(Counter::LeaderBytes, messages.iter().map(Message::size).sum());
             self.waiting.entry(at).or_default().push((relay, messages));
         }
-        self.echoes.expect(coded, echoing);
+        self.echoes.expect(coded, echoes);
         ours
     }
 
-    fn hands(&mut self, cx: &mut Context, coded: &CodedSlice, gone_by: Time) -> Vec<Hand> {
+    fn hands(&mut self, cx: &mut Context, dealt: &[usize], gone_by: Time) -> Vec<Hand> {
         let Some(seating) = &mut self.seating else { return Vec::new() };
-        let hands = seating.deal(coded.total(), &mut cx.rng);
+        let hands = seating.deal(dealt.len(), &mut cx.rng);
         let longest = if cx.has_long_fan_outs() { LONGEST_SPREAD } else { Duration::ZERO };
         let (step, count) = (gone_by.saturating_since(cx.now).min(longest) / PARTS as u32, hands.len());
         let at = |place: usize| cx.now + step * (place * PARTS / count) as u32;
-        (0..).zip(hands).map(|(place, (relay, pieces))| Hand { relay, pieces, at: at(place) }).collect()
+        (0..)
+            .zip(hands)
+            .map(|(place, (relay, run))| Hand { relay, pieces: dealt[run].to_vec(), at: at(place) })
+            .collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_rotor::{MAX_PIECE_BYTES, Redundancy};
-
     use super::*;
     use crate::testing::Bench;
 
@@ -137,10 +143,9 @@ mod tests {
         let Bench { mut cx, peers, relays, .. } = Bench::new(&vec![1; validators]);
         let mut dealer = Dealer::new(relays);
         dealer.seat(&mut cx, &peers);
-        let coded =
-            CodedSlice::encode(1, 0, false, vec![0; 128 * MAX_PIECE_BYTES], Redundancy::MOST, &*cx.signer);
+        let all = Vec::from_iter(0..256);
         let gone_by = Time::from_millis(gone_by_ms);
-        dealer.hands(&mut cx, &coded, gone_by).iter().map(|hand| hand.at.since_start().as_millis()).collect()
+        dealer.hands(&mut cx, &all, gone_by).iter().map(|hand| hand.at.since_start().as_millis()).collect()
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! Tells a leader which of its slices never left its own machine.
 //!
 //! A slice leaves in one burst, so a full queue on the leader's side loses most of it at once. No peer can repair that,
-//! and the whole window would be skipped. So some thirty relays of each slice tell the leader that they have it, and a
-//! slice that too few of them have had is dealt again.
+//! and the whole window would be skipped. So some thirty relays of each slice tell the leader that they have it, and if
+//! too few of them do, the pieces that they do not speak for are dealt again.
 //!
 //! A slice that only waits in a queue must not be, or the queue would grow. So the wait follows how late echoes have been.
 
@@ -14,45 +14,52 @@ use tidewater_chain::{SliceHeader, Slot, ValidatorId};
 use tidewater_rotor::CodedSlice;
 
 use crate::Time;
-use crate::policy::leader::{LATENESS_SAMPLES, LEAST_MISSING, LONGEST_LATENESS, MAX_REPEATS_PER_SLOT};
+use crate::message::echoed_piece;
+use crate::policy::leader::{LATENESS_SAMPLES, LEAST_MISSING, LONGEST_LATENESS, MAX_REPEATED_PIECES};
 
 /// A slot, a slice of it, and how often that slice had been dealt before.
 type Dealing = (Slot, u8, u8);
 
+/// What we await from one relay.
 #[derive(Debug)]
-struct Witness {
+pub(super) struct Echo {
     relay: ValidatorId,
+    /// The pieces that it is for.
+    pieces: Vec<usize>,
     due: Time,
     heard: bool,
 }
 
+impl Echo {
+    pub(super) fn new(relay: ValidatorId, pieces: Vec<usize>, due: Time) -> Self {
+        Self { relay, pieces, due, heard: false }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Echoes {
-    /// Each dealing of each slice: the slice, until it has been given up for lost, and its witnesses. Those of an
+    /// Each dealing of each slice: the slice, until it has been given up for lost, and its echoes. Those of an
     /// earlier dealing are still listened for, since it is their lateness that shows a busy link.
-    slices: BTreeMap<Dealing, (Option<CodedSlice>, Vec<Witness>)>,
+    slices: BTreeMap<Dealing, (Option<CodedSlice>, Vec<Echo>)>,
     lateness: VecDeque<Duration>,
-    /// The slot of the latest repeat, and how many it has had.
-    repeats: (Slot, u8),
+    /// The slot of the latest repeat, and how many of its pieces have been dealt again.
+    repeats: (Slot, usize),
 }
 
 impl Echoes {
-    /// Waits for an echo of `coded` from each of these relays, by that time.
-    pub(super) fn expect(&mut self, coded: CodedSlice, relays: Vec<(ValidatorId, Time)>) {
+    pub(super) fn expect(&mut self, coded: CodedSlice, echoes: Vec<Echo>) {
         let SliceHeader { slot, index, .. } = coded.slice().header;
-        let witnesses = relays.into_iter().map(|(relay, due)| Witness { relay, due, heard: false });
         let earlier = self.slices.range(dealings(slot, index)).next_back();
         let dealing = earlier.map_or(0, |(&(.., dealing), _)| dealing.saturating_add(1));
-        self.slices.insert((slot, index, dealing), (Some(coded), witnesses.collect()));
+        self.slices.insert((slot, index, dealing), (Some(coded), echoes));
     }
 
     pub(super) fn hear(&mut self, now: Time, from: ValidatorId, slot: Slot, slice: u8) {
-        let witnesses =
-            self.slices.range_mut(dealings(slot, slice)).flat_map(|(_, (_, witnesses))| witnesses);
-        for witness in witnesses.filter(|witness| witness.relay == from && !witness.heard) {
-            witness.heard = true;
+        let echoes = self.slices.range_mut(dealings(slot, slice)).flat_map(|(_, (_, echoes))| echoes);
+        for echo in echoes.filter(|echo| echo.relay == from && !echo.heard) {
+            echo.heard = true;
             self.lateness.truncate(LATENESS_SAMPLES - 1);
-            self.lateness.push_front(now.saturating_since(witness.due));
+            self.lateness.push_front(now.saturating_since(echo.due));
         }
     }
 
@@ -63,20 +70,23 @@ impl Echoes {
         lateness.get(lateness.len() * 2 / 3).map_or(Duration::ZERO, |&late| late * 3)
     }
 
-    /// The slices to deal again. Each is given up for lost once for each time that it was expected.
-    pub(super) fn take_lost(&mut self, now: Time) -> Vec<CodedSlice> {
+    /// The slices to deal again, each with the pieces that may be lost. That is once for each time that it was expected.
+    pub(super) fn take_lost(&mut self, now: Time) -> Vec<(CodedSlice, Vec<usize>)> {
         let reckoned = now.saturating_sub(self.slack());
-        let overdue = self.slices.iter_mut().filter(|(_, (_, witnesses))| is_lost(reckoned, witnesses));
-        let lost = overdue.filter_map(|(&slice, (coded, _))| Some((slice, coded.take()?)));
+        let lost = self.slices.iter_mut().filter_map(|(&dealing, (coded, echoes))| {
+            let coded = coded.take_if(|coded| is_lost(reckoned, &coded.slice().header, echoes))?;
+            let pieces = unheard_of(&coded.slice().header, echoes);
+            Some((dealing, (coded, pieces)))
+        });
         let repeats = &mut self.repeats;
-        let affordable = lost.filter(|&((slot, ..), _)| {
-            *repeats = if slot > repeats.0 { (slot, 1) } else { (repeats.0, repeats.1.saturating_add(1)) };
-            repeats.1 <= MAX_REPEATS_PER_SLOT
+        let affordable = lost.filter(|&((slot, ..), (_, ref pieces))| {
+            let before = if slot > repeats.0 { 0 } else { repeats.1 };
+            *repeats = (slot.max(repeats.0), before + pieces.len());
+            repeats.1 <= MAX_REPEATED_PIECES
         });
-        let lost = affordable.map(|(_, coded)| coded).collect();
-        self.slices.retain(|_, (_, witnesses)| {
-            witnesses.iter().any(|it| !it.heard && now < it.due + LONGEST_LATENESS)
-        });
+        let lost = affordable.map(|(_, lost)| lost).collect();
+        self.slices
+            .retain(|_, (_, echoes)| echoes.iter().any(|it| !it.heard && now < it.due + LONGEST_LATENESS));
         lost
     }
 }
@@ -85,15 +95,39 @@ fn dealings(slot: Slot, slice: u8) -> RangeInclusive<Dealing> {
     (slot, slice, 0)..=(slot, slice, u8::MAX)
 }
 
-fn is_lost(now: Time, witnesses: &[Witness]) -> bool {
-    let heard = witnesses.iter().filter(|witness| witness.heard).count();
-    let missing = witnesses.iter().filter(|witness| !witness.heard && now >= witness.due).count();
-    missing >= LEAST_MISSING && missing * 5 >= (heard + missing) * 2
+/// Whether three quarters of what the slice has to spare seem lost. Were all of it, no peer could repair the slice.
+fn is_lost(now: Time, header: &SliceHeader, echoes: &[Echo]) -> bool {
+    let heard = echoes.iter().filter(|echo| echo.heard).count();
+    let missing = echoes.iter().filter(|echo| !echo.heard && now >= echo.due).count();
+    missing >= LEAST_MISSING
+        && missing * header.pieces() * 4 > (heard + missing) * usize::from(header.spare) * 3
+}
+
+fn unheard_of(header: &SliceHeader, echoes: &[Echo]) -> Vec<usize> {
+    let silent = Vec::from_iter(echoes.iter().filter(|echo| !echo.heard).flat_map(|echo| &echo.pieces));
+    (0..header.pieces()).filter(|&index| silent.contains(&&echoed_piece(header, index))).collect()
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_chain::Hash;
+
     use super::*;
+
+    fn header(spare: u8) -> SliceHeader {
+        SliceHeader { slot: 1, index: 0, last: false, needed: 128, spare, piece_bytes: 2, root: Hash::ZERO }
+    }
+
+    #[test]
+    fn a_loss_that_no_peer_could_repair_is_found_and_only_its_pieces_are_dealt_again() {
+        let echoes = |lost: std::ops::Range<u16>| -> Vec<_> {
+            let echo = |relay| Echo::new(relay, vec![8 * usize::from(relay)], Time::ZERO);
+            (0..24).map(|relay| Echo { heard: !lost.contains(&relay), ..echo(relay) }).collect()
+        };
+        assert!(!is_lost(Time::ZERO, &header(64), &echoes(3..8)));
+        assert!(is_lost(Time::ZERO, &header(64), &echoes(3..11)));
+        assert_eq!(unheard_of(&header(64), &echoes(3..11)), Vec::from_iter(24..88));
+    }
 
     #[test]
     fn late_echoes_lengthen_the_wait_unless_they_are_a_fifth() {
@@ -107,14 +141,20 @@ mod tests {
     #[test]
     fn near_relays_decide_early_and_a_silent_fifth_decides_nothing() {
         let ms = Time::from_millis;
-        let witnesses = |heard: fn(u16) -> bool| -> Vec<_> {
+        let echoes = |heard: fn(u16) -> bool| -> Vec<_> {
             let due = |relay| ms(if relay < 10 { 70 } else { 300 });
-            (0..32).map(|relay| Witness { relay, due: due(relay), heard: heard(relay) }).collect()
+            (0..32)
+                .map(|relay| Echo {
+                    heard: heard(relay),
+                    ..Echo::new(relay, vec![8 * usize::from(relay)], due(relay))
+                })
+                .collect()
         };
-        assert!(!is_lost(ms(69), &witnesses(|_| false)));
-        assert!(is_lost(ms(70), &witnesses(|relay| relay < 4)));
-        assert!(!is_lost(ms(70), &witnesses(|relay| relay < 10)));
-        assert!(is_lost(ms(300), &witnesses(|relay| relay < 16)));
-        assert!(!is_lost(ms(300), &witnesses(|relay| relay % 5 != 0)));
+        let is_lost = |now, echoes: &[Echo]| is_lost(now, &header(128), echoes);
+        assert!(!is_lost(ms(69), &echoes(|_| false)));
+        assert!(is_lost(ms(70), &echoes(|relay| relay < 4)));
+        assert!(!is_lost(ms(70), &echoes(|relay| relay < 10)));
+        assert!(is_lost(ms(300), &echoes(|relay| relay < 16)));
+        assert!(!is_lost(ms(300), &echoes(|relay| relay % 5 != 0)));
     }
 }

@@ -82,7 +82,7 @@ impl Leader {
         transfers: Vec<Transfer>,
     ) {
         if self.intake.take(cx.now, from, transfers) {
-            self.answers.on_taken(cx.now, cx.timing.forward_gap(cx.committee().size()), from, number);
+            self.answers.on_taken(cx.now, from, number);
         }
     }
 
