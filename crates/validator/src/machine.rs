@@ -114,7 +114,7 @@ impl Validator {
             leader: Leader::new(&cx, relays, intake_seed, recovered.led),
             cx,
         };
-        validator.consensus.votor().claims().for_each(|claim| validator.blocks.on_certified(claim));
+        validator.consensus.votor().claims().for_each(|claim| validator.blocks.executor.on_certified(claim));
         validator.route_blocks();
         validator.blocks.follow_head(&mut validator.cx, validator.consensus.votor());
         validator
@@ -188,7 +188,7 @@ impl Machine for Validator {
     fn deadline(&self) -> Time {
         let timers = [
             self.committer.has_announced().then_some(self.cx.now),
-            self.blocks.live().deadline(&self.cx, &self.peers, &self.consensus),
+            self.blocks.receiver.deadline(&self.cx, &self.peers, &self.consensus),
             self.witnesses.deadline(&self.cx),
             self.forwarder.deadline(),
             self.leader.deadline(),
@@ -219,12 +219,12 @@ impl Validator {
             }
             Event::Loaded { query, answer } => {
                 if let Answer::Block(block) = &answer {
-                    self.blocks.share(block);
+                    self.blocks.executor.share(block);
                 }
                 self.repair.on_loaded(cx, query, answer);
             }
             Event::Unsent(waited) => self.flow.on_unsent(cx, waited),
-            Event::Damaged(block) => self.blocks.on_damaged(block),
+            Event::Damaged(block) => self.blocks.resolver.on_damaged(block),
             Event::Confirm => self.lifecycle.confirm_log(cx),
         }
     }
@@ -288,18 +288,18 @@ impl Validator {
             Message::Witnessed(seal) => self.on_seal(from, *seal, Some(from)),
             Message::Seal(seal) => self.on_seal(from, *seal, None),
             Message::Report(report) => self.flow.on_report(cx.now, from, report),
-            Message::Block(reply) => {
-                if blocks.on_reply(cx, from, reply) {
-                    self.fetch();
-                }
-            }
+            Message::Block(reply) => match blocks.on_reply(cx, from, reply) {
+                Ok(true) => self.fetch(),
+                Ok(false) => {}
+                Err(_) => peers.ban(cx, from),
+            },
             Message::Finality(finality) => self.committer.on_proof(cx, blocks, from, finality),
             Message::Forward { number, transfers } => self.leader.on_forward(cx, from, number, transfers),
         }
     }
 
     fn on_piece(&mut self, from: ValidatorId, piece: Piece, via: Via, ends_run: bool) {
-        self.blocks.on_arrival(
+        self.blocks.receiver.on_arrival(
             &mut self.cx,
             &self.peers,
             &self.consensus,
@@ -334,10 +334,11 @@ impl Validator {
             Outcome::Votes(checked) => self.consensus.on_checked(*checked),
             Outcome::Encoded(coded) => self.on_encoded(coded),
             Outcome::Rebuilt { slice, coded, contents } => {
-                self.blocks.on_rebuilt(cx, &slice.header, coded, contents)
+                coded.into_iter().for_each(|coded| self.blocks.receiver.keep(cx.now, coded));
+                self.blocks.executor.on_rebuilt(cx, &slice.header, contents);
             }
-            Outcome::Checked(part, batch) => self.blocks.on_checked(cx, part, batch),
-            Outcome::Signatures(block, good) => self.blocks.on_signatures(cx, block, good),
+            Outcome::Checked(part, batch) => self.blocks.executor.on_checked(cx, part, batch),
+            Outcome::Signatures(block, good) => self.blocks.executor.on_signatures(cx, block, good),
             Outcome::Forwarded { genuine, forgers } => {
                 forgers.into_iter().for_each(|forger| self.peers.ban(cx, forger));
                 self.blocks.ledger().warm(genuine.iter().map(|it| &it.transfer.payment));
@@ -355,7 +356,7 @@ impl Validator {
     fn on_encoded(&mut self, coded: CodedSlice) {
         let ours = self.leader.on_encoded(&mut self.cx, &self.peers, coded.clone());
         blocks::relay(&mut self.cx, &self.peers, &self.consensus, ours);
-        self.blocks.keep_slice(self.cx.now, coded);
+        self.blocks.receiver.keep(self.cx.now, coded);
     }
 }
 
@@ -448,14 +449,14 @@ impl Validator {
 
     /// The work that cannot wait for a tick.
     fn settle(&mut self) {
-        for arrival in self.blocks.take_early(&self.cx, &self.peers, &self.consensus) {
+        for arrival in self.blocks.receiver.take_early(&self.cx, &self.peers, &self.consensus) {
             if !self.peers.is_banned(arrival.from) {
-                self.blocks.on_arrival(&mut self.cx, &self.peers, &self.consensus, arrival);
+                self.blocks.receiver.on_arrival(&mut self.cx, &self.peers, &self.consensus, arrival);
                 self.route_blocks();
             }
         }
         self.leader.flush_dealt(&mut self.cx);
-        self.blocks.flush_run(&mut self.cx, &self.peers, &self.consensus);
+        self.blocks.receiver.flush_run(&mut self.cx, &self.peers, &self.consensus);
         let (limit, expected_limit) = (self.block_limit(), self.flow.expected_limit(&self.cx));
         if let Some(ours) = self.forwarder.flush(&mut self.cx, view!(self), expected_limit) {
             self.leader.on_own(&mut self.cx, ours);
@@ -498,7 +499,7 @@ impl Validator {
 
     fn on_certified(&mut self, certificate: Certificate) {
         self.lifecycle.on_certified(&mut self.cx, &certificate);
-        self.blocks.on_certified(certificate.claim);
+        self.blocks.executor.on_certified(certificate.claim);
         if self.lifecycle.is_news(certificate.claim.slot()) {
             self.peers.hear_signers(&self.cx, &certificate);
         }
@@ -532,7 +533,7 @@ impl Validator {
             self.leader.poll(&mut self.cx, view!(self), self.lifecycle.voting_from(), (limit, redundancy));
         let Some(slice) = cut else { return };
         self.forwarder.on_seen(slice.slot, slice.batch.ids());
-        let (last, closed) = (slice.last, self.blocks.on_own_slice(&mut self.cx, slice));
+        let (last, closed) = (slice.last, self.blocks.executor.on_own_slice(&mut self.cx, slice));
         closed.iter().for_each(|block| self.witnesses.seal(&mut self.cx, &self.peers, block));
         self.route_blocks();
         if last {
@@ -543,7 +544,7 @@ impl Validator {
     /// Takes verified certificates.
     fn prove(&mut self, finality: Finality) {
         if let Some((block, finality)) = self.committer.upgrade(&mut self.cx, finality) {
-            self.blocks.prove(block, finality);
+            self.blocks.executor.prove(block, finality);
         }
     }
 
@@ -551,7 +552,7 @@ impl Validator {
     fn apply_announced(&mut self) {
         let Some(announced) = self.committer.take_announced() else { return };
         let block = announced.block.clone();
-        if let Err(rejection) = self.blocks.finalize(&block) {
+        if let Err(rejection) = self.blocks.executor.finalize(&block) {
             self.lifecycle.halt();
             return self.cx.effects.push(Command::Halt(Halt { block: block.id(), rejection }));
         }
@@ -562,7 +563,7 @@ impl Validator {
         self.repair.on_final(block);
         self.witnesses.forget(&self.cx, view!(self));
         self.blocks.follow_head(&mut self.cx, self.consensus.votor());
-        self.blocks.execute_waiting(&mut self.cx);
+        self.blocks.executor.execute_waiting(&mut self.cx);
         self.route_blocks();
         self.forwarder.review(&mut self.cx, view!(self));
         self.leader.wake();

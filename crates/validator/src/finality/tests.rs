@@ -29,7 +29,7 @@ fn a_final_block_waits_for_its_parent_and_then_proves_it() {
         assert!(!ours.has_announced());
         bench.hold(held);
         bench.commands();
-        bench.blocks.prove(blocks[1].id(), finality.clone());
+        bench.blocks.executor.prove(blocks[1].id(), finality.clone());
         ours.announce_next(&mut bench.cx, &bench.blocks);
     }
     let [Command::Final { block, proof }] = &bench.commands()[..] else { panic!("one block is final") };

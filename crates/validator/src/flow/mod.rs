@@ -91,7 +91,7 @@ impl Flow {
         }
         if cx.now >= self.next_look {
             self.next_look = cx.now + cx.timing.slot;
-            self.losses.count(cx, view.blocks.live().assembler(), view.consensus.first_uncertified());
+            self.losses.count(cx, view.blocks.receiver.assembler(), view.consensus.first_uncertified());
             let report = self.look(cx);
             self.reports.send(cx, view, report);
         }

@@ -213,7 +213,7 @@ fn equal_share(cx: &Context, block_limit: usize) -> usize {
 fn target(cx: &Context, view: View) -> Window {
     let is_too_late = |window: Window| {
         let arrival = cx.now + view.peers.one_way(cx, cx.leader(window)) + cx.timing.jitter;
-        view.blocks.live().due_at(cx, view.peers, window.last()).is_some_and(|end| arrival >= end)
+        view.blocks.receiver.due_at(cx, view.peers, window.last()).is_some_and(|end| arrival >= end)
     };
     let ready = view.votor().ready_window();
     let is_over = view.consensus.is_given_up(ready) || is_too_late(ready);

@@ -218,7 +218,7 @@ impl Leader {
         if !cx.effects.is_synced(sync) {
             return None;
         }
-        let due_at = |slot| view.blocks.live().due_at(cx, view.peers, slot);
+        let due_at = |slot| view.blocks.receiver.due_at(cx, view.peers, slot);
         let turn = match window == current {
             true => view.votor().ready_parents(window).first().and_then(|parent| due_at(parent.slot)),
             false => Some(due_at(current.last())?),

@@ -33,7 +33,7 @@ impl First {
             self.0.wait(Duration::from_millis(1));
             let slice = self.poll(voting_from)?;
             let Self(Bench { cx, peers, blocks, .. }, ours) = self;
-            let closed = blocks.on_own_slice(cx, slice)?;
+            let closed = blocks.executor.on_own_slice(cx, slice)?;
             ours.go_on(cx, peers, Some(&closed), MAX_BLOCK_TRANSFERS);
             Some(closed)
         })

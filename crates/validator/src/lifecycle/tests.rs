@@ -192,7 +192,7 @@ fn clients_wait_until_we_have_every_block_that_we_may_have_given_a_receipt_for()
     starter.hear(1..=6, &Welcome { voted: 1_000, ..AT_GENESIS });
     for block in starter.0.empty_blocks(Window(1).last()) {
         assert_eq!((starter.1.phase(), starter.1.is_serving()), (Phase::Observing, false));
-        starter.0.blocks.finalize(&block).unwrap();
+        starter.0.blocks.executor.finalize(&block).unwrap();
         starter.after(0);
     }
     assert!(starter.1.is_serving());

@@ -64,7 +64,7 @@ impl Repair {
         it: &PieceRequest,
     ) {
         if self.may_serve(cx, peer) {
-            let pieces = blocks.live().assembler().answer(it).into_iter();
+            let pieces = blocks.receiver.assembler().answer(it).into_iter();
             self.serve(cx, peer, pieces.map(|piece| Message::RepairedPiece(Box::new(piece))).collect());
         }
     }

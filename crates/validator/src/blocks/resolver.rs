@@ -5,29 +5,50 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_chain::{BlockId, Header, Signers, Slot, ValidatorId, Vote};
+use tidewater_chain::{Batch, Block, BlockId, Body, Header, Record, Signers, Slot, ValidatorId, Vote};
 use tidewater_rotor::{BlockReply, Fetched, Fetcher, Urn, Want};
 
+use super::executor::Executor;
+use super::receiver::Receiver;
+use super::wanted::Wanted;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::policy::blocks::{
-    CANDIDATES_RECENT, MAX_DAMAGED, RECENT_SLOTS, SOURCES_OLD, SOURCES_RECENT, SPARE_SEGMENTS_RECENT,
-    SPARE_SEGMENTS_TO_LEAD,
+    BEHIND_SLOTS, CANDIDATES_RECENT, MAX_DAMAGED, RECENT_SLOTS, SOURCES_OLD, SOURCES_RECENT,
+    SPARE_SEGMENTS_RECENT, SPARE_SEGMENTS_TO_LEAD,
 };
 use crate::policy::repair::OLD_SLOTS;
-use crate::{Message, Time};
+use crate::{Counter, Forged, Message, Note, Time};
 
 /// A block that we lack, and how far Rotor has come with its slot.
-pub(super) struct Missing {
-    pub(super) block: BlockId,
-    pub(super) since: Time,
-    pub(super) header: Option<Header>,
-    pub(super) is_final: bool,
+struct Missing {
+    block: BlockId,
+    since: Time,
+    header: Option<Header>,
+    is_final: bool,
     /// Pieces are still coming.
-    pub(super) is_streaming: bool,
+    is_streaming: bool,
     /// All its slices seem to be here, and to wait only for work or for their parent.
-    pub(super) has_arrived: bool,
+    has_arrived: bool,
+}
+
+impl Missing {
+    fn new(cx: &Context, receiver: &Receiver, executor: &Executor, block: BlockId, wanted: Wanted) -> Self {
+        // Slices on another parent are another block's, and would wait for that parent in vain.
+        let is_other = |parent| wanted.header.is_some_and(|header| header.parent != parent);
+        let latest_piece_at = receiver.assembler().latest_piece_at(block.slot);
+        let incoming = executor.incoming(block.slot);
+        Self {
+            block,
+            since: wanted.since.unwrap_or(cx.now),
+            header: wanted.header,
+            is_final: executor.held.is_proven(block),
+            is_streaming: latest_piece_at.is_some_and(|at| cx.now < at + cx.timing.retry),
+            has_arrived: incoming
+                .is_some_and(|it| it.has_arrived(cx, block.slot) && !it.parent().is_some_and(is_other)),
+        }
+    }
 }
 
 /// How our ledger stands to the final chain.
@@ -41,14 +62,14 @@ struct Lag {
     first_absent: Option<Slot>,
 }
 
-pub(super) struct Fetching {
+pub(crate) struct Resolver {
     fetcher: Fetcher,
     /// The ledger's tip, and when it last moved or had a block to wait for.
     moving: (Slot, Time),
     damaged: BTreeSet<BlockId>,
 }
 
-impl Fetching {
+impl Resolver {
     pub(super) fn new(cx: &Context) -> Self {
         Self { fetcher: Fetcher::new(cx.chain.id()), moving: Default::default(), damaged: BTreeSet::new() }
     }
@@ -57,28 +78,106 @@ impl Fetching {
         self.fetcher.footprint()
     }
 
-    pub(super) fn on_damaged(&mut self, block: BlockId) {
+    pub(crate) fn on_damaged(&mut self, block: BlockId) {
         if self.damaged.len() < MAX_DAMAGED {
             self.damaged.insert(block);
         }
     }
 
-    /// Says whether `block` was damaged.
-    pub(super) fn on_mended(&mut self, block: BlockId) -> bool {
-        self.damaged.remove(&block)
-    }
-
-    pub(super) fn on_reply(&mut self, now: Time, from: ValidatorId, reply: BlockReply) -> Option<Fetched> {
-        self.fetcher.on_reply(now, from, reply)
-    }
-
-    pub(super) fn ask(
+    /// Says whether there is now more to [fetch](Self::fetch).
+    pub(super) fn on_reply(
         &mut self,
         cx: &mut Context,
-        peers: &Peers,
-        consensus: &Consensus,
-        missing: &[Missing],
+        executor: &mut Executor,
+        from: ValidatorId,
+        reply: BlockReply,
+    ) -> Result<bool, Forged> {
+        let headers = match self.fetcher.on_reply(cx.now, from, reply) {
+            None => Vec::new(),
+            Some(Fetched::Lie) => return Err(Forged),
+            Some(Fetched::Block(block, batches)) => {
+                self.on_block(cx, executor, block, batches);
+                Vec::new()
+            }
+            Some(Fetched::Header(header)) => vec![header],
+            Some(Fetched::Ancestors(headers)) => headers,
+        };
+        Ok(headers.into_iter().filter(|&header| self.on_header(cx, executor, header)).count() > 0)
+    }
+
+    /// Says whether it is that of a wanted block, and new. An empty block is all header.
+    fn on_header(&mut self, cx: &mut Context, executor: &mut Executor, header: Header) -> bool {
+        let block = header.id(&cx.chain.id());
+        if !executor.held.is_wanted(block) || executor.held.header(block).is_some() {
+            return false;
+        }
+        match Block::join(&cx.chain.id(), header, Body::default()) {
+            Some(empty) => self.on_block(cx, executor, Arc::new(empty), Vec::new()),
+            None => executor.on_header(block, header),
+        }
+        true
+    }
+
+    pub(super) fn on_block(
+        &mut self,
+        cx: &mut Context,
+        executor: &mut Executor,
+        block: Arc<Block>,
+        batches: Vec<Arc<Batch>>,
     ) {
+        let (id, header) = (block.id(), *block.header());
+        if !self.damaged.remove(&id) && (id.slot <= cx.tip_slot || executor.held.get(id).is_some()) {
+            return;
+        }
+        // It was asked for before its header was known.
+        if !executor.held.is_proven(id) && !executor.held.has_room_for(&header) {
+            return executor.on_header(id, header);
+        }
+        cx.effects.count(Counter::BlocksFetched, 1);
+        cx.effects.note(Note::Fetched(id));
+        let parts = batches.iter().filter_map(|batch| cx.effects.write_part(id.slot, batch)).collect();
+        cx.effects.write(Record::Block { header, parts });
+        if id.slot > cx.tip_slot {
+            executor.on_fetched(cx, block, batches);
+        }
+    }
+
+    /// Asks for the blocks that are final, certified, or well supported by votes.
+    ///
+    /// A block is wanted before its certificate forms, for that needs the farthest voters and would waste 100 ms. A
+    /// validator that is far behind wants the final chain alone. `sealed` gives the headers that seals have brought.
+    pub(super) fn fetch(
+        &mut self,
+        cx: &mut Context,
+        (peers, consensus): (&Peers, &Consensus),
+        (receiver, executor): (&Receiver, &mut Executor),
+        sealed: impl Fn(BlockId) -> Option<Header>,
+    ) {
+        let votor = consensus.votor();
+        if !executor.held.has_certificates(votor.finalized())
+            && let Some(finality) = votor.finality()
+        {
+            // It was dropped while there were too many proofs to keep.
+            executor.held.prove(votor.finalized(), finality);
+        }
+        executor.held.forget_certified_up_to(votor.finalized().slot.saturating_sub(BEHIND_SLOTS));
+        let mut named = votor.supported_blocks().collect();
+        executor.held.add_awaited_ancestors(&mut named);
+        named.extend(consensus.long_awaited(cx));
+        executor.held.support_only(&named);
+        let (tip, is_behind) = (*executor.ledger().tip(), executor.is_behind(votor));
+        let mut next = executor.held.next_to_fetch(cx.now, &tip, is_behind);
+        for (block, wanted) in next.iter_mut().filter(|(_, wanted)| wanted.header.is_none()) {
+            wanted.header = sealed(*block).inspect(|&header| executor.on_header(*block, header));
+        }
+        let missing: Vec<_> = next
+            .into_iter()
+            .map(|(block, wanted)| Missing::new(cx, receiver, executor, block, wanted))
+            .collect();
+        self.ask(cx, peers, consensus, &missing);
+    }
+
+    fn ask(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus, missing: &[Missing]) {
         let damaged = self.damaged.iter().map(|&block| Want {
             block,
             body: true,

@@ -26,7 +26,7 @@ pub(super) enum Finding {
     Forger(ValidatorId),
 }
 
-pub(crate) struct Live {
+pub(crate) struct Receiver {
     early: Early,
     assembler: Assembler,
     run: Run,
@@ -34,7 +34,7 @@ pub(crate) struct Live {
     findings: VecDeque<Finding>,
 }
 
-impl Live {
+impl Receiver {
     pub(super) fn new(cx: &Context, relays: &Relays) -> Self {
         let ours = relays.allowance(cx.me);
         Self {
@@ -65,7 +65,7 @@ impl Live {
     }
 
     /// Keeps a slice that we rebuilt or made, to serve repairs from.
-    pub(super) fn keep(&mut self, now: Time, coded: CodedSlice) {
+    pub(crate) fn keep(&mut self, now: Time, coded: CodedSlice) {
         self.assembler.keep(now, coded);
     }
 
@@ -103,7 +103,7 @@ impl Live {
         }
     }
 
-    pub(super) fn on_arrival(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus, it: Arrival) {
+    pub(crate) fn on_arrival(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus, it: Arrival) {
         let SliceHeader { slot, index: slice, .. } = it.piece.slice.header;
         if !self.assembler.is_live(slot) {
             return;
@@ -156,7 +156,10 @@ impl Live {
             Refusal::Unwanted => {}
             Refusal::Forged => self.findings.push_back(Finding::Forger(from)),
             Refusal::Equivocation(evidence) => {
-                self.findings.push_back(Finding::Equivocation(Evidence::slot(&evidence)));
+                let slot = Evidence::slot(&evidence);
+                if slot > cx.tip_slot && cx.tuning.skip_on_equivocation {
+                    self.findings.push_back(Finding::Equivocation(slot));
+                }
                 cx.effects.keep_evidence(*evidence);
             }
         }
@@ -167,7 +170,7 @@ impl Live {
     }
 
     /// Some of the early pieces whose slot has now begun.
-    pub(super) fn take_early(&mut self, cx: &Context, peers: &Peers, consensus: &Consensus) -> Vec<Arrival> {
+    pub(crate) fn take_early(&mut self, cx: &Context, peers: &Peers, consensus: &Consensus) -> Vec<Arrival> {
         let due = self.early_slot_due(cx, peers, consensus);
         due.map(|slot| self.early.take(slot, EARLY_PIECES_AT_ONCE)).unwrap_or_default()
     }
@@ -177,7 +180,7 @@ impl Live {
         early.into_iter().chain(self.run.deadline()).min()
     }
 
-    pub(super) fn flush_run(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus) {
+    pub(crate) fn flush_run(&mut self, cx: &mut Context, peers: &Peers, consensus: &Consensus) {
         if let Some(run) = self.run.take_overdue(cx.now) {
             relay(cx, peers, consensus, run);
         }

@@ -1,0 +1,221 @@
+//! Checks and executes the blocks above the last final one, and keeps the ledger that they are executed on.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidewater_chain::{Batch, Block, BlockId, Claim, Finality, Header, Record, SliceHeader, Slot, Window};
+use tidewater_ledger::{Ledger, Rejection};
+use tidewater_rotor::Contents;
+use tidewater_votor::Votor;
+
+use super::Output;
+use super::held::{Held, Standing};
+use super::incoming::{Incoming, Made, OwnSlice};
+use crate::context::Context;
+use crate::policy::blocks::{BEHIND_SLOTS, KEPT_SLOTS};
+use crate::{Job, Note, SlicePart};
+
+pub(crate) struct Executor {
+    ledger: Ledger,
+    /// The resolver says in it which blocks it wants.
+    pub(super) held: Held,
+    incoming: BTreeMap<Slot, Incoming>,
+    /// The window that is ready.
+    window: Window,
+    outputs: VecDeque<Output>,
+}
+
+impl Executor {
+    /// `logged` are the blocks above the ledger's tip that the log gave back.
+    pub(super) fn new(cx: &mut Context, ledger: Ledger, logged: Vec<Arc<Block>>) -> Self {
+        let (incoming, window, outputs) = Default::default();
+        let mut executor = Self { held: Held::new(ledger.tip().slot), ledger, incoming, window, outputs };
+        for block in logged {
+            executor.outputs.push_back(Output::Header { block: block.id(), parent: block.header().parent });
+            executor.held.hold(block, Standing::Signed);
+        }
+        executor.execute_waiting(cx);
+        executor
+    }
+
+    pub(super) fn poll(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub(super) fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub(super) fn incoming(&self, slot: Slot) -> Option<&Incoming> {
+        self.incoming.get(&slot)
+    }
+
+    pub(super) fn footprint(&self) -> usize {
+        self.incoming.len() + self.held.footprint()
+    }
+
+    /// Whether the ledger is so far behind finality that we stop serving, and only catch up.
+    pub(super) fn is_behind(&self, votor: &Votor) -> bool {
+        votor.finalized().slot > self.ledger.tip().slot + BEHIND_SLOTS
+    }
+
+    /// `window` is the one that is ready.
+    pub(super) fn move_to(&mut self, cx: &mut Context, window: Window) {
+        self.incoming.retain(|&slot, _| slot > cx.tip_slot && slot + KEPT_SLOTS >= window.first());
+        if std::mem::replace(&mut self.window, window) != window {
+            self.execute_waiting(cx);
+        }
+    }
+}
+
+/// Blocks that come in slices.
+impl Executor {
+    pub(super) fn on_rebuilding(&mut self, slot: Slot) {
+        self.incoming.entry(slot).or_default().on_rebuilding();
+    }
+
+    pub(super) fn on_equivocation(&mut self, slot: Slot) {
+        self.incoming.entry(slot).or_default().void();
+    }
+
+    /// There are no `contents` if the slice is miscoded or malformed.
+    pub(crate) fn on_rebuilt(&mut self, cx: &mut Context, header: &SliceHeader, contents: Option<Contents>) {
+        let Some(incoming) = self.incoming.get_mut(&header.slot) else { return };
+        incoming.on_rebuilt(header, contents);
+        self.advance(cx, header.slot);
+    }
+
+    /// Takes a part of a slice back from its check. There is no `batch` if a signature was bad.
+    pub(crate) fn on_checked(&mut self, cx: &mut Context, part: SlicePart, batch: Option<Arc<Batch>>) {
+        let Some(incoming) = self.incoming.get_mut(&part.slot) else { return };
+        self.outputs.extend(batch.clone().map(|batch| Output::SliceSeen(part.slot, batch)));
+        incoming.on_checked(part, batch);
+        self.advance(cx, part.slot);
+    }
+
+    fn advance(&mut self, cx: &mut Context, slot: Slot) {
+        if self.advance_incoming(cx, slot).is_some() {
+            self.execute_waiting(cx);
+        }
+    }
+
+    /// Takes a slice that we have cut, and returns the block if it is the last.
+    pub(crate) fn on_own_slice(&mut self, cx: &mut Context, slice: OwnSlice) -> Option<Arc<Block>> {
+        let slot = slice.slot;
+        self.incoming.entry(slot).or_default().on_own(slice);
+        self.advance_incoming(cx, slot)
+    }
+
+    /// Returns the block, if one came of it.
+    fn advance_incoming(&mut self, cx: &mut Context, slot: Slot) -> Option<Arc<Block>> {
+        let Self { incoming, ledger, held, window, .. } = self;
+        let incoming = incoming.get_mut(&slot)?;
+        // Workers take jobs as they come, so a leader that has started early could bury the end of the block before its own.
+        if slot <= window.last() || held.in_slot(window.last()).next().is_some() {
+            incoming.check(cx, slot, ledger);
+        }
+        let tip = *ledger.tip();
+        let header = |block: BlockId| if block.slot == tip.slot { Some(tip) } else { held.header(block) };
+        let Made { block, draft, parts } = incoming.advance(cx, slot, ledger, header)?;
+        cx.effects.write(Record::Block { header: *block.header(), parts });
+        self.ledger.insert(draft, &block);
+        self.on_executed(cx, &block);
+        self.held.hold(block.clone(), Standing::Executed);
+        Some(block)
+    }
+}
+
+/// Blocks that come whole.
+impl Executor {
+    /// The header of a block that is wanted.
+    pub(super) fn on_header(&mut self, block: BlockId, header: Header) {
+        self.outputs.push_back(Output::Header { block, parent: header.parent });
+        self.held.on_header(block, header);
+    }
+
+    /// Takes a block that has been fetched and written. One that is proven final needs no more checks.
+    pub(super) fn on_fetched(&mut self, cx: &mut Context, block: Arc<Block>, batches: Vec<Arc<Batch>>) {
+        let (id, parent) = (block.id(), block.header().parent);
+        if self.held.is_proven(id) {
+            return self.held.hold(block, Standing::Final);
+        }
+        self.outputs.push_back(Output::Header { block: id, parent });
+        self.held.hold(block, Standing::Checking(batches.len() + 1));
+        batches.into_iter().for_each(|batch| cx.effects.run(Job::Signatures(id, batch)));
+        self.on_signatures(cx, id, true);
+    }
+
+    pub(crate) fn on_signatures(&mut self, cx: &mut Context, block: BlockId, good: bool) {
+        let Some((_, Standing::Checking(left))) = self.held.get(block) else { return };
+        let standing = match (good, left) {
+            (false, _) => Standing::Invalid,
+            (true, 1) => Standing::Signed,
+            (true, _) => Standing::Checking(left - 1),
+        };
+        self.held.set_standing(block, standing);
+        if standing == Standing::Signed {
+            self.execute_waiting(cx);
+        }
+    }
+
+    fn on_executed(&mut self, cx: &mut Context, block: &Block) {
+        cx.effects.note(Note::Executed(block.id()));
+        self.outputs.push_back(Output::Executed { block: block.id(), parent: block.header().parent });
+    }
+
+    /// Executes all that was waiting for its parent, in the order of slots, so that parents come first.
+    pub(crate) fn execute_waiting(&mut self, cx: &mut Context) {
+        self.execute_held(cx);
+        for slot in Vec::from_iter(self.incoming.keys().copied()) {
+            self.advance_incoming(cx, slot);
+            self.execute_held(cx);
+        }
+    }
+
+    fn execute_held(&mut self, cx: &mut Context) {
+        while let Some(block) = self.held.take_executable() {
+            self.execute_whole(cx, &block);
+        }
+    }
+
+    fn execute_whole(&mut self, cx: &mut Context, block: &Arc<Block>) {
+        let (header, body) = (block.header(), block.body());
+        let Some(mut draft) = self.ledger.begin(header.parent) else { return };
+        let valid = draft.height() == header.height
+            && header.parent.slot < header.slot
+            && self.ledger.apply_all(&mut draft, body.ids(), body.transfers(), []).is_ok();
+        self.held.set_standing(block.id(), if valid { Standing::Executed } else { Standing::Invalid });
+        if valid {
+            self.ledger.insert(draft, block);
+            self.outputs.push_back(Output::BlockSeen(block.clone()));
+            self.on_executed(cx, block);
+        }
+    }
+}
+
+/// What becomes of them.
+impl Executor {
+    /// Takes what a certificate says. To be called for every one that the pool holds.
+    pub(crate) fn on_certified(&mut self, claim: Claim) {
+        if let Claim::FastFinal(block) | Claim::Notar(block) | Claim::NotarFallback(block) = claim {
+            self.held.certify(block);
+        }
+    }
+
+    /// Takes verified certificates.
+    pub(crate) fn prove(&mut self, block: BlockId, finality: Finality) {
+        self.held.prove(block, finality);
+    }
+
+    /// Makes `block` the ledger's tip, and forgets all up to it.
+    pub(crate) fn finalize(&mut self, block: &Block) -> Result<(), Rejection> {
+        self.ledger.finalize(block)?;
+        self.held.advance(block.id());
+        Ok(())
+    }
+
+    /// Keeps `block` in place of the copy that we hold, for one is enough.
+    pub(crate) fn share(&mut self, block: &Arc<Block>) {
+        self.held.swap(block);
+    }
+}
