@@ -1,5 +1,7 @@
 //! Holds the components, and carries what each puts out to those that need it. It decides nothing itself.
 
+mod timers;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use tidewater_chain::{
 use tidewater_ledger::Ledger;
 use tidewater_rotor::{CodedSlice, Piece, Relays, Via};
 
-use crate::blocks::{self, Arrival, Blocks};
+use crate::blocks::{self, Arrival, Blocks, OwnSlice};
 use crate::consensus::{self, Consensus};
 use crate::context::Context;
 use crate::effects::Effects;
@@ -20,7 +22,7 @@ use crate::finality::Committer;
 use crate::flow::Flow;
 use crate::forwarder::Forwarder;
 use crate::leader::Leader;
-use crate::lifecycle::{Joined, Lifecycle};
+use crate::lifecycle::Lifecycle;
 use crate::peers::Peers;
 use crate::policy::Timing;
 use crate::repair::Repair;
@@ -115,7 +117,9 @@ impl Validator {
             cx,
         };
         validator.consensus.votor().claims().for_each(|claim| validator.blocks.executor.on_certified(claim));
-        validator.route_blocks();
+        while let Some(output) = validator.blocks.poll() {
+            validator.on_blocks_output(output);
+        }
         validator.blocks.follow_head(&mut validator.cx, validator.consensus.votor());
         validator
     }
@@ -176,24 +180,14 @@ impl Machine for Validator {
         self.apply_announced();
         if !self.lifecycle.is_halted() {
             self.on_event(event);
-            self.route_blocks();
-            if self.cx.now >= self.next_tick {
-                self.tick();
-            }
-            self.settle();
+            self.route();
+            self.fire_timers();
         }
         self.cx.effects.drain_into(out);
     }
 
     fn deadline(&self) -> Time {
-        let timers = [
-            self.committer.has_announced().then_some(self.cx.now),
-            self.blocks.receiver.deadline(&self.cx, &self.peers, &self.consensus),
-            self.witnesses.deadline(&self.cx),
-            self.forwarder.deadline(),
-            self.leader.deadline(),
-        ];
-        timers.into_iter().flatten().fold(self.next_tick, Time::min)
+        self.next_timer()
     }
 
     fn validator(&self) -> &Validator {
@@ -213,10 +207,7 @@ impl Validator {
             Event::Message { .. } => {}
             Event::Submit { ticket, batch } => self.on_submit(ticket, &batch),
             Event::Done(outcome) => self.on_outcome(outcome),
-            Event::Synced(sync) => {
-                self.consensus.on_synced(cx, &self.peers, sync);
-                self.leader.wake();
-            }
+            Event::Synced(sync) => self.consensus.on_synced(cx, &self.peers, sync),
             Event::Loaded { query, answer } => {
                 if let Answer::Block(block) = &answer {
                     self.blocks.executor.share(block);
@@ -360,140 +351,35 @@ impl Validator {
     }
 }
 
-/// What is due.
-impl Validator {
-    /// The work that is due a few dozen times a second.
-    fn tick(&mut self) {
-        if self.cx.now > self.next_tick + self.cx.timing.pause {
-            self.consensus.on_paused(self.cx.now);
-        }
-        self.next_tick = self.cx.now + self.cx.timing.tick;
-        self.peers.survey(&mut self.cx);
-        self.advance_lifecycle();
-        self.witnesses.pace(&mut self.cx, &self.peers);
-        self.consensus.pace(&mut self.cx, &self.peers);
-        self.consensus.probe_network(&mut self.cx, &mut self.peers);
-        self.peers.measure_in_turn(&mut self.cx);
-        self.consensus.hail_leaders(&mut self.cx, &self.peers);
-        if let Some(from) = self.lifecycle.voting_from() {
-            self.consensus.watch_leaders(&mut self.cx, &self.peers, from, |cx, slot| {
-                self.witnesses.judge(cx, &self.blocks, slot)
-            });
-        }
-        self.route_consensus();
-        self.recover_votes();
-        self.committer.seek_one_round(&mut self.cx);
-        self.announce();
-        self.leader.repeat_lost_slices(&mut self.cx, &self.peers);
-        self.blocks.repair_pieces(&mut self.cx, &self.peers, &self.consensus);
-        self.fetch();
-        self.committer.search_proofs(&mut self.cx, view!(self));
-        self.flow.tick(&mut self.cx, view!(self), self.repair.take_shortage());
-        self.chase_transfers();
-        self.witnesses.forget(&self.cx, view!(self));
-        self.repair.tick(self.cx.now, self.flow.catch_up_share());
-        self.leader.wake();
-    }
-
-    fn fetch(&mut self) {
-        self.blocks.fetch(&mut self.cx, &self.peers, &self.consensus, |block| self.witnesses.header(block));
-        self.route_blocks();
-    }
-
-    fn advance_lifecycle(&mut self) {
-        match self.lifecycle.advance(&mut self.cx, view!(self)) {
-            Some(Joined::AtFence(slot)) => {
-                self.consensus.vote_from(slot);
-                self.witnesses.begin_at(slot);
-            }
-            Some(Joined::FromLog(slot)) => {
-                self.consensus.vote_from(slot);
-                self.witnesses.on_resumed(self.consensus.votor());
-                self.consensus.on_resumed(&self.cx, self.leader.on_resumed(&self.cx));
-            }
-            None => {}
-        }
-    }
-
-    fn recover_votes(&mut self) {
-        let slot = self.consensus.votor().ready_window().first();
-        let parent = self.blocks.parent_in(slot);
-        self.consensus.recover(&mut self.cx, &self.peers, parent);
-        if self.lifecycle.phase() == Phase::Voting
-            && let Some(slot) = self.consensus.resend(&mut self.cx, &self.peers)
-        {
-            self.witnesses.on_stalled(&mut self.cx, &self.peers, slot);
-        }
-        self.consensus.bypass_collectors(&mut self.cx, &self.peers);
-    }
-
-    fn announce(&mut self) {
-        if let Some(fence) = self.lifecycle.awaited_fence() {
-            self.consensus.announce_return(&mut self.cx, &self.peers, fence);
-        } else if self.lifecycle.phase() == Phase::Voting {
-            self.peers.hear(self.cx.now, self.cx.me);
-            self.consensus.announce_ready(&mut self.cx, &self.peers);
-        }
-    }
-
-    fn chase_transfers(&mut self) {
-        let current = self.consensus.votor().ready_window();
-        for leader in [current, view!(self).next_live_window(&self.cx, current)].map(|it| self.cx.leader(it))
-        {
-            self.peers.measure(&mut self.cx, leader);
-        }
-        self.leader.expect_transfers(&self.cx, view!(self));
-        let limit = self.flow.expected_limit(&self.cx);
-        self.forwarder.chase(&mut self.cx, view!(self), limit);
-    }
-
-    /// The work that cannot wait for a tick.
-    fn settle(&mut self) {
-        for arrival in self.blocks.receiver.take_early(&self.cx, &self.peers, &self.consensus) {
-            if !self.peers.is_banned(arrival.from) {
-                self.blocks.receiver.on_arrival(&mut self.cx, &self.peers, &self.consensus, arrival);
-                self.route_blocks();
-            }
-        }
-        self.leader.flush_dealt(&mut self.cx);
-        self.blocks.receiver.flush_run(&mut self.cx, &self.peers, &self.consensus);
-        let (limit, expected_limit) = (self.block_limit(), self.flow.expected_limit(&self.cx));
-        if let Some(ours) = self.forwarder.flush(&mut self.cx, view!(self), expected_limit) {
-            self.leader.on_own(&mut self.cx, ours);
-            self.mind_own_queue();
-        }
-        self.route_consensus();
-        self.lead();
-        self.leader.answer_forwarders(&mut self.cx, limit);
-        self.leader.check_forwarded(&mut self.cx, limit);
-        self.witnesses.bear_witness(&mut self.cx, view!(self));
-        while let Some((block, parent)) = self.witnesses.poll(&mut self.cx, view!(self)) {
-            self.consensus.on_block(block, parent);
-        }
-        self.route_consensus();
-        self.witnesses.extend_reach(&mut self.cx, self.consensus.votor());
-        self.committer.announce_next(&mut self.cx, &self.blocks);
-    }
-}
-
 /// What passes between the components.
 impl Validator {
-    fn route_consensus(&mut self) {
-        while let Some(output) = self.consensus.poll(&mut self.cx) {
-            match output {
-                consensus::Output::Certified(certificate) => self.on_certified(certificate),
-                consensus::Output::Finalized(finality) => {
-                    self.consensus.on_finalized(self.cx.now);
-                    self.prove(finality);
-                    self.blocks.follow_head(&mut self.cx, self.consensus.votor());
-                }
-                // If we do not have it, it is being fetched.
-                consensus::Output::WantHeader(block) => {
-                    let header = self.blocks.held().header(block);
-                    header.inspect(|header| self.consensus.on_header(block, header.parent));
-                }
-                consensus::Output::Forger(peer) => self.peers.ban(&mut self.cx, peer),
+    /// Carries what the components have put out to those that need it, until there is no more.
+    fn route(&mut self) {
+        loop {
+            if let Some(output) = self.blocks.poll() {
+                self.on_blocks_output(output);
+            } else if let Some(output) = self.consensus.poll(&mut self.cx) {
+                self.on_consensus_output(output);
+            } else {
+                return;
             }
+        }
+    }
+
+    fn on_consensus_output(&mut self, output: consensus::Output) {
+        match output {
+            consensus::Output::Certified(certificate) => self.on_certified(certificate),
+            consensus::Output::Finalized(finality) => {
+                self.consensus.on_finalized(self.cx.now);
+                self.prove(finality);
+                self.blocks.follow_head(&mut self.cx, self.consensus.votor());
+            }
+            // If we do not have it, it is being fetched.
+            consensus::Output::WantHeader(block) => {
+                let header = self.blocks.held().header(block);
+                header.inspect(|header| self.consensus.on_header(block, header.parent));
+            }
+            consensus::Output::Forger(peer) => self.peers.ban(&mut self.cx, peer),
         }
     }
 
@@ -506,39 +392,33 @@ impl Validator {
         let collects = self.lifecycle.phase() != Phase::CatchingUp;
         self.consensus.on_certified(&mut self.cx, &self.peers, certificate, collects);
         self.blocks.follow_head(&mut self.cx, self.consensus.votor());
-        self.leader.wake();
     }
 
-    fn route_blocks(&mut self) {
-        while let Some(output) = self.blocks.poll() {
-            match output {
-                blocks::Output::SliceSeen(slot, batch) => self.forwarder.on_seen(slot, batch.ids()),
-                blocks::Output::BlockSeen(block) => {
-                    self.forwarder.on_seen(block.id().slot, block.body().ids())
-                }
-                blocks::Output::Header { block, parent } => self.consensus.on_header(block, parent),
-                blocks::Output::Executed { block, parent } => {
-                    self.consensus.on_held(block, parent);
-                    self.witnesses.on_executed(block, parent);
-                    self.leader.wake();
-                }
-                blocks::Output::Forger(peer) => self.peers.ban(&mut self.cx, peer),
+    fn on_blocks_output(&mut self, output: blocks::Output) {
+        match output {
+            blocks::Output::SliceSeen(slot, batch) => self.forwarder.on_seen(slot, batch.ids()),
+            blocks::Output::BlockSeen(block) => self.forwarder.on_seen(block.id().slot, block.body().ids()),
+            blocks::Output::Header { block, parent } => self.consensus.on_header(block, parent),
+            blocks::Output::Executed { block, parent } => {
+                self.consensus.on_held(block, parent);
+                self.witnesses.on_executed(block, parent);
             }
+            blocks::Output::Forger(peer) => self.peers.ban(&mut self.cx, peer),
         }
     }
 
-    fn lead(&mut self) {
-        let (limit, redundancy) = (self.block_limit(), self.flow.redundancy());
-        let cut =
-            self.leader.poll(&mut self.cx, view!(self), self.lifecycle.voting_from(), (limit, redundancy));
-        let Some(slice) = cut else { return };
+    fn on_cut(&mut self, slice: OwnSlice) {
         self.forwarder.on_seen(slice.slot, slice.batch.ids());
         let (last, closed) = (slice.last, self.blocks.executor.on_own_slice(&mut self.cx, slice));
         closed.iter().for_each(|block| self.witnesses.seal(&mut self.cx, &self.peers, block));
-        self.route_blocks();
         if last {
+            let limit = self.block_limit();
             self.leader.go_on(&mut self.cx, &self.peers, closed.as_deref(), limit);
         }
+    }
+
+    fn fetch(&mut self) {
+        self.blocks.fetch(&mut self.cx, &self.peers, &self.consensus, |block| self.witnesses.header(block));
     }
 
     /// Takes verified certificates.
@@ -564,9 +444,8 @@ impl Validator {
         self.witnesses.forget(&self.cx, view!(self));
         self.blocks.follow_head(&mut self.cx, self.consensus.votor());
         self.blocks.executor.execute_waiting(&mut self.cx);
-        self.route_blocks();
+        self.route();
         self.forwarder.review(&mut self.cx, view!(self));
-        self.leader.wake();
     }
 
     /// As a leader we tell ourselves what we would tell another forwarder.

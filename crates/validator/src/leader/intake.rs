@@ -59,6 +59,11 @@ impl Intake {
         }
     }
 
+    /// Whether a window of ours is near.
+    pub(super) fn is_expecting(&self) -> bool {
+        self.window.is_some()
+    }
+
     /// Takes transfers whose signatures are yet to be checked, and says whether it did.
     pub(super) fn take(&mut self, now: Time, from: ValidatorId, transfers: Vec<Transfer>) -> bool {
         if self.window.is_none() || !self.has_room(from) {

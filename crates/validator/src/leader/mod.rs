@@ -29,7 +29,7 @@ pub(crate) struct Leader {
     answers: Answers,
     builder: Option<Builder>,
     dealer: Dealer,
-    /// When there may next be something to build.
+    /// When there will be something to build, if no event comes first.
     due: Option<Time>,
     /// The last window that we have begun, in this life or an earlier one. None is begun twice.
     begun: Window,
@@ -124,17 +124,11 @@ impl Leader {
             cx.effects.note(Note::Queued(sample));
         }
         transfers.into_iter().for_each(|forwarded| self.intake.push(forwarded));
-        self.wake();
     }
 }
 
 /// Building.
 impl Leader {
-    /// Something has happened that may matter to a leader.
-    pub(crate) fn wake(&mut self) {
-        self.due = Some(Time::ZERO);
-    }
-
     /// We vote again, straight from our log. Far validators resume a round trip later, and would sit out nine windows if
     /// the chain moved before that. Returns the last window that we had claimed, and so cannot lead.
     pub(crate) fn on_resumed(&mut self, cx: &Context) -> Window {
@@ -153,7 +147,10 @@ impl Leader {
         voting_from: Option<Slot>,
         (limit, redundancy): (usize, Redundancy),
     ) -> Option<OwnSlice> {
-        self.due.take_if(|due| cx.now >= *due)?;
+        self.due = None;
+        if self.builder.is_none() && !self.intake.is_expecting() {
+            return None;
+        }
         let may_lead = |slot| {
             voting_from.is_some_and(|from| slot >= from)
                 && slot > view.votor().finalized().slot
@@ -178,7 +175,7 @@ impl Leader {
         self.dealer.expect(slot, index, gone_by);
         cx.effects.run(Job::Encode { slot, index, last, payload, redundancy, signer: cx.signer.clone() });
         // The next slice is filled in a call of its own, so that this one leaves first.
-        self.wake();
+        self.due = Some(cx.now);
         Some(slice)
     }
 

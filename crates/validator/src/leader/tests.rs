@@ -22,7 +22,7 @@ impl First {
 
     fn poll(&mut self, voting_from: Option<Slot>) -> Option<OwnSlice> {
         let Self(bench, ours) = self;
-        ours.wake();
+        ours.expect_transfers(&bench.cx, view!(bench));
         ours.poll(&mut bench.cx, view!(bench), voting_from, (MAX_BLOCK_TRANSFERS, Redundancy::LEAST))
     }
 

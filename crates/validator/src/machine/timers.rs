@@ -1,0 +1,188 @@
+//! All that a validator does because time has passed, in one table.
+
+use crate::lifecycle::Joined;
+use crate::view::view;
+use crate::{Phase, Time, Validator};
+
+struct Timer {
+    due: Due,
+    fire: fn(&mut Validator),
+}
+
+enum Due {
+    /// Timeouts and retries, for which a few dozen looks a second are enough.
+    EachTick,
+    /// What a vote or a receipt waits for. It is looked at after every event, and at this time if there is none before.
+    Promptly(fn(&Validator) -> Option<Time>),
+}
+
+const fn each_tick(fire: fn(&mut Validator)) -> Timer {
+    Timer { due: Due::EachTick, fire }
+}
+
+const fn promptly(fire: fn(&mut Validator), due: fn(&Validator) -> Option<Time>) -> Timer {
+    Timer { due: Due::Promptly(due), fire }
+}
+
+/// What one puts out has reached the other components before the next fires. The order follows a transfer's way, so that it
+/// gets as far as it can in one call.
+const TIMERS: [Timer; 12] = [
+    each_tick(Validator::survey_peers),
+    each_tick(Validator::advance_lifecycle),
+    each_tick(Validator::watch_leaders),
+    each_tick(Validator::recover_votes),
+    each_tick(Validator::recover_blocks),
+    each_tick(Validator::control_flow),
+    each_tick(Validator::chase_transfers),
+    promptly(Validator::relay, |it| it.blocks.receiver.deadline(&it.cx, &it.peers, &it.consensus)),
+    promptly(Validator::forward, |it| it.forwarder.deadline()),
+    promptly(Validator::lead, |it| it.leader.deadline()),
+    promptly(Validator::witness, |it| it.witnesses.deadline(&it.cx)),
+    promptly(Validator::announce_final, |it| it.committer.has_announced().then_some(it.cx.now)),
+];
+
+impl Validator {
+    pub(super) fn next_timer(&self) -> Time {
+        let due = |timer: &Timer| match timer.due {
+            Due::EachTick => None,
+            Due::Promptly(due) => due(self),
+        };
+        TIMERS.iter().filter_map(due).fold(self.next_tick, Time::min)
+    }
+
+    pub(super) fn fire_timers(&mut self) {
+        let (now, is_tick) = (self.cx.now, self.cx.now >= self.next_tick);
+        if now > self.next_tick + self.cx.timing.pause {
+            self.consensus.on_paused(now);
+        }
+        if is_tick {
+            self.next_tick = now + self.cx.timing.tick;
+        }
+        for timer in TIMERS.iter().filter(|timer| is_tick || matches!(timer.due, Due::Promptly(_))) {
+            (timer.fire)(self);
+            self.route();
+        }
+    }
+}
+
+/// On each tick.
+impl Validator {
+    fn survey_peers(&mut self) {
+        self.peers.survey(&mut self.cx);
+        self.peers.measure_in_turn(&mut self.cx);
+        self.consensus.probe_network(&mut self.cx, &mut self.peers);
+        self.consensus.hail_leaders(&mut self.cx, &self.peers);
+    }
+
+    fn advance_lifecycle(&mut self) {
+        match self.lifecycle.advance(&mut self.cx, view!(self)) {
+            Some(Joined::AtFence(slot)) => {
+                self.consensus.vote_from(slot);
+                self.witnesses.begin_at(slot);
+            }
+            Some(Joined::FromLog(slot)) => {
+                self.consensus.vote_from(slot);
+                self.witnesses.on_resumed(self.consensus.votor());
+                self.consensus.on_resumed(&self.cx, self.leader.on_resumed(&self.cx));
+            }
+            None => {}
+        }
+        if let Some(fence) = self.lifecycle.awaited_fence() {
+            self.consensus.announce_return(&mut self.cx, &self.peers, fence);
+        } else if self.lifecycle.phase() == Phase::Voting {
+            self.peers.hear(self.cx.now, self.cx.me);
+            self.consensus.announce_ready(&mut self.cx, &self.peers);
+        }
+    }
+
+    fn watch_leaders(&mut self) {
+        self.witnesses.forget(&self.cx, view!(self));
+        self.witnesses.pace(&mut self.cx, &self.peers);
+        if let Some(from) = self.lifecycle.voting_from() {
+            self.consensus.watch_leaders(&mut self.cx, &self.peers, from, |cx, slot| {
+                self.witnesses.judge(cx, &self.blocks, slot)
+            });
+        }
+    }
+
+    fn recover_votes(&mut self) {
+        self.consensus.pace(&mut self.cx, &self.peers);
+        let slot = self.consensus.votor().ready_window().first();
+        let parent = self.blocks.parent_in(slot);
+        self.consensus.recover(&mut self.cx, &self.peers, parent);
+        if self.lifecycle.phase() == Phase::Voting
+            && let Some(slot) = self.consensus.resend(&mut self.cx, &self.peers)
+        {
+            self.witnesses.on_stalled(&mut self.cx, &self.peers, slot);
+        }
+        self.consensus.bypass_collectors(&mut self.cx, &self.peers);
+        self.committer.seek_one_round(&mut self.cx);
+    }
+
+    fn recover_blocks(&mut self) {
+        self.leader.repeat_lost_slices(&mut self.cx, &self.peers);
+        self.blocks.repair_pieces(&mut self.cx, &self.peers, &self.consensus);
+        self.fetch();
+        self.committer.search_proofs(&mut self.cx, view!(self));
+    }
+
+    fn control_flow(&mut self) {
+        self.flow.tick(&mut self.cx, view!(self), self.repair.take_shortage());
+        self.repair.tick(self.cx.now, self.flow.catch_up_share());
+    }
+
+    fn chase_transfers(&mut self) {
+        let current = self.consensus.votor().ready_window();
+        for leader in [current, view!(self).next_live_window(&self.cx, current)].map(|it| self.cx.leader(it))
+        {
+            self.peers.measure(&mut self.cx, leader);
+        }
+        self.leader.expect_transfers(&self.cx, view!(self));
+        let limit = self.flow.expected_limit(&self.cx);
+        self.forwarder.chase(&mut self.cx, view!(self), limit);
+    }
+}
+
+/// Promptly.
+impl Validator {
+    fn relay(&mut self) {
+        for arrival in self.blocks.receiver.take_early(&self.cx, &self.peers, &self.consensus) {
+            if !self.peers.is_banned(arrival.from) {
+                self.blocks.receiver.on_arrival(&mut self.cx, &self.peers, &self.consensus, arrival);
+                self.route();
+            }
+        }
+        self.blocks.receiver.flush_run(&mut self.cx, &self.peers, &self.consensus);
+    }
+
+    fn forward(&mut self) {
+        let limit = self.flow.expected_limit(&self.cx);
+        if let Some(ours) = self.forwarder.flush(&mut self.cx, view!(self), limit) {
+            self.leader.on_own(&mut self.cx, ours);
+            self.mind_own_queue();
+        }
+    }
+
+    fn lead(&mut self) {
+        let (limit, voting_from) = (self.block_limit(), self.lifecycle.voting_from());
+        self.leader.flush_dealt(&mut self.cx);
+        let shape = (limit, self.flow.redundancy());
+        if let Some(slice) = self.leader.poll(&mut self.cx, view!(self), voting_from, shape) {
+            self.on_cut(slice);
+        }
+        self.leader.answer_forwarders(&mut self.cx, limit);
+        self.leader.check_forwarded(&mut self.cx, limit);
+    }
+
+    fn witness(&mut self) {
+        self.witnesses.bear_witness(&mut self.cx, view!(self));
+        while let Some((block, parent)) = self.witnesses.poll(&mut self.cx, view!(self)) {
+            self.consensus.on_block(block, parent);
+        }
+    }
+
+    fn announce_final(&mut self) {
+        self.witnesses.extend_reach(&mut self.cx, self.consensus.votor());
+        self.committer.announce_next(&mut self.cx, &self.blocks);
+    }
+}
