@@ -260,23 +260,35 @@ fn blocks_keep_becoming_final_though_no_question_ever_arrives() {
             heal_at: 1_000 * SECOND,
             ..Plan::calm(seed, vec![39, 21, 20, 20])
         };
-        assert_finality_goes_on(&plan);
+        assert_finality_goes_on(&plan, [60, 120, 180]);
     }
 }
 
-/// The timeouts are made for a tenth of this delay. A liar holds a fifth, and pings come back too late to show a heal.
+/// Under a liar, and a delay of up to 6 s on everything from the first second on.
+fn on_slow_network(seed: u64, heal_at: Micros) -> Plan {
+    let weather = Weather { slow_links_percent: 100, longest_delay: 6 * SECOND, ..Weather::default() };
+    let plan = with_liars(seed, Lie::Drip, &[19], &[27, 27, 27]);
+    Plan { faults: vec![(SECOND, Fault::Weather(weather))], heal_at, ..plan }
+}
+
 #[test]
 fn blocks_keep_becoming_final_on_a_network_that_is_far_too_slow() {
-    for seed in 0..4 {
-        let plan = with_liars(seed, Lie::WithholdVotes, &[19], &[27, 27, 27]);
-        assert_finality_goes_on(&Plan { diameter: 1_600 * MS, heal_at: 1_000 * SECOND, ..plan });
+    (0..3)
+        .for_each(|seed| assert_finality_goes_on(&on_slow_network(seed, 2_000 * SECOND), [600, 900, 1_200]));
+}
+
+/// Timeouts have grown by then, and a liar would use them up.
+#[test]
+fn slots_take_two_seconds_again_once_a_slow_network_has_healed() {
+    for seed in 0..12 {
+        assert_eq!(play(&on_slow_network(seed, 200 * SECOND), false).0, Ok(()), "seed {seed}");
     }
 }
 
-fn assert_finality_goes_on(plan: &Plan) {
+fn assert_finality_goes_on(plan: &Plan, seconds: [u64; 3]) {
     let cluster = Cluster::new(plan);
     let mut world = World::new(plan, &cluster, false);
-    let heights = [300, 400, 500].map(|seconds| {
+    let heights = seconds.map(|seconds| {
         assert_eq!(world.run_until(seconds * SECOND), Ok(()), "seed {}", plan.seed);
         world.hosts[1].validator().unwrap().ledger().tip().height
     });

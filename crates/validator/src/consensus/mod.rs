@@ -254,9 +254,15 @@ impl Consensus {
     }
 
     /// Asks for what the pool lacks, and in a standstill offers what it holds. `parent` is what the ready window's first block builds on, if that is known.
-    pub(crate) fn recover(&mut self, cx: &mut Context, peers: &Peers, parent: Option<BlockId>) {
+    pub(crate) fn recover(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        parent: Option<BlockId>,
+        is_swamped: bool,
+    ) {
         self.progress.tick(cx.now, self.first_uncertified());
-        self.recovery.ask_for_overdue(cx, peers, outlook!(self), parent);
+        self.recovery.ask_for_overdue(cx, peers, outlook!(self), parent, is_swamped);
         self.standstill.offer_page(cx, outlook!(self));
     }
 

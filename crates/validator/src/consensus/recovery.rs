@@ -2,7 +2,8 @@
 //!
 //! With 39% of the stake silent, every remaining vote is needed. So on every tick a validator works out what its pool
 //! [lacks](Lack), and when that should have come. For what is overdue it asks the voters that it has not heard from, and
-//! a few others who may have the certificate. It asks ever less often for the same slot, for late is not lost.
+//! a few others who may have the certificate. While the network is overloaded it asks ever less often for the same
+//! slot, for late is not lost.
 //!
 //! This only saves time. [The standstill](super::standstill) gets the chain going without it.
 
@@ -55,6 +56,7 @@ impl Recovery {
         peers: &Peers,
         outlook: Outlook,
         parent: Option<BlockId>,
+        is_swamped: bool,
     ) {
         let Outlook { votor, progress } = outlook;
         // Once the chain has left a window, its slots are made final by a later block and need no more votes.
@@ -78,7 +80,8 @@ impl Recovery {
         let missing: Signers =
             awaited.flat_map(|vote| missing_voters(votor, peers.heard(cx.now), vote)).collect();
 
-        self.gap = (self.gap * 2).clamp(cx.timing.retry, cx.timing.standstill);
+        let longest = if is_swamped { cx.timing.standstill } else { cx.timing.retry };
+        self.gap = (self.gap * 2).clamp(cx.timing.retry, longest);
         self.next_ask = cx.now + self.gap + cx.timing.tick.mul_f32(cx.rng.random());
         let mut asked: Signers = peers
             .trusted()

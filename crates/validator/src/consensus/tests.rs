@@ -96,7 +96,7 @@ fn it_goes_to_all_early_only_once_more_than_liars_have_voted_to_skip() {
 fn a_late_vote_goes_to_the_collectors_until_its_slot_is_past_its_deadline() {
     for (late_ms, goes_to_all) in [(879, false), (880, true)] {
         let (mut bench, block) = voter();
-        bench.consensus.recover(&mut bench.cx, &bench.peers, None);
+        bench.consensus.recover(&mut bench.cx, &bench.peers, None, false);
         bench.wait(Duration::from_millis(late_ms));
         sync(&mut bench, 1);
         assert_eq!(votes_sent(&mut bench).contains(&(Vote::Notar(block), VALIDATORS - 1)), goes_to_all);
@@ -125,11 +125,11 @@ fn a_standstill_is_about_the_slot_in_play_though_an_old_one_has_no_certificate()
     bench.certify(Claim::Notar(parent));
     let in_play = Window(20).first();
     (3..in_play).for_each(|slot| bench.certify(Claim::Skip(slot)));
-    bench.consensus.recover(&mut bench.cx, &bench.peers, None);
+    bench.consensus.recover(&mut bench.cx, &bench.peers, None, false);
     bench.commands();
 
     bench.wait(Duration::from_secs(2));
-    bench.consensus.recover(&mut bench.cx, &bench.peers, None);
+    bench.consensus.recover(&mut bench.cx, &bench.peers, None, false);
     let is_in_play = |it: &Message| matches!(it, Message::Ask(ask) if ask.from == in_play - 1);
     assert!(bench.sent().iter().any(is_in_play));
     assert_eq!(bench.consensus.resend(&mut bench.cx, &bench.peers), Some(in_play));
@@ -146,7 +146,7 @@ fn asks_that_have_grown_rare_are_prompt_again_for_the_next_certificate_that_is_l
     let asks_within = |bench: &mut Bench, ticks: u32| {
         let asks = (0..ticks).filter(|_| {
             bench.wait(bench.cx.timing.tick);
-            bench.consensus.recover(&mut bench.cx, &bench.peers, None);
+            bench.consensus.recover(&mut bench.cx, &bench.peers, None, true);
             bench.sent().iter().any(|it| matches!(it, Message::Ask(_)))
         });
         asks.count()
@@ -157,4 +157,17 @@ fn asks_that_have_grown_rare_are_prompt_again_for_the_next_certificate_that_is_l
     assert_eq!(asks_within(&mut bench, ticks), 0);
     bench.certify(Claim::Skip(1));
     assert_eq!(asks_within(&mut bench, ticks), 1);
+}
+
+#[test]
+fn we_ask_ever_less_often_while_load_is_the_trouble_and_only_then() {
+    let asks_in_5_s = [false, true].map(|is_swamped| {
+        let mut bench = Bench::new(&[1; VALIDATORS]);
+        for _ in 0..250 {
+            bench.wait(bench.cx.timing.tick);
+            bench.consensus.recover(&mut bench.cx, &bench.peers, None, is_swamped);
+        }
+        bench.sent().iter().filter(|it| matches!(it, Message::Ask(_))).count()
+    });
+    assert!(asks_in_5_s[0] > 24 && asks_in_5_s[1] < 8, "{asks_in_5_s:?}");
 }

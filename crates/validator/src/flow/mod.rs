@@ -47,6 +47,8 @@ pub(crate) struct Flow {
     catch_up_share: f64,
     /// How often the limit is halved because nothing becomes final, whatever the reason and whatever is reported.
     halvings: u32,
+    /// Whether the last look found the network or the disk overloaded.
+    is_swamped: bool,
     next_look: Time,
     signs: Signs,
     /// How many transfers our workers got through in each of the last few slots.
@@ -61,7 +63,18 @@ impl Flow {
     pub(crate) fn new() -> Self {
         let (next_look, signs, carried, losses, soundings, reports) = Default::default();
         let (capacity, catch_up_share) = (MAX_BLOCK_TRANSFERS as f64, 1.0);
-        Self { capacity, catch_up_share, halvings: 0, next_look, signs, carried, losses, soundings, reports }
+        Self {
+            capacity,
+            catch_up_share,
+            halvings: 0,
+            is_swamped: false,
+            next_look,
+            signs,
+            carried,
+            losses,
+            soundings,
+            reports,
+        }
     }
 
     pub(crate) fn on_report(&mut self, now: Time, from: ValidatorId, report: Report) {
@@ -117,6 +130,11 @@ impl Flow {
         Redundancy::LEAST.despite_loss(self.reports.followed().lost_percent)
     }
 
+    /// Whether what is overdue is more likely late than lost, so that asking for it makes it later.
+    pub(crate) fn is_swamped(&self) -> bool {
+        self.is_swamped
+    }
+
     pub(crate) fn catch_up_share(&self) -> f64 {
         self.catch_up_share
     }
@@ -133,11 +151,11 @@ impl Flow {
         let unevenness = self.soundings.unevenness();
         let has_queues = unevenness >= UNEVEN;
         let is_harmed = signs.is_chain_late || self.losses.latest_percent() >= HARMFUL_LOSS_PERCENT;
-        let is_swamped = (has_queues && is_harmed)
+        self.is_swamped = (has_queues && is_harmed)
             || signs.is_link_behind
             || cx.effects.is_disk_behind(cx.now, cx.timing.slot);
 
-        let next = match (lap.is_behind, is_swamped) {
+        let next = match (lap.is_behind, self.is_swamped) {
             (true, _) => carried * RETREAT,
             (false, true) => (self.most_carried() * RETREAT).min(self.capacity / GROWTH),
             (false, false) if has_queues => self.capacity + CAREFUL_STEP,
@@ -148,7 +166,7 @@ impl Flow {
             .clamp(LEAST_CAPACITY.into(), MAX_BLOCK_TRANSFERS as f64);
 
         let (share, usual) = (self.catch_up_share, 1.0 / cx.committee().size().min(CATCH_UP_ONE_IN) as f64);
-        self.catch_up_share = if is_swamped {
+        self.catch_up_share = if self.is_swamped {
             usual / 2.0
         } else if !self.is_loaded() {
             (share * 2.0).min(1.0)

@@ -151,8 +151,10 @@ impl Leader {
         if self.builder.is_none() && !self.intake.is_expecting() {
             return None;
         }
+        // A moment of catching up must not cost the block that we have begun, for we could not begin it again.
+        let voting_from = voting_from?;
         let may_lead = |slot| {
-            voting_from.is_some_and(|from| slot >= from)
+            slot >= voting_from
                 && slot > view.votor().finalized().slot
                 && Window::of(slot) >= view.votor().ready_window()
                 && !view.consensus.is_doubtful(slot)

@@ -101,3 +101,14 @@ fn before_our_turn_we_check_only_on_idle_workers_and_say_how_long_our_queue_is()
     ours.check_forwarded(&mut bench.cx, 1);
     assert!(!bench.cx.effects.backlog().is_empty());
 }
+
+#[test]
+fn a_moment_of_catching_up_does_not_cost_the_block_that_we_have_begun() {
+    let mut first = First::new(0);
+    first.0.cx.effects.on_synced(u64::MAX);
+    let slice = first.poll(Some(1)).unwrap();
+    assert!(
+        first.0.blocks.executor.on_own_slice(&mut first.0.cx, slice).is_none() && first.poll(None).is_none()
+    );
+    assert_eq!(first.next_block(Some(1)).map(|block| block.id().slot), Some(1));
+}

@@ -109,7 +109,7 @@ impl Validator {
         self.consensus.pace(&mut self.cx, &self.peers);
         let slot = self.consensus.votor().ready_window().first();
         let parent = self.blocks.parent_in(slot);
-        self.consensus.recover(&mut self.cx, &self.peers, parent);
+        self.consensus.recover(&mut self.cx, &self.peers, parent, self.flow.is_swamped());
         if self.lifecycle.phase() == Phase::Voting
             && let Some(slot) = self.consensus.resend(&mut self.cx, &self.peers)
         {
