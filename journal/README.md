@@ -44,6 +44,7 @@ A page whose design has since been *replaced* says so at its top.
 - [A new leader's first block](first-blocks.md): what real machines showed that forecasts had not
 - [A leader that does not wait for its parent](early-start.md): slices that propose, and a last one that names the parent
 - [Pacing every fan-out](pacing.md): why half-idle machines dropped datagrams
+- [The witnesses, the collectors and the restarts, attacked](votes-attacked.md): answers that used up the pace, and what held
 - [The clock and the flow, attacked](clock-attacked.md): five aimed liars, and what still works
 - [The early start, attacked](early-start-attacked.md): three liars that did harm, and their mends
 - [Blocks that the machines can carry](overload.md): the throttle; *replaced*

@@ -56,8 +56,7 @@ struct Job<M> {
 }
 
 struct Lane<M> {
-    /// Live messages for one peer: a leader's pieces for their relays, forwarded transfers and their answers. They go
-    /// first, for a single run to 1,200 peers holds a gigabit link for 28 ms.
+    /// Messages for one peer, unless they are bulk. The limit neither holds them back nor counts them.
     direct: VecDeque<Job<M>>,
     jobs: VecDeque<Job<M>>,
     cost_bytes: usize,
@@ -87,8 +86,8 @@ impl<M> Default for SendQueue<M> {
 }
 
 impl<M: Payload> SendQueue<M> {
-    /// Sends no faster than this from now on, but for live messages to one peer. Those are never a long burst, and
-    /// everyone waits for a leader's.
+    /// Sends fan-outs and bulk no faster than this from now on. Other messages are for one peer, and never a long burst.
+    /// Everyone waits for a leader's, and answers would let whoever asks use up the limit.
     pub fn limit(&mut self, datagrams_per_s: NonZeroU32) {
         self.datagram_time = Duration::from_secs(1) / datagrams_per_s.get();
     }
@@ -106,7 +105,7 @@ impl<M: Payload> SendQueue<M> {
         let fits = cost <= LIMIT_BYTES[priority as usize] - lane.cost_bytes;
         if fits && cost > 0 {
             lane.cost_bytes += cost;
-            let is_direct = priority == Priority::Live && matches!(to, Recipients::One(_));
+            let is_direct = priority != Priority::Bulk && matches!(to, Recipients::One(_));
             let jobs = if is_direct { &mut lane.direct } else { &mut lane.jobs };
             jobs.push_back(Job { queued_at: now, to, messages, next_recipient: 0, next_message: 0 });
         }
@@ -119,21 +118,14 @@ impl<M: Payload> SendQueue<M> {
         direct.front().into_iter().chain(jobs.front()).map(|job| now.saturating_sub(job.queued_at)).max()
     }
 
-    /// What to send next.
+    /// What to send next. An urgent fan-out goes before answers, for others decide how many of those there are. A live
+    /// one goes after messages for one peer, for a single run to 1,200 peers holds a gigabit link for 28 ms.
     pub fn pop(&mut self, now: Duration) -> Option<Run<M>> {
-        let has_direct = !self.lanes[Priority::Live as usize].direct.is_empty();
-        let is_held_back = self.drained_at >= now + LIMITED_BURST;
-        if has_direct && (is_held_back || self.lanes[Priority::Urgent as usize].cost_bytes == 0) {
-            return self.pop_from(Priority::Live);
-        } else if is_held_back {
-            return None;
-        }
-        let run = self
-            .pop_from(Priority::Urgent)
-            .or_else(|| self.pop_from(Priority::Live))
-            .or_else(|| self.pop_bulk(now))?;
-        self.drained_at = self.drained_at.max(now) + self.datagram_time * run.range.len() as u32;
-        Some(run)
+        self.pop_limited(now, Priority::Urgent)
+            .or_else(|| self.pop_from(Priority::Urgent, true))
+            .or_else(|| self.pop_from(Priority::Live, true))
+            .or_else(|| self.pop_limited(now, Priority::Live))
+            .or_else(|| self.pop_bulk(now))
     }
 
     /// When what [`Self::pop`] held back is worth waking for.
@@ -147,16 +139,25 @@ impl<M: Payload> SendQueue<M> {
         if self.bulk_drained_at >= now + BULK_BURST {
             return None;
         }
-        let run = self.pop_from(Priority::Bulk)?;
+        let run = self.pop_limited(now, Priority::Bulk)?;
         let bytes: usize = run.messages().iter().map(|message| message.bytes() + OVERHEAD_BYTES).sum();
         self.bulk_drained_at =
             self.bulk_drained_at.max(now) + Duration::from_nanos(bytes as u64 * BULK_NANOS_PER_BYTE);
         Some(run)
     }
 
-    fn pop_from(&mut self, priority: Priority) -> Option<Run<M>> {
+    fn pop_limited(&mut self, now: Duration, priority: Priority) -> Option<Run<M>> {
+        if self.drained_at >= now + LIMITED_BURST {
+            return None;
+        }
+        let run = self.pop_from(priority, false)?;
+        self.drained_at = self.drained_at.max(now) + self.datagram_time * run.range.len() as u32;
+        Some(run)
+    }
+
+    fn pop_from(&mut self, priority: Priority, is_direct: bool) -> Option<Run<M>> {
         let lane = &mut self.lanes[priority as usize];
-        let jobs = if lane.direct.is_empty() { &mut lane.jobs } else { &mut lane.direct };
+        let jobs = if is_direct { &mut lane.direct } else { &mut lane.jobs };
         let job = jobs.front_mut()?;
         let range = job.next_message..job.next_message + run_length(&job.messages[job.next_message..]);
         job.next_message = range.end % job.messages.len();
@@ -267,7 +268,7 @@ mod tests {
             messages(&[1400; 2]),
         );
         assert_eq!(drain(&mut queue, Duration::ZERO).len(), 100);
-        queue.try_push(Duration::ZERO, Recipients::One(7), Priority::Urgent, messages(&[150]));
+        queue.try_push(Duration::ZERO, Recipients::Many([7].into()), Priority::Urgent, messages(&[150]));
         queue.try_push(Duration::ZERO, Recipients::One(8), Priority::Live, messages(&[1400]));
         assert_eq!(drain(&mut queue, Duration::ZERO), [(8, 1)]);
         let mut now = queue.due().unwrap();
@@ -280,17 +281,35 @@ mod tests {
     }
 
     #[test]
+    fn answers_neither_go_before_a_vote_nor_use_up_the_limit() {
+        let mut queue = SendQueue::default();
+        queue.limit(NonZeroU32::new(40_000).unwrap());
+        for _ in 0..3_000 {
+            queue.try_push(Duration::ZERO, Recipients::One(9_999), Priority::Urgent, messages(&[20]));
+        }
+        let everyone = Recipients::Many((0..1200).collect());
+        queue.try_push(Duration::ZERO, everyone, Priority::Urgent, messages(&[150]));
+        let (mut now, mut sent) = (Duration::ZERO, drain(&mut queue, Duration::ZERO));
+        while let Some(due) = queue.due() {
+            now = due;
+            sent.extend(drain(&mut queue, now));
+        }
+        assert!(sent[0] == (0, 1) && sent.len() == 4_200 && now.as_millis() <= 30, "{now:?}");
+    }
+
+    #[test]
     fn what_a_limit_holds_back_for_one_peer_is_woken_for() {
         let mut queue = SendQueue::default();
         queue.limit(NonZeroU32::new(18_000).unwrap());
         for relay in 0..256 {
             queue.try_push(Duration::ZERO, Recipients::One(relay), Priority::Live, messages(&[1400]));
             queue.try_push(Duration::ZERO, Recipients::One(relay), Priority::Urgent, messages(&[150]));
+            queue.try_push(Duration::ZERO, Recipients::One(relay), Priority::Bulk, messages(&[150]));
         }
         let mut sent = drain(&mut queue, Duration::ZERO).len();
         while let Some(due) = queue.due() {
             sent += drain(&mut queue, due).len();
         }
-        assert_eq!(sent, 512);
+        assert_eq!(sent, 768);
     }
 }
