@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Block, BlockId, Finality, Height, Record, Signers, ValidatorId};
+use tidewater_chain::{Block, BlockId, Finality, Header, Height, Record, Signers, ValidatorId};
 
 use crate::blocks::Blocks;
 use crate::context::Context;
@@ -84,20 +84,32 @@ impl Committer {
         peers: &Peers,
         Announced { block, finality }: Announced,
     ) {
-        if !matches!(finality, Some(Finality::OneRound(_))) {
-            // After two rounds the certificate may be on its way. If a descendant has overtaken it, it is not.
-            let wait = if finality.is_some() { cx.timing.patience } else { Duration::ZERO };
-            let count = ONE_ROUND_ASKS * ONE_ROUND_PEERS;
-            let drawn = peers.trusted().draw(&mut cx.rng, count);
-            self.upgradable.truncate(UPGRADABLE_BLOCKS - 1);
-            self.upgradable.push_front(Upgradable {
-                block: block.id(),
-                height: block.header().height,
-                ask_at: cx.now + wait,
-                to_ask: drawn.into_iter().cycle().take(count).collect(),
-            });
-        }
+        self.await_one_round(cx, peers, block.header(), finality.as_ref());
         cx.effects.write(Record::Final { block, finality });
+    }
+
+    /// Looks out for a one-round certificate of a block in the log, unless that is the `finality` that it has there.
+    pub(crate) fn await_one_round(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        header: &Header,
+        finality: Option<&Finality>,
+    ) {
+        if header.height == 0 || matches!(finality, Some(Finality::OneRound(_))) {
+            return;
+        }
+        // After two rounds the certificate may be on its way. If a descendant has overtaken it, it is not.
+        let wait = if finality.is_some() { cx.timing.patience } else { Duration::ZERO };
+        let count = ONE_ROUND_ASKS * ONE_ROUND_PEERS;
+        let drawn = peers.trusted().draw(&mut cx.rng, count);
+        self.upgradable.truncate(UPGRADABLE_BLOCKS - 1);
+        self.upgradable.push_front(Upgradable {
+            block: header.id(&cx.chain.id()),
+            height: header.height,
+            ask_at: cx.now + wait,
+            to_ask: drawn.into_iter().cycle().take(count).collect(),
+        });
     }
 
     /// Others may have made a one-round certificate from votes that never reached us. To be called on every tick.

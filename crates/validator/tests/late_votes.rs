@@ -1,17 +1,30 @@
-//! In a large committee, a notar vote whose block became final in two rounds. No simulated cluster is large enough.
+//! The one-round certificate of a block that became final in two rounds, and the votes for it in a large committee.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{Block, BlockId, Body, Claim, Recovered, ValidatorId, Vote};
+use tidewater_chain::{Block, BlockId, Body, Claim, Finality, Record, Recovered, ValidatorId, Vote};
 use tidewater_ledger::Ledger;
 use tidewater_validator::{
     Command, Event, Machine, Message, Phase, Recipients, Setup, Time, Tuning, Validator, Welcome,
 };
 
 const VALIDATORS: ValidatorId = 130;
+
+fn start(test: &TestChain, ledger: Ledger, recovered: Recovered) -> Validator {
+    Validator::new(Setup {
+        chain: test.chain.clone(),
+        me: 0,
+        signer: Arc::new(test.signer(0)),
+        verifier: test.chain.clone(),
+        ledger,
+        recovered,
+        seed: [0; 32],
+        tuning: Tuning::default(),
+    })
+}
 
 /// Validator 0, among peers that answer its hellos and otherwise only hand it certificates.
 struct Voter {
@@ -30,16 +43,11 @@ impl Voter {
         let test = TestChain::new(&[1; VALIDATORS as usize]);
         let ledger = Ledger::genesis(&test.chain, test.allocations.iter().copied(), 0).unwrap();
         let block = Arc::new(Block::seal(&test.chain.id(), 1, ledger.tip(), 1, Body::default()));
-        let validator = Validator::new(Setup {
-            chain: test.chain.clone(),
-            me: 0,
-            signer: Arc::new(test.signer(0)),
-            verifier: test.chain.clone(),
+        let validator = start(
+            &test,
             ledger,
-            recovered: Recovered { fence: Some(0), blocks: vec![block.clone()], ..Recovered::default() },
-            seed: [0; 32],
-            tuning: Tuning::default(),
-        });
+            Recovered { fence: Some(0), blocks: vec![block.clone()], ..Recovered::default() },
+        );
         let mut voter =
             Self { test, validator, block: block.id(), now: Time::ZERO, last_sync: 0, sent: Vec::new() };
         voter.wait(800);
@@ -133,4 +141,33 @@ fn it_stays_if_the_one_round_certificate_comes() {
     let mut voter = Voter::after_two_rounds();
     voter.certify(Claim::FastFinal(voter.block));
     assert_eq!(voter.sent_to_all_after_ms(), [0; 0]);
+}
+
+#[test]
+fn a_one_round_certificate_that_comes_only_after_a_restart_is_logged() {
+    let test = TestChain::new(&[1; 5]);
+    let mut ledger = Ledger::genesis(&test.chain, test.allocations.iter().copied(), 0).unwrap();
+    let block = Arc::new(Block::seal(&test.chain.id(), 1, ledger.tip(), 1, Body::default()));
+    ledger.finalize(&block).unwrap();
+    let [notarization, finalization, one_round] =
+        [Claim::Notar(block.id()), Claim::Final(1), Claim::FastFinal(block.id())]
+            .map(|claim| test.certificate(claim, &[1, 2, 3, 4]));
+    let finality = Some(Finality::TwoRounds { notarization, finalization });
+    let mut validator = start(&test, ledger, Recovered { fence: Some(0), finality, ..Recovered::default() });
+    let message = Message::Certificate(Box::new(one_round));
+    let (mut events, mut is_logged) = (vec![Event::Message { from: 1, message }], false);
+    while let Some(event) = events.pop() {
+        let mut commands = Vec::new();
+        validator.handle(Time::ZERO, event, &mut commands);
+        for command in commands {
+            match command {
+                Command::Run(job) => events.push(Event::Done(job.run(&*test.chain))),
+                Command::Write(Record::Upgrade { height: 1, finality: Finality::OneRound(_) }) => {
+                    is_logged = true
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(is_logged);
 }
