@@ -29,3 +29,5 @@ Under load it is nearly free, because the lean code already waits for as many re
 difference is its near relays, which a witness's word cannot use.
 
 **A wrong guess.** The next leader began when it had voted for the block before. With witnesses that is later than it need be, so it now begins when it has executed that block.
+
+[Later](small-messages.md) the panel shrank to 208 seats.
