@@ -80,6 +80,7 @@ A page whose design has since been *replaced* says so at its top.
 - [Components that own their state](components.md): the shape of the validator
 - [Model-checking the real voting code](model-check.md): every interleaving of a few slots
 - [The simulator](simulator.md): seeds, and the bugs that they found
+- [Checks that bite](checks-that-bite.md): false witnesses, slow disks, and judges that had gone soft
 - [Sieges and slow events](sieges-and-slow-events.md): what the seeds had missed
 - [The checker](checker.md): a judge that shares no code
 - [Fuzzing](fuzzing.md): every decoder

@@ -1,0 +1,66 @@
+# Checks that bite
+
+**The problem.** Attacks on 25def5c found forks and halts that 100,000 seeds had not. Several checks had quietly stopped being able to fail.
+Seeds and forecasts here are simulated. The real runs shared a 32-core machine with much other work.
+
+## Forecasts did not judge
+
+`forecast` read no `[expect]`, and exited 0 on a miss. It now gives its figures the keys of a run's report, and one piece of code judges both. Its printed
+waits are of the answered transfers, which flatters a collapse, so the judged ones count an unanswered transfer as never final.
+A figure that only real processes have is named as not judged. Any other that is missing is a miss, so a misspelt key cannot pass.
+
+## Two blocks in a slot
+
+The witnesses keep leaders from splitting the votes, so only 3 seeds of 48,000 certified two blocks in a slot. There were three ways to do without them.
+
+| way | |
+|---|---|
+| a switch in the validator's tuning | An operator could then turn a defence off. Not built. |
+| liars with enough stake to be the witnesses | Then safety is not promised either. Not built. |
+| the simulated network forges every witness's word | A word has no signature, and this is just what a bad draw of the panel looks like. **Chosen.** |
+
+With any honest stakes, 63 schisms of 1,000 certified two blocks. With honest stake that can be halved in three of four, 231 of 2,000 did.
+
+**A wrong guess: that reaching the state was enough.** We planted six bugs in the rules for such slots. In 2,000 seeds the oracle found three.
+It also missed `any-parent`, which it had once found. It knew those rules only by the fork that breaking them allows, and that needs far more luck than
+the wrong vote does. It now checks each vote against its parent and its window, and finds all seven.
+Its first form raised one false alarm in 3,000 seeds: a certificate was logged, and the crash came before the note of it.
+
+## Slow disks
+
+Syncs of up to 900 ms were first drawn with the oracle unchanged. 11 seeds of 600 failed, all with 500 or 900 ms, and all on time. Those that we traced had three causes:
+
+- A slot can wait for two syncs, which leaves too little of two seconds. (This one is by arithmetic.)
+- A leader that waits for its fence claims its window only when it may vote. If that window is the first, the claim is late.
+- After three skipped windows the next comes up before its claim is on disk. We tried claiming it earlier. The leader was then on time, but lost the window all the
+  same, for the witnesses' logs reach only as far as may be skipped ahead. Reaching further would lengthen the fence for every restart, so we left it.
+
+So where a sync outlasts a slot, [the oracle allows for these](../docs/promises.md#what-the-checks-let-pass). Up to 300 ms it allows nothing.
+
+The witnesses' mend is enough for such disks, so no seed needed timeouts to grow. Crawls do.
+
+## What seeds found
+
+| seed | fails | cause | mend |
+|---|---|---|---|
+| 7216547 and 8800012257, on 25def5c | one round | The certificate formed 2.4 s late, from votes that had waited to go to all. Its first holders then kept their votes, and gossip passed one validator by. That one had spent five asks in 1.3 s, and the last was due at 4.9 s. | The asks are spread over the time for which votes may wait. |
+| 8800040142 and 8800095774, on 25def5c | bounded state | A validator executed hundreds of fetched blocks at once, and kept each as waiting for its witnesses until the next tick. | They go when the tip moves. The oracle looks then too, so a plain long stretch shows it. |
+| 413610, on a35e0af | two seconds | **A halt.** A lying leader put transfers in a block 315 slots past the tip. Those who fetched its body before its header voted for it. Stake that came back saw the header first, and would fetch it only once a block was final, which needed that stake. | The bound is applied to what was fetched too. |
+| 7300000606, on a35e0af | honest leaders | Asks grew rarer while anything was overdue, so a leader did not ask for the one skip certificate that it lacked. | They grow rarer for each slot by itself. |
+
+The first mend makes that failure rarer, not impossible: one whom gossip passes by still depends on whom it asks. Having late holders send their votes all the same would
+close most of what is left, but it adds datagrams when they are already late.
+
+## The checker was the one that was wrong
+
+A run on real machines passed, though its report had 18 slots over 2 s. The report timed a slot's outcome until the block was announced. The checker stopped at the
+certificates. But a validator that lacks the blocks has no parent links, and can tell no client what became of a slot.
+
+That run's record was not kept, so we made the disagreement again on 25def5c: seven real validators, one region's workers slowed for five seconds. The report
+had an outcome after 2,475 ms, and the checker passed it with 1,233. The checker now waits for the announcement.
+
+## Junk that had expired
+
+The flood's junk was signed once, for 256 blocks, so it was dead through the last third of `junk-funded-long`, where memory is judged. It is now signed anew every 192.
+Memory then rose by 32.0 MB, and 30 are allowed. In one run of 600 s, the mean validator had 81 MB at 150 s and 95 at the end, and none ever had over 128.
+So it creeps by about 2 MB a minute. We think that is the id index filling, at 1,100 transfers a second, and have not shown it.
