@@ -48,6 +48,9 @@ The witnesses' mend is enough for such disks, so no seed needed timeouts to grow
 | 413610, on a35e0af | two seconds | **A halt.** A lying leader put transfers in a block 315 slots past the tip. Those who fetched its body before its header voted for it. Stake that came back saw the header first, and would fetch it only once a block was final, which needed that stake. | The bound is applied to what was fetched too. |
 | 7300000606, on a35e0af | honest leaders | Asks grew rarer while anything was overdue, so a leader did not ask for the one skip certificate that it lacked. | They grow rarer for each slot by itself. |
 
+On a0267ee, 15,500 fresh seeds had one failure, which is **open**. Seed 940959 fails "one round": a validator that was catching up cast the vote that made 80%
+over 3 s late, and the certificate reached another just after it had stopped counting that slot. The promise names that limit of sixteen slots, but the oracle does not excuse it.
+
 The first mend makes that failure rarer, not impossible: one whom gossip passes by still depends on whom it asks. Having late holders send their votes all the same would
 close most of what is left, but it adds datagrams when they are already late.
 
@@ -58,6 +61,9 @@ certificates. But a validator that lacks the blocks has no parent links, and can
 
 That run's record was not kept, so we made the disagreement again on 25def5c: seven real validators, one region's workers slowed for five seconds. The report
 had an outcome after 2,475 ms, and the checker passed it with 1,233. The checker now waits for the announcement.
+
+That was too much in one case. On 31 real machines, a region was cut off for 9 s while the chain went on, and announced what it had missed after 3 s.
+No design fetches any amount in 2 s. So the checker and the report give such a validator as long again as it missed, and meanwhile ask for its certificates within 2 s.
 
 ## Junk that had expired
 

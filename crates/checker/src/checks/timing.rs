@@ -1,6 +1,7 @@
 //! The promises of time, measured on the watched validators' event streams.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 
 use rayon::prelude::*;
 
@@ -23,6 +24,8 @@ pub(super) struct Session {
     finals: Rising,
     /// When a final block was announced. Only then has the validator the parent links, and an outcome to tell clients.
     outcomes: Rising,
+    /// The slots that it had to catch up on after a heal, and by when it had to announce them.
+    backlogs: Vec<(RangeInclusive<u64>, u64)>,
     notarized: BTreeSet<u64>,
     finalized: BTreeSet<u64>,
 }
@@ -48,6 +51,29 @@ impl Session {
     fn announce(&mut self, slot: u64, at_us: u64) {
         self.finals.reach(slot, at_us);
         self.outcomes.reach(slot, at_us);
+    }
+
+    /// The chain may have gone on without it while the network was `disturbed`. It then has as long again, and the limit,
+    /// to fetch what it missed. That ends once it announces a new block within half the limit of the block's first sighting.
+    fn allow_for_backlog(&mut self, case: &Case, disturbed: Range<u64>) {
+        let (seen, limit_us) = (case.witness.seen(), case.timeline.limit_us);
+        let own = self.outcomes.0.iter().rfind(|(_, at_us)| *at_us <= disturbed.end).map_or(0, |it| it.0);
+        let later = seen.blocks.values().filter(|it| it.header.slot > own);
+        let (missed, new): (Vec<_>, Vec<_>) = later.partition(|it| it.first_us <= disturbed.end);
+        let Some((first, last)) = missed.first().zip(missed.last()) else { return };
+        let missed_us = last.first_us.saturating_sub(first.first_us.max(disturbed.start));
+        let is_prompt =
+            |slot, first_us| self.outcomes.reached_us(slot).is_some_and(|at| at <= first_us + limit_us / 2);
+        let caught_up = new.iter().find(|it| is_prompt(it.header.slot, it.first_us));
+        let slots = own + 1..=caught_up.map_or(u64::MAX, |it| it.header.slot);
+        self.backlogs.push((slots, disturbed.end + missed_us + limit_us));
+    }
+
+    /// When it had the outcome of `slot`. For a backlog that it worked off in time, the certificates count.
+    fn outcome_us(&self, slot: u64) -> Option<u64> {
+        let at_us = self.outcomes.reached_us(slot)?;
+        let is_backlog = self.backlogs.iter().any(|(slots, by_us)| slots.contains(&slot) && at_us <= *by_us);
+        if is_backlog { self.finals.reached_us(slot) } else { Some(at_us) }
     }
 
     fn certify(&mut self, claim: Claim, at_us: u64) {
@@ -113,6 +139,12 @@ pub(super) fn sessions(case: &Case) -> Vec<Session> {
             },
             _ => {}
         }
+    }
+    let stretches: Vec<_> =
+        timeline.periods.chunk_by(|a, b| a.disturbed == b.disturbed).map(|it| &it[0]).collect();
+    for pair in stretches.windows(2).filter(|pair| pair[0].disturbed) {
+        open.values_mut()
+            .for_each(|session| session.allow_for_backlog(case, pair[0].from_us..pair[1].from_us));
     }
     open.into_values().collect()
 }
@@ -262,9 +294,7 @@ impl Waits {
                 self.certified_max_us = self.certified_max_us.max(wait_us);
                 judge(Rule::TwoSecondsCertified, from_us, wait_us);
             }
-            for (from_us, wait_us) in
-                session.waits_us(case, start_us, session.outcomes.reached_us(slot), false)
-            {
+            for (from_us, wait_us) in session.waits_us(case, start_us, session.outcome_us(slot), false) {
                 self.final_max_us = self.final_max_us.max(wait_us);
                 self.resumed_max_us = self.resumed_max_us.max((from_us > start_us).then_some(wait_us));
                 if wait_us > timeline.limit_us && held_up_by_liar(case, session, slot, from_us) {
@@ -298,8 +328,7 @@ fn check_heals(case: &Case, sessions: &[Session]) {
             sessions.iter().flat_map(|session| &session.finals.0).filter(|(_, at_us)| *at_us <= heal_us);
         let next = known.map(|(slot, _)| slot.saturating_add(1)).max().unwrap_or(1);
         for session in sessions {
-            let Some(wait_us) = session.wait_us(case, heal_us, session.outcomes.reached_us(next), false)
-            else {
+            let Some(wait_us) = session.wait_us(case, heal_us, session.outcome_us(next), false) else {
                 continue;
             };
             longest_us = longest_us.max(Some(wait_us));

@@ -115,3 +115,23 @@ fn certificates_that_come_in_time_do_not_excuse_a_late_outcome() {
     breaks(&[], |run| announce_at(run, 8_000));
     breaks(&["two_seconds_final"], |run| announce_at(run, 8_001));
 }
+
+/// The chain goes on for 1.6 s of a partition that ends at 8.1 s, and the watched validator announces none of that.
+#[test]
+fn a_validator_that_was_cut_off_has_as_long_again_to_announce_but_not_to_hold_certificates() {
+    let cut_off = |run: &mut Run, certified_ms: u64, announced_ms: u64| {
+        run.line(6_300, "fault", json!({"action": "partition"}));
+        run.line(8_100, "fault", json!({"action": "heal"}));
+        for line in run.log.iter_mut().filter(|line| line["type"] == "event") {
+            let until_ms = if line["event"]["type"] == "final" { announced_ms } else { certified_ms };
+            if (6_300..until_ms).contains(&(line["at_us"].as_u64().unwrap() / 1000)) {
+                line["at_us"] = json!(until_ms * 1000);
+            }
+        }
+    };
+    breaks(&[], |run| cut_off(run, 8_200, 11_700));
+    breaks(&["two_seconds_final", "finality_after_heal"], |run| cut_off(run, 8_200, 11_701));
+    breaks(&["two_seconds_certified", "two_seconds_final", "finality_after_heal"], |run| {
+        cut_off(run, 10_101, 10_101)
+    });
+}

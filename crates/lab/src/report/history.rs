@@ -107,9 +107,14 @@ impl History {
             stake += change;
             (at_us, stake * 5 > TOTAL_STAKE as i64)
         }));
-        let links = self.faults().filter(|(_, fault)| fault.is_about_links());
-        excused.extend(spans(links.map(|(at_us, fault)| (at_us, *fault != Fault::Heal))));
+        excused.extend(self.disturbances());
         excused
+    }
+
+    /// When the network was not whole.
+    pub(super) fn disturbances(&self) -> Vec<Range<Micros>> {
+        let links = self.faults().filter(|(_, fault)| fault.is_about_links());
+        spans(links.map(|(at_us, fault)| (at_us, *fault != Fault::Heal)))
     }
 
     /// Whether a partition kept the validator from 60% of the stake at any time in `during`.

@@ -54,15 +54,21 @@ struct Watch {
     /// When each slot first had a certificate that lets the chain move on.
     certified: BTreeMap<Slot, Micros>,
     one_round: BTreeSet<Slot>,
+    /// When each slot had a certificate that makes it final, given its notarization.
+    finalized: BTreeMap<Slot, Micros>,
     finals: Vec<(Micros, Header)>,
 }
 
 pub(super) fn measure(plan: &Plan, history: &History) -> Slots {
-    let watches = watches(history);
+    let mut watches = watches(history);
     let mut blocks = BTreeMap::<Height, (Micros, Header)>::new();
     for &(at_us, header) in watches.iter().flat_map(|watch| &watch.finals) {
         let first = blocks.entry(header.height).or_insert((at_us, header));
         first.0 = first.0.min(at_us);
+    }
+    let firsts: Vec<_> = blocks.values().copied().collect();
+    for disturbed in history.disturbances() {
+        watches.iter_mut().for_each(|watch| watch.allow_for_backlog(&disturbed, &firsts));
     }
     let largest_block = blocks.values().map(|(_, header)| header.transfers).max().unwrap_or(0);
     let blocks: Vec<_> = blocks.into_values().filter(|(at_us, _)| history.load.contains(at_us)).collect();
@@ -131,6 +137,7 @@ impl Watch {
             end_us: start_us,
             certified: BTreeMap::new(),
             one_round: BTreeSet::new(),
+            finalized: BTreeMap::new(),
             finals: Vec::new(),
         }
     }
@@ -142,11 +149,35 @@ impl Watch {
                 if let Claim::FastFinal(block) = certificate.claim {
                     self.one_round.insert(block.slot);
                 }
+                if matches!(certificate.claim, Claim::FastFinal(_) | Claim::Final(_)) {
+                    self.finalized.entry(certificate.claim.slot()).or_insert(at_us);
+                }
                 if !matches!(certificate.claim, Claim::Final(_)) {
                     self.certified.entry(certificate.claim.slot()).or_insert(at_us);
                 }
             }
             Event::Final { header, .. } => self.finals.push((at_us, header)),
+        }
+    }
+
+    /// One that the chain left behind while the network was `disturbed` has as long again, and two seconds, to fetch what it
+    /// missed. Until it has, its blocks count from their certificates. `firsts` says when anyone first announced each.
+    fn allow_for_backlog(&mut self, disturbed: &Range<Micros>, firsts: &[(Micros, Header)]) {
+        let heal_us = disturbed.end;
+        let behind = self.finals.partition_point(|(at_us, _)| *at_us <= heal_us);
+        let Some((_, own)) = self.finals[..behind].last() else { return };
+        let missed = firsts.iter().filter(|(at_us, header)| header.slot > own.slot && *at_us <= heal_us);
+        let Some((first, last)) = missed.clone().next().zip(missed.clone().next_back()) else { return };
+        let by_us = heal_us.saturating_add(last.0.saturating_sub(first.0.max(disturbed.start)) + PROMISED_US);
+        for (at_us, header) in &mut self.finals[behind..] {
+            let first_us = firsts.iter().find(|(_, it)| it.slot == header.slot).map_or(*at_us, |it| it.0);
+            if *at_us > by_us || (first_us > heal_us && *at_us <= first_us + PROMISED_US / 2) {
+                break;
+            }
+            let proofs = self.finalized.range(header.slot..);
+            let proven =
+                proofs.filter_map(|(slot, &final_us)| Some(final_us.max(*self.certified.get(slot)?)));
+            *at_us = proven.fold(*at_us, Micros::min).max(heal_us);
         }
     }
 
@@ -267,6 +298,19 @@ mod tests {
         let again_and_then_late = watch(4_500, &[(5_100, 2), (7_600, 3)], &[]);
         assert_eq!(longest_ms(Some(again_and_then_late)), [Some(2600.0); 2]);
         assert_eq!(longest_ms(None), [Some(3000.0); 2], "its stream never opens again");
+    }
+
+    #[test]
+    fn a_backlog_counts_from_its_certificates_only_if_it_is_worked_off_in_time() {
+        let block = |seconds, slot| (seconds * SECOND, Header { slot, ..Header::GENESIS });
+        let firsts = [block(1, 1), block(2, 2), block(5, 3)];
+        for (announced, counted) in [(11, 7), (12, 12)] {
+            let proof = BTreeMap::from([(3, 7 * SECOND)]);
+            let finals = vec![block(1, 1), block(announced, 2), block(announced, 3)];
+            let mut watch = Watch { certified: proof.clone(), finalized: proof, finals, ..Watch::new(0, 0) };
+            watch.allow_for_backlog(&(SECOND..6 * SECOND), &firsts);
+            assert_eq!(watch.finals[1..], [block(counted, 2), block(counted, 3)]);
+        }
     }
 
     #[test]
