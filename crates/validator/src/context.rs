@@ -1,5 +1,6 @@
 //! What every component works with: who we are, the time, chance, and the commands so far.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use rand_chacha::ChaCha8Rng;
@@ -25,6 +26,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// The most datagrams that we send in a second.
+    pub(crate) fn pace(&self) -> u64 {
+        self.tuning.pace(&self.chain, self.me).map_or(u32::MAX, NonZeroU32::get).into()
+    }
+
     /// The committee of the slots in play.
     pub(crate) fn committee(&self) -> &Committee {
         self.chain.committee(self.tip_slot)

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rand::Rng;
 use tidewater_chain::{Evidence, SLOTS_PER_WINDOW, SliceHeader, Slot, ValidatorId, Window};
-use tidewater_rotor::{Assembler, CodedSlice, Piece, Rebuild, Refusal, Relays, Via};
+use tidewater_rotor::{Assembler, Budget, CodedSlice, Piece, Rebuild, Refusal, Relays, Via};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::early::{Arrival, Early};
@@ -30,17 +30,21 @@ pub(crate) struct Receiver {
     early: Early,
     assembler: Assembler,
     run: Run,
+    /// The datagrams that each leader may have us send, which is no faster than they leave. Its allowance for a window takes
+    /// two seconds at our pace, and the next leader's pieces would wait behind that.
+    relaying: Budget,
     next_repair: Time,
     findings: VecDeque<Finding>,
 }
 
 impl Receiver {
     pub(super) fn new(cx: &Context, relays: &Relays) -> Self {
-        let ours = relays.allowance(cx.me);
+        let (ours, pace) = (relays.allowance(cx.me), cx.pace());
         Self {
             early: Early::new(cx.committee().ids().map(|id| relays.allowance(id) + ours).collect()),
             assembler: Assembler::new(ours),
             run: Run::default(),
+            relaying: Budget::new(cx.committee().size(), pace, u64::MAX),
             next_repair: Time::ZERO,
             findings: VecDeque::new(),
         }
@@ -113,8 +117,9 @@ impl Receiver {
         let Arrival { from, piece, via, ends_run } = it;
         // Votes may overtake a slot's last pieces, but what is older can only be a liar's, spent on another's time.
         let may_ask = || from == cx.chain.leader(slot) && slot + 1 >= consensus.first_uncertified();
-        let via = if via == Via::Leader && !may_ask() { Via::Relay } else { via };
-        if self.take(cx, from, &piece, via) {
+        let is_refused = via == Via::Leader && !(may_ask() && self.relaying.allows(cx.now, from));
+        if self.take(cx, from, &piece, if is_refused { Via::Relay } else { via }) {
+            self.relaying.charge(cx.now, from, peers.all().len());
             let index = usize::from(piece.index);
             if echoed_piece(&piece.slice.header, index) == index {
                 cx.effects.send(from, Message::Echo { slot, slice });
