@@ -424,6 +424,9 @@ pub(crate) mod flow {
     /// Queues that lose this share of the pieces lose votes and whole slices too.
     pub(crate) const HARMFUL_LOSS_PERCENT: u8 = 10;
 
+    /// Lying relays can lose that much for ever, so loss alone takes no more than half a block away.
+    pub(crate) const LEAST_FOR_LOSS: f64 = 12_000.0;
+
     /// Beside live blocks, those who are catching up get one part in so many of the budget for repair, or in as many as there
     /// are validators if those are fewer. It is a quarter of what a validator relays at full load, and with a fifth of them
     /// catching up it gives each the pace of a full chain.

@@ -23,7 +23,7 @@ use self::soundings::Soundings;
 use crate::context::Context;
 use crate::policy::flow::{
     CAREFUL_STEP, CATCH_UP_GROWTH, CATCH_UP_ONE_IN, GROWTH, HARMFUL_LOSS_PERCENT, LEAST_CAPACITY,
-    NEGLIGIBLE_LOSS_PERCENT, REMEMBERED_SLOTS, RETREAT, STEEPEST_RETREAT, UNEVEN,
+    LEAST_FOR_LOSS, NEGLIGIBLE_LOSS_PERCENT, REMEMBERED_SLOTS, RETREAT, STEEPEST_RETREAT, UNEVEN,
 };
 use crate::view::View;
 use crate::{Report, Time};
@@ -146,20 +146,29 @@ impl Flow {
         self.carried.truncate(REMEMBERED_SLOTS - 1);
         self.carried.push_front(carried);
 
+        let is_host_behind = signs.is_link_behind || cx.effects.is_disk_behind(cx.now, cx.timing.slot);
         // Loss and lateness come of bad wires and of liars too, and then a smaller block cures nothing. And queues that do
         // no harm only show that the network is used.
         let unevenness = self.soundings.unevenness();
         let has_queues = unevenness >= UNEVEN;
-        let is_harmed = signs.is_chain_late || self.losses.latest_percent() >= HARMFUL_LOSS_PERCENT;
-        self.is_swamped = (has_queues && is_harmed)
-            || signs.is_link_behind
-            || cx.effects.is_disk_behind(cx.now, cx.timing.slot);
+        let is_lossy = self.losses.latest_percent() >= HARMFUL_LOSS_PERCENT;
+        self.is_swamped = is_host_behind || (has_queues && (is_lossy || signs.is_chain_late));
 
-        let next = match (lap.is_behind, self.is_swamped) {
-            (true, _) => carried * RETREAT,
-            (false, true) => (self.most_carried() * RETREAT).min(self.capacity / GROWTH),
-            (false, false) if has_queues => self.capacity + CAREFUL_STEP,
-            (false, false) => f64::MAX,
+        let retreat = (self.most_carried() * RETREAT).min(self.capacity / GROWTH);
+        // What one leader can feign costs only a step, which the others' slots more than win back.
+        let step_back = self.capacity - 2.0 * CAREFUL_STEP;
+        let next = if lap.is_behind {
+            carried * RETREAT
+        } else if is_host_behind {
+            retreat
+        } else if !has_queues {
+            f64::MAX
+        } else if is_lossy && self.capacity > LEAST_FOR_LOSS {
+            (if lost_percent >= HARMFUL_LOSS_PERCENT { retreat } else { step_back }).max(LEAST_FOR_LOSS)
+        } else if signs.is_chain_late {
+            step_back
+        } else {
+            self.capacity + CAREFUL_STEP
         };
         self.capacity = next
             .clamp(self.capacity * STEEPEST_RETREAT, self.capacity * GROWTH)

@@ -127,6 +127,14 @@ fn among_queues_we_grow_with_care_and_ask_for_no_more_pieces_for_the_loss_that_t
 }
 
 #[test]
+fn where_round_trips_are_always_uneven_one_leader_costs_a_step_a_slot_and_relays_at_most_half_a_block() {
+    let mut feigned = Loaded::new(0);
+    feigned.1.losses.note(3, Arrivals { relayed: 55, total: 100 });
+    assert_eq!(feigned.play(4, false, through_queues), 22_000);
+    assert_eq!(Loaded::new(45).play(100, false, through_queues), 12_000);
+}
+
+#[test]
 fn a_send_queue_that_stands_is_enough() {
     let mut loaded = Loaded::new(0);
     loaded.1.on_unsent(&loaded.0.cx, SLOT);
