@@ -73,8 +73,6 @@ pub(crate) struct Timing {
     pub(crate) repeat_spread: Duration,
     /// How long a leader's word that it is congested holds. What it leaves goes to the next leader, so it lasts a window.
     pub(crate) congestion: Duration,
-    /// By how much a datagram may be overtaken on its way, and not count as lost.
-    pub(crate) reordering: Duration,
 }
 
 impl Timing {
@@ -113,7 +111,6 @@ impl Timing {
             echo_margin: ms * 60,
             repeat_spread: ms * 32,
             congestion: slot * 4,
-            reordering: ms * 10,
         }
     }
 }

@@ -144,7 +144,7 @@ impl Courier {
         let (line, mut lost) = (&mut self.line, Vec::new());
         while let Some(oldest) = line.unanswered.first_entry() {
             let expected_at = oldest.get().expected_at;
-            if expected_at + self.timing.reordering > line.answered_up_to {
+            if expected_at + self.timing.jitter > line.answered_up_to {
                 let wait = self.timing.jitter * 2_u32.saturating_pow(line.tries);
                 if now < expected_at.max(line.silent_since + self.answer_wait) + wait {
                     break;
