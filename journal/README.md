@@ -38,9 +38,12 @@ A page whose design has since been *replaced* says so at its top.
 
 ## Load
 
-- [Getting a transfer to the leader](forwarding.md): aiming at the right leader, and pacing
+- [Getting a transfer to the leader](forwarding.md): aiming at the right leader, and pacing; partly *replaced*
+- [Forwarding that does not multiply](late-is-not-lost.md): fewer answers, and late is not lost
 - [What to do with a transfer that can no longer be paid](unpayable.md): why none is kept in case the funds return
-- [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines
+- [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines; partly *replaced*
+- [Making overload level off](levelling-off.md): seeing queues that are outside the process
+- [Catching up without costing a slot](catching-up.md): a budget that yields, and fetching only the gap
 - [Pausing offenders](pausing.md): with and without, and two ways out that a liar found; *replaced*
 - [A new leader's first block](first-blocks.md): what real machines showed that forecasts had not
 - [A leader that does not wait for its parent](early-start.md): slices that propose, and a last one that names the parent

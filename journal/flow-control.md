@@ -1,5 +1,7 @@
 # Flow control from validators' own queues
 
+The controller has since [learned to see the network](levelling-off.md), and the courier's rules have been [replaced](late-is-not-lost.md).
+
 **The problem.** The throttle judged a block by the time from its closing to its certificate. The leader sets the first and the wires much of the second, so liars steered it and slow links
 looked like overload. It had a dozen fractions, and other rules above 128 validators. Its last commit is 5457c2e.
 

@@ -1,5 +1,7 @@
 # Getting a transfer to the leader
 
+Sending to two leaders, the credit and the timeouts have since been [replaced](late-is-not-lost.md).
+
 **The problem.** A transfer that reaches a leader just after its last block has closed waits a round trip to be noticed,
 and then most of a slot. One window in 1.6 s and a way of up to 160 ms would make that roughly 4% of transfers, which is all of p99.
 
