@@ -20,4 +20,41 @@ all is well, and up to twenty while certificates pile up above the last final bl
 **The mend.** The pace is for fan-outs, so a message for one peer is neither held back nor counted, unless it is repair. An urgent fan-out goes before urgent messages for one peer.
 A queue of their own within the pace was not built: before relayed pieces the answers would starve those, and after them honest askers would wait behind the liars'.
 
-**What is left.** The answers are still sent. Where machines drop what they cannot carry, liars can make them drop votes so.
+**What is left.** The answers are still sent. Where machines drop what they cannot carry, liars can make them drop votes so. With five of those validators to a machine of
+12,000 datagrams a second, the mended chain has a p99 of 910 ms while the liars behave, and leaves 7,868 transfers unanswered while they pester. That does not tell the answers from the questions, for most machines
+there have a liar on them. The budget counts answers and not their datagrams, and nobody has tried a smaller one.
+
+## Stake that leaves late is not seen to return
+
+Timeouts go back when a validator answers that has not since they began to grow. One that answered at first and left later is not new, and rightly so, or a liar could keep them short by coming and going.
+
+In the simulator, 20% were down, and a liar of 19% kept the chain moving and never final, and sent no block in its own windows. One host of 2% was cut off for a minute, and then another until the tenth.
+Timeouts grew to over 4 s. In one seed of four the liar led as the network healed, and its window lasted **4.7 s** from then; with the same host away throughout, 0.2 s. Later windows of the liar's took 0.7 s at most.
+
+It is not mended, for pings cannot tell those two hosts from two liars who take turns. [The promises](../docs/promises.md#the-fine-print) now say so.
+
+With the same host away for 400 s, one seed of eight also failed "two seconds" at that host alone: 2 s after its return it still lacked a certificate for an early slot of a stretch of over a thousand. That was not traced.
+
+## What held
+
+Forecasts on 3c88758 of 240 validators with a fifth of the pace, so with collectors and drawn seats. 19% lied and 20% had crashed; 300 transfers a second for 50 s; one fresh seed each.
+No transfer went unanswered, and no honest leader was skipped.
+
+| lie | p99 ms | slowest certificate |
+|---|---|---|
+| `example-44` | 1,536 | 934 |
+| `discord` | 1,408 | 965 |
+| `last-moment` | 3,234 | 1,346 |
+| `loiter` | 2,160 | 978 |
+| `mix` | 2,006 | 1,069 |
+| `pester` | 931 | 498 |
+| `selective-votes` | 1,158 | 689 |
+| `withholding` | 2,289 | 1,065 |
+
+These were only reasoned through, and gave no attack:
+
+- **Collectors.** Every vote that a fallback rule needs goes to all by the slot's deadline, whatever certificates liars show. Liars cannot seem nearer, so they cannot take the honest out of a collector's audience.
+- **Old disks.** A hello lists 128 slots, and at most 80 lie between the first slot that a validator resumes in and its last vote. A peer keeps votes for every slot that the asker may resume in. A liar
+  cannot revoke a sound log, for that takes a signature which the log lacks. The assumption is exact, once it says *when* the answers came; two sentences now do.
+- **The operator's word.** Another user of the machine can take the socket's name first. The validator then warns and cannot be confirmed, and that user can tell the operator that it was. It cannot make a backup trusted.
+  A start script that asks again and again does get its word taken, after 2.2 s; nothing can stop that.
