@@ -43,7 +43,10 @@ is not held back. Halved fan-outs would gain 7 ms more, but double what the lead
 We expected much of relays in the receiver's own region, which spare a piece its detour. In the model the blocks came 60 ms sooner, and were final 2 ms sooner. A one-round certificate
 needs the votes of a far region, and those need the witnesses, so the pieces are not what it waits for. It would also have let liars starve a region.
 
-## Workers go last
+## Workers at a lower priority lost
 
-A slice wakes all of a validator's workers at once, and on a busy machine the threads that relay and vote then wait for a core. So workers now run at a lower priority. On 31 real machines, one run each,
-p50 / p99 at 48,000/s went from 717 / 1,171 ms to 608 / 908, and at 57,000/s from 871 / 1,815 to 869 / 2,005. The first of those runs was also the machines' first, so that is a hint and no more.
+A slice wakes all of a validator's workers at once, and on a busy machine the threads that relay and vote then wait for a core. So we ran the workers at a lower priority (a06504e). On 31 real machines, one run each,
+p50 / p99 at 48,000/s went from 717 / 1,171 ms to 608 / 908, and at 57,000/s from 871 / 1,815 to 869 / 2,005. The first of those runs was also the machines' first, so that was a hint and no more.
+
+But on a machine with no time to spare, the workers then got almost none. In `bench-stall` on eight cores they had 0.08 of a core for each validator, less than the API's thread and the core's, which were busy with the backlog that
+this made. A priority that fails just when load is the trouble is not worth a hint, so it is gone.

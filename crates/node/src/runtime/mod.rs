@@ -36,9 +36,6 @@ use crate::metrics::Metrics;
 /// The API takes notices as fast as they come. So many unread means that its thread is stuck.
 const MAX_NOTICES: usize = 16_384;
 
-/// A slice wakes all workers at once, for milliseconds. The threads that relay and vote need microseconds, and must not wait.
-const WORKER_NICENESS: i32 = 8;
-
 /// What a runtime is made of.
 pub(crate) struct Parts {
     pub(crate) chain: Arc<Chain>,
@@ -101,11 +98,7 @@ impl Runtime {
         runtime.spawn(halt, "worker", |it| it.jobs.slices.serve(&it.verifier, &it.inbox, None))?;
         for _ in 0..workers {
             let watch = watch.clone();
-            runtime.spawn(halt, "worker", |it| {
-                // Best effort. On Linux it is this thread's alone.
-                let _ = rustix::process::nice(WORKER_NICENESS);
-                it.jobs.others.serve(&it.verifier, &it.inbox, watch)
-            })?;
+            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&it.verifier, &it.inbox, watch))?;
         }
         runtime.spawn(halt, "core", |_| core.run())?;
         Ok((runtime, notices))
