@@ -33,4 +33,5 @@ A datagram could at first be overtaken by only 10 ms. With 30 ms of jitter on th
 - **`CREDIT_STEP`**, which shrank the credit after a leader that lost much. It did have a job. Without it, 20 validators on links of 5 Mbit/s lost 27 leaders in a row, each buried in forwards.
   The credit now follows the limit on blocks, and [that halves while nothing becomes final](levelling-off.md), which does the same job.
 
-**Kept: sparing the validators at the leader's address** from relaying. A model of the machines' queues had the leader lose its last slice in 15 to 30% of slots without that. It was not measured again after the answers were thinned.
+**Kept: sparing the validators at the leader's address** from relaying. With 1,200 validators offered 66,000/s on machines of 40,000 datagrams a second (seed 4120), the chain carried 46,246/s with
+it and 36,858 without. Leaders' machines dropped 305 of the pieces that they dealt, against 9,768, and without it an honest slot was skipped.

@@ -35,6 +35,12 @@ and 1,896 to 2,089 on five fresh ones, where it had been 2,896. Our own send que
 | 7367ab1: harm is a quarter lost, growth a sixteenth | 26,455 | 15.7% | 3,262 ms | 62 million |
 | just before 521329c: a tenth lost, growth of 250 among queues, no more pieces for that tenth, the two mends above, and fewer witnesses | 45,476 | none | 862 | 13 million |
 
+With the step that is told of below, and 66,000/s offered for 12 s on fresh seed 4120, those machines carried 46,246/s. No leader was skipped, and every slot was decided within 899 ms.
+Their best steady rate was not searched for; losses pass a tenth at about 50,000/s.
+
+`bench-surge` could not be run for real, and its forecast misses: the slowest ten blocks carried 46,919/s and two leaders were skipped. There each refused client tries again in every slot, as an event of its own, and after 17 s that
+fills the core thread. The controller does not watch that thread.
+
 ## What liars can still do
 
 We took queues for proof that the network is busy, and so let a single leader's lateness or loss set off a full retreat. But with 30 ms of jitter there always seem to be queues, and a liar who loitered held blocks below the load
@@ -42,3 +48,5 @@ We took queues for proof that the network is busy, and so let a single leader's 
 
 Relays that drop a tenth of the pieces can still halve the blocks, wherever there are queues or jitter. That is so among 1,200 on shared machines under load. We found no count of loss that tells them from a full queue, when each relay has
 three pieces in a block. The price of the bound is that outside queues which cannot carry even half a block are met only slowly, by lateness.
+
+Under a cap, liars with many keys can also drop more than the lean code spares. Until two leaders' blocks have shown that, honest leaders can lose their slots: `mislead-capped` on seed 4121 lost its first two.
