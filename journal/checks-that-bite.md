@@ -36,6 +36,7 @@ Syncs of up to 900 ms were first drawn with the oracle unchanged. 11 seeds of 60
   same, for the witnesses' logs reach only as far as may be skipped ahead. Reaching further would lengthen the fence for every restart, so we left it.
 
 So where a sync outlasts a slot, [the oracle allows for these](../docs/promises.md#what-the-checks-let-pass). Up to 300 ms it allows nothing.
+Since [a review](../docs/audit.md#the-changed-checks-reviewed), each seed is first played without the allowance, and printed as a miss if it needs it.
 
 The witnesses' mend is enough for such disks, so no seed needed timeouts to grow. Crawls do.
 
@@ -64,6 +65,7 @@ had an outcome after 2,475 ms, and the checker passed it with 1,233. The checker
 
 That was too much in one case. On 31 real machines, a region was cut off for 9 s while the chain went on, and announced what it had missed after 3 s.
 No design fetches any amount in 2 s. So the checker and the report give such a validator as long again as it missed, and meanwhile ask for its certificates within 2 s.
+The review took that out of the report's figures for outcomes again.
 
 ## Junk that had expired
 

@@ -115,7 +115,9 @@ impl Leader {
             Lie::WithholdBlocks => {}
             Lie::Drip => {
                 let step = DRIP_STEPS_MS[plot.draw(Window::of(slice.slot), DRIP_STEPS_MS.len())];
-                self.told.leaves_at += Duration::from_millis(step * (u64::from(slice.index) + 1));
+                // A window's later blocks begin with no empty slice, and are to end no sooner for that.
+                let steps = u64::from(slice.index) + if Window::starts_at(slice.slot) { 1 } else { 2 };
+                self.told.leaves_at += Duration::from_millis(step * steps);
                 post.by_relays(slice.pieces(plot), plot);
             }
             Lie::StaleParent => {
@@ -203,6 +205,8 @@ fn strikes(lie: Lie, plot: &Plot, slice: &Slice) -> bool {
         Lie::StaleParent => true,
         Lie::EquivocateLast => slice.last,
         Lie::EquivocateFlag if plot.lie == Lie::Fork => slice.last,
+        // A slice that names no parent cannot end a valid block.
+        Lie::EquivocateFlag => slice.last || (slice.index >= index && slice.basis.parent().is_some()),
         Lie::WithholdBlocks => slice.index >= index || slice.last,
         _ => chosen,
     }

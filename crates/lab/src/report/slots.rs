@@ -66,6 +66,9 @@ pub(super) fn measure(plan: &Plan, history: &History) -> Slots {
         let first = blocks.entry(header.height).or_insert((at_us, header));
         first.0 = first.0.min(at_us);
     }
+    // Outcomes are timed as clients saw them. Only the certificates do not wait for a backlog to be fetched.
+    let [_, finalized] = slowest_views(&history.excused(plan), history, &watches);
+    let finality_after_heal_ms = after_heals(history, &watches).map(to_ms);
     let firsts: Vec<_> = blocks.values().copied().collect();
     for disturbed in history.disturbances() {
         watches.iter_mut().for_each(|watch| watch.allow_for_backlog(&disturbed, &firsts));
@@ -76,7 +79,7 @@ pub(super) fn measure(plan: &Plan, history: &History) -> Slots {
     let intervals = Spans::new(steps().map(|pair| pair[1].0.saturating_sub(pair[0].0)).collect());
     let one_round =
         blocks.iter().filter(|(_, header)| watches.iter().any(|w| w.one_round.contains(&header.slot)));
-    let [certified, finalized] = slowest_views(&history.excused(plan), history, &watches);
+    let [certified, _] = slowest_views(&history.excused(plan), history, &watches);
     let late = finalized.count() - finalized.count_within(PROMISED_US);
     Slots {
         blocks: blocks.len() as u64,
@@ -89,7 +92,7 @@ pub(super) fn measure(plan: &Plan, history: &History) -> Slots {
         slots_timed: finalized.count(),
         slot_final_over_2s: late,
         slot_final_over_2s_percent: percent(late, finalized.count()),
-        finality_after_heal_ms: after_heals(history, &watches).map(to_ms),
+        finality_after_heal_ms,
         finals: blocks,
     }
 }

@@ -59,6 +59,8 @@ pub(super) struct Plan {
     pub(super) commit_time: Micros,
     /// How much longer every sync takes. The healing does not end that.
     pub(super) sync_time: Micros,
+    /// Set only to play a seed again that has missed a time for that reason. See [`Self::disk_allowance`].
+    pub(super) allows_for_disks: bool,
 
     pub(super) byzantine: Vec<ValidatorId>,
     /// `None` makes them twins: two honest processes with one key.
@@ -91,6 +93,7 @@ impl Plan {
             transfers_per_s: 4,
             commit_time: 0,
             sync_time: 0,
+            allows_for_disks: false,
             byzantine: Vec::new(),
             lie: None,
             forgetful: Vec::new(),
@@ -193,9 +196,13 @@ impl Plan {
         if self.has_long_fan_outs() { 8 * 400 * MS } else { 0 }
     }
 
-    /// Promise 4 leaves no time for syncs that outlast a slot. A slot may wait for two: its first round's, and its fallback's.
+    pub(super) fn has_syncs_that_outlast_a_slot(&self) -> bool {
+        self.sync_time > 400 * MS
+    }
+
+    /// By how much such syncs may break promise 4. A slot may wait for two: its first round's, and its fallback's.
     pub(super) fn disk_allowance(&self) -> Micros {
-        if self.sync_time > 400 * MS { 2 * self.sync_time } else { 0 }
+        if self.allows_for_disks { 2 * self.sync_time } else { 0 }
     }
 
     pub(super) fn has_long_fan_outs(&self) -> bool {

@@ -277,6 +277,16 @@ fn blocks_keep_becoming_final_on_a_network_that_is_far_too_slow() {
         .for_each(|seed| assert_finality_goes_on(&on_slow_network(seed, 2_000 * SECOND), [600, 900, 1_200]));
 }
 
+/// The timeouts are made for a tenth of this delay, and a liar does not vote.
+#[test]
+fn and_on_wires_that_are_far_too_long() {
+    for seed in 0..4 {
+        let plan = with_liars(seed, Lie::WithholdVotes, &[19], &[27, 27, 27]);
+        let plan = Plan { diameter: 1_600 * MS, heal_at: 1_000 * SECOND, ..plan };
+        assert_finality_goes_on(&plan, [60, 120, 180]);
+    }
+}
+
 /// Timeouts have grown by then, and a liar would use them up.
 #[test]
 fn slots_take_two_seconds_again_once_a_slow_network_has_healed() {
