@@ -110,7 +110,7 @@ impl Validator {
             witnesses: Witnesses::default(),
             committer: Committer::default(),
             repair: Repair::new(&cx),
-            flow: Flow::new(),
+            flow: Flow::new(ledger.tip()),
             forwarder: Forwarder::new(&cx, outbox_seed, first_number),
             blocks: Blocks::new(&mut cx, &relays, ledger, recovered.blocks),
             leader: Leader::new(&cx, relays, intake_seed, recovered.led),

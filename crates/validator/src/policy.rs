@@ -418,6 +418,10 @@ pub(crate) mod flow {
     /// A link of 5 Mbit/s carries blocks of this size, and growth from here to a full block takes half a minute.
     pub(crate) const LEAST_CAPACITY: u16 = 250;
 
+    /// After a stall the limit grows by this factor in each slot. It is then under twice what the machines carry by the time
+    /// that their reports come.
+    pub(crate) const SLOW_START_GROWTH: f64 = 1.25;
+
     /// Queues that lose this share of the pieces lose votes and whole slices too.
     pub(crate) const HARMFUL_LOSS_PERCENT: u8 = 10;
 

@@ -7,6 +7,7 @@
 
 mod losses;
 mod reports;
+mod slow_start;
 mod soundings;
 #[cfg(test)]
 mod tests;
@@ -14,11 +15,12 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_chain::{MAX_BLOCK_TRANSFERS, ValidatorId};
+use tidewater_chain::{Header, MAX_BLOCK_TRANSFERS, ValidatorId};
 use tidewater_rotor::Redundancy;
 
 use self::losses::Losses;
 use self::reports::Reports;
+use self::slow_start::SlowStart;
 use self::soundings::Soundings;
 use crate::context::Context;
 use crate::policy::flow::{
@@ -47,6 +49,7 @@ pub(crate) struct Flow {
     catch_up_share: f64,
     /// How often the limit is halved because nothing becomes final, whatever the reason and whatever is reported.
     halvings: u32,
+    slow_start: SlowStart,
     /// Whether the last look found the network or the disk overloaded.
     is_swamped: bool,
     next_look: Time,
@@ -60,13 +63,14 @@ pub(crate) struct Flow {
 
 /// What it is told.
 impl Flow {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(tip: &Header) -> Self {
         let (next_look, signs, carried, losses, soundings, reports) = Default::default();
         let (capacity, catch_up_share) = (MAX_BLOCK_TRANSFERS as f64, 1.0);
         Self {
             capacity,
             catch_up_share,
             halvings: 0,
+            slow_start: SlowStart::new(tip),
             is_swamped: false,
             next_look,
             signs,
@@ -105,6 +109,7 @@ impl Flow {
         if cx.now >= self.next_look {
             self.next_look = cx.now + cx.timing.slot;
             self.losses.count(cx, view.blocks.receiver.assembler(), view.consensus.first_uncertified());
+            self.slow_start.look(view.ledger().tip(), self.halvings > 0);
             let report = self.look(cx);
             self.reports.send(cx, view, report);
         }
@@ -116,8 +121,9 @@ impl Flow {
 impl Flow {
     /// The most transfers in a block, as far as we have been told. Only the coming leaders are.
     pub(crate) fn block_limit(&self, cx: &Context) -> usize {
-        let followed = self.reports.followed().capacity.unbounded_shr(self.halvings);
-        usize::from(followed.max(LEAST_CAPACITY)).min(cx.tuning.block_transfers)
+        let limit =
+            self.reports.followed().capacity.unbounded_shr(self.halvings).min(self.slow_start.limit());
+        usize::from(limit.max(LEAST_CAPACITY)).min(cx.tuning.block_transfers)
     }
 
     /// What a forwarder expects the limit to be: the others mostly find what we do.

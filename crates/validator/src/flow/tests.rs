@@ -9,7 +9,7 @@ const SLOT: Duration = Duration::from_millis(400);
 
 /// What a leader among twenty equal validators follows, once so many have sent it `report`.
 fn followed(reporters: ValidatorId, report: Report) -> (usize, Redundancy) {
-    let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new());
+    let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new(&Header::GENESIS));
     (1..=reporters).for_each(|from| flow.on_report(Time::ZERO, from, report));
     flow.tick(&mut bench.cx, view!(bench), false);
     (flow.block_limit(&bench.cx), flow.redundancy())
@@ -26,7 +26,7 @@ fn a_fifth_of_the_stake_moves_nothing_and_a_quarter_is_followed() {
 
 /// Our capacity after a slot in which a full block came at once, and `checked` of its transfers were checked.
 fn capacity_after_a_burst(checked: usize) -> u16 {
-    let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new());
+    let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new(&Header::GENESIS));
     (0..100).for_each(|_| bench.cx.effects.backlog().on_begun(Time::ZERO, 1_000));
     (0..checked / 1_000).for_each(|_| bench.cx.effects.backlog().on_done());
     bench.wait(SLOT);
@@ -35,7 +35,7 @@ fn capacity_after_a_burst(checked: usize) -> u16 {
 
 #[test]
 fn workers_that_stumble_for_half_a_slot_are_not_behind() {
-    let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new());
+    let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new(&Header::GENESIS));
     bench.wait(SLOT / 2);
     bench.cx.effects.backlog().on_begun(bench.cx.now, 1_000);
     bench.wait(SLOT / 2);
@@ -59,7 +59,7 @@ fn one_leader_cannot_feign_a_loss() {
 
 #[test]
 fn only_one_who_is_not_well_reports() {
-    let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new());
+    let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new(&Header::GENESIS));
     flow.tick(&mut bench.cx, view!(bench), false);
     assert_eq!(bench.sent(), []);
     bench.cx.effects.backlog().on_begun(Time::ZERO, 1);
@@ -73,7 +73,7 @@ struct Loaded(Bench, Flow);
 
 impl Loaded {
     fn new(lost_percent: usize) -> Self {
-        let mut flow = Flow::new();
+        let mut flow = Flow::new(&Header::GENESIS);
         let arrivals = Arrivals { relayed: 100 - lost_percent, total: 100 };
         [1, 2].into_iter().for_each(|leader| flow.losses.note(leader, arrivals));
         Self(Bench::new(&[&[81; 10][..], &[10; 19]].concat()), flow)
@@ -153,7 +153,7 @@ fn those_who_catch_up_get_more_until_there_are_queues_and_yield_before_blocks_do
 
 #[test]
 fn while_nothing_becomes_final_the_limit_halves_in_each_slot() {
-    let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new());
+    let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new(&Header::GENESIS));
     let limit_after = |wait| {
         bench.wait(wait);
         flow.tick(&mut bench.cx, view!(bench), false);
@@ -161,4 +161,18 @@ fn while_nothing_becomes_final_the_limit_halves_in_each_slot() {
     };
     let waits = [SLOT * 6, SLOT, SLOT, SLOT * 1_000];
     assert_eq!(waits.map(limit_after), [24_000, 12_000, 6_000, LEAST_CAPACITY.into()]);
+}
+
+#[test]
+fn after_a_stall_blocks_grow_from_the_largest_of_the_last_few_and_after_a_restart_from_the_last() {
+    let block = |height, transfers| Header { height, transfers, ..Header::GENESIS };
+    let mut start = SlowStart::new(&Header::GENESIS);
+    let looks =
+        [(1, 8_000, false), (2, 0, false), (2, 0, true), (2, 0, false), (5, 250, false), (6, 250, false)];
+    let limits = looks.map(|(height, transfers, is_stalled)| {
+        start.look(&block(height, transfers), is_stalled);
+        start.limit()
+    });
+    assert_eq!(limits, [24_000, 24_000, 8_000, 8_000, 10_000, 12_500]);
+    assert_eq!([0, 9_000].map(|transfers| SlowStart::new(&block(1, transfers)).limit()), [250, 9_000]);
 }

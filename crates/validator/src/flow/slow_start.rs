@@ -1,0 +1,44 @@
+//! After a stall or a restart, blocks begin at the size that the chain is known to carry, and grow from there.
+//!
+//! A backlog is then waiting, and nobody has been behind lately, so the reports allow a full block. They take two or three
+//! slots to say otherwise, and by then such blocks would have cost the first leaders their windows.
+
+use std::collections::VecDeque;
+
+use tidewater_chain::{Header, Height, MAX_BLOCK_TRANSFERS};
+
+use crate::policy::flow::{LEAST_CAPACITY, REMEMBERED_SLOTS, SLOW_START_GROWTH};
+
+#[derive(Debug)]
+pub(super) struct SlowStart {
+    limit: f64,
+    /// The last final block that we have looked at, and the sizes of the latest such.
+    height: Height,
+    sizes: VecDeque<u32>,
+}
+
+impl SlowStart {
+    pub(super) fn new(tip: &Header) -> Self {
+        let limit = MAX_BLOCK_TRANSFERS as f64;
+        let mut new = Self { limit, height: tip.height, sizes: [tip.transfers].into() };
+        new.look(tip, true);
+        new
+    }
+
+    /// To be called once a slot.
+    pub(super) fn look(&mut self, tip: &Header, is_stalled: bool) {
+        if std::mem::replace(&mut self.height, tip.height) != tip.height {
+            self.sizes.truncate(REMEMBERED_SLOTS - 1);
+            self.sizes.push_front(tip.transfers);
+            self.limit = (self.limit * SLOW_START_GROWTH).min(MAX_BLOCK_TRANSFERS as f64);
+        }
+        // A chain that has yet to begin has no backlog.
+        if is_stalled && tip.height > 0 {
+            self.limit = self.sizes.iter().copied().fold(LEAST_CAPACITY.into(), u32::max).into();
+        }
+    }
+
+    pub(super) fn limit(&self) -> u16 {
+        self.limit as u16
+    }
+}
