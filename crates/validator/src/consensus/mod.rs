@@ -24,6 +24,7 @@ use self::standstill::Standstill;
 use crate::context::Context;
 use crate::paced::Paced;
 use crate::peers::Peers;
+use crate::policy::blocks::RECENT_SLOTS;
 use crate::policy::consensus::GOSSIP_PEERS;
 use crate::progress::Progress;
 use crate::{Ask, Counter, Job, Message, Note, Recipients, Time};
@@ -52,6 +53,8 @@ pub(crate) struct Consensus {
     standstill: Standstill,
     /// The last window that an earlier life of ours claimed, and when to tell the others not to wait for it.
     forfeit: Option<(Window, Time)>,
+    /// Since when our ledger has been far behind finality.
+    lagging_since: Option<Time>,
 }
 
 /// Lends the parts a view of Votor and the progress, while one of them is borrowed to be changed.
@@ -82,6 +85,7 @@ impl Consensus {
             recovery,
             standstill: Standstill::default(),
             forfeit: None,
+            lagging_since: None,
         }
     }
 
@@ -224,6 +228,8 @@ impl Consensus {
         voting_from: Slot,
         arriving: impl FnOnce(&Context, Slot) -> Arriving,
     ) {
+        let is_lagging = self.votor.finalized().slot > cx.tip_slot + RECENT_SLOTS;
+        self.lagging_since = self.lagging_since.or(Some(cx.now)).filter(|_| is_lagging);
         let window = self.votor.ready_window();
         let open_from = voting_from.max(self.votor.finalized().slot + 1);
         if let Some(slot) =
@@ -346,7 +352,9 @@ impl Consensus {
     fn is_led_by_absentee(&self, cx: &Context, peers: &Peers, window: Window) -> bool {
         let (slot, leader) = (window.first(), cx.leader(window));
         if leader == cx.me {
-            return self.forfeit.is_some_and(|(last, from)| window <= last && cx.now >= from);
+            // A run of skipped windows, or one withheld block, looks like a lag too, but not for this long.
+            return self.lagging_since.is_some_and(|since| cx.now >= since + cx.timing.standstill)
+                || self.forfeit.is_some_and(|(last, from)| window <= last && cx.now >= from);
         }
         cx.tuning.skip_ahead
             && (peers.presence().is_absent(cx.now, cx.committee(), leader, slot)

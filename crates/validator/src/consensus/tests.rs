@@ -171,3 +171,29 @@ fn we_ask_ever_less_often_while_load_is_the_trouble_and_only_then() {
     });
     assert!(asks_in_5_s[0] > 24 && asks_in_5_s[1] < 8, "{asks_in_5_s:?}");
 }
+
+/// After a partition it is heard at once, but cannot lead until it has fetched what it missed.
+#[test]
+fn a_leader_whose_ledger_stays_far_behind_gives_up_its_window_and_tells_all() {
+    for (is_applied, gives_up) in [(false, true), (true, false)] {
+        let test = tidewater_chain::testing::TestChain::new(&[1; VALIDATORS]);
+        let ours = Window::of(20).plus(1);
+        let me = test.chain.leader(ours.first());
+        let mut bench = Bench::of(test, me);
+        let last = bench.empty_blocks(ours.first() - 1).pop().unwrap().id();
+        bench.consensus.vote_from(1);
+        bench.certify(Claim::FastFinal(last));
+        bench.cx.tip_slot = if is_applied { last.slot } else { 0 };
+        let watch = |bench: &mut Bench| {
+            bench.consensus.on_paused(bench.cx.now);
+            bench.consensus.watch_leaders(&mut bench.cx, &bench.peers, 1, |_, _| Arriving::default());
+            bench.consensus.is_given_up(ours)
+        };
+        assert!(!watch(&mut bench));
+        bench.wait(bench.cx.timing.standstill);
+        assert_eq!(watch(&mut bench), gives_up);
+        bench.settle();
+        sync(&mut bench, u64::MAX);
+        assert_eq!(votes_sent(&mut bench).contains(&(Vote::Skip(ours.first()), VALIDATORS - 1)), gives_up);
+    }
+}
