@@ -22,7 +22,7 @@ use crate::{Command, Job, Message, PROOFS_PER_QUERY, Recipients, Time};
 #[derive(Debug)]
 pub(crate) struct Announced {
     pub(crate) block: Arc<Block>,
-    finality: Option<Finality>,
+    pub(crate) finality: Option<Finality>,
 }
 
 /// A recent final block that has no one-round certificate in the log.

@@ -215,7 +215,7 @@ impl Validator {
                 if let Answer::Block(block) = &answer {
                     self.blocks.executor.share(block);
                 }
-                self.repair.on_loaded(cx, query, answer);
+                self.repair.on_loaded(cx, &self.blocks, query, answer);
             }
             Event::Unsent(waited) => self.flow.on_unsent(cx, waited),
             Event::Damaged(block) => self.blocks.resolver.on_damaged(block),
@@ -434,7 +434,7 @@ impl Validator {
     /// The ledger and the log follow a call after the receipts, so that merchants do not wait for them.
     fn apply_announced(&mut self) {
         let Some(announced) = self.committer.take_announced() else { return };
-        let block = announced.block.clone();
+        let (block, has_certificates) = (announced.block.clone(), announced.finality.is_some());
         if let Err(rejection) = self.blocks.executor.finalize(&block) {
             self.lifecycle.halt();
             return self.cx.effects.push(Command::Halt(Halt { block: block.id(), rejection }));
@@ -443,7 +443,7 @@ impl Validator {
         self.committer.commit(&mut self.cx, &self.peers, announced);
         self.consensus.on_final(&block);
         self.forwarder.on_final(&block);
-        self.repair.on_final(block);
+        self.repair.on_final(block, has_certificates);
         self.witnesses.forget(&self.cx, view!(self));
         self.blocks.follow_head(&mut self.cx, self.consensus.votor());
         self.blocks.executor.execute_waiting(&mut self.cx);

@@ -297,6 +297,9 @@ pub(crate) mod repair {
     /// The latest final blocks, which those just behind will want.
     pub(crate) const RECENT_BLOCKS: usize = 6;
 
+    /// The headers kept of blocks that became final only as ancestors: half an hour's, in under a megabyte.
+    pub(crate) const MAX_ANCESTORS: usize = 4_096;
+
     /// Blocks read from disk, and how long each is kept after it was last asked for.
     pub(crate) const MAX_LOADED: usize = 20;
     pub(crate) const LOADED_LIFE: Duration = Duration::from_secs(2);

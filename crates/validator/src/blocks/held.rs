@@ -80,12 +80,6 @@ impl Held {
         self.proven.get(&block).is_some_and(Option::is_some)
     }
 
-    /// The headers above the tip that `block` builds on, its parent's first, as far as we know them.
-    pub(crate) fn ancestors(&self, block: BlockId) -> impl Iterator<Item = Header> {
-        let parents = std::iter::successors(self.parent(block), |&block| self.parent(block));
-        parents.map_while(|block| self.header(block))
-    }
-
     pub(super) fn is_wanted(&self, block: BlockId) -> bool {
         self.wanted.get(block).is_some()
     }

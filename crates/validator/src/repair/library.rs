@@ -3,23 +3,35 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidewater_chain::{Block, BlockId, ValidatorId};
+use tidewater_chain::{Block, BlockId, Header, ValidatorId};
 use tidewater_rotor::BlockRequest;
 
 use crate::Time;
-use crate::policy::repair::{LOADED_LIFE, MAX_LOADED, MAX_LOADING, MAX_WAITING, RECENT_BLOCKS};
+use crate::policy::repair::{
+    LOADED_LIFE, MAX_ANCESTORS, MAX_LOADED, MAX_LOADING, MAX_WAITING, RECENT_BLOCKS,
+};
 
 #[derive(Debug, Default)]
 pub(super) struct Library {
     recent: VecDeque<Arc<Block>>,
+    /// The latest headers of blocks that have no certificates of their own. Only a descendant's header names such a block.
+    ancestors: BTreeMap<BlockId, Header>,
     loaded: BTreeMap<BlockId, (Time, Arc<Block>)>,
     loading: BTreeMap<BlockId, Vec<(ValidatorId, BlockRequest)>>,
 }
 
 impl Library {
-    pub(super) fn on_final(&mut self, block: Arc<Block>) {
+    pub(super) fn on_final(&mut self, block: Arc<Block>, has_certificates: bool) {
+        self.ancestors.extend((!has_certificates).then(|| (block.id(), *block.header())));
+        if self.ancestors.len() > MAX_ANCESTORS {
+            self.ancestors.pop_first();
+        }
         self.recent.truncate(RECENT_BLOCKS - 1);
         self.recent.push_front(block);
+    }
+
+    pub(super) fn ancestor(&self, id: BlockId) -> Option<Header> {
+        self.ancestors.get(&id).copied()
     }
 
     pub(super) fn get(&mut self, now: Time, id: BlockId) -> Option<Arc<Block>> {

@@ -5,9 +5,10 @@
 
 mod library;
 
+use std::iter::successors;
 use std::sync::Arc;
 
-use tidewater_chain::{Block, Height, ValidatorId};
+use tidewater_chain::{Block, Header, Height, ValidatorId};
 use tidewater_rotor::{BlockReply, BlockRequest, Budget, PieceRequest};
 
 use self::library::Library;
@@ -41,8 +42,8 @@ impl Repair {
         }
     }
 
-    pub(crate) fn on_final(&mut self, block: Arc<Block>) {
-        self.library.on_final(block);
+    pub(crate) fn on_final(&mut self, block: Arc<Block>, has_certificates: bool) {
+        self.library.on_final(block, has_certificates);
     }
 
     /// To be called on every tick.
@@ -83,14 +84,7 @@ impl Repair {
         }
         let id = request.block();
         match blocks.held().unless_invalid(id).cloned().or_else(|| self.library.get(cx.now, id)) {
-            Some(block) => {
-                self.serve_from(cx, &block, peer, &request);
-                let count = if request == BlockRequest::Header(id) { ANCESTORS_SENT } else { 0 };
-                let ancestors = Vec::from_iter(blocks.held().ancestors(id).take(count));
-                if !ancestors.is_empty() {
-                    self.serve(cx, peer, vec![Message::Block(BlockReply::Ancestors(ancestors))]);
-                }
-            }
+            Some(block) => self.serve_from(cx, blocks, &block, peer, &request),
             None if id.slot <= cx.tip_slot && self.library.wait(peer, request) => {
                 self.load(cx, peer, Query::Block(id))
             }
@@ -111,14 +105,16 @@ impl Repair {
         }
     }
 
-    pub(crate) fn on_loaded(&mut self, cx: &mut Context, query: Query, answer: Answer) {
+    pub(crate) fn on_loaded(&mut self, cx: &mut Context, blocks: &Blocks, query: Query, answer: Answer) {
         match (query, answer) {
             (Query::Block(id), Answer::Block(block)) if block.id() == id => {
                 let waiting = self.library.on_loaded(cx.now, id, Some(block.clone()));
                 if let Some(&(cause, _)) = waiting.first() {
                     self.budget.charge(cx.now, cause, block.body().ids().len() * READ_TRANSFER_COST_BYTES);
                 }
-                waiting.iter().for_each(|(peer, request)| self.serve_from(cx, &block, *peer, request));
+                waiting
+                    .iter()
+                    .for_each(|(peer, request)| self.serve_from(cx, blocks, &block, *peer, request));
             }
             (Query::Block(id), _) => drop(self.library.on_loaded(cx.now, id, None)),
             (Query::Proofs { peer, .. }, Answer::Proofs(proofs)) => {
@@ -152,8 +148,23 @@ impl Repair {
         cx.effects.send_all(Recipients::One(peer), messages);
     }
 
-    fn serve_from(&mut self, cx: &mut Context, block: &Block, peer: ValidatorId, request: &BlockRequest) {
-        self.serve(cx, peer, request.answer(block).into_iter().map(Message::Block).collect());
+    fn serve_from(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        block: &Block,
+        peer: ValidatorId,
+        request: &BlockRequest,
+    ) {
+        let mut replies = request.answer(block);
+        if let BlockRequest::Header(_) = request {
+            // Otherwise a stretch that one certificate has settled would take a round trip for each block.
+            let parent =
+                |it: &Header| blocks.held().header(it.parent).or_else(|| self.library.ancestor(it.parent));
+            let ancestors = Vec::from_iter(successors(parent(block.header()), parent).take(ANCESTORS_SENT));
+            replies.extend((!ancestors.is_empty()).then_some(BlockReply::Ancestors(ancestors)));
+        }
+        self.serve(cx, peer, replies.into_iter().map(Message::Block).collect());
     }
 
     fn load(&mut self, cx: &mut Context, peer: ValidatorId, query: Query) {

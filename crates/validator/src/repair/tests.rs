@@ -40,7 +40,12 @@ fn one_read_serves_all_who_ask_until_nobody_has_for_a_while() {
     let block = server.0.empty_blocks(1).remove(0);
     [1, 2].into_iter().for_each(|peer| server.ask_for_header(peer, &block));
     assert_eq!(server.work(), (1, vec![]));
-    server.1.on_loaded(&mut server.0.cx, Query::Block(block.id()), Answer::Block(block.clone()));
+    server.1.on_loaded(
+        &mut server.0.cx,
+        &server.0.blocks,
+        Query::Block(block.id()),
+        Answer::Block(block.clone()),
+    );
     server.ask_for_header(3, &block);
     assert_eq!(server.work(), (0, vec![1, 2, 3]));
     server.0.wait(LOADED_LIFE);
@@ -58,8 +63,13 @@ fn only_so_many_reads_are_under_way_and_one_that_fails_makes_room() {
     assert_eq!(server.work(), (0, vec![]), "a block that is not final is not on the disk");
     blocks.iter().for_each(|block| server.ask_for_header(1, block));
     assert_eq!(server.work(), (MAX_LOADING, vec![]));
-    server.1.on_loaded(&mut server.0.cx, Query::Block(blocks[0].id()), Answer::Missing);
-    server.1.on_loaded(&mut server.0.cx, Query::Block(blocks[1].id()), Answer::Block(blocks[2].clone()));
+    server.1.on_loaded(&mut server.0.cx, &server.0.blocks, Query::Block(blocks[0].id()), Answer::Missing);
+    server.1.on_loaded(
+        &mut server.0.cx,
+        &server.0.blocks,
+        Query::Block(blocks[1].id()),
+        Answer::Block(blocks[2].clone()),
+    );
     blocks.iter().for_each(|block| server.ask_for_header(2, block));
     assert_eq!(server.work(), (2, vec![]));
 }
@@ -69,7 +79,7 @@ fn old_blocks_are_served_within_their_share_and_leave_the_rest_for_the_latest() 
     let mut server = Server::new(3);
     let [old, _, latest] = &server.0.empty_blocks(3)[..] else { panic!("three") };
     server.1.tick(Time::ZERO, 1.0 / 16.0);
-    [old, latest].into_iter().for_each(|block| server.1.on_final(block.clone()));
+    [old, latest].into_iter().for_each(|block| server.1.on_final(block.clone(), true));
     let mut served = |block: &Block| {
         let request = BlockRequest::Segment { block: block.id(), segment: 0, chunks: u32::MAX };
         (0..50).take_while(|_| server.ask(1, request).is_none()).count()
@@ -79,10 +89,20 @@ fn old_blocks_are_served_within_their_share_and_leave_the_rest_for_the_latest() 
 }
 
 #[test]
+fn a_header_brings_those_of_the_final_blocks_before_it_that_no_certificate_names() {
+    let mut server = Server::new(5);
+    let blocks = server.0.empty_blocks(5);
+    blocks.iter().for_each(|block| server.1.on_final(block.clone(), [2, 5].contains(&block.id().slot)));
+    server.ask_for_header(1, &blocks[4]);
+    let ancestors = BlockReply::Ancestors(vec![*blocks[3].header(), *blocks[2].header()]);
+    assert_eq!(server.0.sent(), [BlockReply::Header(*blocks[4].header()), ancestors].map(Message::Block));
+}
+
+#[test]
 fn a_flooder_is_told_that_we_are_busy_while_others_are_served() {
     let mut server = Server::new(1);
     let block = server.0.empty_blocks(1).remove(0);
-    server.1.on_final(block.clone());
+    server.1.on_final(block.clone(), true);
     let request = BlockRequest::Segment { block: block.id(), segment: 0, chunks: 1 };
     let refusal = (0..1_000).find_map(|_| server.ask(1, request));
     assert_eq!(refusal, Some(Message::Block(BlockReply::Busy { block: block.id(), segment: 0 })));
