@@ -21,7 +21,7 @@ A page whose design has since been *replaced* says so at its top.
 - [Fetching a long chain that is not final](long-stretches.md): coming back to such a chain
 - [One rule for the standstill](standstill.md): three halts, the end of pausing, and how timeouts grow
 - [The two seconds after a heal](healing.md): why finality was slow after a partition; partly *replaced*
-- [The first seconds after a heal or a restart](after-a-heal.md): a slow start
+- [The first seconds after a heal or a restart](after-a-heal.md): a slow start, a divided window, and a long way back
 
 ## Moving blocks
 

@@ -19,8 +19,30 @@ Forecasts of `forecast-tight-heal`, seeds 1 to 8:
 | 40 times | before | 1,216 to 4,315, six over 2 s | up to 20% | 12.3 to 18.0 |
 | | after | 674 to 1,089 | none | 11.1 to 17.9 |
 
+**It has a price** where the machines had room: the backlog drains later. In one forecast each of `forecast-shared-heal`, with 1,200 validators, p99 went from 8.8 to 10.2 s. The slowest outcome
+was 644 ms in both. An idle chain that stalls needs 8 s to get back to full blocks.
+
 Doubling from the smallest block was not built. Reports take two or three slots, in which it would overshoot four to eight times. Nor does it begin from the last block alone where more are known, for a liar
 who stalls the chain could make that empty.
 
 **A floor of 1,500 transfers was a mistake.** It failed the test in which links of 5 Mbit/s must recover from overload, for there a block of 700 is too much. The floor is now the least limit, 250.
 That test's case is on a knife's edge: of seeds 1 to 8, three met its bound before, three with that floor, and five now.
+
+## A window that could not become final
+
+In `audit-liars-and-disks`, a region heard the others and was not heard. It made certificates that they could not, and voted to skip a window that they had yet to begin.
+After the heal that window's blocks had under 60% of the notar votes, and stood by fallback votes alone. Its leader kept the cadence through all four, so nothing was final for 1.6 s more.
+`example-44` shows the same delay in its report, after a fifth woke from a pause. We have no trace of that run.
+
+The leader now closes the rest of such a window at once. In 16 simulated heals, the longest wait for finality fell from 2,090 ms to 1,230.
+
+The voters could have given the window up instead. That loses its blocks, and it would be one more way for liars to get an honest leader skipped. Here the worst that they can do, with the help of
+an honest vote to skip, is to make three blocks short.
+
+## A round trip for each block
+
+In `relapse`, a liar keeps a long stretch from finality, and then settles it with one certificate. The chain is then final again only once 2% of the stake has come back. That took 23 s, and `finality_resumes` allows 10.
+We first suspected the check, for promise 4 counts a validator as crashed until it votes. But the trace showed it fetching 160 empty blocks one after another, twice. Only a descendant's header names such a block, and
+peers sent ancestors' headers only while those were not final. They now keep the headers of blocks that have no certificates of their own, and send those too.
+
+They keep them in memory, so peers that have restarted since are as slow as before.

@@ -330,6 +330,11 @@ impl Consensus {
         outlook!(self).is_doubtful(slot)
     }
 
+    /// See [`Outlook::is_divided`].
+    pub(crate) fn is_divided(&self, cx: &Context, slot: Slot) -> bool {
+        outlook!(self).is_divided(cx, slot)
+    }
+
     /// Whether we expect no more blocks from the leader of `window`.
     pub(crate) fn is_given_up(&self, window: Window) -> bool {
         self.is_doubtful(window.last())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Slot, ValidatorId, Vote, quorum};
+use tidewater_chain::{Claim, Slot, ValidatorId, Vote, Window, quorum};
 use tidewater_votor::Votor;
 
 use crate::Time;
@@ -44,6 +44,15 @@ impl Outlook<'_> {
 
     pub(super) fn has_voted_skip(self, voter: ValidatorId, slot: Slot) -> bool {
         self.votor.votes_of(voter, slot).iter().any(|signed| signed.vote == Vote::Skip(slot))
+    }
+
+    /// Whether an earlier block of its window has needed fallback votes, and an honest validator will not vote in `slot`. A
+    /// block there is unlikely to be notarized either, and only a later window can make it final.
+    pub(super) fn is_divided(self, cx: &Context, slot: Slot) -> bool {
+        let has_fallen_back =
+            |slot| self.votor.certificates(slot).any(|it| matches!(it.claim, Claim::NotarFallback(_)));
+        cx.committee().reaches(self.votor.skip_stake(slot), quorum::SOME_HONEST)
+            && (Window::of(slot).first()..slot).any(has_fallen_back)
     }
 
     /// Whether to follow those who have given up on `slot`. While a fifth is down, its skip certificate needs us too.

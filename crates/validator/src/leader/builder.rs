@@ -102,6 +102,10 @@ impl Builder {
         self.footing = footing;
     }
 
+    pub(super) fn close_by(&mut self, at: Time) {
+        self.close_at = self.close_at.min(at);
+    }
+
     /// Fills the open slice from the queue. Transfers that fail are dropped: whoever forwarded them looks after them.
     /// Says whether it broke off, and is to be called again at once.
     pub(super) fn fill(&mut self, now: Time, intake: &mut Intake, ledger: &Ledger) -> bool {

@@ -164,6 +164,10 @@ impl Leader {
         if !matches!(builder.footing(), Footing::Ready(_)) {
             builder.stand_on(footing(view, Window::of(builder.slot())));
         }
+        // Nothing of ours can be final before the next leader's first block, so that should not wait for the cadence.
+        if view.consensus.is_divided(cx, builder.slot()) {
+            builder.close_by(cx.now);
+        }
         // The final chain may have passed its parent by.
         view.ledger().contains(builder.footing().block()).then_some(())?;
         let builder = self.builder.insert(builder);
