@@ -50,3 +50,8 @@ They keep them in memory, so peers that have restarted since are as slow as befo
 **`relapse` still fails.** In one run, catching up took 4 s in place of 23. But the validator then waited for its fence, nine windows on, for the liar kept the chain moving: 12.5 s in all. It could resume
 from its log when nothing becomes *final*, and not only when nothing is certified. That would give liars one more way to have a restored backup trusted, so it needs its own argument, and was not done.
 And when the stretch of 130 slots became final, one validator took 2.7 s to work through it, which broke promise 4 there. We have not traced that.
+
+## A one-round certificate after a restart
+
+In `audit-heavy` a validator announced one, and did not serve it later. Its block had closed 280 ms before all were killed, so it was the last final one, which 7eb0402 has since covered. But where votes wait to go to all
+together, several blocks can be without theirs at a restart. The log now names all such among the last seventeen.

@@ -62,6 +62,8 @@ pub struct Recovered {
     pub fence: Option<Slot>,
     /// The certificates of the last final block, if it has its own.
     pub finality: Option<Finality>,
+    /// Of the last final block and the [`Self::LOOKS_BACK`] before it, those with no one-round certificate in the log.
+    pub upgradable: Vec<Header>,
     /// Our votes in the last final block's slot and later.
     pub votes: Vec<SignedVote>,
     /// Certificates for the last final block's slot and later.
@@ -70,4 +72,9 @@ pub struct Recovered {
     pub led: Slot,
     /// Whole blocks in slots after the last final block's, by slot. Unless the log is damaged, none is left out.
     pub blocks: Vec<Arc<Block>>,
+}
+
+impl Recovered {
+    /// Votes are counted for so many slots after their block is final, so no earlier block gets a better certificate.
+    pub const LOOKS_BACK: Height = 16;
 }

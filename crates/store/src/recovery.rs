@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use tidewater_chain::{Allocation, Chain, Header, MAX_VALIDITY_BLOCKS, Recovered, Slot};
+use tidewater_chain::{Allocation, Chain, Finality, Header, MAX_VALIDITY_BLOCKS, Recovered, Slot};
 use tidewater_ledger::Ledger;
 
 use crate::checkpoint::{Checkpoint, Checkpoints};
@@ -213,10 +213,19 @@ fn recover(reader: &Reader, live: &mut Live, decided: Slot) -> Result<Recovered>
             blocks.push(Arc::new(block));
         }
     }
-    let row = reader.heights.row(reader.tip().height)?;
+    let (tip, mut upgradable) = (reader.tip().height, Vec::new());
+    for height in tip.saturating_sub(Recovered::LOOKS_BACK).max(1)..=tip {
+        if let Some(row) = reader.heights.row(height)?
+            && !matches!(reader.finality(&row)?, Some(Finality::OneRound(_)))
+        {
+            upgradable.push(row.header);
+        }
+    }
+    let row = reader.heights.row(tip)?;
     Ok(Recovered {
         fence: live.fence,
         finality: row.map_or(Ok(None), |row| reader.finality(&row))?,
+        upgradable,
         votes: live.votes.clone(),
         certificates: live.certificates.clone(),
         led: live.led,

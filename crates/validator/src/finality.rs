@@ -84,23 +84,23 @@ impl Committer {
         peers: &Peers,
         Announced { block, finality }: Announced,
     ) {
-        self.await_one_round(cx, peers, block.header(), finality.as_ref());
+        // After two rounds the certificate may be on its way. If a descendant has overtaken it, it is not.
+        match finality {
+            Some(Finality::OneRound(_)) => {}
+            Some(_) => self.await_one_round(cx, peers, block.header(), cx.timing.patience),
+            None => self.await_one_round(cx, peers, block.header(), Duration::ZERO),
+        }
         cx.effects.write(Record::Final { block, finality });
     }
 
-    /// Looks out for a one-round certificate of a block in the log, unless that is the `finality` that it has there.
+    /// Looks out for a one-round certificate of a block in the log, and asks for it after `wait`.
     pub(crate) fn await_one_round(
         &mut self,
         cx: &mut Context,
         peers: &Peers,
         header: &Header,
-        finality: Option<&Finality>,
+        wait: Duration,
     ) {
-        if header.height == 0 || matches!(finality, Some(Finality::OneRound(_))) {
-            return;
-        }
-        // After two rounds the certificate may be on its way. If a descendant has overtaken it, it is not.
-        let wait = if finality.is_some() { cx.timing.patience } else { Duration::ZERO };
         let count = ONE_ROUND_ASKS * ONE_ROUND_PEERS;
         let drawn = peers.trusted().draw(&mut cx.rng, count);
         self.upgradable.truncate(UPGRADABLE_BLOCKS - 1);

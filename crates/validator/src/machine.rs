@@ -116,9 +116,12 @@ impl Validator {
             leader: Leader::new(&cx, relays, intake_seed, recovered.led),
             cx,
         };
-        // We may have stopped between our last block's two certificates and its better one.
-        let Self { committer, cx, peers, blocks, .. } = &mut validator;
-        committer.await_one_round(cx, peers, blocks.ledger().tip(), recovered.finality.as_ref());
+        // We may have stopped between a block's two certificates and its better one.
+        let Self { committer, cx, peers, .. } = &mut validator;
+        recovered
+            .upgradable
+            .iter()
+            .for_each(|header| committer.await_one_round(cx, peers, header, cx.timing.patience));
         validator.consensus.votor().claims().for_each(|claim| validator.blocks.executor.on_certified(claim));
         while let Some(output) = validator.blocks.poll() {
             validator.on_blocks_output(output);

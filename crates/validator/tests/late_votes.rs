@@ -145,15 +145,24 @@ fn it_stays_if_the_one_round_certificate_comes() {
 
 #[test]
 fn a_one_round_certificate_that_comes_only_after_a_restart_is_logged() {
+    [1, 3].into_iter().for_each(the_first_blocks_is_logged_after_a_restart_at);
+}
+
+fn the_first_blocks_is_logged_after_a_restart_at(tip: u64) {
     let test = TestChain::new(&[1; 5]);
     let mut ledger = Ledger::genesis(&test.chain, test.allocations.iter().copied(), 0).unwrap();
-    let block = Arc::new(Block::seal(&test.chain.id(), 1, ledger.tip(), 1, Body::default()));
-    ledger.finalize(&block).unwrap();
+    let upgradable = Vec::from_iter((1..=tip).map(|slot| {
+        let block = Block::seal(&test.chain.id(), slot, ledger.tip(), 1, Body::default());
+        ledger.finalize(&block).unwrap();
+        *block.header()
+    }));
+    let [first, last] = [&upgradable[0], ledger.tip()].map(|header| header.id(&test.chain.id()));
     let [notarization, finalization, one_round] =
-        [Claim::Notar(block.id()), Claim::Final(1), Claim::FastFinal(block.id())]
+        [Claim::Notar(last), Claim::Final(tip), Claim::FastFinal(first)]
             .map(|claim| test.certificate(claim, &[1, 2, 3, 4]));
     let finality = Some(Finality::TwoRounds { notarization, finalization });
-    let mut validator = start(&test, ledger, Recovered { fence: Some(0), finality, ..Recovered::default() });
+    let mut validator =
+        start(&test, ledger, Recovered { fence: Some(0), finality, upgradable, ..Recovered::default() });
     let message = Message::Certificate(Box::new(one_round));
     let (mut events, mut is_logged) = (vec![Event::Message { from: 1, message }], false);
     while let Some(event) = events.pop() {

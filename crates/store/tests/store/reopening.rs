@@ -32,6 +32,7 @@ fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
     let expected = Recovered {
         fence: Some(4),
         finality: Some(world.finality(5)),
+        upgradable: Vec::new(),
         votes: vec![world.vote(5), world.vote(6)],
         certificates: vec![new],
         led: 12,
@@ -131,6 +132,7 @@ fn proofs_go_through_the_nearest_descendant_with_certificates() {
         [(2, 2), (1, 3)].map(|(height, of)| Record::Upgrade { height, finality: world.finality(of) });
     append(&mut store, &upgrades);
     drop(store);
+    assert_eq!(world.open().recovered.upgradable, [*world.block(1).header()]);
     let archive = world.open().archive;
     assert_eq!(archive.finality(1).unwrap(), None, "those were another block's certificates");
     assert_eq!(archive.proof(1).unwrap().unwrap().finality, world.finality(2));
