@@ -55,3 +55,15 @@ And when the stretch of 130 slots became final, one validator took 2.7 s to work
 
 In `audit-heavy` a validator announced one, and did not serve it later. Its block had closed 280 ms before all were killed, so it was the last final one, which 7eb0402 has since covered. But where votes wait to go to all
 together, several blocks can be without theirs at a restart. The log now names all such among the last seventeen.
+
+## A second round of fetching
+
+With all that, `partitions` still missed its limit of 2 s from a heal to the next announcement, with 2,066 ms. Tokyo had missed 26 blocks, and fetched 24 at a time, so the last two cost their own round trips.
+It now fetches 32, which is all that a validator can lack and still serve. In real runs of that partition alone, seeds 1 to 4:
+
+| at a time | from the heal to the announcement, ms |
+|---|---|
+| 24 | 2,476, 1,938, 2,415, 2,081 |
+| 32 | 2,175, 1,748, 1,892, 1,970 |
+
+**So that scenario is still on the edge.** The rest is the [share of those who catch up](catching-up.md), which begins at a sixteenth however light the load. One forecast each of `forecast-shared-return` had the same p99 with both.

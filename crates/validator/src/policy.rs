@@ -236,8 +236,8 @@ pub(crate) mod blocks {
     /// A slice's signatures are checked in parts of this many, so that threads share it and the backlog falls smoothly.
     pub(crate) const CHECKED_AT_ONCE: usize = 256;
 
-    /// How many final blocks are fetched at once, and how far above the ledger's tip.
-    pub(crate) const FETCH_BLOCKS: usize = 24;
+    /// How many final blocks are fetched at once, and how far above the ledger's tip. One who is still serving needs no second round.
+    pub(crate) const FETCH_BLOCKS: usize = BEHIND_SLOTS as usize;
 
     /// How many certified blocks are fetched at once, and how many that only have votes. A round trip brings 13 s of the chain.
     pub(crate) const UNPROVEN_BLOCKS: usize = 32;

@@ -1,6 +1,7 @@
 use tidewater_chain::Body;
 
 use super::*;
+use crate::policy::blocks::BEHIND_SLOTS;
 
 /// Empty blocks in slots 1 to `length`, each on the one before.
 fn chain(length: Slot) -> Vec<Arc<Block>> {
@@ -36,6 +37,16 @@ fn a_long_stretch_is_fetched_from_its_foot_many_blocks_at_a_time_and_without_pau
         round.iter().rev().for_each(|block| held.hold(block.clone(), Standing::Signed));
         assert_eq!(execute(&mut held), slots);
     }
+}
+
+#[test]
+fn one_who_is_not_far_behind_fetches_all_that_it_missed_at_once() {
+    let (blocks, mut held) = (chain(BEHIND_SLOTS), Held::new(0));
+    for block in &blocks {
+        held.want(block.id(), Reason::Final);
+        held.on_header(block.id(), *block.header());
+    }
+    assert_eq!(next_slots(&mut held), Vec::from_iter(1..=BEHIND_SLOTS));
 }
 
 #[test]
