@@ -13,7 +13,7 @@ use std::ops::Range;
 use blst::{MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine, min_sig as bls};
 
 use crate::keys::{VOTE_SUITE, parse_point};
-use crate::{Chain, Domain, ValidatorId, Vote, VoteSignature};
+use crate::{Chain, ValidatorId, VoteSignature};
 
 /// A guess costs two pairings, so it is not worth making where halving takes three.
 const MIN_GUESSED: usize = 16;
@@ -21,11 +21,11 @@ const MIN_GUESSED: usize = 16;
 /// See [`crate::Verifier::find_bad_votes`].
 pub(crate) fn find(
     chain: &Chain,
-    vote: &Vote,
+    message: &[u8],
     signatures: &[(ValidatorId, VoteSignature)],
     limit: usize,
 ) -> Vec<ValidatorId> {
-    let mut search = Search::new(&Domain::Vote.message(&chain.id(), vote), limit);
+    let mut search = Search::new(message, limit);
     for (voter, signature) in signatures {
         match chain.vote_key(*voter).zip(parse_point(signature)) {
             Some((key, signature)) => {

@@ -48,6 +48,23 @@ pub trait Verifier: Send + Sync {
     /// a single signer, for good keys can sum to the identity, which is refused.
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool;
 
+    /// Whether `attested` is the sum of its signers' attestations of `digest`. What is said of [`Self::check_votes`] holds.
+    fn check_attested(&self, digest: &Hash, attested: &Aggregate) -> bool {
+        self.chain().check_sum(&Domain::Attestation.message(&self.chain().id(), digest), 0, attested)
+    }
+
+    /// Validators whose attestations of `digest` are bad. As [`Self::find_bad_votes`], it may miss some.
+    fn find_bad_attestations(
+        &self,
+        digest: &Hash,
+        signatures: &[(ValidatorId, VoteSignature)],
+    ) -> Vec<ValidatorId> {
+        let is_bad = |&&(signer, signature): &&_| {
+            !self.check_attested(digest, &Aggregate { signers: [signer].into_iter().collect(), signature })
+        };
+        signatures.iter().filter(is_bad).map(|&(signer, _)| signer).collect()
+    }
+
     /// Whether the slot's leader signed `slice`.
     fn check_slice(&self, slice: &SignedSlice) -> bool;
 
@@ -89,6 +106,9 @@ pub trait Signer: Send + Sync {
     /// Signs a vote.
     fn sign_vote(&self, vote: Vote) -> SignedVote;
 
+    /// Says, with the vote key, that what hashes to `digest` is so. The digest's own [`Domain`] tells what that is.
+    fn attest(&self, digest: &Hash) -> VoteSignature;
+
     /// Signs a slice.
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice;
 
@@ -97,6 +117,15 @@ pub trait Signer: Send + Sync {
 }
 
 impl Chain {
+    fn check_sum(&self, message: &[u8], slot: Slot, sum: &Aggregate) -> bool {
+        if !sum.signers.fits(self.committee(slot).size()) {
+            return false;
+        }
+        let keys: Option<Vec<_>> = sum.signers.iter().map(|signer| self.vote_key(signer)).collect();
+        let (Some(keys), Some(signature)) = (keys, parse_point(&sum.signature)) else { return false };
+        signature.fast_aggregate_verify(true, message, VOTE_SUITE, &keys) == BLST_ERROR::BLST_SUCCESS
+    }
+
     fn has_leader_signed(
         &self,
         slot: Slot,
@@ -125,13 +154,7 @@ impl Verifier for Chain {
     }
 
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
-        if !votes.signers.fits(self.committee(vote.slot()).size()) {
-            return false;
-        }
-        let keys: Option<Vec<_>> = votes.signers.iter().map(|signer| self.vote_key(signer)).collect();
-        let (Some(keys), Some(signature)) = (keys, parse_point(&votes.signature)) else { return false };
-        let message = Domain::Vote.message(&self.id(), vote);
-        signature.fast_aggregate_verify(true, &message, VOTE_SUITE, &keys) == BLST_ERROR::BLST_SUCCESS
+        self.check_sum(&Domain::Vote.message(&self.id(), vote), vote.slot(), votes)
     }
 
     fn find_bad_votes(
@@ -140,7 +163,16 @@ impl Verifier for Chain {
         signatures: &[(ValidatorId, VoteSignature)],
         limit: usize,
     ) -> Vec<ValidatorId> {
-        crate::bad_votes::find(self, vote, signatures, limit)
+        crate::bad_votes::find(self, &Domain::Vote.message(&self.id(), vote), signatures, limit)
+    }
+
+    fn find_bad_attestations(
+        &self,
+        digest: &Hash,
+        signatures: &[(ValidatorId, VoteSignature)],
+    ) -> Vec<ValidatorId> {
+        let message = Domain::Attestation.message(&self.id(), digest);
+        crate::bad_votes::find(self, &message, signatures, signatures.len())
     }
 
     fn check_slice(&self, slice: &SignedSlice) -> bool {
@@ -184,6 +216,11 @@ impl Signer for KeySigner {
     fn sign_vote(&self, vote: Vote) -> SignedVote {
         let signature = self.keys.vote.sign(&Domain::Vote.message(&self.chain_id, &vote), VOTE_SUITE, &[]);
         SignedVote { vote, signature: VoteSignature(signature.serialize()) }
+    }
+
+    fn attest(&self, digest: &Hash) -> VoteSignature {
+        let message = Domain::Attestation.message(&self.chain_id, digest);
+        VoteSignature(self.keys.vote.sign(&message, VOTE_SUITE, &[]).serialize())
     }
 
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {

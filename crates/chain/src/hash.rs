@@ -41,6 +41,8 @@ pub enum Domain {
     Seal,
     /// The draw of a slot's witnesses.
     Witness,
+    /// A validator's signature over a digest of something other than a vote.
+    Attestation,
 }
 
 impl Domain {
@@ -55,6 +57,7 @@ impl Domain {
             Self::Genesis => b"tidewater/genesis",
             Self::Seal => b"tidewater/seal",
             Self::Witness => b"tidewater/witness",
+            Self::Attestation => b"tidewater/attestation",
         }
     }
 

@@ -38,11 +38,20 @@ fn same(one: &[u8], other: &[u8]) -> bool {
     Hash::of(&[one]) == Hash::of(&[other])
 }
 
+fn is_sum_over(message: &impl borsh::BorshSerialize, claimed: &Aggregate) -> bool {
+    let sum = claimed.signers.iter().map(|signer| mark(signer, message)).reduce(u128::wrapping_add);
+    sum.is_some_and(|sum| same(&write::<96>(sum), &claimed.signature.0))
+}
+
 pub(crate) struct Stamp(pub(crate) ValidatorId);
 
 impl Signer for Stamp {
     fn sign_vote(&self, vote: Vote) -> SignedVote {
         SignedVote { vote, signature: VoteSignature(write(mark(self.0, &vote))) }
+    }
+
+    fn attest(&self, digest: &Hash) -> VoteSignature {
+        VoteSignature(write(mark(self.0, digest)))
     }
 
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {
@@ -72,8 +81,11 @@ impl Verifier for Checker {
     }
 
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
-        let sum = votes.signers.iter().map(|signer| mark(signer, vote)).reduce(u128::wrapping_add);
-        sum.is_some_and(|sum| same(&write::<96>(sum), &votes.signature.0))
+        is_sum_over(vote, votes)
+    }
+
+    fn check_attested(&self, digest: &Hash, attested: &Aggregate) -> bool {
+        is_sum_over(digest, attested)
     }
 
     fn check_seal(&self, seal: &Seal) -> bool {

@@ -54,6 +54,10 @@ impl Signer for StandInSigner {
         SignedVote { vote, signature: vote_signature(tag((self.0, vote))) }
     }
 
+    fn attest(&self, digest: &tidewater_chain::Hash) -> VoteSignature {
+        vote_signature(tag((self.0, digest)))
+    }
+
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {
         SignedSlice { header, signature: slice_signature(self.0, header) }
     }
@@ -78,6 +82,11 @@ impl Verifier for StandInVerifier {
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
         let expected = votes.signers.iter().fold(0, |sum, signer| sum ^ tag((signer, *vote)));
         votes.signers.fits(self.0.committee(vote.slot()).size()) && tag_of(&votes.signature) == Some(expected)
+    }
+
+    fn check_attested(&self, digest: &tidewater_chain::Hash, attested: &Aggregate) -> bool {
+        let expected = attested.signers.iter().fold(0, |sum, signer| sum ^ tag((signer, digest)));
+        attested.signers.fits(self.0.committee(0).size()) && tag_of(&attested.signature) == Some(expected)
     }
 
     fn check_seal(&self, seal: &Seal) -> bool {

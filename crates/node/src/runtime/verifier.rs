@@ -89,6 +89,14 @@ impl Verifier for RememberingVerifier {
         self.chain.check_votes(vote, votes)
     }
 
+    fn find_bad_attestations(
+        &self,
+        digest: &Hash,
+        signatures: &[(ValidatorId, VoteSignature)],
+    ) -> Vec<ValidatorId> {
+        self.chain.find_bad_attestations(digest, signatures)
+    }
+
     fn find_bad_votes(
         &self,
         vote: &Vote,

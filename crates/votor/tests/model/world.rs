@@ -143,6 +143,10 @@ impl Signer for Trusting {
         sign(vote)
     }
 
+    fn attest(&self, _: &tidewater_chain::Hash) -> VoteSignature {
+        unreachable!("Votor signs only votes")
+    }
+
     fn sign_slice(&self, _: SliceHeader) -> SignedSlice {
         unreachable!("Votor signs only votes")
     }

@@ -148,6 +148,11 @@ impl Verifier for Meter {
         self.charge(PAIRING + POINT * votes.signers.iter().count() as Nanos).check_votes(vote, votes)
     }
 
+    fn check_attested(&self, digest: &tidewater_chain::Hash, attested: &Aggregate) -> bool {
+        let cost = PAIRING + POINT * attested.signers.iter().count() as Nanos;
+        self.charge(cost).check_attested(digest, attested)
+    }
+
     fn find_bad_votes(
         &self,
         vote: &Vote,
