@@ -32,8 +32,8 @@ pub struct Status {
     pub version: String,
     /// The chain's id.
     pub chain_id: Hash,
-    /// The validator's place in the genesis.
-    pub validator: u16,
+    /// The validator's place in the genesis. A follower has none.
+    pub validator: Option<u16>,
     /// Its name there.
     pub name: String,
     /// Its part in the voting.

@@ -152,7 +152,7 @@ fn details(status: &Status, committee: Option<&Validators>) -> String {
         _ => format!("height {height}, slot {slot}, {:.1} s ago", *since_final_ms as f64 / 1000.),
     };
     let mut lines = vec![
-        format!("  validator  {validator} ({name:?})"),
+        format!("  validator  {} ({name:?})", validator.unwrap_or_default()),
         format!("  chain      {}", status.chain_id),
         format!("  final      {last_final}"),
         format!("  hears      votes from {}% of the stake", heard_percent(status)),
@@ -175,7 +175,7 @@ fn names(validators: &[u16], status: &Status, committee: Option<&Validators>) ->
     let share = |stake| stake as f64 * 100. / status.total_stake as f64;
     // Strangers choose the names, so they are escaped for the terminal.
     let names = members.iter().map(|member| {
-        let own = if member.id == status.validator { ", this one" } else { "" };
+        let own = if Some(member.id) == status.validator { ", this one" } else { "" };
         format!("{:?} ({:.2}%{own})", member.entry.name, share(member.stake))
     });
     list(names, "nobody")

@@ -1,4 +1,4 @@
-//! How one thread's failure stops the whole validator.
+//! How one thread's failure stops the whole node.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -6,18 +6,19 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Error, Result, anyhow};
 use parking_lot::Mutex;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 
 /// Keeps the first fatal error. Later ones are only its consequences.
 #[derive(Default)]
-pub(crate) struct Halt {
+pub struct Halt {
     error: Mutex<Option<Error>>,
     raised: Notify,
 }
 
 impl Halt {
-    /// Starts a thread whose failure is the validator's. Its name is its role in the metrics.
-    pub(crate) fn spawn(
+    /// Starts a thread whose failure is the node's. Its name is its role in the metrics.
+    pub fn spawn(
         self: &Arc<Self>,
         name: &'static str,
         work: impl FnOnce() -> Result<()> + Send + 'static,
@@ -35,13 +36,23 @@ impl Halt {
             .with_context(|| format!("cannot start the {name} thread; raise `ulimit -u` or free some memory"))
     }
 
-    /// Waits until a thread has failed.
-    pub(crate) async fn raised(&self) {
-        self.raised.notified().await;
+    /// Does `meanwhile` until that ends, a thread has failed, or SIGINT or SIGTERM comes.
+    pub fn wait(&self, meanwhile: impl Future<Output = ()>) -> Result<()> {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let (mut interrupt, mut terminate) =
+                (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            tokio::select! {
+                _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
+                _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
+                () = self.raised.notified() => {}
+                () = meanwhile => {}
+            }
+            Ok(())
+        })
     }
 
     /// The error, if there was one.
-    pub(crate) fn outcome(&self) -> Result<()> {
+    pub fn outcome(&self) -> Result<()> {
         self.error.lock().take().map_or(Ok(()), Err)
     }
 }

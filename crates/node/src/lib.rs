@@ -21,10 +21,25 @@ mod metrics;
 mod node;
 mod operator;
 mod runtime;
+mod service;
 pub mod trace;
+mod verifier;
 
 pub use config::Config;
 pub use hooks::Hooks;
 pub use key_file::{read_seed, write_seed};
 pub use node::{Node, init, run};
 pub use operator::{Confirmation, confirm};
+
+/// What another kind of node needs to serve the same API.
+pub mod serve {
+    pub use tidewater_validator::Admission;
+
+    pub use crate::halt::Halt;
+    pub use crate::http::{Listener, Server, explain};
+    pub use crate::metrics::{Metrics, Scrape};
+    pub use crate::service::{
+        Asked, Backend, NEAR_TIP_SLOTS, Notice, Notices, PATIENCE, Progress, Service, report_failure,
+    };
+    pub use crate::verifier::RememberingVerifier;
+}

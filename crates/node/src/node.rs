@@ -8,7 +8,6 @@ use tidewater_chain::{KeySigner, Signer};
 use tidewater_net::{Peer, RECEIVE_BUFFER_BYTES, UdpWire, Wire};
 use tidewater_store::Opened;
 use tidewater_validator::{Machine, Setup, Validator};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::halt::Halt;
 use crate::http::{Listener, Server};
@@ -25,20 +24,7 @@ pub fn init(config: &Config) -> Result<()> {
 /// Runs a validator until SIGINT, SIGTERM or a fatal error, and listens for its operator meanwhile.
 pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     let node = Node::start(config, hooks)?;
-    let signals = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let handle = node.runtime.handle();
-    let halt = node.halt.clone();
-    signals.block_on(async move {
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        tokio::select! {
-            _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
-            _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
-            () = halt.raised() => {}
-            () = operator::serve(&config.data_dir, &handle) => {}
-        }
-        anyhow::Ok(())
-    })?;
+    node.halt.wait(operator::serve(&config.data_dir, &node.runtime.handle()))?;
     node.stop()
 }
 
@@ -119,7 +105,7 @@ impl Node {
             watch: hooks.jobs,
         };
         let (runtime, notices) = Runtime::start(parts, &halt)?;
-        let server = Server::start(listener, runtime.handle(), notices, &halt)?;
+        let server = Server::start(listener, runtime.service(), notices, &halt)?;
         let api = server.address();
         tracing::info!(chain = %chain.id(), validator = me, height, %listen, %api, signatures, "started");
         Ok(Self { server, runtime, halt })

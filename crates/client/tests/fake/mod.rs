@@ -136,7 +136,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
     Json(Status {
         version: String::new(),
         chain_id: CHAIN.chain.id(),
-        validator: 0,
+        validator: Some(0),
         name: String::new(),
         phase: Phase::Voting,
         serving: true,

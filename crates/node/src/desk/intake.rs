@@ -9,7 +9,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
 use super::{BusyAt, Outcome, Tickets, Turns, Waiter};
-use crate::runtime::Handle;
+use crate::service::Service;
 
 /// About a millisecond of checking, which is how long a receipt may wait for this thread.
 pub(crate) const MAX_BATCH: usize = 128;
@@ -25,7 +25,7 @@ const BUSY_FOR: Duration = Duration::from_millis(500);
 /// A check that seems to take longer than this was interrupted, as when the process is paused.
 const MAX_REST: Duration = Duration::from_millis(10);
 
-pub(super) async fn serve(node: Arc<Handle>, turns: Arc<Turns>, tickets: Tickets, busy_at: BusyAt) {
+pub(super) async fn serve(node: Arc<Service>, turns: Arc<Turns>, tickets: Tickets, busy_at: BusyAt) {
     let (mut next_batch, mut rest) = (Instant::now(), Rest::default());
     for ticket in 0.. {
         turns.wanted().await;
@@ -44,7 +44,7 @@ pub(super) async fn serve(node: Arc<Handle>, turns: Arc<Turns>, tickets: Tickets
         }
         if !signed.is_empty() {
             // The verdicts are read on this thread, so they cannot come before the ticket is filed.
-            match node.submit(ticket, batch) {
+            match node.backend.submit(ticket, batch) {
                 true => drop(tickets.lock().insert(ticket, signed)),
                 false => signed.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::Busy))),
             }
@@ -77,7 +77,7 @@ fn doubtful_share(waiters: &[Waiter]) -> f64 {
 }
 
 /// Answers the forged transfers, and returns the rest.
-fn check(node: &Handle, waiters: Vec<Waiter>) -> (Batch, Vec<Waiter>) {
+fn check(node: &Service, waiters: Vec<Waiter>) -> (Batch, Vec<Waiter>) {
     let transfers: Vec<_> = waiters.iter().map(|waiter| *waiter.transfer).collect();
     let (mut batch, mut signed) = (Batch::default(), Vec::with_capacity(waiters.len()));
     for (waiter, is_signed) in waiters.into_iter().zip(node.verifier.check_transfers(&transfers)) {

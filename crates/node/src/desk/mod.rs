@@ -20,7 +20,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
 
 pub(crate) use self::credit::Credit;
 pub(crate) use self::intake::MAX_BATCH;
@@ -29,7 +28,7 @@ pub(crate) use self::settle::receipt;
 pub(crate) use self::turns::Caller;
 use self::turns::Turns;
 pub(crate) use self::waiter::{Answer, Outcome, Placed, Waiter};
-use crate::runtime::{Handle, Notice};
+use crate::service::{Notices, Service};
 
 /// The batches that the machine has yet to judge, by ticket.
 type Tickets = Arc<Mutex<HashMap<u64, Vec<Waiter>>>>;
@@ -44,7 +43,7 @@ pub(crate) struct Desk {
 
 impl Desk {
     /// Starts the desk's two tasks on the current runtime.
-    pub(crate) fn open(node: &Arc<Handle>, notices: mpsc::Receiver<Notice>, seats: Seats) -> Self {
+    pub(crate) fn open(node: &Arc<Service>, notices: Notices, seats: Seats) -> Self {
         let (turns, tickets, busy_at) = (Arc::<Turns>::default(), Tickets::default(), BusyAt::default());
         tokio::spawn(intake::serve(node.clone(), turns.clone(), tickets.clone(), busy_at.clone()));
         tokio::spawn(waiting::serve(node.clone(), notices, tickets, busy_at));

@@ -7,13 +7,13 @@ use tidewater_api::{Code, Problem};
 use tidewater_chain::{Block, FinalityProof, Height, Receipt, TransferId};
 
 use super::{Outcome, Placed, Waiter};
-use crate::runtime::Handle;
+use crate::service::Service;
 
 /// Answers transfers that, as of `height`, are either final or past their last height.
 ///
 /// This is the only place that says "expired", and it takes nobody's word for it: the archive must be complete up
 /// to the transfer's last height, and lack it.
-pub(super) async fn settle(node: Arc<Handle>, height: Height, waiters: Vec<Waiter>) {
+pub(super) async fn settle(node: Arc<Service>, height: Height, waiters: Vec<Waiter>) {
     let ids: Vec<_> = waiters.iter().map(|waiter| waiter.id).collect();
     let places: Result<Vec<_>, _> =
         node.read(height, move |archive| ids.iter().map(|id| archive.locate(id)).collect()).await;
@@ -52,7 +52,7 @@ pub(super) async fn settle(node: Arc<Handle>, height: Height, waiters: Vec<Waite
 
 /// The receipt of the transfer `id`, if it is final at `height`.
 pub(crate) async fn receipt(
-    node: &Handle,
+    node: &Service,
     height: Height,
     id: TransferId,
 ) -> Result<Option<Receipt>, Problem> {
@@ -65,7 +65,7 @@ pub(crate) async fn receipt(
 }
 
 /// A block in memory costs nothing, so a merchant who asks again for a fresh receipt waits behind no reader of old ones.
-async fn proven_block(node: &Handle, height: Height) -> Result<(Arc<Block>, Arc<FinalityProof>), Problem> {
+async fn proven_block(node: &Service, height: Height) -> Result<(Arc<Block>, Arc<FinalityProof>), Problem> {
     match node.cached_block(height) {
         Some(block) => Ok((block, node.proof(height).await?.into())),
         None => node.read_block(height, |block, proof| (block, proof.into())).await,

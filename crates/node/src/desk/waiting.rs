@@ -8,30 +8,24 @@ use foldhash::HashMap;
 use tidewater_api::Code;
 use tidewater_chain::{Block, FinalityProof, Height, TransferId};
 use tidewater_validator::Admission;
-use tokio::sync::mpsc;
 use tokio::task::yield_now;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::settle::settle;
 use super::{BusyAt, Outcome, Placed, Tickets, Waiter};
-use crate::runtime::{Handle, Notice};
+use crate::service::{Notice, Notices, Service};
 
 /// Clients that have left are forgotten at every block, and this often in a stall.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Waiting {
-    node: Arc<Handle>,
+    node: Arc<Service>,
     pending: HashMap<TransferId, Vec<Waiter>>,
     /// The last block that was searched for them.
     height: Height,
 }
 
-pub(super) async fn serve(
-    node: Arc<Handle>,
-    mut notices: mpsc::Receiver<Notice>,
-    tickets: Tickets,
-    busy_at: BusyAt,
-) {
+pub(super) async fn serve(node: Arc<Service>, mut notices: Notices, tickets: Tickets, busy_at: BusyAt) {
     let mut waiting = Waiting { node, pending: HashMap::default(), height: 0 };
     let mut sweeps = interval(SWEEP_INTERVAL);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);

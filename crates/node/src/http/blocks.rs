@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::failure::Reply;
 use super::{Api, Shared, streaming};
-use crate::runtime::RETRY_AFTER;
+use crate::service::RETRY_AFTER;
 
 const MAX_UNSENT_BYTES: usize = 256 << 20;
 /// More than a full block takes as JSON.

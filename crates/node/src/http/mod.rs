@@ -34,16 +34,17 @@ use utoipa_axum::routes;
 
 use self::blocks::UnsentBlocks;
 use self::failure::Reply;
+pub use self::failure::explain;
 use self::parameters::Known;
-pub(crate) use self::server::{Listener, Server};
+pub use self::server::{Listener, Server};
 use crate::desk::Desk;
-use crate::runtime::Handle;
+use crate::service::Service;
 
 const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(86_400);
 
 /// What the handlers share.
 struct Api {
-    node: Arc<Handle>,
+    node: Arc<Service>,
     desk: Desk,
     unsent_blocks: UnsentBlocks,
     /// The answers that never change, which for a large committee take milliseconds to write.
@@ -63,7 +64,7 @@ type Shared = State<Arc<Api>>;
 )]
 struct Description;
 
-fn router(node: Arc<Handle>, desk: Desk) -> Router {
+fn router(node: Arc<Service>, desk: Desk) -> Router {
     let (genesis, validators) = (to_json(node.chain.genesis()), to_json(&Validators::from(&*node.chain)));
     let api = Arc::new(Api { node, desk, unsent_blocks: UnsentBlocks::new(), genesis, validators });
     let of_the_chain = OpenApiRouter::new()

@@ -16,12 +16,7 @@ use super::{Shared, streaming};
 #[utoipa::path(get, path = "/v1/accounts/{address}", tag = "chain", params(("address" = Address, Path)),
     responses((status = 200, description = "The balance", body = Account)))]
 pub(super) async fn account(State(api): Shared, Path(address): Path<Address>) -> Reply<Json<Account>> {
-    let read = || {
-        api.node.ask(move |validator, _| {
-            let ledger = validator.ledger();
-            Account { address, balance: ledger.balance(&address), height: ledger.tip().height }
-        })
-    };
+    let read = || api.node.backend.account(address);
     let (least, account) = (api.node.height(), read().await?);
     if account.height >= least {
         return Ok(Json(account));

@@ -11,7 +11,7 @@ use axum::body::HttpBody;
 use axum::http::Method;
 use futures_util::future::BoxFuture;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ use tokio_io_timeout::TimeoutStream;
 use super::floor::{Connection, Errand, Floor};
 use crate::desk::{Caller, Desk, Seats};
 use crate::halt::Halt;
-use crate::runtime::{Handle, Notice};
+use crate::service::{Notices, Service};
 
 const MAX_CONNECTIONS: u64 = 8192;
 /// How many connections are taken in for each round of the floor: about as many as it can serve in one.
@@ -46,10 +46,11 @@ const READ_THREADS: usize = 4;
 const READ_THREAD_LIFETIME: Duration = Duration::from_secs(365 * 86_400);
 
 /// The API's port, taken before the slow part of a start so that a clash shows at once.
-pub(crate) struct Listener(std::net::TcpListener);
+pub struct Listener(std::net::TcpListener);
 
 impl Listener {
-    pub(crate) fn bind(address: SocketAddr) -> Result<Self> {
+    /// Takes the port.
+    pub fn bind(address: SocketAddr) -> Result<Self> {
         let socket = std::net::TcpListener::bind(address).with_context(|| {
             format!(
                 "cannot serve HTTP on {address}; stop whatever uses the port, or change `api` in the config"
@@ -63,16 +64,17 @@ impl Listener {
 }
 
 /// Serves the API on one thread. Dropping it closes every connection.
-pub(crate) struct Server {
+pub struct Server {
     address: SocketAddr,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
 impl Server {
-    pub(crate) fn start(
+    /// Starts the thread.
+    pub fn start(
         Listener(socket): Listener,
-        node: Arc<Handle>,
-        notices: mpsc::Receiver<Notice>,
+        node: Service,
+        notices: Notices,
         halt: &Arc<Halt>,
     ) -> Result<Self> {
         let (address, (stop, stopped)) = (socket.local_addr()?, oneshot::channel());
@@ -80,7 +82,7 @@ impl Server {
             let mut runtime = tokio::runtime::Builder::new_current_thread();
             runtime.thread_name("http-read").max_blocking_threads(READ_THREADS);
             runtime.thread_keep_alive(READ_THREAD_LIFETIME).enable_all().build()?.block_on(async {
-                let seats = Seats::default();
+                let (node, seats) = (Arc::new(node), Seats::default());
                 let router = super::router(node.clone(), Desk::open(&node, notices, seats.clone()));
                 let (arrive, arrivals) = mpsc::channel(ARRIVALS_PER_ROUND);
                 tokio::spawn(Floor::new(connection_limit(), seats, node.metrics.clone()).serve(arrivals));
@@ -92,7 +94,8 @@ impl Server {
         Ok(Self { address, running: Some((stop, thread)) })
     }
 
-    pub(crate) fn address(&self) -> SocketAddr {
+    /// Where it listens, with the port filled in.
+    pub fn address(&self) -> SocketAddr {
         self.address
     }
 }

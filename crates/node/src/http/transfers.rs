@@ -96,7 +96,7 @@ async fn wait(
     responses((status = 200, description = "What this validator knows", body = TransferStatus)))]
 pub(super) async fn look_up(State(api): Shared, Path(id): Path<Hash>) -> Reply<Json<TransferStatus>> {
     // In this order, a transfer that becomes final between the two looks is found by the second.
-    let pending = api.node.ask(move |validator, _| validator.is_pending(&id)).await?;
+    let pending = api.node.backend.is_pending(id).await?;
     Ok(Json(match desk::receipt(&api.node, api.node.height(), id).await? {
         Some(receipt) => TransferStatus::Final { id, receipt: receipt.into() },
         None if pending => TransferStatus::Pending { id },

@@ -14,7 +14,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
-use tidewater_chain::{Header, Stake};
+use tidewater_chain::Header;
 use tidewater_net::{Priority, Stats, Traffic};
 use tidewater_validator::{self as validator, Phase, Status};
 
@@ -30,16 +30,8 @@ const BUCKETS_MS: [f64; 23] = [
 
 type Label = [(&'static str, &'static str); 1];
 
-/// What is read when the metrics are scraped, not counted as it happens.
-pub(crate) struct Gauges {
-    pub(crate) status: Option<Status>,
-    pub(crate) total_stake: Stake,
-    pub(crate) network: Stats,
-    pub(crate) disk_backlog_bytes: usize,
-    pub(crate) job_backlog: usize,
-}
-
-pub(crate) struct Metrics {
+/// What is counted as it happens.
+pub struct Metrics {
     registry: Registry,
     processor_time: Mutex<ProcessorTime>,
     blocks: Family<Label, Counter>,
@@ -52,13 +44,14 @@ pub(crate) struct Metrics {
     stages: Family<Label, Histogram>,
     pub(crate) culprits: Counter,
     pub(crate) submit_to_final: Histogram,
-    pub(crate) sync: Histogram,
+    /// The time that each sync of the log takes.
+    pub sync: Histogram,
     pub(crate) turn: Histogram,
     pub(crate) connections: Gauge,
 }
 
-impl Metrics {
-    pub(crate) fn new() -> Self {
+impl Default for Metrics {
+    fn default() -> Self {
         let mut registry = Registry::with_prefix(PREFIX);
         let r = &mut registry;
         let stages = Family::<Label, Histogram>::new_with_constructor(seconds);
@@ -107,7 +100,9 @@ impl Metrics {
         }
         metrics
     }
+}
 
+impl Metrics {
     pub(crate) fn count(&self, counter: validator::Counter, amount: u64) {
         self.protocol[counter as usize].inc_by(amount);
     }
@@ -138,15 +133,7 @@ impl Metrics {
     }
 
     /// Everything, in Prometheus's text format.
-    pub(crate) fn render(&self, gauges: &Gauges) -> String {
-        let mut now = Scrape(Registry::with_prefix(PREFIX));
-        if let Some(status) = &gauges.status {
-            now.status(status);
-        }
-        now.network(&gauges.network);
-        now.gauge("total_stake", "All the stake", gauges.total_stake as f64);
-        now.gauge("disk_backlog_bytes", "What waits to be written", gauges.disk_backlog_bytes as f64);
-        now.gauge("job_backlog", "Checks that are waiting or running", gauges.job_backlog as f64);
+    pub(crate) fn render(&self, mut now: Scrape) -> String {
         now.gauge("resident_memory_bytes", "Memory in use", process::resident_bytes() as f64);
         now.counters("thread_cpu_seconds", "Processor time", "role", self.processor_time.lock().by_role());
 
@@ -183,10 +170,16 @@ fn name_counters_in_full(open_metrics: &str) -> String {
 }
 
 /// The metrics that live for one scrape.
-struct Scrape(Registry);
+pub struct Scrape(Registry);
+
+impl Default for Scrape {
+    fn default() -> Self {
+        Self(Registry::with_prefix(PREFIX))
+    }
+}
 
 impl Scrape {
-    fn status(&mut self, status: &Status) {
+    pub(crate) fn status(&mut self, status: &Status) {
         let phases = Family::<Label, Gauge>::default();
         let names =
             [(Phase::CatchingUp, "catching_up"), (Phase::Observing, "observing"), (Phase::Voting, "voting")];
@@ -219,7 +212,7 @@ impl Scrape {
         self.gauge("stalled", "1 while a slot gets no certificate", status.stall.is_some().into());
     }
 
-    fn network(&mut self, stats: &Stats) {
+    pub(crate) fn network(&mut self, stats: &Stats) {
         let sent = |amount: fn(Traffic) -> u64| {
             let all = Priority::ALL.map(|priority| (priority.label(), stats.sent(priority)));
             let all = all.into_iter().chain([("handshake", stats.sent_handshake)]);
@@ -235,7 +228,8 @@ impl Scrape {
         self.gauge("net_peers_linked", "Validators with which a link is up", stats.peers_linked as f64);
     }
 
-    fn gauge(&mut self, name: &str, help: &str, value: f64) {
+    /// Adds a gauge.
+    pub fn gauge(&mut self, name: &str, help: &str, value: f64) {
         self.0.register(name, help, ConstGauge::new(value));
     }
 

@@ -5,20 +5,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use tidewater_api as api;
-use tidewater_chain::{Block, Finality, FinalityProof, Record};
+use tidewater_chain::{Block, FinalityProof, Record};
 use tidewater_validator::{
     Answer, Command, Counter, Event, Machine, Message, Note, Phase, Priority, Time, UNSENT_INTERVAL,
 };
-use tokio::sync::mpsc::{self, error::TrySendError};
 
 use super::disk::Task;
-use super::handle::{Handle, Notice};
+use super::handle::Handle;
 use super::inbox::Input;
 use super::vitals::{CHECK_INTERVAL, Vitals};
 use crate::hooks::WatchNotes;
 use crate::metrics::Stages;
+use crate::service::Notice;
 
 /// Beyond these backlogs, repair waits in the inbox: catching up then runs at the pace of the disk and the workers.
 const CONGESTED_DISK_BYTES: usize = 128 << 20;
@@ -30,7 +30,6 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 pub(super) struct Core {
     machine: Box<dyn Machine>,
     shared: Arc<Handle>,
-    notices: mpsc::Sender<Notice>,
     watch_notes: Option<WatchNotes>,
     stages: Stages,
     started: Instant,
@@ -42,20 +41,10 @@ impl Core {
     pub(super) fn new(
         machine: Box<dyn Machine>,
         shared: Arc<Handle>,
-        notices: mpsc::Sender<Notice>,
         watch_notes: Option<WatchNotes>,
     ) -> Self {
         let (stages, started) = (Stages::new(shared.metrics.clone()), Instant::now());
-        Self {
-            machine,
-            shared,
-            notices,
-            watch_notes,
-            stages,
-            started,
-            commands: Vec::new(),
-            disk_tasks: Vec::new(),
-        }
+        Self { machine, shared, watch_notes, stages, started, commands: Vec::new(), disk_tasks: Vec::new() }
     }
 
     pub(super) fn run(mut self) -> Result<()> {
@@ -147,16 +136,9 @@ impl Core {
     }
 
     fn announce(&mut self, block: Arc<Block>, proof: Arc<FinalityProof>) -> Result<()> {
-        let (header, hash, at) = (*block.header(), block.id().hash, Instant::now());
-        let rounds = if matches!(proof.finality, Finality::OneRound(_)) { 1 } else { 2 };
-        let direct = proof.descendants.is_empty();
-        self.shared.progress.announced.store(header.height, SeqCst);
-        self.notify(Notice::Final { block, proof, at })?;
-
-        self.shared.metrics.count_block(&header, rounds, direct);
-        let finality_ms = self.stages.finalized(header.slot, at).map(|time| time.as_millis() as u64);
-        self.publish(api::Event::Final { header, hash, rounds, direct, finality_ms });
-        Ok(())
+        let slot = block.header().slot;
+        let finality_ms = |at| self.stages.finalized(slot, at).map(|time| time.as_millis() as u64);
+        self.shared.progress.announce(block, proof, finality_ms)
     }
 
     fn note(&mut self, note: Note) {
@@ -167,7 +149,7 @@ impl Core {
         match note {
             Note::Phase(phase) => {
                 self.shared.progress.caught_up.store(phase != Phase::CatchingUp, SeqCst);
-                tracing::info!(?phase, height = self.shared.height(), "entered a new phase");
+                tracing::info!(?phase, height = self.shared.progress.height(), "entered a new phase");
             }
             Note::Fenced(slot) => {
                 tracing::info!(slot, "passed a fence, beyond all that it can have signed before")
@@ -179,7 +161,7 @@ impl Core {
             }
             Note::Serving(serving) => self.shared.progress.serving.store(serving, SeqCst),
             Note::Certified(certificate) => {
-                self.publish(api::Event::Certificate { certificate: *certificate })
+                self.shared.progress.publish(api::Event::Certificate { certificate: *certificate })
             }
             Note::Count(counter, amount) => self.shared.metrics.count(counter, amount),
             Note::Culprit(validator) => {
@@ -194,17 +176,6 @@ impl Core {
     }
 
     fn notify(&self, notice: Notice) -> Result<()> {
-        match self.notices.try_send(notice) {
-            Err(TrySendError::Full(_)) => {
-                bail!("the API's thread is stuck; this is a bug, so please report it")
-            }
-            // The API stops first.
-            Ok(()) | Err(TrySendError::Closed(_)) => Ok(()),
-        }
-    }
-
-    fn publish(&self, event: api::Event) {
-        // It fails only if nobody is watching.
-        let _ = self.shared.progress.events.send(Arc::new(event));
+        self.shared.progress.notify(notice)
     }
 }

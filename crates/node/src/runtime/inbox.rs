@@ -115,7 +115,7 @@ mod tests {
 
     #[test]
     fn questions_leave_room_for_transfers() {
-        let inbox = Inbox::new(1, Arc::new(Metrics::new()));
+        let inbox = Inbox::new(1, Arc::default());
         while inbox.offer(Input::Question(Box::new(|_, _| {}))) {}
         assert!(inbox.offer(Input::Event(Event::Submit { ticket: 0, batch: Arc::default() })));
     }

@@ -7,7 +7,7 @@ mod inbox;
 mod jobs;
 mod mailbox;
 mod reader;
-mod verifier;
+mod status;
 mod vitals;
 
 use std::num::NonZeroU32;
@@ -19,22 +19,18 @@ use tidewater_chain::{Chain, ValidatorId};
 use tidewater_net::{Network, Wire};
 use tidewater_store::{Archive, Log};
 use tidewater_validator::Machine;
-use tokio::sync::{Semaphore, mpsc};
 
 use self::core::Core;
 use self::disk::Disk;
-pub(crate) use self::handle::{Handle, Notice, RETRY_AFTER};
-use self::handle::{MAX_BLOCK_READS, Progress};
+pub(crate) use self::handle::Handle;
 use self::inbox::Inbox;
 use self::jobs::Jobs;
 use self::reader::Reader;
-use self::verifier::RememberingVerifier;
 use crate::halt::Halt;
 use crate::hooks::{WatchJobs, WatchNotes};
 use crate::metrics::Metrics;
-
-/// The API takes notices as fast as they come. So many unread means that its thread is stuck.
-const MAX_NOTICES: usize = 16_384;
+use crate::service::{Notices, Progress, Service};
+use crate::verifier::RememberingVerifier;
 
 /// What a runtime is made of.
 pub(crate) struct Parts {
@@ -58,10 +54,10 @@ pub(crate) struct Runtime {
 }
 
 impl Runtime {
-    pub(crate) fn start(parts: Parts, halt: &Arc<Halt>) -> Result<(Self, mpsc::Receiver<Notice>)> {
+    pub(crate) fn start(parts: Parts, halt: &Arc<Halt>) -> Result<(Self, Notices)> {
         let Parts { chain, me, machine, log, archive, wire, links, datagrams_per_s, workers, notes, watch } =
             parts;
-        let metrics = Arc::new(Metrics::new());
+        let metrics = Arc::<Metrics>::default();
         let inbox = Arc::new(Inbox::new(links.peers.len(), metrics.clone()));
         let network = Network::start(links, wire, {
             let inbox = inbox.clone();
@@ -70,15 +66,14 @@ impl Runtime {
         if let Some(limit) = datagrams_per_s {
             network.limit(limit);
         }
-        let progress = Progress::new(archive.height());
+        let (progress, notices) = Progress::new(archive.height(), metrics.clone());
         let (disk, jobs, reader) = (Disk::default(), Jobs::default(), Reader::default());
-        let verifier = RememberingVerifier::new(chain.clone());
+        let verifier = Arc::new(RememberingVerifier::new(chain.clone()));
         let handle = Arc::new(Handle {
             chain,
             verifier,
             me,
             archive,
-            block_reads: Semaphore::new(MAX_BLOCK_READS).into(),
             metrics,
             network,
             progress,
@@ -88,17 +83,16 @@ impl Runtime {
             reader,
         });
 
-        let (notify, notices) = mpsc::channel(MAX_NOTICES);
-        let core = Core::new(machine, handle.clone(), notify, notes);
+        let core = Core::new(machine, handle.clone(), notes);
         let mut runtime = Self { handle, threads: Vec::new() };
         runtime
             .spawn(halt, "disk", |it| it.disk.serve(log, &it.inbox, &it.progress.archived, &it.metrics))?;
-        runtime.spawn(halt, "reader", |it| it.reader.serve(&it.archive, &it.inbox))?;
-        runtime.spawn(halt, "votes", |it| it.jobs.votes.serve(&it.verifier, &it.inbox, None))?;
-        runtime.spawn(halt, "worker", |it| it.jobs.slices.serve(&it.verifier, &it.inbox, None))?;
+        runtime.spawn(halt, "reader", |it| it.reader.serve(it))?;
+        runtime.spawn(halt, "votes", |it| it.jobs.votes.serve(&*it.verifier, &it.inbox, None))?;
+        runtime.spawn(halt, "worker", |it| it.jobs.slices.serve(&*it.verifier, &it.inbox, None))?;
         for _ in 0..workers {
             let watch = watch.clone();
-            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&it.verifier, &it.inbox, watch))?;
+            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&*it.verifier, &it.inbox, watch))?;
         }
         runtime.spawn(halt, "core", |_| core.run())?;
         Ok((runtime, notices))
@@ -106,6 +100,11 @@ impl Runtime {
 
     pub(crate) fn handle(&self) -> Arc<Handle> {
         self.handle.clone()
+    }
+
+    pub(crate) fn service(&self) -> Service {
+        let Handle { verifier, archive, progress, .. } = &*self.handle;
+        Service::new(verifier.clone(), archive.clone(), progress.clone(), self.handle())
     }
 
     fn spawn(

@@ -7,8 +7,9 @@ use tidewater_chain::{BlockId, Height};
 use tidewater_store::{Archive, Error};
 use tidewater_validator::{Answer, Event, PROOFS_PER_QUERY, Query};
 
-use super::inbox::Inbox;
+use super::Handle;
 use super::mailbox::Mailbox;
+use crate::service::report_failure;
 
 const MAX_QUERIES: usize = 256;
 
@@ -29,14 +30,15 @@ impl Reader {
         })
     }
 
-    pub(super) fn serve(&self, archive: &Archive, inbox: &Inbox) -> Result<()> {
+    pub(super) fn serve(&self, node: &Handle) -> Result<()> {
+        let Handle { archive, inbox, .. } = node;
         while let Some(query) = self.queries.take(VecDeque::pop_front) {
             let answer = match query {
                 Query::Block(id) => block(archive, id),
                 Query::Proofs { from, .. } => proofs(archive, from),
             };
             let answer = answer.unwrap_or_else(|error| {
-                report_failure(&error, inbox);
+                report_failure(&error, node);
                 Answer::Missing
             });
             inbox.report(Event::Loaded { query, answer });
@@ -46,16 +48,6 @@ impl Reader {
 
     pub(super) fn close(&self) {
         self.queries.close();
-    }
-}
-
-/// Logs a failed read, and has the machine fetch a damaged block again.
-pub(super) fn report_failure(error: &Error, inbox: &Inbox) {
-    if !matches!(error, Error::Reindexing) {
-        tracing::warn!(%error, "cannot read the archive");
-    }
-    if let Error::Damaged { block } = error {
-        inbox.report(Event::Damaged(*block));
     }
 }
 

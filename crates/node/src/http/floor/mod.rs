@@ -252,7 +252,7 @@ mod tests {
 
     #[test]
     fn newcomers_unseat_each_other_and_neither_a_merchant_nor_a_follower() {
-        let mut floor = Floor::new(3, Seats::default(), Arc::new(Metrics::new()));
+        let mut floor = Floor::new(3, Seats::default(), Arc::default());
         let clients = [(1000, 0), (0, 5), (0, 0), (0, 0), (0, 0)];
         let callers = clients.map(|(transfers, age_s)| seat_idle(&mut floor, transfers, age_s));
         assert_eq!(callers.each_ref().map(is_open), [true, true, false, false, true]);
@@ -260,7 +260,7 @@ mod tests {
 
     #[test]
     fn a_newcomer_outlasts_the_next_even_if_all_others_have_credit() {
-        let mut floor = Floor::new(SEATS_PER_NEWCOMER, Seats::default(), Arc::new(Metrics::new()));
+        let mut floor = Floor::new(SEATS_PER_NEWCOMER, Seats::default(), Arc::default());
         (0..SEATS_PER_NEWCOMER).for_each(|_| drop(seat_idle(&mut floor, 1000, 0)));
         assert!([(); 2].map(|()| seat_idle(&mut floor, 0, 0)).iter().all(is_open));
     }
@@ -268,7 +268,7 @@ mod tests {
     #[test]
     fn a_round_ends_among_the_ever_busy_and_serves_streams_and_merchants() {
         let (mut floor, turns) =
-            (Floor::new(1000, Seats::default(), Arc::new(Metrics::new())), Arc::new(Mutex::new(Vec::new())));
+            (Floor::new(1000, Seats::default(), Arc::default()), Arc::new(Mutex::new(Vec::new())));
         let seat_busy = |name| {
             let (caller, turns) = (Arc::<Caller>::default(), turns.clone());
             let work = poll_fn(move |context| {

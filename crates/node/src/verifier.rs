@@ -17,14 +17,15 @@ type Tag = u64;
 
 /// A [`Verifier`] that remembers the leaves of the transfers that passed. A leaf covers every byte of a transfer, its
 /// signature included.
-pub(crate) struct RememberingVerifier {
-    chain: Arc<Chain>,
+pub struct RememberingVerifier {
+    pub(crate) chain: Arc<Chain>,
     /// The newer generation, then the older.
     passed: Mutex<[HashMap<Tag, Hash>; 2]>,
 }
 
 impl RememberingVerifier {
-    pub(crate) fn new(chain: Arc<Chain>) -> Self {
+    /// One that remembers nothing yet.
+    pub fn new(chain: Arc<Chain>) -> Self {
         Self { chain, passed: Mutex::default() }
     }
 

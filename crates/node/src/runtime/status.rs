@@ -1,0 +1,70 @@
+//! The machine's status, as the API gives it.
+
+use tidewater_api::{Code, Health, Phase, Problem, Stall, Status, Tally, Unanswered};
+use tidewater_chain::{Chain, ValidatorId};
+use tidewater_validator as validator;
+
+use crate::http::explain;
+use crate::service::NEAR_TIP_SLOTS;
+
+pub(super) fn describe(status: validator::Status, chain: &Chain, me: ValidatorId) -> Status {
+    let tally = |(vote, stake)| Tally { vote, stake };
+    Status {
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        chain_id: chain.id(),
+        validator: Some(me),
+        name: chain.genesis().validators[usize::from(me)].entry.name.clone(),
+        phase: phase(status.phase),
+        serving: status.serving,
+        healthy: check_health(&status, chain).is_ok(),
+        height: status.tip.height,
+        slot: status.tip.slot,
+        finalized_slot: status.finalized_slot,
+        since_final_ms: status.since_final.as_millis() as u64,
+        heard_stake: status.heard_stake,
+        total_stake: chain.committee(status.tip.slot).total(),
+        silent: status.silent,
+        banned: status.banned,
+        banned_by_stake: status.banned_by_stake,
+        pending: status.pending as u64,
+        stall: status.stall.map(|stall| Stall {
+            slot: stall.slot,
+            first_round: stall.first_round.into_iter().map(tally).collect(),
+        }),
+        unanswered: status.unanswered.map(|it| Unanswered {
+            validators: it.validators,
+            answered_stake: it.answered_stake,
+            confirmed: it.is_confirmed,
+        }),
+    }
+}
+
+pub(super) fn check_health(status: &validator::Status, chain: &Chain) -> Result<Health, Problem> {
+    let (behind, quiet) = (status.finalized_slot.saturating_sub(status.tip.slot), status.since_final);
+    let percent = |stake| u128::from(stake) * 100 / u128::from(chain.committee(status.tip.slot).total());
+    let heard = percent(status.heard_stake);
+    if status.banned {
+        Err(explain(Code::Banned, format!("{}% of the stake has banned it", percent(status.banned_by_stake))))
+    } else if !status.serving || behind > NEAR_TIP_SLOTS.into() {
+        Err(explain(
+            Code::CatchingUp,
+            format!("it hears {heard}% of the stake, and is at least {behind} slots behind"),
+        ))
+    } else if quiet > chain.slot_time() * NEAR_TIP_SLOTS {
+        let seconds = quiet.as_secs();
+        Err(explain(
+            Code::Unavailable,
+            format!("it hears {heard}% of the stake, and nothing has been final for {seconds} s"),
+        ))
+    } else {
+        Ok(Health { phase: phase(status.phase), height: status.tip.height })
+    }
+}
+
+fn phase(phase: validator::Phase) -> Phase {
+    match phase {
+        validator::Phase::CatchingUp => Phase::CatchingUp,
+        validator::Phase::Observing => Phase::Observing,
+        validator::Phase::Voting => Phase::Voting,
+    }
+}

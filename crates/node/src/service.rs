@@ -1,0 +1,264 @@
+//! What the API is served from. A validator and a follower differ only in their [`Backend`].
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use futures_util::future::BoxFuture;
+use tidewater_api::{Account, Code, Event, Health, Problem, Status};
+use tidewater_chain::{
+    Address, Batch, Block, BlockId, Chain, Evidence, Finality, FinalityProof, Height, TransferId,
+};
+use tidewater_store::{Archive, Error};
+use tidewater_validator::Admission;
+use tokio::sync::mpsc::{self, error::TrySendError};
+use tokio::sync::{Semaphore, broadcast, oneshot, watch};
+use tokio::time::timeout;
+
+use crate::metrics::{Metrics, Scrape};
+use crate::verifier::RememberingVerifier;
+
+/// How long a client waits for the core or the disk before it is told to come back.
+pub const PATIENCE: Duration = Duration::from_secs(3);
+/// When to come back, where nothing better is known.
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// Fewer than the threads that read the archive, so that readers of whole blocks cannot hold up every other read.
+const MAX_BLOCK_READS: usize = 2;
+/// How far a watcher of events may fall behind before it is cut off.
+const MAX_UNREAD_EVENTS: usize = 256;
+
+/// A node is near the tip within this many slots, both of the highest that it knows to be final and of time.
+pub const NEAR_TIP_SLOTS: u32 = 25;
+/// The API takes notices as fast as they come. So many unread means that its thread is stuck.
+const MAX_NOTICES: usize = 16_384;
+
+/// A backend's answer to a question.
+pub type Asked<'a, T> = BoxFuture<'a, Result<T, Problem>>;
+
+/// What the API needs from whoever keeps the ledger. Nothing here may block.
+pub trait Backend: Send + Sync {
+    /// Takes transfers whose signatures are good. Unless this says no, a [`Notice::Admitted`] follows.
+    fn submit(&self, ticket: u64, batch: Batch) -> bool;
+
+    /// An account's balance in the ledger.
+    fn account(&self, address: Address) -> Asked<'_, Account>;
+
+    /// Whether it is still passing this transfer on.
+    fn is_pending(&self, id: TransferId) -> Asked<'_, bool>;
+
+    /// How it is doing.
+    fn status(&self) -> Asked<'_, Status>;
+
+    /// Whether to send clients here, and if not, why.
+    fn health(&self) -> Asked<'_, Health>;
+
+    /// Its gauges as they are now.
+    fn scrape(&self) -> BoxFuture<'_, Scrape>;
+
+    /// Fetches a damaged final block again.
+    fn mend(&self, block: BlockId);
+}
+
+/// What the backend tells the API, in the order in which it happened.
+pub enum Notice {
+    /// The answer to [`Backend::submit`].
+    Admitted {
+        /// Names the batch.
+        ticket: u64,
+        /// One for each of its transfers.
+        verdicts: Vec<Admission>,
+    },
+    /// Sent by [`Progress::announce`].
+    Final {
+        /// The next final block.
+        block: Arc<Block>,
+        /// Why it is final.
+        proof: Arc<FinalityProof>,
+        /// When it became final here.
+        at: Instant,
+    },
+    /// These transfers are no longer pending.
+    Dropped(Vec<(TransferId, Admission)>),
+    /// Nothing that is pending will reach a leader.
+    Banned,
+}
+
+/// The API's end of [`Progress::notify`].
+pub type Notices = mpsc::Receiver<Notice>;
+
+/// How far the backend has come. It writes this, and the API reads it.
+pub struct Progress {
+    /// Whether it has the chain.
+    pub caught_up: AtomicBool,
+    /// Whether it may answer about the chain.
+    pub serving: AtomicBool,
+    /// The last block that the archive can prove final. It trails the last one announced by milliseconds.
+    pub archived: watch::Sender<Height>,
+    /// The last block for which a receipt may have been given.
+    announced: AtomicU64,
+    events: broadcast::Sender<Arc<Event>>,
+    notices: mpsc::Sender<Notice>,
+    metrics: Arc<Metrics>,
+}
+
+impl Progress {
+    /// The progress of a backend that starts with the chain up to `height`.
+    pub fn new(height: Height, metrics: Arc<Metrics>) -> (Arc<Self>, Notices) {
+        let (notices, receiver) = mpsc::channel(MAX_NOTICES);
+        let progress = Self {
+            caught_up: false.into(),
+            serving: false.into(),
+            archived: watch::Sender::new(height),
+            announced: height.into(),
+            events: broadcast::Sender::new(MAX_UNREAD_EVENTS),
+            notices,
+            metrics,
+        };
+        (Arc::new(progress), receiver)
+    }
+
+    /// The height of the last block announced.
+    pub fn height(&self) -> Height {
+        self.announced.load(SeqCst)
+    }
+
+    /// Has the receipts of the next final block given. `finality_ms` is asked once they are on their way.
+    pub fn announce(
+        &self,
+        block: Arc<Block>,
+        proof: Arc<FinalityProof>,
+        finality_ms: impl FnOnce(Instant) -> Option<u64>,
+    ) -> anyhow::Result<()> {
+        let (header, hash, at) = (*block.header(), block.id().hash, Instant::now());
+        let rounds = if matches!(proof.finality, Finality::OneRound(_)) { 1 } else { 2 };
+        let direct = proof.descendants.is_empty();
+        self.announced.store(header.height, SeqCst);
+        self.notify(Notice::Final { block, proof, at })?;
+
+        self.metrics.count_block(&header, rounds, direct);
+        self.publish(Event::Final { header, hash, rounds, direct, finality_ms: finality_ms(at) });
+        Ok(())
+    }
+
+    /// Tells the API. An error is fatal.
+    pub fn notify(&self, notice: Notice) -> anyhow::Result<()> {
+        match self.notices.try_send(notice) {
+            Err(TrySendError::Full(_)) => {
+                anyhow::bail!("the API's thread is stuck; this is a bug, so please report it")
+            }
+            // The API stops first.
+            Ok(()) | Err(TrySendError::Closed(_)) => Ok(()),
+        }
+    }
+
+    pub(crate) fn publish(&self, event: Event) {
+        // It fails only if nobody is watching.
+        let _ = self.events.send(Arc::new(event));
+    }
+}
+
+/// All that the API may read and do.
+pub struct Service {
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) verifier: Arc<RememberingVerifier>,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) backend: Arc<dyn Backend>,
+    archive: Archive,
+    block_reads: Arc<Semaphore>,
+    progress: Arc<Progress>,
+}
+
+impl Service {
+    /// Serves `archive` and `backend`, as far as `progress` says.
+    pub fn new(
+        verifier: Arc<RememberingVerifier>,
+        archive: Archive,
+        progress: Arc<Progress>,
+        backend: Arc<dyn Backend>,
+    ) -> Self {
+        let (chain, metrics) = (verifier.chain.clone(), progress.metrics.clone());
+        let block_reads = Semaphore::new(MAX_BLOCK_READS).into();
+        Self { chain, verifier, metrics, backend, archive, block_reads, progress }
+    }
+
+    pub(crate) fn is_caught_up(&self) -> bool {
+        self.progress.caught_up.load(SeqCst)
+    }
+
+    pub(crate) fn is_serving(&self) -> bool {
+        self.progress.serving.load(SeqCst)
+    }
+
+    /// The height of the last final block. No read may answer from an earlier one.
+    pub(crate) fn height(&self) -> Height {
+        self.progress.height()
+    }
+
+    pub(crate) fn evidence(&self) -> Vec<Evidence> {
+        self.archive.evidence()
+    }
+
+    pub(crate) fn events(&self) -> broadcast::Receiver<Arc<Event>> {
+        self.progress.events.subscribe()
+    }
+
+    /// Waits, however long it takes, until the archive can prove the block at `height`. Returns how far it can.
+    pub(crate) async fn archived(&self, height: Height) -> Height {
+        let mut archived = self.progress.archived.subscribe();
+        archived.wait_for(|&reached| reached >= height).await.map_or(0, |reached| *reached)
+    }
+
+    /// Runs `read` on a thread that may block, once the archive holds the block at `height`. Whole blocks are for
+    /// [`Self::read_block`].
+    pub(crate) async fn read<T: Send + 'static>(
+        &self,
+        height: Height,
+        read: impl FnOnce(&Archive) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Problem> {
+        timeout(PATIENCE, self.archived(height)).await.map_err(|_| Code::Busy)?;
+        let (archive, (reply, answer)) = (self.archive.clone(), oneshot::channel());
+        // Work for a client that has left is skipped.
+        tokio::task::spawn_blocking(move || (!reply.is_closed()).then(|| drop(reply.send(read(&archive)))));
+        let outcome = timeout(PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(Code::Busy)?;
+        outcome.map_err(|error| {
+            report_failure(&error, &*self.backend);
+            Code::Unavailable.into()
+        })
+    }
+
+    /// The proof of the final block at `height`.
+    pub(crate) async fn proof(&self, height: Height) -> Result<FinalityProof, Problem> {
+        self.read(height, move |archive| archive.proof(height)).await?.ok_or(Code::Unavailable.into())
+    }
+
+    /// The final block at `height`, if the archive has it in memory.
+    pub(crate) fn cached_block(&self, height: Height) -> Option<Arc<Block>> {
+        self.archive.cached(height)
+    }
+
+    /// Reads a whole final block and its proof, and runs `then` on the same thread. A full block takes many
+    /// milliseconds to rebuild, so only a few are read at once.
+    pub(crate) async fn read_block<T: Send + 'static>(
+        &self,
+        height: Height,
+        then: impl FnOnce(Arc<Block>, FinalityProof) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let turn = timeout(PATIENCE, self.block_reads.clone().acquire_owned()).await;
+        let turn = turn.ok().and_then(Result::ok).ok_or(Code::Busy)?;
+        let outcome = self.read(height, move |archive| {
+            let _held = turn;
+            Ok(archive.block(height)?.zip(archive.proof(height)?).map(|(block, proof)| then(block, proof)))
+        });
+        outcome.await?.ok_or(Code::Unavailable.into())
+    }
+}
+
+/// Logs a failed read, and has a damaged block fetched again.
+pub fn report_failure(error: &Error, backend: &dyn Backend) {
+    if !matches!(error, Error::Reindexing) {
+        tracing::warn!(%error, "cannot read the archive");
+    }
+    if let Error::Damaged { block } = error {
+        backend.mend(*block);
+    }
+}
