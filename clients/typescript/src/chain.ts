@@ -42,6 +42,8 @@ export class Chain {
     rule(this.totalStake < 2n ** 53n, "the total stake must be below 2^53");
     rule(parameters.slot_ms >= 50 && parameters.slot_ms <= 60_000, "slot_ms must be from 50 to 60,000");
     rule((parameters.relay_cap_percent ?? 100) >= 100, "relay_cap_percent must be at least 100");
+    rule(parameters.replay_window >= 4 && parameters.replay_window <= 4096, "replay_window must be from 4 to 4,096");
+    rule(parameters.start_ms < Date.UTC(10_000, 0), "start_ms must be before the year 10000");
     const [least, supply] = [BigInt(parameters.least_balance), BigInt(accounts.supply)];
     const bounded = least > 0n && supply / least >= BigInt(accounts.count) && supply / least <= 2n ** 31n;
     rule(bounded, "least_balance must be at least 1, and the supply divided by it from the number of accounts to 2^31");

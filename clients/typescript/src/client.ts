@@ -52,7 +52,8 @@ export class Client {
   async sign(account: Account, order: Order, signal?: AbortSignal): Promise<Transfer> {
     const { receiver, amount, reference = bytesToHex(randomBytes(16)) } = order;
     ensure(isSafeAddress(Address.read(receiver)), "UnsafeAddress", "money sent there would be lost or free to take");
-    const expires = (await this.height(signal)) + EXPIRY_BLOCKS;
+    const lifetime = Math.min(EXPIRY_BLOCKS, Math.floor((this.chain.genesis.parameters.replay_window * 3) / 4));
+    const expires = (await this.height(signal)) + lifetime;
     return this.chain.sign(account, { receiver, amount: String(amount), reference, expires });
   }
 

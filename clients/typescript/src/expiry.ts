@@ -5,8 +5,6 @@ import type { Api } from "./http.js";
 import { checkContents, tree } from "./merkle.js";
 import { verifyProof, verifyReceipt } from "./verify.js";
 
-const LIFETIME_BLOCKS = 256;
-
 /**
  * Reads every block that could hold the payment. Returns its receipt, or `null` if it has provably expired.
  * Only the last block's proof is checked: the others are its ancestors.
@@ -18,7 +16,7 @@ export async function searchBlocks(chain: Chain, api: Api, payment: Payment): Pr
   const last = verifyProof(chain, answer.proof).header;
   ensure(last.height === payment.expires, "WrongBlock", `this block is not at height ${payment.expires}`);
 
-  let height = Math.max(1, last.height - LIFETIME_BLOCKS + 1);
+  let height = Math.max(1, last.height - chain.genesis.parameters.replay_window + 1);
   let previous: BlockId | undefined;
   for await (const line of api.stream(`/v1/blocks?from=${height}`)) {
     const { proof, transfers } = Block.read(line);

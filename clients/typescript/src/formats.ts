@@ -19,7 +19,13 @@ export type Entry = Value<typeof Entry>;
 
 export const Genesis = closed({
   name: string,
-  parameters: closed({ slot_ms: u32, relay_cap_percent: option(u32), least_balance: money }),
+  parameters: closed({
+    slot_ms: u32,
+    relay_cap_percent: option(u32),
+    least_balance: money,
+    replay_window: u64,
+    start_ms: u64,
+  }),
   validators: list(closed({ stake: u64, entry: Entry })),
   accounts: closed({ count: u64, supply: money, hash: Hash }),
 });
@@ -40,7 +46,19 @@ export type Transfer = Value<typeof Transfer>;
 export const BlockId = struct({ slot: u64, hash: Hash });
 export type BlockId = Value<typeof BlockId>;
 
-export const Header = struct({ slot: u64, height: u64, parent: BlockId, slices: u16, transfers: u32, root: Hash });
+/** `unix_ms` is the block's time, as `new Date` takes it. The rest is what validators work it out from. */
+export const BlockTime = struct({ unix_ms: u64, leader_ms: u64, leap_ms: u64, leap_support: u8 });
+export type BlockTime = Value<typeof BlockTime>;
+
+export const Header = struct({
+  slot: u64,
+  height: u64,
+  parent: BlockId,
+  slices: u16,
+  transfers: u32,
+  root: Hash,
+  time: BlockTime,
+});
 export type Header = Value<typeof Header>;
 
 export const Vote = choice({ notar: BlockId, notar_fallback: BlockId, skip: u64, skip_fallback: u64, final: u64 });

@@ -43,7 +43,7 @@ export function vectorSuite(vectors: any): Suite {
       equal(chain.id, vectors.chain_id);
       equal(hex(UnprovenEntry.bytes(chain.entry(0))), vectors.first_entry_message);
       equal(hash(hexToBytes(vectors.accounts_file)), chain.genesis.accounts.hash);
-      equal({ slot: 0, hash: hash(chain.message("block", new Uint8Array(94))) }, vectors.genesis_block);
+      equal({ slot: 0, hash: hash(chain.message("block", new Uint8Array(119))) }, vectors.genesis_block);
       const capped = { ...genesis, parameters: { ...genesis.parameters, relay_cap_percent: 300 } };
       equal(new Chain(capped, vectors.chain_id_with_relay_cap_300).id, vectors.chain_id_with_relay_cap_300);
       await fails(() => new Chain(capped, chain.id), "BadGenesis", "another chain's id");

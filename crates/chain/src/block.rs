@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::Tree;
-use crate::{Batch, Domain, Hash, Height, Slot, Transfer, TransferId};
+use crate::{Batch, BlockTime, Domain, Hash, Height, Slot, Transfer, TransferId};
 
 /// The most transfers that a block may hold: 3.84 MB.
 pub const MAX_BLOCK_TRANSFERS: usize = 24_000;
@@ -62,6 +62,8 @@ pub struct Header {
     pub transfers: u32,
     /// The Merkle root of those transfers.
     pub root: Hash,
+    /// When it was made.
+    pub time: BlockTime,
 }
 
 impl Header {
@@ -73,6 +75,7 @@ impl Header {
         slices: 0,
         transfers: 0,
         root: Hash::ZERO,
+        time: BlockTime::ZERO,
     };
 
     /// The block's slot and hash on the chain `chain_id`.
@@ -139,8 +142,20 @@ pub struct Block {
 }
 
 impl Block {
-    /// Makes the header for `body`.
+    /// Makes the header for `body`, on a chain whose time stands still.
     pub fn seal(chain_id: &Hash, slot: Slot, parent: &Header, slices: u16, body: Body) -> Self {
+        Self::seal_at(chain_id, slot, parent, parent.time, slices, body)
+    }
+
+    /// Makes the header for `body`.
+    pub fn seal_at(
+        chain_id: &Hash,
+        slot: Slot,
+        parent: &Header,
+        time: BlockTime,
+        slices: u16,
+        body: Body,
+    ) -> Self {
         let header = Header {
             slot,
             height: parent.height + 1,
@@ -148,6 +163,7 @@ impl Block {
             slices,
             transfers: body.transfers.len() as u32,
             root: body.tree.root(),
+            time,
         };
         Self { id: header.id(chain_id), header, body }
     }

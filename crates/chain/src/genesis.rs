@@ -1,6 +1,7 @@
 //! The genesis file, and the [`Chain`] that a checked one defines.
 
 use std::collections::HashSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use blst::{BLST_ERROR, min_sig as bls};
@@ -10,12 +11,19 @@ use sha2::{Digest, Sha256};
 
 use crate::keys::{POSSESSION_SUITE, parse_point};
 use crate::{
-    Address, BlockId, Committee, Domain, Hash, Header, LinkKey, MAX_VALIDATORS, Slot, Stake, ValidatorId,
-    ValidatorKeys, VoteKey, VoteSignature,
+    Address, BlockId, BlockTime, Committee, Domain, Hash, Header, Height, LATEST_TIME_MS, LinkKey,
+    MAX_VALIDATORS, Slot, Stake, UnixMs, ValidatorId, ValidatorKeys, VoteKey, VoteSignature,
 };
 
 /// No genesis may let more accounts than this hold money at once.
 pub const MAX_ACCOUNTS: u64 = 1 << 31;
+
+/// The replay window of a genesis that has no reason for another: 102 s, at 400 ms a block.
+pub const DEFAULT_REPLAY_WINDOW: Height = 256;
+
+/// The replay windows that a genesis may have. In a shorter one a transfer would expire on its way to a leader. The
+/// longest takes 3 GB of a validator's memory when blocks are full, and a restart reads all its blocks.
+pub const REPLAY_WINDOWS: RangeInclusive<Height> = 4..=4_096;
 
 /// All that a client needs to check a receipt. Its hash is the chain's id.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -45,11 +53,24 @@ pub struct Parameters {
     #[serde(with = "crate::decimal")]
     #[cfg_attr(feature = "openapi", schema(value_type = String, pattern = "^[1-9][0-9]{0,19}$"))]
     pub least_balance: u64,
+    /// A block at height `h` may hold a transfer only if `h <= expires < h + replay_window`. This bounds the ids that a
+    /// validator must remember to refuse replays.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
+    pub replay_window: Height,
+    /// Where blocks' time begins, in milliseconds since 1970 (UTC). It should be shortly before the launch.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
+    pub start_ms: UnixMs,
 }
 
 impl Default for Parameters {
     fn default() -> Self {
-        Self { slot_ms: 400, relay_cap_percent: None, least_balance: 1 }
+        Self {
+            slot_ms: 400,
+            relay_cap_percent: None,
+            least_balance: 1,
+            replay_window: DEFAULT_REPLAY_WINDOW,
+            start_ms: 0,
+        }
     }
 }
 
@@ -169,6 +190,16 @@ pub enum GenesisError {
     /// A parameter is out of range.
     #[error("slot_ms must be from 50 to 60000, and relay_cap_percent, if given, at least 100")]
     Parameters,
+    /// The replay window is out of range.
+    #[error(
+        "replay_window must be from {least} to {most} blocks, and is {0}: in a shorter one transfers expire on their way \
+         to a leader, and a longer one holds more ids than a validator can be asked to remember",
+        least = REPLAY_WINDOWS.start(), most = REPLAY_WINDOWS.end()
+    )]
+    ReplayWindow(Height),
+    /// The start is no date.
+    #[error("start_ms must be in milliseconds since 1970, and before the year 10000")]
+    Start,
     /// The least balance does not bound the accounts, or the opening balances cannot all reach it.
     #[error(
         "least_balance must be at least 1, and the supply divided by it from the number of accounts to 2^31"
@@ -201,9 +232,15 @@ impl Genesis {
         if total >= 1 << 53 || self.validators.iter().any(|member| member.stake == 0) {
             return Err(GenesisError::Stake);
         }
-        let Parameters { slot_ms, relay_cap_percent, .. } = self.parameters;
+        let Parameters { slot_ms, relay_cap_percent, replay_window, start_ms, .. } = self.parameters;
         if !(50..=60_000).contains(&slot_ms) || relay_cap_percent.is_some_and(|cap| cap < 100) {
             return Err(GenesisError::Parameters);
+        }
+        if !REPLAY_WINDOWS.contains(&replay_window) {
+            return Err(GenesisError::ReplayWindow(replay_window));
+        }
+        if start_ms > LATEST_TIME_MS {
+            return Err(GenesisError::Start);
         }
         if !self.most_accounts().is_some_and(|most| (self.accounts.count..=MAX_ACCOUNTS).contains(&most)) {
             return Err(GenesisError::LeastBalance);
@@ -287,6 +324,16 @@ impl Chain {
     /// The time from one block to the next: Δ_block.
     pub fn slot_time(&self) -> Duration {
         Duration::from_millis(self.genesis.parameters.slot_ms.into())
+    }
+
+    /// How many blocks could hold any one transfer. See [`Parameters::replay_window`].
+    pub fn replay_window(&self) -> Height {
+        self.genesis.parameters.replay_window
+    }
+
+    /// The time of a block in `slot` on `parent`, whose leader's clock reads `clock_ms`.
+    pub fn time_after(&self, parent: &Header, slot: Slot, clock_ms: UnixMs) -> BlockTime {
+        BlockTime::after(parent, slot, clock_ms, &self.genesis.parameters)
     }
 
     /// The validator that votes with `key`.

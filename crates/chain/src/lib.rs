@@ -24,6 +24,7 @@ mod slice;
 mod slot;
 pub mod testing;
 mod text;
+mod time;
 mod transfer;
 mod vote;
 
@@ -34,7 +35,8 @@ pub use crypto::{KeySigner, Signer, Verified, Verifier};
 pub use delivery::{MAX_MESSAGE_BYTES, Priority, Recipients};
 pub use evidence::Evidence;
 pub use genesis::{
-    Accounts, Allocation, Chain, Entry, Genesis, GenesisError, MAX_ACCOUNTS, Member, Parameters,
+    Accounts, Allocation, Chain, DEFAULT_REPLAY_WINDOW, Entry, Genesis, GenesisError, MAX_ACCOUNTS, Member,
+    Parameters, REPLAY_WINDOWS,
 };
 pub use hash::{Domain, Hash};
 pub use keys::{AccountKey, Address, LinkKey, Signature, ValidatorKeys, VoteKey, VoteSignature};
@@ -46,5 +48,6 @@ pub use signers::Signers;
 pub use slice::{SignedSlice, SliceHeader};
 pub use slot::{Height, SLOTS_PER_WINDOW, Slot, Window};
 pub use text::{ParseHexError, decimal};
-pub use transfer::{Batch, MAX_VALIDITY_BLOCKS, Payment, Reference, TRANSFER_BYTES, Transfer, TransferId};
+pub use time::{BlockTime, LATEST_TIME_MS, LEAP_SUPPORT, TIME_STEP_SLOTS, UnixMs};
+pub use transfer::{Batch, Payment, Reference, TRANSFER_BYTES, Transfer, TransferId};
 pub use vote::{SignedVote, Vote};

@@ -9,10 +9,6 @@ use crate::{Address, Domain, Hash, Height, Signature, merkle};
 /// The size of every transfer.
 pub const TRANSFER_BYTES: usize = 160;
 
-/// A block at height `h` may hold a transfer only if `h <= expires < h + MAX_VALIDITY_BLOCKS`. This bounds the
-/// ids that a validator must remember to refuse replays.
-pub const MAX_VALIDITY_BLOCKS: u64 = 256;
-
 /// The hash of what a transfer's sender signed. Two signatures over one payment are one transfer.
 pub type TransferId = Hash;
 

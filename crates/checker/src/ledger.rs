@@ -10,11 +10,10 @@ use sha2::{Digest, Sha256};
 
 use crate::format::{Address, Committee, Transfer};
 
-const VALIDITY_BLOCKS: u64 = 256;
-
 pub(crate) struct Ledger {
     balances: HashMap<Address, u64>,
     least_balance: u64,
+    replay_window: u64,
 }
 
 impl Ledger {
@@ -40,7 +39,7 @@ impl Ledger {
             balances.values().all(|held| *held >= least_balance),
             "an opening balance is below the least"
         );
-        Ok(Ledger { balances, least_balance })
+        Ok(Ledger { balances, least_balance, replay_window: committee.replay_window })
     }
 
     pub(crate) fn balance(&self, address: &Address) -> u64 {
@@ -60,7 +59,7 @@ impl Ledger {
         }
         match transfer.expires().checked_sub(height) {
             None => Err("had expired"),
-            Some(VALIDITY_BLOCKS..) => Err("was not yet valid"),
+            Some(left) if left >= self.replay_window => Err("was not yet valid"),
             _ if amount == 0 => Err("moves nothing"),
             _ => Ok(()),
         }

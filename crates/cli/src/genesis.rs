@@ -45,6 +45,13 @@ pub(crate) struct Assemble {
     /// this, and each takes about 50 bytes of memory [default: what allows 67 million]
     #[arg(long, value_name = "AMOUNT")]
     least_balance: Option<u64>,
+    /// For how many blocks a transfer can be valid. Validators remember that many blocks' transfers
+    #[arg(long, value_name = "BLOCKS", default_value_t = Parameters::default().replay_window)]
+    replay_window: u64,
+    /// Where blocks' time begins, in milliseconds since 1970. Give a time shortly before the launch, and never one
+    /// after it. From a time long past, the first minute's blocks are dated too early
+    #[arg(long, value_name = "MS", default_value_t = Parameters::default().start_ms)]
+    start_ms: u64,
     /// The folder to write to
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
@@ -54,8 +61,8 @@ impl Assemble {
     pub(crate) fn run(self, out: Output) -> Result<()> {
         let (members, allocations) = (read_members(&self.validators)?, read_balances(&self.balances)?);
         let least_balance = choose_least_balance(self.least_balance, &allocations)?;
-        let parameters =
-            Parameters { slot_ms: self.slot_ms, relay_cap_percent: self.relay_cap_percent, least_balance };
+        let Self { slot_ms, relay_cap_percent, replay_window, start_ms, .. } = self;
+        let parameters = Parameters { slot_ms, relay_cap_percent, least_balance, replay_window, start_ms };
         let path = self.out.join(GENESIS_FILE);
         fs::create_dir_all(&self.out).with_context(|| format!("cannot create {}", self.out.display()))?;
         let chain = write(&path, self.name, parameters, members, &allocations)?;

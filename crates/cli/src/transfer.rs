@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_api::Code;
-use tidewater_chain::{Address, Chain, MAX_VALIDITY_BLOCKS, Receipt, Reference, Transfer, TransferId};
+use tidewater_chain::{Address, Chain, Receipt, Reference, Transfer, TransferId};
 use tidewater_client::{Client, Error, Timing};
 
 use crate::connection::Connection;
@@ -196,9 +196,8 @@ fn remedy(error: &Error) -> String {
          try again in a minute to prove an expiry."
             .to_owned()
     } else if error.heard(Code::TooEarly) {
-        format!(
-            "\nValidators take a transfer once its `expires` is at most {MAX_VALIDITY_BLOCKS} above their height."
-        )
+        "\nValidators take a transfer once its `expires` is at most the genesis's `replay_window` above their height."
+            .to_owned()
     } else {
         String::new()
     }

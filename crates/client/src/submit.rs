@@ -3,23 +3,21 @@
 use std::time::Duration;
 
 use tidewater_api::Code;
-use tidewater_chain::{
-    AccountKey, Address, MAX_VALIDITY_BLOCKS, Payment, Receipt, Reference, Transfer, TransferId, Verifier,
-};
+use tidewater_chain::{AccountKey, Address, Payment, Receipt, Reference, Transfer, TransferId, Verifier};
 
 use crate::blocks::RETRY_PAUSE;
 use crate::failover::Faults;
 use crate::{Client, Error, Fault};
 
-/// How many blocks [`Client::sign`] gives a transfer: a minute, at 400 ms. It is well short of the limit, so that a
-/// validator that is a little behind takes the transfer too.
+/// The most blocks that [`Client::sign`] gives a transfer: a minute, at 400 ms.
 pub const VALIDITY_BLOCKS: u64 = 150;
 
 /// A validator's word on how long to stay away counts up to this.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);
 
 impl Client {
-    /// Signs a payment that expires [`VALIDITY_BLOCKS`] from now.
+    /// Signs a payment that expires [`VALIDITY_BLOCKS`] from now, or three quarters of the chain's replay window if that is
+    /// less, so that a validator that is a little behind takes it too.
     ///
     /// "Now" is a proven height. A validator that could inflate it would get a transfer that looks refused today
     /// and takes effect some day.
@@ -30,7 +28,7 @@ impl Client {
         amount: u64,
         reference: Reference,
     ) -> Result<Transfer, Error> {
-        let expires = self.height().await? + VALIDITY_BLOCKS;
+        let expires = self.height().await? + VALIDITY_BLOCKS.min(self.chain().replay_window() * 3 / 4);
         Ok(key.sign(
             &self.chain().id(),
             Payment { sender: key.address(), receiver, amount, reference, expires },
@@ -56,14 +54,14 @@ impl Client {
     /// Finds the outcome of a transfer that is past its last height, trusting nobody: its receipt, or
     /// [`Error::Expired`]. While the chain has not come that far it is [`Error::Undecided`].
     ///
-    /// There is no short proof of absence. This reads every block that could hold the transfer: up to 256, which
-    /// is a gigabyte if all are full.
+    /// There is no short proof of absence. This reads every block that could hold the transfer: a replay window of them,
+    /// which at 256 is a gigabyte if all are full.
     pub async fn audit(&self, transfer: &Transfer) -> Result<Receipt, Error> {
         let (id, expires) = (transfer.id(&self.chain().id()), transfer.payment.expires);
         if expires > 0 && self.proof(expires).await?.is_none() {
             return Err(Error::Undecided { id, faults: Vec::new() });
         }
-        let first = expires.saturating_sub(MAX_VALIDITY_BLOCKS - 1).max(1);
+        let first = expires.saturating_sub(self.chain().replay_window() - 1).max(1);
         let mut blocks = self.blocks(first);
         for _ in first..=expires {
             let proven = blocks.next().await?;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_chain::{MAX_VALIDATORS, MAX_VALIDITY_BLOCKS};
+use tidewater_chain::{DEFAULT_REPLAY_WINDOW, MAX_VALIDATORS};
 
 use crate::expect::Bounds;
 use crate::fault::{Timed, Who};
@@ -204,8 +204,8 @@ impl Scenario {
         ensure!(self.clients.is_none_or(|n| (1..=most).contains(&n)), "clients must be from 1 to {most}");
         ensure!((2..=1_000_000_000).contains(&self.accounts), "accounts must be from 2 to a billion");
         ensure!(
-            (1..MAX_VALIDITY_BLOCKS).contains(&self.expiry_blocks),
-            "expiry_blocks must be from 1 to below {MAX_VALIDITY_BLOCKS}"
+            (1..DEFAULT_REPLAY_WINDOW).contains(&self.expiry_blocks),
+            "expiry_blocks must be from 1 to below {DEFAULT_REPLAY_WINDOW}"
         );
         let percents = [self.crash_percent, self.byzantine_percent];
         ensure!(percents.iter().all(|p| (0.0..=100.0).contains(p)), "a percentage must be from 0 to 100");

@@ -34,7 +34,7 @@ fn block(chain: &Chain, parent: &Header, new: usize, random: &mut SmallRng) -> B
         } else {
             (account(random.sample(senders)), account(random.sample(receivers)), 1)
         };
-        let expires = parent.height + MAX_VALIDITY_BLOCKS - random.random_range(0..3);
+        let expires = parent.height + DEFAULT_REPLAY_WINDOW - random.random_range(0..3);
         let payment = Payment { sender, receiver, amount, reference: Reference(random.random()), expires };
         Transfer { payment, signature: Signature([0; 64]) }
     });

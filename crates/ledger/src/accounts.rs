@@ -251,9 +251,10 @@ impl Accounts {
         opened.chain(emptied).next().map_or(Ok(()), |_| Err(OpeningError::Mismatch))
     }
 
-    pub(crate) fn snapshot(&self, tip: Header) -> Snapshot {
+    pub(crate) fn snapshot(&self, tip: Header, replay_window: Height) -> Snapshot {
         Snapshot {
             tip,
+            replay_window,
             count: self.count(),
             genesis: self.genesis,
             flips: self.turnover.blocks(),

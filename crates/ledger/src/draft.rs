@@ -14,7 +14,7 @@ pub enum Rejection {
     /// The block is above the transfer's last height.
     #[error("the transfer has expired")]
     Expired,
-    /// The transfer's last height is `MAX_VALIDITY_BLOCKS` or more above the block.
+    /// The transfer's last height is a replay window or more above the block.
     #[error("the transfer expires too far ahead")]
     TooEarly,
     /// The block or an ancestor already holds it.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{
     AccountNumber, Address, Allocation, Block, BlockId, Chain, Hash, Header, Height, MAX_NUMBERING_AGE,
-    MAX_VALIDITY_BLOCKS, Payment, Transfer, TransferId,
+    Payment, Transfer, TransferId,
 };
 
 use crate::accounts::{Accounts, BATCH, Holding};
@@ -36,6 +36,7 @@ pub struct Ledger {
     chain_id: Hash,
     genesis: tidewater_chain::Accounts,
     least_balance: u64,
+    replay_window: Height,
     keys: Keys,
     tip: Header,
     tip_id: BlockId,
@@ -79,6 +80,7 @@ impl Ledger {
             chain_id: chain.id(),
             genesis,
             least_balance,
+            replay_window: chain.replay_window(),
             tip: Header::GENESIS,
             tip_id: chain.genesis_block(),
             accounts,
@@ -89,7 +91,7 @@ impl Ledger {
     }
 
     /// Moves a ledger from genesis to where a [`Snapshot`] was taken. The caller must then [`Self::remember`] the
-    /// transfers of the last `MAX_VALIDITY_BLOCKS` blocks.
+    /// transfers of the last [`Self::replay_window`] blocks.
     pub fn restore(
         mut self,
         tip: Header,
@@ -111,6 +113,11 @@ impl Ledger {
         if expires > self.tip.height {
             self.replay.insert(fingerprint(id), expires);
         }
+    }
+
+    /// How many blocks could hold any one transfer.
+    pub fn replay_window(&self) -> Height {
+        self.replay_window
     }
 
     /// The last final block.
@@ -211,7 +218,7 @@ impl Ledger {
         if payment.amount == 0 {
             return Err(Rejection::ZeroAmount);
         }
-        if payment.expires.checked_sub(draft.height()).ok_or(Rejection::Expired)? >= MAX_VALIDITY_BLOCKS {
+        if payment.expires.checked_sub(draft.height()).ok_or(Rejection::Expired)? >= self.replay_window {
             return Err(Rejection::TooEarly);
         }
         let id = fingerprint(id);
@@ -329,7 +336,7 @@ impl Ledger {
 
     /// The final balances as they are now, without copying them.
     pub fn snapshot(&self) -> Snapshot {
-        self.accounts.snapshot(self.tip)
+        self.accounts.snapshot(self.tip, self.replay_window)
     }
 }
 

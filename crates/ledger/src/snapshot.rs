@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{AccountNumber, Address, Header};
+use tidewater_chain::{AccountNumber, Address, Header, Height};
 
 use crate::accounts::address;
 use crate::column::View;
@@ -24,6 +24,7 @@ pub struct RecentNumbers {
 #[derive(Debug, Clone)]
 pub struct Snapshot {
     pub(crate) tip: Header,
+    pub(crate) replay_window: Height,
     pub(crate) count: usize,
     /// How many accounts the genesis has.
     pub(crate) genesis: usize,
@@ -36,6 +37,11 @@ impl Snapshot {
     /// The last block that it reflects.
     pub fn tip(&self) -> &Header {
         &self.tip
+    }
+
+    /// How many blocks up to that one a restored ledger must [remember](crate::Ledger::remember).
+    pub fn replay_window(&self) -> Height {
+        self.replay_window
     }
 
     /// How many accounts hold money.

@@ -59,7 +59,7 @@ impl Model {
         let rules = [
             (payment.amount == 0, Rejection::ZeroAmount),
             (payment.expires < height, Rejection::Expired),
-            (payment.expires >= height + MAX_VALIDITY_BLOCKS, Rejection::TooEarly),
+            (payment.expires >= height + DEFAULT_REPLAY_WINDOW, Rejection::TooEarly),
             (self.spent.contains(&(id, payment.expires)), Rejection::Replay),
             (self.balance(&payment.sender) < payment.amount, Rejection::InsufficientFunds),
         ];
@@ -255,10 +255,10 @@ fn block(parent: &Header, transfers: Vec<Transfer>) -> Block {
 
 #[test]
 fn a_transfer_is_refused_again_at_every_later_height() {
-    let (mut ledger, paid) = (genesis(1), transfer(0, 1, 5, MAX_VALIDITY_BLOCKS));
+    let (mut ledger, paid) = (genesis(1), transfer(0, 1, 5, DEFAULT_REPLAY_WINDOW));
     ledger.finalize(&block(&Header::GENESIS, vec![paid])).unwrap();
-    for height in 2..MAX_VALIDITY_BLOCKS + 9 {
-        let expected = if height <= MAX_VALIDITY_BLOCKS { Rejection::Replay } else { Rejection::Expired };
+    for height in 2..DEFAULT_REPLAY_WINDOW + 9 {
+        let expected = if height <= DEFAULT_REPLAY_WINDOW { Rejection::Replay } else { Rejection::Expired };
         assert_eq!(
             ledger.finalize(&block(ledger.tip(), vec![transfer(0, 2, 1, height), paid])),
             Err(expected)

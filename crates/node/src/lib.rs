@@ -30,6 +30,7 @@ pub use hooks::Hooks;
 pub use key_file::{read_seed, write_seed};
 pub use node::{Node, init, run};
 pub use operator::{Confirmation, confirm};
+pub use runtime::wall_clock_ms;
 
 /// What another kind of node needs to serve the same API.
 pub mod serve {

@@ -6,7 +6,7 @@ use divan::Bencher;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::TestNumbering;
-use tidewater_chain::{MAX_BLOCK_TRANSFERS, MAX_VALIDITY_BLOCKS, Payment, Transfer};
+use tidewater_chain::{DEFAULT_REPLAY_WINDOW, MAX_BLOCK_TRANSFERS, Payment, Transfer};
 use tidewater_rotor::{Packed, Packer};
 
 const SLICE_TRANSFERS: usize = 1400;
@@ -35,7 +35,7 @@ fn block(accounts: u32, traffic: Traffic) -> (TestNumbering, Vec<Transfer>) {
             Traffic::NewReceivers => Payment { receiver: random.payment.receiver, ..usual },
             Traffic::Varied => Payment {
                 amount: 10f64.powf(rng.random_range(3.0..12.0)) as u64,
-                expires: HEIGHT + rng.random_range(1..=MAX_VALIDITY_BLOCKS),
+                expires: HEIGHT + rng.random_range(1..=DEFAULT_REPLAY_WINDOW),
                 ..usual
             },
         };

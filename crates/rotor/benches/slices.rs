@@ -33,7 +33,7 @@ impl Sample {
             packer.push(&Transfer::from_bytes(&rng.random()), None::<&TestNumbering>);
             if left == 0 || !Contents::has_room(&packer, width) {
                 let full = std::mem::replace(&mut packer, Packer::new(0));
-                payloads.push(Contents::payload(Basis::On(test.chain.genesis_block()), full));
+                payloads.push(Contents::payload(Basis::On(test.chain.genesis_block()), 0, full));
             }
         }
         let mut sample = Self { payloads, test, datagrams: Vec::new() };

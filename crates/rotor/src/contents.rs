@@ -1,12 +1,12 @@
 //! What a slice says, once it is decoded.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::BlockId;
+use tidewater_chain::{BlockId, UnixMs};
 
 use crate::{MAX_PIECE_BYTES, Packed, Packer};
 
-/// The longest [`Basis`].
-const PREFIX_BYTES: usize = 1 + 40;
+/// The longest [`Basis`], and the clock.
+const PREFIX_BYTES: usize = 1 + 40 + 8;
 
 /// What a slice says of its block's parent. Only the last slice binds the leader, so the same slices serve any parent.
 /// In an earlier one it is a hint, which lets validators execute the block as it comes.
@@ -35,6 +35,8 @@ impl Basis {
 pub struct Contents {
     /// What its block builds on.
     pub basis: Basis,
+    /// What its leader's clock read. The block's time follows from that of the last slice.
+    pub clock_ms: UnixMs,
     /// The transfers that it proposes. The block holds those of them that succeed.
     pub packed: Packed,
 }
@@ -46,12 +48,14 @@ impl Contents {
     }
 
     /// The bytes to be coded.
-    pub fn payload(basis: Basis, transfers: Packer) -> Vec<u8> {
-        [borsh::to_vec(&basis).expect("writing to memory cannot fail"), transfers.finish()].concat()
+    pub fn payload(basis: Basis, clock_ms: UnixMs, transfers: Packer) -> Vec<u8> {
+        [borsh::to_vec(&(basis, clock_ms)).expect("writing to memory cannot fail"), transfers.finish()]
+            .concat()
     }
 
     /// Parses a decoded payload.
     pub fn parse(mut payload: &[u8]) -> Option<Self> {
-        Some(Self { basis: Basis::deserialize(&mut payload).ok()?, packed: Packed::parse(payload)? })
+        let (basis, clock_ms) = BorshDeserialize::deserialize(&mut payload).ok()?;
+        Some(Self { basis, clock_ms, packed: Packed::parse(payload)? })
     }
 }

@@ -57,7 +57,7 @@ impl Bench {
             receiver: account(40_503),
             amount: 1,
             reference: Reference(u128::from(number).to_le_bytes()),
-            expires: height + MAX_VALIDITY_BLOCKS - 1,
+            expires: height + DEFAULT_REPLAY_WINDOW - 1,
         };
         Transfer { payment, signature: Signature([7; 64]) }
     }

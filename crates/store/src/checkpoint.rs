@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Address, Header, Height, MAX_VALIDITY_BLOCKS};
+use tidewater_chain::{Address, Header, Height};
 use tidewater_ledger::{RecentNumbers, Snapshot};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -64,6 +64,7 @@ impl Checkpoints {
         live: &Live,
         closing: Closing,
     ) -> Result<()> {
+        let replay_window = snapshot.replay_window();
         let (tip, (opened, balances, recent)) = (*snapshot.tip(), snapshot.read());
         let mut file = PacedFile::create(&self.dir, "checkpoint", closing)?;
         let mut hasher = Xxh3::with_seed(self.salt ^ tip.height);
@@ -79,12 +80,12 @@ impl Checkpoints {
         }
         file.append(&hasher.digest().to_le_bytes())?;
         file.finish(&self.path(tip.height))?;
-        self.prune(tip.height)
+        self.prune(tip.height, replay_window)
     }
 
     /// A checkpoint needs the blocks of its replay window, so one that needs none of the newest's is kept too.
-    fn prune(&self, newest: Height) -> Result<()> {
-        let old = self.newest_first()?.into_iter().filter(|height| height + MAX_VALIDITY_BLOCKS <= newest);
+    fn prune(&self, newest: Height, replay_window: Height) -> Result<()> {
+        let old = self.newest_first()?.into_iter().filter(|height| height + replay_window <= newest);
         old.skip(1).try_for_each(|height| self.remove(height))
     }
 }

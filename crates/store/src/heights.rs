@@ -16,7 +16,7 @@ use crate::folder::Label;
 use crate::seal::{seal, unseal};
 use crate::segments::Position;
 
-const ROW_BYTES: usize = 128;
+const ROW_BYTES: usize = 160;
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Row {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use tidewater_chain::{Allocation, Chain, Finality, Header, MAX_VALIDITY_BLOCKS, Recovered, Slot};
+use tidewater_chain::{Allocation, Chain, Finality, Header, Recovered, Slot};
 use tidewater_ledger::Ledger;
 
 use crate::checkpoint::{Checkpoint, Checkpoints};
@@ -182,7 +182,7 @@ fn refill_replay_window(reader: &Reader, ledger: &mut Ledger) -> Result<bool> {
             reader.transfers(height)?.into_iter().filter(|transfer| transfer.payment.expires > tip);
         Ok(transfers.map(|transfer| (transfer.id(&reader.chain_id), transfer.payment.expires)).collect())
     };
-    read_ahead(tip.saturating_sub(MAX_VALIDITY_BLOCKS) + 1..=tip, unexpired, |spent| {
+    read_ahead(tip.saturating_sub(ledger.replay_window()) + 1..=tip, unexpired, |spent| {
         let spent = unless_damaged(spent)?;
         spent.iter().flatten().for_each(|(id, expires)| ledger.remember(id, *expires));
         Ok(spent.is_some())

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use rand_chacha::ChaCha8Rng;
-use tidewater_chain::{Chain, Committee, Signer, Slot, ValidatorId, Verifier, Window};
+use tidewater_chain::{Chain, Committee, Signer, Slot, UnixMs, ValidatorId, Verifier, Window};
 
 use crate::effects::Effects;
 use crate::policy::Timing;
@@ -21,11 +21,19 @@ pub(crate) struct Context {
     pub(crate) tuning: Tuning,
     pub(crate) timing: Timing,
     pub(crate) now: Time,
+    /// What the wall clock last read, and when.
+    pub(crate) wall_clock: (UnixMs, Time),
     pub(crate) rng: ChaCha8Rng,
     pub(crate) effects: Effects,
 }
 
 impl Context {
+    /// What the wall clock reads. Nothing but the date of our own blocks may depend on it.
+    pub(crate) fn clock_ms(&self) -> UnixMs {
+        let (read, at) = self.wall_clock;
+        read.saturating_add((self.now - at).as_millis() as u64)
+    }
+
     /// The most datagrams that we send in a second.
     pub(crate) fn pace(&self) -> u64 {
         self.tuning.pace(&self.chain, self.me).map_or(u32::MAX, NonZeroU32::get).into()

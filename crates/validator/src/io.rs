@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, Block, BlockId, Finality, FinalityProof, Height, Record, ValidatorId};
+use tidewater_chain::{Batch, Block, BlockId, Finality, FinalityProof, Height, Record, UnixMs, ValidatorId};
 use tidewater_ledger::Rejection;
 
 use crate::{Job, Message, Note, Outcome, Priority, Recipients};
@@ -49,6 +49,8 @@ pub enum Event {
     /// The oldest message of [`Priority::Live`] in the send queue has waited this long. Said every [`UNSENT_INTERVAL`],
     /// while there is one.
     Unsent(Duration),
+    /// The wall clock reads this now. It only dates the blocks that we lead, so it may be wrong, or jump.
+    Clock(UnixMs),
     /// A stored final block failed its checksums, and should be fetched again.
     Damaged(BlockId),
     /// The operator confirms that the disk is no copy: it holds all that this validator last wrote.

@@ -99,6 +99,7 @@ impl Validator {
             tuning,
             timing,
             now: Time::ZERO,
+            wall_clock: (0, Time::ZERO),
             rng,
             effects,
         };
@@ -221,6 +222,7 @@ impl Validator {
                 self.repair.on_loaded(cx, &self.blocks, query, answer);
             }
             Event::Unsent(waited) => self.flow.on_unsent(cx, waited),
+            Event::Clock(reading) => cx.wall_clock = (reading, cx.now),
             Event::Damaged(block) => self.blocks.resolver.on_damaged(block),
             Event::Confirm => self.lifecycle.confirm_log(cx),
         }

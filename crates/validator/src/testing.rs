@@ -42,6 +42,7 @@ impl Bench {
             tuning: Tuning::default(),
             timing: Timing::new(test.chain.slot_time()),
             now: Time::ZERO,
+            wall_clock: (0, Time::ZERO),
             rng: ChaCha8Rng::seed_from_u64(1),
             effects: Default::default(),
         };

@@ -21,7 +21,8 @@ pub(crate) static BLOCKS: LazyLock<[Block; 3]> = LazyLock::new(|| {
     [(1, 0..5), (4, 0..0), (5, 5..6)].map(|(slot, senders)| {
         let transfers = senders.map(|n| TEST.transfer(n, n + 1, 100 + n, 7 + u128::from(n), 200)).collect();
         let body = Body::from(&Batch::new(&chain().id(), transfers));
-        let block = Block::seal(&chain().id(), slot, &parent, 1, body);
+        let time = chain().time_after(&parent, slot, 1_800_000_000_000 + 400 * slot);
+        let block = Block::seal_at(&chain().id(), slot, &parent, time, 1, body);
         parent = *block.header();
         block
     })

@@ -24,6 +24,13 @@ pub(crate) fn broken() -> Vec<(&'static str, Genesis, &'static str)> {
         ("no least balance", with(|g| g.parameters.least_balance = 0), "least_balance"),
         ("a least balance above the mean", with(|g| g.parameters.least_balance = 1_000_001), "least_balance"),
         ("room for too many accounts", with(|g| g.accounts.supply = MAX_ACCOUNTS + 1), "least_balance"),
+        (
+            "a replay window too short",
+            with(|g| g.parameters.replay_window = 3),
+            "from 4 to 4096 blocks, and is 3",
+        ),
+        ("a replay window too long", with(|g| g.parameters.replay_window = 4_097), "replay_window"),
+        ("a start in the year 10000", with(|g| g.parameters.start_ms = LATEST_TIME_MS + 1), "start_ms"),
         ("a shared vote key", entry(&|e| e.vote_key = first.vote_key), shared),
         ("a shared slice key", entry(&|e| e.slice_key = first.slice_key), shared),
         ("a shared link key", entry(&|e| e.link_key = first.link_key), shared),

@@ -33,6 +33,15 @@ pub(crate) struct Header {
     pub slices: u16,
     pub transfers: u32,
     pub root: Hex<32>,
+    pub time: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub(crate) struct Time {
+    pub unix_ms: u64,
+    pub leader_ms: u64,
+    pub leap_ms: u64,
+    pub leap_support: u8,
 }
 
 impl Header {
@@ -43,6 +52,7 @@ impl Header {
         slices: 0,
         transfers: 0,
         root: Hex(ZERO),
+        time: Time { unix_ms: 0, leader_ms: 0, leap_ms: 0, leap_support: 0 },
     };
 
     pub(crate) fn id(&self, chain: &Hash) -> BlockId {
@@ -53,6 +63,10 @@ impl Header {
             &self.slices.to_le_bytes(),
             &self.transfers.to_le_bytes(),
             &self.root.0,
+            &self.time.unix_ms.to_le_bytes(),
+            &self.time.leader_ms.to_le_bytes(),
+            &self.time.leap_ms.to_le_bytes(),
+            &[self.time.leap_support],
         ];
         BlockId { slot: self.slot, hash: Hex(hash(&[&message("block", chain, &bytes.concat())])) }
     }

@@ -24,6 +24,8 @@ struct Parameters {
     slot_ms: u32,
     relay_cap_percent: Option<u32>,
     least_balance: Money,
+    replay_window: u64,
+    start_ms: u64,
 }
 
 #[derive(Deserialize)]
@@ -73,6 +75,8 @@ impl Genesis {
         bytes.push(self.parameters.relay_cap_percent.is_some().into());
         bytes.extend(self.parameters.relay_cap_percent.into_iter().flat_map(u32::to_le_bytes));
         bytes.extend(self.parameters.least_balance.0.to_le_bytes());
+        bytes.extend(self.parameters.replay_window.to_le_bytes());
+        bytes.extend(self.parameters.start_ms.to_le_bytes());
         bytes.extend((self.validators.len() as u32).to_le_bytes());
         for Member { stake, entry } in &self.validators {
             bytes.extend(stake.to_le_bytes());
@@ -96,6 +100,7 @@ pub(crate) struct Committee {
     pub chain: Hash,
     pub slot_ms: u32,
     pub least_balance: u64,
+    pub replay_window: u64,
     pub accounts: Accounts,
     pub stakes: Vec<u64>,
     pub total_stake: u64,
@@ -114,6 +119,7 @@ impl Committee {
             chain: genesis.chain_id(),
             slot_ms: genesis.parameters.slot_ms,
             least_balance: genesis.parameters.least_balance.0,
+            replay_window: genesis.parameters.replay_window,
             stakes: members.iter().map(|member| member.stake).collect(),
             total_stake,
             slice_keys: members.iter().map(|member| member.entry.slice_key.0).collect(),

@@ -72,21 +72,28 @@ pub(crate) struct Forge {
 
 impl Forge {
     /// A slot that is late behind a lying leader is excused, so the liar must lead none of those that tests delay.
+    /// It must lead an earlier one that has a block, for tests to split.
     pub(crate) fn new() -> Forge {
         let mut chains = (0u32..).map(|number| Forge::named(&number.to_string()));
-        chains.find(|forge| DELAYED_SLOTS.into_iter().all(|slot| forge.leader(slot) != LIAR)).unwrap()
+        let fits = |forge: &Forge| {
+            DELAYED_SLOTS.into_iter().all(|slot| forge.leader(slot) != LIAR)
+                && forge.slot_of(LIAR as u8) < *DELAYED_SLOTS.start()
+        };
+        chains.find(fits).unwrap()
     }
 
     fn named(name: &str) -> Forge {
         let accounts: Vec<u8> =
             (0..FUNDED_ACCOUNTS).flat_map(|n| [&address(n)[..], &FUNDS.to_le_bytes()].concat()).collect();
-        // The name, 400 ms slots, no relay cap and the least balance.
+        // The name, 400 ms slots, no relay cap, the least balance, the replay window and the start.
         let mut bytes = [
             &(name.len() as u32).to_le_bytes()[..],
             name.as_bytes(),
             &400u32.to_le_bytes(),
             &[0],
             &LEAST_BALANCE.to_le_bytes(),
+            &256u64.to_le_bytes(),
+            &0u64.to_le_bytes(),
             &(VALIDATORS as u32).to_le_bytes(),
         ]
         .concat();
@@ -106,7 +113,8 @@ impl Forge {
         let (count, digest) = (u64::from(FUNDED_ACCOUNTS), hash(&[&accounts]));
         bytes.extend([&count.to_le_bytes()[..], &(count * FUNDS).to_le_bytes(), &digest].concat());
         let genesis = json!({
-            "name": name, "parameters": {"slot_ms": 400, "least_balance": LEAST_BALANCE.to_string()},
+            "name": name, "parameters": {"slot_ms": 400, "least_balance": LEAST_BALANCE.to_string(),
+                                         "replay_window": 256, "start_ms": 0},
             "validators": validators,
             "accounts": {"count": count, "supply": (count * FUNDS).to_string(), "hash": hex(digest)},
         });
@@ -129,7 +137,7 @@ impl Forge {
     }
 
     pub(crate) fn genesis_block(&self) -> Block {
-        Block { hash: hash(&[&self.message("block", &[0; 94])]), ..Block::default() }
+        Block { hash: hash(&[&self.message("block", &[0; 119])]), ..Block::default() }
     }
 
     pub(crate) fn block(&self, parent: &Block, slot: u64, transfers: Vec<Transfer>) -> Block {
@@ -143,9 +151,11 @@ impl Forge {
         let (height, count, root) =
             (parent.height + 1, transfers.len() as u32, level.pop().unwrap_or_default());
         let numbers = [slot, height, parent.slot].map(u64::to_le_bytes);
-        let bytes = [numbers.as_flattened(), &parent.hash, &[1, 0], &count.to_le_bytes(), &root].concat();
+        let bytes =
+            [numbers.as_flattened(), &parent.hash, &[1, 0], &count.to_le_bytes(), &root, &[0; 25]].concat();
         let header = json!({
             "slot": slot, "height": height, "parent": parent.id(), "slices": 1, "transfers": count, "root": hex(root),
+            "time": {"unix_ms": 0, "leader_ms": 0, "leap_ms": 0, "leap_support": 0},
         });
         Block { slot, height, hash: hash(&[&self.message("block", &bytes)]), header, transfers, levels }
     }

@@ -110,7 +110,8 @@ impl Folder {
 
         // The genesis gets its real name last, so that a folder which has one is whole.
         let draft = self.path.join("genesis.draft.json");
-        let parameters = Parameters { least_balance: LEAST_BALANCE, ..Parameters::default() };
+        let start_ms = tidewater_node::wall_clock_ms();
+        let parameters = Parameters { least_balance: LEAST_BALANCE, start_ms, ..Parameters::default() };
         let chain = genesis::write(&draft, "devnet".to_owned(), parameters, members, &allocations)?;
         for validator in 0..count {
             tidewater_node::init(&Config {

@@ -167,7 +167,7 @@ impl Liar<'_> {
             slot,
             index,
             last,
-            Contents::payload(basis, packer),
+            Contents::payload(basis, 0, packer),
             Redundancy::MOST,
             &Stamp(LIAR),
         );

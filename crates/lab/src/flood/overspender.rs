@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::join_all;
 use rayon::prelude::*;
-use tidewater_chain::{Hash, Height, MAX_VALIDITY_BLOCKS, Payment, Reference, Transfer};
+use tidewater_chain::{DEFAULT_REPLAY_WINDOW, Hash, Height, Payment, Reference, Transfer};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::clock::{Micros, now_us};
@@ -31,7 +31,7 @@ pub(super) fn flood(plan: Arc<Plan>, chain_id: Hash, end_us: Micros, record: &mu
             let Some(height) = statuses.into_iter().flatten().map(|status| status.height).min() else {
                 continue;
             };
-            let expires = height + MAX_VALIDITY_BLOCKS;
+            let expires = height + DEFAULT_REPLAY_WINDOW;
             let sign = |_| overspend(plan.scenario.seed, &chain_id, first_sender, expires);
             let signed: Vec<_> = plan.ids().into_par_iter().map(sign).collect();
             for (validator, transfers) in plan.ids().zip(signed) {

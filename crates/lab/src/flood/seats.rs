@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::{Buf, Bytes};
 use socket2::{Domain, Socket, Type};
-use tidewater_chain::{AccountKey, Hash, Height, MAX_VALIDITY_BLOCKS, Payment, Reference, Transfer};
+use tidewater_chain::{AccountKey, DEFAULT_REPLAY_WINDOW, Hash, Height, Payment, Reference, Transfer};
 
 use super::{allow_many_files, chain_height};
 use crate::clock::{Micros, SECOND, now_us};
@@ -109,7 +109,7 @@ pub(super) fn copy(plan: &Arc<Plan>, end_us: Micros, record: &mut EntryFile) -> 
 
 /// A transfer that is valid from `height` for as long as one can be.
 fn pay(chain_id: &Hash, from: &AccountKey, to: &AccountKey, amount: u64, height: Height) -> Transfer {
-    let (reference, expires) = (Reference(rand::random()), height + MAX_VALIDITY_BLOCKS - 1);
+    let (reference, expires) = (Reference(rand::random()), height + DEFAULT_REPLAY_WINDOW - 1);
     from.sign(
         chain_id,
         Payment { sender: from.address(), receiver: to.address(), amount, reference, expires },

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewater_chain::{Chain, Hash, Height, MAX_VALIDITY_BLOCKS, Payment, Reference, Transfer, Window};
+use tidewater_chain::{Chain, DEFAULT_REPLAY_WINDOW, Hash, Height, Payment, Reference, Transfer, Window};
 use tidewater_validator::{
     Command, Event, Machine, Message, Phase, Recipients, TRANSFERS_PER_MESSAGE, Time, Validator,
 };
@@ -28,7 +28,7 @@ const OVERSPENDERS: u64 = 500;
 const CHOSEN_BELOW: u8 = 16;
 
 /// A batch of junk is sent for this many blocks, well within its validity. Then the next takes its place.
-const BATCH_BLOCKS: Height = MAX_VALIDITY_BLOCKS * 3 / 4;
+const BATCH_BLOCKS: Height = DEFAULT_REPLAY_WINDOW * 3 / 4;
 
 /// The chain may have run for this long when the load begins.
 const LAUNCH_SECONDS: f64 = 120.0;
@@ -64,7 +64,7 @@ impl Junk {
         let (key, receiver) =
             (attacker_key(self.seed, sender), attacker_key(self.seed, ATTACKERS - 1).address());
         let reference = Reference(u128::from(number).to_le_bytes());
-        let expires = batch * BATCH_BLOCKS + MAX_VALIDITY_BLOCKS;
+        let expires = batch * BATCH_BLOCKS + DEFAULT_REPLAY_WINDOW;
         key.sign(&self.chain_id, Payment { sender: key.address(), receiver, amount, reference, expires })
     }
 
@@ -102,7 +102,7 @@ impl Stuffer {
             self.fed = (next, 0);
             let height = self.validator.ledger().tip().height;
             self.feed.extract_if(JUNK as usize.., |victim| victim.payment.expires <= height).for_each(drop);
-            if height + MAX_VALIDITY_BLOCKS >= self.feed[0].payment.expires + BATCH_BLOCKS
+            if height + DEFAULT_REPLAY_WINDOW >= self.feed[0].payment.expires + BATCH_BLOCKS
                 && let Ok(batch) = self.later_batches.try_recv()
             {
                 self.feed[..batch.len()].copy_from_slice(&batch);

@@ -1,10 +1,10 @@
 //! Lies told as leader. The liar takes some slices over from the validator inside, sends its own versions, and seals those.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_chain::{BlockId, Header, Height, SLOTS_PER_WINDOW, SliceHeader, Slot, Window};
+use tidewater_chain::{Block, BlockId, Header, Height, SLOTS_PER_WINDOW, SliceHeader, Slot, Window};
 use tidewater_rotor::{Basis, Relays};
 use tidewater_validator::{Command, Message, SealedHeader, Time, Validator};
 
@@ -40,6 +40,8 @@ pub(super) struct Leader {
     pub(super) geography: Geography,
     relays: Relays,
     told: Told,
+    /// The headers of the latest final blocks, of which one may be a stale parent.
+    finals: BTreeMap<BlockId, Header>,
     taken_over: BTreeSet<(Slot, u8)>,
     /// Dripped slices and timed seals, by when they are due.
     delayed: VecDeque<(Time, Command)>,
@@ -52,9 +54,16 @@ impl Leader {
             geography: Geography::default(),
             relays: Relays::new(plot.committee(), plot.chain().genesis().parameters.relay_cap_percent),
             told: Told::default(),
+            finals: BTreeMap::from([(plot.chain().genesis_block(), Header::GENESIS)]),
             taken_over: BTreeSet::new(),
             delayed: VecDeque::new(),
         }
+    }
+
+    pub(super) fn on_final(&mut self, block: &Block) {
+        self.hoard.on_final(block);
+        self.finals.retain(|id, _| id.slot + REMEMBERED_SLOTS > block.id().slot);
+        self.finals.insert(block.id(), *block.header());
     }
 
     pub(super) fn has_taken_over(&self, header: &SliceHeader) -> bool {
@@ -154,13 +163,14 @@ impl Leader {
         let like = Header { height, ..honest.header };
         let made = validator.held_block(honest.header.id(&plot.chain().id()));
         let paid = made.map_or(&[][..], |made| made.body().transfers());
-        let seal = block.seal(like, paid, plot);
+        let known = |id| self.finals.get(&id).or_else(|| Some(validator.held_block(id)?.header())).copied();
+        let seal = block.seal(like, paid, known, plot);
         let Some((rival, split)) = rival else {
             let mut out = Vec::new();
             send(&Vec::from_iter(plot.peers()), vec![Message::Witnessed(Box::new(seal))], &mut out);
             return self.delay(leaves_at, out);
         };
-        let seals = [seal, rival.seal(like, paid, plot)];
+        let seals = [seal, rival.seal(like, paid, known, plot)];
         for Dispatch { after, messages } in split.seal(plot, &self.geography, seals) {
             let mut out = Vec::new();
             send(&plot.gang, messages, &mut out);

@@ -154,7 +154,7 @@ impl Liar {
                     self.leader.on_slice(now, &mut self.plot, &self.validator, slice);
                 }
             }
-            Command::Final { block, .. } => self.leader.hoard.on_final(block),
+            Command::Final { block, .. } => self.leader.on_final(block),
             _ => {}
         }
     }

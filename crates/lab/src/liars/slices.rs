@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewater_chain::{AccountNumber, AccountNumbers, Address, Height, Slot, Transfer};
+use tidewater_chain::{AccountNumber, AccountNumbers, Address, Height, Slot, Transfer, UnixMs};
 use tidewater_ledger::Ledger;
 use tidewater_rotor::{Basis, CodedSlice, Contents, Packer, Parts, Piece, Redundancy};
 use tidewater_validator::Job;
@@ -21,6 +21,7 @@ pub(super) struct Slice {
     pub(super) index: u8,
     pub(super) last: bool,
     pub(super) basis: Basis,
+    pub(super) clock_ms: UnixMs,
     pub(super) transfers: Vec<Transfer>,
     /// How many of the last of them are bad ones of our own.
     pub(super) planted: usize,
@@ -54,7 +55,7 @@ impl Slice {
     /// The slice that an honest validator with this `ledger` has asked to be coded.
     pub(super) fn of(job: &Job, ledger: &Ledger) -> Option<Self> {
         let &Job::Encode { slot, index, last, ref payload, .. } = job else { return None };
-        let Contents { basis, packed } = Contents::parse(payload)?;
+        let Contents { basis, clock_ms, packed } = Contents::parse(payload)?;
         let (height, numbering) =
             (packed.height(), packed.numbering().and_then(|height| ledger.numbering(height)));
         let transfers = packed.resolve(numbering.as_ref())?;
@@ -66,6 +67,7 @@ impl Slice {
             index,
             last,
             basis,
+            clock_ms,
             transfers,
             planted: 0,
             padding: 0,
@@ -76,7 +78,7 @@ impl Slice {
     fn payload(&self) -> Vec<u8> {
         let mut packer = Packer::new(self.numbers.height);
         self.transfers.iter().for_each(|transfer| packer.push(transfer, Some(&*self.numbers)));
-        [Contents::payload(self.basis, packer), vec![0; self.padding]].concat()
+        [Contents::payload(self.basis, self.clock_ms, packer), vec![0; self.padding]].concat()
     }
 
     pub(super) fn pieces(&self, plot: &Plot) -> Vec<Piece> {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rand::Rng;
-use tidewater_chain::{AccountKey, Block, Height, MAX_VALIDITY_BLOCKS, Payment, Reference, Transfer};
+use tidewater_chain::{AccountKey, Block, Height, Payment, Reference, Transfer};
 use tidewater_ledger::Ledger;
 
 use super::Lie;
@@ -44,7 +44,7 @@ impl Hoard {
                 None => vec![genuine, genuine],
             },
             Lie::InvalidTransfer => {
-                let valid = height + 1..height + MAX_VALIDITY_BLOCKS * 2;
+                let valid = height + 1..height + plot.chain().replay_window() * 2;
                 let untimely = self.seen.iter().find(|seen| !valid.contains(&seen.payment.expires));
                 vec![untimely.copied().unwrap_or_else(|| penniless(plot, 0, height))]
             }
@@ -56,7 +56,7 @@ impl Hoard {
 /// A well-signed transfer from a new account.
 fn penniless(plot: &mut Plot, amount: u64, height: Height) -> Transfer {
     let key = AccountKey::from_seed(&plot.rng.random());
-    let (sender, expires) = (key.address(), height + MAX_VALIDITY_BLOCKS / 2);
+    let (sender, expires) = (key.address(), height + plot.chain().replay_window() / 2);
     let payment = Payment { sender, receiver: sender, amount, reference: Reference([0; 16]), expires };
     key.sign(&plot.chain().id(), payment)
 }

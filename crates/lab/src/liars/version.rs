@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_chain::{Batch, Body, Header, Transfer};
+use tidewater_chain::{Batch, BlockId, Body, Header, Transfer};
 use tidewater_rotor::Basis;
 use tidewater_validator::SealedHeader;
 
@@ -23,8 +23,14 @@ impl Version {
     }
 
     /// Seals it, with the slot and the height of `like`. Of what the validator inside proposed it holds only what that
-    /// found `paid`, as at honest validators, but it holds all that was planted.
-    pub(super) fn seal(&self, like: Header, paid: &[Transfer], plot: &Plot) -> SealedHeader {
+    /// found `paid`, as at honest validators, but it holds all that was planted. `known` gives a parent's header.
+    pub(super) fn seal(
+        &self,
+        like: Header,
+        paid: &[Transfer],
+        known: impl Fn(BlockId) -> Option<Header>,
+        plot: &Plot,
+    ) -> SealedHeader {
         let (chain_id, mut paid) = (plot.chain().id(), BTreeSet::from_iter(paid.iter().map(Transfer::leaf)));
         let mut transfers = Vec::new();
         for slice in &self.0 {
@@ -32,8 +38,12 @@ impl Version {
             transfers.extend(proposed.iter().filter(|transfer| paid.remove(&transfer.leaf())).chain(planted));
         }
         let body = Body::from(&Batch::new(&chain_id, transfers));
+        let parent = self.0.last().and_then(|slice| slice.basis.parent()).unwrap_or(like.parent);
+        let clock_ms = self.0.last().map_or(like.time.leader_ms, |slice| slice.clock_ms);
         let header = Header {
-            parent: self.0.last().and_then(|slice| slice.basis.parent()).unwrap_or(like.parent),
+            parent,
+            time: known(parent)
+                .map_or(like.time, |parent| plot.chain().time_after(&parent, like.slot, clock_ms)),
             slices: self.0.len() as u16,
             transfers: body.transfers().len() as u32,
             root: body.tree().root(),

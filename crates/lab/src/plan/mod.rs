@@ -107,6 +107,8 @@ impl Plan {
                 slot_ms,
                 relay_cap_percent,
                 least_balance: accounts::least_balance(&self.scenario),
+                // With no start, the seed alone says who leads, and every run of a minute has its time leap.
+                ..Parameters::default()
             },
             validators: self.ids().into_par_iter().map(|id| self.member(id)).collect(),
             accounts,

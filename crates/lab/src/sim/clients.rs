@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewater_chain::testing::BALANCE;
-use tidewater_chain::{Address, Height, MAX_VALIDITY_BLOCKS, Payment, Reference, Transfer};
+use tidewater_chain::{Address, Height, Payment, Reference, Transfer};
 
 use super::cluster::{ACCOUNTS, Cluster, NEWCOMERS, RICH_ACCOUNTS, SPENDTHRIFT};
 use super::plan::pick;
@@ -31,7 +31,7 @@ impl Clients {
             receiver: cluster.address(receiver),
             amount: rng.random_range(1..16),
             reference: Reference((self.sent.len() as u128).to_le_bytes()),
-            expires: height + MAX_VALIDITY_BLOCKS * 3 / 4,
+            expires: height + cluster.chain.replay_window() * 3 / 4,
         };
         // On each side of the least balance: what a poor sender is left with, or what an empty account opens with.
         let least = cluster.least_balance();
@@ -43,7 +43,7 @@ impl Clients {
         }
         match rng.random_range(0..20) {
             0..4 => payment.expires = height + rng.random_range(0..5),
-            4 => payment.expires = height + MAX_VALIDITY_BLOCKS + rng.random_range(0..4),
+            4 => payment.expires = height + cluster.chain.replay_window() + rng.random_range(0..4),
             5 => payment.expires = Height::MAX,
             6 => payment.amount = 0,
             7 => payment.amount = u64::MAX,
@@ -70,7 +70,7 @@ pub(super) fn overspend(cluster: &Cluster, height: Height, count: usize) -> (Tra
             receiver: cluster.address(0),
             amount,
             reference: Reference((reference as u128).to_le_bytes()),
-            expires: height + MAX_VALIDITY_BLOCKS * 3 / 4,
+            expires: height + cluster.chain.replay_window() * 3 / 4,
         };
         cluster.sign(SPENDTHRIFT, payment)
     };

@@ -38,7 +38,7 @@ pub(super) fn command(command: &Command) -> Option<String> {
     Some(match command {
         Command::Run(Job::Rebuild(rebuild)) => format!("rebuilds {}", slice(&rebuild.slice().header)),
         Command::Run(Job::Encode { slot, index, payload, .. }) => {
-            let Contents { basis, packed } = Contents::parse(payload)?;
+            let Contents { basis, packed, .. } = Contents::parse(payload)?;
             format!("cuts {slot}.{index}, {basis:?}, with {} transfers", packed.count())
         }
         Command::Write(Record::Vote(signed)) => format!("casts {:?}", signed.vote),

@@ -3,11 +3,11 @@
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use tidewater_api as api;
-use tidewater_chain::{Block, FinalityProof, Record};
+use tidewater_chain::{Block, FinalityProof, Record, UnixMs};
 use tidewater_validator::{
     Answer, Command, Counter, Event, Machine, Message, Note, Phase, Priority, Time, UNSENT_INTERVAL,
 };
@@ -26,6 +26,11 @@ const CONGESTED_JOBS: usize = 1024;
 /// Beyond this one, only votes are taken in.
 const OVERLOADED_JOBS: usize = 8192;
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
+/// What this machine's wall clock reads.
+pub fn wall_clock_ms() -> UnixMs {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as UnixMs
+}
 
 pub(super) struct Core {
     machine: Box<dyn Machine>,
@@ -55,6 +60,7 @@ impl Core {
         loop {
             if self.now() >= look_at {
                 look_at = self.now() + UNSENT_INTERVAL;
+                self.handle(Event::Clock(wall_clock_ms()))?;
                 self.shared.network.live_wait().map_or(Ok(()), |it| self.handle(Event::Unsent(it)))?;
             }
             if self.machine.deadline() <= self.now() {

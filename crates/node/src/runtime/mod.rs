@@ -21,6 +21,7 @@ use tidewater_store::{Archive, Log};
 use tidewater_validator::Machine;
 
 use self::core::Core;
+pub use self::core::wall_clock_ms;
 use self::disk::Disk;
 pub(crate) use self::handle::Handle;
 use self::inbox::Inbox;

@@ -96,7 +96,7 @@ fn payload(transfers: usize) -> Vec<u8> {
             packer.push(&transfer, None::<&TestNumbering>);
         }
     }
-    Contents::payload(Basis::AloneOn(TEST.chain.genesis_block()), packer)
+    Contents::payload(Basis::AloneOn(TEST.chain.genesis_block()), 0, packer)
 }
 
 #[test]

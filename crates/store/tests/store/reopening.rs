@@ -92,7 +92,7 @@ fn a_restart_reads_nothing_from_before_the_replay_window() {
     let world = World::new(400, 2);
     world.checkpoint_at(400);
     let mut log = fs::read(world.segment()).unwrap();
-    log[..world.place_of(400 - MAX_VALIDITY_BLOCKS)].fill(0);
+    log[..world.place_of(400 - DEFAULT_REPLAY_WINDOW)].fill(0);
     fs::write(world.segment(), log).unwrap();
     let store = world.open();
     assert_eq!((store.archive.height(), store.recovered.fence), (400, Some(0)));

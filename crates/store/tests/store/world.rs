@@ -49,7 +49,7 @@ impl World {
             receiver: if n.is_multiple_of(2) { fresh } else { funded(3 * n) },
             amount: 1 + n % 7,
             reference: Reference(u128::from(height << 32 | n).to_le_bytes()),
-            expires: height + [MAX_VALIDITY_BLOCKS - 1, 0, 9][n as usize % 3],
+            expires: height + [DEFAULT_REPLAY_WINDOW - 1, 0, 9][n as usize % 3],
         };
         Transfer { payment, signature: Signature([7; 64]) }
     }

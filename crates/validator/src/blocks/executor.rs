@@ -114,8 +114,7 @@ impl Executor {
         if slot <= window.last() || held.in_slot(window.last()).next().is_some() {
             incoming.check(cx, slot, ledger);
         }
-        let tip = *ledger.tip();
-        let header = |block: BlockId| if block.slot == tip.slot { Some(tip) } else { held.header(block) };
+        let header = |block| executed_header(ledger, held, block);
         let Made { block, draft, parts } = incoming.advance(cx, slot, ledger, header)?;
         cx.effects.write(Record::Block { header: *block.header(), parts });
         self.ledger.insert(draft, &block);
@@ -181,8 +180,11 @@ impl Executor {
     fn execute_whole(&mut self, cx: &mut Context, block: &Arc<Block>) {
         let (header, body) = (block.header(), block.body());
         let Some(mut draft) = self.ledger.begin(header.parent) else { return };
+        let is_on_time =
+            |parent| header.time == cx.chain.time_after(&parent, header.slot, header.time.leader_ms);
         let valid = draft.height() == header.height
             && header.parent.slot < header.slot
+            && executed_header(&self.ledger, &self.held, header.parent).is_some_and(is_on_time)
             && self.ledger.apply_all(&mut draft, body.ids(), body.transfers(), []).is_ok();
         self.held.set_standing(block.id(), if valid { Standing::Executed } else { Standing::Invalid });
         if valid {
@@ -218,4 +220,9 @@ impl Executor {
     pub(crate) fn share(&mut self, block: &Arc<Block>) {
         self.held.swap(block);
     }
+}
+
+/// The header of a block that `ledger` contains.
+fn executed_header(ledger: &Ledger, held: &Held, block: BlockId) -> Option<Header> {
+    if block.slot == ledger.tip().slot { Some(*ledger.tip()) } else { held.header(block) }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{
     AccountNumber, Batch, Block, BlockId, Body, Header, Height, MAX_BLOCK_TRANSFERS, MAX_NUMBERING_AGE,
-    PartId, SliceHeader, Slot, takes_transfers,
+    PartId, SliceHeader, Slot, UnixMs, takes_transfers,
 };
 use tidewater_ledger::{Draft, Ledger};
 use tidewater_rotor::{Basis, Contents, Packed};
@@ -24,6 +24,7 @@ pub(crate) struct OwnSlice {
     pub(crate) index: u8,
     pub(crate) last: bool,
     pub(crate) basis: Basis,
+    pub(crate) clock_ms: UnixMs,
     pub(crate) batch: Arc<Batch>,
 }
 
@@ -38,6 +39,7 @@ pub(super) struct Made {
 /// A slice on its way from its payload to the ledger.
 #[derive(Debug, Default)]
 struct Slice {
+    clock_ms: UnixMs,
     transfers: usize,
     /// The final height whose account numbers it uses, if any.
     numbering: Option<Height>,
@@ -63,6 +65,8 @@ struct Making {
     body: Body,
     parts: Vec<PartId>,
     slices: u8,
+    /// What the leader's clock read in the latest of them.
+    clock_ms: UnixMs,
 }
 
 impl Making {
@@ -70,7 +74,7 @@ impl Making {
         // Growing copies everything to fresh pages, and a block is seldom much larger than its parent.
         let expected = (parent.transfers as usize * 5 / 4).min(MAX_BLOCK_TRANSFERS);
         draft.reserve(expected);
-        Self { parent, draft, body: Body::with_capacity(expected), parts: Vec::new(), slices: 0 }
+        Self { parent, draft, body: Body::with_capacity(expected), parts: Vec::new(), slices: 0, clock_ms: 0 }
     }
 
     /// Adds those of the slice's transfers that succeed.
@@ -83,10 +87,12 @@ impl Making {
             self.parts.extend(cx.effects.write_part(slot, &paid));
         }
         self.slices += 1;
+        self.clock_ms = slice.clock_ms;
     }
 
     fn seal(self, cx: &Context, slot: Slot) -> Made {
-        let block = Block::seal(&cx.chain.id(), slot, &self.parent, self.slices.into(), self.body);
+        let time = cx.chain.time_after(&self.parent, slot, self.clock_ms);
+        let block = Block::seal_at(&cx.chain.id(), slot, &self.parent, time, self.slices.into(), self.body);
         Made { block: Arc::new(block), draft: self.draft, parts: self.parts }
     }
 }
@@ -122,8 +128,9 @@ impl Incoming {
     /// There are no `contents` if the slice is miscoded or malformed.
     pub(super) fn on_rebuilt(&mut self, header: &SliceHeader, contents: Option<Contents>) {
         self.rebuilding = self.rebuilding.saturating_sub(1);
-        let Some(Contents { basis, packed }) = contents else { return self.void() };
+        let Some(Contents { basis, clock_ms, packed }) = contents else { return self.void() };
         let slice = Slice {
+            clock_ms,
             transfers: packed.count(),
             numbering: packed.numbering(),
             numbers: packed.numbers().to_vec(),
@@ -133,8 +140,9 @@ impl Incoming {
         self.take((header.slot, header.index), header.last, basis, slice);
     }
 
-    pub(super) fn on_own(&mut self, OwnSlice { slot, index, last, basis, batch }: OwnSlice) {
-        let slice = Slice { transfers: batch.ids().len(), parts: vec![Some(batch)], ..Slice::default() };
+    pub(super) fn on_own(&mut self, OwnSlice { slot, index, last, basis, clock_ms, batch }: OwnSlice) {
+        let slice =
+            Slice { clock_ms, transfers: batch.ids().len(), parts: vec![Some(batch)], ..Slice::default() };
         self.take((slot, index), last, basis, slice);
     }
 

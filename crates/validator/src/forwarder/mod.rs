@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_chain::{
-    Batch, Block, Height, MAX_VALIDITY_BLOCKS, Slot, Transfer, TransferId, ValidatorId, Window,
-};
+use tidewater_chain::{Batch, Block, Height, Slot, Transfer, TransferId, ValidatorId, Window};
 use tidewater_ledger::{Forwarded, Ledger, Rejection};
 
 use self::courier::Courier;
@@ -63,7 +61,7 @@ impl Forwarder {
                 Admission::ZeroAmount
             } else if payment.expires <= height || ledger.is_spent(id, payment.expires) {
                 Admission::Settled { height }
-            } else if payment.expires > height + MAX_VALIDITY_BLOCKS {
+            } else if payment.expires > height + ledger.replay_window() {
                 Admission::TooEarly
             } else if self.outbox.is_pending(id, height) {
                 Admission::Pending

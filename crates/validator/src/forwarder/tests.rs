@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use tidewater_chain::Claim;
 use tidewater_chain::testing::{BALANCE, TestChain};
+use tidewater_chain::{Claim, DEFAULT_REPLAY_WINDOW};
 
 use super::*;
 use crate::Command;
@@ -56,7 +56,8 @@ fn what_is_pending_counts_against_the_balance_and_a_repeat_does_not() {
     use Admission::*;
     let (mut sender, most) = (Sender::new(), BALANCE / 3 * 2);
     assert_eq!(sender.admit(&[(most, 9), (most, 9), (most, 10)]), [Pending, Pending, InsufficientFunds]);
-    let verdicts = sender.admit(&[(0, 9), (1, 0), (1, MAX_VALIDITY_BLOCKS + 1), (1, MAX_VALIDITY_BLOCKS)]);
+    let verdicts =
+        sender.admit(&[(0, 9), (1, 0), (1, DEFAULT_REPLAY_WINDOW + 1), (1, DEFAULT_REPLAY_WINDOW)]);
     assert_eq!(verdicts, [ZeroAmount, Settled { height: 0 }, TooEarly, Pending]);
     assert_eq!(sender.1.pending(), 2);
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, BlockId, MAX_NUMBERING_AGE, Slot, ValidatorId, takes_transfers};
+use tidewater_chain::{Batch, BlockId, MAX_NUMBERING_AGE, Slot, UnixMs, ValidatorId, takes_transfers};
 use tidewater_ledger::{Draft, Forwarded, Ledger};
 use tidewater_rotor::{Basis, Contents, MAX_SLICES, Packer};
 
@@ -154,7 +154,7 @@ impl Builder {
     }
 
     /// The next slice, if it is due.
-    pub(super) fn poll(&mut self, now: Time) -> Option<Cut> {
+    pub(super) fn poll(&mut self, now: Time, clock_ms: UnixMs) -> Option<Cut> {
         self.deadline().filter(|&due| now >= due)?;
         let last = self.is_ready() && now >= self.close_at + self.grace();
         let basis = match self.footing {
@@ -166,8 +166,8 @@ impl Builder {
         self.sent.push(batch.clone());
         self.cut_at = Some(now);
         Some(Cut {
-            slice: OwnSlice { slot: self.slot, index, last, basis, batch },
-            payload: Contents::payload(basis, std::mem::replace(&mut self.packer, Packer::new(0))),
+            slice: OwnSlice { slot: self.slot, index, last, basis, clock_ms, batch },
+            payload: Contents::payload(basis, clock_ms, std::mem::replace(&mut self.packer, Packer::new(0))),
             gone_by: if last { now } else { self.close_at },
             is_closing: now + CLOSING >= self.close_at,
         })

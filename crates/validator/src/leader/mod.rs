@@ -172,7 +172,7 @@ impl Leader {
         view.ledger().contains(builder.footing().block()).then_some(())?;
         let builder = self.builder.insert(builder);
         let has_more = builder.fill(cx.now, &mut self.intake, view.ledger());
-        let Some(Cut { slice, payload, gone_by, is_closing }) = builder.poll(cx.now) else {
+        let Some(Cut { slice, payload, gone_by, is_closing }) = builder.poll(cx.now, cx.clock_ms()) else {
             self.due = if has_more { Some(cx.now) } else { builder.deadline() };
             return None;
         };

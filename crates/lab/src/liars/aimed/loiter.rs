@@ -42,7 +42,7 @@ impl Loiter {
         while Contents::has_room(&packer, MAX_NEEDED) {
             packer.push(&transfer, numbering.as_ref());
         }
-        let payload = Contents::payload(Basis::On(ledger.tip().id(&scene.plot.chain().id())), packer);
+        let payload = Contents::payload(Basis::On(ledger.tip().id(&scene.plot.chain().id())), 0, packer);
         let silent = scene.validator.status(scene.now).silent;
         for (slot, index) in window.slots().flat_map(|slot| (1..=JUNK_SLICES).map(move |index| (slot, index)))
         {
@@ -68,7 +68,7 @@ impl Tactic for Loiter {
                 Lie::Forestall => Duration::ZERO,
                 _ => {
                     let parent = scene.validator.ledger().tip().parent;
-                    Tail::new(scene, (window.first(), 0), parent, TAIL_SLICES).drip(
+                    Tail::new(scene, (window.first(), 0), parent, 0, TAIL_SLICES).drip(
                         scene,
                         Duration::ZERO,
                         &all,

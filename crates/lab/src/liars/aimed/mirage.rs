@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Batch, Body, Header, Height, Slot, Transfer, ValidatorId, Window};
+use tidewater_chain::{Batch, Body, Header, Height, Slot, Transfer, UnixMs, ValidatorId, Window};
 use tidewater_rotor::{Basis, Contents, MAX_NEEDED, Packer};
 use tidewater_validator::{Job, Message, SealedHeader};
 
@@ -41,13 +41,14 @@ impl Tactic for Mirage {
 
     fn on_slice(&mut self, scene: &mut Scene, encode: &mut Job) {
         let Job::Encode { slot, index, last: true, ref payload, .. } = *encode else { return };
-        let (Some(next), Some(Contents { basis, .. })) = (next_leader(scene, slot), Contents::parse(payload))
+        let (Some(next), Some(Contents { basis, clock_ms, .. })) =
+            (next_leader(scene, slot), Contents::parse(payload))
         else {
             return;
         };
         self.struck = Some((slot, index));
         let others = Vec::from_iter(scene.plot.peers().filter(|&peer| peer != next));
-        let mirage = propose(scene, basis, self.hoard.0.drain(..).rev());
+        let mirage = propose(scene, basis, clock_ms, self.hoard.0.drain(..).rev());
         for (payload, to) in [(payload.clone(), others), (mirage, vec![next])] {
             Tail::of(scene, (slot, index), basis, vec![payload]).send(scene, Duration::ZERO, &to);
         }
@@ -73,7 +74,7 @@ impl Rush {
         };
         let all = Vec::from_iter(scene.plot.peers());
         let others = Vec::from_iter(scene.plot.peers().filter(|peer| !fooled.contains(peer)));
-        let mut parent = first.parent;
+        let (mut parent, mut time) = (first.parent, first.time);
         for (height, slot) in (first.height..).zip(window.slots()) {
             let (transfer, basis) = (self.0.0.pop(), Basis::On(parent));
             let header = Header {
@@ -83,13 +84,16 @@ impl Rush {
                 slices: 1,
                 transfers: transfer.is_some().into(),
                 root: Body::from(&Batch::new(&chain_id, Vec::from_iter(transfer))).tree().root(),
+                time,
             };
             parent = header.id(&chain_id);
-            let block = Tail::of(scene, (slot, 0), basis, vec![propose(scene, basis, transfer)]);
+            let block =
+                Tail::of(scene, (slot, 0), basis, vec![propose(scene, basis, time.leader_ms, transfer)]);
             block.send(scene, Duration::ZERO, &others);
             block.falsified(scene).send(scene, Duration::ZERO, &fooled);
             let seal = SealedHeader::new(parent, header, &*scene.plot.signer);
             scene.send(Duration::ZERO, &all, vec![Message::Witnessed(Box::new(seal))]);
+            time = scene.plot.chain().time_after(&header, slot + 1, time.leader_ms);
         }
     }
 }
@@ -117,7 +121,12 @@ impl Tactic for Rush {
 }
 
 /// The payload of a slice with as many of `transfers` as fit.
-fn propose(scene: &Scene, basis: Basis, transfers: impl IntoIterator<Item = Transfer>) -> Vec<u8> {
+fn propose(
+    scene: &Scene,
+    basis: Basis,
+    clock_ms: UnixMs,
+    transfers: impl IntoIterator<Item = Transfer>,
+) -> Vec<u8> {
     let (ledger, height) =
         (scene.validator.ledger(), scene.validator.ledger().tip().height.saturating_sub(NUMBERING_LAG));
     let (mut packer, numbering) = (Packer::new(height), ledger.numbering(height));
@@ -126,5 +135,5 @@ fn propose(scene: &Scene, basis: Basis, transfers: impl IntoIterator<Item = Tran
             packer.push(&transfer, numbering.as_ref());
         }
     }
-    Contents::payload(basis, packer)
+    Contents::payload(basis, clock_ms, packer)
 }

@@ -38,8 +38,14 @@ fn it_does_not_resume_where_its_peers_no_longer_keep_votes() {
         (stall_at, stall),
         (back_at, Fault::Restart(0, Some(Mishap::Old))),
     ];
-    let plan =
-        Plan { faults, forgetful: vec![0], heal_at: 50 * SECOND, ..Plan::calm(0, vec![12, 19, 35, 34]) };
+    let plan = |seed| Plan {
+        faults: faults.clone(),
+        forgetful: vec![0],
+        heal_at: 50 * SECOND,
+        ..Plan::calm(seed, vec![12, 19, 35, 34])
+    };
+    // As the first leader it would vote for its own block.
+    let plan = (0..).map(plan).find(|plan| Cluster::new(plan).chain.leader(1) != 0).unwrap();
     let cluster = Cluster::new(&plan);
     let mut world = World::new(&plan, &cluster, false);
     assert_eq!(world.run_until(stall_at), Ok(()));

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Address, Batch, Block, BlockId, Height, MAX_NUMBERING_AGE, MAX_VALIDITY_BLOCKS, Transfer, TransferId,
-    ValidatorId,
+    Address, Batch, Block, BlockId, Height, MAX_NUMBERING_AGE, Transfer, TransferId, ValidatorId,
 };
 use tidewater_validator::{Admission, Validator};
 
@@ -21,6 +20,7 @@ pub(super) struct History {
     issued: BTreeMap<TransferId, Transfer>,
     paid_at: BTreeMap<TransferId, Height>,
     least_balance: u64,
+    replay_window: Height,
 }
 
 impl History {
@@ -32,6 +32,7 @@ impl History {
             issued: BTreeMap::new(),
             paid_at: BTreeMap::new(),
             least_balance: cluster.least_balance(),
+            replay_window: cluster.chain.replay_window(),
         }
     }
 
@@ -87,7 +88,7 @@ impl History {
         let payment = &transfer.payment;
         require!(self.issued.get(id) == Some(transfer), "money", "no client signed {transfer:?}");
         require!(self.paid_at.insert(*id, height).is_none(), "money", "{id} is paid twice");
-        let timely = (height..height + MAX_VALIDITY_BLOCKS).contains(&payment.expires);
+        let timely = (height..height + self.replay_window).contains(&payment.expires);
         require!(timely, "money", "{payment:?} is paid at height {height}");
         let funds = balances.entry(payment.sender).or_default();
         require!((1..=*funds).contains(&payment.amount), "money", "{payment:?} is paid out of {funds}");
@@ -120,7 +121,7 @@ impl History {
         let right = match verdict {
             Admission::Pending => !settled_by(height) && payment.amount > 0,
             Admission::Settled { height: by } => by <= height && settled_by(by),
-            Admission::TooEarly => payment.expires > height + MAX_VALIDITY_BLOCKS,
+            Admission::TooEarly => payment.expires > height + self.replay_window,
             Admission::ZeroAmount => payment.amount == 0,
             Admission::InsufficientFunds
             | Admission::BelowLeastBalance

@@ -31,7 +31,7 @@ impl Receiver {
     fn take(&mut self, index: u8, last: bool, basis: Basis, transfers: &[Transfer]) -> Option<Arc<Block>> {
         let mut packer = Packer::new(0);
         transfers.iter().for_each(|transfer| packer.push(transfer, None::<&TestNumbering>));
-        self.take_payload(index, last, &Contents::payload(basis, packer))
+        self.take_payload(index, last, &Contents::payload(basis, 0, packer))
     }
 
     /// One transfer between accounts 0 and 1 of the numbering at `height`, with blanks for its reference and signature.
