@@ -4,16 +4,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_chain::{Block, Body, Evidence, Finality, FinalityProof, Header, Height, Slot, TransferId};
+use tidewater_chain::{
+    Block, Body, Evidence, Finality, FinalityProof, Header, Height, Slot, Transfer, TransferId,
+};
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::ids::IdIndex;
 use crate::reader::Reader;
 
 /// A full block takes 6 MB with its ids and its tree.
 const CACHED_BLOCKS: usize = 8;
 
-/// Reads final blocks. Calls may wait for the disk. `None` means "not final here yet".
+/// Reads final blocks. Calls may wait for the disk. `None` means "not final here yet", and
+/// [`Error::Pruned`] that the answer lies below [`Self::first`].
 #[derive(Clone)]
 pub struct Archive {
     pub(crate) reader: Arc<Reader>,
@@ -33,8 +36,19 @@ impl Archive {
         self.reader.tip().height
     }
 
+    /// The height of the first block that is held, or that will be.
+    pub fn first(&self) -> Height {
+        self.ids.first()
+    }
+
+    fn require(&self, height: Height) -> Result<()> {
+        let first = self.first();
+        if (1..first).contains(&height) { Err(Error::Pruned { first }) } else { Ok(()) }
+    }
+
     /// A final block's header.
     pub fn header(&self, height: Height) -> Result<Option<Header>> {
+        self.require(height)?;
         match height {
             0 => Ok(Some(Header::GENESIS)),
             _ if height > self.height() => Ok(None),
@@ -44,6 +58,7 @@ impl Archive {
 
     /// A final block's own certificates, if it has any.
     pub fn finality(&self, height: Height) -> Result<Option<Finality>> {
+        self.require(height)?;
         if !(1..=self.height()).contains(&height) {
             return Ok(None);
         }
@@ -52,6 +67,7 @@ impl Archive {
 
     /// Proves a block final, by its own certificates or its nearest descendant's. Genesis has no proof.
     pub fn proof(&self, height: Height) -> Result<Option<FinalityProof>> {
+        self.require(height)?;
         let mut headers = Vec::new();
         for height in (height..=self.height()).take_while(|&height| height > 0) {
             let row = self.reader.row(height)?;
@@ -65,6 +81,7 @@ impl Archive {
 
     /// A final block in full.
     pub fn block(&self, height: Height) -> Result<Option<Arc<Block>>> {
+        self.require(height)?;
         let block = match height {
             0 => {
                 return Ok(Block::join(&self.reader.chain_id, Header::GENESIS, Body::default()).map(Arc::new));
@@ -76,13 +93,23 @@ impl Archive {
         Ok(Some(block))
     }
 
+    /// A final block's transfers. This is cheaper than [`Self::block`], for it trusts the checksums and builds no tree.
+    pub fn transfers(&self, height: Height) -> Result<Option<Vec<Transfer>>> {
+        self.require(height)?;
+        (1..=self.height()).contains(&height).then(|| self.reader.transfers(height)).transpose()
+    }
+
     /// The first final block in `slot` or after it.
     pub fn height_from_slot(&self, slot: Slot) -> Result<Option<Height>> {
         let tip = self.reader.tip();
         if slot == 0 || slot > tip.slot {
             return Ok((slot == 0).then_some(0));
         }
-        let (mut low, mut high) = (1, tip.height);
+        let first = self.first();
+        if first > tip.height || (first > 1 && slot <= self.reader.row(first)?.header.parent.slot) {
+            return Err(Error::Pruned { first });
+        }
+        let (mut low, mut high) = (first, tip.height);
         while low < high {
             let middle = low.midpoint(high);
             let found = match self.reader.heights.id(middle, &tip)? {
@@ -95,7 +122,7 @@ impl Archive {
     }
 
     /// A final transfer's height and place in its block. `None` is certain up to the height that [`Self::height`]
-    /// gave before the call.
+    /// gave before the call. Once blocks have been dropped, [`Error::Pruned`] takes its place.
     pub fn locate(&self, id: &TransferId) -> Result<Option<(Height, u32)>> {
         let tip = self.height();
         self.ids.find(id, |height, index| Ok(height <= tip && self.holds(height, index, id)?))
@@ -105,7 +132,7 @@ impl Archive {
         if let Some(block) = self.cached(height) {
             return Ok(block.body().ids().get(index as usize) == Some(id));
         }
-        let is_it = |transfer: &tidewater_chain::Transfer| transfer.id(&self.reader.chain_id) == *id;
+        let is_it = |transfer: &Transfer| transfer.id(&self.reader.chain_id) == *id;
         // A mismatch is another id with the same key, or damage. Only the checksums can tell which.
         Ok(self.reader.peek(height, index)?.as_ref().is_some_and(is_it)
             || self.reader.transfers(height)?.get(index as usize).is_some_and(is_it))

@@ -56,6 +56,10 @@ impl Checkpoints {
         remove(&self.path(height))
     }
 
+    pub(crate) fn remove_below(&self, height: Height) -> Result<()> {
+        self.newest_first()?.into_iter().filter(|&old| old < height).try_for_each(|old| self.remove(old))
+    }
+
     /// Writes a [`Checkpoint`] piece by piece, so as never to hold it whole.
     pub(crate) fn write(
         &self,

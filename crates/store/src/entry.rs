@@ -18,15 +18,27 @@ pub(crate) struct Part {
 /// The body of every frame but a part.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Entry {
-    Block { header: Header, parts: Vec<Part> },
-    Final { header: Header, block_at: Position, finality: Option<Finality> },
-    Upgrade { height: Height, finality: Finality },
+    Block {
+        header: Header,
+        parts: Vec<Part>,
+    },
+    Final {
+        header: Header,
+        block_at: Position,
+        finality: Option<Finality>,
+    },
+    Upgrade {
+        height: Height,
+        finality: Finality,
+    },
     Vote(SignedVote),
     Certificate(Certificate),
     Leading(Slot),
     Fence(Slot),
     Evidence(Evidence),
     Revocation,
+    /// The blocks below this height have been given up.
+    DroppedBelow(Height),
 }
 
 impl Entry {

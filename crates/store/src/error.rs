@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidewater_chain::{BlockId, Hash};
+use tidewater_chain::{BlockId, Hash, Height};
 
 /// The result of every call that touches the disk.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -72,6 +72,12 @@ pub enum Error {
     Damaged {
         /// The block to fetch.
         block: BlockId,
+    },
+    /// The answer lies, or may lie, in a block that is not held whole here.
+    #[error("the blocks below height {first} are not held here")]
+    Pruned {
+        /// The first that is.
+        first: Height,
     },
     /// Part of the id index is being made again, so a transfer that was not found may yet be final.
     #[error("the index of transfers is being rebuilt; try again soon, or try another validator")]

@@ -111,6 +111,19 @@ pub(crate) fn start_writeback(file: &File) {
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn start_writeback(_: &File) {}
 
+/// Turns a file's first `bytes` into a hole. Where the file system cannot, they only go on taking room.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "the standard library does not wrap this call")]
+pub(crate) fn release_start(file: &File, bytes: u64) {
+    use std::os::fd::AsRawFd;
+    let mode = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
+    unsafe { libc::fallocate(file.as_raw_fd(), mode, 0, (bytes - bytes % PAGE_BYTES) as libc::off_t) };
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn release_start(_: &File, _: u64) {}
+
 const DRAFT_SUFFIX: &str = ".draft";
 
 /// Removes what [`PacedFile`]s left behind in a crash.

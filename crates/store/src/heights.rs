@@ -11,7 +11,7 @@ use tidewater_chain::{BlockId, Header, Height};
 
 use crate::entry::Entry;
 use crate::error::{Context, Result};
-use crate::files::{open_or_create, read_up_to, write_at};
+use crate::files::{open_or_create, read_up_to, release_start, write_at};
 use crate::folder::Label;
 use crate::seal::{seal, unseal};
 use crate::segments::Position;
@@ -111,7 +111,12 @@ impl Heights {
         self.write(&Row { header: *header, block_at, finality_at })
     }
 
-    fn write(&self, row: &Row) -> Result<()> {
+    /// Gives the file system back the rows below `height`.
+    pub(crate) fn release_below(&self, height: Height) {
+        release_start(&self.file, height * ROW_BYTES as u64);
+    }
+
+    pub(crate) fn write(&self, row: &Row) -> Result<()> {
         let height = row.header.height;
         let bytes = seal(self.label.salt ^ height, row, ROW_BYTES);
         let _writing = self.writing.lock();

@@ -36,11 +36,13 @@ pub struct Limits {
     pub checkpoint_transfers: u64,
     /// Ids held in memory before they are written as a sorted run.
     pub recent_ids: u64,
+    /// The size of the log's files, which are removed whole. It must be the same at every start.
+    pub segment_bytes: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { checkpoint_transfers: 1 << 20, recent_ids: 1 << 20 }
+        Self { checkpoint_transfers: 1 << 20, recent_ids: 1 << 20, segment_bytes: 1 << 28 }
     }
 }
 

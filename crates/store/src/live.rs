@@ -4,10 +4,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{BlockId, Certificate, Chain, Evidence, SignedVote, Slot};
+use tidewater_chain::{BlockId, Certificate, Chain, Evidence, Height, SignedVote, Slot};
 
 use crate::entry::Entry;
-use crate::segments::Position;
+use crate::segments::{Position, Segments};
 
 const MAX_EVIDENCE: usize = 2048;
 
@@ -23,6 +23,12 @@ pub(crate) struct Live {
     /// Where the blocks are that may yet become final.
     pub(crate) blocks: BTreeMap<BlockId, Position>,
     pub(crate) evidence: Vec<Evidence>,
+    /// The height that the chain last leapt to, or 0. The log lacks that block, and those before it.
+    pub(crate) base: Height,
+    /// The last block that has been given up, or leapt over.
+    pub(crate) dropped: Height,
+    /// For the start of each of the log's files, the highest slot of any block that begins in it.
+    pub(crate) reach: BTreeMap<Position, Slot>,
 }
 
 impl Live {
@@ -39,9 +45,25 @@ impl Live {
             Entry::Leading(slot) => self.led = self.led.max(slot),
             Entry::Fence(slot) => self.fence = Some(slot),
             Entry::Revocation => self.fence = None,
+            Entry::DroppedBelow(first) => self.dropped = self.dropped.max(first.saturating_sub(1)),
             Entry::Evidence(evidence) if self.has_room_for(chain, &evidence) => self.evidence.push(evidence),
             _ => {}
         }
+    }
+
+    /// Notes which file the entry at `at` needs, if it is a block's.
+    pub(crate) fn note_reach(&mut self, segments: &Segments, at: Position, entry: &Entry) {
+        if let Entry::Block { header, parts } = entry {
+            let begins = parts.iter().map(|part| part.at).fold(at, Position::min);
+            let reach = self.reach.entry(segments.start_of(begins)).or_default();
+            *reach = header.slot.max(*reach);
+        }
+    }
+
+    /// Where the blocks of `slot` and later begin, if there are any. No earlier slot may be asked about afterwards.
+    pub(crate) fn start_of_blocks(&mut self, slot: Slot) -> Option<Position> {
+        self.reach.retain(|_, reach| *reach >= slot);
+        self.reach.keys().next().copied()
     }
 
     /// Forgets what the final block in slot `tip` has made obsolete.

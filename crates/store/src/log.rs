@@ -1,5 +1,6 @@
 //! The writing end of the store.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_chain::{Block, Chain, Finality, Header, Height, PartId, Record, Transfer};
@@ -10,6 +11,7 @@ use crate::entry::{Entry, Part};
 use crate::error::{Error, Result};
 use crate::folder::Folder;
 use crate::frame::{FrameWriter, Kind};
+use crate::heights::Row;
 use crate::live::Live;
 use crate::retention::{MAX_RECORD_BYTES, Parts};
 use crate::seal::encode;
@@ -38,6 +40,13 @@ impl Schedule {
     }
 }
 
+/// What a start from one checkpoint reads, or gives others to read.
+#[derive(Debug, Clone, Copy, Default)]
+struct Needs {
+    log_from: Position,
+    rows_from: Height,
+}
+
 /// Appends records. After any error it refuses all else: what a failed write or sync left on the disk is unknown,
 /// and only opening the store again finds out.
 pub struct Log {
@@ -50,6 +59,8 @@ pub struct Log {
     unpublished: Vec<Arc<Block>>,
     schedule: Schedule,
     checkpointing: Task,
+    /// By height, for the checkpoints begun since the store was opened.
+    needs: BTreeMap<Height, Needs>,
     closing: Closing,
     failure: Option<Error>,
     /// Last, so that the lock outlives the background work.
@@ -70,6 +81,7 @@ impl Log {
             parts: Parts::default(),
             unpublished: Vec::new(),
             checkpointing: Task::default(),
+            needs: BTreeMap::new(),
             closing: Closing::default(),
             failure: None,
             chain,
@@ -119,18 +131,74 @@ impl Log {
         if *snapshot.tip() != self.tip || self.checkpointing.is_running() {
             return;
         }
+        let _kept_for_later = self.guard(|log| log.begin_checkpoint(snapshot, log.closing.clone()));
+    }
+
+    /// Gives up the final blocks below `first`. The disk has their room back once no checkpoint needs them.
+    pub fn drop_below(&mut self, first: Height) -> Result<()> {
+        self.guard(|log| {
+            let first = first.min(log.archive.height());
+            if first > log.archive.first() {
+                log.write_entry(Entry::DroppedBelow(first))?;
+                log.archive.ids.drop_below(first);
+            }
+            Ok(())
+        })
+    }
+
+    /// Makes the tip of `snapshot` the last final block, and gives up all blocks up to it. What we have signed is kept.
+    /// It returns once that is durable, and a crash before then leaves either the old chain or the new.
+    pub fn leap(&mut self, snapshot: Snapshot, finality: Option<Finality>) -> Result<()> {
+        self.flush()?;
+        self.guard(|log| {
+            let header = *snapshot.tip();
+            if header.height <= log.tip.height {
+                return Err(Error::Misuse("a leap that does not lead forward"));
+            }
+            log.checkpointing.wait()?;
+            let upgrade = finality.map(|finality| Entry::Upgrade { height: header.height, finality });
+            let finality_at = upgrade.map(|entry| log.write_entry(entry)).transpose()?;
+            log.archive.reader.heights.write(&Row { header, block_at: 0, finality_at })?;
+            (log.tip, log.live.base, log.live.dropped) = (header, header.height, header.height);
+            log.live.prune(header.slot);
+            log.begin_checkpoint(snapshot, Closing::begun())?;
+            log.checkpointing.wait()?;
+            Checkpoints::of(&log.folder).remove_below(header.height)?;
+            log.archive.ids.leap(header.height + 1)?;
+            *log.archive.reader.tip.write() = header;
+            Ok(())
+        })
+    }
+
+    fn begin_checkpoint(&mut self, snapshot: Snapshot, closing: Closing) -> Result<()> {
         (self.schedule.elapsed, self.schedule.last) = (0, self.tip.height);
         self.schedule.accounts = snapshot.account_count();
-        let (synced, end, live) = (self.writer.synced(), self.writer.end(), self.live.clone());
-        let (reader, closing) = (self.archive.reader.clone(), self.closing.clone());
         let checkpoints = Checkpoints::of(&self.folder);
-        let _kept_for_later = self.guard(|log| {
-            log.checkpointing.start("checkpoint", move || {
-                reader.frames.segments.sync_from(synced)?;
-                reader.heights.sync()?;
-                checkpoints.write(snapshot, end, &live, closing)
-            })
-        });
+        // The oldest checkpoint needs the most. One from before this start is not known, and keeps all until it goes.
+        let oldest = checkpoints.newest_first()?.pop().unwrap_or(0);
+        let unneeded = self.needs.get(&oldest).copied().unwrap_or_default();
+        let needs = self.needs_now()?;
+        self.needs.retain(|&height, _| height >= oldest);
+        self.needs.insert(self.tip.height, needs);
+        let (synced, end, live) = (self.writer.synced(), self.writer.end(), self.live.clone());
+        let reader = self.archive.reader.clone();
+        self.checkpointing.start("checkpoint", move || {
+            reader.frames.segments.sync_from(synced)?;
+            reader.heights.sync()?;
+            checkpoints.write(snapshot, end, &live, closing)?;
+            reader.heights.release_below(unneeded.rows_from);
+            reader.frames.segments.remove_before(unneeded.log_from)
+        })
+    }
+
+    /// A start reads the replay window, and any block that has not been dropped may be asked for.
+    fn needs_now(&mut self) -> Result<Needs> {
+        let unreplayable = self.tip.height.saturating_sub(self.chain.replay_window()).max(self.live.base);
+        let last_unneeded = unreplayable.min(self.live.dropped);
+        let Some(row) = self.archive.reader.heights.row(last_unneeded)? else { return Ok(Needs::default()) };
+        let starts =
+            self.parts.iter().map(|part| part.at).chain(self.live.start_of_blocks(row.header.slot + 1));
+        Ok(Needs { log_from: starts.fold(self.writer.end(), Position::min), rows_from: last_unneeded })
     }
 
     fn guard(&mut self, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
@@ -216,6 +284,7 @@ impl Log {
         if matches!(entry, Entry::Block { header, .. } if header.height <= self.tip.height) {
             self.archive.ids.retry();
         }
+        self.live.note_reach(&self.archive.reader.frames.segments, at, &entry);
         self.live.note(&self.chain, self.tip.slot, at, entry);
         Ok(at)
     }

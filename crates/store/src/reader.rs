@@ -12,7 +12,7 @@ use crate::error::{Error, Result};
 use crate::folder::{Folder, LOG};
 use crate::frame::{Frames, HEAD_BYTES};
 use crate::heights::{Heights, Row};
-use crate::segments::{Position, SEGMENT_BYTES, Segments};
+use crate::segments::{Position, Segments};
 
 /// Its methods take heights from 1 up to the tip's.
 pub(crate) struct Reader {
@@ -24,8 +24,8 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    pub(crate) fn open(folder: &Folder) -> Result<Self> {
-        let segments = Segments { dir: folder.dir.join(LOG), segment_bytes: SEGMENT_BYTES };
+    pub(crate) fn open(folder: &Folder, segment_bytes: u64) -> Result<Self> {
+        let segments = Segments { dir: folder.dir.join(LOG), segment_bytes };
         Ok(Self {
             chain_id: folder.label.chain_id,
             frames: Frames { segments, salt: folder.label.salt },

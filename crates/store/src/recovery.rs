@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use tidewater_chain::{Allocation, Chain, Finality, Header, Recovered, Slot};
+use tidewater_chain::{Allocation, Chain, Finality, Header, Height, Recovered, Slot};
 use tidewater_ledger::Ledger;
 
 use crate::checkpoint::{Checkpoint, Checkpoints};
@@ -43,7 +43,8 @@ pub fn init(dir: impl AsRef<Path>, chain: &Chain) -> Result<()> {
     if has_log(&folder.dir)? || watermark.read()? > 0 {
         return Err(Error::Exists(folder.dir.clone()));
     }
-    let mut writer = FrameWriter::new(Reader::open(&folder)?.frames.segments, watermark, 0)?;
+    let segments = Reader::open(&folder, Limits::default().segment_bytes)?.frames.segments;
+    let mut writer = FrameWriter::new(segments, watermark, 0)?;
     let fence = Entry::Fence(0);
     writer.append(fence.kind(), &encode(&fence))?;
     writer.sync()
@@ -65,7 +66,7 @@ pub fn open_with(
     limits: Limits,
 ) -> Result<Opened> {
     let folder = Folder::claim(dir.as_ref(), chain.id())?;
-    let reader = Arc::new(Reader::open(&folder)?);
+    let reader = Arc::new(Reader::open(&folder, limits.segment_bytes)?);
     let watermark = Watermark::open(&folder.dir, folder.label.salt)?;
     let genesis = || genesis_ledger(&chain, accounts_file, seed);
     let Base { mut ledger, mut live, start, end } = find_base(&folder, &reader, watermark.read()?, genesis)?;
@@ -87,7 +88,10 @@ pub fn open_with(
     scan(&reader.frames, start, end, |found| {
         match found {
             Found::Entry(_, Entry::Final { header, .. }) => decided = decided.max(header.slot),
-            Found::Entry(at, entry) => live.note(&chain, tip.slot, at, entry),
+            Found::Entry(at, entry) => {
+                live.note_reach(&reader.frames.segments, at, &entry);
+                live.note(&chain, tip.slot, at, entry);
+            }
             Found::Hole(position) => {
                 tracing::warn!(position, "the log is damaged, and cannot vouch for what was signed before");
                 live.fence = None;
@@ -95,10 +99,13 @@ pub fn open_with(
         }
         Ok(())
     })?;
+    // Damage may have taken the chain back to before what was dropped.
+    live.dropped = live.dropped.min(tip.height);
     let recovered = recover(&reader, &mut live, decided)?;
 
     let writer = FrameWriter::new(reader.frames.segments.clone(), watermark, end)?;
-    let ids = IdIndex::open(folder.dir.join(IDS), reader.clone(), stagger(limits.recent_ids, !seed))?;
+    let run_weight = stagger(limits.recent_ids, !seed);
+    let ids = IdIndex::open(folder.dir.join(IDS), reader.clone(), live.dropped + 1, run_weight)?;
     let archive = Archive::new(reader, ids, live.evidence.clone());
     let mut log = Log::new(folder, chain, writer, archive.clone(), live, schedule);
     log.flush()?;
@@ -127,7 +134,7 @@ fn find_base(
         {
             let end = index_log(reader, tip, start, synced)?;
             if let Ok(mut ledger) = genesis()?.restore(tip, &opened, &balances, &recent)
-                && refill_replay_window(reader, &mut ledger)?
+                && refill_replay_window(reader, live.base, &mut ledger)?
             {
                 return Ok(Base { ledger, live, start, end });
             }
@@ -175,14 +182,14 @@ fn genesis_ledger(chain: &Chain, path: &Path, seed: u64) -> Result<Ledger> {
 }
 
 /// Says whether all the blocks that it needs could be read.
-fn refill_replay_window(reader: &Reader, ledger: &mut Ledger) -> Result<bool> {
+fn refill_replay_window(reader: &Reader, base: Height, ledger: &mut Ledger) -> Result<bool> {
     let tip = ledger.tip().height;
     let unexpired = |height| -> Result<Vec<_>> {
         let transfers =
             reader.transfers(height)?.into_iter().filter(|transfer| transfer.payment.expires > tip);
         Ok(transfers.map(|transfer| (transfer.id(&reader.chain_id), transfer.payment.expires)).collect())
     };
-    read_ahead(tip.saturating_sub(ledger.replay_window()) + 1..=tip, unexpired, |spent| {
+    read_ahead(tip.saturating_sub(ledger.replay_window()).max(base) + 1..=tip, unexpired, |spent| {
         let spent = unless_damaged(spent)?;
         spent.iter().flatten().for_each(|(id, expires)| ledger.remember(id, *expires));
         Ok(spent.is_some())

@@ -39,6 +39,11 @@ impl<T: Clone> Parts<T> {
         ids.iter().map(|id| Some(self.0.get(id)?.part.clone())).collect()
     }
 
+    /// All of them.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.0.values().map(|held| &held.part)
+    }
+
     /// To be called with each final block.
     pub fn on_final(&mut self, tip: &Header) {
         if tip.height.is_multiple_of(PART_GRACE_BLOCKS) {

@@ -10,8 +10,6 @@ use crate::files::{self, if_present, open_or_create, read_up_to, sync_path, writ
 /// A count of bytes from the start of the log.
 pub(crate) type Position = u64;
 
-pub(crate) const SEGMENT_BYTES: u64 = 1 << 28;
-
 #[derive(Debug, Clone)]
 pub(crate) struct Segments {
     pub(crate) dir: PathBuf,
@@ -70,6 +68,17 @@ impl Segments {
         let mut segments = self.list()?.into_iter().filter(|&segment| segment >= start / self.segment_bytes);
         segments.try_for_each(|segment| sync_path(&self.path(segment)))?;
         sync_path(&self.dir)
+    }
+
+    /// Where the file begins that holds `at`.
+    pub(crate) fn start_of(&self, at: Position) -> Position {
+        at - at % self.segment_bytes
+    }
+
+    /// Removes the files that lie wholly before `start`.
+    pub(crate) fn remove_before(&self, start: Position) -> Result<()> {
+        let mut old = self.list()?.into_iter().filter(|&segment| segment < start / self.segment_bytes);
+        old.try_for_each(|segment| files::remove(&self.path(segment)))
     }
 
     /// Removes, for good, everything from `end` on.

@@ -12,6 +12,11 @@ use crate::error::{Context, Result};
 pub(crate) struct Closing(Arc<AtomicBool>);
 
 impl Closing {
+    /// For work that somebody waits for.
+    pub(crate) fn begun() -> Self {
+        Self(Arc::new(true.into()))
+    }
+
     pub(crate) fn begin(&self) {
         self.0.store(true, Ordering::Relaxed);
     }

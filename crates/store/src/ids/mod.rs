@@ -67,6 +67,8 @@ impl BlockKeys {
 
 #[derive(Clone)]
 struct Tiers {
+    /// No block below this is looked for.
+    first: Height,
     /// In order, without overlap, and all below `recent_from`.
     runs: Vec<Arc<Run>>,
     recent_from: Height,
@@ -80,6 +82,7 @@ impl Tiers {
     fn gaps(&self) -> impl Iterator<Item = Span> {
         let firsts = [1].into_iter().chain(self.runs.iter().map(|run| run.name.span.last + 1));
         let ends = self.runs.iter().map(|run| run.name.span.first).chain([self.recent_from]);
+        let firsts = firsts.map(|first| first.max(self.first));
         firsts.zip(ends).filter(|(first, end)| first < end).map(|(first, end)| Span { first, last: end - 1 })
     }
 }
@@ -102,7 +105,12 @@ pub(crate) struct IdIndex {
 }
 
 impl IdIndex {
-    pub(crate) fn open(dir: PathBuf, reader: Arc<Reader>, run_weight: u64) -> Result<Arc<Self>> {
+    pub(crate) fn open(
+        dir: PathBuf,
+        reader: Arc<Reader>,
+        first: Height,
+        run_weight: u64,
+    ) -> Result<Arc<Self>> {
         let tip = reader.tip().height;
         let mut names = list(&dir, Name::parse)?;
         // A crash can leave a merged run beside its sources. The widest comes first and wins.
@@ -116,11 +124,11 @@ impl IdIndex {
                 remove(&name.path(&dir))?;
             }
         }
-        let tiers = Tiers { runs, recent_from: tip + 1, recent: Vec::new(), stuck_on: None };
+        let tiers = Tiers { first, runs, recent_from: tip + 1, recent: Vec::new(), stuck_on: None };
         let tiers = Mutex::new(Arc::new(tiers));
         let index =
             Self { dir, reader, run_weight, tiers, tasks: Mutex::default(), closing: Closing::default() };
-        index.load_recent(covered + 1, tip)?;
+        index.load_recent(first.max(covered + 1), tip)?;
         Ok(Arc::new(index))
     }
 
@@ -170,6 +178,24 @@ impl IdIndex {
         self.change(|tiers| tiers.recent.push(keys));
     }
 
+    /// The first block that it covers.
+    pub(crate) fn first(&self) -> Height {
+        self.tiers.lock().first
+    }
+
+    /// Stops covering the blocks below `first`. Their keys go in the background.
+    pub(crate) fn drop_below(&self, first: Height) {
+        self.change(|tiers| (tiers.first, tiers.stuck_on) = (first, None));
+    }
+
+    /// Starts afresh, with the block at `first` as the next.
+    pub(crate) fn leap(&self, first: Height) -> Result<()> {
+        self.tasks.lock().spill.wait()?;
+        self.change(|tiers| (tiers.first, tiers.recent_from, tiers.recent) = (first, first, Vec::new()));
+        self.retry();
+        Ok(())
+    }
+
     /// The first place with this id's key that `confirm` accepts, newest first.
     pub(crate) fn find(
         &self,
@@ -181,13 +207,14 @@ impl IdIndex {
         let older = tiers.runs.iter().rev().map(|run| self.watch(run, run.find(hash)));
         for places in recent.chain(older) {
             for (height, index) in places? {
-                if confirm(height, index)? {
+                if height >= tiers.first && confirm(height, index)? {
                     return Ok(Some((height, index)));
                 }
             }
         }
         match tiers.gaps().next() {
             Some(_) => Err(tiers.stuck_on.map_or(Error::Reindexing, |block| Error::Damaged { block })),
+            None if tiers.first > 1 => Err(Error::Pruned { first: tiers.first }),
             None => Ok(None),
         }
     }

@@ -1,4 +1,4 @@
-//! The id index's background work: writing runs, merging them, and filling gaps.
+//! The id index's background work: writing runs, merging them, filling gaps, and shedding the keys of dropped blocks.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -17,11 +17,21 @@ const MAX_RUNS: usize = 48;
 
 pub(super) enum Chore {
     Fill(Span),
+    /// This also sheds keys, so one run alone may be worth it.
     Merge(Vec<Arc<Run>>),
+    Remove(Arc<Run>),
 }
 
 impl Tiers {
     pub(super) fn chore(&self) -> Option<Chore> {
+        if let Some(run) = self.runs.first() {
+            let Span { first, last } = run.name.span;
+            if last < self.first {
+                return Some(Chore::Remove(run.clone()));
+            } else if first.midpoint(last) < self.first && first < self.first {
+                return Some(Chore::Merge(vec![run.clone()]));
+            }
+        }
         match self.gaps().last() {
             Some(gap) if self.stuck_on.is_none() => Some(Chore::Fill(gap)),
             _ => self.cheapest_merge().map(|runs| Chore::Merge(runs.to_vec())),
@@ -41,10 +51,10 @@ impl Tiers {
         windows.filter(|runs| self.runs.len() > MAX_RUNS || is_even(runs)).min_by_key(total)
     }
 
-    /// Adds `run` in place of any that it covers.
+    /// Adds `run` in place of any that it overlaps.
     fn adopt(&mut self, run: Run) {
         let Span { first, last } = run.name.span;
-        self.runs.retain(|held| !(first..=last).contains(&held.name.span.first));
+        self.runs.retain(|held| held.name.span.last < first || last < held.name.span.first);
         let place = self.runs.partition_point(|held| held.name.span.first < first);
         self.runs.insert(place, Arc::new(run));
     }
@@ -89,6 +99,10 @@ impl IdIndex {
                     Err(Error::Reindexing) => {}
                     other => other?,
                 },
+                Some(Chore::Remove(run)) => {
+                    self.change(|tiers| tiers.runs.retain(|held| !Arc::ptr_eq(held, &run)));
+                    run.remove()?;
+                }
                 None => break,
             }
         }
@@ -122,7 +136,8 @@ impl IdIndex {
     }
 
     fn merge(&self, runs: &[Arc<Run>]) -> Result<()> {
-        let span = Span { first: runs[0].name.span.first, last: runs[runs.len() - 1].name.span.last };
+        let last = runs[runs.len() - 1].name.span.last;
+        let span = Span { first: self.first().clamp(runs[0].name.span.first, last), last };
         let mut sources: Vec<_> = runs.iter().map(|run| self.items(run, span)).collect();
         let mut heads = BinaryHeap::new();
         for (source, items) in sources.iter_mut().enumerate() {
@@ -145,15 +160,18 @@ impl IdIndex {
         runs.iter().try_for_each(|run| run.remove())
     }
 
-    /// A run's items, as items of the wider `span`.
+    /// A run's items, as items of `span`, less those before it.
     fn items<'a>(&'a self, run: &'a Arc<Run>, span: Span) -> impl Iterator<Item = Result<Item>> + 'a {
-        let lift = (run.name.span.first - span.first) as u32;
+        let lift = move |item: Item| {
+            let rise = (run.name.span.first + u64::from(item.rise)).checked_sub(span.first)?;
+            Some(Ok(Item { rise: rise as u32, ..item }))
+        };
         (0..run.name.pages).flat_map(move |page| {
             let (items, error) = match self.watch(run, run.page(page)) {
                 Ok(items) => (items, None),
                 Err(error) => (Vec::new(), Some(Err(error))),
             };
-            items.into_iter().map(move |item| Ok(Item { rise: item.rise + lift, ..item })).chain(error)
+            items.into_iter().filter_map(lift).chain(error)
         })
     }
 }

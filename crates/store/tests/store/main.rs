@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod folder;
 mod ids;
+mod pruning;
 mod reopening;
 mod unfinalized;
 #[cfg(target_os = "linux")]

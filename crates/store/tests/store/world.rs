@@ -13,10 +13,11 @@ use tidewater_ledger::Ledger;
 use tidewater_store::{Archive, Error, Limits, Opened};
 
 /// Small enough that a test sees many runs and merges.
-const LIMITS: Limits = Limits { checkpoint_transfers: 2048, recent_ids: 1024 };
+const LIMITS: Limits = Limits { checkpoint_transfers: 2048, recent_ids: 1024, segment_bytes: 1 << 28 };
 
 pub(crate) struct World {
     pub(crate) test: TestChain,
+    pub(crate) limits: Limits,
     root: TempDir,
     /// The block at height `h` is `blocks[h - 1]`, in slot `2 * h`.
     blocks: Vec<Arc<Block>>,
@@ -26,7 +27,7 @@ impl World {
     /// An initialised folder, and `height` blocks of `transfers` each that are not yet in it.
     pub(crate) fn new(height: Height, transfers: u64) -> Self {
         let (test, root) = (TestChain::new(&[1, 1]), tempfile::tempdir().unwrap());
-        let mut world = Self { test, root, blocks: Vec::new() };
+        let mut world = Self { test, limits: LIMITS, root, blocks: Vec::new() };
         let accounts =
             world.test.allocations.iter().flat_map(|allocation| borsh::to_vec(allocation).unwrap());
         fs::write(world.accounts(), accounts.collect::<Vec<_>>()).unwrap();
@@ -79,7 +80,7 @@ impl World {
     }
 
     pub(crate) fn try_open(&self) -> Result<Opened, Error> {
-        tidewater_store::open_with(self.path(""), self.test.chain.clone(), &self.accounts(), 1, LIMITS)
+        tidewater_store::open_with(self.path(""), self.test.chain.clone(), &self.accounts(), 1, self.limits)
     }
 
     pub(crate) fn open(&self) -> Opened {

@@ -1,0 +1,119 @@
+//! A log that begins above height 1: after old blocks were dropped, or after a leap.
+
+use std::fs;
+
+use tidewater_chain::{Height, Record};
+use tidewater_store::{Error, Opened};
+
+use crate::world::{World, append, eventually, locate};
+
+fn with_small_files(height: Height) -> World {
+    let mut world = World::new(height, 12);
+    world.limits.segment_bytes = 1 << 15;
+    world
+}
+
+/// Advances to `height` as a validator that retains `kept` blocks would.
+fn advance_dropping(world: &World, store: &mut Opened, height: Height, kept: Height) {
+    for height in (store.archive.height() + 50..=height).step_by(50) {
+        world.advance(store, height);
+        store.log.drop_below(height.saturating_sub(kept)).unwrap();
+        eventually(|| store.log.wants_checkpoint());
+        store.log.checkpoint(store.ledger.snapshot());
+    }
+}
+
+/// Checks that all from `first` to `tip` is there, and that nothing below is said to be missing.
+fn check_from(world: &World, store: &Opened, first: Height, tip: Height) {
+    let archive = &store.archive;
+    assert_eq!((archive.first(), archive.height()), (first, tip));
+    for height in 1..=tip {
+        let block = world.block(height);
+        let (place, read) = (locate(archive, &block.body().ids()[3]), archive.block(height));
+        let by_slot = archive.height_from_slot(2 * height - 1);
+        if height < first {
+            let errors = [place.err(), read.err(), by_slot.err(), archive.proof(height).err()];
+            assert!(errors.iter().all(|it| matches!(it, Some(Error::Pruned { first: at }) if *at == first)));
+        } else {
+            assert_eq!((place.unwrap(), read.unwrap().as_ref()), (Some((height, 3)), Some(block)));
+            assert_eq!(by_slot.unwrap(), Some(height));
+        }
+    }
+}
+
+#[test]
+fn the_log_and_the_index_stop_growing() {
+    let world = with_small_files(2400);
+    let bytes =
+        |name| world.files_in(name).iter().flat_map(|it| it.metadata()).map(|it| it.len()).sum::<u64>();
+    let mut store = world.open();
+    advance_dropping(&world, &mut store, 300, 300);
+    let (log, ids) = (bytes("log"), bytes("ids"));
+    advance_dropping(&world, &mut store, 2400, 300);
+    eventually(|| store.log.flush().is_ok() && bytes("log") < 3 * log && bytes("ids") < 3 * ids);
+    check_from(&world, &store, 2100, 2400);
+    drop(store);
+
+    let store = world.open();
+    assert_eq!(store.recovered.fence, Some(0));
+    world.check_ledger(&store);
+    check_from(&world, &store, 2100, 2400);
+}
+
+#[test]
+fn the_oldest_checkpoint_still_has_its_blocks() {
+    let world = with_small_files(1200);
+    advance_dropping(&world, &mut world.open(), 1200, 1);
+    assert!(!world.segment().exists());
+    world.files_in("checkpoints")[1..].iter().try_for_each(fs::remove_file).unwrap();
+    let store = world.open();
+    assert_eq!((store.recovered.fence, store.archive.height()), (Some(0), 1200));
+    world.check_ledger(&store);
+}
+
+#[test]
+fn a_block_that_was_written_long_before_its_turn_is_kept() {
+    let world = with_small_files(1300);
+    let mut store = world.open();
+    append(&mut store, &world.copy_of(1251));
+    advance_dropping(&world, &mut store, 1250, 1);
+    append(&mut store, &[world.final_record(1251)]);
+    store.log.sync().unwrap();
+    drop(store);
+    check_from(&world, &world.open(), 1249, 1251);
+}
+
+#[test]
+fn without_checkpoints_the_chain_is_fetched_again() {
+    let world = with_small_files(1200);
+    advance_dropping(&world, &mut world.open(), 1200, 1);
+    world.files_in("checkpoints").iter().try_for_each(fs::remove_file).unwrap();
+    let mut store = world.open();
+    assert_eq!(store.recovered.fence, None);
+    world.advance(&mut store, 20);
+    world.check(&store, 20);
+}
+
+#[test]
+fn a_leap_keeps_votes_and_says_nothing_of_what_it_passed_over() {
+    let (world, other) = (with_small_files(900), World::new(500, 12));
+    let mut source = other.open();
+    other.advance(&mut source, 500);
+
+    let mut store = world.open();
+    world.advance(&mut store, 30);
+    append(&mut store, &[Record::Vote(world.vote(502))]);
+    store.log.leap(source.ledger.snapshot(), Some(world.finality(500))).unwrap();
+    check_from(&world, &store, 501, 500);
+    drop(store);
+
+    let mut store = world.open();
+    assert_eq!((store.recovered.fence, &store.recovered.votes), (Some(0), &vec![world.vote(502)]));
+    assert_eq!(store.recovered.finality, Some(world.finality(500)));
+    advance_dropping(&world, &mut store, 900, 900);
+    drop(store);
+
+    let store = world.open();
+    world.check_ledger(&store);
+    check_from(&world, &store, 501, 900);
+}
