@@ -86,6 +86,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Syncs at {{ $labels.instance }} take over 100 ms, and every vote waits for one."}
 
+      - alert: TidewaterClockWrong
+        expr: abs(tidewater_clock_ahead_seconds) > 30 and tidewater_since_final_seconds < 10 and tidewater_serving == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the blocks' time."}
+
       - alert: TidewaterThreadSaturated
         expr: rate(tidewater_thread_cpu_seconds_total{role=~"core|http|net-receive|net-send"}[5m]) > 0.85
         for: 5m

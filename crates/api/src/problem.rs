@@ -86,7 +86,9 @@ impl Code {
             Self::TooLarge => "send one transfer a request, or one a line to /v1/transfers/stream",
             Self::BadSignature => "sign the payment with the sender's key, for the chain id in /v1/status",
             Self::Expired => "it will never take effect; sign a new transfer with a later `expires`",
-            Self::TooEarly => "set `expires` to at most 256 above the height in /v1/status",
+            Self::TooEarly => {
+                "set `expires` to at most the genesis's `replay_window` above the height in /v1/status"
+            }
             Self::ZeroAmount => "send at least 1",
             Self::InsufficientFunds => {
                 "fund the sender or send less; the transfer stays valid until it expires"

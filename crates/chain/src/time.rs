@@ -2,6 +2,8 @@
 //!
 //! Any reading makes a valid block, so no vote depends on a clock. `docs/time.md` argues the bounds.
 
+use std::time::{Duration, SystemTime};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +42,11 @@ pub struct BlockTime {
 impl BlockTime {
     /// That of the genesis block.
     pub const ZERO: Self = Self { unix_ms: 0, leader_ms: 0, leap_ms: 0, leap_support: 0 };
+
+    /// The block's time, as the standard library has it.
+    pub fn system_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.unix_ms.min(LATEST_TIME_MS))
+    }
 
     /// The time of a block in `slot` on `parent`, whose leader's clock reads `clock_ms`.
     pub(crate) fn after(parent: &Header, slot: Slot, clock_ms: UnixMs, parameters: &Parameters) -> Self {

@@ -73,6 +73,7 @@ rules! {
     Expired "expired_is_definitive" "answers of \"expired\"",
     Skipped "skipped_is_definitive" "answers of \"skipped\"",
     Balances "balances_match" "balances",
+    Dated "blocks_are_dated" "blocks' times",
     BadTransfers "bad_transfers_fail" "probes",
     ReadsFollowReceipts "reads_follow_receipts" "reads after a receipt from the same validator",
     Restarts "restarts_catch_up" "answers of restarted validators",

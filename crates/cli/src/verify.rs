@@ -6,7 +6,9 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tidewater_api::EvidenceList;
-use tidewater_chain::{Chain, Evidence, Finality, Payment, Receipt};
+use tidewater_chain::{Chain, Evidence, Finality, Header, Payment, Receipt};
+use time::UtcDateTime;
+use time::format_description::well_known::Rfc3339;
 
 use crate::files::{self, GenesisFile};
 use crate::output::{Output, escaped};
@@ -45,10 +47,10 @@ impl Verify {
 
 fn check_receipt(chain: &Chain, receipt: &Receipt) -> Result<(String, Value)> {
     receipt.verify(chain)?;
-    let (id, height) = (receipt.transfer.id(&chain.id()), receipt.block.header.height);
+    let (id, Header { height, time, .. }) = (receipt.transfer.id(&chain.id()), receipt.block.header);
     Ok((
         format!("Valid: this transfer has taken effect for good.\n{}", describe(chain, receipt)),
-        json!({ "valid": true, "id": id, "payment": receipt.transfer.payment, "height": height }),
+        json!({ "valid": true, "id": id, "payment": receipt.transfer.payment, "height": height, "unix_ms": time.unix_ms }),
     ))
 }
 
@@ -74,6 +76,7 @@ pub(crate) fn describe(chain: &Chain, receipt: &Receipt) -> String {
     };
     let committee = chain.committee(certificate.claim.slot());
     let stake = certificate.votes.as_ref().map_or(0, |votes| committee.stake_of(&votes.signers));
+    let date = UtcDateTime::from(proof.header.time.system_time());
     let through = if proof.descendants.is_empty() { "" } else { ", through a later block" };
     [
         format!("  id         {}", receipt.transfer.id(&chain.id())),
@@ -85,6 +88,7 @@ pub(crate) fn describe(chain: &Chain, receipt: &Receipt) -> String {
             "  block      height {}, slot {}, place {}",
             proof.header.height, proof.header.slot, receipt.index
         ),
+        format!("  time       {}", date.format(&Rfc3339).unwrap_or_default()),
         format!(
             "  finality   {rounds}{through}, signed by {}% of the stake",
             stake * 100 / committee.total()

@@ -9,4 +9,5 @@ mod fixture;
 mod genesis;
 mod receipts;
 mod schedule;
+mod time;
 mod vectors;

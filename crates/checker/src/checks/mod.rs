@@ -1,6 +1,7 @@
 //! The checks, by what they look at.
 
 mod audit;
+mod dates;
 mod load;
 mod outcomes;
 mod probes;
@@ -36,6 +37,7 @@ pub(crate) fn run(case: &Case) {
     // These judge the whole of what it saw.
     reads::check_freshness(case);
     outcomes::check(case);
+    dates::check(case);
     let equivocations = votes::check_evidence(case);
     votes::check_honest_votes(case);
     votes::check_one_round(case);

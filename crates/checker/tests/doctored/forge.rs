@@ -141,6 +141,17 @@ impl Forge {
     }
 
     pub(crate) fn block(&self, parent: &Block, slot: u64, transfers: Vec<Transfer>) -> Block {
+        self.block_at([parent.height * 400; 2], parent, slot, transfers)
+    }
+
+    /// With this time and this leader's clock, and no leap proposed.
+    pub(crate) fn block_at(
+        &self,
+        times: [u64; 2],
+        parent: &Block,
+        slot: u64,
+        transfers: Vec<Transfer>,
+    ) -> Block {
         let mut levels = Vec::new();
         let mut level: Vec<Hash> = transfers.iter().map(|transfer| hash(&[&[0], transfer])).collect();
         while level.len() > 1 {
@@ -151,11 +162,19 @@ impl Forge {
         let (height, count, root) =
             (parent.height + 1, transfers.len() as u32, level.pop().unwrap_or_default());
         let numbers = [slot, height, parent.slot].map(u64::to_le_bytes);
-        let bytes =
-            [numbers.as_flattened(), &parent.hash, &[1, 0], &count.to_le_bytes(), &root, &[0; 25]].concat();
+        let bytes = [
+            numbers.as_flattened(),
+            &parent.hash,
+            &[1, 0],
+            &count.to_le_bytes(),
+            &root,
+            times.map(u64::to_le_bytes).as_flattened(),
+            &[0; 9],
+        ]
+        .concat();
         let header = json!({
             "slot": slot, "height": height, "parent": parent.id(), "slices": 1, "transfers": count, "root": hex(root),
-            "time": {"unix_ms": 0, "leader_ms": 0, "leap_ms": 0, "leap_support": 0},
+            "time": {"unix_ms": times[0], "leader_ms": times[1], "leap_ms": 0, "leap_support": 0},
         });
         Block { slot, height, hash: hash(&[&self.message("block", &bytes)]), header, transfers, levels }
     }

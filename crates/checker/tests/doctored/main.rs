@@ -370,3 +370,22 @@ fn files_that_are_cut_short_or_gone_let_nothing_hold() {
     std::fs::write(dir.path().join("accounts.bin"), [0; 160]).unwrap();
     assert!(check(dir.path()).unwrap_err().to_string().contains("not the accounts file"));
 }
+
+#[test]
+fn a_time_that_goes_back_or_too_far_or_is_not_its_leaders() {
+    let broken = |ahead_ms: [i64; 2]| {
+        let run = Run::ending_in(|forge, blocks, slot| {
+            let parent = &blocks[blocks.len() - 1];
+            let times =
+                ahead_ms.map(|ms| parent.header["time"]["unix_ms"].as_u64().unwrap().strict_add_signed(ms));
+            forge.block_at(times, parent, slot, Vec::new())
+        });
+        with_verdict(run.write().path(), Verdict::Violated)
+    };
+    for fine in [[0, -1], [800, 800]] {
+        assert_eq!(broken(fine), [""; 0], "{fine:?}");
+    }
+    for wrong in [[-1, -1], [801, 801], [400, 500]] {
+        assert_eq!(broken(wrong), ["blocks_are_dated"], "{wrong:?}");
+    }
+}

@@ -39,6 +39,13 @@ pub(crate) fn final_ms(block: &Block) -> u64 {
 impl Run {
     /// `extra` gives the transfers of the last block. Before it, account 0 pays account 1 three units a block.
     pub(crate) fn new(extra: impl FnOnce(&Forge, &[Block]) -> Vec<Transfer>) -> Run {
+        Run::ending_in(|forge, blocks, slot| {
+            forge.block(&blocks[blocks.len() - 1], slot, extra(forge, blocks))
+        })
+    }
+
+    /// `last` makes the last block, in the slot that it is given.
+    pub(crate) fn ending_in(last: impl FnOnce(&Forge, &[Block], u64) -> Block) -> Run {
         let forge = Forge::new();
         let mut blocks = vec![forge.genesis_block()];
         for height in 1..HEIGHTS {
@@ -46,7 +53,7 @@ impl Run {
                 (0..3).map(|n| forge.transfer(0, 1, 1, u128::from(height * 3 + n), 200)).collect();
             blocks.push(forge.block(&blocks[blocks.len() - 1], height + u64::from(height >= 5), transfers));
         }
-        blocks.push(forge.block(&blocks[blocks.len() - 1], HEIGHTS + 1, extra(&forge, &blocks)));
+        blocks.push(last(&forge, &blocks, HEIGHTS + 1));
         let chain: Vec<_> = blocks[1..].iter().map(|block| (block.clone(), forge.one_round(block))).collect();
         let mut run =
             Run { forge, blocks, log: Vec::new(), load: Vec::new(), restarted: chain[..1].to_vec(), chain };

@@ -151,7 +151,7 @@ fn bad_transfers_and_tampered_receipts_are_explained() {
     forged["payment"]["amount"] = "2".into();
     for (transfer, words) in [
         (forged, ["bad_signature", "sender's key"]),
-        (sign(1_000_000), ["too_early", "at most 256"]),
+        (sign(1_000_000), ["too_early", "replay_window"]),
         (json!({ "payment": 1 }), ["does not hold a signed transfer", "check the path"]),
     ] {
         folder.write("transfer.json", transfer);

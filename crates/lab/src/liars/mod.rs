@@ -108,6 +108,8 @@ impl Liar {
             }
             // It would take our lies for votes that its log has lost, and stop voting.
             Event::Message { message: Message::Welcome(welcome), .. } => welcome.forgotten = None,
+            // It costs nothing, so every liar does it.
+            Event::Clock(reading) => *reading = self.plot.false_clock(self.present_slot(), *reading),
             Event::Submit { batch, .. } => self.leader.hoard.see(batch.transfers()),
             Event::Message { from, message: Message::Votes(votes) } => {
                 self.voter.echo(&self.plot, *from, votes, out);

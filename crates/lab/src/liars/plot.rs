@@ -7,13 +7,16 @@ use foldhash::quality::FixedState;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_chain::{Chain, Committee, Signer, Slot, Stake, ValidatorId, Verifier, Window};
+use tidewater_chain::{Chain, Committee, Signer, Slot, Stake, UnixMs, ValidatorId, Verifier, Window};
 use tidewater_validator::{Command, Message, Recipients};
 
 use super::lie::{Lie, Role};
 
 /// The share of the stake that a repair storm keeps a block from.
 const STORM_PERCENT: u64 = 39;
+
+/// The liars keep to one false clock for so many windows, which is several times what a leap takes.
+const FALSE_CLOCK_WINDOWS: u64 = 64;
 
 pub(super) struct Plot {
     pub(super) lie: Lie,
@@ -83,6 +86,12 @@ impl Plot {
     /// Whether `peer` gets what goes to some only, in the window of `slot`.
     pub(super) fn favours(&self, peer: ValidatorId, slot: Slot) -> bool {
         self.is_liar(peer) || self.draw((peer, Window::of(slot)), 2) == 0
+    }
+
+    /// What all the liars say in `slot` that their clocks read: the end of time, an hour on, or 1970.
+    pub(super) fn false_clock(&self, slot: Slot, reading: UnixMs) -> UnixMs {
+        let turn = u64::from(self.chain().id().0[0]) + Window::of(slot).0 / FALSE_CLOCK_WINDOWS;
+        [UnixMs::MAX, reading.saturating_add(3_600_000), 0][turn as usize % 3]
     }
 
     /// Everyone but us.

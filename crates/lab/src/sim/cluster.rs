@@ -10,6 +10,7 @@ use tidewater_chain::{
 
 use super::crypto::{StandInSigner, StandInVerifier, sign_payment};
 use super::plan::{MAX_VALIDATORS, Plan};
+use super::wall_clocks::LAUNCH_MS;
 
 /// The first accounts can pay all that they are asked to. The others run dry, and their transfers compete.
 pub(super) const RICH_ACCOUNTS: usize = 6;
@@ -43,6 +44,8 @@ impl Cluster {
             parameters: Parameters {
                 relay_cap_percent: plan.relay_cap_percent,
                 least_balance: plan.least_balance,
+                replay_window: plan.replay_window,
+                start_ms: LAUNCH_MS - plan.wall_clocks.late_launch_ms,
                 ..Parameters::default()
             },
             validators: members

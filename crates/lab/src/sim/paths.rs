@@ -29,6 +29,8 @@ impl Paths {
             (plan.is_schism, "plan: a schism"),
             (plan.sync_time > 0, "plan: slow disks"),
             (plan.commit_time > 0, "plan: final blocks take time"),
+            (!plan.wall_clocks.jumps.is_empty(), "plan: wrong wall clocks"),
+            (plan.replay_window <= 8, "plan: a replay window of a few blocks"),
             (plan.is_crawl, "plan: a crawl"),
             (plan.is_siege, "plan: a siege"),
             (plan.has_backup(), "plan: a backup is restored across a partition"),

@@ -7,12 +7,13 @@ use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tidewater_chain::{Stake, ValidatorId};
+use tidewater_chain::{DEFAULT_REPLAY_WINDOW, Height, Stake, ValidatorId};
 use tidewater_validator::Tuning;
 
 use super::cluster::POOR_BALANCE;
 use super::faults::{self, Fault};
 use super::network::Weather;
+use super::wall_clocks::WallClocks;
 use super::{MS, Micros, SECOND, restore, schism, siege};
 use crate::liars::Lie;
 use crate::{seed, stake};
@@ -48,6 +49,8 @@ pub(super) struct Plan {
     pub(super) stakes: Vec<Stake>,
     pub(super) relay_cap_percent: Option<u32>,
     pub(super) least_balance: u64,
+    pub(super) replay_window: Height,
+    pub(super) wall_clocks: WallClocks,
     pub(super) tuning: Tuning,
     pub(super) real_signatures: bool,
     /// Whether honest leaders' slices are really decoded, which costs more than all else together.
@@ -86,6 +89,8 @@ impl Plan {
             stakes,
             relay_cap_percent: None,
             least_balance: 1,
+            replay_window: DEFAULT_REPLAY_WINDOW,
+            wall_clocks: WallClocks::default(),
             tuning: Tuning::default(),
             real_signatures: false,
             real_decoding: false,
@@ -145,6 +150,12 @@ impl Plan {
         if (rng.random_ratio(1, 200) || PILE_SEEDS.contains(&seed)) && !plan.real_signatures {
             plan.faults.push(faults::draw_pile(&plan, rng));
         }
+        // A pile that expired at once would cost nothing.
+        if !plan.has_pile() {
+            let windows = [4, 5, 8, 8, 16, 32, DEFAULT_REPLAY_WINDOW, DEFAULT_REPLAY_WINDOW];
+            plan.replay_window = pick(&mut seed::rng(seed, "replay window", 0), &windows);
+        }
+        plan.wall_clocks = WallClocks::draw(&plan, &mut seed::rng(seed, "wall clocks", 0));
         plan
     }
 
@@ -161,7 +172,7 @@ impl Plan {
         plan.real_decoding = rng.random_ratio(1, 100);
         plan.diameter = pick(rng, &[1, 20, 80, 150, 150]) * MS;
         plan.transfers_per_s = pick(rng, &[0, 2, 4, 10]);
-        // A few runs outlast the replay window, and leave validators hundreds of blocks behind.
+        // A few runs outlast the longest replay window, and leave validators hundreds of blocks behind.
         let longest = if rng.random_ratio(1, 50) { 200 } else { pick(rng, &[8, 8, 14, 14, 30]) } * SECOND;
         plan.heal_at = rng.random_range(3 * SECOND..longest);
         plan.cast_roles(rng);

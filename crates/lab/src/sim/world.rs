@@ -115,7 +115,8 @@ impl<'a> World<'a> {
                 ticks_at_once = if due > self.now { 0 } else { ticks_at_once + 1 };
                 require!(ticks_at_once < MAX_TICKS_AT_ONCE, "no spinning", "host {host} is always due");
                 self.now = self.now.max(due);
-                self.handle(host, Event::Tick)?;
+                // Any event serves as a tick.
+                self.handle(host, Event::Clock(self.plan.wall_clocks.read(host, self.now)))?;
             }
         }
         Ok(())

@@ -189,6 +189,12 @@ impl Scrape {
         self.0.register("phase", "1 for the phase that the validator is in", phases);
         self.gauge("serving", "1 while it answers clients", status.serving.into());
         self.gauge("height", "The height of the last final block", status.tip.height as f64);
+        let ahead_ms = crate::wall_clock_ms() as f64 - status.tip.time.unix_ms as f64;
+        self.gauge(
+            "clock_ahead_seconds",
+            "This machine's clock, less the last final block's time",
+            ahead_ms / 1e3,
+        );
         self.gauge("slot", "The slot of the last final block", status.tip.slot as f64);
         self.gauge("finalized_slot", "The highest slot known to be final", status.finalized_slot as f64);
         self.gauge(

@@ -4,6 +4,7 @@
 
 mod ballots;
 mod conduct;
+mod dates;
 mod history;
 mod memory;
 mod progress;
@@ -25,6 +26,7 @@ use super::plan::Plan;
 use crate::liars::Lie;
 use ballots::Ballots;
 use conduct::Conduct;
+use dates::Dates;
 use history::History;
 use memory::Memory;
 use progress::Progress;
@@ -72,6 +74,7 @@ pub(super) struct Oracle<'a> {
     cluster: &'a Cluster,
     pub(super) paths: Paths,
     history: History,
+    dates: Dates<'a>,
     ballots: Ballots<'a>,
     conduct: Conduct,
     memory: Memory<'a>,
@@ -87,6 +90,7 @@ impl<'a> Oracle<'a> {
             cluster,
             paths: Paths::of(plan),
             history: History::new(cluster),
+            dates: Dates::new(plan, &cluster.chain.genesis().parameters),
             ballots: Ballots::new(plan),
             conduct: Conduct::new(cluster.chain.clone(), plan.stakes.len()),
             memory: Memory::new(plan),
@@ -247,6 +251,7 @@ impl<'a> Oracle<'a> {
     fn on_note(&mut self, now: Micros, id: ValidatorId, note: &Note, disk: &Disk) -> Verdict {
         match note {
             Note::Phase(phase) => self.progress.on_phase(now, id, *phase),
+            Note::Closed(block) => self.dates.on_closed(now, id, *block),
             Note::Serving(serving) => self.desks[usize::from(id)].serving = *serving,
             Note::Certified(certificate) => {
                 self.ballots.check_certificate(certificate)?;
@@ -304,6 +309,9 @@ impl<'a> Oracle<'a> {
         let is_news = header.height > self.history.height();
         let verdict = self.history.on_final(block, &mut self.paths);
         self.unless_outnumbered(verdict)?;
+        if is_news {
+            self.dates.on_final(now, block.id(), header, &mut self.paths)?;
+        }
         self.progress.on_final(now, id, header, is_news)
     }
 

@@ -6,6 +6,7 @@ import { byId, element, number } from "./page.js";
 
 const link = (text, href = `#${text}`) => element("a", { href }, text);
 const money = (amount) => number(BigInt(amount));
+const date = ({ time }) => new Date(time.unix_ms).toISOString().replace("T", " ").replace("Z", " UTC");
 const say = (words) => [element("p", {}, words)];
 
 function table(title, rows) {
@@ -16,6 +17,7 @@ function table(title, rows) {
 function block(proof) {
   const { height, slot, parent, transfers, root } = proof.header;
   return table(`Block ${number(height)}`, {
+    Time: date(proof.header),
     Slot: number(slot),
     Proof: STATES[stateOfProof(proof)],
     Transfers: number(transfers),
@@ -45,6 +47,7 @@ async function findTransferOrAccount(hex) {
       From: link(sender),
       To: link(receiver),
       Reference: reference,
+      Time: date(receipt.block.header),
       In: link(`block ${receipt.block.header.height}`),
       Receipt: link("JSON", `v1/transfers/${hex}`),
     });
