@@ -22,6 +22,7 @@ A page whose design has since been *replaced* says so at its top.
 - [One rule for the standstill](standstill.md): three halts, the end of pausing, and how timeouts grow
 - [The two seconds after a heal](healing.md): why finality was slow after a partition; partly *replaced*
 - [The first seconds after a heal or a restart](after-a-heal.md): a slow start, a divided window, and a long way back
+- [A time in the header](block-time.md): steps and leaps, so that no vote hangs on a clock
 
 ## Moving blocks
 

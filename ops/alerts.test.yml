@@ -14,6 +14,22 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: []}
 
+  - name: a slow clock raises an alert, and a stall is not taken for a fast one
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_clock_ahead_seconds{instance="a"}', values: -60x20}
+      - {series: 'tidewater_clock_ahead_seconds{instance="b"}', values: 0+60x20}
+      - {series: 'tidewater_since_final_seconds{instance="a"}', values: 0x20}
+      - {series: 'tidewater_since_final_seconds{instance="b"}', values: 0+60x20}
+      - {series: 'tidewater_serving{instance="a"}', values: 1x20}
+      - {series: 'tidewater_serving{instance="b"}', values: 1x20}
+    alert_rule_test:
+      - alertname: TidewaterClockWrong
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The clock of a is 1m 0s from the blocks' time."}
+
   - name: stake falls to 80%, then 75%, then 62%
     interval: 1m
     input_series:

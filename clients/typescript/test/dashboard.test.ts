@@ -41,6 +41,11 @@ test("the dashboard", TIMEOUT, async (context) => {
       await lookUp(page, `${block.proof.header.height}`, block.proof.header.root);
       await lookUp(page, "slot 999999", "not decided yet");
       await lookUp(page, "999999", "no such thing");
+      await lookUp(
+        page,
+        `slot ${block.proof.header.slot}`,
+        new Date(block.proof.header.time.unix_ms).toISOString().slice(11, 23),
+      );
       await lookUp(page, "<b>", "Give a block's height");
     }),
   );

@@ -19,7 +19,7 @@ pub const LATEST_TIME_MS: UnixMs = 253_402_300_799_999;
 pub const TIME_STEP_SLOTS: u64 = 2;
 
 /// The time leaps once so many more windows have been for the leap than not. Leaders with a fifth of the stake get that
-/// far by themselves once in 4^24 tries.
+/// far by themselves once in 4^24 windows.
 pub const LEAP_SUPPORT: u8 = 24;
 
 /// When a block was made, and all that its child's time depends on.

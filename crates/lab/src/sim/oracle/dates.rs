@@ -10,7 +10,7 @@ use crate::sim::plan::Plan;
 use crate::sim::wall_clocks::true_time;
 use crate::sim::{MS, Micros};
 
-/// Leaders with this share of the stake make a false leap once in 700 million tries.
+/// Leaders with this share of the stake make a false leap once in 680 million windows.
 const MOST_FALSE_CLOCKS_PERCENT: u64 = 30;
 
 pub(super) struct Dates<'a> {
