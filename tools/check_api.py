@@ -16,7 +16,7 @@ from scratch_devnet import devnet
 # A schema cannot say which transfers are signed and funded, and a stream refuses bad lines inside a 200.
 SKIPPED_CHECKS = "positive_data_acceptance,negative_data_rejection"
 # These answers never end, and schemathesis reads each to its end.
-ENDLESS_OPERATIONS = "^(follow|events)$"
+ENDLESS_OPERATIONS = "^(follow|follow_account|events)$"
 
 
 def get(url):
@@ -44,8 +44,10 @@ def fuzz(api, folder):
 
 if __name__ == "__main__":
     with devnet() as started:
-        for api in started["apis"]:
+        nodes = [*started["apis"], started["follower"]["api"]]
+        for api in nodes:
             wait_until_healthy(api)
         fuzz(started["apis"][0], started["dir"])
-        for api in started["apis"]:
+        fuzz(started["follower"]["api"], started["dir"])
+        for api in nodes:
             subprocess.run(["promtool", "check", "metrics"], input=get(f"{api}/metrics"), check=True)

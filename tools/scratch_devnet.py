@@ -25,7 +25,7 @@ def free_ports():
     while True:
         first = random.randrange(10_000, 30_000)
         with contextlib.suppress(OSError):
-            for port in range(first, first + VALIDATORS):
+            for port in range(first, first + VALIDATORS + 1):
                 for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
                     with socket.socket(type=kind) as probe:
                         probe.bind(("127.0.0.1", port))

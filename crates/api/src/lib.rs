@@ -5,6 +5,7 @@
 mod block;
 mod problem;
 mod query;
+mod statement;
 mod status;
 mod stream;
 mod transfer;
@@ -12,7 +13,8 @@ mod transfer;
 pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES};
 pub use problem::{Code, Problem};
 pub use query::{Account, Event, EvidenceList, SlotStatus, ValidatorInfo, Validators};
-pub use status::{Health, Phase, Stall, Status, Tally, Unanswered};
+pub use statement::{DEFAULT_PAGE_TRANSFERS, MAX_PAGE_TRANSFERS, Position, Statement, StatementQuery};
+pub use status::{Health, Phase, SourceStatus, Stall, Status, Tally, Unanswered};
 pub use stream::{HEARTBEAT_INTERVAL, Inclusion, Rejection, StreamEvent};
 pub use transfer::{DEFAULT_WAIT_MS, MAX_TRANSFER_JSON_BYTES, MAX_WAIT_MS, SubmitQuery, TransferStatus};
 

@@ -14,6 +14,8 @@ pub enum Phase {
     Observing,
     /// It votes and leads.
     Voting,
+    /// It is a follower, and has caught up. It never votes.
+    Following,
 }
 
 /// The answer of `GET /health` when all is well.
@@ -46,6 +48,9 @@ pub struct Status {
     pub height: u64,
     /// The slot of that block.
     pub slot: u64,
+    /// The time in that block's header, in milliseconds since 1970.
+    #[serde(default)]
+    pub unix_ms: u64,
     /// The highest slot that it knows to be final. It is ahead of `slot` while blocks are being fetched.
     pub finalized_slot: u64,
     /// The time since a block last became final here.
@@ -68,6 +73,24 @@ pub struct Status {
     pub stall: Option<Stall>,
     /// Whose answers are lacking, if it has restarted, can vote only from its log, and cannot yet trust that.
     pub unanswered: Option<Unanswered>,
+    /// Whom a follower follows. A validator has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sources: Vec<SourceStatus>,
+}
+
+/// What a follower has seen of one of its sources since it started.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SourceStatus {
+    /// The source's API.
+    pub url: String,
+    /// How far it has come, or `null` while it is not heard.
+    pub height: Option<u64>,
+    /// How many blocks came from it.
+    pub blocks: u64,
+    /// How many of its answers failed their checks.
+    pub lies: u64,
+    /// What last went wrong, unless something has gone right since.
+    pub fault: Option<String>,
 }
 
 /// A validator trusts its log once 80% of the stake has answered that it knows of no vote which the log lacks.

@@ -1,8 +1,10 @@
 //! The `tidewater` program.
 
 mod connection;
+mod daemon;
 mod devnet;
 mod files;
+mod follow;
 mod genesis;
 mod keys;
 mod output;
@@ -55,6 +57,7 @@ enum Command {
     Transfer(transfer::Pay),
     Submit(transfer::Submit),
     Balance(query::Balance),
+    Statement(query::ListTransfers),
     Receipt(query::FetchReceipt),
     Verify(verify::Verify),
     Keygen(keys::Keygen),
@@ -66,6 +69,7 @@ enum Command {
     Config,
     Init(validator::Init),
     Run(validator::Run),
+    Follow(follow::Follow),
     Status(status::ShowStatus),
     Confirm(validator::Confirm),
     /// Print completions for a shell
@@ -92,6 +96,7 @@ impl Command {
             Self::Transfer(command) => block_on(command.run(out)),
             Self::Submit(command) => block_on(command.run(out)).map_err(Unfinished::unless_expired),
             Self::Balance(command) => block_on(command.run(out)),
+            Self::Statement(command) => block_on(command.run(out)),
             Self::Receipt(command) => block_on(command.run(out)).map_err(Unfinished::unless_expired),
             Self::Verify(command) => command.run(out),
             Self::Keygen(command) => command.run(out),
@@ -101,6 +106,7 @@ impl Command {
             Self::Config => output::print(tidewater_node::Config::default().render().trim_end()),
             Self::Init(command) => command.run(out),
             Self::Run(command) => command.run(out),
+            Self::Follow(command) => command.run(out),
             Self::Status(command) => return block_on(command.run(out)),
             Self::Confirm(command) => command.run(out),
             Self::Completions { shell } => {

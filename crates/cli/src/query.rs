@@ -4,12 +4,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tidewater_chain::{Address, TransferId};
+use tidewater_api::Position;
+use tidewater_chain::{Address, Payment, Receipt, TransferId};
 
 use crate::connection::Connection;
 use crate::files;
 use crate::output::Output;
 use crate::transfer::{default_receipt_path, show_receipt};
+use crate::verify::date;
 
 /// Print an account's balance, on a validator's word
 #[derive(clap::Args)]
@@ -27,6 +29,48 @@ impl Balance {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let account = self.connection.client()?.balance(&self.address).await?;
         out.show(&format!("{} at height {}", account.balance, account.height), &json!(account))
+    }
+}
+
+/// List an account's transfers, oldest first, from a follower
+///
+/// Each is checked against the genesis. That none is left out is the follower's word.
+#[derive(clap::Args)]
+#[command(mut_arg("endpoints", |api| api.help("Followers to ask, separated by commas. Validators have no statements")))]
+#[command(after_help = "Example:\n  tidewater statement $(tidewater address bob.key) --api 127.0.0.1:8704")]
+pub(crate) struct ListTransfers {
+    /// The account
+    address: Address,
+    /// Where to begin: a height, or HEIGHT.INDEX
+    #[arg(long, value_name = "POSITION", default_value = "1")]
+    from: Position,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl ListTransfers {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let (client, mut from) = (self.connection.client()?, self.from);
+        loop {
+            let page = client.statement(&self.address, from).await?;
+            page.transfers
+                .iter()
+                .try_for_each(|receipt| out.show(&self.describe(receipt), &json!(receipt)))?;
+            if !page.more {
+                return Ok(());
+            }
+            from = page.next;
+        }
+    }
+
+    fn describe(&self, receipt: &Receipt) -> String {
+        let Payment { sender, receiver, amount, reference, .. } = receipt.transfer.payment;
+        let movement = match (sender == self.address, receiver == self.address) {
+            (true, true) => format!("{amount} to itself"),
+            (true, false) => format!("-{amount} to {receiver}"),
+            (false, _) => format!("+{amount} from {sender}"),
+        };
+        format!("{}  {}  {movement} for {reference}", Position::of(receipt), date(receipt))
     }
 }
 

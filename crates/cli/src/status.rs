@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
-use tidewater_api::{Phase, Stall, Status, Tally, Unanswered, Validators};
+use tidewater_api::{Phase, SourceStatus, Stall, Status, Tally, Unanswered, Validators};
 use tidewater_chain::{Stake, Vote};
 use tidewater_client::Fault;
 
@@ -48,7 +48,7 @@ impl ShowStatus {
 }
 
 fn is_healthy(status: &Status) -> bool {
-    status.healthy && status.stall.is_none() && heard_percent(status) >= 60
+    status.healthy && status.stall.is_none() && (status.validator.is_none() || heard_percent(status) >= 60)
 }
 
 fn heard_percent(status: &Status) -> u128 {
@@ -62,6 +62,9 @@ fn percent(stake: Stake, status: &Status) -> u128 {
 /// Whatever an operator should know, with what to do about it.
 fn findings(status: &Status) -> Vec<String> {
     let Status { phase, serving, slot, finalized_slot, .. } = *status;
+    if status.validator.is_none() {
+        return findings_of_follower(status);
+    }
     if status.banned {
         return vec![format!(
             "It is banned: validators with {}% of the stake have caught it sending something forged, and drop its \
@@ -119,6 +122,29 @@ fn findings(status: &Status) -> Vec<String> {
     findings
 }
 
+fn findings_of_follower(status: &Status) -> Vec<String> {
+    let Status { serving, healthy, slot, finalized_slot, .. } = *status;
+    let state = match (serving && healthy, finalized_slot > slot) {
+        (true, _) => None,
+        (false, true) => Some(format!("It is catching up, and is at slot {slot} of {finalized_slot}.")),
+        (false, false) if !serving => {
+            Some("It waits for half of its sources to say how far the chain has come.".into())
+        }
+        (false, false) => {
+            Some("No source has a new block. Either the chain has stalled, or it needs other sources.".into())
+        }
+    };
+    // The follower may be a stranger's, so its words are escaped for the terminal.
+    let troubles =
+        status.sources.iter().filter_map(|SourceStatus { url, lies, fault, .. }| match (lies, fault) {
+            (1.., _) => {
+                Some(format!("Source {url:?} has sent {lies} false answers. None was believed; replace it."))
+            }
+            (0, fault) => fault.as_ref().map(|fault| format!("Source {url:?}: {fault:?}.")),
+        });
+    state.into_iter().chain(troubles).collect()
+}
+
 fn explain_wait(unanswered: &Unanswered, status: &Status) -> String {
     let (needed, advice) = match unanswered.confirmed {
         true => ("over 60%", "Its disk is confirmed."),
@@ -152,13 +178,21 @@ fn details(status: &Status, committee: Option<&Validators>) -> String {
         _ => format!("height {height}, slot {slot}, {:.1} s ago", *since_final_ms as f64 / 1000.),
     };
     let mut lines = vec![
-        format!("  validator  {} ({name:?})", validator.unwrap_or_default()),
+        validator.map_or("  follower   no stake, and no vote".to_owned(), |id| {
+            format!("  validator  {id} ({name:?})")
+        }),
         format!("  chain      {}", status.chain_id),
         format!("  final      {last_final}"),
-        format!("  hears      votes from {}% of the stake", heard_percent(status)),
-        format!("  silent     {}", names(&status.silent, status, committee)),
-        format!("  pending    {pending} transfers"),
     ];
+    if validator.is_some() {
+        lines.push(format!("  hears      votes from {}% of the stake", heard_percent(status)));
+        lines.push(format!("  silent     {}", names(&status.silent, status, committee)));
+    }
+    lines.extend(status.sources.iter().map(|SourceStatus { url, height, blocks, .. }| {
+        let height = height.map_or("not heard".to_owned(), |height| format!("height {height}"));
+        format!("  source     {url:?}: {height}, has given {blocks} blocks")
+    }));
+    lines.push(format!("  pending    {pending} transfers"));
     let lacking = status.unanswered.iter().map(|it| names(&it.validators, status, committee));
     lines.extend(lacking.map(|names| format!("  lacks      answers from {names}")));
     lines.join("\n")

@@ -1,14 +1,13 @@
 //! Running a validator.
 
-use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use serde_json::json;
 use tidewater_node::{Config, Confirmation, Hooks, trace};
-use tracing_subscriber::EnvFilter;
 
+use crate::daemon::Daemon;
 use crate::output::{Output, spinner};
 
 /// Create the log of a validator that has never run
@@ -78,53 +77,19 @@ pub(crate) struct Run {
     /// Serve HTTP here, whatever the config says
     #[arg(long, value_name = "IP:PORT")]
     api: Option<SocketAddr>,
-    /// What to log to stderr: a level, or a filter such as info,tidewater_node=debug
-    #[arg(long, value_name = "FILTER", env = "TIDEWATER_LOG", default_value = "info")]
-    log: String,
-    /// The form of the log; --json implies json
-    #[arg(long, value_name = "FORMAT", env = "TIDEWATER_LOG_FORMAT", default_value = "text")]
-    log_format: LogFormat,
     /// Append the time of each step of each block to this file, as lines of JSON. It grows without limit
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
-    /// Die when the parent, which has this process id, dies. The devnet and the lab pass it
-    #[arg(long, hide = true)]
-    parent: Option<u32>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
+    #[command(flatten)]
+    daemon: Daemon,
 }
 
 impl Run {
     pub(crate) fn run(self, out: Output) -> Result<()> {
-        if let Some(parent) = self.parent {
-            die_with(parent)?;
-        }
-        let filter =
-            EnvFilter::try_new(&self.log).context("--log must be a level, such as info, or a filter")?;
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-        if out.json || self.log_format == LogFormat::Json {
-            logs.json().flatten_event(true).init();
-        } else {
-            logs.with_ansi(std::io::stderr().is_terminal()).init();
-        }
+        self.daemon.begin(out)?;
         let config = Config::load(&self.config)?;
         let hooks =
             Hooks { notes: self.trace.as_deref().map(trace::writer).transpose()?, ..Hooks::default() };
         tidewater_node::run(&Config { api: self.api.unwrap_or(config.api), ..config }, hooks)
     }
-}
-
-fn die_with(parent: u32) -> Result<()> {
-    #[cfg(target_os = "linux")]
-    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
-    // No signal comes for a parent that died before we asked.
-    ensure!(
-        std::os::unix::process::parent_id() == parent,
-        "the program that started this validator has gone"
-    );
-    Ok(())
 }

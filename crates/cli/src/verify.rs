@@ -66,6 +66,11 @@ fn check_evidence(chain: &Chain, evidence: &[Evidence]) -> Result<(String, Value
     Ok((lines.join("\n"), json!({ "valid": true, "culprits": culprits })))
 }
 
+/// The time of a receipt's block.
+pub(crate) fn date(receipt: &Receipt) -> String {
+    UtcDateTime::from(receipt.block.header.time.system_time()).format(&Rfc3339).unwrap_or_default()
+}
+
 /// What a checked receipt says, in words.
 pub(crate) fn describe(chain: &Chain, receipt: &Receipt) -> String {
     let (Payment { sender, receiver, amount, reference, .. }, proof) =
@@ -76,7 +81,6 @@ pub(crate) fn describe(chain: &Chain, receipt: &Receipt) -> String {
     };
     let committee = chain.committee(certificate.claim.slot());
     let stake = certificate.votes.as_ref().map_or(0, |votes| committee.stake_of(&votes.signers));
-    let date = UtcDateTime::from(proof.header.time.system_time());
     let through = if proof.descendants.is_empty() { "" } else { ", through a later block" };
     [
         format!("  id         {}", receipt.transfer.id(&chain.id())),
@@ -88,7 +92,7 @@ pub(crate) fn describe(chain: &Chain, receipt: &Receipt) -> String {
             "  block      height {}, slot {}, place {}",
             proof.header.height, proof.header.slot, receipt.index
         ),
-        format!("  time       {}", date.format(&Rfc3339).unwrap_or_default()),
+        format!("  time       {}", date(receipt)),
         format!(
             "  finality   {rounds}{through}, signed by {}% of the stake",
             stake * 100 / committee.total()

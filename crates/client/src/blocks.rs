@@ -46,6 +46,11 @@ impl ProvenBlock {
         &self.proof
     }
 
+    /// The block and its proof.
+    pub fn into_parts(self) -> (Block, FinalityProof) {
+        (self.block, self.proof)
+    }
+
     /// The receipt of the transfer at `index`, if there is one.
     pub fn receipt(&self, index: usize) -> Option<Receipt> {
         let body = self.block.body();
@@ -59,11 +64,8 @@ impl ProvenBlock {
     }
 }
 
-pub(crate) fn check_proof(
-    proof: &FinalityProof,
-    height: Height,
-    verifier: &dyn Verifier,
-) -> Result<(), Fault> {
+/// Checks that `proof` is that of the final block at `height`.
+pub fn check_proof(proof: &FinalityProof, height: Height, verifier: &dyn Verifier) -> Result<(), Fault> {
     if proof.header.height != height {
         return Err(Fault::Wrong("the block is of another height"));
     }

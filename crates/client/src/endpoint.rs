@@ -10,8 +10,8 @@ use hyper::header::{ACCEPT, CONTENT_TYPE};
 use hyper::{Request, Uri};
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Account, BINARY, Event, EvidenceList, FinalBlock, NDJSON, Problem, SlotStatus, Status, StreamEvent,
-    TransferStatus,
+    Account, BINARY, Event, EvidenceList, FinalBlock, NDJSON, Position, Problem, SlotStatus, Statement,
+    Status, StreamEvent, TransferStatus,
 };
 use tidewater_chain::{Address, Height, Slot, Transfer, TransferId};
 
@@ -71,6 +71,18 @@ impl Endpoint {
     /// An account's balance.
     pub async fn account(&self, address: &Address) -> Result<Account, Fault> {
         self.get(&format!("/v1/accounts/{address}")).await
+    }
+
+    /// A page of an account's transfers. Only a follower has them.
+    pub async fn statement(&self, address: &Address, from: Position) -> Result<Statement, Fault> {
+        self.get(&format!("/v1/accounts/{address}/transfers?from={from}")).await
+    }
+
+    /// One such page after another, without end.
+    pub async fn statements(&self, address: &Address, from: Position) -> Result<Lines<Statement>, Fault> {
+        self.open(&format!("/v1/accounts/{address}/transfers/stream?from={from}"), NDJSON)
+            .await
+            .map(Lines::new)
     }
 
     /// What has become of a transfer.

@@ -20,6 +20,7 @@
 //! |---|---|
 //! | a receipt, a block, a slot's outcome, evidence | signatures, checked here |
 //! | [`Error::Expired`] | every block that could have held the transfer, fetched and checked here |
+//! | a statement | signatures, for each transfer in it; the follower's word, that none is left out |
 //! | a height | a proof that the chain has come at least that far; the best of a majority of the validators |
 //! | a balance, `None`, [`Error::heard`] | the word of the validators asked |
 //!
@@ -33,17 +34,19 @@ mod error;
 mod failover;
 mod reader;
 mod receipts;
+mod statements;
 mod stream;
 mod submit;
 mod transport;
 mod verifier;
 
-pub use blocks::{Blocks, ProvenBlock};
+pub use blocks::{Blocks, ProvenBlock, check_proof};
 pub use client::{Client, Timing};
 pub use endpoint::{BadUrl, Endpoint};
 pub use error::{Error, Fault};
-pub use reader::{Frames, Lines};
+pub use reader::{Frames, Lines, within};
 pub use receipts::Receipts;
+pub use statements::Statements;
 pub use stream::{StreamClosed, Submitter};
 pub use submit::VALIDITY_BLOCKS;
 pub use verifier::CachingVerifier;

@@ -182,6 +182,27 @@ async fn deposits_are_credited_once_across_restarts_broken_streams_and_lies() {
     }
 }
 
+#[tokio::test]
+async fn no_follower_gets_a_false_or_repeated_deposit_into_the_books() {
+    let followers = [
+        Conduct { receipt: |receipt| receipt.transfer.payment.amount += 1, ..Conduct::default() },
+        Conduct { receipt: |receipt| certify(&mut receipt.block, &CHAIN, &[0]), ..Conduct::default() },
+        Conduct {
+            receipt: |it| *it = receipt_of(&paid(it.block.header.height, 0)).unwrap(),
+            ..Conduct::default()
+        },
+        Conduct { height: |_| 1, ..Conduct::default() },
+        Conduct { height: |height| HEIGHT.min(height + 1), stream_length: 1, ..Conduct::default() },
+        Conduct { stream_length: 1, ..Conduct::default() },
+    ];
+    let (dir, account) = (tempfile::tempdir().unwrap(), account_key(1).address());
+    let open = || Books::open(&dir.path().join("books.json"), CHAIN.chain.id(), account).unwrap();
+    for until in [2, 2, 3, HEIGHT] {
+        open().follow_statement(&client(&followers).await, until).await.unwrap();
+        assert_eq!(open().deposits(), (1..=until).map(|height| paid(height, 1).payment).collect::<Vec<_>>());
+    }
+}
+
 #[test]
 fn a_streams_receipt_needs_its_block_and_the_payment_that_was_sent() {
     let (sent, mut receipts) =

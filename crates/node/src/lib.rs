@@ -40,7 +40,8 @@ pub mod serve {
     pub use crate::http::{Listener, Server, explain};
     pub use crate::metrics::{Metrics, Scrape};
     pub use crate::service::{
-        Asked, Backend, NEAR_TIP_SLOTS, Notice, Notices, PATIENCE, Progress, Service, report_failure,
+        Asked, Backend, Mentions, NEAR_TIP_SLOTS, Notice, Notices, PATIENCE, Progress, Service,
+        report_failure,
     };
     pub use crate::verifier::RememberingVerifier;
 }

@@ -46,6 +46,13 @@ pub trait Backend: Send + Sync {
     /// Whether it is still passing this transfer on.
     fn is_pending(&self, id: TransferId) -> Asked<'_, bool>;
 
+    /// The first blocks from height `from` on, up to `most`, that may hold a transfer to or from `address`.
+    fn mentions(&self, _address: Address, _from: Height, _most: usize) -> Asked<'_, Mentions> {
+        let detail =
+            "a validator does not list an account's transfers; ask a node that runs `tidewater follow`";
+        Box::pin(async move { Err(Problem::new(Code::NotFound, detail)) })
+    }
+
     /// How it is doing.
     fn status(&self) -> Asked<'_, Status>;
 
@@ -57,6 +64,15 @@ pub trait Backend: Send + Sync {
 
     /// Fetches a damaged final block again.
     fn mend(&self, block: BlockId);
+}
+
+/// The answer of [`Backend::mentions`].
+#[derive(Debug, PartialEq, Eq)]
+pub struct Mentions {
+    /// The blocks, in order.
+    pub heights: Vec<Height>,
+    /// No other block up to this height has any.
+    pub through: Height,
 }
 
 /// What the backend tells the API, in the order in which it happened.

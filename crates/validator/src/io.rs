@@ -4,8 +4,10 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, Block, BlockId, Finality, FinalityProof, Height, Record, UnixMs, ValidatorId};
-use tidewater_ledger::Rejection;
+use tidewater_chain::{
+    Batch, Block, BlockId, Finality, FinalityProof, Height, Payment, Record, TransferId, UnixMs, ValidatorId,
+};
+use tidewater_ledger::{Ledger, Rejection};
 
 use crate::{Job, Message, Note, Outcome, Priority, Recipients};
 
@@ -174,4 +176,28 @@ pub enum Admission {
     CatchingUp,
     /// Its peers have banned this validator, and would drop the transfer.
     Banned,
+}
+
+impl Admission {
+    /// The verdict on a transfer that the next block cannot hold, whatever the balances.
+    pub fn regardless_of_funds(ledger: &Ledger, id: &TransferId, payment: &Payment) -> Option<Self> {
+        let height = ledger.tip().height;
+        if payment.amount == 0 {
+            Some(Self::ZeroAmount)
+        } else if payment.expires <= height || ledger.is_spent(id, payment.expires) {
+            Some(Self::Settled { height })
+        } else {
+            (payment.expires > height + ledger.replay_window()).then_some(Self::TooEarly)
+        }
+    }
+}
+
+impl From<Rejection> for Admission {
+    /// Why the balances do not allow a transfer.
+    fn from(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::BelowLeastBalance => Self::BelowLeastBalance,
+            _ => Self::InsufficientFunds,
+        }
+    }
 }

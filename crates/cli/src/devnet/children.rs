@@ -1,6 +1,9 @@
-//! The devnet's validators: real processes, which never outlive it.
+//! The devnet's validators and its follower: real processes, which never outlive it.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
@@ -14,29 +17,78 @@ use super::folder::Folder;
 /// How long a validator has to stop cleanly before it is killed.
 const GRACE: Duration = Duration::from_secs(5);
 const LOG_LINES_SHOWN: usize = 5;
+/// How many validators the follower follows.
+const SOURCES: u16 = 7;
 
-/// The running validators, each with its number.
-pub(super) struct Children(Vec<(u16, Child)>);
+/// One of the devnet's processes.
+#[derive(Clone, Copy)]
+pub(super) enum Node {
+    Validator(u16),
+    Follower(SocketAddr),
+}
+
+impl std::fmt::Display for Node {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Validator(validator) => write!(f, "validator {validator}"),
+            Self::Follower(_) => write!(f, "the follower"),
+        }
+    }
+}
+
+impl Node {
+    /// The arguments that start it.
+    pub(super) fn arguments(self, folder: &Folder, validators: u16) -> Vec<OsString> {
+        let text = |address: SocketAddr| address.to_string();
+        match self {
+            Self::Validator(validator) => {
+                let (config, api) = (folder.config(validator), text(folder.address(validator)));
+                vec!["run".into(), "--config".into(), config.into(), "--api".into(), api.into()]
+            }
+            Self::Follower(api) => {
+                let sources: Vec<_> = (0..validators.min(SOURCES)).map(|k| text(folder.address(k))).collect();
+                let options: [(&str, OsString); 4] = [
+                    ("--genesis", folder.genesis().into()),
+                    ("--data-dir", folder.path.join("follower").into()),
+                    ("--api", text(api).into()),
+                    ("--sources", sources.join(",").into()),
+                ];
+                let options = options.into_iter().flat_map(|(name, value)| [name.into(), value]);
+                ["follow".into()].into_iter().chain(options).collect()
+            }
+        }
+    }
+
+    pub(super) fn log(self, folder: &Folder) -> PathBuf {
+        match self {
+            Self::Validator(validator) => folder.log(validator),
+            Self::Follower(_) => folder.path.join("follower.log"),
+        }
+    }
+}
+
+/// The running processes: the validators in order, and then the follower.
+pub(super) struct Children(Vec<(Node, Child)>);
 
 impl Children {
-    pub(super) fn start(folder: &Folder, count: u16) -> Result<Self> {
-        let start = |validator| {
-            let child =
-                spawn(folder, validator).with_context(|| format!("cannot start validator {validator}"))?;
-            Ok((validator, child))
-        };
-        (0..count).map(start).collect::<Result<_>>().map(Self)
+    pub(super) fn start(folder: &Folder, count: u16, follower: SocketAddr) -> Result<Self> {
+        let start =
+            |node| Ok((node, spawn(folder, node, count).with_context(|| format!("cannot start {node}"))?));
+        (0..count)
+            .map(Node::Validator)
+            .chain([Node::Follower(follower)])
+            .map(start)
+            .collect::<Result<_>>()
+            .map(Self)
     }
 
     pub(super) fn pids(&self) -> Vec<u32> {
         self.0.iter().filter_map(|(_, child)| child.id()).collect()
     }
 
-    /// Waits for a validator to end, or says `None` if none is left. Cancel safe.
-    pub(super) async fn next_exit(&mut self) -> Option<(u16, std::io::Result<ExitStatus>)> {
-        if self.0.is_empty() {
-            return None;
-        }
+    /// Waits for a process to end, or says `None` if no validator is left. Cancel safe.
+    pub(super) async fn next_exit(&mut self) -> Option<(Node, std::io::Result<ExitStatus>)> {
+        self.0.iter().find(|(node, _)| matches!(node, Node::Validator(_)))?;
         let (status, place, _) = select_all(self.0.iter_mut().map(|(_, child)| Box::pin(child.wait()))).await;
         Some((self.0.remove(place).0, status))
     }
@@ -56,26 +108,24 @@ impl Children {
     }
 }
 
-fn spawn(folder: &Folder, validator: u16) -> std::io::Result<Child> {
+fn spawn(folder: &Folder, node: Node, validators: u16) -> std::io::Result<Child> {
     Command::new(std::env::current_exe()?)
-        .args(["run", "--config"])
-        .arg(folder.config(validator))
-        .args(["--api", &folder.address(validator).to_string(), "--parent", &std::process::id().to_string()])
+        .args(node.arguments(folder, validators))
+        .args(["--parent", &std::process::id().to_string()])
         .stdin(Stdio::null())
         .stdout(Stdio::null())
-        .stderr(File::options().create(true).append(true).open(folder.log(validator))?)
+        .stderr(File::options().create(true).append(true).open(node.log(folder))?)
         // Ctrl-C then reaches the devnet alone, which does not mistake the stops for crashes.
         .process_group(0)
         .kill_on_drop(true)
         .spawn()
 }
 
-/// Says that a validator has ended, with its last words.
-pub(super) fn obituary(folder: &Folder, validator: u16, status: std::io::Result<ExitStatus>) -> String {
-    let (path, status) =
-        (folder.log(validator), status.map_or_else(|error| error.to_string(), |s| s.to_string()));
+/// Says that a process has ended, with its last words.
+pub(super) fn obituary(folder: &Folder, node: Node, status: std::io::Result<ExitStatus>) -> String {
+    let (path, status) = (node.log(folder), status.map_or_else(|error| error.to_string(), |s| s.to_string()));
     let log = fs::read_to_string(&path).unwrap_or_default();
     let lines: Vec<_> = log.lines().collect();
     let tail = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n  ");
-    format!("validator {validator} has stopped ({status}). The end of {}:\n  {tail}", path.display())
+    format!("{node} has stopped ({status}). The end of {}:\n  {tail}", path.display())
 }

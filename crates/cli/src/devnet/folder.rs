@@ -58,6 +58,12 @@ impl Folder {
         (Ipv4Addr::LOCALHOST, self.api_port + validator).into()
     }
 
+    /// Where the follower is to serve HTTP: after the last validator, or on any port if that one is taken.
+    pub(super) fn follower_address(&self, validators: u16) -> Result<SocketAddr> {
+        let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        Ok(bind(self.api_port.checked_add(validators).unwrap_or(0)).or_else(|_| bind(0))?.local_addr()?)
+    }
+
     fn home(&self, validator: u16) -> PathBuf {
         self.path.join(format!("validator-{validator}"))
     }

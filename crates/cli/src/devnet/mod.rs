@@ -4,6 +4,7 @@ mod children;
 mod folder;
 mod welcome;
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -27,7 +28,7 @@ const CONFIRM_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Start a chain on this machine, make a first transfer, and keep running
 ///
-/// Each validator is its own process, with its own ports and disk. SIGINT or SIGTERM stops them all. Started again
+/// Each validator is its own process, with its own ports and disk, and so is one follower. SIGINT or SIGTERM stops them all. Started again
 /// on the same folder, it carries on the same chain. It gives `tidewater confirm` to any of them that waits for it, so
 /// do not restore a backup into it.
 #[derive(clap::Args)]
@@ -41,7 +42,7 @@ pub(crate) struct Devnet {
     /// Where the chain's keys, logs and blocks are kept
     #[arg(long, default_value = "devnet")]
     dir: PathBuf,
-    /// Validator k serves HTTP on PORT + k. A new chain takes the same numbers for UDP
+    /// Validator k serves HTTP on PORT + k, and the follower on the next. A new chain takes the validators' numbers for UDP too
     #[arg(long, value_name = "PORT", default_value_t = 8700, value_parser = value_parser!(u16).range(1..))]
     api_port: u16,
 }
@@ -52,11 +53,13 @@ impl Devnet {
         let interrupted = interruption()?;
         let folder = Folder::lock(self.dir, self.api_port)?;
         let chain = folder.open(self.validators)?;
-        let mut children = Children::start(&folder, chain.committee(0).ids().end)?;
-        confirm_disks(&folder, chain.committee(0).ids().end)?;
+        let count = chain.committee(0).ids().end;
+        let follower = folder.follower_address(count)?;
+        let mut children = Children::start(&folder, count, follower)?;
+        confirm_disks(&folder, count)?;
         let outcome = tokio::select! {
             () = interrupted => Ok(()),
-            failure = serve(out, &folder, chain, &mut children) => failure,
+            failure = serve(out, &folder, chain, follower, &mut children) => failure,
         };
         children.stop().await;
         outcome
@@ -64,27 +67,32 @@ impl Devnet {
 }
 
 /// Returns only with an error. A validator that dies is fatal during the start; later it is an experiment.
-async fn serve(out: Output, folder: &Folder, chain: Chain, children: &mut Children) -> Result<()> {
-    let endpoints = chain.committee(0).ids().map(|validator| folder.address(validator).to_string().parse());
-    let endpoints = endpoints.collect::<Result<Vec<Endpoint>, _>>()?;
-    let (client, pids) = (Client::new(Arc::new(chain), endpoints.clone()), children.pids());
+async fn serve(
+    out: Output,
+    folder: &Folder,
+    chain: Chain,
+    follower: SocketAddr,
+    children: &mut Children,
+) -> Result<()> {
+    let (count, pids) = (chain.committee(0).ids().end, children.pids());
+    let addresses = (0..count).map(|validator| folder.address(validator)).chain([follower]);
+    let endpoints =
+        addresses.map(|address| address.to_string().parse()).collect::<Result<Vec<Endpoint>, _>>()?;
+    let client = Client::new(Arc::new(chain), endpoints[..count.into()].to_vec());
     let start = async {
         tokio::time::timeout(START_LIMIT, wait_until_healthy(&endpoints)).await.ok().with_context(|| {
-            format!(
-                "the validators did not become healthy; see their logs, such as {}",
-                folder.log(0).display()
-            )
+            format!("the nodes did not become healthy; see their logs, such as {}", folder.log(0).display())
         })?;
-        welcome::run(out, folder, &client, &pids).await
+        welcome::run(out, folder, &client, follower, &pids).await
     };
     tokio::select! {
         started = start => started?,
-        Some((validator, status)) = children.next_exit() => return Err(anyhow!(obituary(folder, validator, status))),
+        Some((node, status)) = children.next_exit() => return Err(anyhow!(obituary(folder, node, status))),
     }
-    while let Some((validator, status)) = children.next_exit().await {
-        let (config, api) = (quote(&folder.config(validator)), folder.address(validator));
-        note(&obituary(folder, validator, status));
-        note(&format!("To start it again: {} run --config {config} --api {api}", program()));
+    while let Some((node, status)) = children.next_exit().await {
+        let arguments: Vec<_> = node.arguments(folder, count).iter().map(|it| quote(it.as_ref())).collect();
+        note(&obituary(folder, node, status));
+        note(&format!("To start it again: {} {}", program(), arguments.join(" ")));
     }
     bail!("every validator has stopped; run this command again to carry on the chain")
 }
@@ -108,10 +116,10 @@ fn confirm_disks(folder: &Folder, count: u16) -> Result<()> {
     Ok(())
 }
 
-async fn wait_until_healthy(validators: &[Endpoint]) {
-    let bar = progress("Starting validators", validators.len() as u64);
-    for validator in validators {
-        while !validator.status().await.is_ok_and(|status| status.healthy && status.height > 0) {
+async fn wait_until_healthy(nodes: &[Endpoint]) {
+    let bar = progress("Starting", nodes.len() as u64);
+    for node in nodes {
+        while !node.status().await.is_ok_and(|status| status.healthy && status.height > 0) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         bar.inc(1);

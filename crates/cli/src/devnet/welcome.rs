@@ -1,6 +1,7 @@
 //! A devnet's first transfer, and what to try next.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -18,8 +19,15 @@ const RECEIPT_FILE: &str = "first-receipt.json";
 /// How many validators the suggested commands name.
 const VALIDATORS_NAMED: u16 = 4;
 
-/// Pays Bob from Alice's account, and prints the result.
-pub(super) async fn run(out: Output, folder: &Folder, client: &Client, pids: &[u32]) -> Result<()> {
+/// Pays Bob from Alice's account, and prints the result. The follower's is the last of the `pids`.
+pub(super) async fn run(
+    out: Output,
+    folder: &Folder,
+    client: &Client,
+    follower: SocketAddr,
+    pids: &[u32],
+) -> Result<()> {
+    let (follower_pid, pids) = pids.split_last().context("the follower has stopped")?;
     let [alice, bob] = folder.account_keys();
     let (alice, bob) = (keys::account_key(&alice)?, keys::account_key(&bob)?.address());
     let transfer = client.sign(&alice, bob, AMOUNT, Reference(rand::random())).await?;
@@ -33,11 +41,12 @@ pub(super) async fn run(out: Output, folder: &Folder, client: &Client, pids: &[u
 
     let (chain, count) = (client.chain(), client.chain().committee(0).ids().end);
     let apis: Vec<_> = (0..count).map(|validator| format!("http://{}", folder.address(validator))).collect();
-    let commands = suggestions(folder, count, bob);
+    let commands = suggestions(folder, count, follower, bob);
     let mut lines = vec![format!("Chain {} is running in {}.", chain.id(), folder.path.display())];
     lines.extend(
         (0..).zip(&apis).zip(pids).map(|((k, api), pid)| format!("  validator {k}  {api}  process {pid}")),
     );
+    lines.push(format!("  follower     http://{follower}  process {follower_pid}"));
     lines.push(format!("\nAlice paid Bob. Final, with a verified receipt, in {took_ms} ms."));
     lines.push(verify::describe(chain, &receipt));
     lines.push(format!("\nThe dashboard is at {}/ and in another terminal, from this folder, try:", apis[0]));
@@ -49,11 +58,12 @@ pub(super) async fn run(out: Output, folder: &Folder, client: &Client, pids: &[u
     lines.push("Ctrl-C stops everything. The same command carries on the same chain.".to_owned());
     let data = json!({
         "chain_id": chain.id(), "apis": apis, "pids": pids, "took_ms": took_ms, "receipt": receipt, "try": commands,
+        "follower": { "api": format!("http://{follower}"), "pid": follower_pid },
     });
     out.show(&lines.join("\n"), &data)
 }
 
-fn suggestions(folder: &Folder, count: u16, bob: Address) -> [String; 5] {
+fn suggestions(folder: &Folder, count: u16, follower: SocketAddr, bob: Address) -> [String; 6] {
     let [alice, _] = folder.account_keys();
     let [alice, genesis, receipt] =
         [alice, folder.genesis(), folder.path.join(RECEIPT_FILE)].map(|path| quote(&path));
@@ -62,6 +72,7 @@ fn suggestions(folder: &Folder, count: u16, bob: Address) -> [String; 5] {
     [
         format!("{program} transfer --key {alice} --to {bob} --amount 250 --genesis {genesis} --api {all}"),
         format!("{program} balance {bob} --genesis {genesis} --api {all}"),
+        format!("{program} statement {bob} --genesis {genesis} --api {follower}"),
         format!("{program} verify {receipt} --genesis {genesis}"),
         format!("{program} status --api {first}"),
         format!("curl -N http://{first}/v1/events"),

@@ -117,7 +117,7 @@ pub(crate) fn free_ports(count: u16) -> u16 {
     let free =
         |port| TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok();
     let mut candidates = std::iter::repeat_with(|| rand::random_range(10_000..16_000));
-    candidates.find(|&first| (first..first + count).all(free)).unwrap()
+    candidates.find(|&first| (first..=first + count).all(free)).unwrap()
 }
 
 #[track_caller]

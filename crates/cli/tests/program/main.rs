@@ -2,6 +2,7 @@
 
 mod common;
 mod devnet;
+mod follower;
 mod launch;
 mod liar;
 mod library;

@@ -1,7 +1,7 @@
 //! Books that credit each deposit exactly once.
 //!
-//! Three facts do the work. The block stream has no gaps and no repeats. A transfer is in one final block at most,
-//! and to be included is to be paid. And the credits are saved together with the height that they reach, in one
+//! Three facts do the work. Either stream has no gaps and no repeats. A transfer is in one final block at most,
+//! and to be included is to be paid. And the credits are saved together with the place that they reach, in one
 //! atomic step: here a rename, and in a real exchange a database transaction.
 
 use std::fs::{self, File};
@@ -10,10 +10,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_chain::{Address, Hash, Height, Payment};
-use tidewater_client::{Client, ProvenBlock};
+use tidewater_api::Position;
+use tidewater_chain::{Address, Hash, Height, Payment, Transfer};
+use tidewater_client::Client;
 
-/// Blocks without a deposit are safe to read again, so the height alone is saved only this often.
+/// Blocks without a deposit are safe to read again, so the place alone is saved only this often.
 const SAVE_INTERVAL_BLOCKS: Height = 100;
 
 /// What is saved.
@@ -21,8 +22,8 @@ const SAVE_INTERVAL_BLOCKS: Height = 100;
 struct Saved {
     chain_id: Hash,
     account: Address,
-    /// Every deposit up to this height is in `deposits`, and none above it.
-    height: Height,
+    /// Every deposit before this place is in `deposits`, and no other.
+    next: Position,
     deposits: Vec<Payment>,
 }
 
@@ -37,7 +38,7 @@ impl Books {
     pub(crate) fn open(path: &Path, chain_id: Hash, account: Address) -> Result<Self> {
         let saved = match fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                Saved { chain_id, account, height: 0, deposits: Vec::new() }
+                Saved { chain_id, account, next: Position::start_of(1), deposits: Vec::new() }
             }
             json => serde_json::from_slice(&json?).context("the books are damaged")?,
         };
@@ -50,29 +51,48 @@ impl Books {
         &self.saved.deposits
     }
 
-    /// Follows the chain up to height `until`, from wherever the books left off. An error consumes the books, for
-    /// what is in memory may then be ahead of the disk.
-    pub(crate) async fn follow(mut self, client: &Client, until: Height) -> Result<Self> {
-        let mut blocks = client.blocks(self.saved.height + 1);
-        while self.saved.height < until {
-            match blocks.next().await {
-                Ok(block) => self.enter(&block)?,
-                // The validators are down or restarting. The stream keeps its place.
+    /// Reads the account's statement from followers up to height `until`, from wherever the books left off. No deposit can
+    /// be false, but a follower that lies can leave one out, so they should be your own.
+    ///
+    /// An error consumes the books, for what is in memory may then be ahead of the disk.
+    pub(crate) async fn follow_statement(mut self, followers: &Client, until: Height) -> Result<Self> {
+        let mut pages = followers.statements(self.saved.account, self.saved.next);
+        while self.saved.next.height <= until {
+            match pages.next().await {
+                Ok(page) => self.enter(page.transfers.iter().map(|receipt| &receipt.transfer), page.next)?,
+                // The followers are down or restarting. The stream keeps its place.
                 Err(error) => eprintln!("waiting: {error}"),
             }
         }
         Ok(self)
     }
 
-    fn enter(&mut self, proven: &ProvenBlock) -> Result<()> {
+    /// The same from whole blocks, which any validator has. This trusts nobody, and reads everybody's transfers.
+    pub(crate) async fn follow(mut self, client: &Client, until: Height) -> Result<Self> {
+        let mut blocks = client.blocks(self.saved.next.height);
+        while self.saved.next.height <= until {
+            let Position { height, index } = self.saved.next;
+            match blocks.next().await {
+                Ok(proven) => {
+                    let transfers = proven.block().body().transfers().iter().skip(index as usize);
+                    self.enter(transfers, Position::start_of(height + 1))?;
+                }
+                Err(error) => eprintln!("waiting: {error}"),
+            }
+        }
+        Ok(self)
+    }
+
+    fn enter<'a>(&mut self, transfers: impl Iterator<Item = &'a Transfer>, next: Position) -> Result<()> {
         let (account, known) = (self.saved.account, self.saved.deposits.len());
-        let payments = proven.block().body().transfers().iter().map(|transfer| transfer.payment);
+        let payments = transfers.map(|transfer| transfer.payment);
         // Paying oneself brings in no money.
         self.saved
             .deposits
             .extend(payments.filter(|paid| paid.receiver == account && paid.sender != account));
-        self.saved.height = proven.block().header().height;
-        if self.saved.deposits.len() > known || self.saved.height.is_multiple_of(SAVE_INTERVAL_BLOCKS) {
+        let is_due = next.height / SAVE_INTERVAL_BLOCKS > self.saved.next.height / SAVE_INTERVAL_BLOCKS;
+        self.saved.next = next;
+        if self.saved.deposits.len() > known || is_due {
             self.save().context("cannot save the books")?;
         }
         // This is a log, which a crash can cut short. The file is the credit.

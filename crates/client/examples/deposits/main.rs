@@ -1,4 +1,4 @@
-//! Watches an account for deposits, and credits each exactly once. Kill it, or its validators, at any moment.
+//! Watches an account for deposits, and credits each exactly once. Kill it, or its follower, at any moment.
 //! `README.md`, beside this file, says how to run it.
 
 mod books;
@@ -13,14 +13,17 @@ use crate::books::Books;
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let arguments: Vec<_> = std::env::args().skip(1).collect();
-    let [genesis, account, books, validators] = arguments.as_slice() else {
-        bail!("usage: deposits GENESIS ADDRESS BOOKS URL[,URL...]");
+    let (flags, arguments): (Vec<_>, Vec<_>) = std::env::args().skip(1).partition(|it| it == "--blocks");
+    let [genesis, account, books, nodes] = arguments.as_slice() else {
+        bail!("usage: deposits [--blocks] GENESIS ADDRESS BOOKS URL[,URL...]");
     };
     let chain = Arc::new(Chain::from_json(&std::fs::read(genesis).context("cannot read the genesis")?)?);
     let books = Books::open(books.as_ref(), chain.id(), account.parse()?)?;
     println!("{} deposits are in the books", books.deposits().len());
 
-    let client = Client::new(chain, validators.split(',').map(str::parse).collect::<Result<_, _>>()?);
-    books.follow(&client, Height::MAX).await.map(drop)
+    let client = Client::new(chain, nodes.split(',').map(str::parse).collect::<Result<_, _>>()?);
+    match flags.is_empty() {
+        true => books.follow_statement(&client, Height::MAX).await.map(drop),
+        false => books.follow(&client, Height::MAX).await.map(drop),
+    }
 }

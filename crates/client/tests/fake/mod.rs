@@ -12,10 +12,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::{FutureExt, StreamExt, stream};
-use tidewater_api::{Code, EvidenceList, FinalBlock, Phase, Problem, SlotStatus, Status, TransferStatus};
+use tidewater_api::{
+    Code, EvidenceList, FinalBlock, Phase, Position, Problem, SlotStatus, Statement, StatementQuery, Status,
+    TransferStatus, write_line,
+};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Batch, Block, Claim, Evidence, Finality, FinalityProof, Header, Height, Receipt, Signer, Transfer, Vote,
+    Address, Batch, Block, Claim, Evidence, Finality, FinalityProof, Header, Height, Receipt, Signer,
+    Transfer, Vote,
 };
 use tidewater_client::{Client, Endpoint, Timing};
 
@@ -102,6 +106,7 @@ impl Conduct {
             .route("/v1/slots/{slot}", get(slot))
             .route("/v1/blocks/{height}", get(block))
             .route("/v1/blocks", get(blocks))
+            .route("/v1/accounts/{address}/transfers/stream", get(statements))
             .route("/v1/evidence", get(evidence));
         tokio::spawn(async move {
             if self.paused {
@@ -143,6 +148,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         healthy: true,
         height: (conduct.height)(HEIGHT),
         slot: 2 * HEIGHT,
+        unix_ms: 0,
         finalized_slot: 2 * HEIGHT,
         since_final_ms: 0,
         heard_stake: 5,
@@ -153,6 +159,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         pending: 0,
         stall: None,
         unanswered: None,
+        sources: Vec::new(),
     })
 }
 
@@ -186,6 +193,26 @@ async fn blocks(State(conduct): State<Conduct>, Query(query): Query<HashMap<Stri
     let pieces: Vec<_> = bytes.chunks(97).map(|piece| Ok::<_, Infallible>(piece.to_vec())).collect();
     let pause = conduct.delay * 97 / conduct.frame(1).map_or(1, |frame| frame.len() as u32);
     Body::from_stream(stream::iter(pieces).then(move |piece| tokio::time::sleep(pause).map(|()| piece)))
+}
+
+/// One page for each block, as a follower sends them.
+async fn statements(
+    State(conduct): State<Conduct>,
+    Path(address): Path<Address>,
+    Query(query): Query<StatementQuery>,
+) -> Vec<u8> {
+    let mut lines = Vec::new();
+    for height in (query.from.unwrap().height..=HEIGHT).take(conduct.stream_length) {
+        let all = (0..3).map(|receiver| paid((conduct.height)(height), receiver));
+        let mut transfers: Vec<_> =
+            all.filter(|it| it.payment.receiver == address).filter_map(|it| receipt_of(&it)).collect();
+        transfers.iter_mut().for_each(conduct.receipt);
+        write_line(
+            &Statement { transfers, next: Position::start_of(height + 1), more: height < HEIGHT },
+            &mut lines,
+        );
+    }
+    lines
 }
 
 /// Validator 1 really voted both ways. A fake that moves heights moves the blame too.

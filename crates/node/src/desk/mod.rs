@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 pub(crate) use self::credit::Credit;
 pub(crate) use self::intake::MAX_BATCH;
 pub(crate) use self::seats::{Seat, Seats};
-pub(crate) use self::settle::receipt;
+pub(crate) use self::settle::{proven_block, receipt};
 pub(crate) use self::turns::Caller;
 use self::turns::Turns;
 pub(crate) use self::waiter::{Answer, Outcome, Placed, Waiter};

@@ -65,7 +65,10 @@ pub(crate) async fn receipt(
 }
 
 /// A block in memory costs nothing, so a merchant who asks again for a fresh receipt waits behind no reader of old ones.
-async fn proven_block(node: &Service, height: Height) -> Result<(Arc<Block>, Arc<FinalityProof>), Problem> {
+pub(crate) async fn proven_block(
+    node: &Service,
+    height: Height,
+) -> Result<(Arc<Block>, Arc<FinalityProof>), Problem> {
     match node.cached_block(height) {
         Some(block) => Ok((block, node.proof(height).await?.into())),
         None => node.read_block(height, |block, proof| (block, proof.into())).await,

@@ -31,16 +31,23 @@ impl UnsentBlocks {
         Self(Semaphore::new(MAX_UNSENT_BYTES).into())
     }
 
-    async fn reserve(&self) -> Result<OwnedSemaphorePermit, Code> {
+    pub(super) async fn reserve(&self) -> Result<OwnedSemaphorePermit, Code> {
         let room = timeout(PATIENCE, self.0.clone().acquire_many_owned(RESERVED_BYTES)).await;
         room.ok().and_then(Result::ok).ok_or(Code::Busy)
     }
 }
 
 /// Counts against [`UnsentBlocks`] until the socket has taken it.
-struct Unsent {
+pub(super) struct Unsent {
     bytes: Vec<u8>,
     _counted: Option<OwnedSemaphorePermit>,
+}
+
+impl Unsent {
+    /// Keeps as much of the `room` as `bytes` need.
+    pub(super) fn new(bytes: Vec<u8>, room: Option<OwnedSemaphorePermit>) -> Self {
+        Self { _counted: room.and_then(|mut room| room.split(bytes.len().min(room.num_permits()))), bytes }
+    }
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -131,10 +138,9 @@ async fn read(api: &Api, height: Height, form: Form) -> Result<Bytes, Problem> {
     if !form.transfers {
         return Ok(form.write(api.node.proof(height).await?, None).into());
     }
-    let mut room = api.unsent_blocks.reserve().await?;
-    let unsent = api.node.read_block(height, move |block, proof| {
-        let bytes = form.write(proof, Some(&block));
-        Unsent { _counted: room.split(bytes.len().min(room.num_permits())), bytes }
-    });
+    let room = api.unsent_blocks.reserve().await?;
+    let unsent = api
+        .node
+        .read_block(height, move |block, proof| Unsent::new(form.write(proof, Some(&block)), Some(room)));
     Ok(Bytes::from_owner(unsent.await?))
 }

@@ -10,6 +10,7 @@ mod lines;
 mod parameters;
 mod queries;
 mod server;
+mod statements;
 mod stream;
 mod transfers;
 
@@ -72,6 +73,8 @@ fn router(node: Arc<Service>, desk: Desk) -> Router {
         .routes(routes!(transfers::look_up))
         .routes(routes!(stream::submit_many))
         .routes(routes!(queries::account))
+        .routes(routes!(statements::statement))
+        .routes(routes!(statements::follow_account))
         .routes(routes!(queries::slot))
         .routes(routes!(queries::evidence))
         .routes(routes!(blocks::block))

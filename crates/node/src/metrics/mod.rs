@@ -14,9 +14,10 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
+use tidewater_api::{Phase, Status};
 use tidewater_chain::Header;
 use tidewater_net::{Priority, Stats, Traffic};
-use tidewater_validator::{self as validator, Phase, Status};
+use tidewater_validator as validator;
 
 use self::process::ProcessorTime;
 pub(crate) use self::stages::Stages;
@@ -179,29 +180,37 @@ impl Default for Scrape {
 }
 
 impl Scrape {
-    pub(crate) fn status(&mut self, status: &Status) {
+    /// Adds the gauges that every kind of node has.
+    pub fn progress(&mut self, status: &Status) {
         let phases = Family::<Label, Gauge>::default();
-        let names =
-            [(Phase::CatchingUp, "catching_up"), (Phase::Observing, "observing"), (Phase::Voting, "voting")];
-        for (phase, name) in names {
+        for (phase, name) in [
+            (Phase::CatchingUp, "catching_up"),
+            (Phase::Observing, "observing"),
+            (Phase::Voting, "voting"),
+            (Phase::Following, "following"),
+        ] {
             phases.get_or_create(&[("phase", name)]).set((phase == status.phase).into());
         }
-        self.0.register("phase", "1 for the phase that the validator is in", phases);
+        self.0.register("phase", "1 for the phase that the node is in", phases);
         self.gauge("serving", "1 while it answers clients", status.serving.into());
-        self.gauge("height", "The height of the last final block", status.tip.height as f64);
-        let ahead_ms = crate::wall_clock_ms() as f64 - status.tip.time.unix_ms as f64;
+        self.gauge("height", "The height of the last final block", status.height as f64);
+        let ahead_ms = crate::wall_clock_ms() as f64 - status.unix_ms as f64;
         self.gauge(
             "clock_ahead_seconds",
             "This machine's clock, less the last final block's time",
             ahead_ms / 1e3,
         );
-        self.gauge("slot", "The slot of the last final block", status.tip.slot as f64);
+        self.gauge("slot", "The slot of the last final block", status.slot as f64);
         self.gauge("finalized_slot", "The highest slot known to be final", status.finalized_slot as f64);
         self.gauge(
             "since_final_seconds",
             "Time since a block became final",
-            status.since_final.as_secs_f64(),
+            status.since_final_ms as f64 / 1000.,
         );
+        self.gauge("pending_transfers", "Transfers submitted here and not yet final", status.pending as f64);
+    }
+
+    pub(crate) fn voting(&mut self, status: &Status) {
         self.gauge("heard_stake", "Stake lately heard from, ours included", status.heard_stake as f64);
         self.gauge("silent_validators", "Validators not lately heard from", status.silent.len() as f64);
         self.gauge(
@@ -214,7 +223,6 @@ impl Scrape {
             "Stake that says that it has banned this validator",
             status.banned_by_stake as f64,
         );
-        self.gauge("pending_transfers", "Transfers submitted here and not yet final", status.pending as f64);
         self.gauge("stalled", "1 while a slot gets no certificate", status.stall.is_some().into());
     }
 
@@ -239,7 +247,8 @@ impl Scrape {
         self.0.register(name, help, ConstGauge::new(value));
     }
 
-    fn counter(&mut self, name: &str, help: &str, value: u64) {
+    /// Adds a counter.
+    pub fn counter(&mut self, name: &str, help: &str, value: u64) {
         add(&mut self.0, name, help, Counter::<u64>::default()).inc_by(value);
     }
 

@@ -86,8 +86,9 @@ impl Backend for Handle {
     fn scrape(&self) -> BoxFuture<'_, Scrape> {
         Box::pin(async {
             let mut now = Scrape::default();
-            if let Ok(status) = self.ask(Validator::status).await {
-                now.status(&status);
+            if let Ok(status) = self.status().await {
+                now.progress(&status);
+                now.voting(&status);
             }
             now.network(&self.network.stats());
             now.gauge("total_stake", "All the stake", self.chain.committee(0).total() as f64);

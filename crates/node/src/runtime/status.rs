@@ -19,6 +19,7 @@ pub(super) fn describe(status: validator::Status, chain: &Chain, me: ValidatorId
         healthy: check_health(&status, chain).is_ok(),
         height: status.tip.height,
         slot: status.tip.slot,
+        unix_ms: status.tip.time.unix_ms,
         finalized_slot: status.finalized_slot,
         since_final_ms: status.since_final.as_millis() as u64,
         heard_stake: status.heard_stake,
@@ -36,6 +37,7 @@ pub(super) fn describe(status: validator::Status, chain: &Chain, me: ValidatorId
             answered_stake: it.answered_stake,
             confirmed: it.is_confirmed,
         }),
+        sources: Vec::new(),
     }
 }
 

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewater_chain::{Batch, Block, Height, Slot, Transfer, TransferId, ValidatorId, Window};
-use tidewater_ledger::{Forwarded, Ledger, Rejection};
+use tidewater_ledger::{Forwarded, Ledger};
 
 use self::courier::Courier;
 use self::outbox::Outbox;
@@ -57,18 +57,14 @@ impl Forwarder {
         ledger.warm(batch.transfers().iter().map(|transfer| &transfer.payment));
         let admit = |(id, transfer): (&TransferId, &Transfer)| {
             let (payment, height) = (&transfer.payment, ledger.tip().height);
-            if payment.amount == 0 {
-                Admission::ZeroAmount
-            } else if payment.expires <= height || ledger.is_spent(id, payment.expires) {
-                Admission::Settled { height }
-            } else if payment.expires > height + ledger.replay_window() {
-                Admission::TooEarly
+            if let Some(verdict) = Admission::regardless_of_funds(ledger, id, payment) {
+                verdict
             } else if self.outbox.is_pending(id, height) {
                 Admission::Pending
             } else if let Err(rejection) =
                 ledger.check_funds(payment, self.outbox.promised_by(&payment.sender))
             {
-                refusal(rejection)
+                rejection.into()
             } else if !self.outbox.has_room(cx.now, &payment.sender, equal_share) {
                 Admission::Busy { retry_after: cx.timing.slot }
             } else {
@@ -189,16 +185,10 @@ impl Forwarder {
         if !dropped.is_empty() {
             // Of one that can be paid again there is nothing to say but that it should be sent again.
             let again = Admission::Busy { retry_after: cx.timing.slot };
-            let explain = |(id, funds): (_, Result<_, _>)| (id, funds.map_or_else(refusal, |()| again));
+            let explain =
+                |(id, funds): (_, Result<_, _>)| (id, funds.map_or_else(Admission::from, |()| again));
             cx.effects.note(Note::Dropped(dropped.into_iter().map(explain).collect()));
         }
-    }
-}
-
-fn refusal(rejection: Rejection) -> Admission {
-    match rejection {
-        Rejection::BelowLeastBalance => Admission::BelowLeastBalance,
-        _ => Admission::InsufficientFunds,
     }
 }
 

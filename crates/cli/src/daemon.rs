@@ -1,0 +1,57 @@
+//! What every node that keeps running is told: how to log, and whom not to outlive.
+
+use std::io::IsTerminal;
+
+use anyhow::{Context, Result, ensure};
+use tracing_subscriber::EnvFilter;
+
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Daemon {
+    /// What to log to stderr: a level, or a filter such as info,tidewater_node=debug
+    #[arg(
+        long,
+        value_name = "FILTER",
+        env = "TIDEWATER_LOG",
+        default_value = "info,fjall=warn,lsm_tree=warn"
+    )]
+    log: String,
+    /// The form of the log; --json implies json
+    #[arg(long, value_name = "FORMAT", env = "TIDEWATER_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    /// Die when the parent, which has this process id, dies. The devnet and the lab pass it
+    #[arg(long, hide = true)]
+    parent: Option<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Daemon {
+    pub(crate) fn begin(&self, out: Output) -> Result<()> {
+        if let Some(parent) = self.parent {
+            die_with(parent)?;
+        }
+        let filter =
+            EnvFilter::try_new(&self.log).context("--log must be a level, such as info, or a filter")?;
+        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        if out.json || self.log_format == LogFormat::Json {
+            logs.json().flatten_event(true).init();
+        } else {
+            logs.with_ansi(std::io::stderr().is_terminal()).init();
+        }
+        Ok(())
+    }
+}
+
+fn die_with(parent: u32) -> Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    // No signal comes for a parent that died before we asked.
+    ensure!(std::os::unix::process::parent_id() == parent, "the program that started this node has gone");
+    Ok(())
+}

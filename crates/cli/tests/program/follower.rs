@@ -1,0 +1,63 @@
+//! A follower of real validators, which is killed again and again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use tidewater_api::{Code, Position};
+use tidewater_chain::{AccountKey, Chain, Reference};
+use tidewater_client::{Client, Endpoint};
+
+use crate::common::{Folder, eventually, free_ports, signal};
+
+const ROUNDS: u8 = 6;
+
+#[tokio::test]
+async fn payments_through_a_follower_outlast_its_deaths_and_its_sources() {
+    let (folder, port) = (Folder::new(), free_ports(5));
+    let (_devnet, ready) = folder.devnet(4, port);
+    let chain = Arc::new(Chain::from_json(folder.read("genesis.json").as_bytes()).unwrap());
+    let sources = (port..port + 4).map(|port| format!("127.0.0.1:{port}")).collect::<Vec<_>>().join(",");
+    let api = format!("127.0.0.1:{}", port + 5);
+    let start =
+        || folder.spawn(&format!("follow --data-dir mine --api {api} --sources {sources}"), "mine.log");
+    let client = Client::new(chain, vec![api.parse().unwrap()]);
+    let key = AccountKey::from_seed(&tidewater_node::read_seed(&folder.path("bob.key")).unwrap());
+    let alice = folder.ok("address alice.key").parse().unwrap();
+
+    let (mut pages, mut follower) = (client.statements(alice, Position::default()), start());
+    let mut paid = vec![serde_json::from_value(ready["receipt"]["transfer"].clone()).unwrap()];
+    for round in 0..ROUNDS {
+        eventually("it is healthy", || folder.run(&format!("status --api {api}")).status.success());
+        match round {
+            2 => signal(ready["pids"][0].as_u64().unwrap(), Signal::STOP),
+            4 => signal(ready["pids"][0].as_u64().unwrap(), Signal::KILL),
+            _ => {}
+        }
+        let transfer = client.sign(&key, alice, 1, Reference([round; 16])).await.unwrap();
+        // It dies at another point of the transfer's way each time.
+        let _ =
+            tokio::time::timeout(Duration::from_millis(150) * round.into(), client.submit(&transfer)).await;
+        drop(follower);
+        follower = start();
+        paid.push(client.submit(&transfer).await.unwrap().transfer);
+    }
+    let mut listed = Vec::new();
+    while listed.len() < paid.len() {
+        listed.extend(pages.next().await.into_iter().flat_map(|page| page.transfers).map(|it| it.transfer));
+    }
+    assert_eq!(listed, paid);
+    assert_eq!(client.balance(&alice).await.unwrap().balance, 1_000_000_000 - 100 + u64::from(ROUNDS));
+    assert_eq!(folder.ok(&format!("statement {alice} --api {api}")).lines().count(), paid.len());
+    assert!(follower.stop(Signal::TERM));
+
+    let validator: Endpoint = format!("127.0.0.1:{}", port + 1).parse().unwrap();
+    assert_eq!(
+        validator.statement(&alice, Position::default()).await.unwrap_err().code(),
+        Some(Code::NotFound)
+    );
+    folder.fails(
+        &format!("follow --data-dir validator-0/data --api {api} --sources {sources}"),
+        &["a validator's"],
+    );
+}

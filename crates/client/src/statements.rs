@@ -1,0 +1,92 @@
+//! An account's transfers, from followers.
+
+use futures_util::StreamExt;
+use futures_util::stream::{self, BoxStream};
+use tidewater_api::{Position, Statement};
+use tidewater_chain::Address;
+
+use crate::blocks::RETRY_PAUSE;
+use crate::reader::within;
+use crate::{Client, Endpoint, Error, Fault, Lines};
+
+impl Client {
+    /// A page of the transfers to and from `address`, from `from` on. Only followers answer this.
+    ///
+    /// Each is proven to be final, the account's, and in its place, so none is false and none comes twice. That none is left
+    /// out is the follower's word: ask your own, or use [`Self::blocks`].
+    pub async fn statement(&self, address: &Address, from: Position) -> Result<Statement, Error> {
+        let answer = self.roster.ask(&self.timing, |follower| async {
+            self.check_statement(address, from, follower.statement(address, from).await?)
+        });
+        answer.await.map_err(Error::Unanswered)
+    }
+
+    /// The pages of [`Self::statement`] from `from` on, without end.
+    pub fn statements(&self, address: Address, from: Position) -> Statements {
+        let next_page = move |(client, from, mut open): (Self, Position, Option<_>)| async move {
+            let question = |follower| client.page_from(follower, open.take(), address, from);
+            Some(match client.roster.ask(&client.timing, question).await {
+                Ok((page, lines)) => (Ok(page.clone()), (client, page.next, Some(lines))),
+                Err(faults) => {
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                    (Err(Error::Unanswered(faults)), (client, from, None))
+                }
+            })
+        };
+        let client = Self { roster: self.roster.fork().into(), ..self.clone() };
+        Statements(stream::unfold((client, from, None), next_page).boxed())
+    }
+
+    /// The next page that gets anywhere, and the stream that it came from, which is `open` or else a new one.
+    async fn page_from(
+        &self,
+        follower: &Endpoint,
+        open: Option<Lines<Statement>>,
+        address: Address,
+        from: Position,
+    ) -> Result<(Statement, Lines<Statement>), Fault> {
+        let mut lines = match open {
+            Some(lines) => lines,
+            None => follower.statements(&address, from).await?,
+        };
+        loop {
+            let page = within(self.timing.patience * 2, lines.next()).await?.ok_or(Fault::Absent)?;
+            if page.next != from {
+                return Ok((self.check_statement(&address, from, page)?, lines));
+            }
+        }
+    }
+
+    fn check_statement(
+        &self,
+        address: &Address,
+        from: Position,
+        page: Statement,
+    ) -> Result<Statement, Fault> {
+        let places: Vec<_> = page.transfers.iter().map(Position::of).chain([page.next]).collect();
+        if places[0] < from || !places.is_sorted_by(|one, later| one < later) {
+            return Err(Fault::Wrong("the transfers are out of order"));
+        }
+        for receipt in &page.transfers {
+            let payment = &receipt.transfer.payment;
+            if payment.sender != *address && payment.receiver != *address {
+                return Err(Fault::Wrong("a transfer is another account's"));
+            }
+            receipt.verify(&*self.verifier)?;
+        }
+        Ok(page)
+    }
+}
+
+/// An account's transfers, each once and in order. When a follower dies, stalls or is caught lying, the stream goes on from the
+/// same place at another.
+pub struct Statements(BoxStream<'static, Result<Statement, Error>>);
+
+impl Statements {
+    /// Waits for the next page, which may be empty. Save its `next` together with what you make of it. Cancel safe.
+    ///
+    /// An error means that every follower has just been tried in vain. Nothing is lost: call this again.
+    pub async fn next(&mut self) -> Result<Statement, Error> {
+        self.0.next().await.expect("the stream has no end")
+    }
+}

@@ -1,0 +1,125 @@
+//! Starting and stopping.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use anyhow::{Result, ensure};
+use tidewater_chain::Chain;
+use tidewater_client::Endpoint;
+use tidewater_node::serve::{Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::core::{Core, Input};
+use crate::handle::Handle;
+use crate::index::Index;
+use crate::sources::{self, Sources};
+
+/// Clients' batches and questions beyond this many are `busy`. Blocks wait their turn, and are never dropped.
+const MAX_INPUTS: usize = 1024;
+
+/// How to run a follower.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// The chain. It is all that the follower trusts.
+    pub chain: Arc<Chain>,
+    /// The opening balances.
+    pub accounts: PathBuf,
+    /// The folder for the chain and its indexes.
+    pub data_dir: PathBuf,
+    /// Where to serve HTTP.
+    pub api: SocketAddr,
+    /// The APIs of the validators to follow, the nearest first. Other followers will do too.
+    pub sources: Vec<Endpoint>,
+}
+
+/// Runs a follower until SIGINT, SIGTERM or a fatal error.
+pub fn run(config: Config) -> Result<()> {
+    let follower = Follower::start(config)?;
+    follower.halt.wait(std::future::pending())?;
+    follower.stop()
+}
+
+/// A follower running in this process. Dropping it stops it.
+pub struct Follower {
+    // Fields drop in this order: clients are turned away before the rest stops.
+    server: Server,
+    threads: Threads,
+    halt: Arc<Halt>,
+}
+
+impl Follower {
+    /// Opens the port and the data folder, and starts the threads.
+    pub fn start(Config { chain, accounts, data_dir, api, sources }: Config) -> Result<Self> {
+        let distinct: HashSet<_> = sources.iter().map(Endpoint::to_string).collect();
+        ensure!(!sources.is_empty(), "there is nobody to follow; name the APIs of several validators");
+        ensure!(distinct.len() == sources.len(), "a source is named twice; name each once");
+        let listener = Listener::bind(api)?;
+        let store = tidewater_store::open(&data_dir, chain.clone(), &accounts, rand::random())?;
+        ensure!(
+            store.recovered.fence.is_none(),
+            "{} is a validator's data folder; give the follower one of its own",
+            data_dir.display()
+        );
+        let (archive, height) = (store.archive.clone(), store.ledger.tip().height);
+        let index = Arc::new(Index::open(data_dir.join("statements"))?);
+
+        let (metrics, (inbox, inputs)) = (Arc::<Metrics>::default(), mpsc::channel(MAX_INPUTS));
+        let (progress, notices) = Progress::new(height, metrics.clone());
+        let sources = Arc::new(Sources::new(chain.clone(), sources, height));
+        let (errands, work) = sources::errands(&sources, inbox.clone());
+        let (nudge, nudges) = std::sync::mpsc::sync_channel(1);
+        let core = Core::new(store, errands, nudge, progress.clone(), metrics);
+        let handle = Arc::new(Handle { inbox, sources, index, progress: progress.clone() });
+
+        let (halt, (stop, stopped)) = (Arc::<Halt>::default(), oneshot::channel::<()>());
+        let mut threads = Threads { handle: handle.clone(), stop: Some(stop), running: Vec::new() };
+        threads.running.push(halt.spawn("core", move || core.run(inputs))?);
+        threads.running.push(halt.spawn("sources", move || work.until(stopped))?);
+        let (blocks, backend) = (archive.clone(), handle.clone());
+        threads
+            .running
+            .push(halt.spawn("index", move || backend.index.keep_up(&blocks, &nudges, &*backend))?);
+
+        let verifier = Arc::new(RememberingVerifier::new(chain.clone()));
+        let server =
+            Server::start(listener, Service::new(verifier, archive, progress, handle), notices, &halt)?;
+        tracing::info!(chain = %chain.id(), height, api = %server.address(), "started");
+        Ok(Self { server, threads, halt })
+    }
+
+    /// Where the API listens, with the port filled in.
+    pub fn api_address(&self) -> SocketAddr {
+        self.server.address()
+    }
+
+    /// Stops every thread. Returns the fatal error, if there was one.
+    pub fn stop(self) -> Result<()> {
+        drop(self.server);
+        drop(self.threads);
+        self.halt.outcome()
+    }
+}
+
+struct Threads {
+    handle: Arc<Handle>,
+    /// Dropping it stops the sources' thread. The index's stops with the core.
+    stop: Option<oneshot::Sender<()>>,
+    running: Vec<JoinHandle<()>>,
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.stop.take();
+        // On a thread of its own, for a caller within an async runtime may not wait for a channel.
+        std::thread::scope(|scope| {
+            drop(scope.spawn(|| self.handle.inbox.blocking_send(Input::Stop).is_ok()))
+        });
+        for thread in self.running.drain(..) {
+            // A failure has already been reported through `Halt`.
+            let _ = thread.join();
+        }
+    }
+}

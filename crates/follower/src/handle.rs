@@ -1,0 +1,149 @@
+//! All that the API may do to a running follower.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use futures_util::future::BoxFuture;
+use tidewater_api::{Account, Code, Health, Phase, Problem, Status};
+use tidewater_chain::{Address, Batch, BlockId, Height, TransferId};
+use tidewater_node::serve::{Asked, Backend, Mentions, NEAR_TIP_SLOTS, PATIENCE, Progress, Scrape, explain};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use crate::core::{Core, Input};
+use crate::index::Index;
+use crate::sources::Sources;
+
+pub(crate) struct Handle {
+    pub(crate) inbox: mpsc::Sender<Input>,
+    pub(crate) sources: Arc<Sources>,
+    pub(crate) index: Arc<Index>,
+    pub(crate) progress: Arc<Progress>,
+}
+
+impl Handle {
+    /// Runs `question`, which must be quick, on the core thread.
+    async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Core) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
+        let (reply, answer) = oneshot::channel();
+        // If it is refused, `reply` is dropped with it.
+        drop(self.inbox.try_send(Input::Question(Box::new(|core| drop(reply.send(question(core)))))));
+        timeout(PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(Code::Busy.into())
+    }
+
+    async fn describe(&self) -> Result<Status, Problem> {
+        let (tip, quiet, pending) =
+            self.ask(|core| (*core.ledger.tip(), core.last_final.elapsed(), core.outbox.len())).await?;
+        let (chain, serving) = (self.sources.chain(), self.progress.serving.load(SeqCst));
+        let mut status = Status {
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            chain_id: chain.id(),
+            validator: None,
+            name: "follower".to_owned(),
+            phase: if serving { Phase::Following } else { Phase::CatchingUp },
+            serving,
+            healthy: false,
+            height: tip.height,
+            slot: tip.slot,
+            unix_ms: tip.time.unix_ms,
+            finalized_slot: self.sources.frontier().slot.max(tip.slot),
+            since_final_ms: quiet.as_millis() as u64,
+            heard_stake: 0,
+            total_stake: chain.committee(tip.slot).total(),
+            silent: Vec::new(),
+            banned: false,
+            banned_by_stake: 0,
+            pending: pending as u64,
+            stall: None,
+            unanswered: None,
+            sources: self.sources.describe(),
+        };
+        status.healthy = self.check_health(&status).is_ok();
+        Ok(status)
+    }
+
+    fn check_health(&self, status: &Status) -> Result<Health, Problem> {
+        let behind = status.finalized_slot - status.slot;
+        let heard = format!("it hears {} of its {} sources", heard(status), status.sources.len());
+        if !status.serving || behind > NEAR_TIP_SLOTS.into() {
+            Err(explain(Code::CatchingUp, format!("{heard}, and is at least {behind} slots behind")))
+        } else if u128::from(status.since_final_ms)
+            > (self.sources.chain().slot_time() * NEAR_TIP_SLOTS).as_millis()
+        {
+            let seconds = status.since_final_ms / 1000;
+            Err(explain(Code::Unavailable, format!("{heard}, and has had no block for {seconds} s")))
+        } else {
+            Ok(Health { phase: status.phase, height: status.height })
+        }
+    }
+}
+
+fn heard(status: &Status) -> usize {
+    status.sources.iter().filter(|source| source.height.is_some()).count()
+}
+
+impl Backend for Handle {
+    fn submit(&self, ticket: u64, batch: Batch) -> bool {
+        self.inbox.try_send(Input::Submit { ticket, batch }).is_ok()
+    }
+
+    fn account(&self, address: Address) -> Asked<'_, Account> {
+        Box::pin(self.ask(move |Core { ledger, .. }| Account {
+            address,
+            balance: ledger.balance(&address),
+            height: ledger.tip().height,
+        }))
+    }
+
+    fn is_pending(&self, id: TransferId) -> Asked<'_, bool> {
+        Box::pin(self.ask(move |core| core.outbox.holds(&id)))
+    }
+
+    fn mentions(&self, address: Address, from: Height, most: usize) -> Asked<'_, Mentions> {
+        Box::pin(async move {
+            // The index is moments behind the receipts. If it is being made again, the answer says how far it has come.
+            let (tip, index) = (self.progress.height(), self.index.clone());
+            let _ = timeout(self.sources.chain().slot_time(), index.reached(tip)).await;
+            let search = tokio::task::spawn_blocking(move || index.find(&address, from..=tip, most));
+            timeout(PATIENCE, search)
+                .await
+                .ok()
+                .and_then(Result::ok)
+                .ok_or(Code::Busy)?
+                .ok_or(Code::Unavailable.into())
+        })
+    }
+
+    fn status(&self) -> Asked<'_, Status> {
+        Box::pin(self.describe())
+    }
+
+    fn health(&self) -> Asked<'_, Health> {
+        Box::pin(async {
+            let status = self.describe().await;
+            self.check_health(&status.map_err(|_| explain(Code::Unavailable, "the follower is overloaded"))?)
+        })
+    }
+
+    fn scrape(&self) -> BoxFuture<'_, Scrape> {
+        Box::pin(async {
+            let mut now = Scrape::default();
+            now.gauge("indexed_height", "The last block that statements cover", self.index.height() as f64);
+            if let Ok(status) = self.describe().await {
+                now.progress(&status);
+                now.gauge("sources", "The validators that it follows", status.sources.len() as f64);
+                now.gauge("heard_sources", "Those of them that answer", heard(&status) as f64);
+                let lies = status.sources.iter().map(|source| source.lies).sum();
+                now.counter("source_lies", "Answers from its sources that failed their checks", lies);
+            }
+            now
+        })
+    }
+
+    fn mend(&self, block: BlockId) {
+        // If it is refused, the next reader of the block asks again.
+        drop(self.inbox.try_send(Input::Damaged(block)));
+    }
+}

@@ -1,0 +1,270 @@
+//! Which blocks mention which account, in an embedded database.
+//!
+//! It only says where to look: every transfer of a statement is read from its block. It is never synced, for whatever a
+//! crash takes from it is made again from the log.
+//!
+//! A key is an era, then the start of an address, then a block of that era. With the era first, new keys all fall after the
+//! old eras, which the database therefore never writes again. So a block costs as much after years as on the first day.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, TryRecvError};
+
+use anyhow::{Context, Result};
+use fjall::config::FilterPolicy;
+use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use parking_lot::RwLock;
+use tidewater_chain::{Address, Block, Height};
+use tidewater_node::serve::{Backend, Mentions, report_failure};
+use tidewater_store::Archive;
+use tokio::sync::watch;
+
+/// About half an hour.
+const ERA_BLOCKS: Height = 4096;
+/// One search looks into so many eras at most: about three weeks.
+const MAX_ERAS_SEARCHED: u64 = 1024;
+/// A start looks for gaps in so many eras, and more than that is never in the database's journals under load.
+const ERAS_CHECKED: u64 = 16;
+/// Two addresses that begin alike only cost each other the reading of a block.
+const ADDRESS_BYTES: usize = 12;
+const MEMTABLE_BYTES: u64 = 32 << 20;
+const JOURNAL_BYTES: u64 = 128 << 20;
+
+/// What a key says of its block.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fact {
+    /// All its keys are there.
+    Indexed,
+    Mentions([u8; ADDRESS_BYTES]),
+}
+
+impl Fact {
+    fn mentions(address: &Address) -> Self {
+        Self::Mentions(*address.0.first_chunk().expect("an address has 32 bytes"))
+    }
+
+    fn key(self, height: Height) -> [u8; ADDRESS_BYTES + 7] {
+        let mut key = [0; ADDRESS_BYTES + 7];
+        key[..4].copy_from_slice(&((height / ERA_BLOCKS) as u32).to_be_bytes());
+        if let Self::Mentions(address) = self {
+            key[4] = 1;
+            key[5..][..ADDRESS_BYTES].copy_from_slice(&address);
+        }
+        key[5 + ADDRESS_BYTES..].copy_from_slice(&((height % ERA_BLOCKS) as u16).to_be_bytes());
+        key
+    }
+}
+
+fn height_of(key: &[u8]) -> Height {
+    let era = key.first_chunk().map_or(0, |era| u32::from_be_bytes(*era));
+    Height::from(era) * ERA_BLOCKS + Height::from(key.last_chunk().map_or(0, |it| u16::from_be_bytes(*it)))
+}
+
+struct Keys {
+    keyspace: Keyspace,
+    database: Database,
+}
+
+impl Keys {
+    /// Also says up to which height they are complete.
+    fn open(dir: &PathBuf) -> fjall::Result<(Self, Height)> {
+        let database = Database::builder(dir).worker_threads(2).max_journaling_size(JOURNAL_BYTES).open()?;
+        // Filters serve only the search for one whole key.
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .filter_policy(FilterPolicy::disabled())
+                .max_memtable_size(MEMTABLE_BYTES)
+        };
+        let keys = Self { keyspace: database.keyspace("mentions", options)?, database };
+        let last =
+            keys.keyspace.last_key_value().map(|it| it.key()).transpose()?.map_or(0, |key| height_of(&key));
+        // A damaged journal loses blocks, and a later journal may still have the next.
+        let (era, mut complete) = (last / ERA_BLOCKS, 0);
+        complete += (era.saturating_sub(ERAS_CHECKED) * ERA_BLOCKS).saturating_sub(1);
+        for height in keys.heights(Fact::Indexed, complete + 1..=(era + 1) * ERA_BLOCKS - 1) {
+            complete += Height::from(height? == complete + 1);
+        }
+        Ok((keys, complete))
+    }
+
+    fn add(&self, block: &Block) -> fjall::Result<()> {
+        let payments = block.body().transfers().iter().map(|transfer| &transfer.payment);
+        let addresses = payments.flat_map(|payment| [&payment.sender, &payment.receiver]);
+        let mut facts: Vec<_> = addresses.map(Fact::mentions).chain([Fact::Indexed]).collect();
+        facts.sort_unstable();
+        facts.dedup();
+        let mut batch = self.database.batch();
+        facts.iter().for_each(|fact| batch.insert(&self.keyspace, fact.key(block.header().height), []));
+        batch.commit()
+    }
+
+    /// The blocks among `heights` of which `fact` holds, in order.
+    fn heights(
+        &self,
+        fact: Fact,
+        heights: RangeInclusive<Height>,
+    ) -> impl Iterator<Item = fjall::Result<Height>> {
+        let (first, last) = heights.into_inner();
+        (first / ERA_BLOCKS..=last / ERA_BLOCKS).flat_map(move |era| {
+            let (first, last) = (first.max(era * ERA_BLOCKS), last.min((era + 1) * ERA_BLOCKS - 1));
+            self.keyspace.range(fact.key(first)..=fact.key(last)).map(|it| Ok(height_of(&it.key()?)))
+        })
+    }
+}
+
+pub(crate) struct Index {
+    dir: PathBuf,
+    /// `None` while it is being replaced.
+    keys: RwLock<Option<Keys>>,
+    /// Every block up to this one is in the keys. It falls only while they are locked.
+    height: watch::Sender<Height>,
+    is_damaged: AtomicBool,
+}
+
+impl Index {
+    pub(crate) fn open(dir: PathBuf) -> Result<Self> {
+        let index =
+            Self { dir, keys: RwLock::default(), height: watch::Sender::new(0), is_damaged: false.into() };
+        match Keys::open(&index.dir) {
+            Ok((keys, height)) => {
+                *index.keys.write() = Some(keys);
+                index.height.send_replace(height);
+            }
+            Err(error) if is_damage(&error) => index.start_afresh()?,
+            Err(error) => return Err(error).with_context(|| index.advice()),
+        }
+        Ok(index)
+    }
+
+    pub(crate) fn height(&self) -> Height {
+        *self.height.borrow()
+    }
+
+    /// Waits until the block at `height` is indexed.
+    pub(crate) async fn reached(&self, height: Height) {
+        let _ = self.height.subscribe().wait_for(|&reached| reached >= height).await;
+    }
+
+    /// The first blocks among `heights`, up to `most`, that may mention `address`. `None` if the index cannot be read.
+    pub(crate) fn find(
+        &self,
+        address: &Address,
+        heights: RangeInclusive<Height>,
+        most: usize,
+    ) -> Option<Mentions> {
+        let (keys, (from, tip)) = (self.keys.read(), heights.into_inner());
+        let last = tip.min(self.height()).min(from.saturating_add(MAX_ERAS_SEARCHED * ERA_BLOCKS));
+        if last < from {
+            return Some(Mentions { heights: Vec::new(), through: last });
+        }
+        let found = keys.as_ref()?.heights(Fact::mentions(address), from..=last).take(most);
+        let heights = found.collect::<Result<Vec<_>, _>>().inspect_err(|error| {
+            tracing::warn!(%error, "cannot read the index of statements");
+            self.is_damaged.fetch_or(is_damage(error), Relaxed);
+        });
+        let heights = heights.ok()?;
+        Some(Mentions { through: heights.get(most - 1).copied().unwrap_or(last), heights })
+    }
+
+    /// Indexes the archive's blocks, and looks for more at each nudge, until the nudges end.
+    pub(crate) fn keep_up(
+        &self,
+        archive: &Archive,
+        nudges: &Receiver<()>,
+        backend: &dyn Backend,
+    ) -> Result<()> {
+        while nudges.try_recv() != Err(TryRecvError::Disconnected) {
+            if self.is_damaged.swap(false, Relaxed) {
+                self.start_afresh()?;
+            }
+            match archive.block(self.height() + 1).inspect_err(|error| report_failure(error, backend)) {
+                Ok(Some(block)) => self.add(&block).with_context(|| self.advice())?,
+                Ok(None) | Err(_) => drop(nudges.recv()),
+            }
+        }
+        Ok(())
+    }
+
+    fn add(&self, block: &Block) -> fjall::Result<()> {
+        self.keys.read().as_ref().expect("only this thread replaces the keys").add(block)?;
+        self.height.send_replace(block.header().height);
+        Ok(())
+    }
+
+    fn start_afresh(&self) -> Result<()> {
+        tracing::warn!("the index of statements is damaged, and is being made again");
+        let mut keys = self.keys.write();
+        *keys = None;
+        self.height.send_replace(0);
+        // A crash in the middle of removing it must not leave a part that passes for the whole.
+        let doomed = self.dir.with_extension("damaged");
+        let _ = fs::remove_dir_all(&doomed);
+        fs::rename(&self.dir, &doomed)
+            .and_then(|()| fs::remove_dir_all(&doomed))
+            .with_context(|| self.advice())?;
+        *keys = Some(Keys::open(&self.dir).with_context(|| self.advice())?.0);
+        Ok(())
+    }
+
+    fn advice(&self) -> String {
+        format!(
+            "cannot use the index of statements; make room on the disk, or else remove {}, which is then made again",
+            self.dir.display()
+        )
+    }
+}
+
+/// A full or failing disk is no reason to throw the index away.
+fn is_damage(error: &fjall::Error) -> bool {
+    use std::io::ErrorKind::{AlreadyExists, InvalidData, NotFound, UnexpectedEof};
+    match error {
+        fjall::Error::Io(cause) | fjall::Error::Storage(fjall::LsmError::Io(cause)) => {
+            matches!(cause.kind(), AlreadyExists | InvalidData | NotFound | UnexpectedEof)
+        }
+        fjall::Error::Poisoned | fjall::Error::Locked => false,
+        _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::testing::{TestChain, account_key};
+    use tidewater_chain::{Batch, Header};
+
+    use super::*;
+
+    /// Account 1 is paid in every thousandth.
+    fn add(index: &Index, heights: impl Iterator<Item = Height>) {
+        let test = TestChain::new(&[1]);
+        let paid =
+            [1, 2].map(|receiver| Batch::new(&test.chain.id(), vec![test.transfer(0, receiver, 1, 0, 9)]));
+        for height in heights {
+            let parent = Header { height: height - 1, ..Header::GENESIS };
+            let body = (&paid[usize::from(height % 1000 > 0)]).into();
+            index.add(&Block::seal(&test.chain.id(), height, &parent, 1, body)).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_search_crosses_eras_and_says_how_far_it_has_looked() {
+        let dir = tempfile::tempdir().unwrap();
+        let index = Index::open(dir.path().join("index")).unwrap();
+        add(&index, 1..=9500);
+        let find = |heights, most| index.find(&account_key(1).address(), heights, most).unwrap();
+        assert_eq!(find(3001..=20_000, 2), Mentions { heights: vec![4000, 5000], through: 5000 });
+        assert_eq!(find(8000..=20_000, 9), Mentions { heights: vec![8000, 9000], through: 9500 });
+        assert_eq!(find(8001..=8999, 9), Mentions { heights: vec![], through: 8999 });
+    }
+
+    #[test]
+    fn a_start_goes_back_to_the_first_block_that_is_missing() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Index::open(dir.path().join("index")).unwrap();
+        add(&open(), (1..=9000).filter(|&height| height != ERA_BLOCKS));
+        assert_eq!(open().height(), ERA_BLOCKS - 1);
+        add(&open(), ERA_BLOCKS..=ERA_BLOCKS);
+        assert_eq!(open().height(), 9000);
+    }
+}

@@ -1,0 +1,20 @@
+//! A node with no stake and no vote. `docs/follower.md` says what it promises.
+//!
+//! ```text
+//!                  proven blocks          ┌──────┐ ──▶ log ──▶ index
+//!  validators ◀─▶ sources ──────────────▶ │ core │
+//!                         ◀────────────── └──────┘ ◀─▶ http ◀─▶ clients
+//!                  clients' transfers
+//! ```
+//!
+//! The `sources` thread talks to validators through their public API, and lets nothing by that it has not checked. The
+//! `core` thread owns the ledger and the log. The HTTP server is the validator's own, from `tidewater-node`.
+
+mod core;
+mod follower;
+mod handle;
+mod index;
+mod outbox;
+mod sources;
+
+pub use follower::{Config, Follower, run};

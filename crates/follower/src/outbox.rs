@@ -1,0 +1,248 @@
+//! Clients' transfers, until each is final, expired or unpayable, and which source is to have each next.
+//!
+//! What a source says of a transfer has no proof, so none of it counts. A transfer that the blocks go on lacking is
+//! given to the next source. Waits are counted in blocks, so a chain that stands still is sent nothing twice.
+
+use std::mem;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tidewater_chain::{Address, Batch, Block, Height, Transfer, TransferId};
+use tidewater_ledger::Ledger;
+use tidewater_node::serve::Admission;
+
+use crate::sources::SourceId;
+
+/// More than a second of full blocks.
+const MAX_PENDING: usize = 65_536;
+/// An honest validator has a transfer final within three blocks.
+const PATIENCE_BLOCKS: Height = 4;
+/// The wait doubles each time that all sources have had a transfer, up to so many times.
+const MAX_DOUBLINGS: usize = 3;
+const BUSY: Admission = Admission::Busy { retry_after: Duration::from_millis(400) };
+
+struct Pending {
+    transfer: Transfer,
+    /// Who had it last.
+    source: SourceId,
+    sends: usize,
+    /// The height at which it goes to the next source.
+    due: Height,
+}
+
+#[derive(Default, Clone)]
+struct Link {
+    is_up: bool,
+    outgoing: Vec<Transfer>,
+}
+
+struct Links(Vec<Link>);
+
+impl Links {
+    /// The first that is up, from `first` on and round.
+    fn up_from(&self, first: SourceId) -> Option<SourceId> {
+        (first..first + self.0.len()).map(|source| source % self.0.len()).find(|&source| self.0[source].is_up)
+    }
+
+    /// With no link up, the transfer stays due.
+    fn send(&mut self, pending: &mut Pending, first: SourceId, height: Height) {
+        let Some(source) = self.up_from(first) else { return pending.due = height };
+        self.0[source].outgoing.push(pending.transfer);
+        pending.due = height + (PATIENCE_BLOCKS << (pending.sends / self.0.len()).min(MAX_DOUBLINGS));
+        (pending.source, pending.sends) = (source, pending.sends + 1);
+    }
+}
+
+pub(crate) struct Outbox {
+    pending: HashMap<TransferId, Pending>,
+    /// What each sender's pending transfers add up to.
+    promised: HashMap<Address, u128>,
+    links: Links,
+    /// New transfers go to the first source from this one on that is up.
+    preferred: SourceId,
+}
+
+impl Outbox {
+    pub(crate) fn new(sources: usize) -> Self {
+        let links = Links(vec![Link::default(); sources]);
+        Self { pending: HashMap::default(), promised: HashMap::default(), links, preferred: 0 }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub(crate) fn holds(&self, id: &TransferId) -> bool {
+        self.pending.contains_key(id)
+    }
+
+    /// Judges as a validator would, so that the sources are sent nothing worthless in our name.
+    pub(crate) fn admit(&mut self, ledger: &Ledger, batch: &Batch) -> Vec<Admission> {
+        let height = ledger.tip().height;
+        let admit = |(id, &transfer): (&TransferId, &Transfer)| {
+            let payment = &transfer.payment;
+            if let Some(verdict) = Admission::regardless_of_funds(ledger, id, payment) {
+                verdict
+            } else if self.holds(id) {
+                Admission::Pending
+            } else if let Err(rejection) = ledger.check_funds(payment, self.promised_by(&payment.sender)) {
+                rejection.into()
+            } else if self.len() >= MAX_PENDING || self.links.up_from(0).is_none() {
+                BUSY
+            } else {
+                let mut pending = Pending { transfer, source: self.preferred, sends: 0, due: height };
+                self.links.send(&mut pending, self.preferred, height);
+                self.pending.insert(*id, pending);
+                *self.promised.entry(payment.sender).or_default() += u128::from(payment.amount);
+                Admission::Pending
+            }
+        };
+        batch.iter().map(admit).collect()
+    }
+
+    /// What a source had may be lost with its link, and goes to the next at once.
+    pub(crate) fn on_link(&mut self, source: SourceId, is_up: bool, height: Height) {
+        self.links.0[source].is_up = is_up;
+        if !is_up {
+            if self.preferred == source {
+                self.preferred = self.links.up_from(source).unwrap_or(source);
+            }
+            let lost = self.pending.values_mut().filter(|pending| pending.source == source);
+            lost.for_each(|pending| self.links.send(pending, source, height));
+        }
+    }
+
+    pub(crate) fn on_final(&mut self, block: &Block) {
+        if !self.pending.is_empty() {
+            block.body().ids().iter().for_each(|id| self.remove(id));
+        }
+    }
+
+    /// Passes overdue transfers to the next source. Returns those that can no longer be paid.
+    pub(crate) fn review(&mut self, ledger: &Ledger) -> Vec<(TransferId, Admission)> {
+        let (height, in_use) = (ledger.tip().height, self.links.up_from(self.preferred));
+        let (mut expired, mut unpayable) = (Vec::new(), Vec::new());
+        for (id, pending) in &mut self.pending {
+            let payment = pending.transfer.payment;
+            if payment.expires <= height {
+                expired.push(*id);
+            } else if pending.due <= height {
+                // The least balance may allow a transfer only before its sender's others, or only after them.
+                let others = self.promised[&payment.sender] - u128::from(payment.amount);
+                match ledger.check_funds(&payment, others).or_else(|_| ledger.check_funds(&payment, 0)) {
+                    Err(rejection) => unpayable.push((*id, Admission::from(rejection))),
+                    Ok(()) => {
+                        let next = (pending.source + 1) % self.links.0.len();
+                        if Some(pending.source) == in_use {
+                            self.preferred = next;
+                        }
+                        self.links.send(pending, next, height);
+                    }
+                }
+            }
+        }
+        expired.iter().chain(unpayable.iter().map(|(id, _)| id)).for_each(|id| self.remove(id));
+        unpayable
+    }
+
+    /// What each source is to be sent now.
+    pub(crate) fn take_outgoing(&mut self) -> impl Iterator<Item = (SourceId, Vec<Transfer>)> {
+        let links = self.links.0.iter_mut().enumerate().filter(|(_, link)| !link.outgoing.is_empty());
+        links.map(|(source, link)| (source, mem::take(&mut link.outgoing)))
+    }
+
+    fn promised_by(&self, sender: &Address) -> u128 {
+        self.promised.get(sender).copied().unwrap_or(0)
+    }
+
+    fn remove(&mut self, id: &TransferId) {
+        let Some(Pending { transfer: Transfer { payment, .. }, .. }) = self.pending.remove(id) else {
+            return;
+        };
+        match self.promised_by(&payment.sender) - u128::from(payment.amount) {
+            0 => self.promised.remove(&payment.sender),
+            left => self.promised.insert(payment.sender, left),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::Body;
+    use tidewater_chain::testing::TestChain;
+
+    use super::*;
+
+    struct Rig {
+        test: TestChain,
+        ledger: Ledger,
+        outbox: Outbox,
+    }
+
+    impl Rig {
+        fn new(sources: usize) -> Self {
+            let test = TestChain::new(&[1]);
+            let ledger = Ledger::genesis(&test.chain, test.allocations.clone(), 0).unwrap();
+            let mut outbox = Outbox::new(sources);
+            (0..sources).for_each(|source| outbox.on_link(source, true, 0));
+            Self { test, ledger, outbox }
+        }
+
+        fn submit(&mut self, reference: u128) -> Admission {
+            let batch = Batch::new(&self.test.chain.id(), vec![self.test.transfer(0, 1, 1, reference, 200)]);
+            self.outbox.admit(&self.ledger, &batch)[0]
+        }
+
+        fn sent_to(&mut self) -> Vec<SourceId> {
+            self.outbox.take_outgoing().map(|(source, _)| source).collect()
+        }
+
+        /// Lets empty blocks become final, and says at which heights whom something was sent.
+        fn wait(&mut self, blocks: Height) -> Vec<(Height, SourceId)> {
+            let mut sends = Vec::new();
+            for _ in 0..blocks {
+                let tip = *self.ledger.tip();
+                let block = Block::seal(&self.test.chain.id(), tip.slot + 1, &tip, 1, Body::default());
+                self.ledger.finalize(&block).unwrap();
+                assert!(self.outbox.review(&self.ledger).is_empty());
+                sends.extend(self.sent_to().into_iter().map(|source| (tip.height + 1, source)));
+            }
+            sends
+        }
+    }
+
+    #[test]
+    fn an_overdue_transfer_goes_round_ever_more_slowly_until_it_expires() {
+        let mut rig = Rig::new(2);
+        assert_eq!(
+            (rig.submit(0), rig.submit(0), rig.sent_to()),
+            (Admission::Pending, Admission::Pending, vec![0])
+        );
+        assert_eq!(rig.wait(60), [(4, 1), (8, 0), (16, 1), (24, 0), (40, 1), (56, 0)]);
+        assert_eq!(rig.wait(200).len(), 4);
+        assert!(rig.outbox.pending.is_empty() && rig.outbox.promised.is_empty());
+    }
+
+    #[test]
+    fn a_source_that_lets_a_transfer_wait_gets_no_new_ones() {
+        let mut rig = Rig::new(3);
+        rig.submit(0);
+        rig.sent_to();
+        rig.wait(4);
+        rig.submit(1);
+        assert_eq!(rig.sent_to(), [1]);
+    }
+
+    #[test]
+    fn a_broken_link_costs_no_wait_and_with_none_it_is_busy() {
+        let mut rig = Rig::new(2);
+        rig.submit(0);
+        rig.sent_to();
+        rig.outbox.on_link(0, false, 0);
+        assert_eq!(rig.sent_to(), [1]);
+        rig.outbox.on_link(1, false, 0);
+        assert_eq!((rig.submit(1), rig.wait(1)), (BUSY, vec![]));
+        rig.outbox.on_link(0, true, 1);
+        assert_eq!(rig.wait(1), [(2, 0)]);
+    }
+}

@@ -1,0 +1,130 @@
+//! Gets each block once, from the source that has lately been quickest.
+//!
+//! Several blocks are fetched at once, but only the lowest one that we lack is asked of a second source, and only when it
+//! has held the others up for a slot. So a slow line is not loaded with copies, and a source that stalls costs one slot and
+//! its rank.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::{self, FuturesUnordered};
+use tidewater_chain::{FinalityProof, Height};
+use tidewater_client::{Fault, ProvenBlock, check_proof, within};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::{Proven, Source, Sources};
+use crate::core::Input;
+
+/// So many blocks are fetched at once, while as many are being stored.
+const WINDOW: usize = 8;
+/// The most that one source gets for one block. Others are asked long before.
+const BLOCK_PATIENCE: Duration = Duration::from_secs(30);
+/// The pause before a source that has failed is asked for the same block again.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// The wait before one more source is asked doubles from one slot up to so many.
+const MAX_HEDGE_SLOTS: u32 = 4;
+
+/// Hands the core every block after those that it began with, in order.
+pub(super) async fn follow(sources: Arc<Sources>, core: mpsc::Sender<Input>) {
+    let lowest = watch::Sender::new(sources.began_at + 1);
+    // They are tasks, so that they go on, and are timed fairly, while the core is busy.
+    let fetches = stream::iter(sources.began_at + 1..)
+        .map(|height| tokio::spawn(fetch(sources.clone(), height, lowest.subscribe())));
+    let blocks = fetches.buffered(WINDOW).map(|fetched| fetched.expect("a fetch is never cancelled"));
+    let mut runs = blocks.inspect(|_| lowest.send_modify(|height| *height += 1)).ready_chunks(WINDOW);
+    while let Some(blocks) = runs.next().await {
+        let (stored, storing) = oneshot::channel();
+        if core.send(Input::Blocks(blocks, stored)).await.is_err() {
+            return;
+        }
+        let _ = storing.await;
+    }
+}
+
+/// Fetches damaged blocks again.
+pub(super) async fn mend(
+    sources: Arc<Sources>,
+    mut damaged: mpsc::Receiver<Height>,
+    core: mpsc::Sender<Input>,
+) {
+    while let Some(height) = damaged.recv().await {
+        let lowest = watch::Sender::new(height);
+        let _ = core.send(Input::Mended(fetch(sources.clone(), height, lowest.subscribe()).await)).await;
+        // Those who read it meanwhile have reported it again.
+        let _ = damaged.try_recv();
+    }
+}
+
+/// Waits until the block at `height` exists, and does not give up until it has it.
+async fn fetch(sources: Arc<Sources>, height: Height, mut lowest: watch::Receiver<Height>) -> Proven {
+    let _ = sources.frontier.subscribe().wait_for(|frontier| frontier.height >= height).await;
+    let mut ranked: Vec<_> = sources.all.iter().collect();
+    ranked.sort_by_cached_key(|source| source.rank());
+    let mut waiting: VecDeque<_> = ranked.into_iter().map(|source| (source, Duration::ZERO)).collect();
+    let (mut asked, mut slots) = (FuturesUnordered::new(), 1);
+    loop {
+        if let Some((source, pause)) = waiting.pop_front() {
+            let sources = &sources;
+            asked.push(async move {
+                if !pause.is_zero() {
+                    sleep(pause).await;
+                }
+                (source, ask(sources, source, height).await)
+            });
+        }
+        let overdue = async {
+            let _ = lowest.wait_for(|&lowest| lowest >= height).await;
+            sleep(sources.chain().slot_time() * slots).await;
+        };
+        tokio::select! {
+            Some((source, answer)) = asked.next() => match answer {
+                Some(block) => return block,
+                None => waiting.push_back((source, RETRY_PAUSE)),
+            },
+            () = overdue => slots = (slots * 2).min(MAX_HEDGE_SLOTS),
+        }
+    }
+}
+
+/// The time counts from now, so a source that hears of blocks late is as slow as one that sends them slowly.
+async fn ask(sources: &Arc<Sources>, source: &Source, height: Height) -> Option<Proven> {
+    let stopwatch = source.time();
+    if !source.comes_to(height).await {
+        return None;
+    }
+    let answer = download(sources, source, height).await.map_err(|fault| source.blame(fault));
+    stopwatch.stop(answer.is_ok());
+    answer.ok()
+}
+
+async fn download(sources: &Arc<Sources>, source: &Source, height: Height) -> Result<Proven, Fault> {
+    let (answer, checker) =
+        (within(BLOCK_PATIENCE, source.endpoint.block(height, true)).await?, sources.clone());
+    let checked = spawn_blocking(move || ProvenBlock::check(answer, height, &checker.verifier)).await;
+    let (block, proof) = checked.map_err(|_| Fault::Absent)??.into_parts();
+    Ok(Proven { block: block.into(), proof: shorten(sources, proof).await.into() })
+}
+
+/// A proof through thousands of descendants is as true as any, but would be in every receipt of the block for ever. So
+/// unless it is the block's own, the other sources get a moment to do better.
+async fn shorten(sources: &Sources, mut proof: FinalityProof) -> FinalityProof {
+    let height = proof.header.height;
+    let offer = async |source: &Source| source.endpoint.block(height, false).await.ok().map(|it| it.proof);
+    let mut offers: FuturesUnordered<_> = sources.all.iter().map(offer).collect();
+    let compare = async {
+        while !proof.descendants.is_empty()
+            && let Some(offer) = offers.next().await
+        {
+            let shorter = offer.filter(|it| it.descendants.len() < proof.descendants.len());
+            if let Some(better) = shorter.filter(|it| check_proof(it, height, &sources.verifier).is_ok()) {
+                proof = better;
+            }
+        }
+    };
+    let _ = timeout(sources.chain().slot_time(), compare).await;
+    proof
+}

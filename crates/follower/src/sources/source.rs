@@ -1,0 +1,144 @@
+//! What we know of one source.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidewater_api::SourceStatus;
+use tidewater_chain::Height;
+use tidewater_client::{Endpoint, Fault};
+use tokio::sync::watch;
+
+/// A source's last time counts half as much with each of these, so that one which was slow gets another chance.
+const HALF_LIFE: Duration = Duration::from_secs(30);
+/// A failure counts as having taken this much longer.
+const PENALTY: Duration = Duration::from_secs(2);
+/// Differences below this are noise.
+const LEAST_TIME: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Contact {
+    Untried,
+    Lost,
+    At(Height),
+}
+
+struct Record {
+    /// How long its last block took, and when that was.
+    took: Duration,
+    at: Instant,
+    /// How many blocks it is being asked for.
+    asked: u32,
+    blocks: u64,
+    lies: u64,
+    fault: Option<Fault>,
+}
+
+impl Record {
+    fn expected(&self) -> Duration {
+        self.took.mul_f64(0.5f64.powf(self.at.elapsed().div_duration_f64(HALF_LIFE))).max(LEAST_TIME)
+    }
+}
+
+pub(super) struct Source {
+    pub(super) endpoint: Endpoint,
+    contact: watch::Sender<Contact>,
+    record: Mutex<Record>,
+}
+
+impl Source {
+    pub(super) fn new(endpoint: Endpoint) -> Self {
+        let record =
+            Record { took: Duration::ZERO, at: Instant::now(), asked: 0, blocks: 0, lies: 0, fault: None };
+        Self { endpoint, contact: watch::Sender::new(Contact::Untried), record: record.into() }
+    }
+
+    /// How far it has come, if we are in contact.
+    pub(super) fn height(&self) -> Option<Height> {
+        if let Contact::At(height) = *self.contact.borrow() { Some(height) } else { None }
+    }
+
+    pub(super) fn on_height(&self, height: Height) {
+        if self.contact.send_replace(Contact::At(height)) == Contact::Lost {
+            self.record.lock().fault = None;
+        }
+    }
+
+    pub(super) fn on_lost(&self, fault: Fault) {
+        self.contact.send_replace(Contact::Lost);
+        self.blame(fault);
+    }
+
+    /// Counts a lie, and logs a fault unless it is of the same kind as the last.
+    pub(super) fn blame(&self, fault: Fault) {
+        let mut record = self.record.lock();
+        record.lies += u64::from(matches!(fault, Fault::Forged(_) | Fault::Wrong(_)));
+        if record.fault.as_ref().map(std::mem::discriminant) != Some(std::mem::discriminant(&fault)) {
+            tracing::warn!(source = %self.endpoint, "this source {fault}");
+        }
+        record.fault = Some(fault);
+    }
+
+    /// Waits until it has answered or failed for the first time.
+    pub(super) async fn tried(&self) {
+        let _ = self.contact.subscribe().wait_for(|contact| *contact != Contact::Untried).await;
+    }
+
+    /// Waits until it has the block at `height`, or contact is lost. Says which.
+    pub(super) async fn comes_to(&self, height: Height) -> bool {
+        let is_decided = |contact: &Contact| {
+            matches!(*contact, Contact::At(at) if at >= height) || *contact == Contact::Lost
+        };
+        self.contact.subscribe().wait_for(is_decided).await.is_ok_and(|contact| *contact != Contact::Lost)
+    }
+
+    /// The lower, the sooner it is asked.
+    pub(super) fn rank(&self) -> (bool, Duration) {
+        let record = self.record.lock();
+        (self.height().is_none(), record.expected() * (record.asked + 1))
+    }
+
+    /// Begins to time a request for a block.
+    pub(super) fn time(&self) -> Stopwatch<'_> {
+        self.record.lock().asked += 1;
+        Stopwatch { source: self, began: Instant::now(), succeeded: None }
+    }
+
+    pub(super) fn describe(&self) -> SourceStatus {
+        let record = self.record.lock();
+        SourceStatus {
+            url: self.endpoint.to_string(),
+            height: self.height(),
+            blocks: record.blocks,
+            lies: record.lies,
+            fault: record.fault.as_ref().map(Fault::to_string),
+        }
+    }
+}
+
+/// Dropping it records the time, also of a request that is given up because another source was quicker.
+pub(super) struct Stopwatch<'a> {
+    source: &'a Source,
+    began: Instant,
+    succeeded: Option<bool>,
+}
+
+impl Stopwatch<'_> {
+    pub(super) fn stop(mut self, succeeded: bool) {
+        self.succeeded = Some(succeeded);
+    }
+}
+
+impl Drop for Stopwatch<'_> {
+    fn drop(&mut self) {
+        let (mut record, elapsed) = (self.source.record.lock(), self.began.elapsed());
+        record.took = match self.succeeded {
+            Some(true) => elapsed,
+            Some(false) => elapsed + PENALTY,
+            None => elapsed.max(record.expected()),
+        };
+        if self.succeeded == Some(true) {
+            (record.blocks, record.fault) = (record.blocks + 1, None);
+        }
+        (record.at, record.asked) = (Instant::now(), record.asked - 1);
+    }
+}

@@ -1,0 +1,100 @@
+//! What a power cut or a bad disk can do to the follower's files.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidewater_api::Event;
+
+use crate::fake::Conduct;
+use crate::harness::Stage;
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths.into_iter().flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+/// The log and the index each lose their own tail, so either may be the further on.
+#[tokio::test]
+async fn whatever_its_files_lose_it_comes_back_with_the_truth() {
+    let (mut stage, mut rng) = (Stage::new(0), StdRng::seed_from_u64(1));
+    for round in 0..24 {
+        stage.grow(4);
+        stage.follow(&[Conduct::Honest]).await;
+        stage.assert_true().await;
+        stage.stop();
+        for path in files(&stage.path(["data/statements", "data/log", "data"][round % 3])) {
+            let mut bytes = fs::read(&path).unwrap();
+            let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+            // Without its label the folder would only start afresh.
+            if used == 0 || path.ends_with("label") || (bytes.len() < 1000 && rng.random_bool(0.9)) {
+                continue;
+            }
+            let at = rng.random_range(0..used);
+            match rng.random_range(0..3) {
+                0 => bytes.truncate(at),
+                1 => bytes[at..used.min(at + 512)].fill(0),
+                _ => bytes[at] ^= 0x40,
+            }
+            fs::write(&path, bytes).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_block_that_goes_bad_while_it_runs_is_fetched_again() {
+    let mut stage = Stage::new(30);
+    stage.follow(&[Conduct::Honest]).await;
+    stage.assert_true().await;
+    let (path, signature) = (stage.path("data/log/00000000"), stage.truth()[0].signature.0);
+    let at = fs::read(&path).unwrap().windows(64).position(|bytes| bytes == signature).unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[0; 64], at as u64).unwrap();
+    assert!(stage.endpoint().block(1, true).await.is_err());
+    stage.assert_true().await;
+}
+
+const BLOCKS: usize = 4;
+
+#[tokio::test]
+#[ignore = "`no_block_is_announced_before_its_sync` runs it under strace"]
+async fn traced() {
+    let mut stage = Stage::new(0);
+    stage.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    let mut events = stage.endpoint().events().await.unwrap();
+    for _ in 0..BLOCKS {
+        stage.grow(1);
+        assert!(matches!(events.next().await, Ok(Some(Event::Final { .. }))));
+        fs::File::create("/dev/null").unwrap().write_all(b"announced").unwrap();
+    }
+}
+
+/// Killing a process cannot show this, for the kernel keeps its writes. Each sync is held up, so that an early word wins.
+#[test]
+fn no_block_is_announced_before_its_sync() {
+    let trace = tempfile::NamedTempFile::new().unwrap();
+    let output = Command::new("strace")
+        .args(
+            "-f -z -y -e trace=write,pwrite64,fdatasync -e inject=fdatasync:delay_enter=200000 -o".split(' '),
+        )
+        .args([trace.path(), &std::env::current_exe().unwrap()])
+        .args(["--ignored", "--exact", "disk::traced"])
+        .output()
+        .expect("this test needs strace: install it");
+    assert!(output.status.success(), "{output:?}");
+    let (mut is_synced, mut announced) = (false, 0);
+    for line in fs::read_to_string(trace.path()).unwrap().lines() {
+        if line.contains("/data/log/") {
+            is_synced = line.contains("fdatasync(");
+        } else if line.contains("\"announced\"") {
+            assert!(std::mem::take(&mut is_synced), "block {} was announced unsynced", announced + 1);
+            announced += 1;
+        }
+    }
+    assert_eq!(announced, BLOCKS);
+}

@@ -1,0 +1,184 @@
+//! A really signed chain that grows when a test says so, and sources that serve it with whatever lie is asked for.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tidewater_api::{BlockQuery, BlocksQuery, FinalBlock, HEARTBEAT_INTERVAL};
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Batch, Block, Claim, Finality, FinalityProof, Header, Height, Transfer};
+use tidewater_client::Endpoint;
+use tokio::sync::watch;
+
+pub(crate) struct World {
+    pub(crate) test: TestChain,
+    pub(crate) blocks: watch::Sender<Vec<FinalBlock>>,
+    /// What honest sources have been sent.
+    pub(crate) forwarded: Mutex<Vec<Transfer>>,
+}
+
+impl World {
+    pub(crate) fn new(test: TestChain) -> Arc<Self> {
+        Arc::new(Self { test, blocks: watch::Sender::default(), forwarded: Mutex::default() })
+    }
+
+    pub(crate) fn height(&self) -> Height {
+        self.blocks.borrow().len() as Height
+    }
+
+    pub(crate) fn block(&self, height: Height) -> Option<FinalBlock> {
+        self.blocks.borrow().get(height.checked_sub(1)? as usize).cloned()
+    }
+
+    /// Makes the next block final.
+    pub(crate) fn add(&self, transfers: Vec<Transfer>) {
+        let parent = self.blocks.borrow().last().map_or(Header::GENESIS, |block| block.proof.header);
+        let block = self.seal(&parent, transfers, &[0, 1, 2, 3]);
+        self.blocks.send_modify(|blocks| blocks.push(block));
+    }
+
+    pub(crate) fn seal(&self, parent: &Header, transfers: Vec<Transfer>, voters: &[u16]) -> FinalBlock {
+        let chain_id = self.test.chain.id();
+        let body = (&Batch::new(&chain_id, transfers.clone())).into();
+        let block = Block::seal(&chain_id, parent.slot + 1, parent, 1, body);
+        let finality = Finality::OneRound(self.test.certificate(Claim::FastFinal(block.id()), voters));
+        let proof = FinalityProof { header: *block.header(), descendants: Vec::new(), finality };
+        FinalBlock { proof, transfers: Some(transfers) }
+    }
+
+    pub(crate) async fn serve(self: &Arc<Self>, conduct: Conduct) -> Endpoint {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = listener.local_addr().unwrap().to_string().parse().unwrap();
+        let router = Router::new()
+            .route("/v1/status", get(status))
+            .route("/v1/blocks/{height}", get(block))
+            .route("/v1/blocks", get(proofs))
+            .route("/v1/transfers/stream", post(submit));
+        let router = router.with_state(Source { world: self.clone(), conduct });
+        tokio::spawn(async move {
+            match conduct {
+                Conduct::Dead => drop(listener),
+                Conduct::Frozen => std::future::pending().await,
+                _ => axum::serve(listener, router).await.unwrap(),
+            }
+        });
+        endpoint
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Conduct {
+    Honest,
+    Dead,
+    /// Takes connections, and says nothing.
+    Frozen,
+    /// Announces every block truly, and then sends only the first bytes of it.
+    Stalling,
+    /// Announces every block truly, and then alters it.
+    Altering(fn(&World, &mut FinalBlock)),
+    /// Announces blocks that too few have voted for, without end.
+    Inventing,
+    /// Says that the chain ends at this height.
+    Stale(Height),
+    /// Takes this long over its status.
+    Slow(Duration),
+    /// Takes transfers, and drops them.
+    Censoring,
+}
+
+#[derive(Clone)]
+struct Source {
+    world: Arc<World>,
+    conduct: Conduct,
+}
+
+impl Source {
+    fn height(&self) -> Height {
+        match self.conduct {
+            Conduct::Stale(height) => height,
+            Conduct::Inventing => self.world.height() + 1000,
+            _ => self.world.height(),
+        }
+    }
+
+    fn frame(&self, height: Height, whole: bool) -> Option<Vec<u8>> {
+        let mut block = match self.conduct {
+            Conduct::Inventing => {
+                self.world.seal(&Header { height: height - 1, ..Header::GENESIS }, Vec::new(), &[0, 1, 2])
+            }
+            _ => self.world.block(height).filter(|_| height <= self.height())?,
+        };
+        if let Conduct::Altering(alter) = self.conduct
+            && whole
+        {
+            alter(&self.world, &mut block);
+        }
+        let mut frame = Vec::new();
+        FinalBlock::write_frame(&block.proof, block.transfers.as_deref().filter(|_| whole), &mut frame);
+        Some(frame)
+    }
+}
+
+async fn status(State(source): State<Source>) -> Json<Value> {
+    if let Conduct::Slow(delay) = source.conduct {
+        tokio::time::sleep(delay).await;
+    }
+    Json(json!({
+        "version": "", "chain_id": source.world.test.chain.id(), "validator": 0, "name": "", "phase": "voting",
+        "serving": true, "healthy": true, "height": source.height(), "slot": 0, "finalized_slot": 0, "since_final_ms": 0,
+        "heard_stake": 5, "total_stake": 5, "silent": [], "pending": 0,
+    }))
+}
+
+async fn block(
+    State(source): State<Source>,
+    Path(height): Path<Height>,
+    Query(query): Query<BlockQuery>,
+) -> Result<Body, StatusCode> {
+    let frame = source.frame(height, query.transfers != Some(false)).ok_or(StatusCode::NOT_FOUND)?;
+    let start = stream::iter([Ok::<_, Infallible>(frame[..10].to_vec())]);
+    Ok(match source.conduct {
+        Conduct::Stalling => Body::from_stream(start.chain(stream::pending())),
+        _ => frame.into(),
+    })
+}
+
+async fn proofs(State(source): State<Source>, Query(query): Query<BlocksQuery>) -> Body {
+    let blocks = source.world.blocks.subscribe();
+    Body::from_stream(stream::unfold((source, blocks, query.from), async |(source, mut blocks, height)| {
+        loop {
+            match source.frame(height, false) {
+                Some(frame) => return Some((Ok::<_, Infallible>(frame), (source, blocks, height + 1))),
+                None => blocks.changed().await.ok()?,
+            }
+        }
+    }))
+}
+
+async fn submit(State(Source { world, conduct }): State<Source>, body: Body) -> Body {
+    tokio::spawn(async move {
+        let (mut chunks, mut text) = (body.into_data_stream(), Vec::new());
+        while let Some(Ok(chunk)) = chunks.next().await {
+            text.extend(chunk);
+            while let Some(end) = text.iter().position(|&byte| byte == b'\n') {
+                let transfer = serde_json::from_slice(text.drain(..=end).as_slice()).unwrap();
+                world
+                    .forwarded
+                    .lock()
+                    .extend(matches!(conduct, Conduct::Honest).then_some::<Transfer>(transfer));
+            }
+        }
+    });
+    Body::from_stream(stream::repeat(()).then(async |()| {
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        Ok::<_, Infallible>("{\"type\":\"heartbeat\",\"height\":0}\n")
+    }))
+}

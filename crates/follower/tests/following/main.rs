@@ -1,0 +1,7 @@
+//! A real follower, with its sockets and its disk, among sources that lie, stall and die.
+
+mod disk;
+mod fake;
+mod harness;
+mod lies;
+mod serving;

@@ -1,0 +1,94 @@
+//! An account's transfers, in pages and as a stream of pages.
+
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use axum::response::Response;
+use futures_util::StreamExt;
+use futures_util::stream::{once, unfold};
+use tidewater_api::{Code, NDJSON, Position, Problem, Statement, StatementQuery, write_line};
+use tidewater_chain::{Address, Receipt};
+use tokio::time::sleep;
+
+use super::blocks::Unsent;
+use super::failure::Reply;
+use super::{Api, Shared, json, streaming};
+use crate::desk::proven_block;
+use crate::service::{Mentions, RETRY_AFTER};
+
+/// A full block takes many milliseconds to read, so a page ends after this many.
+const MAX_PAGE_BLOCKS: usize = 16;
+/// A proof with so many descendants takes as much room as a receipt more.
+const HEADERS_PER_RECEIPT: usize = 4;
+
+/// An account's transfers, oldest first, each with its receipt.
+///
+/// Only a follower has this route. Ask again from `next` for as long as there is `more`.
+#[utoipa::path(get, path = "/v1/accounts/{address}/transfers", tag = "follower",
+    params(("address" = Address, Path), StatementQuery),
+    responses((status = 200, description = "A page", body = Statement)))]
+pub(super) async fn statement(
+    State(api): Shared,
+    Path(address): Path<Address>,
+    Query(query): Query<StatementQuery>,
+) -> Reply<Response> {
+    Ok(json(&read(&api, address, query.from.unwrap_or_default(), query.limit()).await?.0))
+}
+
+/// An account's transfers, without gaps and without end.
+///
+/// Only a follower has this route. Each line is a page, and each new block brings one, even if it is empty. If the stream
+/// breaks off, ask again, here or at another follower, from the last `next`.
+#[utoipa::path(get, path = "/v1/accounts/{address}/transfers/stream", tag = "follower",
+    params(("address" = Address, Path), StatementQuery),
+    responses((status = 200, description = "One page a line", body = Statement, content_type = NDJSON)))]
+pub(super) async fn follow_account(
+    State(api): Shared,
+    Path(address): Path<Address>,
+    Query(query): Query<StatementQuery>,
+) -> Reply<Response> {
+    let (first, next) = read(&api, address, query.from.unwrap_or_default(), query.limit()).await?;
+    let rest = unfold((api, next), move |(api, from)| async move {
+        api.node.archived(from.height).await;
+        loop {
+            match read(&api, address, from, query.limit()).await {
+                Ok((line, next)) => return Some((line, (api, next))),
+                Err(problem) if problem.code == Code::Busy => sleep(RETRY_AFTER).await,
+                Err(_) => return None,
+            }
+        }
+    });
+    Ok(streaming(NDJSON, once(async { first }).chain(rest)))
+}
+
+/// A page as a line of JSON, and where the next begins.
+async fn read(
+    api: &Api,
+    address: Address,
+    from: Position,
+    limit: usize,
+) -> Result<(Bytes, Position), Problem> {
+    let Mentions { heights, through } =
+        api.node.backend.mentions(address, from.height, MAX_PAGE_BLOCKS).await?;
+    let room = if heights.is_empty() { None } else { Some(api.unsent_blocks.reserve().await?) };
+    let (mut transfers, mut weight) = (Vec::new(), 0);
+    let mut next = from.max(Position::start_of(through + 1));
+    'page: for height in heights {
+        let (block, proof) = proven_block(&api.node, height).await?;
+        for (index, &transfer) in (0..).zip(block.body().transfers()) {
+            let (payment, place) = (&transfer.payment, Position { height, index });
+            if place < from || (payment.sender != address && payment.receiver != address) {
+                continue;
+            }
+            if weight >= limit {
+                next = place;
+                break 'page;
+            }
+            weight += 1 + proof.descendants.len() / HEADERS_PER_RECEIPT;
+            let path = block.body().tree().path(index as usize);
+            transfers.push(Receipt { transfer, index, path, block: (*proof).clone() });
+        }
+    }
+    let mut line = Vec::new();
+    write_line(&Statement { transfers, next, more: next.height <= api.node.height() }, &mut line);
+    Ok((Bytes::from_owner(Unsent::new(line, room)), next))
+}
