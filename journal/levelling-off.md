@@ -49,4 +49,6 @@ We took queues for proof that the network is busy, and so let a single leader's 
 Relays that drop a tenth of the pieces can still halve the blocks, wherever there are queues or jitter. That is so among 1,200 on shared machines under load. We found no count of loss that tells them from a full queue, when each relay has
 three pieces in a block. The price of the bound is that outside queues which cannot carry even half a block are met only slowly, by lateness.
 
-Under a cap, liars with many keys can also drop more than the lean code spares. Until two leaders' blocks have shown that, honest leaders can lose their slots: `mislead-capped` on seed 4121 lost its first two.
+Under a cap, liars with many keys can also drop more than the lean code spares. While a report needed two leaders' blocks to show that, `mislead-capped` lost one or two honest leaders
+on each of seeds 1 to 6. That caution guarded nothing, for relays with a fifth of the pieces can have the most redundancy whenever they like. Now one block is enough, and those seeds lose none.
+Their liars begin before the load does. Liars who wait until the code is lean again can still cost the first leader that they strike a slot, and among queues the second too.

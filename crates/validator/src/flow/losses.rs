@@ -1,7 +1,7 @@
 //! What share of the relayed pieces does not reach us.
 //!
-//! A leader can feign any loss by leaving pieces of its own undealt. So a loss counts only as far as the blocks of the
-//! last two leaders both show it.
+//! A leader can feign any loss by leaving pieces of its own undealt. So a loss shrinks blocks only as far as those of
+//! the last two leaders both show it.
 
 use tidewater_chain::{Slot, ValidatorId};
 use tidewater_rotor::{Arrivals, Assembler};
@@ -43,7 +43,17 @@ impl Losses {
         self.latest[0].map_or(0, |(_, percent)| percent)
     }
 
+    /// What the blocks of the last two leaders both lost.
     pub(super) fn percent(&self) -> u8 {
-        self.latest.map(|it| it.map_or(0, |(_, percent)| percent)).into_iter().min().unwrap_or(0)
+        self.percents().min().unwrap_or(0)
+    }
+
+    /// What those of either did.
+    pub(super) fn worst_percent(&self) -> u8 {
+        self.percents().max().unwrap_or(0)
+    }
+
+    fn percents(&self) -> impl Iterator<Item = u8> {
+        self.latest.into_iter().map(|it| it.map_or(0, |(_, percent)| percent))
     }
 }

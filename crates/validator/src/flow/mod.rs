@@ -192,7 +192,11 @@ impl Flow {
         };
 
         // More pieces would only add to a loss that comes of queues. Smaller blocks see to that much of it.
-        let lost_percent = lost_percent.saturating_sub(if has_queues { HARMFUL_LOSS_PERCENT } else { 0 });
+        // Without queues, spare pieces cost little, and too few cost an honest leader its window.
+        let lost_percent = match has_queues {
+            true => lost_percent.saturating_sub(HARMFUL_LOSS_PERCENT),
+            false => self.losses.worst_percent(),
+        };
         let lost_percent = if lost_percent <= NEGLIGIBLE_LOSS_PERCENT { 0 } else { lost_percent };
         Report { capacity: self.capacity as u16, lost_percent }
     }
