@@ -116,14 +116,19 @@ impl Consensus {
     }
 
     /// Algorithm 1's Block event. The block and its ancestors are in the log, so the vote's sync covers them.
+    ///
+    /// Once a later window has a final block, the vote could only go towards a one-round certificate, and might do so just
+    /// as others stop counting. Some would then have that certificate, and some never.
     pub(crate) fn on_block(&mut self, block: BlockId, parent: BlockId) {
-        self.votor.on_block(block, parent);
+        if Window::of(block.slot) >= Window::of(self.votor.finalized().slot) {
+            self.votor.on_block(block, parent);
+        }
     }
 
     /// Takes the next block of the final chain. Without a vote for it we could not vote for the rest of its window
     /// (Algorithm 2, line 10). One that was fetched has only now been executed, with all its ancestors in the log.
     pub(crate) fn on_final(&mut self, block: &Block) {
-        self.votor.on_block(block.id(), block.header().parent);
+        self.on_block(block.id(), block.header().parent);
     }
 
     pub(crate) fn on_header(&mut self, block: BlockId, parent: BlockId) {

@@ -197,3 +197,15 @@ fn a_leader_whose_ledger_stays_far_behind_gives_up_its_window_and_tells_all() {
         assert_eq!(votes_sent(&mut bench).contains(&(Vote::Skip(ours.first()), VALIDATORS - 1)), gives_up);
     }
 }
+
+#[test]
+fn a_final_block_gets_our_vote_only_while_no_later_window_has_one() {
+    for (finalized, is_voted_for) in [(4, true), (5, false)] {
+        let mut bench = Bench::new(&[1; VALIDATORS]);
+        let blocks = bench.empty_blocks(finalized);
+        bench.consensus.vote_from(1);
+        bench.certify(Claim::FastFinal(blocks.last().unwrap().id()));
+        bench.consensus.on_final(&blocks[0]);
+        assert_eq!(bench.consensus.votor().first_vote(1).is_some(), is_voted_for);
+    }
+}
