@@ -48,9 +48,9 @@ The witnesses' mend is enough for such disks, so no seed needed timeouts to grow
 | 8800040142 and 8800095774, on 25def5c | bounded state | A validator executed hundreds of fetched blocks at once, and kept each as waiting for its witnesses until the next tick. | They go when the tip moves. The oracle looks then too, so a plain long stretch shows it. |
 | 413610, on a35e0af | two seconds | **A halt.** A lying leader put transfers in a block 315 slots past the tip. Those who fetched its body before its header voted for it. Stake that came back saw the header first, and would fetch it only once a block was final, which needed that stake. | The bound is applied to what was fetched too. |
 | 7300000606, on a35e0af | honest leaders | Asks grew rarer while anything was overdue, so a leader did not ask for the one skip certificate that it lacked. | They grow rarer for each slot by itself. |
-
-On a0267ee, 15,500 fresh seeds had one failure, which is **open**. Seed 940959 fails "one round": a validator that was catching up cast the vote that made 80%
-over 3 s late, and the certificate reached another just after it had stopped counting that slot. The promise names that limit of sixteen slots, but the oracle does not excuse it.
+| 940959, on a0267ee | one round | A validator that was catching up voted for each final block as it took it. One such vote, over 3 s late, made 80%, and the certificate reached another validator just after it had stopped counting that slot. | No vote for a block of a window that is settled. Counting for longer would only have moved the edge. |
+| 869528, on 6495713 | honest leaders | A leader's window began at its fence. It claimed it only on passing that, and with syncs of 300 ms its first slice came too late. | It claims while it waits. The oracle had excused this on slower disks, and no longer does. |
+| 864935, on 6495713 | honest leaders | After a restart of all, most had voted to the end of one window, and so were no witnesses in the next. Its leader had not yet claimed it, and made blocks that nobody could vote for. | A leader that resumes gives up the next window, claimed or not. The turn is still lost, but at once. |
 
 The first mend makes that failure rarer, not impossible: one whom gossip passes by still depends on whom it asks. Having late holders send their votes all the same would
 close most of what is left, but it adds datagrams when they are already late.

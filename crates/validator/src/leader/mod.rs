@@ -130,8 +130,14 @@ impl Leader {
 /// Building.
 impl Leader {
     /// We vote again, straight from our log. Far validators resume a round trip later, and would sit out nine windows if
-    /// the chain moved before that. Returns the last window that we had claimed, and so cannot lead.
-    pub(crate) fn on_resumed(&mut self, cx: &Context) -> Window {
+    /// the chain moved before that. Returns the last window that we will not lead.
+    ///
+    /// That is the next one, even if we had not got to claiming it. Many have restarted with us, and those that had voted to the
+    /// end of this window are no witnesses there, so its blocks might be waited for in vain.
+    pub(crate) fn on_resumed(&mut self, cx: &Context, view: View) -> Window {
+        if view.votor().highest_certified() > 0 {
+            self.begun = self.begun.max(view.next_live_window(cx, view.votor().ready_window()));
+        }
         self.earliest_close = cx.now + cx.timing.patience;
         self.begun
     }
@@ -153,14 +159,8 @@ impl Leader {
         }
         // A moment of catching up must not cost the block that we have begun, for we could not begin it again.
         let voting_from = voting_from?;
-        let may_lead = |slot| {
-            slot >= voting_from
-                && slot > view.votor().finalized().slot
-                && Window::of(slot) >= view.votor().ready_window()
-                && !view.consensus.is_doubtful(slot)
-        };
-        let building = self.builder.take().filter(|builder| may_lead(builder.slot()));
-        let mut builder = building.or_else(|| self.begin_window(cx, view, may_lead, limit))?;
+        let building = self.builder.take().filter(|builder| may_lead(view, voting_from, builder.slot()));
+        let mut builder = building.or_else(|| self.begin_window(cx, view, voting_from, limit))?;
         if !matches!(builder.footing(), Footing::Ready(_)) {
             builder.stand_on(footing(view, Window::of(builder.slot())));
         }
@@ -198,27 +198,27 @@ impl Leader {
         }
     }
 
-    /// Begins when the window before ours is due to end, which is when forwarders turn to us, or else once ours is ready.
-    /// Algorithm 3 waits for the parent, but that is here only when most of our slot has gone.
-    fn begin_window(
-        &mut self,
-        cx: &mut Context,
-        view: View,
-        may_lead: impl Fn(Slot) -> bool,
-        limit: usize,
-    ) -> Option<Builder> {
+    /// Has the log say that we lead our next window, if that is near and from slot `from` on. Returns it once that is durable.
+    pub(crate) fn claim(&mut self, cx: &mut Context, view: View, from: Slot) -> Option<Window> {
+        let ours = |&window: &Window| {
+            window > self.begun && cx.leader(window) == cx.me && may_lead(view, from, window.first())
+        };
         let current = view.votor().ready_window();
-        let ours =
-            |&window: &Window| window > self.begun && cx.leader(window) == cx.me && may_lead(window.first());
-        // No further ahead than we may vote, for that is what the fence after a restart allows for.
-        let next = view.next_live_window(cx, current).min(current.plus(SKIP_AHEAD_WINDOWS));
-        let window = [current, next].into_iter().find(ours)?;
+        let window = [current, view.next_live_window(cx, current)].into_iter().find(ours)?;
         let sync = match self.claimed {
             Some((claimed, sync)) if claimed == window => sync,
             _ => cx.effects.write_durably(Record::Leading(window.first())),
         };
         self.claimed = Some((window, sync));
-        if !cx.effects.is_synced(sync) {
+        cx.effects.is_synced(sync).then_some(window)
+    }
+
+    /// Begins when the window before ours is due to end, which is when forwarders turn to us, or else once ours is ready.
+    /// Algorithm 3 waits for the parent, but that is here only when most of our slot has gone.
+    fn begin_window(&mut self, cx: &mut Context, view: View, from: Slot, limit: usize) -> Option<Builder> {
+        let (current, window) = (view.votor().ready_window(), self.claim(cx, view, from)?);
+        // We sign no further ahead than we may vote, for that is what the fence after a restart allows for.
+        if window > current.plus(SKIP_AHEAD_WINDOWS) {
             return None;
         }
         let due_at = |slot| view.blocks.receiver.due_at(cx, view.peers, slot);
@@ -271,6 +271,13 @@ impl Leader {
     pub(crate) fn flush_dealt(&mut self, cx: &mut Context) {
         self.dealer.flush(cx);
     }
+}
+
+fn may_lead(view: View, from: Slot, slot: Slot) -> bool {
+    slot >= from
+        && slot > view.votor().finalized().slot
+        && Window::of(slot) >= view.votor().ready_window()
+        && !view.consensus.is_doubtful(slot)
 }
 
 /// What the first block of `window` has to stand on. What fails there is dropped, so that must have a certificate: the

@@ -61,6 +61,24 @@ fn we_lead_no_window_that_we_have_claimed_before_or_may_not_vote_in_or_that_is_s
 }
 
 #[test]
+fn a_window_that_was_claimed_before_the_fence_was_passed_waits_for_no_sync() {
+    let mut first = First::new(0);
+    let First(bench, ours) = &mut first;
+    ours.claim(&mut bench.cx, view!(bench), 1);
+    assert_eq!(bench.written(), [Record::Leading(1)]);
+    bench.cx.effects.on_synced(1);
+    assert!(first.poll(None).is_none() && first.poll(Some(1)).is_some());
+}
+
+#[test]
+fn one_who_resumes_from_its_log_gives_up_the_next_window_too_unless_the_chain_is_only_beginning() {
+    let First(mut bench, mut ours) = First::new(0);
+    assert_eq!(ours.on_resumed(&bench.cx, view!(bench)), Window::of(0));
+    bench.certify(Claim::Skip(1));
+    assert_eq!(ours.on_resumed(&bench.cx, view!(bench)), Window::of(1).plus(1));
+}
+
+#[test]
 fn a_block_holds_only_what_can_be_paid_and_nothing_twice() {
     let mut first = First::new(0);
     let First(bench, ours) = &mut first;

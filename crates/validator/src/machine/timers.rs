@@ -83,12 +83,15 @@ impl Validator {
             Some(Joined::FromLog(slot)) => {
                 self.consensus.vote_from(slot);
                 self.witnesses.on_resumed(self.consensus.votor());
-                self.consensus.on_resumed(&self.cx, self.leader.on_resumed(&self.cx));
+                let forfeit = self.leader.on_resumed(&self.cx, view!(self));
+                self.consensus.on_resumed(&self.cx, forfeit);
             }
             None => {}
         }
         if let Some(fence) = self.lifecycle.awaited_fence() {
             self.consensus.announce_return(&mut self.cx, &self.peers, fence);
+            // Others expect our first slice as soon as the fence is passed, which leaves no time for a sync.
+            self.leader.claim(&mut self.cx, view!(self), fence);
         } else if self.lifecycle.phase() == Phase::Voting {
             self.peers.hear(self.cx.now, self.cx.me);
             self.consensus.announce_ready(&mut self.cx, &self.peers);

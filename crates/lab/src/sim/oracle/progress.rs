@@ -149,10 +149,9 @@ impl<'a> Progress<'a> {
     }
 
     /// Since when `id` has been owed its turn in `slot`. One that waits for its fence has had time to say that it will
-    /// be back, but it claims its window only then, which on a slow disk is too late.
+    /// be back, and to claim its window.
     fn owed_since(&self, id: ValidatorId, slot: Slot) -> Micros {
         let fenced = self.runners.get(&id).filter(|runner| runner.fence.is_some_and(|fence| slot >= fence));
-        let fenced = fenced.filter(|_| self.plan.disk_allowance() == 0);
         match self.steady_since.zip(fenced.and_then(|runner| runner.caught_up_since)) {
             Some((steady, caught_up)) => steady.max(caught_up),
             None => self.steady_for(id),
