@@ -344,6 +344,7 @@ impl Validator {
             }
             Outcome::Finality(_, Some(finality)) => {
                 finality.certificates().into_iter().for_each(|it| self.lifecycle.on_certified(cx, it));
+                self.consensus.on_proven(&finality);
                 self.prove(*finality);
             }
             Outcome::Finality(from, None) => self.peers.ban(cx, from),

@@ -106,6 +106,16 @@ impl Consensus {
         self.votor.on_certificate(from, certificate);
     }
 
+    /// Takes verified certificates that a search for old ones has brought. If they are news, the ledger would otherwise
+    /// overtake the pool, which would keep all that lies between.
+    pub(crate) fn on_proven(&mut self, finality: &Finality) {
+        if finality.block().is_some_and(|block| block.slot > self.votor.finalized().slot) {
+            for certificate in finality.certificates() {
+                self.votor.on_verified(Verified::assume(certificate.clone()));
+            }
+        }
+    }
+
     pub(crate) fn on_checked(&mut self, checked: Checked) {
         self.votor.on_checked(checked);
     }
