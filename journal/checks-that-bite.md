@@ -73,3 +73,7 @@ The review took that out of the report's figures for outcomes again.
 The flood's junk was signed once, for 256 blocks, so it was dead through the last third of `junk-funded-long`, where memory is judged. It is now signed anew every 192.
 Memory then rose by 32.0 MB, and 30 are allowed. In one run of 600 s, the mean validator had 81 MB at 150 s and 95 at the end, and none ever had over 128.
 So it creeps by about 2 MB a minute. We think that is the id index filling, at 1,100 transfers a second, and have not shown it.
+
+The misses were not that creep. `junk-long`, whose junk is never paid, grew by 41.5 MB. Each validator's own curve showed a step of 60 MB when it first led, which stayed, so the figure only told whether
+a small validator's first turn fell late in the run. Two things kept the memory. The leader's queue never shrank its tables, and once it did, the allocator still held the pages for up to 40 s, until it was next busy.
+Now the tables shrink when no window is near, and the node has the allocator give back unused pages every 2 s. A turn under junk then leaves about 17 MB behind, and one run of `junk-long` grew by 11.3.

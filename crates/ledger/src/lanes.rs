@@ -33,4 +33,8 @@ impl<K: Hash + Eq, T> Lanes<K, T> {
         }
         Some((item, left))
     }
+
+    pub(crate) fn shrink(&mut self) {
+        self.0.shrink_to_fit();
+    }
 }

@@ -88,6 +88,12 @@ impl Queue {
         self.ids.is_empty()
     }
 
+    /// Gives back the memory that only more transfers would need.
+    pub fn shrink(&mut self) {
+        self.ids.shrink_to_fit();
+        self.lanes.shrink();
+    }
+
     fn take(&mut self, lane @ (forwarder, _): Lane) -> Option<(Forwarded, usize)> {
         let ((id, transfer), left) = self.lanes.pop(&lane)?;
         self.reweigh(lane, left + 1, left);

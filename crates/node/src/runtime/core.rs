@@ -86,6 +86,8 @@ impl Core {
             let now = self.now();
             if now >= check_at {
                 vitals.check(now, &self.machine.validator().status(now));
+                // The allocator gives back what has lain unused only when it is next busy, which may be with the next flood.
+                mimalloc::collect(false);
                 check_at = now + CHECK_INTERVAL;
             }
         }

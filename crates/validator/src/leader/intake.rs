@@ -51,11 +51,13 @@ impl Intake {
     pub(super) fn expect(&mut self, window: Option<Window>) {
         if std::mem::replace(&mut self.window, window) != window {
             self.taken.clear();
-            self.taken.shrink_to(MAX_BLOCK_TRANSFERS);
+            self.taken.shrink_to_fit();
         }
         if window.is_none() {
             let unchecked = self.take_unchecked(DISCARDS_PER_TICK).len();
             std::iter::from_fn(|| self.pop()).take(DISCARDS_PER_TICK - unchecked).for_each(drop);
+            // A flood would otherwise keep its room with everyone who has ever led.
+            self.queue.shrink();
         }
     }
 
