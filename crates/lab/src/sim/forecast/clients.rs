@@ -7,13 +7,29 @@ use tidewater_chain::{Height, Payment, Reference, Transfer, ValidatorId};
 
 use super::stage::Stage;
 use super::{Nanos, nanos};
+use crate::plan::Plan;
 use crate::sim::crypto::sign_payment;
 
-/// Poisson arrivals through all the steps of the load, from `start`.
-pub(super) fn schedule(stage: &Stage, start: Nanos, rng: &mut impl Rng) -> Vec<Nanos> {
+/// Each validator's share of the load. The `steady` ones share it equally, unless the scenario says how many clients
+/// there are. Each of those uses the first steady validator on its list, as it would in a run.
+pub(super) fn shares(plan: &Plan, steady: &[ValidatorId]) -> Vec<f64> {
+    let mut shares = vec![0.0; plan.roles.len()];
+    if plan.scenario.clients.is_none() {
+        steady.iter().for_each(|&id| shares[usize::from(id)] = 1.0 / steady.len() as f64);
+        return shares;
+    }
+    for merchant in &plan.merchants {
+        let home = merchant.validators.iter().find(|id| steady.contains(id)).unwrap_or(&steady[0]);
+        shares[usize::from(*home)] += merchant.share;
+    }
+    shares
+}
+
+/// The Poisson arrivals at `host` through all the steps of the load, from `start`.
+pub(super) fn schedule(stage: &Stage, host: ValidatorId, start: Nanos, rng: &mut impl Rng) -> Vec<Nanos> {
     let (mut times, mut end_s) = (Vec::new(), 0.0);
     for step in stage.plan.scenario.steps() {
-        let (mut at_s, rate) = (end_s, step.rate / stage.steady.len() as f64);
+        let (mut at_s, rate) = (end_s, step.rate * stage.load_shares[usize::from(host)]);
         end_s += step.seconds;
         let arrivals = std::iter::repeat_with(|| {
             at_s += rng.sample::<f64, _>(Exp1) / rate;

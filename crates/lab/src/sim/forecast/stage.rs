@@ -33,8 +33,10 @@ pub(super) struct Stage {
     pub(super) allocations: Vec<Allocation>,
     pub(super) tunings: Vec<Tuning>,
     pub(super) liars: Vec<ValidatorId>,
-    /// Those that are honest and are never killed. They share the clients equally.
+    /// Those that are honest and are never killed.
     pub(super) steady: Vec<ValidatorId>,
+    /// Each validator's share of the load.
+    pub(super) load_shares: Vec<f64>,
     pub(super) shortest_wire: Nanos,
     pub(super) workers: Mutex<Workers>,
     blocks: Mutex<BTreeMap<BlockId, Weak<Block>>>,
@@ -57,6 +59,7 @@ impl Stage {
             allocations,
             tunings: plan.ids().map(|id| plan.tuning(id)).collect::<Result<_>>()?,
             liars,
+            load_shares: clients::shares(&plan, &steady),
             steady,
             shortest_wire: round_trips.map(|&ms| one_way(ms)).min().unwrap_or(LEAST_WIRE),
             workers: Mutex::default(),
