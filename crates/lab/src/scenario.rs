@@ -143,6 +143,8 @@ pub struct Machines {
     pub machine_datagrams_per_s: Option<u64>,
     /// The workers take this many times as long as was measured.
     pub slowdown: u64,
+    /// With this, each machine draws how many times as long its workers take, from `slowdown` up to this.
+    pub slowest: Option<u64>,
     /// How long every sync takes, from when the load begins.
     pub sync_ms: Option<u64>,
 }
@@ -155,6 +157,7 @@ impl Default for Machines {
             per_machine: 1,
             machine_datagrams_per_s: None,
             slowdown: 1,
+            slowest: None,
             sync_ms: None,
         }
     }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 
 use anyhow::{Result, ensure};
 use parking_lot::{Mutex, RwLock};
+use rand::Rng;
 use tidewater_chain::{Accounts, Address, Allocation, Block, BlockId, Chain, ValidatorId};
 use tidewater_validator::Tuning;
 
@@ -81,6 +82,13 @@ impl Stage {
         let percent = stake::to_percent(self.plan.role(id).stake);
         ((percent * f64::from(self.machines.link_mbit_per_percent)) as u64)
             .max(self.machines.link_mbit.into())
+    }
+
+    /// How many times as long as was measured the workers of validator `id` take.
+    pub(super) fn slowdown(&self, id: ValidatorId) -> f64 {
+        let Machines { slowdown, slowest, per_machine, .. } = self.machines;
+        let mut rng = seed::rng(self.plan.scenario.seed, "slowdown", (usize::from(id) / per_machine) as u64);
+        rng.random_range(slowdown as f64..=slowest.unwrap_or(0).max(slowdown) as f64)
     }
 
     pub(super) fn height(&self) -> usize {
