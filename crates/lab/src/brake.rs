@@ -24,8 +24,7 @@ impl Brake {
     /// How much longer `job` takes.
     pub(crate) fn delay(&self, job: &Job) -> Duration {
         let transfers = match job {
-            Job::Check(_, transfers) => transfers.len(),
-            Job::Signatures(_, batch) => batch.ids().len(),
+            Job::Signatures(signatures) => signatures.transfers().len(),
             Job::Forwarded(transfers) => transfers.len(),
             _ => 0,
         };

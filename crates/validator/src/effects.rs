@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_chain::{Batch, Evidence, PartId, Record, SignedVote, Slot, ValidatorId};
 
 use crate::backlog::Backlog;
-use crate::{Command, Counter, Job, Message, Note, Recipients, Time};
+use crate::{Command, Counter, Job, Message, Note, Recipients, Signatures, Source, Time};
 
 #[derive(Debug, Default)]
 pub(crate) struct Effects {
@@ -56,9 +56,21 @@ impl Effects {
 
     pub(crate) fn run(&mut self, job: Job) {
         if let Some(work) = job.work() {
-            self.backlog.on_begun(self.now, work);
+            self.backlog.on_begun(self.now, job.source(), work);
         }
         self.push(Command::Run(job));
+    }
+
+    /// Has the signatures in `batch` checked, and says how many outcomes that will have.
+    pub(crate) fn check_signatures(&mut self, source: Source, batch: &Arc<Batch>) -> usize {
+        Signatures::of(source, batch).map(|part| self.run(Job::Signatures(part))).count()
+    }
+
+    /// A certificate has made the checks of `source` needless.
+    pub(crate) fn cancel_checks(&mut self, source: Source) {
+        self.backlog.on_cancelled(source);
+        self.count(Counter::BlocksUnchecked, 1);
+        self.push(Command::Cancel(source));
     }
 
     pub(crate) fn note(&mut self, note: Note) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_chain::{Batch, Block, BlockId, Finality, FinalityProof, Height, Record, ValidatorId};
 use tidewater_ledger::Rejection;
 
-use crate::{Job, Message, Note, Outcome, Priority, Recipients};
+use crate::{Job, Message, Note, Outcome, Priority, Recipients, Source};
 
 /// The most proofs that answer one [`Query::Proofs`].
 pub const PROOFS_PER_QUERY: usize = 48;
@@ -68,8 +68,10 @@ pub enum Command {
         /// The messages.
         messages: Vec<Message>,
     },
-    /// Run a job, on any thread and in any order.
+    /// Run a job, on any thread and in any order. A [`crate::JobQueue`] knows the best.
     Run(Job),
+    /// The signatures of this source need no more checking. The outcomes of its jobs may still come, or never.
+    Cancel(Source),
     /// Append to the log.
     Write(Record),
     /// Make all earlier writes durable. The numbers rise, and an answer covers all lower ones.

@@ -1,11 +1,15 @@
 //! Heavy work, which runs on other threads so that it never delays a vote.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_chain::{Batch, BlockId, Finality, SignedSlice, Signer, Slot, Transfer, ValidatorId, Verifier};
 use tidewater_ledger::Forwarded;
 use tidewater_rotor::{CodedSlice, Contents, Rebuild, Redundancy};
 use tidewater_votor::{Check, Checked};
+
+use crate::policy::blocks::CHECKED_AT_ONCE;
 
 /// Which threads a job belongs on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -14,21 +18,44 @@ pub enum Lane {
     Votes,
     /// Our own slices. A leader whose slices waited behind checks would be taken for dead just when it is busiest.
     Slices,
-    /// Live blocks, and the search for liars when many lie at once.
-    Blocks,
-    /// Catching up.
-    Background,
+    /// All else.
+    Workers,
 }
 
-/// Which transfers of a live block a [`Job::Check`] is about.
+/// What a run of signatures belongs to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SlicePart {
-    /// The block's slot.
-    pub slot: Slot,
-    /// The slice's place in the slot.
-    pub slice: u8,
-    /// The part's place in the slice.
-    pub index: usize,
+pub enum Source {
+    /// The slices of this slot.
+    Slices(Slot),
+    /// This block, which was fetched whole.
+    Fetched(BlockId),
+}
+
+/// Some transfers of a block, whose signatures are to be checked.
+#[derive(Debug, Clone)]
+pub struct Signatures {
+    /// Where they come from.
+    pub source: Source,
+    batch: Arc<Batch>,
+    range: Range<usize>,
+}
+
+impl Signatures {
+    /// All of `batch`, in parts that threads can share.
+    pub(crate) fn of(source: Source, batch: &Arc<Batch>) -> impl Iterator<Item = Self> {
+        let count = batch.ids().len();
+        let range = move |start: usize| start..count.min(start + CHECKED_AT_ONCE);
+        (0..count).step_by(CHECKED_AT_ONCE).map(move |at| Self {
+            source,
+            batch: batch.clone(),
+            range: range(at),
+        })
+    }
+
+    /// The transfers.
+    pub fn transfers(&self) -> &[Transfer] {
+        &self.batch.transfers()[self.range.clone()]
+    }
 }
 
 /// A piece of heavy work.
@@ -52,10 +79,10 @@ pub enum Job {
     },
     /// Rebuild a slice.
     Rebuild(Rebuild),
-    /// Hash some of a live slice's transfers, and check their signatures.
-    Check(SlicePart, Vec<Transfer>),
-    /// Check the signatures in part of a fetched block.
-    Signatures(BlockId, Arc<Batch>),
+    /// Hash the transfers of the slice with this slot and index.
+    Hash(Slot, u8, Vec<Transfer>),
+    /// Check some of a block's signatures.
+    Signatures(Signatures),
     /// Check transfers that were forwarded to us, each with its forwarder.
     Forwarded(Vec<(ValidatorId, Transfer)>),
     /// Check the certificates of an old block, from this peer.
@@ -79,10 +106,10 @@ pub enum Outcome {
         /// What it says, unless that is malformed.
         contents: Option<Contents>,
     },
-    /// That part of the slice, unless it holds a forged transfer.
-    Checked(SlicePart, Option<Arc<Batch>>),
-    /// Whether all signatures in that part of the block are good.
-    Signatures(BlockId, bool),
+    /// The transfers of the slice with this slot and index.
+    Hashed(Slot, u8, Arc<Batch>),
+    /// Whether all those signatures are good.
+    Signatures(Source, bool),
     /// The forwarded transfers, sorted out.
     Forwarded {
         /// Those that their senders signed.
@@ -98,12 +125,23 @@ impl Job {
     /// Which threads it belongs on.
     pub fn lane(&self) -> Lane {
         match self {
-            // There are several threads for blocks, and only one for votes.
-            Self::Votes(check) if check.is_search() => Lane::Blocks,
-            Self::Votes(_) => Lane::Votes,
+            // A search for liars is long, and there is only one thread for votes.
+            Self::Votes(check) if !check.is_search() => Lane::Votes,
             Self::Encode { .. } => Lane::Slices,
-            Self::Rebuild(_) | Self::Check(..) | Self::Signatures(..) | Self::Forwarded(_) => Lane::Blocks,
-            Self::Finality(..) => Lane::Background,
+            _ => Lane::Workers,
+        }
+    }
+
+    /// What a [`crate::Command::Cancel`] knows it by.
+    pub fn source(&self) -> Option<Source> {
+        if let Self::Signatures(signatures) = self { Some(signatures.source) } else { None }
+    }
+
+    fn rank(&self) -> Rank {
+        match self.source() {
+            Some(Source::Slices(slot) | Source::Fetched(BlockId { slot, .. })) => Rank::Signatures(slot),
+            None if matches!(self, Self::Finality(..)) => Rank::CatchingUp,
+            None => Rank::First,
         }
     }
 
@@ -112,17 +150,15 @@ impl Job {
         match self {
             // A piece costs about half as much. That must count, or junk slices would make the workers seem slow.
             Self::Rebuild(rebuild) => Some(usize::from(rebuild.slice().header.needed) / 2),
-            Self::Check(_, transfers) => Some(transfers.len()),
-            Self::Signatures(_, batch) => Some(batch.ids().len()),
+            Self::Signatures(signatures) => Some(signatures.transfers().len()),
             Self::Forwarded(transfers) => Some(transfers.len()),
-            Self::Votes(_) | Self::Encode { .. } | Self::Finality(..) => None,
+            Self::Votes(_) | Self::Encode { .. } | Self::Hash(..) | Self::Finality(..) => None,
         }
     }
 
     /// Does the work.
     pub fn run(self, verifier: &dyn Verifier) -> Outcome {
         let chain_id = verifier.chain().id();
-        let all_signed = |batch: &Batch| verifier.check_all_transfers(batch.transfers());
         match self {
             Self::Votes(check) => Outcome::Votes(Box::new(check.run(verifier))),
             Self::Encode { slot, index, last, payload, redundancy, signer } => {
@@ -133,11 +169,12 @@ impl Job {
                 let contents = coded.as_ref().and_then(|coded| Contents::parse(coded.payload()));
                 Outcome::Rebuilt { slice: *rebuild.slice(), coded, contents }
             }
-            Self::Check(part, transfers) => Outcome::Checked(
-                part,
-                Some(Batch::new(&chain_id, transfers)).filter(all_signed).map(Arc::new),
-            ),
-            Self::Signatures(block, batch) => Outcome::Signatures(block, all_signed(&batch)),
+            Self::Hash(slot, index, transfers) => {
+                Outcome::Hashed(slot, index, Arc::new(Batch::new(&chain_id, transfers)))
+            }
+            Self::Signatures(it) => {
+                Outcome::Signatures(it.source, verifier.check_all_transfers(it.transfers()))
+            }
             Self::Forwarded(forwarded) => {
                 let transfers: Vec<_> = forwarded.iter().map(|&(_, transfer)| transfer).collect();
                 let (mut genuine, mut forgers) = (Vec::with_capacity(transfers.len()), Vec::new());
@@ -160,12 +197,48 @@ impl Job {
 }
 
 impl Outcome {
+    /// That of [its job](Job::source).
+    pub fn source(&self) -> Option<Source> {
+        if let Self::Signatures(source, _) = self { Some(*source) } else { None }
+    }
+
     /// Whether its job had any [`Job::work`].
     pub(crate) fn is_of_work(&self) -> bool {
-        matches!(
-            self,
-            Self::Rebuilt { .. } | Self::Checked(..) | Self::Signatures(..) | Self::Forwarded { .. }
-        )
+        matches!(self, Self::Rebuilt { .. } | Self::Signatures(..) | Self::Forwarded { .. })
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    /// What nobody else can do for us.
+    First,
+    /// A certificate may yet make these needless. The earlier slot goes first, or a leader could bury the block before its own.
+    Signatures(Slot),
+    CatchingUp,
+}
+
+/// The jobs that wait for the threads of one lane, in the order in which they are best run.
+#[derive(Default)]
+pub struct JobQueue {
+    waiting: BTreeMap<(Rank, u64), Job>,
+    pushed: u64,
+}
+
+impl JobQueue {
+    /// Adds a job, behind the others of its rank.
+    pub fn push(&mut self, job: Job) {
+        self.pushed += 1;
+        self.waiting.insert((job.rank(), self.pushed), job);
+    }
+
+    /// The job to run next.
+    pub fn pop(&mut self) -> Option<Job> {
+        self.waiting.pop_first().map(|(_, job)| job)
+    }
+
+    /// Carries out a [`crate::Command::Cancel`], and says how many jobs that has spared.
+    pub fn cancel(&mut self, source: Source) -> usize {
+        self.waiting.extract_if(.., |_, job| job.source() == Some(source)).count()
     }
 }
 
@@ -175,8 +248,8 @@ impl std::fmt::Debug for Job {
             Self::Votes(check) => check.fmt(f),
             Self::Encode { slot, index, last, .. } => write!(f, "Encode({slot}.{index}, last: {last})"),
             Self::Rebuild(rebuild) => write!(f, "Rebuild({:?})", rebuild.slice().header),
-            Self::Check(part, _) => write!(f, "Check({part:?})"),
-            Self::Signatures(block, _) => write!(f, "Signatures({block:?})"),
+            Self::Hash(slot, index, _) => write!(f, "Hash({slot}.{index})"),
+            Self::Signatures(it) => write!(f, "Signatures({:?}, {:?})", it.source, it.range),
             Self::Forwarded(transfers) => write!(f, "Forwarded({} transfers)", transfers.len()),
             Self::Finality(from, finality) => write!(f, "Finality({:?} from {from})", finality.block()),
         }
@@ -189,30 +262,35 @@ mod tests {
 
     use super::*;
 
+    fn signatures(source: Source, transfers: Vec<Transfer>) -> Vec<Job> {
+        let batch = Arc::new(Batch::new(&tidewater_chain::Hash::ZERO, transfers));
+        Signatures::of(source, &batch).map(Job::Signatures).collect()
+    }
+
     #[test]
-    fn one_forged_transfer_fails_a_slice_or_a_fetched_block_and_names_its_forwarder() {
+    fn one_forged_transfer_anywhere_fails_a_block_and_names_its_forwarder() {
         let test = TestChain::new(&[1; 4]);
         let genuine = test.transfer(0, 1, 1, 0, 9);
         let forged = Transfer { payment: test.transfer(0, 1, 2, 0, 9).payment, ..genuine };
-        for (second, is_good) in [(genuine, true), (forged, false)] {
-            let jobs = [
-                Job::Check(SlicePart { slot: 1, slice: 0, index: 0 }, vec![genuine, second]),
-                Job::Signatures(
-                    test.chain.genesis_block(),
-                    Arc::new(Batch::new(&test.chain.id(), vec![genuine, second])),
-                ),
-                Job::Forwarded(vec![(1, genuine), (2, second)]),
-            ];
-            let [
-                Outcome::Checked(_, batch),
-                Outcome::Signatures(_, is_signed),
-                Outcome::Forwarded { forgers, .. },
-            ] = jobs.map(|job| job.run(&*test.chain))
-            else {
-                panic!("each job has its own outcome")
-            };
-            assert_eq!((batch.is_some(), is_signed), (is_good, is_good));
-            assert_eq!(forgers, if is_good { vec![] } else { vec![2] });
+        for place in [None, Some(0), Some(CHECKED_AT_ONCE - 1), Some(CHECKED_AT_ONCE)] {
+            let mut transfers = vec![genuine; CHECKED_AT_ONCE + 1];
+            place.inspect(|&place| transfers[place] = forged);
+            let is_good = |job: Job| matches!(job.run(&*test.chain), Outcome::Signatures(_, true));
+            assert_eq!(signatures(Source::Slices(1), transfers).into_iter().all(is_good), place.is_none());
         }
+        for (second, expected) in [(genuine, vec![]), (forged, vec![2])] {
+            let outcome = Job::Forwarded(vec![(1, genuine), (2, second)]).run(&*test.chain);
+            assert!(matches!(outcome, Outcome::Forwarded { forgers, .. } if forgers == expected));
+        }
+    }
+
+    #[test]
+    fn signatures_wait_for_other_work_and_for_those_of_earlier_slots_unless_they_are_cancelled() {
+        let (transfer, mut queue) = (TestChain::new(&[1; 4]).transfer(0, 1, 1, 0, 9), JobQueue::default());
+        let jobs = [5, 3, 4].into_iter().flat_map(|slot| signatures(Source::Slices(slot), vec![transfer]));
+        jobs.chain([Job::Hash(5, 1, Vec::new())]).for_each(|job| queue.push(job));
+        assert_eq!(queue.cancel(Source::Slices(3)), 1);
+        let order = Vec::from_iter(std::iter::from_fn(|| queue.pop()).map(|job| job.source()));
+        assert_eq!(order, [None, Some(Source::Slices(4)), Some(Source::Slices(5))]);
     }
 }

@@ -47,7 +47,7 @@ mod view;
 mod witnesses;
 
 pub use io::{Admission, Answer, Command, Event, Halt, PROOFS_PER_QUERY, Query, UNSENT_INTERVAL};
-pub use job::{Job, Lane, Outcome, SlicePart};
+pub use job::{Job, JobQueue, Lane, Outcome, Signatures, Source};
 pub use machine::{Machine, Setup, Validator};
 pub use message::{
     Ask, CLAIMS_PER_MESSAGE, Hello, LoggedVotes, Message, Reminder, Report, SealedHeader,

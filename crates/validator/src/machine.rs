@@ -122,11 +122,13 @@ impl Validator {
             .upgradable
             .iter()
             .for_each(|header| committer.await_one_round(cx, peers, header, cx.timing.patience));
-        validator.consensus.votor().claims().for_each(|claim| validator.blocks.executor.on_certified(claim));
+        for claim in validator.consensus.votor().claims() {
+            validator.blocks.executor.on_certified(&mut validator.cx, claim);
+        }
         while let Some(output) = validator.blocks.poll() {
             validator.on_blocks_output(output);
         }
-        validator.blocks.follow_head(&mut validator.cx, validator.consensus.votor());
+        validator.blocks.follow_head(&validator.cx, validator.consensus.votor());
         validator
     }
 
@@ -325,7 +327,7 @@ impl Validator {
     fn on_outcome(&mut self, outcome: Outcome) {
         let cx = &mut self.cx;
         if outcome.is_of_work() {
-            cx.effects.backlog().on_done();
+            cx.effects.backlog().on_done(outcome.source());
         }
         match outcome {
             Outcome::Votes(checked) => self.consensus.on_checked(*checked),
@@ -334,8 +336,8 @@ impl Validator {
                 coded.into_iter().for_each(|coded| self.blocks.receiver.keep(cx.now, coded));
                 self.blocks.executor.on_rebuilt(cx, &slice.header, contents);
             }
-            Outcome::Checked(part, batch) => self.blocks.executor.on_checked(cx, part, batch),
-            Outcome::Signatures(block, good) => self.blocks.executor.on_signatures(cx, block, good),
+            Outcome::Hashed(slot, index, batch) => self.blocks.executor.on_hashed(cx, slot, index, batch),
+            Outcome::Signatures(source, good) => self.blocks.executor.on_signatures(cx, source, good),
             Outcome::Forwarded { genuine, forgers } => {
                 forgers.into_iter().for_each(|forger| self.peers.ban(cx, forger));
                 self.blocks.ledger().warm(genuine.iter().map(|it| &it.transfer.payment));
@@ -379,7 +381,7 @@ impl Validator {
             consensus::Output::Finalized(finality) => {
                 self.consensus.on_finalized(self.cx.now);
                 self.prove(finality);
-                self.blocks.follow_head(&mut self.cx, self.consensus.votor());
+                self.blocks.follow_head(&self.cx, self.consensus.votor());
             }
             // If we do not have it, it is being fetched.
             consensus::Output::WantHeader(block) => {
@@ -392,13 +394,13 @@ impl Validator {
 
     fn on_certified(&mut self, certificate: Certificate) {
         self.lifecycle.on_certified(&mut self.cx, &certificate);
-        self.blocks.executor.on_certified(certificate.claim);
+        self.blocks.executor.on_certified(&mut self.cx, certificate.claim);
         if self.lifecycle.is_news(certificate.claim.slot()) {
             self.peers.hear_signers(&self.cx, &certificate);
         }
         let collects = self.lifecycle.phase() != Phase::CatchingUp;
         self.consensus.on_certified(&mut self.cx, &self.peers, certificate, collects);
-        self.blocks.follow_head(&mut self.cx, self.consensus.votor());
+        self.blocks.follow_head(&self.cx, self.consensus.votor());
     }
 
     fn on_blocks_output(&mut self, output: blocks::Output) {
@@ -449,7 +451,7 @@ impl Validator {
         self.forwarder.on_final(&block);
         self.repair.on_final(block, has_certificates);
         self.witnesses.forget(&self.cx, view!(self));
-        self.blocks.follow_head(&mut self.cx, self.consensus.votor());
+        self.blocks.follow_head(&self.cx, self.consensus.votor());
         self.blocks.executor.execute_waiting(&mut self.cx);
         self.route();
         self.forwarder.review(&mut self.cx, view!(self));

@@ -81,6 +81,7 @@ counters! {
     RepairBytes "repair_bytes" "Bytes that we served in repairs.",
     RepairsRefused "repairs_refused" "Repair requests dropped for being over budget.",
     PieceRequests "piece_requests" "Requests that we sent for pieces of a live slice.",
+    BlocksUnchecked "blocks_unchecked" "Blocks that were notarized before we had checked all of their signatures.",
     BlocksFetched "blocks_fetched" "Blocks that we fetched by their hash.",
     Reforwarded "reforwarded" "Transfers sent to a further leader because they went missing.",
     ForwardsLost "forwards_lost" "Transfers sent again because their datagram was not acknowledged.",

@@ -16,8 +16,6 @@ pub(crate) struct Timing {
     pub(crate) jitter: Duration,
     /// Δ_timeout: how late a block may be.
     pub(crate) late: Duration,
-    /// How long our oldest job may have waited before we count as behind: a few slices' worth.
-    pub(crate) behind: Duration,
     /// How long a report holds. One comes every slot while it is needed, and two may be lost.
     pub(crate) report_life: Duration,
     /// How long a leader may go without starting a slice.
@@ -84,7 +82,6 @@ impl Timing {
             tick: ms * 20,
             jitter: ms * 40,
             late: ms * 480,
-            behind: ms * 100,
             report_life: slot * 3,
             quiet: ms * 480,
             longest_way: ms * 160,

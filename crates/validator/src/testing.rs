@@ -93,7 +93,7 @@ impl Bench {
     pub(crate) fn hold(&mut self, blocks: &[Arc<Block>]) {
         let ledger = Ledger::genesis(&self.test.chain, self.test.allocations.iter().copied(), 0).unwrap();
         self.blocks = Blocks::new(&mut self.cx, &self.relays, ledger, blocks.to_vec());
-        self.blocks.follow_head(&mut self.cx, self.consensus.votor());
+        self.blocks.follow_head(&self.cx, self.consensus.votor());
     }
 
     /// Has consensus take a certificate that all the others have signed.
@@ -115,7 +115,7 @@ impl Bench {
                 self.commands().into_iter().partition(|it| matches!(it, Command::Run(_)));
             others.into_iter().for_each(|command| self.cx.effects.push(command));
             if jobs.is_empty() {
-                return self.blocks.follow_head(&mut self.cx, self.consensus.votor());
+                return self.blocks.follow_head(&self.cx, self.consensus.votor());
             }
             for job in jobs {
                 if let Command::Run(crate::Job::Votes(check)) = job {

@@ -27,6 +27,15 @@ impl<T> Agenda<T> {
         self.order.push(Reverse((at, self.turn, place)));
     }
 
+    /// Takes out the items that are `is_off`.
+    pub(super) fn call_off(&mut self, is_off: impl Fn(&T) -> bool) {
+        self.order.retain(|&Reverse((.., place))| {
+            let stays = self.items[place as usize].take_if(|item| is_off(item)).is_none();
+            self.vacant.extend((!stays).then_some(place));
+            stays
+        });
+    }
+
     /// When the next item is due, or the end of time.
     pub(super) fn next_at(&self) -> u64 {
         self.order.peek().map_or(u64::MAX, |next| next.0.0)

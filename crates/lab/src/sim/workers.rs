@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_chain::{Batch, Hash, SignedSlice, Slot, Verifier};
 use tidewater_rotor::{CodedSlice, Contents};
-use tidewater_validator::{Job, Outcome, SlicePart};
+use tidewater_validator::{Job, Outcome, Signatures, Source};
 
 use super::oracle::{Verdict, require};
 
@@ -15,8 +15,10 @@ pub(super) struct Workers {
     coded: BTreeMap<(Slot, u8, Hash), (CodedSlice, Contents)>,
     /// What each slice was first rebuilt as.
     rebuilt: BTreeMap<(Slot, u8, Hash), Option<Contents>>,
-    /// The parts that have passed their check.
-    checked: BTreeMap<SlicePart, Arc<Batch>>,
+    /// The transfers of each slice, by slot and index.
+    hashed: BTreeMap<(Slot, u8), Arc<Batch>>,
+    /// The signatures that have passed their check, by where in memory they begin. To keep them keeps that place theirs.
+    passed: BTreeMap<usize, Signatures>,
 }
 
 fn key(slice: &SignedSlice) -> (Slot, u8, Hash) {
@@ -40,12 +42,14 @@ impl Workers {
                 }
                 None
             }
-            Job::Check(part, transfers) if !real_decoding => {
-                if let Some(batch) = self.checked.get(part).filter(|batch| batch.transfers() == transfers) {
-                    return Ok(Outcome::Checked(*part, Some(batch.clone())));
+            &Job::Hash(slot, index, ref transfers) if !real_decoding => {
+                if let Some(batch) = self.hashed.get(&(slot, index)).filter(|it| it.transfers() == transfers)
+                {
+                    return Ok(Outcome::Hashed(slot, index, batch.clone()));
                 }
                 None
             }
+            Job::Signatures(signatures) if !real_decoding => return Ok(self.check(signatures, verifier)),
             Job::Encode { payload, .. } => Contents::parse(payload),
             _ => None,
         };
@@ -59,9 +63,24 @@ impl Workers {
                 let first = self.rebuilt.entry(key(slice)).or_insert_with(|| contents.clone());
                 require!(first == contents, "one slice", "{:?} is rebuilt in two ways", slice.header);
             }
-            (Outcome::Checked(part, Some(batch)), _) => drop(self.checked.insert(*part, batch.clone())),
+            (Outcome::Hashed(slot, index, batch), _) => {
+                drop(self.hashed.insert((*slot, *index), batch.clone()))
+            }
             _ => {}
         }
         Ok(outcome)
+    }
+
+    /// All hosts share the transfers of a live slice, so one check serves them all.
+    fn check(&mut self, signatures: &Signatures, verifier: &dyn Verifier) -> Outcome {
+        let (transfers, place) = (signatures.transfers(), signatures.transfers().as_ptr().addr());
+        if self.passed.get(&place).is_some_and(|it| std::ptr::eq(it.transfers(), transfers)) {
+            return Outcome::Signatures(signatures.source, true);
+        }
+        let outcome = Job::Signatures(signatures.clone()).run(verifier);
+        if let Outcome::Signatures(Source::Slices(_), true) = outcome {
+            self.passed.insert(place, signatures.clone());
+        }
+        outcome
     }
 }

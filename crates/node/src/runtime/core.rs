@@ -120,6 +120,7 @@ impl Core {
                 self.shared.network.send(to, priority, messages.iter().map(Message::encode).collect());
             }
             Command::Run(job) => self.shared.jobs.run(job),
+            Command::Cancel(source) => self.shared.jobs.cancel(source),
             Command::Write(record) => self.write(record),
             Command::Sync(number) => self.disk_tasks.push(Task::Sync(number)),
             Command::Load(query) => {

@@ -1,11 +1,10 @@
 //! The threads that check signatures and decode slices.
 
-use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::Result;
 use tidewater_chain::Verifier;
-use tidewater_validator::{Event, Job, Lane};
+use tidewater_validator::{Event, Job, JobQueue, Lane, Source};
 
 use super::inbox::Inbox;
 use super::mailbox::Mailbox;
@@ -22,11 +21,15 @@ pub(super) struct Jobs {
 impl Jobs {
     pub(super) fn run(&self, job: Job) {
         match job.lane() {
-            Lane::Votes => self.votes.push(0, job),
-            Lane::Slices => self.slices.push(0, job),
-            Lane::Blocks => self.others.push(0, job),
-            Lane::Background => self.others.push(1, job),
+            Lane::Votes => self.votes.push(job),
+            Lane::Slices => self.slices.push(job),
+            Lane::Workers => self.others.push(job),
         }
+    }
+
+    pub(super) fn cancel(&self, source: Source) {
+        let spared = self.others.queue.put(|queue| queue.cancel(source));
+        self.others.backlog.fetch_sub(spared, Relaxed);
     }
 
     /// How many are waiting or running.
@@ -35,7 +38,7 @@ impl Jobs {
     }
 
     pub(super) fn close(&self) {
-        self.pools().for_each(|pool| pool.ranks.close());
+        self.pools().for_each(|pool| pool.queue.close());
     }
 
     fn pools(&self) -> impl Iterator<Item = &Pool> {
@@ -43,17 +46,17 @@ impl Jobs {
     }
 }
 
-/// Jobs for some threads. The second rank runs only while the first is empty.
+/// Jobs for some threads.
 #[derive(Default)]
 pub(super) struct Pool {
-    ranks: Mailbox<[VecDeque<Job>; 2]>,
+    queue: Mailbox<JobQueue>,
     backlog: AtomicUsize,
 }
 
 impl Pool {
-    fn push(&self, rank: usize, job: Job) {
+    fn push(&self, job: Job) {
         self.backlog.fetch_add(1, Relaxed);
-        self.ranks.put(|ranks| ranks[rank].push_back(job));
+        self.queue.put(|queue| queue.push(job));
     }
 
     pub(super) fn serve(
@@ -62,7 +65,7 @@ impl Pool {
         inbox: &Inbox,
         watch: Option<WatchJobs>,
     ) -> Result<()> {
-        while let Some(job) = self.ranks.take(|ranks| ranks.iter_mut().find_map(VecDeque::pop_front)) {
+        while let Some(job) = self.queue.take(JobQueue::pop) {
             watch.iter().for_each(|watch| watch(&job));
             let outcome = job.run(verifier);
             self.backlog.fetch_sub(1, Relaxed);

@@ -13,23 +13,21 @@ use super::held::{Held, Standing};
 use super::incoming::{Incoming, Made, OwnSlice};
 use crate::context::Context;
 use crate::policy::blocks::{BEHIND_SLOTS, KEPT_SLOTS};
-use crate::{Job, Note, SlicePart};
+use crate::{Note, Source};
 
 pub(crate) struct Executor {
     ledger: Ledger,
     /// The resolver says in it which blocks it wants.
     pub(super) held: Held,
     incoming: BTreeMap<Slot, Incoming>,
-    /// The window that is ready.
-    window: Window,
     outputs: VecDeque<Output>,
 }
 
 impl Executor {
     /// `logged` are the blocks above the ledger's tip that the log gave back.
     pub(super) fn new(cx: &mut Context, ledger: Ledger, logged: Vec<Arc<Block>>) -> Self {
-        let (incoming, window, outputs) = Default::default();
-        let mut executor = Self { held: Held::new(ledger.tip().slot), ledger, incoming, window, outputs };
+        let (incoming, outputs) = Default::default();
+        let mut executor = Self { held: Held::new(ledger.tip().slot), ledger, incoming, outputs };
         for block in logged {
             executor.outputs.push_back(Output::Header { block: block.id(), parent: block.header().parent });
             executor.held.hold(block, Standing::Signed);
@@ -60,11 +58,8 @@ impl Executor {
     }
 
     /// `window` is the one that is ready.
-    pub(super) fn move_to(&mut self, cx: &mut Context, window: Window) {
+    pub(super) fn move_to(&mut self, cx: &Context, window: Window) {
         self.incoming.retain(|&slot, _| slot > cx.tip_slot && slot + KEPT_SLOTS >= window.first());
-        if std::mem::replace(&mut self.window, window) != window {
-            self.execute_waiting(cx);
-        }
     }
 }
 
@@ -85,12 +80,11 @@ impl Executor {
         self.advance(cx, header.slot);
     }
 
-    /// Takes a part of a slice back from its check. There is no `batch` if a signature was bad.
-    pub(crate) fn on_checked(&mut self, cx: &mut Context, part: SlicePart, batch: Option<Arc<Batch>>) {
-        let Some(incoming) = self.incoming.get_mut(&part.slot) else { return };
-        self.outputs.extend(batch.clone().map(|batch| Output::SliceSeen(part.slot, batch)));
-        incoming.on_checked(part, batch);
-        self.advance(cx, part.slot);
+    pub(crate) fn on_hashed(&mut self, cx: &mut Context, slot: Slot, index: u8, batch: Arc<Batch>) {
+        let Some(incoming) = self.incoming.get_mut(&slot) else { return };
+        self.outputs.push_back(Output::SliceSeen(slot, batch.clone()));
+        incoming.on_hashed(cx, slot, index, batch);
+        self.advance(cx, slot);
     }
 
     fn advance(&mut self, cx: &mut Context, slot: Slot) {
@@ -108,15 +102,8 @@ impl Executor {
 
     /// Returns the block, if one came of it.
     fn advance_incoming(&mut self, cx: &mut Context, slot: Slot) -> Option<Arc<Block>> {
-        let Self { incoming, ledger, held, window, .. } = self;
-        let incoming = incoming.get_mut(&slot)?;
-        // Workers take jobs as they come, so a leader that has started early could bury the end of the block before its own.
-        if slot <= window.last() || held.in_slot(window.last()).next().is_some() {
-            incoming.check(cx, slot, ledger);
-        }
-        let tip = *ledger.tip();
-        let header = |block: BlockId| if block.slot == tip.slot { Some(tip) } else { held.header(block) };
-        let Made { block, draft, parts } = incoming.advance(cx, slot, ledger, header)?;
+        let incoming = self.incoming.get_mut(&slot)?;
+        let Made { block, draft, parts } = incoming.advance(cx, slot, &self.ledger, &self.held)?;
         cx.effects.write(Record::Block { header: *block.header(), parts });
         self.ledger.insert(draft, &block);
         self.on_executed(cx, &block);
@@ -140,20 +127,17 @@ impl Executor {
             return self.held.hold(block, Standing::Final);
         }
         self.outputs.push_back(Output::Header { block: id, parent });
-        self.held.hold(block, Standing::Checking(batches.len() + 1));
-        batches.into_iter().for_each(|batch| cx.effects.run(Job::Signatures(id, batch)));
-        self.on_signatures(cx, id, true);
+        let unchecked = batches.iter().filter(|_| !self.held.is_notarized(id));
+        let checks = unchecked.map(|batch| cx.effects.check_signatures(Source::Fetched(id), batch)).sum();
+        self.held.hold(block, Standing::Checking(checks));
+        self.await_checks(cx, id, checks);
     }
 
-    pub(crate) fn on_signatures(&mut self, cx: &mut Context, block: BlockId, good: bool) {
-        let Some((_, Standing::Checking(left))) = self.held.get(block) else { return };
-        let standing = match (good, left) {
-            (false, _) => Standing::Invalid,
-            (true, 1) => Standing::Signed,
-            (true, _) => Standing::Checking(left - 1),
-        };
-        self.held.set_standing(block, standing);
-        if standing == Standing::Signed {
+    /// The fetched `block` waits for so many more checks.
+    fn await_checks(&mut self, cx: &mut Context, block: BlockId, checks: usize) {
+        self.held
+            .set_standing(block, if checks == 0 { Standing::Signed } else { Standing::Checking(checks) });
+        if checks == 0 {
             self.execute_waiting(cx);
         }
     }
@@ -195,11 +179,38 @@ impl Executor {
 
 /// What becomes of them.
 impl Executor {
-    /// Takes what a certificate says. To be called for every one that the pool holds.
-    pub(crate) fn on_certified(&mut self, claim: Claim) {
-        if let Claim::FastFinal(block) | Claim::Notar(block) | Claim::NotarFallback(block) = claim {
-            self.held.certify(block);
+    /// Takes the outcome of one check of signatures.
+    pub(crate) fn on_signatures(&mut self, cx: &mut Context, source: Source, are_good: bool) {
+        match source {
+            Source::Slices(slot) => {
+                self.incoming.entry(slot).and_modify(|incoming| incoming.on_signatures(are_good));
+                self.advance(cx, slot);
+            }
+            Source::Fetched(block) => match self.held.get(block) {
+                Some((_, Standing::Checking(left))) if are_good => self.await_checks(cx, block, left - 1),
+                Some((_, Standing::Checking(_))) => self.held.set_standing(block, Standing::Invalid),
+                _ => {}
+            },
         }
+    }
+
+    /// Takes what a certificate says. To be called for every one that the pool holds.
+    pub(crate) fn on_certified(&mut self, cx: &mut Context, claim: Claim) {
+        match claim {
+            Claim::FastFinal(block) | Claim::Notar(block) => self.on_notarized(cx, block),
+            Claim::NotarFallback(block) => self.held.certify(block),
+            Claim::Skip(_) | Claim::Final(_) => {}
+        }
+    }
+
+    /// Others have checked its signatures, so it no longer waits for us to.
+    fn on_notarized(&mut self, cx: &mut Context, block: BlockId) {
+        self.held.notarize(block);
+        if let Some((_, Standing::Checking(_))) = self.held.get(block) {
+            cx.effects.cancel_checks(Source::Fetched(block));
+            self.await_checks(cx, block, 0);
+        }
+        self.advance(cx, block.slot);
     }
 
     /// Takes verified certificates.

@@ -20,7 +20,7 @@ const LAST: BlockId = BlockId { slot: Slot::MAX, hash: Hash([u8::MAX; 32]) };
 pub(crate) enum Standing {
     /// This many runs of its signatures are still being checked.
     Checking(usize),
-    /// Its signatures are good, and it waits for its parent to be executed.
+    /// Its signatures are good, by our checks or by its notarization, and it waits for its parent to be executed.
     Signed,
     /// The ledger has its state.
     Executed,
@@ -39,8 +39,8 @@ pub(crate) struct Held {
     /// Those whose parent has been.
     executable: BTreeSet<BlockId>,
     wanted: Wants,
-    /// The blocks with a certificate, and their ancestors as far as we know them.
-    certified: BTreeSet<BlockId>,
+    /// The blocks with a certificate, and their ancestors as far as we know them. Each says whether it is notarized.
+    certified: BTreeMap<BlockId, bool>,
     /// Each with its own certificates, or else with the next one as its child.
     proven: BTreeMap<BlockId, Option<Finality>>,
 }
@@ -86,6 +86,12 @@ impl Held {
 
     pub(crate) fn is_proven(&self, block: BlockId) -> bool {
         self.proven.contains_key(&block)
+    }
+
+    /// Whether 60% of the stake has cast notar votes for it. The first of them had no certificate to go by, so the honest
+    /// ones among those have checked every signature in it.
+    pub(super) fn is_notarized(&self, block: BlockId) -> bool {
+        self.certified.get(&block) == Some(&true)
     }
 
     /// Whether a block that is not known to be final may be fetched and executed yet.
@@ -144,10 +150,16 @@ impl Held {
     /// Wants a block that has a certificate, and its ancestors.
     pub(super) fn certify(&mut self, block: BlockId) {
         let mut next = Some(block).filter(|block| block.slot > self.floor);
-        while let Some(block) = next.filter(|&block| self.certified.insert(block)) {
+        while let Some(block) = next.filter(|block| !self.certified.contains_key(block)) {
+            self.certified.insert(block, false);
             self.want(block, Reason::Certified);
             next = self.parent(block);
         }
+    }
+
+    pub(super) fn notarize(&mut self, block: BlockId) {
+        self.certify(block);
+        self.certified.entry(block).and_modify(|is_notarized| *is_notarized = true);
     }
 
     /// For slots that finality has left far behind: only the final chain matters there.
@@ -159,7 +171,7 @@ impl Held {
 
     /// Adds to `blocks` the ancestors that they wait for. Those have a certificate, but we may not have been shown it.
     pub(super) fn add_awaited_ancestors(&self, blocks: &mut BTreeSet<BlockId>) {
-        let is_awaited = |block: &BlockId| !self.is_executed(*block) && !self.certified.contains(block);
+        let is_awaited = |block: &BlockId| !self.is_executed(*block) && !self.certified.contains_key(block);
         for mut block in Vec::from_iter(blocks.iter().copied()) {
             while let Some(parent) = self.parent(block).filter(is_awaited).filter(|&it| blocks.insert(it)) {
                 block = parent;
@@ -205,7 +217,7 @@ impl Held {
 
     /// Passes on to the parent of `block`, which has just become known, what we know of `block`.
     fn follow_parent(&mut self, block: BlockId) {
-        if let Some(parent) = self.parent(block).filter(|_| self.certified.contains(&block)) {
+        if let Some(parent) = self.parent(block).filter(|_| self.certified.contains_key(&block)) {
             self.certify(parent);
         }
         self.prove_ancestors(block);

@@ -2,6 +2,9 @@
 //!
 //! Slices propose transfers, and the last one names the parent. The block is what succeeds on that parent, in order. So
 //! *included means paid*, though a leader may send most of its block before it knows what it builds on.
+//!
+//! Signatures are checked beside all this, and only the finished block waits for them. So we know its hash in time to
+//! see that others have notarized it, and a machine that is too slow to check everything still keeps up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,9 +16,9 @@ use tidewater_chain::{
 use tidewater_ledger::{Draft, Ledger};
 use tidewater_rotor::{Basis, Contents, Packed};
 
+use super::held::Held;
 use crate::context::Context;
-use crate::policy::blocks::CHECKED_AT_ONCE;
-use crate::{Job, SlicePart};
+use crate::{Job, Source};
 
 /// A slice that we have cut as leader. Its signatures were checked on their way in.
 #[derive(Debug, Clone)]
@@ -45,14 +48,8 @@ struct Slice {
     numbers: Vec<Option<AccountNumber>>,
     /// Its transfers as they came, until the ledger has reached that height.
     packed: Option<Packed>,
-    /// Then its parts, each once its signatures have been checked.
-    parts: Vec<Option<Arc<Batch>>>,
-}
-
-impl Slice {
-    fn is_checked(&self) -> bool {
-        self.packed.is_none() && self.parts.iter().all(Option::is_some)
-    }
+    /// Then the same in full, once they are hashed.
+    batch: Option<Arc<Batch>>,
 }
 
 /// The block so far, on one parent.
@@ -75,9 +72,9 @@ impl Making {
 
     /// Adds those of the slice's transfers that succeed.
     fn add(&mut self, cx: &mut Context, slot: Slot, slice: &Slice, ledger: &Ledger) {
-        let mut numbers = slice.numbers.iter().copied();
-        for proposed in slice.parts.iter().flatten() {
-            let failed = ledger.sift(&mut self.draft, proposed.ids(), proposed.transfers(), &mut numbers);
+        if let Some(proposed) = &slice.batch {
+            let numbers = slice.numbers.iter().copied();
+            let failed = ledger.sift(&mut self.draft, proposed.ids(), proposed.transfers(), numbers);
             let paid = if failed.is_empty() { proposed.clone() } else { Arc::new(proposed.without(&failed)) };
             self.body.extend(&paid);
             self.parts.extend(cx.effects.write_part(slot, &paid));
@@ -112,6 +109,9 @@ pub(super) struct Incoming {
     parent: Option<BlockId>,
     rebuilding: usize,
     making: Option<Making>,
+    /// The block, while it waits for the outcomes of so many checks.
+    made: Option<Made>,
+    unchecked: usize,
 }
 
 impl Incoming {
@@ -128,18 +128,18 @@ impl Incoming {
             numbering: packed.numbering(),
             numbers: packed.numbers().to_vec(),
             packed: Some(packed),
-            parts: Vec::new(),
+            batch: None,
         };
         self.take((header.slot, header.index), header.last, basis, slice);
     }
 
     pub(super) fn on_own(&mut self, OwnSlice { slot, index, last, basis, batch }: OwnSlice) {
-        let slice = Slice { transfers: batch.ids().len(), parts: vec![Some(batch)], ..Slice::default() };
+        let slice = Slice { transfers: batch.ids().len(), batch: Some(batch), ..Slice::default() };
         self.take((slot, index), last, basis, slice);
     }
 
     fn take(&mut self, (slot, index): (Slot, u8), last: bool, basis: Basis, slice: Slice) {
-        if self.state != State::Open || index < self.first {
+        if self.state != State::Open || self.made.is_some() || index < self.first {
             return;
         }
         if last || self.parent.is_none() {
@@ -159,12 +159,17 @@ impl Incoming {
         }
     }
 
-    /// There is no `batch` if a signature was bad.
-    pub(super) fn on_checked(&mut self, part: SlicePart, batch: Option<Arc<Batch>>) {
-        match (self.slices.get_mut(&part.slice), batch) {
-            (Some(slice), Some(batch)) => slice.parts[part.index] = Some(batch),
-            (Some(_), None) => self.void(),
-            (None, _) => {}
+    pub(super) fn on_hashed(&mut self, cx: &mut Context, slot: Slot, index: u8, batch: Arc<Batch>) {
+        if let Some(slice) = self.slices.get_mut(&index) {
+            self.unchecked += cx.effects.check_signatures(Source::Slices(slot), &batch);
+            slice.batch = Some(batch);
+        }
+    }
+
+    pub(super) fn on_signatures(&mut self, are_good: bool) {
+        self.unchecked = self.unchecked.saturating_sub(1);
+        if !are_good {
+            self.void();
         }
     }
 
@@ -198,19 +203,37 @@ impl Incoming {
         self.state == State::Open && is_complete && !is_stuck
     }
 
-    /// Executes the slices that are next in order, and returns the block if that completes it. `header` gives that of a
-    /// block that the ledger contains.
+    /// Does all that can be done, and returns the block once it is complete and its signatures are known to be good.
     pub(super) fn advance(
         &mut self,
         cx: &mut Context,
         slot: Slot,
         ledger: &Ledger,
-        header: impl Fn(BlockId) -> Option<Header>,
+        held: &Held,
     ) -> Option<Made> {
+        if self.made.is_none() {
+            self.resolve(cx, slot, ledger);
+            self.made = self.execute(cx, slot, ledger, held);
+        }
+        let made = self.made.take_if(|made| {
+            let is_signed = self.unchecked == 0 || held.is_notarized(made.block.id());
+            is_signed && ledger.contains(made.draft.parent())
+        })?;
+        if self.unchecked > 0 {
+            cx.effects.cancel_checks(Source::Slices(slot));
+        }
+        *self = Self { state: State::Made, ..Self::default() };
+        Some(made)
+    }
+
+    /// Executes the slices that are next in order, and returns the block if that completes it.
+    fn execute(&mut self, cx: &mut Context, slot: Slot, ledger: &Ledger, held: &Held) -> Option<Made> {
+        let tip = *ledger.tip();
+        let header = |block: BlockId| if block.slot == tip.slot { Some(tip) } else { held.header(block) };
         let kept = self.making.take().filter(|making| Some(making.draft.parent()) == self.parent);
         let parent = self.parent.filter(|&parent| ledger.contains(parent))?;
         let mut making = kept.or_else(|| Some(Making::new(header(parent)?, ledger.begin(parent)?)))?;
-        let is_due = |slice: &&Slice| slice.is_checked() && is_near_enough(cx, slot, slice);
+        let is_due = |slice: &&Slice| slice.batch.is_some() && is_near_enough(cx, slot, slice);
         let next = self.first + making.slices;
         let due: Vec<_> = (next..).map_while(|index| self.slices.get(&index).filter(is_due)).collect();
         // We may still know an older numbering, but others no longer would.
@@ -221,23 +244,22 @@ impl Incoming {
         }
         due.into_iter().for_each(|slice| making.add(cx, slot, slice, ledger));
         if self.last.is_some_and(|last| self.first + making.slices > last) {
-            *self = Self { state: State::Made, ..Self::default() };
             return Some(making.seal(cx, slot));
         }
         self.making = Some(making);
         None
     }
 
-    /// Looks up the account numbers of the slices whose numbering the ledger has, and has their signatures checked.
-    pub(super) fn check(&mut self, cx: &mut Context, slot: Slot, ledger: &Ledger) {
-        for (&slice, waiting) in &mut self.slices {
+    /// Looks up the account numbers of the slices whose numbering the ledger has, and has their transfers hashed.
+    fn resolve(&mut self, cx: &mut Context, slot: Slot, ledger: &Ledger) {
+        for (&index, waiting) in &mut self.slices {
             let is_known = waiting.numbering <= Some(ledger.tip().height);
             let Some(packed) = waiting.packed.take_if(|_| is_known) else { continue };
             let numbering = waiting.numbering.and_then(|height| ledger.numbering(height));
             let Some(transfers) = packed.resolve(numbering.as_ref()) else { return self.void() };
-            for (index, transfers) in transfers.chunks(CHECKED_AT_ONCE).enumerate() {
-                waiting.parts.push(None);
-                cx.effects.run(Job::Check(SlicePart { slot, slice, index }, transfers.to_vec()));
+            match transfers.is_empty() {
+                true => waiting.batch = Some(Arc::default()),
+                false => cx.effects.run(Job::Hash(slot, index, transfers)),
             }
         }
     }

@@ -27,8 +27,8 @@ fn a_fifth_of_the_stake_moves_nothing_and_a_quarter_is_followed() {
 /// Our capacity after a slot in which a full block came at once, and `checked` of its transfers were checked.
 fn capacity_after_a_burst(checked: usize) -> u16 {
     let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new(&Header::GENESIS));
-    (0..100).for_each(|_| bench.cx.effects.backlog().on_begun(Time::ZERO, 1_000));
-    (0..checked / 1_000).for_each(|_| bench.cx.effects.backlog().on_done());
+    (0..100).for_each(|_| bench.cx.effects.backlog().on_begun(Time::ZERO, None, 1_000));
+    (0..checked / 1_000).for_each(|_| bench.cx.effects.backlog().on_done(None));
     bench.wait(SLOT);
     flow.look(&mut bench.cx).capacity
 }
@@ -37,7 +37,7 @@ fn capacity_after_a_burst(checked: usize) -> u16 {
 fn workers_that_stumble_for_half_a_slot_are_not_behind() {
     let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new(&Header::GENESIS));
     bench.wait(SLOT / 2);
-    bench.cx.effects.backlog().on_begun(bench.cx.now, 1_000);
+    bench.cx.effects.backlog().on_begun(bench.cx.now, None, 1_000);
     bench.wait(SLOT / 2);
     assert_eq!(flow.look(&mut bench.cx), Report::WELL);
 }
@@ -62,7 +62,7 @@ fn only_one_who_is_not_well_reports() {
     let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new(&Header::GENESIS));
     flow.tick(&mut bench.cx, view!(bench), false);
     assert_eq!(bench.sent(), []);
-    bench.cx.effects.backlog().on_begun(Time::ZERO, 1);
+    bench.cx.effects.backlog().on_begun(Time::ZERO, None, 1);
     bench.wait(SLOT);
     flow.tick(&mut bench.cx, view!(bench), false);
     assert_eq!(bench.sent(), [Message::Report(Report { capacity: 12_000, lost_percent: 0 })]);
@@ -92,8 +92,8 @@ impl Loaded {
                 }
                 bench.wait(SLOT / 20);
             }
-            bench.cx.effects.backlog().on_begun(bench.cx.now, 16_000);
-            bench.cx.effects.backlog().on_done();
+            bench.cx.effects.backlog().on_begun(bench.cx.now, None, 16_000);
+            bench.cx.effects.backlog().on_done(None);
             flow.signs.is_catch_up_short = is_short;
             flow.look(&mut bench.cx).capacity
         };

@@ -179,6 +179,11 @@ impl Builder {
         self.close_at.max(now.saturating_sub(self.timing.grace)) + self.timing.slot
     }
 
+    /// Whether it is due to close, and waits for its parent.
+    pub(super) fn is_held_up(&self, now: Time) -> bool {
+        now >= self.close_at && !self.is_ready()
+    }
+
     /// Whether it has been open through a stall. Its slices were missed by just those who will come back to end that, so
     /// it closes with a slice that stands alone.
     fn is_stale(&self, now: Time) -> bool {

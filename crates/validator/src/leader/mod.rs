@@ -93,10 +93,12 @@ impl Leader {
         }
     }
 
-    /// Until we build, only idle workers are used: our blocks can be no sooner than we have checked their parents.
+    /// While a block of ours is open these go before the checks of its parent, which others can do for us. At other times,
+    /// and if that parent is overdue and may need our vote, only idle workers are used.
     pub(crate) fn check_forwarded(&mut self, cx: &mut Context, block_limit: usize) {
+        let is_urgent = self.builder.as_ref().is_some_and(|builder| !builder.is_held_up(cx.now));
         loop {
-            self.intake.set_yielding(self.builder.is_none() && !cx.effects.backlog().is_empty());
+            self.intake.set_yielding(!is_urgent && !cx.effects.backlog().is_empty());
             let Some(transfers) = self.intake.poll_job(cx.now, block_limit) else { return };
             cx.effects.run(Job::Forwarded(transfers));
         }

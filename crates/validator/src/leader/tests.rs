@@ -112,9 +112,9 @@ fn before_our_turn_we_check_only_on_idle_workers_and_say_how_long_our_queue_is()
     assert_eq!([1, 2].map(|limit| ours.queue_for(&bench.cx, forwarder, limit).as_millis()), [400, 200]);
 
     bench.wait(Duration::from_secs(1));
-    bench.cx.effects.backlog().on_begun(bench.cx.now, 1);
+    bench.cx.effects.backlog().on_begun(bench.cx.now, None, 1);
     ours.check_forwarded(&mut bench.cx, 1);
-    bench.cx.effects.backlog().on_done();
+    bench.cx.effects.backlog().on_done(None);
     assert!(bench.cx.effects.backlog().is_empty());
     ours.check_forwarded(&mut bench.cx, 1);
     assert!(!bench.cx.effects.backlog().is_empty());

@@ -59,7 +59,7 @@ fn a_banned_peer_is_asked_for_no_block() {
     let mut bench = Bench::new(&[1; 4]);
     let claim = Claim::Notar(BlockId { slot: 1, hash: Hash([1; 32]) });
     bench.certify(claim);
-    bench.blocks.executor.on_certified(claim);
+    bench.blocks.executor.on_certified(&mut bench.cx, claim);
     (1..4).for_each(|peer| bench.peers.hear(bench.cx.now, peer));
     bench.peers.ban(&mut bench.cx, 2);
     bench.blocks.fetch(&mut bench.cx, &bench.peers, &bench.consensus, |_| None);

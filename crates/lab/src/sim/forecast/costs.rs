@@ -92,10 +92,7 @@ pub(super) fn of_job(outcome: &Outcome, metered: Nanos) -> Nanos {
     JOB + match outcome {
         Outcome::Encoded(coded) => ENCODE_PIECE * Nanos::from(coded.slice().header.needed),
         Outcome::Rebuilt { slice, .. } => REBUILD_PIECE * Nanos::from(slice.header.needed),
-        // Most checks are looked up and not run, so the meter has seen nothing.
-        Outcome::Checked(_, Some(batch)) => {
-            HASH_TRANSFER * batch.ids().len() as Nanos + of_signatures(batch.ids().len())
-        }
+        Outcome::Hashed(.., batch) => HASH_TRANSFER * batch.ids().len() as Nanos,
         Outcome::Forwarded { genuine, .. } => metered + HASH_TRANSFER * genuine.len() as Nanos,
         _ => metered,
     }
@@ -108,7 +105,7 @@ pub(super) fn of_read(answer: &Answer) -> Nanos {
     }
 }
 
-fn of_signatures(count: usize) -> Nanos {
+pub(super) fn of_signatures(count: usize) -> Nanos {
     if count == 1 { SIGNATURE } else { EIGHT_SIGNATURES * count.div_ceil(8) as Nanos }
 }
 

@@ -1,10 +1,10 @@
 use tidewater_chain::testing::{BALANCE, TestNumbering};
-use tidewater_chain::{Hash, Signature, Transfer};
+use tidewater_chain::{Claim, Hash, Signature, Transfer};
 use tidewater_rotor::Packer;
 
 use super::*;
 use crate::testing::Bench;
-use crate::{Command, Outcome};
+use crate::{Command, JobQueue, Outcome};
 
 const SLOT: Slot = 5;
 
@@ -13,7 +13,10 @@ struct Receiver {
     bench: Bench,
     incoming: Incoming,
     blocks: Vec<Arc<Block>>,
+    jobs: JobQueue,
     signatures: usize,
+    /// No check of signatures ever ends.
+    is_slow: bool,
 }
 
 impl Receiver {
@@ -21,7 +24,14 @@ impl Receiver {
         let mut bench = Bench::new(&[1; 4]);
         let blocks = bench.empty_blocks(SLOT - 1);
         bench.hold(&blocks);
-        Self { bench, incoming: Incoming::default(), blocks, signatures: 0 }
+        Self {
+            bench,
+            incoming: Incoming::default(),
+            blocks,
+            jobs: JobQueue::default(),
+            signatures: 0,
+            is_slow: false,
+        }
     }
 
     fn on(&self, slot: usize) -> Basis {
@@ -44,23 +54,53 @@ impl Receiver {
         let header =
             SliceHeader { slot: SLOT, index, last, needed: 8, spare: 24, piece_bytes: 2, root: Hash::ZERO };
         self.incoming.on_rebuilt(&header, Contents::parse(payload));
-        let made = self.advance();
-        for command in self.bench.commands() {
-            let Command::Run(job) = command else { continue };
-            self.signatures += job.work().unwrap_or(0);
-            if let Outcome::Checked(part, batch) = job.run(&*self.bench.test.chain) {
-                self.incoming.on_checked(part, batch);
+        self.advance().or_else(|| self.work())
+    }
+
+    /// Runs jobs until there are no more, or there is a block.
+    fn work(&mut self) -> Option<Arc<Block>> {
+        loop {
+            for command in self.bench.commands() {
+                let Command::Run(job) = command else { continue };
+                self.signatures += job.work().unwrap_or(0);
+                self.jobs.push(job);
+            }
+            match self.jobs.pop()?.run(&*self.bench.test.chain) {
+                Outcome::Hashed(slot, index, batch) => {
+                    self.incoming.on_hashed(&mut self.bench.cx, slot, index, batch);
+                }
+                Outcome::Signatures(_, are_good) if !self.is_slow => self.incoming.on_signatures(are_good),
+                _ => {}
+            }
+            if let Some(block) = self.advance() {
+                return Some(block);
             }
         }
-        made.or_else(|| self.advance())
     }
 
     fn advance(&mut self) -> Option<Arc<Block>> {
         let Bench { cx, blocks, .. } = &mut self.bench;
-        self.incoming.check(cx, SLOT, blocks.ledger());
-        let made = self.incoming.advance(cx, SLOT, blocks.ledger(), |block| blocks.held().header(block));
-        made.map(|made| made.block)
+        self.incoming.advance(cx, SLOT, blocks.ledger(), blocks.held()).map(|made| made.block)
     }
+}
+
+#[test]
+fn a_block_waits_for_our_checks_until_that_very_block_is_notarized() {
+    let (mut quick, mut slow) = (Receiver::new(), Receiver { is_slow: true, ..Receiver::new() });
+    let transfer = quick.bench.test.transfer(0, 1, 1, 0, 9);
+    let block = quick.take(0, true, quick.on(4), &[transfer]).unwrap().id();
+    assert!(slow.take(0, true, slow.on(4), &[transfer]).is_none());
+    let claims = [
+        Claim::NotarFallback(block),
+        Claim::Notar(BlockId { hash: Hash::ZERO, ..block }),
+        Claim::Notar(block),
+    ];
+    let made = claims.map(|claim| {
+        slow.bench.blocks.executor.on_certified(&mut slow.bench.cx, claim);
+        slow.advance().map(|it| it.id())
+    });
+    assert_eq!(made, [None, None, Some(block)]);
+    assert!(slow.bench.commands().iter().any(|it| matches!(it, Command::Cancel(Source::Slices(SLOT)))));
 }
 
 #[test]
@@ -103,11 +143,12 @@ fn a_numbering_that_is_too_old_for_the_parent_voids_the_block_though_it_came_bef
         let blocks = bench.empty_blocks(height);
         bench.hold(&blocks);
         let (mut incoming, slot) = (Incoming::default(), height + 1);
-        let numbered = Slice { numbering: Some(0), ..Slice::default() };
+        let empty = || Slice { batch: Some(Arc::default()), ..Slice::default() };
+        let numbered = Slice { numbering: Some(0), ..empty() };
         incoming.take((slot, 0), false, Basis::Unknown, numbered);
-        incoming.take((slot, 1), true, Basis::On(blocks[blocks.len() - 1].id()), Slice::default());
+        incoming.take((slot, 1), true, Basis::On(blocks[blocks.len() - 1].id()), empty());
         let Bench { cx, blocks, .. } = &mut bench;
-        let made = incoming.advance(cx, slot, blocks.ledger(), |block| blocks.held().header(block));
+        let made = incoming.advance(cx, slot, blocks.ledger(), blocks.held());
         assert_eq!((made.is_none(), incoming.is_void()), (is_void, is_void));
     }
 }
