@@ -65,7 +65,11 @@ pub(super) fn of_parsing(message: &Message) -> Nanos {
 
 /// On the core thread, apart from what [`of_record`] and the [`Meter`] tell.
 pub(super) fn of_event(event: &Event) -> Nanos {
-    let Event::Message { message, .. } = event else { return TICK };
+    let message = match event {
+        Event::Message { message, .. } => message,
+        Event::Submit { batch, .. } => return TICK + APPLY * batch.ids().len() as Nanos,
+        _ => return TICK,
+    };
     EVENT
         + match message {
             Message::Votes(votes) => VOTE * votes.len() as Nanos,
