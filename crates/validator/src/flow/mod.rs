@@ -43,8 +43,11 @@ struct Signs {
 
 #[derive(Debug)]
 pub(crate) struct Flow {
-    /// How many transfers a slot we can keep up with.
-    capacity: f64,
+    /// How many transfers a slot our own machine can keep up with, and the network around it. They are kept apart because
+    /// the second can be won back only with care. If every hiccup of a machine cost it that, a quarter of them would
+    /// always be recovering.
+    host_capacity: f64,
+    network_capacity: f64,
     /// The part of the budget for repair that those who are catching up may use.
     catch_up_share: f64,
     /// How often the limit is halved because nothing becomes final, whatever the reason and whatever is reported.
@@ -65,10 +68,10 @@ pub(crate) struct Flow {
 impl Flow {
     pub(crate) fn new(tip: &Header) -> Self {
         let (next_look, signs, carried, losses, soundings, reports) = Default::default();
-        let (capacity, catch_up_share) = (MAX_BLOCK_TRANSFERS as f64, 1.0);
         Self {
-            capacity,
-            catch_up_share,
+            host_capacity: MAX_BLOCK_TRANSFERS as f64,
+            network_capacity: MAX_BLOCK_TRANSFERS as f64,
+            catch_up_share: 1.0,
             halvings: 0,
             slow_start: SlowStart::new(tip),
             is_swamped: false,
@@ -128,7 +131,7 @@ impl Flow {
 
     /// What a forwarder expects the limit to be: the others mostly find what we do.
     pub(crate) fn expected_limit(&self, cx: &Context) -> usize {
-        self.block_limit(cx).min(self.capacity as usize)
+        self.block_limit(cx).min(self.capacity().into())
     }
 
     /// Enough pieces that as large a share of them may be late as when none is lost.
@@ -160,25 +163,27 @@ impl Flow {
         let is_lossy = self.losses.latest_percent() >= HARMFUL_LOSS_PERCENT;
         self.is_swamped = is_host_behind || (has_queues && (is_lossy || signs.is_chain_late));
 
-        let retreat = (self.most_carried() * RETREAT).min(self.capacity / GROWTH);
-        // What one leader can feign costs only a step, which the others' slots more than win back.
-        let step_back = self.capacity - 2.0 * CAREFUL_STEP;
-        let next = if lap.is_behind {
-            carried * RETREAT
-        } else if is_host_behind {
-            retreat
-        } else if !has_queues {
-            f64::MAX
-        } else if is_lossy && self.capacity > LEAST_FOR_LOSS {
-            (if lost_percent >= HARMFUL_LOSS_PERCENT { retreat } else { step_back }).max(LEAST_FOR_LOSS)
-        } else if signs.is_chain_late {
-            step_back
-        } else {
-            self.capacity + CAREFUL_STEP
-        };
-        self.capacity = next
-            .clamp(self.capacity * STEEPEST_RETREAT, self.capacity * GROWTH)
-            .clamp(LEAST_CAPACITY.into(), MAX_BLOCK_TRANSFERS as f64);
+        let most_carried = self.most_carried();
+        let retreat = |capacity: f64| (most_carried * RETREAT).min(capacity / GROWTH);
+        adjust(&mut self.host_capacity, |capacity| match (lap.is_behind, is_host_behind) {
+            (true, _) => carried * RETREAT,
+            (false, true) => retreat(capacity),
+            (false, false) => f64::MAX,
+        });
+        adjust(&mut self.network_capacity, |capacity| {
+            // What one leader can feign costs only a step, which the others' slots more than win back.
+            let step_back = capacity - 2.0 * CAREFUL_STEP;
+            if !has_queues {
+                f64::MAX
+            } else if is_lossy && capacity > LEAST_FOR_LOSS {
+                let is_proven = lost_percent >= HARMFUL_LOSS_PERCENT;
+                (if is_proven { retreat(capacity) } else { step_back }).max(LEAST_FOR_LOSS)
+            } else if signs.is_chain_late {
+                step_back
+            } else {
+                capacity + CAREFUL_STEP
+            }
+        });
 
         let (share, usual) = (self.catch_up_share, 1.0 / cx.committee().size().min(CATCH_UP_ONE_IN) as f64);
         self.catch_up_share = if self.is_swamped {
@@ -198,7 +203,11 @@ impl Flow {
             false => self.losses.worst_percent(),
         };
         let lost_percent = if lost_percent <= NEGLIGIBLE_LOSS_PERCENT { 0 } else { lost_percent };
-        Report { capacity: self.capacity as u16, lost_percent }
+        Report { capacity: self.capacity(), lost_percent }
+    }
+
+    fn capacity(&self) -> u16 {
+        self.host_capacity.min(self.network_capacity) as u16
     }
 
     /// Otherwise there is next to nothing to send less of, or to yield to.
@@ -210,4 +219,11 @@ impl Flow {
     fn most_carried(&self) -> f64 {
         self.carried.iter().copied().fold(0.0, f64::max)
     }
+}
+
+/// Moves `capacity` towards what is `wanted` in its place, as far as it may go in a slot.
+fn adjust(capacity: &mut f64, wanted: impl FnOnce(f64) -> f64) {
+    *capacity = wanted(*capacity)
+        .clamp(*capacity * STEEPEST_RETREAT, *capacity * GROWTH)
+        .clamp(LEAST_CAPACITY.into(), MAX_BLOCK_TRANSFERS as f64);
 }

@@ -121,7 +121,7 @@ fn liars_who_drop_pieces_and_answer_unevenly_move_nothing() {
 #[test]
 fn among_queues_we_grow_with_care_and_ask_for_no_more_pieces_for_the_loss_that_they_explain() {
     let [mut clear, mut queued] = [9, 9].map(Loaded::new);
-    (clear.1.capacity, queued.1.capacity) = (16_000.0, 16_000.0);
+    (clear.1.network_capacity, queued.1.network_capacity) = (16_000.0, 16_000.0);
     assert_eq!([clear.play(1, false, |_, _| 100), queued.play(1, false, through_queues)], [17_000, 16_250]);
     assert_eq!([clear, queued].map(|mut it| it.1.look(&mut it.0.cx).lost_percent), [9, 0]);
 }
@@ -139,6 +139,14 @@ fn a_send_queue_that_stands_is_enough() {
     let mut loaded = Loaded::new(0);
     loaded.1.on_unsent(&loaded.0.cx, SLOT);
     assert_eq!(loaded.play(1, false, |_, _| 100), 14_000);
+}
+
+#[test]
+fn what_a_hiccup_of_our_own_machine_cost_is_won_back_quickly_even_among_queues() {
+    let mut loaded = Loaded::new(0);
+    loaded.1.on_unsent(&loaded.0.cx, SLOT);
+    assert_eq!(loaded.play(10, false, through_queues), 14_000);
+    assert_eq!(loaded.1.capacity(), 24_000);
 }
 
 #[test]
