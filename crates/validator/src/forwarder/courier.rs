@@ -27,10 +27,10 @@ struct Datagram {
 struct Line {
     leader: Option<ValidatorId>,
     unanswered: BTreeMap<u32, Datagram>,
-    /// How many transfers those hold, how many they may, and how many they could at first.
+    /// How many transfers those hold; and how many they may, in the credit that we are given and that which we have earned.
     in_flight: usize,
-    credit: usize,
-    opening_credit: usize,
+    given: usize,
+    earned: usize,
     paused_until: Time,
     /// The latest `expected_at` of a datagram that has been answered.
     answered_up_to: Time,
@@ -39,10 +39,18 @@ struct Line {
     tries: u32,
 }
 
+impl Line {
+    fn credit_left(&self) -> usize {
+        (self.given + self.earned).min(MAX_BLOCK_TRANSFERS).saturating_sub(self.in_flight)
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Courier {
     timing: Timing,
     unsent: VecDeque<TransferId>,
+    /// When each of the last slot's new transfers came, as far as a block would hold them.
+    arrivals: VecDeque<Time>,
     /// The longest that a leader holds back its answer.
     answer_wait: Duration,
     /// No datagram that is not full leaves sooner.
@@ -56,6 +64,7 @@ impl Courier {
         Self {
             timing,
             unsent: VecDeque::new(),
+            arrivals: VecDeque::new(),
             answer_wait: GAP_PER_FORWARDER * validators as u32,
             gap_until: Time::ZERO,
             next_number: first_number,
@@ -63,7 +72,9 @@ impl Courier {
         }
     }
 
-    pub(super) fn push_new(&mut self, id: TransferId) {
+    pub(super) fn push_new(&mut self, now: Time, id: TransferId) {
+        self.arrivals.truncate(MAX_BLOCK_TRANSFERS - 1);
+        self.arrivals.push_front(now);
         self.unsent.push_back(id);
     }
 
@@ -72,19 +83,25 @@ impl Courier {
         ids.into_iter().rev().for_each(|id| self.unsent.push_front(id));
     }
 
-    /// Sends to `leader` from now on, with this `credit` at first. What the last one has not answered is missed, like all
+    /// How many new transfers have come in the last slot.
+    pub(super) fn inflow(&self, now: Time) -> usize {
+        self.arrivals.partition_point(|&at| now < at + self.timing.slot)
+    }
+
+    /// Sends to `leader` from now on, with this `credit` beside what we earn. What the last one has not answered is missed, like all
     /// else that it has left out, when its window is over.
     pub(super) fn aim(&mut self, leader: ValidatorId, credit: usize) {
         if self.line.leader != Some(leader) {
-            self.line = Line { leader: Some(leader), credit, opening_credit: credit, ..Line::default() };
+            self.line = Line { leader: Some(leader), ..Line::default() };
         }
+        self.line.given = credit;
     }
 
     /// When there is next something to send.
     pub(super) fn deadline(&self) -> Option<Time> {
-        let Line { leader, in_flight, credit, paused_until, .. } = self.line;
+        let Line { leader, paused_until, .. } = self.line;
         let due = if self.unsent.len() >= TRANSFERS_PER_MESSAGE { Time::ZERO } else { self.gap_until };
-        let blocked = self.unsent.is_empty() || (leader.is_some() && in_flight >= credit);
+        let blocked = self.unsent.is_empty() || (leader.is_some() && self.line.credit_left() == 0);
         (!blocked).then(|| due.max(paused_until))
     }
 
@@ -100,7 +117,7 @@ impl Courier {
         let ripe = if now >= self.gap_until { waiting } else { waiting - waiting % TRANSFERS_PER_MESSAGE };
         self.gap_until = now + self.answer_wait.min(self.timing.tick);
         // Credit may be overdrawn to fill a datagram, or each answer would set off one as empty as the last.
-        let left = self.line.credit.saturating_sub(self.line.in_flight);
+        let left = self.line.credit_left();
         self.unsent.drain(..ripe.min(left.next_multiple_of(TRANSFERS_PER_MESSAGE)).min(MAX_AT_ONCE)).collect()
     }
 
@@ -128,13 +145,13 @@ impl Courier {
         for run in runs.into_iter().filter(|run| line.leader == Some(from) && !run.is_empty()) {
             for (_, Datagram { ids, expected_at }) in line.unanswered.extract_if(run, |_, _| true) {
                 line.in_flight -= ids.len();
-                line.credit = (line.credit + ids.len()).min(MAX_BLOCK_TRANSFERS);
+                line.earned += ids.len();
                 line.answered_up_to = line.answered_up_to.max(expected_at);
                 (line.silent_since, line.tries, is_news) = (now, 0, true);
             }
         }
         if is_news && !pause.is_zero() {
-            (line.paused_until, line.credit) = (now + pause, line.opening_credit);
+            (line.paused_until, line.earned) = (now + pause, 0);
         }
         is_news
     }

@@ -75,7 +75,7 @@ impl Forwarder {
                 Admission::Busy { retry_after: cx.timing.slot }
             } else {
                 self.outbox.insert(*id, *transfer, height);
-                self.courier.push_new(*id);
+                self.courier.push_new(cx.now, *id);
                 Admission::Pending
             }
         };
@@ -143,8 +143,10 @@ impl Forwarder {
     /// Turns the courier to the leader of the window to send for, and returns that.
     fn aim(&mut self, cx: &Context, view: View, block_limit: usize) -> Window {
         let window = target(cx, view);
-        // Between all validators, that is a block or a little more, however unequal their loads are.
-        let credit = self.outbox.usual_per_block() + equal_share(cx, block_limit) / 2;
+        // Between all validators, that is a block or a little more, however unequal their loads are. A backlog counts for
+        // nothing, but a load that rises need not wait until blocks have shown it.
+        let usual = self.outbox.usual_per_block().max(self.courier.inflow(cx.now));
+        let credit = usual + equal_share(cx, block_limit) / 2;
         self.courier.aim(cx.leader(window), credit);
         window
     }
