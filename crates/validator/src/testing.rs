@@ -50,7 +50,7 @@ impl Bench {
             Consensus::new(&cx, test.chain.genesis_block(), Duration::ZERO, &Recovered::default());
         let ledger = Ledger::genesis(&test.chain, test.allocations.iter().copied(), 0).unwrap();
         let mut blocks = Blocks::new(&mut cx, &relays, ledger, Vec::new());
-        blocks.follow_head(&mut cx, consensus.votor());
+        blocks.follow_head(&cx, consensus.votor());
         Self { peers: Peers::new(&mut cx, &relays), test, cx, relays, consensus, blocks }
     }
 

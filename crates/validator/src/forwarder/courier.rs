@@ -88,13 +88,13 @@ impl Courier {
         self.arrivals.partition_point(|&at| now < at + self.timing.slot)
     }
 
-    /// Sends to `leader` from now on, with this `credit` beside what we earn. What the last one has not answered is missed, like all
+    /// Sends to `leader` from now on, with at least this `credit` beside what we earn. What the last one has not answered is missed, like all
     /// else that it has left out, when its window is over.
     pub(super) fn aim(&mut self, leader: ValidatorId, credit: usize) {
         if self.line.leader != Some(leader) {
             self.line = Line { leader: Some(leader), ..Line::default() };
         }
-        self.line.given = credit;
+        self.line.given = self.line.given.max(credit);
     }
 
     /// When there is next something to send.
@@ -151,7 +151,7 @@ impl Courier {
             }
         }
         if is_news && !pause.is_zero() {
-            (line.paused_until, line.earned) = (now + pause, 0);
+            (line.paused_until, line.given, line.earned) = (now + pause, 0, 0);
         }
         is_news
     }

@@ -55,7 +55,7 @@ impl Forwarder {
         block_limit: usize,
         batch: &Batch,
     ) -> Vec<Admission> {
-        let equal_share = equal_share(cx, block_limit);
+        let equal_share = (block_limit / cx.committee().size()).max(TRANSFERS_PER_MESSAGE);
         ledger.warm(batch.transfers().iter().map(|transfer| &transfer.payment));
         let admit = |(id, transfer): (&TransferId, &Transfer)| {
             let (payment, height) = (&transfer.payment, ledger.tip().height);
@@ -115,14 +115,9 @@ impl Forwarder {
     }
 
     /// Sends what is due. If we are the leader to send to, returns it instead.
-    pub(crate) fn flush(
-        &mut self,
-        cx: &mut Context,
-        view: View,
-        block_limit: usize,
-    ) -> Option<Vec<Forwarded>> {
+    pub(crate) fn flush(&mut self, cx: &mut Context, view: View) -> Option<Vec<Forwarded>> {
         self.courier.deadline().filter(|&due| cx.now >= due)?;
-        let window = self.aim(cx, view, block_limit);
+        let window = self.aim(cx, view);
         let mut ids = self.courier.take_needless(|id| !self.outbox.is_waiting(id));
         ids.extend(self.courier.take(cx.now));
         let (transfers, leader) = (self.outbox.dispatch(cx.now, window, &ids), cx.leader(window));
@@ -141,19 +136,19 @@ impl Forwarder {
     }
 
     /// Turns the courier to the leader of the window to send for, and returns that.
-    fn aim(&mut self, cx: &Context, view: View, block_limit: usize) -> Window {
+    fn aim(&mut self, cx: &Context, view: View) -> Window {
         let window = target(cx, view);
-        // Between all validators, that is a block or a little more, however unequal their loads are. A backlog counts for
-        // nothing, but a load that rises need not wait until blocks have shown it.
-        let usual = self.outbox.usual_per_block().max(self.courier.inflow(cx.now));
-        let credit = usual + equal_share(cx, block_limit) / 2;
-        self.courier.aim(cx.leader(window), credit);
+        // Between all validators that is a block, or a slot of the load, however unequal their parts are. A backlog counts
+        // for nothing, but a load that rises need not wait until blocks have shown it.
+        let inflow = if self.outbox.is_congested(cx.now) { 0 } else { self.courier.inflow(cx.now) };
+        self.courier
+            .aim(cx.leader(window), self.outbox.usual_per_block().max(inflow) + TRANSFERS_PER_MESSAGE);
         window
     }
 
     /// Sends again what was lost or left out. To be called on every tick.
-    pub(crate) fn chase(&mut self, cx: &mut Context, view: View, block_limit: usize) {
-        self.aim(cx, view, block_limit);
+    pub(crate) fn chase(&mut self, cx: &mut Context, view: View) {
+        self.aim(cx, view);
         let mut lost = self.courier.take_lost(cx.now);
         lost.retain(|id| !self.outbox.is_seen(id));
         let lost = self.outbox.recall(lost);
@@ -204,11 +199,6 @@ fn refusal(rejection: Rejection) -> Admission {
         Rejection::BelowLeastBalance => Admission::BelowLeastBalance,
         _ => Admission::InsufficientFunds,
     }
-}
-
-/// A block's transfers, divided among all validators.
-fn equal_share(cx: &Context, block_limit: usize) -> usize {
-    (block_limit / cx.committee().size()).max(TRANSFERS_PER_MESSAGE)
 }
 
 /// The window for which to send a transfer now: the one being built, unless it might arrive too late for that.

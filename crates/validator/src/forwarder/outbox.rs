@@ -115,7 +115,7 @@ impl Outbox {
 
     /// `equal_share` is a block's transfers, divided among all validators.
     pub(super) fn has_room(&self, now: Time, sender: &Address, equal_share: usize) -> bool {
-        let room = match now < self.congested_until {
+        let room = match self.is_congested(now) {
             true => self.usual_per_block() * USUAL_BLOCKS + equal_share * EQUAL_BLOCKS,
             false => 3 * MAX_BLOCK_TRANSFERS,
         };
@@ -172,6 +172,10 @@ impl Outbox {
 
     pub(super) fn on_congestion(&mut self, until: Time) {
         self.congested_until = until;
+    }
+
+    pub(super) fn is_congested(&self, now: Time) -> bool {
+        now < self.congested_until
     }
 
     /// Notes the transfers that a block in `slot` holds.

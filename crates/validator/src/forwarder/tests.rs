@@ -38,8 +38,8 @@ impl Sender {
     fn sent_after(&mut self, ms: u64) -> Vec<(ValidatorId, u32)> {
         let Self(bench, ours) = self;
         bench.wait(Duration::from_millis(ms));
-        ours.chase(&mut bench.cx, view!(bench), 1_000);
-        ours.flush(&mut bench.cx, view!(bench), 1_000);
+        ours.chase(&mut bench.cx, view!(bench));
+        ours.flush(&mut bench.cx, view!(bench));
         let mut sent = Vec::new();
         for command in bench.commands() {
             let Command::Send { to: Recipients::One(to), messages, .. } = command else { continue };
@@ -118,4 +118,13 @@ fn the_next_leader_cannot_hold_up_what_is_for_this_one() {
     sender.answer(next, 1, 500);
     sender.admit(&[(2, 9)]);
     assert_eq!(sender.sent_after(20), [(first, 2)]);
+}
+
+#[test]
+fn a_new_load_goes_out_at_once_but_a_backlog_must_earn_its_credit() {
+    let mut sender = Sender::new();
+    sender.admit(&Vec::from_iter((1..=800).map(|amount| (amount, 9))));
+    assert_eq!(sender.sent_after(0).len(), 100);
+    Window(1).slots().for_each(|slot| sender.0.certify(Claim::Skip(slot)));
+    assert_eq!(sender.sent_after(1_000).len(), 1);
 }

@@ -141,8 +141,7 @@ impl Validator {
             self.peers.measure(&mut self.cx, leader);
         }
         self.leader.expect_transfers(&self.cx, view!(self));
-        let limit = self.flow.expected_limit(&self.cx);
-        self.forwarder.chase(&mut self.cx, view!(self), limit);
+        self.forwarder.chase(&mut self.cx, view!(self));
     }
 }
 
@@ -159,8 +158,7 @@ impl Validator {
     }
 
     fn forward(&mut self) {
-        let limit = self.flow.expected_limit(&self.cx);
-        if let Some(ours) = self.forwarder.flush(&mut self.cx, view!(self), limit) {
+        if let Some(ours) = self.forwarder.flush(&mut self.cx, view!(self)) {
             self.leader.on_own(&mut self.cx, ours);
             self.mind_own_queue();
         }
