@@ -16,6 +16,7 @@ A page whose design has since been *replaced* says so at its top.
 - [Checking 1,200 votes](vote-checking.md): verifying votes late and in sums
 - [Votes through collectors](vote-collectors.md): fewer datagrams in a large committee
 - [Fewer small messages to all](small-messages.md): 208 witnesses against 96 with a reserve, and votes that go to all only when they must
+- [How many witnesses, once fan-outs are paced](panel-size.md): why 320 are faster than 208
 - [A certified block that nobody holds](lost-blocks.md): why a fallback vote may wait for the block
 - [Blocks that only liars know to be final](unsettled-blocks.md): bounding a chain that is certified but not final
 - [Fetching a long chain that is not final](long-stretches.md): coming back to such a chain

@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BlockId, Committee, Signature, Slot, Stake, ValidatorId, quorum};
 
-/// How many seats a panel has, in a committee that is larger than that.
-pub const WITNESS_SEATS: u64 = 208;
+/// How many seats a panel has, in a committee that is larger than that. Fewer would do, if more of them had to
+/// agree. But with little over two thirds, a vote need seldom wait for the words of the farthest continents.
+pub const WITNESS_SEATS: u64 = 320;
 
 /// Liars hold fewer seats than this, and honest validators that run hold at least as many, in all but a bad draw.
-const CREDIBLE_SEATS: u64 = 80;
+const CREDIBLE_SEATS: u64 = 112;
 
 /// Two blocks that each have this many seats share [`CREDIBLE_SEATS`].
 const DECISIVE_SEATS: u64 = (WITNESS_SEATS + CREDIBLE_SEATS).div_ceil(2);
@@ -93,17 +94,17 @@ mod tests {
     #[test]
     fn a_bad_draw_is_rarer_than_one_slot_in_a_billion() {
         let panel = Panel::of(&Committee::new(Hash::ZERO, std::iter::repeat_n(1, 1_200)), 1);
-        assert_eq!((panel.decisive, panel.credible), (144, 80));
+        assert_eq!((panel.decisive, panel.credible), (216, 112));
         let too_many_liars = binomial_tail(0.2, panel.credible.min(2 * panel.decisive - WITNESS_SEATS));
         let too_few_alive = binomial_tail(0.4, WITNESS_SEATS - panel.credible + 1);
-        assert_eq!(format!("{too_many_liars:.1e} {too_few_alive:.1e}"), "6.8e-10 1.2e-10");
+        assert_eq!(format!("{too_many_liars:.1e} {too_few_alive:.1e}"), "2.9e-10 5.9e-20");
         assert!(too_many_liars + too_few_alive < 1e-9);
     }
 
     #[test]
     fn with_a_fifth_silent_nearly_every_block_is_still_decided() {
         let undecided = |silent| binomial_tail(silent, WITNESS_SEATS - DECISIVE_SEATS + 1);
-        assert_eq!(format!("{:.1e} {:.2}", undecided(0.2), undecided(0.25)), "8.2e-5 0.02");
+        assert_eq!(format!("{:.1e} {:.3}", undecided(0.2), undecided(0.25)), "5.0e-8 0.001");
     }
 
     #[test]

@@ -74,8 +74,8 @@ pub(crate) struct Witnesses {
 impl Default for Witnesses {
     fn default() -> Self {
         let (slots, waiting, first_slot, durable, syncing) = Default::default();
-        // Twice as fast as votes, for only a sixth of a large committee speaks, and every vote waits for it.
-        Self { slots, waiting, first_slot, durable, syncing, words: Paced::new(2) }
+        // Four times as fast as votes, for only a quarter of a large committee speaks, and every vote waits for it.
+        Self { slots, waiting, first_slot, durable, syncing, words: Paced::new(4) }
     }
 }
 
