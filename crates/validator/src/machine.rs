@@ -123,11 +123,13 @@ impl Validator {
             .upgradable
             .iter()
             .for_each(|header| committer.await_one_round(cx, peers, header, cx.timing.patience));
-        validator.consensus.votor().claims().for_each(|claim| validator.blocks.executor.on_certified(claim));
+        for claim in validator.consensus.votor().claims() {
+            validator.blocks.executor.on_certified(&mut validator.cx, claim);
+        }
         while let Some(output) = validator.blocks.poll() {
             validator.on_blocks_output(output);
         }
-        validator.blocks.follow_head(&mut validator.cx, validator.consensus.votor());
+        validator.blocks.follow_head(&validator.cx, validator.consensus.votor());
         validator
     }
 
@@ -327,7 +329,7 @@ impl Validator {
     fn on_outcome(&mut self, outcome: Outcome) {
         let cx = &mut self.cx;
         if outcome.is_of_work() {
-            cx.effects.backlog().on_done();
+            cx.effects.backlog().on_done(outcome.source());
         }
         match outcome {
             Outcome::Votes(checked) => self.consensus.on_checked(*checked),
@@ -336,8 +338,8 @@ impl Validator {
                 coded.into_iter().for_each(|coded| self.blocks.receiver.keep(cx.now, coded));
                 self.blocks.executor.on_rebuilt(cx, &slice.header, contents);
             }
-            Outcome::Checked(part, batch) => self.blocks.executor.on_checked(cx, part, batch),
-            Outcome::Signatures(block, good) => self.blocks.executor.on_signatures(cx, block, good),
+            Outcome::Hashed(slot, index, batch) => self.blocks.executor.on_hashed(cx, slot, index, batch),
+            Outcome::Signatures(source, good) => self.blocks.executor.on_signatures(cx, source, good),
             Outcome::Forwarded { genuine, forgers } => {
                 forgers.into_iter().for_each(|forger| self.peers.ban(cx, forger));
                 self.blocks.ledger().warm(genuine.iter().map(|it| &it.transfer.payment));
@@ -346,6 +348,7 @@ impl Validator {
             }
             Outcome::Finality(_, Some(finality)) => {
                 finality.certificates().into_iter().for_each(|it| self.lifecycle.on_certified(cx, it));
+                self.consensus.on_proven(&finality);
                 self.prove(*finality);
             }
             Outcome::Finality(from, None) => self.peers.ban(cx, from),
@@ -380,7 +383,7 @@ impl Validator {
             consensus::Output::Finalized(finality) => {
                 self.consensus.on_finalized(self.cx.now);
                 self.prove(finality);
-                self.blocks.follow_head(&mut self.cx, self.consensus.votor());
+                self.blocks.follow_head(&self.cx, self.consensus.votor());
             }
             // If we do not have it, it is being fetched.
             consensus::Output::WantHeader(block) => {
@@ -393,13 +396,13 @@ impl Validator {
 
     fn on_certified(&mut self, certificate: Certificate) {
         self.lifecycle.on_certified(&mut self.cx, &certificate);
-        self.blocks.executor.on_certified(certificate.claim);
+        self.blocks.executor.on_certified(&mut self.cx, certificate.claim);
         if self.lifecycle.is_news(certificate.claim.slot()) {
             self.peers.hear_signers(&self.cx, &certificate);
         }
         let collects = self.lifecycle.phase() != Phase::CatchingUp;
         self.consensus.on_certified(&mut self.cx, &self.peers, certificate, collects);
-        self.blocks.follow_head(&mut self.cx, self.consensus.votor());
+        self.blocks.follow_head(&self.cx, self.consensus.votor());
     }
 
     fn on_blocks_output(&mut self, output: blocks::Output) {
@@ -450,7 +453,7 @@ impl Validator {
         self.forwarder.on_final(&block);
         self.repair.on_final(block, has_certificates);
         self.witnesses.forget(&self.cx, view!(self));
-        self.blocks.follow_head(&mut self.cx, self.consensus.votor());
+        self.blocks.follow_head(&self.cx, self.consensus.votor());
         self.blocks.executor.execute_waiting(&mut self.cx);
         self.route();
         self.forwarder.review(&mut self.cx, view!(self));

@@ -81,6 +81,8 @@ impl Core {
             let now = self.now();
             if now >= check_at {
                 vitals.check(now, &self.machine.validator().status(now));
+                // The allocator gives back what has lain unused only when it is next busy, which may be with the next flood.
+                mimalloc::collect(false);
                 check_at = now + CHECK_INTERVAL;
             }
         }
@@ -113,6 +115,7 @@ impl Core {
                 self.shared.network.send(to, priority, messages.iter().map(Message::encode).collect());
             }
             Command::Run(job) => self.shared.jobs.run(job),
+            Command::Cancel(source) => self.shared.jobs.cancel(source),
             Command::Write(record) => self.write(record),
             Command::Sync(number) => self.disk_tasks.push(Task::Sync(number)),
             Command::Load(query) => {

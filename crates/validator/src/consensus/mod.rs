@@ -106,6 +106,16 @@ impl Consensus {
         self.votor.on_certificate(from, certificate);
     }
 
+    /// Takes verified certificates that a search for old ones has brought. If they are news, the ledger would otherwise
+    /// overtake the pool, which would keep all that lies between.
+    pub(crate) fn on_proven(&mut self, finality: &Finality) {
+        if finality.block().is_some_and(|block| block.slot > self.votor.finalized().slot) {
+            for certificate in finality.certificates() {
+                self.votor.on_verified(Verified::assume(certificate.clone()));
+            }
+        }
+    }
+
     pub(crate) fn on_checked(&mut self, checked: Checked) {
         self.votor.on_checked(checked);
     }
@@ -116,14 +126,19 @@ impl Consensus {
     }
 
     /// Algorithm 1's Block event. The block and its ancestors are in the log, so the vote's sync covers them.
+    ///
+    /// Once a later window has a final block, the vote could only go towards a one-round certificate, and might do so just
+    /// as others stop counting. Some would then have that certificate, and some never.
     pub(crate) fn on_block(&mut self, block: BlockId, parent: BlockId) {
-        self.votor.on_block(block, parent);
+        if Window::of(block.slot) >= Window::of(self.votor.finalized().slot) {
+            self.votor.on_block(block, parent);
+        }
     }
 
     /// Takes the next block of the final chain. Without a vote for it we could not vote for the rest of its window
     /// (Algorithm 2, line 10). One that was fetched has only now been executed, with all its ancestors in the log.
     pub(crate) fn on_final(&mut self, block: &Block) {
-        self.votor.on_block(block.id(), block.header().parent);
+        self.on_block(block.id(), block.header().parent);
     }
 
     pub(crate) fn on_header(&mut self, block: BlockId, parent: BlockId) {

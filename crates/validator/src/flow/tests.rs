@@ -27,8 +27,8 @@ fn a_fifth_of_the_stake_moves_nothing_and_a_quarter_is_followed() {
 /// Our capacity after a slot in which a full block came at once, and `checked` of its transfers were checked.
 fn capacity_after_a_burst(checked: usize) -> u16 {
     let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new(&Header::GENESIS));
-    (0..100).for_each(|_| bench.cx.effects.backlog().on_begun(Time::ZERO, 1_000));
-    (0..checked / 1_000).for_each(|_| bench.cx.effects.backlog().on_done());
+    (0..100).for_each(|_| bench.cx.effects.backlog().on_begun(Time::ZERO, None, 1_000));
+    (0..checked / 1_000).for_each(|_| bench.cx.effects.backlog().on_done(None));
     bench.wait(SLOT);
     flow.look(&mut bench.cx).capacity
 }
@@ -37,7 +37,7 @@ fn capacity_after_a_burst(checked: usize) -> u16 {
 fn workers_that_stumble_for_half_a_slot_are_not_behind() {
     let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new(&Header::GENESIS));
     bench.wait(SLOT / 2);
-    bench.cx.effects.backlog().on_begun(bench.cx.now, 1_000);
+    bench.cx.effects.backlog().on_begun(bench.cx.now, None, 1_000);
     bench.wait(SLOT / 2);
     assert_eq!(flow.look(&mut bench.cx), Report::WELL);
 }
@@ -62,7 +62,7 @@ fn only_one_who_is_not_well_reports() {
     let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new(&Header::GENESIS));
     flow.tick(&mut bench.cx, view!(bench), false);
     assert_eq!(bench.sent(), []);
-    bench.cx.effects.backlog().on_begun(Time::ZERO, 1);
+    bench.cx.effects.backlog().on_begun(Time::ZERO, None, 1);
     bench.wait(SLOT);
     flow.tick(&mut bench.cx, view!(bench), false);
     assert_eq!(bench.sent(), [Message::Report(Report { capacity: 12_000, lost_percent: 0 })]);
@@ -92,8 +92,8 @@ impl Loaded {
                 }
                 bench.wait(SLOT / 20);
             }
-            bench.cx.effects.backlog().on_begun(bench.cx.now, 16_000);
-            bench.cx.effects.backlog().on_done();
+            bench.cx.effects.backlog().on_begun(bench.cx.now, None, 16_000);
+            bench.cx.effects.backlog().on_done(None);
             flow.signs.is_catch_up_short = is_short;
             flow.look(&mut bench.cx).capacity
         };
@@ -121,7 +121,7 @@ fn liars_who_drop_pieces_and_answer_unevenly_move_nothing() {
 #[test]
 fn among_queues_we_grow_with_care_and_ask_for_no_more_pieces_for_the_loss_that_they_explain() {
     let [mut clear, mut queued] = [9, 9].map(Loaded::new);
-    (clear.1.capacity, queued.1.capacity) = (16_000.0, 16_000.0);
+    (clear.1.network_capacity, queued.1.network_capacity) = (16_000.0, 16_000.0);
     assert_eq!([clear.play(1, false, |_, _| 100), queued.play(1, false, through_queues)], [17_000, 16_250]);
     assert_eq!([clear, queued].map(|mut it| it.1.look(&mut it.0.cx).lost_percent), [9, 0]);
 }
@@ -139,6 +139,14 @@ fn a_send_queue_that_stands_is_enough() {
     let mut loaded = Loaded::new(0);
     loaded.1.on_unsent(&loaded.0.cx, SLOT);
     assert_eq!(loaded.play(1, false, |_, _| 100), 14_000);
+}
+
+#[test]
+fn what_a_hiccup_of_our_own_machine_cost_is_won_back_quickly_even_among_queues() {
+    let mut loaded = Loaded::new(0);
+    loaded.1.on_unsent(&loaded.0.cx, SLOT);
+    assert_eq!(loaded.play(10, false, through_queues), 14_000);
+    assert_eq!(loaded.1.capacity(), 24_000);
 }
 
 #[test]

@@ -65,7 +65,11 @@ pub(super) fn of_parsing(message: &Message) -> Nanos {
 
 /// On the core thread, apart from what [`of_record`] and the [`Meter`] tell.
 pub(super) fn of_event(event: &Event) -> Nanos {
-    let Event::Message { message, .. } = event else { return TICK };
+    let message = match event {
+        Event::Message { message, .. } => message,
+        Event::Submit { batch, .. } => return TICK + APPLY * batch.ids().len() as Nanos,
+        _ => return TICK,
+    };
     EVENT
         + match message {
             Message::Votes(votes) => VOTE * votes.len() as Nanos,
@@ -92,10 +96,7 @@ pub(super) fn of_job(outcome: &Outcome, metered: Nanos) -> Nanos {
     JOB + match outcome {
         Outcome::Encoded(coded) => ENCODE_PIECE * Nanos::from(coded.slice().header.needed),
         Outcome::Rebuilt { slice, .. } => REBUILD_PIECE * Nanos::from(slice.header.needed),
-        // Most checks are looked up and not run, so the meter has seen nothing.
-        Outcome::Checked(_, Some(batch)) => {
-            HASH_TRANSFER * batch.ids().len() as Nanos + of_signatures(batch.ids().len())
-        }
+        Outcome::Hashed(.., batch) => HASH_TRANSFER * batch.ids().len() as Nanos,
         Outcome::Forwarded { genuine, .. } => metered + HASH_TRANSFER * genuine.len() as Nanos,
         _ => metered,
     }
@@ -108,7 +109,7 @@ pub(super) fn of_read(answer: &Answer) -> Nanos {
     }
 }
 
-fn of_signatures(count: usize) -> Nanos {
+pub(super) fn of_signatures(count: usize) -> Nanos {
     if count == 1 { SIGNATURE } else { EIGHT_SIGNATURES * count.div_ceil(8) as Nanos }
 }
 
