@@ -74,3 +74,19 @@ tests:
           - {labels: '{alertname="TidewaterSlowDisk",instance="e"}', value: 1}
           - {labels: '{alertname="TidewaterNotServing",instance="f"}', value: 1}
           - {labels: '{alertname="TidewaterBanned",instance="g"}', value: 1}
+
+  - name: one drops no blocks and one remakes no shares, while one does both
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_since_final_seconds{instance="a"}', values: 0x100}
+      - {series: 'tidewater_first_whole_height{instance="a"}', values: 65x100}
+      - {series: 'tidewater_archive_lacking_shares{instance="b"}', values: 9x100}
+      - {series: 'tidewater_since_final_seconds{instance="c"}', values: 0x100}
+      - {series: 'tidewater_first_whole_height{instance="c"}', values: 65+128x100}
+      - {series: 'tidewater_archive_lacking_shares{instance="c"}', values: 900-1x100}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 100m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNotDropping",instance="a"}', value: 1}
+          - {labels: '{alertname="TidewaterSharesLacking",instance="b"}', value: 1}

@@ -98,6 +98,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.role }} thread of {{ $labels.instance }} has no time to spare."}
 
+      - alert: TidewaterNotDropping
+        expr: tidewater_first_whole_height > 1 and delta(tidewater_first_whole_height[30m]) == 0 and tidewater_since_final_seconds < 10
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has dropped no old block for an hour, so its disk grows fast."}
+
+      - alert: TidewaterSharesLacking
+        expr: tidewater_archive_lacking_shares > 2 and delta(tidewater_archive_lacking_shares[30m]) >= 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} lacks {{ $value }} shares of the archive, and is not making them."}
+
       # This one needs node_exporter, and the data folder's mount point.
       - alert: TidewaterDiskFilling
         expr: predict_linear(node_filesystem_avail_bytes{mountpoint="/var/lib/tidewater"}[6h], 3 * 86400) < 0

@@ -16,7 +16,9 @@ pub use query::{Account, Event, EvidenceList, SlotStatus, ValidatorInfo, Validat
 pub use statement::{DEFAULT_PAGE_TRANSFERS, MAX_PAGE_TRANSFERS, Position, Statement, StatementQuery};
 pub use status::{Health, Phase, SourceStatus, Stall, Status, Tally, Unanswered};
 pub use stream::{HEARTBEAT_INTERVAL, Inclusion, Rejection, StreamEvent};
-pub use transfer::{DEFAULT_WAIT_MS, MAX_TRANSFER_JSON_BYTES, MAX_WAIT_MS, SubmitQuery, TransferStatus};
+pub use transfer::{
+    DEFAULT_WAIT_MS, LookUpQuery, MAX_TRANSFER_JSON_BYTES, MAX_WAIT_MS, SubmitQuery, TransferStatus,
+};
 
 /// The media type of a stream: one JSON value a line.
 pub const NDJSON: &str = "application/x-ndjson";

@@ -36,6 +36,8 @@ pub enum Code {
     MethodNotAllowed,
     /// The validator cannot read this now, as when it is fetching a damaged block again.
     Unavailable,
+    /// The transfer is in no block that is held whole. To look among older ones takes its `expires`.
+    ExpiryNeeded,
     /// A code from a later version.
     #[serde(other)]
     Other,
@@ -73,6 +75,7 @@ impl Code {
             Self::NotFound => (404, "not_found", "There is no such thing"),
             Self::MethodNotAllowed => (405, "method_not_allowed", "The route does not take this method"),
             Self::Unavailable => (503, "unavailable", "The validator cannot answer this now"),
+            Self::ExpiryNeeded => (422, "expiry_needed", "An old transfer can be found only with its expiry"),
             Self::Other => (500, "other", "Something went wrong"),
         }
     }
@@ -96,6 +99,9 @@ impl Code {
             Self::BelowLeastBalance => {
                 "leave the sender nothing or at least the genesis's `least_balance`, and send at least that much to \
                  an empty account; the transfer stays valid until it expires"
+            }
+            Self::ExpiryNeeded => {
+                "ask again with the transfer's last height as `?expires=`, or submit the transfer itself"
             }
             Self::Banned => "send transfers to another validator",
             Self::Busy | Self::CatchingUp | Self::Unavailable | Self::Other => {

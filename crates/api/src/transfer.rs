@@ -28,6 +28,14 @@ impl SubmitQuery {
     }
 }
 
+/// The query of `GET /v1/transfers/{id}`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct LookUpQuery {
+    /// The transfer's own `expires`. Without it, only the blocks that are held whole can be searched.
+    pub expires: Option<u64>,
+}
+
 /// What has become of a transfer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "status", rename_all = "snake_case")]

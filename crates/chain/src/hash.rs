@@ -43,6 +43,8 @@ pub enum Domain {
     Witness,
     /// A validator's signature over a digest of something other than a vote.
     Attestation,
+    /// The digest of an archived volume's manifest.
+    Volume,
 }
 
 impl Domain {
@@ -58,6 +60,7 @@ impl Domain {
             Self::Seal => b"tidewater/seal",
             Self::Witness => b"tidewater/witness",
             Self::Attestation => b"tidewater/attestation",
+            Self::Volume => b"tidewater/volume",
         }
     }
 

@@ -80,6 +80,9 @@ impl ListTransfers {
 pub(crate) struct FetchReceipt {
     /// The transfer's id
     id: TransferId,
+    /// The transfer's last height. Validators need it for one that is older than the blocks they keep whole
+    #[arg(long, value_name = "HEIGHT")]
+    expires: Option<u64>,
     /// Where to save the receipt [default: receipt-ID.json]
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -90,7 +93,7 @@ pub(crate) struct FetchReceipt {
 impl FetchReceipt {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let client = self.connection.client()?;
-        let receipt = client.receipt(&self.id).await?.context(
+        let receipt = client.receipt(&self.id, self.expires).await?.context(
             "no validator that was asked has this transfer in a final block; check the id, or ask again later",
         )?;
         let path = self.receipt.unwrap_or_else(|| default_receipt_path(&self.id));

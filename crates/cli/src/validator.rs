@@ -77,6 +77,9 @@ pub(crate) struct Run {
     /// Serve HTTP here, whatever the config says
     #[arg(long, value_name = "IP:PORT")]
     api: Option<SocketAddr>,
+    /// Keep this many of the latest blocks whole, whatever the config says
+    #[arg(long, value_name = "N")]
+    retain_blocks: Option<u64>,
     /// Append the time of each step of each block to this file, as lines of JSON. It grows without limit
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
@@ -90,6 +93,7 @@ impl Run {
         let config = Config::load(&self.config)?;
         let hooks =
             Hooks { notes: self.trace.as_deref().map(trace::writer).transpose()?, ..Hooks::default() };
-        tidewater_node::run(&Config { api: self.api.unwrap_or(config.api), ..config }, hooks)
+        let retain_blocks = self.retain_blocks.unwrap_or(config.retain_blocks);
+        tidewater_node::run(&Config { api: self.api.unwrap_or(config.api), retain_blocks, ..config }, hooks)
     }
 }

@@ -80,9 +80,12 @@ impl Client {
     }
 
     /// The receipt of a transfer, however old. `None` if no validator has one, which proves nothing.
-    pub async fn receipt(&self, id: &TransferId) -> Result<Option<Receipt>, Error> {
-        let question =
-            |validator| async move { self.check_receipt(id, Endpoint::transfer(validator, id).await?) };
+    ///
+    /// Validators need the transfer's `expires` to find it in blocks that they no longer hold whole.
+    pub async fn receipt(&self, id: &TransferId, expires: Option<Height>) -> Result<Option<Receipt>, Error> {
+        let question = |validator| async move {
+            self.check_receipt(id, Endpoint::transfer(validator, id, expires).await?)
+        };
         optional(self.roster.ask(&self.timing, question).await)
     }
 

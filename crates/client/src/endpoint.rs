@@ -86,8 +86,9 @@ impl Endpoint {
     }
 
     /// What has become of a transfer.
-    pub async fn transfer(&self, id: &TransferId) -> Result<TransferStatus, Fault> {
-        self.get(&format!("/v1/transfers/{id}")).await
+    pub async fn transfer(&self, id: &TransferId, expires: Option<Height>) -> Result<TransferStatus, Fault> {
+        let query = expires.map_or_else(String::new, |expires| format!("?expires={expires}"));
+        self.get(&format!("/v1/transfers/{id}{query}")).await
     }
 
     /// What has become of a slot.

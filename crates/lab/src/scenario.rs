@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tidewater_archive::{DEFAULT_RETAINED_BLOCKS, check_retention};
 use tidewater_chain::{DEFAULT_REPLAY_WINDOW, MAX_VALIDATORS};
 
 use crate::expect::Bounds;
@@ -40,6 +41,10 @@ pub struct Scenario {
     pub expiry_blocks: u64,
     /// The time from one block to the next.
     pub slot_ms: u32,
+    /// The genesis's replay window, in blocks.
+    pub replay_window: u64,
+    /// How many of the latest blocks each validator keeps whole.
+    pub retain_blocks: u64,
     /// The genesis's cap on a relay's share.
     pub relay_cap_percent: Option<u32>,
     /// Each validator's worker threads.
@@ -84,6 +89,8 @@ impl Default for Scenario {
             failover: true,
             expiry_blocks: 150,
             slot_ms: 400,
+            replay_window: DEFAULT_REPLAY_WINDOW,
+            retain_blocks: DEFAULT_RETAINED_BLOCKS,
             relay_cap_percent: None,
             workers: None,
             crash_percent: 0.0,
@@ -207,9 +214,11 @@ impl Scenario {
         ensure!(self.clients.is_none_or(|n| (1..=most).contains(&n)), "clients must be from 1 to {most}");
         ensure!((2..=1_000_000_000).contains(&self.accounts), "accounts must be from 2 to a billion");
         ensure!(
-            (1..DEFAULT_REPLAY_WINDOW).contains(&self.expiry_blocks),
-            "expiry_blocks must be from 1 to below {DEFAULT_REPLAY_WINDOW}"
+            (1..self.replay_window).contains(&self.expiry_blocks),
+            "expiry_blocks must be from 1 to below the replay window, {}",
+            self.replay_window
         );
+        check_retention(self.replay_window, self.retain_blocks).map_err(anyhow::Error::msg)?;
         let percents = [self.crash_percent, self.byzantine_percent];
         ensure!(percents.iter().all(|p| (0.0..=100.0).contains(p)), "a percentage must be from 0 to 100");
         let sound = |step: &Step| (0.0..=1e6).contains(&step.rate) && step.seconds > 0.0;
@@ -258,6 +267,9 @@ pub struct Flags {
     /// The time from one block to the next [default: 400]
     #[arg(long, value_name = "MS")]
     pub slot_ms: Option<u32>,
+    /// How many of the latest blocks each validator keeps whole [default: 216000]
+    #[arg(long, value_name = "N")]
+    pub retain_blocks: Option<u64>,
 }
 
 impl Flags {
@@ -279,6 +291,7 @@ impl Flags {
             byzantine_percent: self.byzantine_percent.unwrap_or(file.byzantine_percent),
             lie: self.lie.or(file.lie),
             slot_ms: self.slot_ms.unwrap_or(file.slot_ms),
+            retain_blocks: self.retain_blocks.unwrap_or(file.retain_blocks),
             ..file
         };
         scenario.check()?;

@@ -7,6 +7,8 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use tidewater_archive::DEFAULT_RETAINED_BLOCKS;
+use tidewater_chain::Height;
 use tidewater_validator::Tuning;
 
 const DEFAULT_WORKERS: usize = 4;
@@ -51,6 +53,8 @@ pub struct Config {
     pub api: SocketAddr,
     /// How many threads check blocks. `None` is one a core, up to four.
     pub workers: Option<usize>,
+    /// How many of the latest final blocks stay whole on this disk.
+    pub retain_blocks: Height,
     /// Choices that bear on speed, never on safety.
     pub tuning: Tuning,
 }
@@ -65,6 +69,7 @@ impl Default for Config {
             listen: None,
             api: (Ipv4Addr::LOCALHOST, 8700).into(),
             workers: None,
+            retain_blocks: DEFAULT_RETAINED_BLOCKS,
             tuning: Tuning::default(),
         }
     }
@@ -113,7 +118,7 @@ impl Config {
         let listen =
             self.listen.map_or("# listen = \"0.0.0.0:8600\"".into(), |at| format!("listen = \"{at}\""));
         let workers = self.workers.map_or("# workers = 4".into(), |count| format!("workers = {count}"));
-        let (api, tuning) = (self.api, render_tuning(&self.tuning));
+        let (api, retain_blocks, tuning) = (self.api, self.retain_blocks, render_tuning(&self.tuning));
         format!(
             r#"# A Tidewater validator. Relative paths are taken from this file's folder.
 
@@ -135,6 +140,10 @@ api = "{api}"
 
 # Threads that decode blocks and check their signatures. By default: one a core, up to four.
 {workers}
+
+# How many of the latest blocks stay whole here: 216000 are a day. Of older ones this validator keeps only its share,
+# and rebuilds them from its peers when asked. It must be at least the genesis's replay window.
+retain_blocks = {retain_blocks}
 
 # These bear on speed, never on safety. The defaults suit most.
 [tuning]

@@ -8,6 +8,7 @@ use tidewater_validator::{Job, Machine, Note, Validator};
 
 type WrapWire = Box<dyn FnOnce(Arc<dyn Wire>) -> Arc<dyn Wire> + Send>;
 type WrapMachine = Box<dyn FnOnce(Validator, Arc<dyn Signer>, Arc<Chain>) -> Box<dyn Machine> + Send>;
+pub(crate) type WrapArchive = Box<dyn FnMut(&mut Vec<tidewater_archive::Message>) + Send>;
 pub(crate) type WatchNotes = Box<dyn FnMut(&Note) + Send>;
 pub(crate) type WatchJobs = Arc<dyn Fn(&Job) + Send + Sync>;
 
@@ -19,6 +20,8 @@ pub struct Hooks {
     pub wire: Option<WrapWire>,
     /// Wraps the state machine.
     pub machine: Option<WrapMachine>,
+    /// May change what the archivist is about to send to one peer.
+    pub archive: Option<WrapArchive>,
     /// Sees every note. It runs on the core thread, so it must not block.
     pub notes: Option<WatchNotes>,
     /// Sees every job of the workers, on the thread that is about to do it.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use tidewater_archive::check_retention;
 use tidewater_chain::{KeySigner, Signer};
 use tidewater_net::{Peer, RECEIVE_BUFFER_BYTES, UdpWire, Wire};
 use tidewater_store::Opened;
@@ -54,6 +55,7 @@ impl Node {
     /// Opens the ports and the data folder, and starts the threads.
     pub fn start(config: &Config, hooks: Hooks) -> Result<Self> {
         let identity = Identity::load(config)?;
+        check_retention(identity.chain.replay_window(), config.retain_blocks).map_err(anyhow::Error::msg)?;
         let listen = config.listen.map_or_else(|| identity.default_listen(), Ok)?;
         let listener = Listener::bind(config.api)?;
         let links = identity.links(listen);
@@ -103,6 +105,8 @@ impl Node {
             workers,
             notes,
             watch: hooks.jobs,
+            retained: config.retain_blocks,
+            wrap_archive: hooks.archive,
         };
         let (runtime, notices) = Runtime::start(parts, &halt)?;
         let server = Server::start(listener, runtime.service(), notices, &halt)?;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Event, Health, Problem, Status};
+use tidewater_archive::{Answer, Question};
 use tidewater_chain::{
     Address, Batch, Block, BlockId, Chain, Evidence, Finality, FinalityProof, Height, TransferId,
 };
@@ -15,6 +16,7 @@ use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::sync::{Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout;
 
+use crate::http::explain;
 use crate::metrics::{Metrics, Scrape};
 use crate::verifier::RememberingVerifier;
 
@@ -64,6 +66,11 @@ pub trait Backend: Send + Sync {
 
     /// Fetches a damaged final block again.
     fn mend(&self, block: BlockId);
+
+    /// Answers a question about the blocks that are not held whole.
+    fn recall(&self, _question: Question) -> Asked<'_, Answer> {
+        Box::pin(async { Ok(Answer::Unavailable) })
+    }
 }
 
 /// The answer of [`Backend::mentions`].
@@ -231,20 +238,56 @@ impl Service {
         height: Height,
         read: impl FnOnce(&Archive) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Problem> {
+        self.read_held(height, read).await?.map_err(|_| Code::Unavailable.into())
+    }
+
+    /// Like [`Self::read`]. If the answer is among the blocks that are not held whole, it gives the first that is.
+    pub(crate) async fn read_held<T: Send + 'static>(
+        &self,
+        height: Height,
+        read: impl FnOnce(&Archive) -> Result<T, Error> + Send + 'static,
+    ) -> Result<Result<T, Height>, Problem> {
         timeout(PATIENCE, self.archived(height)).await.map_err(|_| Code::Busy)?;
         let (archive, (reply, answer)) = (self.archive.clone(), oneshot::channel());
         // Work for a client that has left is skipped.
         tokio::task::spawn_blocking(move || (!reply.is_closed()).then(|| drop(reply.send(read(&archive)))));
         let outcome = timeout(PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(Code::Busy)?;
-        outcome.map_err(|error| {
-            report_failure(&error, &*self.backend);
-            Code::Unavailable.into()
-        })
+        match outcome {
+            Ok(found) => Ok(Ok(found)),
+            Err(Error::Pruned { first }) => Ok(Err(first)),
+            Err(error) => {
+                report_failure(&error, &*self.backend);
+                Err(Code::Unavailable.into())
+            }
+        }
+    }
+
+    /// Has the coded archive find a proof.
+    pub(crate) async fn recall_proof(&self, question: Question) -> Result<FinalityProof, Problem> {
+        match self.backend.recall(question).await? {
+            Answer::Proof(proof) => Ok(proof),
+            other => Err(refusal(&other)),
+        }
+    }
+
+    /// Has the coded archive rebuild a block. `None` is certain: there is no such block.
+    pub(crate) async fn recall_block(
+        &self,
+        question: Question,
+    ) -> Result<Option<(Arc<Block>, FinalityProof)>, Problem> {
+        match self.backend.recall(question).await? {
+            Answer::Block(block, proof) => Ok(Some((block, proof))),
+            Answer::Absent => Ok(None),
+            other => Err(refusal(&other)),
+        }
     }
 
     /// The proof of the final block at `height`.
     pub(crate) async fn proof(&self, height: Height) -> Result<FinalityProof, Problem> {
-        self.read(height, move |archive| archive.proof(height)).await?.ok_or(Code::Unavailable.into())
+        match self.read_held(height, move |archive| archive.proof(height)).await? {
+            Ok(proof) => proof.ok_or(Code::Unavailable.into()),
+            Err(_) => self.recall_proof(Question::Proof(height)).await,
+        }
     }
 
     /// The final block at `height`, if the archive has it in memory.
@@ -259,19 +302,33 @@ impl Service {
         height: Height,
         then: impl FnOnce(Arc<Block>, FinalityProof) -> T + Send + 'static,
     ) -> Result<T, Problem> {
+        if height < self.archive.first() {
+            let (block, proof) =
+                self.recall_block(Question::Block(height)).await?.ok_or(Code::Unavailable)?;
+            let outcome = tokio::task::spawn_blocking(move || then(block, proof)).await;
+            return outcome.map_err(|_| Code::Unavailable.into());
+        }
         let turn = timeout(PATIENCE, self.block_reads.clone().acquire_owned()).await;
         let turn = turn.ok().and_then(Result::ok).ok_or(Code::Busy)?;
-        let outcome = self.read(height, move |archive| {
+        let outcome = self.read_held(height, move |archive| {
             let _held = turn;
             Ok(archive.block(height)?.zip(archive.proof(height)?).map(|(block, proof)| then(block, proof)))
         });
-        outcome.await?.ok_or(Code::Unavailable.into())
+        // If it was dropped just now, the next try goes to the coded archive.
+        outcome.await?.map_err(|_| Code::Busy)?.ok_or(Code::Unavailable.into())
+    }
+}
+
+fn refusal(answer: &Answer) -> Problem {
+    match answer {
+        Answer::Busy => Code::Busy.into(),
+        _ => explain(Code::Unavailable, "too few peers have sent their shares of that block"),
     }
 }
 
 /// Logs a failed read, and has a damaged block fetched again.
 pub fn report_failure(error: &Error, backend: &dyn Backend) {
-    if !matches!(error, Error::Reindexing) {
+    if !matches!(error, Error::Reindexing | Error::Pruned { .. }) {
         tracing::warn!(%error, "cannot read the archive");
     }
     if let Error::Damaged { block } = error {

@@ -169,7 +169,11 @@ impl PacedFile {
         Ok(())
     }
 
-    /// Makes the file durable as `path`, which is in the same folder.
+    pub(crate) fn discard(self) -> Result<()> {
+        remove(&self.draft)
+    }
+
+    /// Makes the file durable as `path`, which is on the same file system.
     pub(crate) fn finish(mut self, path: &Path) -> Result<()> {
         self.file.write_all(&self.step).and_then(|()| self.file.sync_all()).context("write", &self.draft)?;
         fs::rename(&self.draft, path).context("create", path)?;

@@ -15,6 +15,7 @@ use crate::task::Closing;
 const LABEL: &str = "label";
 pub(crate) const LOG: &str = "log";
 pub(crate) const IDS: &str = "ids";
+pub(crate) const SHARES: &str = "shares";
 pub(crate) const CHECKPOINTS: &str = "checkpoints";
 
 /// Goes up with every change to how the folder is laid out.
@@ -82,7 +83,7 @@ impl Folder {
         let stored = if_present(files::read(&path)).context("read", &path)?.unwrap_or_default();
         // Before anything changes, for a folder that is refused must stay as it is.
         Label::decode(&stored).map_or(Ok(()), |label| label.check(dir, chain_id))?;
-        for part in [LOG, IDS, CHECKPOINTS].map(|name| dir.join(name)) {
+        for part in [LOG, IDS, CHECKPOINTS, SHARES].map(|name| dir.join(name)) {
             fs::create_dir_all(&part).context("create", &part)?;
             remove_drafts(&part)?;
         }

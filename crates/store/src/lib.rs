@@ -21,6 +21,7 @@ pub mod retention;
 mod scan;
 mod seal;
 mod segments;
+mod shares;
 mod task;
 
 pub use archive::Archive;
@@ -28,6 +29,7 @@ pub use error::{Error, Result};
 pub use folder::chain_id;
 pub use log::Log;
 pub use recovery::{Opened, init, open, open_with};
+pub use shares::Shares;
 
 /// How much may gather in the log and in memory before it is put in order. This is what a restart must redo.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

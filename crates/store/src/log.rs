@@ -17,7 +17,7 @@ use crate::retention::{MAX_RECORD_BYTES, Parts};
 use crate::seal::encode;
 use crate::segments::Position;
 use crate::task::{Closing, Task};
-use crate::{Archive, stagger, weight};
+use crate::{Archive, Shares, stagger, weight};
 
 /// Catching up casts no votes, so nothing else would sync, and the first vote would wait for all of it.
 const MAX_UNSYNCED_BYTES: u64 = 1 << 27;
@@ -132,6 +132,11 @@ impl Log {
             return;
         }
         let _kept_for_later = self.guard(|log| log.begin_checkpoint(snapshot, log.closing.clone()));
+    }
+
+    /// The coded archive's files in the same folder. Only one of these may write.
+    pub fn shares(&self) -> Shares {
+        Shares::of(&self.folder)
     }
 
     /// Gives up the final blocks below `first`. The disk has their room back once no checkpoint needs them.

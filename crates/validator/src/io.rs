@@ -55,6 +55,8 @@ pub enum Event {
     Clock(UnixMs),
     /// A stored final block failed its checksums, and should be fetched again.
     Damaged(BlockId),
+    /// The archivist has rebuilt a final block that we lack. Its own certificates, if it has any, have been verified.
+    Archived(Arc<Block>, Option<Box<Finality>>),
     /// The operator confirms that the disk is no copy: it holds all that this validator last wrote.
     Confirm,
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewater_archive::Outlook;
 use tidewater_chain::{
     Batch, Block, BlockId, Certificate, Chain, Finality, Recovered, Signer, Slot, Stake, TransferId,
     ValidatorId, Verifier,
@@ -25,6 +26,7 @@ use crate::leader::Leader;
 use crate::lifecycle::Lifecycle;
 use crate::peers::Peers;
 use crate::policy::Timing;
+use crate::policy::blocks::BEHIND_SLOTS;
 use crate::repair::Repair;
 use crate::view::view;
 use crate::witnesses::Witnesses;
@@ -158,6 +160,14 @@ impl Validator {
         self.consensus.votor().footprint() + self.blocks.footprint() + self.witnesses.footprint()
     }
 
+    /// What its archivist needs to know.
+    pub fn outlook(&self) -> Outlook {
+        // Nobody drops a block of the replay window.
+        let near = self.cx.chain.replay_window().min(BEHIND_SLOTS);
+        let is_behind = self.consensus.votor().finalized().slot > self.cx.tip_slot + near;
+        Outlook { is_behind, is_swamped: self.flow.is_swamped() }
+    }
+
     /// How the validator is doing.
     pub fn status(&self, now: Time) -> Status {
         let (votor, progress, committee) =
@@ -226,6 +236,10 @@ impl Validator {
             Event::Unsent(waited) => self.flow.on_unsent(cx, waited),
             Event::Clock(reading) => cx.wall_clock = (reading, cx.now),
             Event::Damaged(block) => self.blocks.resolver.on_damaged(block),
+            Event::Archived(block, finality) => {
+                self.blocks.resolver.on_archived(cx, &mut self.blocks.executor, block);
+                finality.into_iter().for_each(|finality| self.on_old_finality(*finality));
+            }
             Event::Confirm => self.lifecycle.confirm_log(cx),
         }
     }
@@ -257,7 +271,7 @@ impl Validator {
             Message::Hello(hello) if lifecycle.can_answer_hellos() && peers.may_inform(cx.now, from) => {
                 lifecycle.answer_hello(cx, consensus.votor(), from, &hello);
             }
-            Message::Ask(_) | Message::Hello(_) => {}
+            Message::Ask(_) | Message::Hello(_) | Message::Archive(_) => {}
             Message::WantOneRound(slot) => self.answer_one_round(from, slot),
             Message::Ping(stamp) => self.answer_ping(from, stamp),
             Message::Pong { stamp, banned, voting } => {
@@ -346,13 +360,15 @@ impl Validator {
                 self.leader.on_checked(cx, genuine);
                 self.mind_own_queue();
             }
-            Outcome::Finality(_, Some(finality)) => {
-                finality.certificates().into_iter().for_each(|it| self.lifecycle.on_certified(cx, it));
-                self.consensus.on_proven(&finality);
-                self.prove(*finality);
-            }
+            Outcome::Finality(_, Some(finality)) => self.on_old_finality(*finality),
             Outcome::Finality(from, None) => self.peers.ban(cx, from),
         }
+    }
+
+    fn on_old_finality(&mut self, finality: Finality) {
+        finality.certificates().into_iter().for_each(|it| self.lifecycle.on_certified(&mut self.cx, it));
+        self.consensus.on_proven(&finality);
+        self.prove(finality);
     }
 
     fn on_encoded(&mut self, coded: CodedSlice) {

@@ -109,6 +109,8 @@ pub enum Message {
     Witnessed(Box<SealedHeader>),
     /// To the coming leaders, from one who is short of pieces or of time.
     Report(Report),
+    /// From one archivist to another. The driver hands it over, and the validator never sees it.
+    Archive(tidewater_archive::Message),
 }
 
 /// A [`Seal`] as it travels. With the header, one who lacks the block can ask for its transfers at once.
@@ -278,7 +280,7 @@ impl Message {
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,
             Self::Block(BlockReply::Busy { .. }) => Priority::Live,
-            Self::RepairedPiece(_) | Self::Block(_) | Self::Finality(_) => Priority::Bulk,
+            Self::RepairedPiece(_) | Self::Block(_) | Self::Finality(_) | Self::Archive(_) => Priority::Bulk,
         }
     }
 }

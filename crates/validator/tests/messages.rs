@@ -5,10 +5,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use tidewater_archive::{CHUNK_BYTES, Parcel};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Aggregate, Batch, Block, Body, Certificate, Claim, Finality, Header, MAX_BLOCK_TRANSFERS, MAX_VALIDATORS,
-    Signer, ValidatorId, Vote,
+    Aggregate, Batch, Block, Body, Certificate, Claim, Finality, Hash, Header, MAX_BLOCK_TRANSFERS,
+    MAX_VALIDATORS, Signer, ValidatorId, Vote,
 };
 use tidewater_rotor::{
     BlockReply, BlockRequest, CodedSlice, MAX_NEEDED, MAX_PIECE_BYTES, PieceRequest, PieceSet, Redundancy,
@@ -24,7 +25,21 @@ fn largest() -> Vec<(&'static str, Message)> {
     let test = TestChain::new(&[1]);
     let batch = Batch::new(&test.chain.id(), vec![test.transfer(0, 1, 2, 3, 4); MAX_BLOCK_TRANSFERS]);
     let block = Block::seal(&test.chain.id(), 7, &Header::GENESIS, 30, Body::from(&batch));
-    [about_votes(&test, &block), about_blocks(&test, &block)].concat()
+    [about_votes(&test, &block), about_blocks(&test, &block), about_the_archive()].concat()
+}
+
+fn about_the_archive() -> Vec<(&'static str, Message)> {
+    use tidewater_archive::Message::{Call, Chunk, Refused, Want, Word};
+    let (parcel, bytes) = (Parcel::Cell(9, 3), vec![7; CHUNK_BYTES].into());
+    let word = tidewater_archive::Word { share: Some(Hash([5; 32])), has_dropped: true };
+    let messages = [
+        ("archive_call", Call(9)),
+        ("archive_word", Word(9, word)),
+        ("archive_want", Want { parcel, from: 2, words: vec![6; 8] }),
+        ("archive_chunk", Chunk { parcel, total: 5000, index: 1, bytes }),
+        ("archive_refused", Refused(Parcel::Catalogue(9))),
+    ];
+    messages.map(|(name, message)| (name, Message::Archive(message))).into()
 }
 
 fn about_votes(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> {

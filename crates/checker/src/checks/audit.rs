@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::Case;
+use super::{Case, parse_hash};
 use crate::chain::{CHAIN_FILE, check_block};
 use crate::format::Hex;
 use crate::record::{Answer, Entries, Line, Purpose, Request, files};
@@ -54,6 +54,16 @@ fn refused_block(request: &Request) -> Option<u64> {
     request.subject("/v1/blocks/").filter(|_| refused)?.parse().ok()
 }
 
+/// The height of a transfer whose receipt the audit asked for and did not get. Without the transfer's expiry, a validator
+/// may say that it needs that.
+fn refused_receipt(case: &Case, request: &Request) -> Option<u64> {
+    let is_excused = request.answer.is_problem("expiry_needed") && !request.path.contains("?expires=");
+    let refused =
+        request.purpose == Purpose::Audit && !is_excused && !matches!(request.answer, Answer::Receipt(_));
+    let id = parse_hash(request.subject("/v1/transfers/").filter(|_| refused)?)?;
+    case.chain.find(&id).map(|place| place.height.into())
+}
+
 pub(super) fn check(case: &Case) {
     check_refusals(case);
     check_lines(case);
@@ -61,13 +71,15 @@ pub(super) fn check(case: &Case) {
     check_coverage(case);
 }
 
-/// An honest validator that has had time to catch up serves every block that has been final for a while.
+/// An honest validator that has had time to catch up serves every block, and every receipt, that has been final for a while.
 fn check_refusals(case: &Case) {
     let Case { record, timeline, findings, .. } = case;
     let seen = case.witness.seen();
     let mut excused = 0;
     for request in record.log.requests().filter(|request| record.is_honest(request.validator)) {
-        let Some(height) = refused_block(request) else { continue };
+        let Some(height) = refused_block(request).or_else(|| refused_receipt(case, request)) else {
+            continue;
+        };
         let since_us = request.sent_us.saturating_sub(timeline.patience_us());
         let member = |at_us| timeline.at(at_us).members[request.validator];
         let settled = member(since_us).restart == member(request.at_us).restart
@@ -77,7 +89,10 @@ fn check_refusals(case: &Case) {
             || member(since_us).is_back() && !timeline.at(since_us).disturbed;
         if settled && could_fetch && height <= seen.height_at(since_us) && !request.answer.is_problem("busy")
         {
-            findings.violate(Rule::Rebuildable, format!("{request}, did not serve that final block"));
+            findings.violate(
+                Rule::Rebuildable,
+                format!("{request}, did not serve that final block, or that receipt"),
+            );
         } else {
             excused += 1;
         }

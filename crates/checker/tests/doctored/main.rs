@@ -126,6 +126,20 @@ fn blocks_that_cannot_be_rebuilt() {
 }
 
 #[test]
+fn old_receipts_that_cannot_be_had() {
+    let ask = |query: &'static str, body: serde_json::Value| {
+        move |run: &mut Run| {
+            let id = run.forge.transfer_id(&run.blocks[1].transfers[0]);
+            run.ask(AUDIT_MS, 2, &format!("/v1/transfers/{id}{query}"), body.clone());
+        }
+    };
+    breaks(&[], ask("", json!({"code": "expiry_needed"})));
+    breaks(&["rebuildable"], ask("", json!({"status": "unknown"})));
+    breaks(&["rebuildable"], ask("?expires=9", json!({"code": "expiry_needed"})));
+    breaks(&["rebuildable"], ask("?expires=9", json!({"code": "unavailable"})));
+}
+
+#[test]
 fn slow_slots() {
     breaks(&["two_seconds_certified", "two_seconds_final"], |run| {
         stall(run, 6_100..8_100);

@@ -71,9 +71,18 @@ impl Node {
 pub(super) struct Children(Vec<(Node, Child)>);
 
 impl Children {
-    pub(super) fn start(folder: &Folder, count: u16, follower: SocketAddr) -> Result<Self> {
-        let start =
-            |node| Ok((node, spawn(folder, node, count).with_context(|| format!("cannot start {node}"))?));
+    pub(super) fn start(
+        folder: &Folder,
+        count: u16,
+        follower: SocketAddr,
+        retain_blocks: Option<u64>,
+    ) -> Result<Self> {
+        let start = |node| {
+            Ok((
+                node,
+                spawn(folder, node, count, retain_blocks).with_context(|| format!("cannot start {node}"))?,
+            ))
+        };
         (0..count)
             .map(Node::Validator)
             .chain([Node::Follower(follower)])
@@ -108,10 +117,12 @@ impl Children {
     }
 }
 
-fn spawn(folder: &Folder, node: Node, validators: u16) -> std::io::Result<Child> {
+fn spawn(folder: &Folder, node: Node, validators: u16, retain_blocks: Option<u64>) -> std::io::Result<Child> {
+    let retain_blocks = retain_blocks.filter(|_| matches!(node, Node::Validator(_)));
     Command::new(std::env::current_exe()?)
         .args(node.arguments(folder, validators))
         .args(["--parent", &std::process::id().to_string()])
+        .args(retain_blocks.map(|blocks| format!("--retain-blocks={blocks}")))
         .stdin(Stdio::null())
         .stdout(Stdio::null())
         .stderr(File::options().create(true).append(true).open(node.log(folder))?)

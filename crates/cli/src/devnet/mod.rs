@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::value_parser;
+use tidewater_archive::check_retention;
 use tidewater_chain::{Chain, MAX_VALIDATORS};
 use tidewater_client::{Client, Endpoint};
 use tidewater_node::{Config, Confirmation};
@@ -45,6 +46,9 @@ pub(crate) struct Devnet {
     /// Validator k serves HTTP on PORT + k, and the follower on the next. A new chain takes the validators' numbers for UDP too
     #[arg(long, value_name = "PORT", default_value_t = 8700, value_parser = value_parser!(u16).range(1..))]
     api_port: u16,
+    /// How many of the latest blocks each validator keeps whole [default: 216000, a day]
+    #[arg(long, value_name = "N")]
+    retain_blocks: Option<u64>,
 }
 
 impl Devnet {
@@ -53,9 +57,12 @@ impl Devnet {
         let interrupted = interruption()?;
         let folder = Folder::lock(self.dir, self.api_port)?;
         let chain = folder.open(self.validators)?;
+        if let Some(blocks) = self.retain_blocks {
+            check_retention(chain.replay_window(), blocks).map_err(anyhow::Error::msg)?;
+        }
         let count = chain.committee(0).ids().end;
         let follower = folder.follower_address(count)?;
-        let mut children = Children::start(&folder, count, follower)?;
+        let mut children = Children::start(&folder, count, follower, self.retain_blocks)?;
         confirm_disks(&folder, count)?;
         let outcome = tokio::select! {
             () = interrupted => Ok(()),

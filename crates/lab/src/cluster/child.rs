@@ -14,7 +14,7 @@ use super::trace;
 use crate::brake::Brake;
 use crate::fault::Fault;
 use crate::flood::{Flood, Flooder, Junk, Stuffer};
-use crate::liars::{self, Lie};
+use crate::liars::{self, Lie, LyingArchivist};
 use crate::plan::Plan;
 
 /// Runs validator `id` of the plan in `plan_dir`. Faults of its links and workers arrive as lines on its standard input, and it
@@ -45,7 +45,8 @@ pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<
         let seed = plan.scenario.seed;
         let floods = lie == Lie::Flood && plan.scenario.floods.contains(&Flood::Validator);
         let junk = plan.scenario.floods.iter().copied().find(|flood| lie == Lie::Censor && flood.is_junk());
-        let scenario = plan.scenario.clone();
+        let (scenario, mut archivist) = (plan.scenario.clone(), LyingArchivist::new(seed, id));
+        hooks.archive = Some(Box::new(move |messages| archivist.rewrite(messages)));
         hooks.machine = Some(Box::new(move |validator, signer, chain| {
             if let Some(flood) = junk {
                 return Box::new(Stuffer::new(Junk::new(flood, chain.id(), &scenario), validator, chain));

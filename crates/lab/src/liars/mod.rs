@@ -5,6 +5,7 @@
 
 mod ahead;
 mod aimed;
+mod archivist;
 mod leader;
 mod lie;
 mod peer;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use tidewater_chain::{Signer, Slot, ValidatorId, Verifier};
 use tidewater_validator::{Command, Event, Machine, Message, Time, Validator};
 
+pub use archivist::LyingArchivist;
 use leader::Leader;
 pub use lie::Lie;
 use peer::Peer;

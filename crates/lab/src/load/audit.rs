@@ -22,6 +22,7 @@ const MAX_AUDITED: usize = 40;
 const CHANCES: usize = 3;
 const BALANCES_PER_VALIDATOR: usize = 24;
 const OLD_BLOCKS_PER_VALIDATOR: u64 = 8;
+const OLD_RECEIPTS_PER_VALIDATOR: usize = 6;
 /// Far validators take a third of a second to answer, and there are thousands of questions.
 const REQUESTS_AT_ONCE: usize = 8 * MAX_AUDITED;
 const BLOCKS_AT_ONCE: usize = 48;
@@ -62,8 +63,27 @@ pub(super) async fn audit(context: &Arc<Context>, out: &Path) -> Result<()> {
     save_blocks(context, &out.join(format!("restarted{BLOCKS_SUFFIX}")), old).await?;
     let header = |height| audited.iter().map(move |id| (*id, format!("/v1/blocks/{height}?transfers=false")));
     ask_all(context, (1..=tip).flat_map(header).collect()).await;
+    if context.plan.scenario.retain_blocks < tip {
+        audit_old_receipts(context, &audited, &mut rng).await;
+    }
     context.log.note(Happening::Audited { tip_height: tip });
     Ok(())
+}
+
+/// Asks after transfers whose blocks may have been dropped, with their expiry and without.
+async fn audit_old_receipts(context: &Context, audited: &[ValidatorId], rng: &mut impl Rng) {
+    let mut paths = |&validator: &ValidatorId| {
+        let recalled = (0..OLD_RECEIPTS_PER_VALIDATOR).filter_map(|_| context.recall(rng));
+        (validator, Vec::from_iter(recalled.map(|transfer| context.path_of(&transfer))))
+    };
+    let ask = async |(validator, paths): (ValidatorId, Vec<String>)| {
+        for path in paths {
+            let _ = get_patiently(context, validator, &path).await;
+            let without = path.split('?').next().unwrap_or_default().to_owned();
+            ask_all(context, vec![(validator, path), (validator, without)]).await;
+        }
+    };
+    stream::iter(Vec::from_iter(audited.iter().map(&mut paths))).for_each_concurrent(None, ask).await;
 }
 
 /// The honest validators to audit, and those of them that were restarted.
@@ -135,16 +155,21 @@ async fn save_blocks(context: &Context, path: &Path, wanted: Vec<(Height, Vec<Va
     file.finish()
 }
 
-async fn fetch(context: &Context, validator: ValidatorId, height: Height) -> Result<BlockEntry> {
-    let (path, grace_us) = (format!("/v1/blocks/{height}"), now_us() + GRACE_US / 6);
-    let response = loop {
-        let request = context.api.get(validator, &path).header("accept", BINARY).timeout(BLOCK_PATIENCE);
+/// Asks until the validator is neither busy nor mending, or its grace is over. Nothing is recorded.
+async fn get_patiently(context: &Context, validator: ValidatorId, path: &str) -> Result<reqwest::Response> {
+    let grace_us = now_us() + GRACE_US / 6;
+    loop {
+        let request = context.api.get(validator, path).header("accept", BINARY).timeout(BLOCK_PATIENCE);
         let response = request.send().await?;
         if !matches!(response.status().as_u16(), 429 | 503) || now_us() > grace_us {
-            break response.error_for_status()?;
+            return Ok(response.error_for_status()?);
         }
         sleep(RETRY_AFTER).await;
-    };
+    }
+}
+
+async fn fetch(context: &Context, validator: ValidatorId, height: Height) -> Result<BlockEntry> {
+    let response = get_patiently(context, validator, &format!("/v1/blocks/{height}")).await?;
     let (FinalBlock { proof, transfers }, _) =
         FinalBlock::read_frame(&response.bytes().await?)?.context("cut short")?;
     let (proof, transfers) = (serde_json::to_string(&proof)?, transfers.unwrap_or_default());

@@ -59,6 +59,11 @@ impl Context {
         if rng.random() { remembered.last().copied() } else { remembered.choose(rng).copied() }
     }
 
+    /// Where to ask after a transfer, however old.
+    pub(super) fn path_of(&self, transfer: &Transfer) -> String {
+        format!("/v1/transfers/{}?expires={}", transfer.id(&self.chain.id()), transfer.payment.expires)
+    }
+
     /// Records that `validator` sent something wrong, unless it is one of the liars.
     pub(super) fn complain(&self, validator: ValidatorId, what: &str) {
         if self.plan.is_honest(validator) && self.complaints.fetch_add(1, Ordering::Relaxed) < MAX_COMPLAINTS

@@ -191,8 +191,6 @@ fn questions(context: &Context, rng: &mut impl Rng) -> Vec<String> {
         "/health".to_owned(),
         "/v1/status".to_owned(),
     ];
-    paths.extend(
-        context.recall(rng).map(|transfer| format!("/v1/transfers/{}", transfer.id(&context.chain.id()))),
-    );
+    paths.extend(context.recall(rng).map(|transfer| context.path_of(&transfer)));
     paths
 }

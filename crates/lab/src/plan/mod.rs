@@ -100,11 +100,12 @@ impl Plan {
 
     /// The plan's chain, which opens with `accounts`.
     pub fn new_chain(&self, accounts: Accounts) -> Result<Chain> {
-        let Scenario { seed, slot_ms, relay_cap_percent, .. } = self.scenario;
+        let Scenario { seed, slot_ms, replay_window, relay_cap_percent, .. } = self.scenario;
         Ok(Chain::reopen(Genesis {
             name: format!("lab-{seed}"),
             parameters: Parameters {
                 slot_ms,
+                replay_window,
                 relay_cap_percent,
                 least_balance: accounts::least_balance(&self.scenario),
                 // With no start, the seed alone says who leads, and every run of a minute has its time leap.
@@ -145,6 +146,7 @@ impl Plan {
             listen: Some(bind),
             api: bind,
             workers: self.scenario.workers,
+            retain_blocks: self.scenario.retain_blocks,
             tuning: self.tuning(id)?,
         };
         let key = path.with_extension("key");

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
+use tidewater_archive::DEFAULT_RETAINED_BLOCKS;
 use tidewater_chain::{DEFAULT_REPLAY_WINDOW, Height, Stake, ValidatorId};
 use tidewater_validator::Tuning;
 
@@ -50,6 +51,8 @@ pub(super) struct Plan {
     pub(super) relay_cap_percent: Option<u32>,
     pub(super) least_balance: u64,
     pub(super) replay_window: Height,
+    /// The most blocks that a validator retains beyond the replay window. With `None` it retains as many as in service.
+    pub(super) most_spare_blocks: Option<Height>,
     pub(super) wall_clocks: WallClocks,
     pub(super) tuning: Tuning,
     pub(super) real_signatures: bool,
@@ -90,6 +93,7 @@ impl Plan {
             relay_cap_percent: None,
             least_balance: 1,
             replay_window: DEFAULT_REPLAY_WINDOW,
+            most_spare_blocks: None,
             wall_clocks: WallClocks::default(),
             tuning: Tuning::default(),
             real_signatures: false,
@@ -141,6 +145,7 @@ impl Plan {
         {
             plan.draw_collectors(rng);
         }
+        plan.most_spare_blocks = Some(pick(&mut seed::rng(seed, "retention", 0), &[0, 0, 3, 8]));
         plan.commit_time = pick(&mut seed::rng(seed, "commit time", 0), &[0, 50, 250, 1_000]);
         let rng = &mut seed::rng(seed, "slow disks", 0);
         if rng.random_ratio(1, 16) || SLOW_DISK_SEEDS.contains(&seed) {
@@ -200,6 +205,12 @@ impl Plan {
 
     fn draw_collectors(&mut self, rng: &mut impl Rng) {
         self.tuning.vote_collectors = rng.random_range(1..=((self.stakes.len() as u16 - 1) / 2).max(1));
+    }
+
+    /// How many blocks a validator keeps whole. Their operators choose differently.
+    pub(super) fn retained(&self, id: ValidatorId) -> Height {
+        let spare = |most| seed::rng(self.seed, "retained", id.into()).random_range(0..=most);
+        self.most_spare_blocks.map_or(DEFAULT_RETAINED_BLOCKS, |most| self.replay_window + spare(most))
     }
 
     /// How long the promises let a vote wait for others to leave with: eight slots, in a large committee.

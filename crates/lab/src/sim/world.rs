@@ -9,6 +9,7 @@ use tidewater_chain::{Batch, Transfer};
 use tidewater_validator::{Command, Event, Phase};
 
 use super::agenda::Agenda;
+use super::archive::Errand;
 use super::clients::{self, Clients};
 use super::cluster::Cluster;
 use super::disk::Mishap;
@@ -160,9 +161,11 @@ impl<'a> World<'a> {
         for host in 0..self.hosts.len() {
             if let Some(&block) = self.hosts[host].disk.rotten.first() {
                 self.deliver(host, Input::Event(Box::new(Event::Damaged(block))))?;
+                self.deliver(host, Input::Archive(Box::new(Errand::Mend(block))))?;
             }
         }
         self.confirm_disks()?;
+        self.ask_archive()?;
         let honest = self.hosts.iter().filter(|host| host.honest);
         let running: Vec<_> = honest.filter_map(|host| Some((host.validator()?, &host.disk))).collect();
         let mut idle_liars = 0;
@@ -234,8 +237,11 @@ impl<'a> World<'a> {
             Fault::BackUp(host) => self.hosts[host].disk.back_up(),
             Fault::Rot(host) => {
                 let disk = &mut self.hosts[host].disk;
-                let durable = &disk.finals()[..disk.durable_height() as usize];
-                if let Some(block) = durable.choose(&mut self.rng).map(|stored| stored.block.id()) {
+                let durable =
+                    disk.finals()[..disk.durable_height() as usize].get(disk.first() as usize - 1..);
+                if let Some(block) =
+                    durable.and_then(|it| it.choose(&mut self.rng)).map(|stored| stored.block.id())
+                {
                     disk.rotten.insert(block);
                     self.oracle.paths.reach("disk: final block damaged");
                 }
@@ -292,6 +298,7 @@ impl<'a> World<'a> {
         });
         let recovered = host.start(self.now, self.plan, self.cluster, &mut self.rng);
         self.ticks[index] = host.next_tick();
+        self.plan_turn(index);
         let host = &self.hosts[index];
         if let Some(validator) = host.validator().filter(|_| host.honest) {
             let others = self.hosts.iter().filter(|other| other.honest && other.id != host.id);

@@ -1,12 +1,16 @@
 //! Answers from the archive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use futures_util::future::join;
 use tidewater_api::{Code, Problem};
+use tidewater_archive::Question;
 use tidewater_chain::{Block, FinalityProof, Height, Receipt, TransferId};
+use tidewater_store::{Archive, Error};
 
 use super::{Outcome, Placed, Waiter};
+use crate::http::explain;
 use crate::service::Service;
 
 /// Answers transfers that, as of `height`, are either final or past their last height.
@@ -16,24 +20,79 @@ use crate::service::Service;
 pub(super) async fn settle(node: Arc<Service>, height: Height, waiters: Vec<Waiter>) {
     let ids: Vec<_> = waiters.iter().map(|waiter| waiter.id).collect();
     let places: Result<Vec<_>, _> =
-        node.read(height, move |archive| ids.iter().map(|id| archive.locate(id)).collect()).await;
+        node.read(height, move |archive| ids.iter().map(|id| locate(archive, id)).collect()).await;
     let places = match places {
         Ok(places) => places,
         Err(problem) => return reject(waiters, &problem),
     };
-    let mut blocks = BTreeMap::<Height, Vec<(Waiter, u32)>>::new();
+    let (mut blocks, mut old) = (BTreeMap::<Height, Vec<(Waiter, u32)>>::new(), Vec::new());
     for (waiter, place) in waiters.into_iter().zip(places) {
+        let expires = waiter.transfer.payment.expires;
         match place {
-            Some((height, index)) => blocks.entry(height).or_default().push((waiter, index)),
-            None if waiter.transfer.payment.expires <= height => waiter.answer(Outcome::Expired),
-            None => waiter.answer(Outcome::rejected(Code::Unavailable)),
+            Place::At(height, index) => blocks.entry(height).or_default().push((waiter, index)),
+            Place::NotFrom(first) if may_lie_below(&node, first, expires) => old.push((waiter, first)),
+            Place::NotFrom(_) => answer_absent(waiter, height),
         }
     }
+    join(settle_held(&node, blocks), settle_archived(&node, height, old)).await;
+}
+
+fn answer_absent(waiter: Waiter, height: Height) {
+    let has_expired = waiter.transfer.payment.expires <= height;
+    waiter.answer(if has_expired { Outcome::Expired } else { Outcome::rejected(Code::Unavailable) });
+}
+
+/// Where a transfer is, as far as the blocks that are held whole show.
+enum Place {
+    At(Height, u32),
+    /// In no block from this height on.
+    NotFrom(Height),
+}
+
+fn locate(archive: &Archive, id: &TransferId) -> Result<Place, Error> {
+    match archive.locate(id) {
+        Ok(place) => Ok(place.map_or(Place::NotFrom(1), |(height, index)| Place::At(height, index))),
+        Err(Error::Pruned { first }) => Ok(Place::NotFrom(first)),
+        Err(error) => Err(error),
+    }
+}
+
+/// Whether a block below `first` could hold a transfer with this last height.
+fn may_lie_below(node: &Service, first: Height, expires: Height) -> bool {
+    expires.saturating_sub(node.chain.replay_window()) + 1 < first
+}
+
+/// Asks the coded archive after one transfer at a time. A block that it gives answers all others in it too.
+async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waiter, Height)>) {
+    while let Some((waiter, before)) = waiters.pop() {
+        if waiter.client.is_closed() {
+            continue;
+        }
+        let question = Question::Transfer { id: waiter.id, expires: waiter.transfer.payment.expires, before };
+        match node.recall_block(question).await {
+            Ok(None) => answer_absent(waiter, height),
+            Ok(Some((block, proof))) => {
+                let (proof, places): (_, HashMap<_, _>) =
+                    (Arc::new(proof), block.body().ids().iter().zip(0..).collect());
+                let others = waiters.extract_if(.., |(other, _)| places.contains_key(&other.id));
+                for waiter in others.map(|(other, _)| other).chain([waiter]) {
+                    let placed = Placed::new(&waiter.transfer, &block, &proof, places[&waiter.id]);
+                    waiter.answer(Outcome::Final(placed));
+                }
+            }
+            Err(problem) => {
+                return reject(waiters.into_iter().map(|(other, _)| other).chain([waiter]), &problem);
+            }
+        }
+    }
+}
+
+async fn settle_held(node: &Service, blocks: BTreeMap<Height, Vec<(Waiter, u32)>>) {
     // Once one block is refused as busy, waiting as long for each of the others would only hold the seats.
     let mut blocks =
         blocks.into_iter().filter(|(_, found)| found.iter().any(|(it, _)| !it.client.is_closed()));
     while let Some((height, found)) = blocks.next() {
-        match proven_block(&node, height).await {
+        match proven_block(node, height).await {
             Ok((block, proof)) => found.into_iter().for_each(|(waiter, index)| {
                 let outcome = match block.body().ids().get(index as usize) == Some(&waiter.id) {
                     true => Outcome::Final(Placed::new(&waiter.transfer, &block, &proof, index as usize)),
@@ -55,13 +114,23 @@ pub(crate) async fn receipt(
     node: &Service,
     height: Height,
     id: TransferId,
+    expires: Option<Height>,
 ) -> Result<Option<Receipt>, Problem> {
-    let Some((height, index)) = node.read(height, move |archive| archive.locate(&id)).await? else {
-        return Ok(None);
+    let (block, proof) = match (node.read(height, move |archive| locate(archive, &id)).await?, expires) {
+        (Place::At(height, _), _) => proven_block(node, height).await?,
+        (Place::NotFrom(before @ 2..), None) => {
+            return Err(explain(Code::ExpiryNeeded, format!("it is in no block from height {before} on")));
+        }
+        (Place::NotFrom(before), Some(expires)) if may_lie_below(node, before, expires) => {
+            let found = node.recall_block(Question::Transfer { id, expires, before }).await?;
+            let Some((block, proof)) = found else { return Ok(None) };
+            (block, proof.into())
+        }
+        (Place::NotFrom(_), _) => return Ok(None),
     };
-    let (block, proof) = proven_block(node, height).await?;
-    let transfer = *block.body().transfers().get(index as usize).ok_or(Code::Unavailable)?;
-    Ok(Some(Placed::new(&transfer, &block, &proof, index as usize).into_receipt(transfer)))
+    let index = block.body().ids().iter().position(|held| *held == id).ok_or(Code::Unavailable)?;
+    let transfer = block.body().transfers()[index];
+    Ok(Some(Placed::new(&transfer, &block, &proof, index).into_receipt(transfer)))
 }
 
 /// A block in memory costs nothing, so a merchant who asks again for a fresh receipt waits behind no reader of old ones.

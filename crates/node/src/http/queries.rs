@@ -5,6 +5,7 @@ use axum::extract::{Path, State};
 use axum::response::Response;
 use futures_util::stream::unfold;
 use tidewater_api::{Account, Code, Event, EvidenceList, NDJSON, Problem, SlotStatus, write_line};
+use tidewater_archive::Question;
 use tidewater_chain::{Address, Slot};
 
 use super::failure::Reply;
@@ -33,11 +34,16 @@ pub(super) async fn slot(State(api): Shared, Path(slot): Path<Slot>) -> Reply<Js
     if slot == 0 {
         return Err(Problem::new(Code::NotFound, "slot 0 is the genesis, which is at /v1/genesis").into());
     }
-    let proof = api.node.read(api.node.height(), move |archive| match archive.height_from_slot(slot)? {
-        Some(height) => archive.proof(height),
-        None => Ok(None),
-    });
-    Ok(Json(match proof.await? {
+    let proof =
+        api.node.read_held(api.node.height(), move |archive| match archive.height_from_slot(slot)? {
+            Some(height) => archive.proof(height),
+            None => Ok(None),
+        });
+    let proof = match proof.await? {
+        Ok(proof) => proof,
+        Err(_) => Some(api.node.recall_proof(Question::Slot(slot)).await?),
+    };
+    Ok(Json(match proof {
         None => SlotStatus::Undecided { slot },
         Some(proof) if proof.header.slot == slot => SlotStatus::Final { slot, proof },
         Some(proof) if (proof.header.parent.slot + 1..proof.header.slot).contains(&slot) => {

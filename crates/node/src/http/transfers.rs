@@ -8,7 +8,7 @@ use axum::extract::{FromRequest, Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use tidewater_api::{Code, Problem, SubmitQuery, TransferStatus};
+use tidewater_api::{Code, LookUpQuery, Problem, SubmitQuery, TransferStatus};
 use tidewater_chain::{Hash, Transfer};
 use tokio::sync::mpsc;
 use tokio::time::{timeout, timeout_at};
@@ -92,14 +92,22 @@ async fn wait(
 }
 
 /// A transfer's status, and its receipt however old.
-#[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Hash, Path)),
+///
+/// A validator indexes only the blocks that it holds whole. Once it has dropped any, it answers `expiry_needed` where it
+/// cannot be sure without `expires`.
+#[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Hash, Path), LookUpQuery),
     responses((status = 200, description = "What this validator knows", body = TransferStatus)))]
-pub(super) async fn look_up(State(api): Shared, Path(id): Path<Hash>) -> Reply<Json<TransferStatus>> {
+pub(super) async fn look_up(
+    State(api): Shared,
+    Path(id): Path<Hash>,
+    Query(query): Query<LookUpQuery>,
+) -> Reply<Json<TransferStatus>> {
     // In this order, a transfer that becomes final between the two looks is found by the second.
     let pending = api.node.backend.is_pending(id).await?;
-    Ok(Json(match desk::receipt(&api.node, api.node.height(), id).await? {
-        Some(receipt) => TransferStatus::Final { id, receipt: receipt.into() },
-        None if pending => TransferStatus::Pending { id },
-        None => TransferStatus::Unknown { id },
+    Ok(Json(match desk::receipt(&api.node, api.node.height(), id, query.expires).await {
+        Ok(Some(receipt)) => TransferStatus::Final { id, receipt: receipt.into() },
+        Ok(None) | Err(Problem { code: Code::ExpiryNeeded, .. }) if pending => TransferStatus::Pending { id },
+        Ok(None) => TransferStatus::Unknown { id },
+        Err(problem) => return Err(problem.into()),
     }))
 }

@@ -40,6 +40,7 @@ pub struct Metrics {
     transfers: Counter,
     answers: Family<Label, Counter>,
     drops: Family<Label, Counter>,
+    archive: Family<Label, Counter>,
     /// In the order of the validator's counters.
     protocol: Vec<Counter>,
     stages: Family<Label, Histogram>,
@@ -67,6 +68,7 @@ impl Default for Metrics {
             transfers: add(r, "final_transfers", "Transfers in final blocks", Counter::default()),
             answers: add(r, "submit_answers", "Answers to transfers submitted here", Family::default()),
             drops: add(r, "queue_drops", "Inputs dropped, by the queue that was full", Family::default()),
+            archive: add(r, "archive", "What the coded archive has done", Family::default()),
             protocol: validator::Counter::ALL
                 .iter()
                 .map(|counter| {
@@ -96,9 +98,11 @@ impl Default for Metrics {
         for rounds in ["one", "two", "descendant"] {
             drop(metrics.blocks.get_or_create(&[("rounds", rounds)]));
         }
-        for queue in ["urgent", "live", "bulk", "clients", "reader", "connections", "undecodable"] {
+        for queue in ["urgent", "live", "bulk", "clients", "reader", "archive", "connections", "undecodable"]
+        {
             drop(metrics.drops.get_or_create(&[("queue", queue)]));
         }
+        tidewater_archive::Counter::ALL.into_iter().for_each(|counter| metrics.count_archive(counter, 0));
         metrics
     }
 }
@@ -106,6 +110,10 @@ impl Default for Metrics {
 impl Metrics {
     pub(crate) fn count(&self, counter: validator::Counter, amount: u64) {
         self.protocol[counter as usize].inc_by(amount);
+    }
+
+    pub(crate) fn count_archive(&self, counter: tidewater_archive::Counter, amount: u64) {
+        self.archive.get_or_create(&[("what", counter.label())]).inc_by(amount);
     }
 
     pub(crate) fn count_drops(&self, queue: &'static str, count: usize) {

@@ -6,12 +6,13 @@ use std::path::Path;
 use rustix::param::{clock_ticks_per_second, page_size};
 
 /// The names of the threads that last as long as the node. The rest, such as a checkpoint's, are "other".
-const ROLES: [&str; 12] = [
+const ROLES: [&str; 13] = [
     "core",
     "votes",
     "worker",
     "disk",
     "reader",
+    "archive",
     "http",
     "http-read",
     "net-receive",

@@ -61,6 +61,7 @@ impl Core {
             if self.now() >= look_at {
                 look_at = self.now() + UNSENT_INTERVAL;
                 self.handle(Event::Clock(wall_clock_ms()))?;
+                self.shared.archiver.set_outlook(self.machine.validator().outlook());
                 self.shared.network.live_wait().map_or(Ok(()), |it| self.handle(Event::Unsent(it)))?;
             }
             if self.machine.deadline() <= self.now() {

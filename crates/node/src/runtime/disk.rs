@@ -28,6 +28,7 @@ pub(super) enum Task {
     Sync(u64),
     /// The ledger as of the last final block written.
     Checkpoint(Snapshot),
+    DropBelow(Height),
 }
 
 impl Task {
@@ -133,6 +134,7 @@ impl Writer<'_> {
                         provable = Some(block.header().height);
                     }
                 }
+                Task::DropBelow(height) => self.log.drop_below(height)?,
                 Task::Sync(number) => sync = Some(number),
                 Task::Checkpoint(snapshot) if self.log.wants_checkpoint() => self.log.checkpoint(snapshot),
                 // The core saw the same request twice.

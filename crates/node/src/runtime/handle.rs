@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Health, Problem, Status};
+use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Address, Batch, BlockId, Chain, TransferId, ValidatorId};
 use tidewater_net::Network;
 use tidewater_store::Archive;
@@ -11,6 +12,7 @@ use tidewater_validator::{Event, Time, Validator};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::archiver::Archiver;
 use super::disk::Disk;
 use super::inbox::{Inbox, Input};
 use super::jobs::Jobs;
@@ -33,6 +35,7 @@ pub(crate) struct Handle {
     pub(super) disk: Disk,
     pub(super) jobs: Jobs,
     pub(super) reader: Reader,
+    pub(super) archiver: Arc<Archiver>,
 }
 
 impl Handle {
@@ -94,11 +97,26 @@ impl Backend for Handle {
             now.gauge("total_stake", "All the stake", self.chain.committee(0).total() as f64);
             now.gauge("disk_backlog_bytes", "What waits to be written", self.disk.backlog_bytes() as f64);
             now.gauge("job_backlog", "Checks that are waiting or running", self.jobs.backlog() as f64);
+            now.gauge(
+                "first_whole_height",
+                "The first block that is held whole",
+                self.archive.first() as f64,
+            );
+            now.gauge(
+                "archive_lacking_shares",
+                "Shares yet to be made, or made again",
+                self.archiver.lacking() as f64,
+            );
             now
         })
     }
 
     fn mend(&self, block: BlockId) {
         self.inbox.report(Event::Damaged(block));
+        self.archiver.mend(block);
+    }
+
+    fn recall(&self, question: Question) -> Asked<'_, Answer> {
+        Box::pin(async move { Ok(self.archiver.ask(question).await.unwrap_or(Answer::Busy)) })
     }
 }

@@ -10,6 +10,7 @@ use tidewater_chain::ValidatorId;
 use tidewater_ledger::FairQueue;
 use tidewater_validator::{Event, Message, Priority, Time, Validator};
 
+use super::archiver::Archiver;
 use super::mailbox::Mailbox;
 use crate::metrics::Metrics;
 
@@ -59,18 +60,24 @@ impl Inbox {
     }
 
     /// Decodes and queues what the network has received.
-    pub(super) fn deliver(&self, datagrams: Vec<(ValidatorId, Bytes)>) {
+    pub(super) fn deliver(&self, datagrams: Vec<(ValidatorId, Bytes)>, archiver: &Archiver) {
         let received = datagrams.len();
         let decode = |(from, bytes)| Some((from, Message::decode(bytes)?));
         let messages: Vec<_> = datagrams.into_iter().filter_map(decode).collect();
         self.metrics.count_drops("undecodable", received - messages.len());
-        let mut dropped = [0; CLASSES.len()];
+        let (mut dropped, mut archived) = ([0; CLASSES.len()], Vec::new());
         self.queues.put(|queues| {
             for (from, message) in messages {
                 let class = message.priority() as usize;
-                dropped[class] += usize::from(!queues.messages[class].push(from, message));
+                match message {
+                    Message::Archive(message) => archived.push((from, message)),
+                    _ => dropped[class] += usize::from(!queues.messages[class].push(from, message)),
+                }
             }
         });
+        if !archived.is_empty() {
+            self.metrics.count_drops("archive", archiver.deliver(archived));
+        }
         for (class, count) in CLASSES.iter().zip(dropped) {
             self.metrics.count_drops(class.label, count);
         }

@@ -1,5 +1,6 @@
 //! The threads around the state machine.
 
+mod archiver;
 mod core;
 mod disk;
 mod handle;
@@ -15,11 +16,13 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use anyhow::Result;
-use tidewater_chain::{Chain, ValidatorId};
+use tidewater_archive::{Archivist, Setup};
+use tidewater_chain::{Chain, Height, ValidatorId};
 use tidewater_net::{Network, Wire};
 use tidewater_store::{Archive, Log};
 use tidewater_validator::Machine;
 
+use self::archiver::Archiver;
 use self::core::Core;
 pub use self::core::wall_clock_ms;
 use self::disk::Disk;
@@ -28,7 +31,7 @@ use self::inbox::Inbox;
 use self::jobs::Jobs;
 use self::reader::Reader;
 use crate::halt::Halt;
-use crate::hooks::{WatchJobs, WatchNotes};
+use crate::hooks::{WatchJobs, WatchNotes, WrapArchive};
 use crate::metrics::Metrics;
 use crate::service::{Notices, Progress, Service};
 use crate::verifier::RememberingVerifier;
@@ -46,6 +49,8 @@ pub(crate) struct Parts {
     pub(crate) workers: usize,
     pub(crate) notes: Option<WatchNotes>,
     pub(crate) watch: Option<WatchJobs>,
+    pub(crate) retained: Height,
+    pub(crate) wrap_archive: Option<WrapArchive>,
 }
 
 /// The running threads. Dropping it stops them.
@@ -56,15 +61,18 @@ pub(crate) struct Runtime {
 
 impl Runtime {
     pub(crate) fn start(parts: Parts, halt: &Arc<Halt>) -> Result<(Self, Notices)> {
-        let Parts { chain, me, machine, log, archive, wire, links, datagrams_per_s, workers, notes, watch } =
-            parts;
+        let Parts { chain, me, machine, log, archive, wire, links, workers, notes, watch, .. } = parts;
+        let (retained, seed, shares) = (parts.retained, rand::random(), log.shares());
+        let archivist =
+            Archivist::new(Setup { chain: chain.clone(), verifier: chain.clone(), me, retained, seed });
+        let archiver = Arc::new(Archiver::new(links.peers.len()));
         let metrics = Arc::<Metrics>::default();
         let inbox = Arc::new(Inbox::new(links.peers.len(), metrics.clone()));
         let network = Network::start(links, wire, {
-            let inbox = inbox.clone();
-            move |datagrams| inbox.deliver(datagrams)
+            let (inbox, archiver) = (inbox.clone(), archiver.clone());
+            move |datagrams| inbox.deliver(datagrams, &archiver)
         })?;
-        if let Some(limit) = datagrams_per_s {
+        if let Some(limit) = parts.datagrams_per_s {
             network.limit(limit);
         }
         let (progress, notices) = Progress::new(archive.height(), metrics.clone());
@@ -82,6 +90,7 @@ impl Runtime {
             disk,
             jobs,
             reader,
+            archiver,
         });
 
         let core = Core::new(machine, handle.clone(), notes);
@@ -89,6 +98,7 @@ impl Runtime {
         runtime
             .spawn(halt, "disk", |it| it.disk.serve(log, &it.inbox, &it.progress.archived, &it.metrics))?;
         runtime.spawn(halt, "reader", |it| it.reader.serve(it))?;
+        runtime.spawn(halt, "archive", |it| it.archiver.serve(it, archivist, shares, parts.wrap_archive))?;
         runtime.spawn(halt, "votes", |it| it.jobs.votes.serve(&*it.verifier, &it.inbox, None))?;
         runtime.spawn(halt, "worker", |it| it.jobs.slices.serve(&*it.verifier, &it.inbox, None))?;
         for _ in 0..workers {
@@ -122,8 +132,9 @@ impl Runtime {
 
 impl Drop for Runtime {
     fn drop(&mut self) {
-        let Handle { inbox, disk, jobs, reader, .. } = &*self.handle;
+        let Handle { inbox, disk, jobs, reader, archiver, .. } = &*self.handle;
         inbox.close();
+        archiver.close();
         jobs.close();
         reader.close();
         disk.close();

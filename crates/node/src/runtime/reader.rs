@@ -58,6 +58,7 @@ fn block(archive: &Archive, id: BlockId) -> Result<Answer, Error> {
 
 fn proofs(archive: &Archive, from: Height) -> Result<Answer, Error> {
     // Counting proofs, not heights, gets a peer past any run of blocks that have none of their own.
-    let own = (from..=archive.height()).filter_map(|height| archive.finality(height).transpose());
+    let own = (from.max(archive.first())..=archive.height())
+        .filter_map(|height| archive.finality(height).transpose());
     own.take(PROOFS_PER_QUERY).collect::<Result<_, _>>().map(Answer::Proofs)
 }

@@ -29,10 +29,15 @@ pub(crate) struct Cluster {
 impl Cluster {
     /// The files of `size` validators of equal stake, none of them running.
     pub(crate) fn new(size: u8) -> Self {
+        Self::with(size, Parameters::default())
+    }
+
+    /// Likewise, with these `parameters` but for the slot time.
+    pub(crate) fn with(size: u8, parameters: Parameters) -> Self {
         let (dir, mut test) = (tempfile::tempdir().unwrap(), TestChain::new(&[1]));
         let sockets: Vec<_> = (0..size).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
         let mut genesis = test.chain.genesis().clone();
-        genesis.parameters = Parameters { slot_ms: 100, ..Parameters::default() };
+        genesis.parameters = Parameters { slot_ms: 100, ..parameters };
         genesis.validators.clear();
         let mut configs = Vec::new();
         for (id, socket) in (0..size).zip(&sockets) {

@@ -1,5 +1,6 @@
 //! The node from outside: real validators, real sockets, real disks.
 
+mod archive;
 mod banned;
 mod crowds;
 mod durability;

@@ -9,6 +9,7 @@ use tidewater_chain::{Batch, Block, BlockId, Body, Header, Record, Signers, Slot
 use tidewater_rotor::{BlockReply, Fetched, Fetcher, Urn, Want};
 
 use super::executor::Executor;
+use super::held::Standing;
 use super::receiver::Receiver;
 use super::wanted::Wanted;
 use crate::consensus::Consensus;
@@ -133,12 +134,20 @@ impl Resolver {
         if !executor.held.is_proven(id) && !executor.held.has_room_for(&header) {
             return executor.on_header(id, header);
         }
-        cx.effects.count(Counter::BlocksFetched, 1);
-        cx.effects.note(Note::Fetched(id));
-        let parts = batches.iter().filter_map(|batch| cx.effects.write_part(id.slot, batch)).collect();
-        cx.effects.write(Record::Block { header, parts });
+        write(cx, &block, &batches);
         if id.slot > cx.tip_slot {
             executor.on_fetched(cx, block, batches);
+        }
+    }
+
+    /// Takes a block that is known to be final, though its proof may come only with a descendant.
+    pub(crate) fn on_archived(&mut self, cx: &mut Context, executor: &mut Executor, block: Arc<Block>) {
+        let id = block.id();
+        if self.damaged.remove(&id) {
+            write(cx, &block, &[Arc::new(Batch::new(&cx.chain.id(), block.body().transfers().to_vec()))]);
+        } else if id.slot > cx.tip_slot && executor.held.get(id).is_none() {
+            // The log takes it with the record that makes it final.
+            executor.held.hold(block, Standing::Final);
         }
     }
 
@@ -207,6 +216,13 @@ impl Resolver {
             cx.effects.send(peer, Message::WantBlock(request));
         }
     }
+}
+
+fn write(cx: &mut Context, block: &Block, batches: &[Arc<Batch>]) {
+    cx.effects.count(Counter::BlocksFetched, 1);
+    cx.effects.note(Note::Fetched(block.id()));
+    let parts = batches.iter().filter_map(|batch| cx.effects.write_part(block.id().slot, batch)).collect();
+    cx.effects.write(Record::Block { header: *block.header(), parts });
 }
 
 /// Holds back while the block may be about to come by Rotor, for votes often outrun the last slice's checks.

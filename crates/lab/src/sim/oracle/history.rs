@@ -16,6 +16,8 @@ use crate::sim::paths::Paths;
 pub(super) struct History {
     /// By height, from genesis: each final block, and the balances after it, with zero for an emptied account.
     chain: Vec<(BlockId, BTreeMap<Address, u64>)>,
+    /// From height 1.
+    blocks: Vec<Arc<Block>>,
     /// All that an account with money has ever signed.
     issued: BTreeMap<TransferId, Transfer>,
     paid_at: BTreeMap<TransferId, Height>,
@@ -29,6 +31,7 @@ impl History {
         let chain = vec![(cluster.chain.genesis_block(), balances)];
         Self {
             chain,
+            blocks: Vec::new(),
             issued: BTreeMap::new(),
             paid_at: BTreeMap::new(),
             least_balance: cluster.least_balance(),
@@ -38,6 +41,10 @@ impl History {
 
     pub(super) fn height(&self) -> Height {
         self.chain.len() as Height - 1
+    }
+
+    pub(super) fn blocks(&self) -> &[Arc<Block>] {
+        &self.blocks
     }
 
     pub(super) fn balance(&self, address: &Address) -> u64 {
@@ -74,6 +81,7 @@ impl History {
                 paths.reach("account: emptied");
             }
         }
+        self.blocks.push(block.clone());
         self.chain.push((id, balances));
         Ok(())
     }

@@ -2,6 +2,7 @@
 //!
 //! It sees what they write, send and answer, and keeps its own chain, ledger and tallies. It shares no logic with them.
 
+mod archives;
 mod ballots;
 mod conduct;
 mod dates;
@@ -11,8 +12,10 @@ mod progress;
 mod splits;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
+use tidewater_archive::{Answer, Question};
 use tidewater_chain::{
     Address, Batch, Block, FinalityProof, Height, Recovered, Slot, Stake, TransferId, ValidatorId, Vote,
 };
@@ -24,6 +27,7 @@ use super::disk::{Disk, Entry, Mishap};
 use super::paths::Paths;
 use super::plan::Plan;
 use crate::liars::Lie;
+use archives::Archives;
 use ballots::Ballots;
 use conduct::Conduct;
 use dates::Dates;
@@ -73,6 +77,7 @@ pub(super) struct Oracle<'a> {
     plan: &'a Plan,
     cluster: &'a Cluster,
     pub(super) paths: Paths,
+    pub(super) archives: Archives<'a>,
     history: History,
     dates: Dates<'a>,
     ballots: Ballots<'a>,
@@ -89,6 +94,7 @@ impl<'a> Oracle<'a> {
             plan,
             cluster,
             paths: Paths::of(plan),
+            archives: Archives::new(plan, cluster),
             history: History::new(cluster),
             dates: Dates::new(plan, &cluster.chain.genesis().parameters),
             ballots: Ballots::new(plan),
@@ -342,6 +348,35 @@ impl<'a> Oracle<'a> {
         Ok(())
     }
 
+    pub(super) fn on_dropped(&mut self, id: ValidatorId, heights: Range<Height>, tip: Height) -> Verdict {
+        self.paths.reach("archive: blocks dropped");
+        self.archives.on_dropped(id, heights, tip)
+    }
+
+    /// An archivist hands its validator a block as final.
+    pub(super) fn on_archived(&mut self, block: &Arc<Block>) -> Verdict {
+        self.paths.reach("archive: a block for the validator");
+        require!(self.history.blocks().contains(block), "archived answers", "{:?} is not final", block.id());
+        Ok(())
+    }
+
+    pub(super) fn on_recalled(
+        &mut self,
+        now: Micros,
+        id: ValidatorId,
+        question: Question,
+        answer: &Answer,
+    ) -> Verdict {
+        match (question, answer) {
+            (Question::Transfer { .. }, Answer::Block(..)) => {
+                self.paths.reach("archive: an old transfer found")
+            }
+            (_, Answer::Absent) => self.paths.reach("archive: an old transfer ruled out"),
+            _ => {}
+        }
+        self.archives.on_answer((now, id), (question, answer), self.history.blocks())
+    }
+
     fn check_caught_up(&self, id: ValidatorId, act: &str) -> Verdict {
         let Desk { height, floor, .. } = self.desks[usize::from(id)];
         require!(
@@ -390,7 +425,9 @@ impl<'a> Oracle<'a> {
         let liars = self.plan.stake_of(&self.plan.byzantine);
         let abstaining = if self.plan.lie.is_some_and(Lie::always_votes) { idle_liars } else { liars };
         let unreliable = abstaining + self.memory.suspect_stake() - liars;
-        if !self.progress.review(now, unreliable, running.iter().find_map(owed))? {
+        let disks: Vec<_> = running.iter().map(|(validator, disk)| (validator.id(), *disk)).collect();
+        let owed = running.iter().find_map(owed).or(self.archives.owed(now, &disks));
+        if !self.progress.review(now, unreliable, owed)? {
             return Ok(false);
         }
         for &(validator, disk) in running {

@@ -8,8 +8,8 @@ export class Problem extends Error {}
 async function open(path, signal) {
   const reply = await fetch(path, { signal, cache: "no-store" });
   if (reply.ok) return reply;
-  const { title, detail } = await reply.json();
-  throw new Problem(`${title}: ${detail}.`);
+  const { title, detail, code } = await reply.json();
+  throw Object.assign(new Problem(`${title}: ${detail}.`), { code });
 }
 
 export async function get(path) {

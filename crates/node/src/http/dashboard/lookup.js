@@ -37,7 +37,9 @@ async function findSlot(slot) {
 
 /** An id and an address look alike, so this asks for both. */
 async function findTransferOrAccount(hex) {
-  const [{ status, receipt }, account] = await Promise.all([get(`v1/transfers/${hex}`), get(`v1/accounts/${hex}`)]);
+  const orArchived = (error) => (error.code === "expiry_needed" ? { status: "archived" } : Promise.reject(error));
+  const transfer = get(`v1/transfers/${hex}`).catch(orArchived);
+  const [{ status, receipt }, account] = await Promise.all([transfer, get(`v1/accounts/${hex}`)]);
   if (status === "pending") return table("Pending transfer", { Id: hex });
   if (status === "final") {
     const { sender, receiver, amount, reference } = receipt.transfer.payment;
@@ -53,7 +55,10 @@ async function findTransferOrAccount(hex) {
     });
   }
   const found = table("Account", { Address: hex, Balance: money(account.balance), "At height": number(account.height) });
-  const doubt = "If this is a transfer's id, it is in no final block here. It may be pending elsewhere, or have expired.";
+  const doubt =
+    status === "archived"
+      ? "If this is a transfer's id, it is in no recent block here. To look among older ones, run tidewater receipt with --expires."
+      : "If this is a transfer's id, it is in no final block here. It may be pending elsewhere, or have expired.";
   return account.balance === "0" ? [...found, ...say(doubt)] : found;
 }
 

@@ -1,0 +1,257 @@
+//! Holds the archive's parts, gives each its turn, and decides when blocks may be dropped.
+
+use std::io;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tidewater_chain::{BlockId, Chain, Height, ValidatorId, Verifier};
+use tidewater_rotor::Time;
+
+use crate::context::{Context, Terms};
+use crate::feeder::Feeder;
+use crate::library::Library;
+use crate::maker::Maker;
+use crate::policy::{
+    BUSY_TICK, CODING_RATE, HOLDING_PERCENT, IDLE_TICK, MAX_QUESTIONS, PATIENCE, REMAKING_RATE,
+};
+use crate::question::Inquiry;
+use crate::server::Server;
+use crate::{Answer, Code, Disk, Message, Outlook, Output, Question, Volume};
+
+/// What an archivist starts from.
+pub struct Setup {
+    /// The chain.
+    pub chain: Arc<Chain>,
+    /// Checks the certificates in peers' catalogues.
+    pub verifier: Arc<dyn Verifier>,
+    /// Which validator this is.
+    pub me: ValidatorId,
+    /// How many of the latest blocks stay whole. See [`crate::check_retention`].
+    pub retained: Height,
+    /// Fresh on each start.
+    pub seed: [u8; 32],
+}
+
+/// One validator's part in the archive. Its clock starts at zero, and it needs nothing but the disk to start from.
+///
+/// Messages and questions are only taken in. The work is done in [`Self::turn`].
+pub struct Archivist {
+    terms: Terms,
+    rng: ChaCha8Rng,
+    outlook: Outlook,
+    deadline: Time,
+    parts: Parts,
+}
+
+/// Who wants to know.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Asker {
+    Client(u64),
+    /// Our own copy of this block is damaged.
+    Log(BlockId),
+}
+
+struct Parts {
+    library: Library,
+    server: Server,
+    /// One makes shares of the blocks that we hold, oldest first. The other remakes the rest, newest first.
+    coder: Maker,
+    mender: Maker,
+    feeder: Feeder,
+    /// Each with when it is given up.
+    inquiries: Vec<(Asker, Time, Inquiry)>,
+    /// The first block that we have not told the disk to drop.
+    first: Height,
+}
+
+impl Archivist {
+    /// An archivist that is yet to look at its disk.
+    pub fn new(setup: Setup) -> Self {
+        let Setup { chain, verifier, me, retained, seed } = setup;
+        let (code, validators) = (Code::new(chain.committee(0)), chain.committee(0).size());
+        let parts = Parts {
+            library: Library::new(validators),
+            server: Server::new(validators),
+            coder: Maker::new(CODING_RATE),
+            mender: Maker::new(REMAKING_RATE),
+            feeder: Feeder::default(),
+            inquiries: Vec::new(),
+            first: 1,
+        };
+        let (terms, rng) = (Terms { chain, verifier, me, code, retained }, ChaCha8Rng::from_seed(seed));
+        Self { terms, rng, outlook: Outlook::default(), deadline: Time::ZERO, parts }
+    }
+
+    /// When the next turn is due, if nothing comes first.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    /// How many shares are known to be missing or damaged.
+    pub fn lacking(&self) -> usize {
+        self.parts.library.shelf.lacking().len()
+    }
+
+    /// Takes a message that came on the authenticated link of another validator.
+    pub fn on_message(
+        &mut self,
+        now: Time,
+        disk: &mut dyn Disk,
+        (from, message): (ValidatorId, &Message),
+        out: &mut Vec<Output>,
+    ) {
+        if from == self.terms.me || self.terms.committee().stake(from) == 0 {
+            return;
+        }
+        let cx =
+            &mut Context { terms: &self.terms, now, outlook: self.outlook, disk, rng: &mut self.rng, out };
+        let Parts { library, server, .. } = &mut self.parts;
+        match *message {
+            Message::Call(volume) => return server.on_call(cx, &mut library.shelf, from, volume),
+            Message::Want { parcel, from: word, ref words } => {
+                return server.on_want(cx, &mut library.shelf, from, (parcel, word, words));
+            }
+            Message::Word(volume, word) => library.on_word(from, volume, word),
+            Message::Chunk { parcel, total, index, ref bytes } => {
+                library.on_chunk(cx, from, parcel, (total, index, bytes))
+            }
+            Message::Refused(parcel) => library.on_refused(from, parcel),
+        }
+        if library.is_busy() {
+            self.deadline = self.deadline.min(now + BUSY_TICK / 10);
+        }
+    }
+
+    /// Takes a question about blocks below the first that is held whole. An [`Output::Answer`] always follows.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        disk: &mut dyn Disk,
+        (ticket, question): (u64, Question),
+        out: &mut Vec<Output>,
+    ) {
+        let mut inquiry = Inquiry::new(&self.terms, disk.first(), question);
+        let cx =
+            &mut Context { terms: &self.terms, now, outlook: self.outlook, disk, rng: &mut self.rng, out };
+        let answer = match self.parts.inquiries.len() {
+            MAX_QUESTIONS.. => Some(Answer::Busy),
+            _ => inquiry.pursue(cx, &mut self.parts.library),
+        };
+        match answer {
+            Some(answer) => out.push(Output::Answer(ticket, answer)),
+            None => self.take_up(now, Asker::Client(ticket), inquiry),
+        }
+    }
+
+    /// Rebuilds a block whose copy in our log is damaged, if it has been coded. Peers may retain fewer blocks than we do.
+    pub fn mend(&mut self, now: Time, block: BlockId) {
+        let volumes = 0..self.parts.library.shelf.surveyed();
+        if !self.parts.inquiries.iter().any(|(asker, ..)| matches!(asker, Asker::Log(_))) {
+            self.take_up(
+                now,
+                Asker::Log(block),
+                Inquiry::Slot { slot: block.slot, volumes, wants_block: true },
+            );
+        }
+    }
+
+    fn take_up(&mut self, now: Time, asker: Asker, inquiry: Inquiry) {
+        self.parts.inquiries.push((asker, now + PATIENCE, inquiry));
+        self.deadline = self.deadline.min(now);
+    }
+
+    /// Does a bounded amount of work. It fails only if the disk cannot be written.
+    pub fn turn(
+        &mut self,
+        now: Time,
+        disk: &mut dyn Disk,
+        outlook: Outlook,
+        out: &mut Vec<Output>,
+    ) -> io::Result<()> {
+        self.outlook = outlook;
+        let cx = &mut Context { terms: &self.terms, now, outlook, disk, rng: &mut self.rng, out };
+        self.deadline = self.parts.turn(cx)?;
+        Ok(())
+    }
+}
+
+impl Parts {
+    /// Returns when the next one is due.
+    fn turn(&mut self, cx: &mut Context) -> io::Result<Time> {
+        self.first = self.first.max(cx.disk.first());
+        let is_surveying = self.library.shelf.survey(cx);
+        self.feeder.feed(cx, &mut self.library);
+        self.pursue_inquiries(cx);
+        self.make_shares(cx)?;
+        let has_dropped = self.drop_oldest(cx);
+        self.library.shelf.scrub(cx);
+        self.library.sweep(cx.now);
+        self.server.sweep(cx.now);
+        if self.library.pump(cx) || has_dropped {
+            return Ok(cx.now);
+        }
+        let is_making = self.coder.volume().is_some() || !self.library.shelf.lacking().is_empty();
+        let is_busy = is_surveying || is_making || self.library.is_busy() || cx.outlook.is_behind;
+        let scrub_at = Some(self.library.shelf.scrub_at()).filter(|&at| at > cx.now).unwrap_or(Time::MAX);
+        Ok(scrub_at.min(cx.now + if is_busy { BUSY_TICK } else { IDLE_TICK }))
+    }
+
+    fn pursue_inquiries(&mut self, cx: &mut Context) {
+        self.inquiries.retain_mut(|(asker, gives_up_at, inquiry)| {
+            let answer = inquiry.pursue(cx, &mut self.library);
+            let Some(answer) = answer.or((cx.now >= *gives_up_at).then_some(Answer::Unavailable)) else {
+                return true;
+            };
+            match (*asker, answer) {
+                (Asker::Client(ticket), answer) => cx.out.push(Output::Answer(ticket, answer)),
+                (Asker::Log(_), Answer::Block(block, _)) => cx.out.push(Output::Block(block, None)),
+                (Asker::Log(_), _) => {}
+            }
+            false
+        });
+    }
+
+    fn make_shares(&mut self, cx: &mut Context) -> io::Result<()> {
+        // The first volume of which we hold every block.
+        let whole: Volume = cx.terms.volume_of(self.first + *cx.terms.heights(0).end() - 1);
+        let (lacking, taken) = (self.library.shelf.lacking(), self.mender.volume());
+        self.coder.offer(cx.now, |last| {
+            let after = last.filter(|&last| last >= whole).map_or(Included(whole), Excluded);
+            lacking.range((after, Unbounded)).copied().find(|&volume| Some(volume) != taken)
+        });
+        let taken = self.coder.volume();
+        self.mender.offer(cx.now, |last| {
+            lacking.range(..last.unwrap_or(whole).min(whole)).copied().rfind(|&volume| Some(volume) != taken)
+        });
+        self.coder.step(cx, &mut self.library)?;
+        if !cx.outlook.is_swamped && !cx.outlook.is_behind {
+            self.mender.step(cx, &mut self.library)?;
+        }
+        Ok(())
+    }
+
+    /// Drops the oldest volume's blocks if they are past the retention, and 80% of the stake says that it holds its share
+    /// of the very cells that we made. Says whether it did.
+    fn drop_oldest(&mut self, cx: &mut Context) -> bool {
+        let (terms, volume) = (cx.terms, cx.terms.volume_of(self.first));
+        let last = *terms.heights(volume).end();
+        if last.saturating_add(terms.retained) > cx.disk.tip() {
+            return false;
+        }
+        let Some(ours) = self.library.shelf.word(cx, volume).share else { return false };
+        let roll = self.library.roll(cx, volume);
+        let holding = terms.committee().stake(terms.me) + roll.stake(terms, |word| word.share == Some(ours));
+        if terms.committee().reaches(holding, HOLDING_PERCENT) {
+            self.first = last + 1;
+            cx.out.push(Output::DropBelow(self.first));
+            return true;
+        }
+        // A fault of our own memory while we coded.
+        if roll.attested(terms).is_some_and(|theirs| theirs != ours) {
+            self.library.shelf.condemn(cx, volume);
+        }
+        false
+    }
+}

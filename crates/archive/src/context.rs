@@ -1,0 +1,75 @@
+//! What every part of the archivist works with.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use rand_chacha::ChaCha8Rng;
+use tidewater_chain::{Chain, Committee, Height, ValidatorId, Verifier};
+use tidewater_rotor::Time;
+
+use crate::policy::{MAX_VOLUME_BLOCKS, SWAMPED_COST};
+use crate::{Code, Counter, Disk, Message, Outlook, Output};
+
+/// Volume `v` holds the blocks from height `v * volume_blocks + 1` on.
+pub type Volume = u64;
+
+/// How many blocks make a volume of `chain`. With a quarter of the replay window, a transfer lies in one of five.
+pub fn volume_blocks(chain: &Chain) -> Height {
+    (chain.replay_window() / 4).clamp(1, MAX_VOLUME_BLOCKS)
+}
+
+/// What never changes.
+pub(crate) struct Terms {
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) verifier: Arc<dyn Verifier>,
+    pub(crate) me: ValidatorId,
+    pub(crate) code: Code,
+    pub(crate) retained: Height,
+}
+
+impl Terms {
+    pub(crate) fn committee(&self) -> &Committee {
+        self.chain.committee(0)
+    }
+
+    pub(crate) fn peers(&self) -> impl Iterator<Item = ValidatorId> {
+        self.committee().ids().filter(|&id| id != self.me)
+    }
+
+    /// The volume of a block above the genesis.
+    pub(crate) fn volume_of(&self, height: Height) -> Volume {
+        height.saturating_sub(1) / volume_blocks(&self.chain)
+    }
+
+    /// A peer may name any volume, so this saturates.
+    pub(crate) fn heights(&self, volume: Volume) -> RangeInclusive<Height> {
+        let blocks = volume_blocks(&self.chain);
+        let before = volume.saturating_mul(blocks);
+        before.saturating_add(1)..=before.saturating_add(blocks)
+    }
+}
+
+/// For the length of one call.
+pub(crate) struct Context<'a> {
+    pub(crate) terms: &'a Terms,
+    pub(crate) now: Time,
+    pub(crate) outlook: Outlook,
+    pub(crate) disk: &'a mut dyn Disk,
+    pub(crate) rng: &'a mut ChaCha8Rng,
+    pub(crate) out: &'a mut Vec<Output>,
+}
+
+impl Context<'_> {
+    pub(crate) fn send(&mut self, to: ValidatorId, message: Message) {
+        self.out.push(Output::Send(to, vec![message]));
+    }
+
+    pub(crate) fn count(&mut self, counter: Counter, amount: usize) {
+        self.out.push(Output::Count(counter, amount as u64));
+    }
+
+    /// What `bytes` on the wire count for. One who is behind has no live blocks to yield to.
+    pub(crate) fn cost(&self, bytes: usize) -> usize {
+        if self.outlook.is_swamped && !self.outlook.is_behind { bytes * SWAMPED_COST } else { bytes }
+    }
+}

@@ -1,0 +1,186 @@
+//! One parcel from one peer, and what all downloads share: a budget, and what we think of each peer.
+
+use std::time::Duration;
+
+use tidewater_chain::ValidatorId;
+use tidewater_rotor::Time;
+
+use crate::context::Context;
+use crate::policy::{
+    CHUNK_BYTES, FETCH_RATE, MAX_CATALOGUE_BYTES, QUIET, REQUEST_COST_BYTES, REQUEST_WORDS, REST, TIMEOUT,
+    WINDOW_BYTES, time_for,
+};
+use crate::{Counter, Message, Parcel};
+
+/// How far ahead of its rate the budget may be drawn: a full block.
+const BURST: Duration = Duration::from_millis(200);
+/// Every peer's strikes are halved this often.
+const FORGIVENESS: Duration = Duration::from_secs(60);
+
+pub(crate) struct Line {
+    /// When the budget will be full again.
+    full_at: Time,
+    /// The bytes that are awaited. It is counted afresh on each turn, so a download may simply be dropped.
+    awaited: usize,
+    /// For each peer. Those with the fewest are asked first, but nobody is ever left out.
+    strikes: Vec<u8>,
+    forgive_at: Time,
+}
+
+impl Line {
+    pub(crate) fn new(validators: usize) -> Self {
+        Self { full_at: Time::ZERO, awaited: 0, strikes: vec![0; validators], forgive_at: Time::ZERO }
+    }
+
+    pub(crate) fn begin_turn(&mut self, now: Time, awaited: usize) {
+        self.awaited = awaited;
+        if now >= self.forgive_at {
+            self.strikes.iter_mut().for_each(|strikes| *strikes /= 2);
+            self.forgive_at = now + FORGIVENESS;
+        }
+    }
+
+    pub(crate) fn strikes(&self, peer: ValidatorId) -> u8 {
+        self.strikes[usize::from(peer)]
+    }
+
+    fn strike(&mut self, peer: ValidatorId, count: u8) {
+        self.strikes[usize::from(peer)] = self.strikes(peer).saturating_add(count);
+    }
+
+    pub(crate) fn on_forgery(&mut self, cx: &mut Context, peer: ValidatorId) {
+        self.strike(peer, u8::MAX);
+        cx.count(Counter::Forgeries, 1);
+    }
+
+    fn has_room(&self, now: Time) -> bool {
+        self.awaited < WINDOW_BYTES && self.full_at <= now + BURST
+    }
+
+    fn charge(&mut self, cx: &Context, bytes: usize) {
+        self.awaited += bytes;
+        self.full_at = self.full_at.max(cx.now) + time_for(cx.cost(bytes + REQUEST_COST_BYTES), FETCH_RATE);
+    }
+}
+
+/// A request that has not been answered in full.
+struct Flight {
+    asked: usize,
+    left: usize,
+    sent_at: Time,
+    ends_at: Time,
+    is_refused: bool,
+}
+
+/// How a download stands after its turn.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Headway {
+    /// It can be counted on.
+    Going,
+    /// The peer has just let us down, and another should be tried.
+    Failed,
+    /// It did so a moment ago.
+    Resting,
+}
+
+pub(crate) struct Download {
+    /// A catalogue's is not known until its first chunk comes.
+    total: Option<usize>,
+    bytes: Vec<u8>,
+    /// A bit for each chunk that has not come.
+    missing: Vec<u64>,
+    flight: Option<Flight>,
+    rests_until: Time,
+}
+
+fn all_chunks(bytes: usize) -> Vec<u64> {
+    let chunks = bytes.div_ceil(CHUNK_BYTES);
+    (0..chunks).step_by(64).map(|start| u64::MAX >> (64 - (chunks - start).min(64))).collect()
+}
+
+fn count(words: &[u64]) -> usize {
+    words.iter().map(|word| word.count_ones() as usize).sum()
+}
+
+impl Download {
+    pub(crate) fn new(total: Option<usize>) -> Self {
+        let missing = all_chunks(total.unwrap_or(MAX_CATALOGUE_BYTES));
+        Self { total, bytes: Vec::new(), missing, flight: None, rests_until: Time::ZERO }
+    }
+
+    pub(crate) fn awaited(&self) -> usize {
+        self.flight.as_ref().map_or(0, |flight| flight.left * CHUNK_BYTES)
+    }
+
+    /// Gives the whole parcel with its last chunk. Chunks that come late still count.
+    pub(crate) fn on_chunk(
+        &mut self,
+        now: Time,
+        total: usize,
+        index: usize,
+        chunk: &[u8],
+    ) -> Option<Vec<u8>> {
+        if self.total.is_none() && total <= MAX_CATALOGUE_BYTES {
+            (self.total, self.missing) = (Some(total), all_chunks(total));
+            self.flight
+                .iter_mut()
+                .for_each(|it| (it.asked, it.left) = (count(&self.missing), count(&self.missing)));
+        }
+        let (start, bit) = (index * CHUNK_BYTES, 1 << (index % 64));
+        let word =
+            self.missing.get_mut(index / 64).filter(|word| **word & bit != 0 && self.total == Some(total))?;
+        if chunk.len() != CHUNK_BYTES.min(total - start) {
+            return None;
+        }
+        *word &= !bit;
+        self.bytes.resize(total, 0);
+        self.bytes[start..][..chunk.len()].copy_from_slice(chunk);
+        if let Some(flight) = &mut self.flight {
+            flight.left = flight.left.saturating_sub(1);
+            flight.ends_at = (now + QUIET).min(flight.sent_at + TIMEOUT);
+        }
+        self.missing.iter().all(|&word| word == 0).then(|| std::mem::take(&mut self.bytes))
+    }
+
+    pub(crate) fn on_refused(&mut self) {
+        self.flight.iter_mut().for_each(|flight| flight.is_refused = true);
+    }
+
+    /// Judges the last request if it is over, and makes the next if the line has room.
+    ///
+    /// A peer must send three quarters of what it is asked for in time, so one that drips cannot hold us up for long.
+    pub(crate) fn pump(
+        &mut self,
+        cx: &mut Context,
+        line: &mut Line,
+        peer: ValidatorId,
+        parcel: Parcel,
+    ) -> Headway {
+        if let Some(flight) = self.flight.take_if(|it| it.left == 0 || it.is_refused || cx.now >= it.ends_at)
+        {
+            line.strike(peer, u8::from(cx.now >= flight.sent_at + TIMEOUT));
+            if 4 * flight.left > flight.asked {
+                self.rests_until = cx.now + REST;
+                return Headway::Failed;
+            }
+        }
+        if cx.now < self.rests_until {
+            return Headway::Resting;
+        }
+        if self.flight.is_none() && line.has_room(cx.now) {
+            let from = self.missing.iter().take_while(|&&word| word == 0).count();
+            let words: Vec<_> = self.missing[from..].iter().copied().take(REQUEST_WORDS).collect();
+            let asked = count(&words);
+            line.charge(cx, asked * CHUNK_BYTES);
+            self.flight = Some(Flight {
+                asked,
+                left: asked,
+                sent_at: cx.now,
+                ends_at: cx.now + TIMEOUT,
+                is_refused: false,
+            });
+            cx.send(peer, Message::Want { parcel, from: from as u16, words });
+        }
+        Headway::Going
+    }
+}

@@ -1,0 +1,175 @@
+//! Getting one stripe, or one catalogue, from peers of whom any may lie or be gone.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::seq::SliceRandom;
+use tidewater_chain::{Hash, ValidatorId};
+use tidewater_rotor::{Time, Urn};
+
+use crate::Parcel;
+use crate::catalogue::{Catalogue, Pattern};
+use crate::context::Context;
+use crate::download::{Download, Headway, Line};
+use crate::policy::TIMEOUT;
+
+/// A liar could leave certificates out of its catalogue, so this many copies are compared.
+const CATALOGUE_COPIES: usize = 3;
+
+/// The peers that are yet to send one parcel, in the order in which they are asked.
+pub(crate) struct Sources {
+    parcel: Parcel,
+    order: VecDeque<ValidatorId>,
+    downloads: BTreeMap<ValidatorId, Download>,
+}
+
+impl Sources {
+    fn new(parcel: Parcel, mut peers: Vec<ValidatorId>, line: &Line) -> Self {
+        peers.sort_by_key(|&peer| line.strikes(peer));
+        Self { parcel, order: peers.into(), downloads: BTreeMap::new() }
+    }
+
+    pub(crate) fn awaited(&self) -> usize {
+        self.downloads.values().map(Download::awaited).sum()
+    }
+
+    pub(crate) fn on_refused(&mut self, peer: ValidatorId) {
+        self.downloads.entry(peer).and_modify(Download::on_refused);
+    }
+
+    /// Gives a peer's whole parcel with its last chunk. That peer is then asked no more.
+    pub(crate) fn on_chunk(
+        &mut self,
+        now: Time,
+        peer: ValidatorId,
+        (total, index, chunk): (u32, u16, &[u8]),
+    ) -> Option<Vec<u8>> {
+        let parcel = self.downloads.get_mut(&peer)?.on_chunk(now, total as usize, index.into(), chunk)?;
+        self.downloads.remove(&peer);
+        self.order.retain(|&other| other != peer);
+        Some(parcel)
+    }
+
+    /// Keeps downloads going that are worth `wanted` together. `terms` gives a peer's worth and the size of its parcel.
+    /// Returns the worth of those that have failed, which go to the back.
+    fn pump(
+        &mut self,
+        cx: &mut Context,
+        line: &mut Line,
+        wanted: usize,
+        terms: impl Fn(ValidatorId) -> (usize, Option<usize>),
+    ) -> usize {
+        let (mut going, mut failed) = (0, Vec::new());
+        for &peer in &self.order {
+            let is_awaited = self.downloads.get(&peer).is_some_and(|it| it.awaited() > 0);
+            if going < wanted || is_awaited {
+                let download = self.downloads.entry(peer).or_insert_with(|| Download::new(terms(peer).1));
+                match download.pump(cx, line, peer, self.parcel) {
+                    Headway::Going => going += terms(peer).0,
+                    Headway::Failed => failed.push(peer),
+                    Headway::Resting => {}
+                }
+            }
+        }
+        self.order.retain(|peer| !failed.contains(peer));
+        self.order.extend(&failed);
+        failed.into_iter().map(|peer| terms(peer).0).sum()
+    }
+}
+
+pub(crate) struct StripeGathering {
+    pub(crate) sources: Sources,
+    pattern: Pattern,
+    /// True parcels, and how many pieces they hold.
+    cells: Vec<(ValidatorId, Vec<u8>)>,
+    pieces: usize,
+    /// Pieces asked for beyond the need, once some have failed. Otherwise each of a few rounds would fail in part.
+    spare: usize,
+}
+
+impl StripeGathering {
+    pub(crate) fn new(
+        cx: &mut Context,
+        line: &Line,
+        parcel: Parcel,
+        pattern: Pattern,
+        own: Option<Vec<u8>>,
+    ) -> Self {
+        let mut peers: Vec<_> = cx.terms.peers().collect();
+        peers.shuffle(cx.rng);
+        let sources = Sources::new(parcel, peers, line);
+        let mut gathering = Self { sources, pattern, cells: Vec::new(), pieces: 0, spare: 0 };
+        if let Some(cell) = own {
+            gathering.take(cx, cx.terms.me, cell);
+        }
+        gathering
+    }
+
+    /// Says whether the parcel is true.
+    pub(crate) fn take(&mut self, cx: &Context, holder: ValidatorId, parcel: Vec<u8>) -> bool {
+        let is_true = self.pattern.fits(cx.terms, holder, &parcel);
+        if is_true {
+            self.pieces += cx.terms.code.pieces(holder).len();
+            self.cells.push((holder, parcel));
+        }
+        is_true
+    }
+
+    /// The stripe, once there are enough cells. Until then it asks for more.
+    pub(crate) fn pump(&mut self, cx: &mut Context, line: &mut Line) -> Option<Vec<u8>> {
+        let (terms, pattern) = (cx.terms, self.pattern);
+        let lacking = terms.code.needed().saturating_sub(self.pieces);
+        if lacking == 0 {
+            let skip = pattern.path_bytes(terms);
+            let cells: Vec<_> =
+                self.cells.iter().map(|(holder, parcel)| (*holder, &parcel[skip..])).collect();
+            return Some(terms.code.decode(pattern.length, &cells));
+        }
+        let of_peer = |peer| (terms.code.pieces(peer).len(), Some(pattern.parcel_bytes(terms, peer)));
+        let failed = self.sources.pump(cx, line, lacking + self.spare, of_peer);
+        self.spare = (self.spare + failed).min(terms.code.needed() / 2);
+        None
+    }
+}
+
+pub(crate) struct CatalogueGathering {
+    pub(crate) sources: Sources,
+    digest: Hash,
+    /// The best of the copies so far, and how many those are.
+    best: Option<Catalogue>,
+    copies: usize,
+    /// When to settle for fewer copies, or with none, to give up.
+    ends_at: Time,
+}
+
+impl CatalogueGathering {
+    /// `holders` have named `digest`.
+    pub(crate) fn new(cx: &mut Context, line: &Line, parcel: Parcel, digest: Hash, holders: &Urn) -> Self {
+        let sources = Sources::new(parcel, holders.draw(cx.rng, 4 * CATALOGUE_COPIES), line);
+        Self { sources, digest, best: None, copies: 0, ends_at: cx.now + 4 * TIMEOUT }
+    }
+
+    /// Says whether the parcel is true.
+    pub(crate) fn take(&mut self, cx: &Context, parcel: &[u8]) -> bool {
+        let is_it = |copy: &Catalogue| copy.manifest.digest(&cx.terms.chain.id()) == self.digest;
+        let Some(copy) = borsh::from_slice(parcel).ok().filter(is_it) else { return false };
+        self.ends_at = self.ends_at.min(cx.now + TIMEOUT);
+        let best = self.best.get_or_insert_with(|| Catalogue::bare(copy.manifest));
+        let is_true = best.improve(cx.terms, copy.certificates);
+        self.copies += usize::from(is_true);
+        is_true
+    }
+
+    /// Says whether it is over. Until then it asks for more.
+    pub(crate) fn pump(&mut self, cx: &mut Context, line: &mut Line) -> bool {
+        let has_all = self.copies >= CATALOGUE_COPIES || self.sources.order.is_empty();
+        let is_over = has_all || cx.now >= self.ends_at || self.best.as_ref().is_some_and(Catalogue::is_best);
+        if !is_over {
+            self.sources.pump(cx, line, CATALOGUE_COPIES - self.copies, |_| (1, None));
+        }
+        is_over
+    }
+
+    pub(crate) fn take_best(&mut self) -> Option<Catalogue> {
+        self.best.take()
+    }
+}

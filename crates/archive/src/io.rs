@@ -1,0 +1,147 @@
+//! What goes into an archivist, and what comes out.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_chain::{
+    Block, Finality, FinalityProof, Header, Height, Slot, Transfer, TransferId, ValidatorId,
+};
+
+use crate::{Message, Volume};
+
+/// The validator's disk: the final blocks that it holds whole, and one file for each volume.
+///
+/// What cannot be read is simply not there. A write that fails is the end of the validator.
+pub trait Disk {
+    /// The height of the first block that is held whole, or will be.
+    fn first(&self) -> Height;
+
+    /// The height of the last final block.
+    fn tip(&self) -> Height;
+
+    /// A block's header, and its own certificates if it has any.
+    fn entry(&self, height: Height) -> Option<(Header, Option<Finality>)>;
+
+    /// A block's transfers.
+    fn transfers(&self, height: Height) -> Option<Vec<Transfer>>;
+
+    /// The size of a volume's file, or 0.
+    fn size(&self, volume: Volume) -> u64;
+
+    /// So many bytes of a volume's file, or fewer if it ends first.
+    fn read(&self, volume: Volume, offset: u64, length: usize) -> Vec<u8>;
+
+    /// Adds to the draft of a volume's file. A draft does not outlive the process.
+    fn append(&mut self, volume: Volume, bytes: &[u8]) -> io::Result<()>;
+
+    /// Forgets a draft.
+    fn discard(&mut self, volume: Volume) -> io::Result<()>;
+
+    /// Makes a draft durable, and only then puts it in the place of the volume's file.
+    fn publish(&mut self, volume: Volume) -> io::Result<()>;
+}
+
+/// How the rest of the validator is doing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Outlook {
+    /// It knows of final blocks so far beyond its own that peers may have dropped the next one.
+    pub is_behind: bool,
+    /// Its disk or its network has no room to spare.
+    pub is_swamped: bool,
+}
+
+/// What a client wants to know of blocks that are not held whole.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Question {
+    /// The proof of the block at this height.
+    Proof(Height),
+    /// That block, with its proof.
+    Block(Height),
+    /// The proof of the first block in this slot or after it.
+    Slot(Slot),
+    /// Which block holds a transfer, if any does.
+    Transfer {
+        /// Its id.
+        id: TransferId,
+        /// Its last height, which tells where to look.
+        expires: Height,
+        /// The blocks from this height on are known to lack it.
+        before: Height,
+    },
+}
+
+/// What became of a [`Question`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Answer {
+    /// The proof.
+    Proof(FinalityProof),
+    /// The block that was asked for, or that holds the transfer.
+    Block(Arc<Block>, FinalityProof),
+    /// No block holds the transfer. This is certain.
+    Absent,
+    /// There are too many questions in hand.
+    Busy,
+    /// Too few peers have answered in time.
+    Unavailable,
+}
+
+/// Something to do.
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "moved once; a box would cost more")]
+pub enum Output {
+    /// Send each message as one datagram, behind all else.
+    Send(ValidatorId, Vec<Message>),
+    /// Answer the question that came with this ticket.
+    Answer(u64, Answer),
+    /// Hand the validator a final block that it lacks, with the block's own certificates. Both have been checked.
+    Block(Arc<Block>, Option<Box<Finality>>),
+    /// Give up the whole blocks below this height.
+    DropBelow(Height),
+    /// For metrics.
+    Count(Counter, u64),
+}
+
+/// What an archivist counts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Counter {
+    /// Shares made durable.
+    SharesMade,
+    /// Those of them that took stripes from peers.
+    SharesRemade,
+    /// Shares found damaged.
+    SharesDamaged,
+    /// Stripes decoded.
+    StripesRebuilt,
+    /// Cells and catalogues that were not what they should be.
+    Forgeries,
+    /// Bytes of cells and catalogues served.
+    BytesServed,
+    /// Requests refused for the budget.
+    Refusals,
+}
+
+impl Counter {
+    /// All of them.
+    pub const ALL: [Self; 7] = [
+        Self::SharesMade,
+        Self::SharesRemade,
+        Self::SharesDamaged,
+        Self::StripesRebuilt,
+        Self::Forgeries,
+        Self::BytesServed,
+        Self::Refusals,
+    ];
+
+    /// Its name as a metric's label.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::SharesMade => "shares_made",
+            Self::SharesRemade => "shares_remade",
+            Self::SharesDamaged => "shares_damaged",
+            Self::StripesRebuilt => "stripes_rebuilt",
+            Self::Forgeries => "forgeries",
+            Self::BytesServed => "bytes_served",
+            Self::Refusals => "refusals",
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! The coded archive. `docs/archive.md` explains it.
+//!
+//! The final chain is cut into **volumes** of a few dozen blocks, and each volume into **stripes**. A stripe is coded
+//! into one **cell** for each validator, sized by stake, so that the cells of any 40% of the stake give it back. A
+//! validator's cells of one volume are its **share**. It drops the volume's blocks only once 80% of the stake has told it
+//! that their shares are durable.
+//!
+//! An [`Archivist`] does all of that for one validator, apart from consensus. It has no sockets, clocks, threads or
+//! unseeded randomness, and reaches the disk only through the [`Disk`] that it is lent. So the node and the simulator drive
+//! the very same code.
+
+mod archivist;
+mod catalogue;
+mod code;
+mod context;
+mod download;
+mod feeder;
+mod gather;
+mod index;
+mod io;
+mod library;
+mod maker;
+mod message;
+mod policy;
+mod question;
+mod roll;
+mod server;
+mod shelf;
+
+pub use archivist::{Archivist, Setup};
+pub use code::Code;
+pub use context::{Volume, volume_blocks};
+pub use io::{Answer, Counter, Disk, Outlook, Output, Question};
+pub use message::{Message, Parcel, Word};
+pub use policy::{CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, check_retention};

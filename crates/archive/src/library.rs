@@ -1,0 +1,225 @@
+//! Any catalogue, stripe or block of the archive, from our own shelf or from peers.
+//!
+//! Each question here is answered at once, or else sets the work going and says `None`. Whoever wants an answer simply
+//! asks again on each turn, and work that nobody has asked after for a while is dropped.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::seq::SliceRandom;
+use tidewater_chain::{Block, Height, ValidatorId};
+use tidewater_rotor::Time;
+
+use crate::catalogue::{Catalogue, Pattern};
+use crate::context::Context;
+use crate::download::Line;
+use crate::gather::{CatalogueGathering, Sources, StripeGathering};
+use crate::policy::LINGER;
+use crate::roll::Roll;
+use crate::shelf::Shelf;
+use crate::{Counter, Parcel, Volume, Word};
+
+/// The most that is kept only in case it is wanted again.
+const KEPT_STRIPES: usize = 8;
+const KEPT_CATALOGUES: usize = 64;
+
+/// Things that are kept for as long as they are asked for.
+struct InUse<K, V>(BTreeMap<K, (Time, V)>);
+
+impl<K: Ord + Copy, V> InUse<K, V> {
+    fn new() -> Self {
+        Self(BTreeMap::new())
+    }
+
+    fn touch(&mut self, now: Time, key: K) -> Option<&mut V> {
+        let (used_at, value) = self.0.get_mut(&key)?;
+        *used_at = now;
+        Some(value)
+    }
+
+    fn peek(&mut self, key: K) -> Option<&mut V> {
+        self.0.get_mut(&key).map(|(_, value)| value)
+    }
+
+    fn insert(&mut self, now: Time, key: K, value: V) {
+        self.0.insert(key, (now, value));
+    }
+
+    fn sweep(&mut self, now: Time) {
+        self.0.retain(|_, (used_at, _)| now < *used_at + LINGER);
+    }
+
+    /// Forgets the least recently used, down to `most`.
+    fn trim(&mut self, most: usize) {
+        while self.0.len() > most {
+            let oldest = self.0.iter().min_by_key(|(_, (used_at, _))| *used_at).map(|(key, _)| *key);
+            self.0.retain(|key, _| Some(*key) != oldest);
+        }
+    }
+}
+
+enum Gathering {
+    Catalogue(CatalogueGathering),
+    Stripe(StripeGathering),
+}
+
+impl Gathering {
+    fn sources(&mut self) -> &mut Sources {
+        match self {
+            Self::Catalogue(it) => &mut it.sources,
+            Self::Stripe(it) => &mut it.sources,
+        }
+    }
+}
+
+pub(crate) struct Library {
+    pub(crate) shelf: Shelf,
+    line: Line,
+    rolls: InUse<Volume, Roll>,
+    gatherings: InUse<Parcel, Gathering>,
+    catalogues: InUse<Volume, Arc<Catalogue>>,
+    stripes: InUse<Parcel, Bytes>,
+}
+
+/// Questions.
+impl Library {
+    pub(crate) fn new(validators: usize) -> Self {
+        Self {
+            shelf: Shelf::default(),
+            line: Line::new(validators),
+            rolls: InUse::new(),
+            gatherings: InUse::new(),
+            catalogues: InUse::new(),
+            stripes: InUse::new(),
+        }
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        !self.rolls.0.is_empty() || !self.gatherings.0.is_empty()
+    }
+
+    /// What peers have said of `volume` so far. More are called for as long as this is asked.
+    pub(crate) fn roll(&mut self, cx: &mut Context, volume: Volume) -> &Roll {
+        let (used_at, roll) = self.rolls.0.entry(volume).or_default();
+        *used_at = cx.now;
+        roll.call(cx, volume);
+        roll
+    }
+
+    pub(crate) fn catalogue(&mut self, cx: &mut Context, volume: Volume) -> Option<Arc<Catalogue>> {
+        if let Some(catalogue) = self.catalogues.touch(cx.now, volume) {
+            return Some(catalogue.clone());
+        }
+        if let Some(share) = self.shelf.share(cx, volume) {
+            return Some(share.label.catalogue.clone());
+        }
+        let parcel = Parcel::Catalogue(volume);
+        if self.gatherings.touch(cx.now, parcel).is_none() {
+            let roll = self.roll(cx, volume);
+            let digest = roll.attested(cx.terms)?;
+            let holders = roll.those(cx.terms, |word| word.share == Some(digest)).collect();
+            let gathering = CatalogueGathering::new(cx, &self.line, parcel, digest, &holders);
+            self.gatherings.insert(cx.now, parcel, Gathering::Catalogue(gathering));
+        }
+        None
+    }
+
+    pub(crate) fn stripe(&mut self, cx: &mut Context, volume: Volume, stripe: u8) -> Option<Bytes> {
+        let parcel = Parcel::Cell(volume, stripe);
+        if let Some(bytes) = self.stripes.touch(cx.now, parcel) {
+            return Some(bytes.clone());
+        }
+        if self.gatherings.touch(cx.now, parcel).is_none() {
+            let pattern = Pattern::of(&self.catalogue(cx, volume)?.manifest, stripe)?;
+            let own = self.shelf.cell(cx, volume, stripe);
+            let gathering = StripeGathering::new(cx, &self.line, parcel, pattern, own);
+            self.gatherings.insert(cx.now, parcel, Gathering::Stripe(gathering));
+        }
+        None
+    }
+
+    /// A block's transfers as they are coded. This is the way to send for a block ahead of time.
+    pub(crate) fn transfers(&mut self, cx: &mut Context, height: Height) -> Option<Bytes> {
+        let volume = cx.terms.volume_of(height);
+        let manifest = &self.catalogue(cx, volume)?.manifest;
+        match manifest.locate(manifest.place(height)) {
+            Some((stripe, bytes)) => Some(self.stripe(cx, volume, stripe)?.slice(bytes)),
+            None => Some(Bytes::new()),
+        }
+    }
+
+    pub(crate) fn block(&mut self, cx: &mut Context, height: Height) -> Option<Arc<Block>> {
+        let transfers = self.transfers(cx, height)?;
+        let manifest = &self.catalogue(cx, cx.terms.volume_of(height))?.manifest;
+        manifest.block(&cx.terms.chain.id(), manifest.place(height), &transfers).map(Arc::new)
+    }
+}
+
+/// The work.
+impl Library {
+    pub(crate) fn on_word(&mut self, from: ValidatorId, volume: Volume, word: Word) {
+        self.rolls.peek(volume).into_iter().for_each(|roll| roll.on_word(from, word));
+    }
+
+    pub(crate) fn on_refused(&mut self, from: ValidatorId, parcel: Parcel) {
+        self.gatherings.peek(parcel).into_iter().for_each(|it| it.sources().on_refused(from));
+    }
+
+    pub(crate) fn on_chunk(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorId,
+        parcel: Parcel,
+        chunk: (u32, u16, &[u8]),
+    ) {
+        let Some(gathering) = self.gatherings.peek(parcel) else { return };
+        let Some(bytes) = gathering.sources().on_chunk(cx.now, from, chunk) else { return };
+        let is_true = match gathering {
+            Gathering::Catalogue(it) => it.take(cx, &bytes),
+            Gathering::Stripe(it) => it.take(cx, from, bytes),
+        };
+        if !is_true {
+            self.line.on_forgery(cx, from);
+        }
+    }
+
+    /// To be called after those who want anything have asked for it.
+    pub(crate) fn sweep(&mut self, now: Time) {
+        self.rolls.sweep(now);
+        self.gatherings.sweep(now);
+        self.stripes.sweep(now);
+        self.stripes.trim(KEPT_STRIPES);
+        self.catalogues.trim(KEPT_CATALOGUES);
+    }
+
+    /// Moves every gathering on, in a new order each time so that they share the line. Says whether any has ended.
+    pub(crate) fn pump(&mut self, cx: &mut Context) -> bool {
+        let awaited = self.gatherings.0.values_mut().map(|(_, it)| it.sources().awaited()).sum();
+        self.line.begin_turn(cx.now, awaited);
+        let mut parcels: Vec<_> = self.gatherings.0.keys().copied().collect();
+        parcels.shuffle(cx.rng);
+        parcels.retain(|&parcel| self.pump_one(cx, parcel));
+        self.gatherings.0.retain(|parcel, _| !parcels.contains(parcel));
+        !parcels.is_empty()
+    }
+
+    fn pump_one(&mut self, cx: &mut Context, parcel: Parcel) -> bool {
+        match (self.gatherings.peek(parcel), parcel) {
+            (Some(Gathering::Catalogue(it)), Parcel::Catalogue(volume)) => {
+                let is_over = it.pump(cx, &mut self.line);
+                if let Some(catalogue) = is_over.then(|| it.take_best()).flatten() {
+                    self.catalogues.insert(cx.now, volume, Arc::new(catalogue));
+                }
+                is_over
+            }
+            (Some(Gathering::Stripe(it)), _) => {
+                let Some(stripe) = it.pump(cx, &mut self.line) else { return false };
+                self.stripes.insert(cx.now, parcel, stripe.into());
+                cx.count(Counter::StripesRebuilt, 1);
+                true
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! What archivists say to each other. Each message is one datagram, on an authenticated link.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tidewater_chain::Hash;
+
+use crate::Volume;
+
+/// One datagram.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Asks what the receiver holds of a volume.
+    Call(Volume),
+    /// Answers a call.
+    Word(Volume, Word),
+    /// Asks for chunks of a parcel.
+    Want {
+        /// The parcel.
+        parcel: Parcel,
+        /// The first word's place among the words that cover the parcel.
+        from: u16,
+        /// A bit for each chunk, 64 to a word.
+        words: Vec<u64>,
+    },
+    /// Part of a parcel.
+    Chunk {
+        /// The parcel.
+        parcel: Parcel,
+        /// The size of all of it.
+        total: u32,
+        /// Which chunk this is.
+        index: u16,
+        /// Its bytes.
+        bytes: Bytes,
+    },
+    /// The sender lacks the parcel, or is over its budget.
+    Refused(Parcel),
+}
+
+/// What a validator holds of a volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Word {
+    /// The digest of the volume's manifest, if its share is durable and not known to be damaged.
+    pub share: Option<Hash>,
+    /// Whether it has given up any of the volume's blocks.
+    pub has_dropped: bool,
+}
+
+/// Something that comes from one peer and is checked as a whole, so that a bad one names its liar.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Parcel {
+    /// A volume's catalogue.
+    Catalogue(Volume),
+    /// The sender's cell of one stripe, after its Merkle path.
+    Cell(Volume, u8),
+}

@@ -1,0 +1,80 @@
+//! The archive's sizes, waits and budgets. Those of the first group are part of its format.
+
+use std::time::Duration;
+
+use tidewater_chain::{Height, quorum};
+
+/// The most blocks in a volume. Its catalogue then fits [`MAX_CATALOGUE_BYTES`] in any committee.
+pub(crate) const MAX_VOLUME_BLOCKS: Height = 64;
+/// A stripe ends with the block that brings it to this size.
+pub(crate) const STRIPE_BYTES: usize = 1 << 20;
+/// The keys in one stripe of a volume's index.
+pub(crate) const STRIPE_KEYS: usize = 1 << 15;
+/// The cells of this share of the stake decode.
+pub(crate) const DECODING_PERCENT: u64 = quorum::SOME_ALIVE;
+/// All cells together, in percent of their stripe. 250 would do, but a piece cannot be split between two validators.
+pub(crate) const MOST_CODED_PERCENT: usize = 275;
+/// What one datagram carries of a cell or a catalogue.
+pub const CHUNK_BYTES: usize = 1376;
+pub(crate) const MAX_CATALOGUE_BYTES: usize = 64 * CHUNK_BYTES;
+
+/// This share of the stake must hold its shares before anyone drops a block. Less the liars and those who may vanish,
+/// that leaves [`DECODING_PERCENT`].
+pub(crate) const HOLDING_PERCENT: u64 = 80;
+
+/// A day of blocks at 400 ms.
+pub const DEFAULT_RETAINED_BLOCKS: Height = 216_000;
+
+/// A volume is coded this many blocks after its last, when no better certificate can come for it.
+pub(crate) const RIPE_BLOCKS: Height = 32;
+
+/// How often the archivist looks around, with work in hand and without.
+pub(crate) const BUSY_TICK: Duration = Duration::from_millis(20);
+pub(crate) const IDLE_TICK: Duration = Duration::from_millis(200);
+/// What nothing has asked for in this long is forgotten, or given up.
+pub(crate) const LINGER: Duration = Duration::from_secs(2);
+/// How long a peer has to answer: twice the way round the world.
+pub(crate) const TIMEOUT: Duration = Duration::from_millis(600);
+/// A peer that has begun to answer and then been quiet for this long has finished.
+pub(crate) const QUIET: Duration = Duration::from_millis(100);
+/// How long a peer that has failed or refused is left alone.
+pub(crate) const REST: Duration = Duration::from_millis(150);
+/// A question that is this old is given up, and a share that has made no headway for this long waits for its next turn.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
+pub(crate) const MAX_QUESTIONS: usize = 8;
+
+/// The most that one request asks for, in words of 64 chunks, and the most bytes that are awaited at once.
+pub(crate) const REQUEST_WORDS: usize = 8;
+pub(crate) const WINDOW_BYTES: usize = 2 << 20;
+/// What a request, and a look at the disk, count for in a budget.
+pub(crate) const REQUEST_COST_BYTES: usize = 1 << 10;
+pub(crate) const READ_COST_BYTES: usize = 1 << 14;
+
+/// Bytes a second: fetched from all peers, and served to all. Both are over what full blocks bring, so that a validator
+/// can catch up.
+pub(crate) const FETCH_RATE: u64 = 24_000_000;
+pub(crate) const SERVE_RATE: u64 = 16_000_000;
+/// While the validator is short of room for live blocks, each of those bytes counts so many times.
+pub(crate) const SWAMPED_COST: usize = 8;
+/// Bytes of history a second: coded from our own blocks, and from blocks that must be rebuilt first.
+pub(crate) const CODING_RATE: u64 = 16_000_000;
+pub(crate) const REMAKING_RATE: u64 = 4_000_000;
+/// Bytes of our shares checked in a second, and at most how many times faster than the chain made them.
+pub(crate) const SCRUB_RATE: u64 = 2_000_000;
+pub(crate) const SCRUB_SPEEDUP: u32 = 16;
+
+/// How long `bytes` take at `rate`.
+pub(crate) fn time_for(bytes: usize, rate: u64) -> Duration {
+    Duration::from_nanos(bytes as u64 * 1_000_000_000 / rate)
+}
+
+/// Says why a validator whose chain has this replay `window` cannot retain so few `blocks`, if it cannot.
+pub fn check_retention(window: Height, blocks: Height) -> Result<(), String> {
+    if blocks < window {
+        return Err(format!(
+            "retain_blocks is {blocks}, but a restart needs the {window} blocks of this chain's replay window to \
+             refuse replays; retain at least {window}"
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,143 @@
+//! A client's question, worked on until it has an answer.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_chain::{Block, FinalityProof, Header, Height, Slot, TransferId};
+
+use crate::catalogue::block_stripes;
+use crate::context::{Context, Terms};
+use crate::library::Library;
+use crate::{Answer, Question, Volume, index};
+
+pub(crate) enum Inquiry {
+    /// The first block in `slot` or after it is in one of these volumes.
+    Slot {
+        slot: Slot,
+        volumes: Range<Volume>,
+        wants_block: bool,
+    },
+    /// The indexes of `volumes` are yet to be searched, and the blocks at `heights`.
+    Transfer {
+        id: TransferId,
+        volumes: Vec<Volume>,
+        heights: Vec<Height>,
+    },
+    Block(Height),
+    /// `headers` lead from the block at `height` towards the first that has certificates.
+    Proof {
+        height: Height,
+        headers: Vec<Header>,
+        block: Option<Arc<Block>>,
+    },
+}
+
+impl Inquiry {
+    /// `first` is the first block that we hold whole.
+    pub(crate) fn new(terms: &Terms, first: Height, question: Question) -> Self {
+        match question {
+            Question::Proof(height) => Self::proof(height, None),
+            Question::Block(height) => Self::Block(height),
+            Question::Slot(slot) => {
+                Self::Slot { slot, volumes: 0..terms.volume_of(first - 1) + 1, wants_block: false }
+            }
+            Question::Transfer { id, expires, before } => {
+                let earliest = expires.saturating_sub(terms.chain.replay_window()) + 1;
+                let latest = expires.min(before.saturating_sub(1));
+                let volumes =
+                    (terms.volume_of(earliest)..=terms.volume_of(latest)).filter(|_| earliest <= latest);
+                Self::Transfer { id, volumes: volumes.collect(), heights: Vec::new() }
+            }
+        }
+    }
+
+    fn proof(height: Height, block: Option<Arc<Block>>) -> Self {
+        Self::Proof { height, headers: Vec::new(), block }
+    }
+
+    /// Goes as far as what is here allows.
+    pub(crate) fn pursue(&mut self, cx: &mut Context, library: &mut Library) -> Option<Answer> {
+        loop {
+            *self = match self {
+                Self::Slot { volumes, .. } if volumes.is_empty() => return Some(Answer::Unavailable),
+                Self::Slot { slot, volumes, wants_block } => match narrow(cx, library, *slot, volumes)? {
+                    Some(height) if *wants_block => Self::Block(height),
+                    Some(height) => Self::proof(height, None),
+                    None => continue,
+                },
+                Self::Transfer { id, volumes, heights } => {
+                    volumes.retain(|&volume| {
+                        search(cx, library, volume, id).map(|it| heights.extend(it)).is_none()
+                    });
+                    let Some(&height) = heights.last() else {
+                        return volumes.is_empty().then_some(Answer::Absent);
+                    };
+                    let block = library.block(cx, height)?;
+                    heights.pop();
+                    if !block.body().ids().contains(id) {
+                        continue;
+                    }
+                    Self::proof(height, Some(block))
+                }
+                Self::Block(height) => Self::proof(*height, Some(library.block(cx, *height)?)),
+                Self::Proof { height, headers, block } => {
+                    let proof = prove(cx, library, *height, headers)?;
+                    return Some(match block.take() {
+                        Some(block) => Answer::Block(block, proof),
+                        None => Answer::Proof(proof),
+                    });
+                }
+            };
+        }
+    }
+}
+
+/// Looks at the middle one of `volumes`. Gives the block's height if it is there, and else halves them.
+fn narrow(
+    cx: &mut Context,
+    library: &mut Library,
+    slot: Slot,
+    volumes: &mut Range<Volume>,
+) -> Option<Option<Height>> {
+    let middle = volumes.start.midpoint(volumes.end - 1);
+    let catalogue = library.catalogue(cx, middle)?;
+    match catalogue.manifest.headers.iter().find(|header| header.slot >= slot) {
+        Some(header) if header.parent.slot < slot => return Some(Some(header.height)),
+        Some(_) => volumes.end = middle,
+        None => volumes.start = middle + 1,
+    }
+    Some(None)
+}
+
+/// The heights that a volume's index names for `id`.
+fn search(cx: &mut Context, library: &mut Library, volume: Volume, id: &TransferId) -> Option<Vec<Height>> {
+    let manifest = &library.catalogue(cx, volume)?.manifest;
+    let (before, mut heights) = (block_stripes(&manifest.headers).len(), Vec::new());
+    for stripe in index::stripes_for(&manifest.first_keys, id) {
+        let keys = library.stripe(cx, volume, (before + stripe) as u8)?;
+        heights.extend(index::places(&keys, id).map(|place| manifest.headers[usize::from(place)].height));
+    }
+    Some(heights)
+}
+
+fn prove(
+    cx: &mut Context,
+    library: &mut Library,
+    height: Height,
+    headers: &mut Vec<Header>,
+) -> Option<FinalityProof> {
+    loop {
+        let next = height + headers.len() as Height;
+        let own = cx.disk.entry(next);
+        let (header, finality) =
+            own.or_else(|| Some(library.catalogue(cx, cx.terms.volume_of(next))?.entry(next)))?;
+        headers.push(header);
+        if let Some(finality) = finality {
+            return Some(FinalityProof {
+                header: headers.remove(0),
+                descendants: std::mem::take(headers),
+                finality,
+            });
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Dropping, rebuilding and mending.
+
+use std::time::Duration;
+
+use tidewater_archive::{Answer, Message, Parcel, Question};
+use tidewater_chain::{Hash, Height};
+
+use crate::world::{WINDOW, World};
+
+/// Validators 0 and 1 are to lie, and 2 is to vanish. 3 and 4 hold 41%.
+const STAKES: [u64; 6] = [10, 9, 20, 21, 20, 20];
+/// Three volumes: one of several stripes, one that is empty, and one of a single stripe.
+const TRANSFERS: [u64; 12] = [24_000, 0, 5_000, 9_000, 0, 0, 0, 0, 3, 0, 40, 0];
+const LAST: Height = TRANSFERS.len() as Height;
+
+fn archived() -> World {
+    let mut world = World::new(&STAKES, &TRANSFERS);
+    world.run_for(4.0);
+    assert!(world.members.iter().all(|member| member.disk.first == LAST + 1));
+    world
+}
+
+fn silence(messages: &mut Vec<Message>) {
+    messages.retain(|message| matches!(message, Message::Word(..)));
+}
+
+#[expect(clippy::ptr_arg, reason = "all lies have one type")]
+fn forge(messages: &mut Vec<Message>) {
+    if let Some(Message::Chunk { bytes, .. }) = messages.last_mut() {
+        *bytes = bytes.iter().map(|byte| !byte).collect();
+    }
+}
+
+fn drip(messages: &mut Vec<Message>) {
+    messages.truncate(messages.len() - messages.len() / 4);
+}
+
+#[test]
+fn nobody_drops_a_block_until_four_fifths_hold_their_shares() {
+    let mut world = World::new(&STAKES, &TRANSFERS);
+    world.stop(3);
+    world.run_for(10.0);
+    assert!(world.members.iter().all(|member| member.disk.first == 1), "79% is too little");
+    world.start(3);
+    world.stop(2);
+    world.run_for(4.0);
+    assert!([0, 1, 3, 4, 5].iter().all(|&id| world.members[id].disk.first == LAST + 1));
+}
+
+#[test]
+fn every_block_comes_back_from_the_two_fifths_that_are_left() {
+    for lies in [[silence, forge], [drip, silence]] {
+        // Validator 5 never makes its shares, for it is the liars' word that completes the 80%.
+        let mut world = World::new(&STAKES, &TRANSFERS);
+        world.stop(5);
+        (world.members[0].lie, world.members[1].lie) = (lies[0], lies[1]);
+        world.run_for(4.0);
+        world.stop(2);
+        world.members[5].disk.first = LAST + 1;
+        world.start(5);
+        for (id, height) in [3, 5].into_iter().flat_map(|id| (1..=LAST).map(move |height| (id, height))) {
+            assert_eq!(world.members[id].disk.first, LAST + 1);
+            world.check(id, Question::Block(height), height);
+        }
+    }
+}
+
+#[test]
+fn a_full_block_takes_a_few_round_trips() {
+    let mut world = archived();
+    let asked_at = world.now;
+    world.check(0, Question::Block(1), 1);
+    assert!(world.now - asked_at < Duration::from_secs(1), "{:?}", world.now - asked_at);
+}
+
+#[test]
+fn an_old_transfer_is_found_by_its_expiry_and_never_falsely_ruled_out() {
+    let mut world = archived();
+    let question = |id, expires| Question::Transfer { id, expires, before: LAST + 1 };
+    for (height, index) in [(1, 0), (1, 15), (1, 23_999), (4, 15), (4, 8_999), (9, 2), (11, 31)] {
+        let body = world.block(height).body();
+        world.check(4, question(body.ids()[index], body.transfers()[index].payment.expires), height);
+    }
+    let mut near_miss = world.block(3).body().ids()[0];
+    near_miss.0[31] ^= 1;
+    for id in [Hash::ZERO, Hash([0xff; 32]), near_miss] {
+        assert_eq!(world.ask(4, question(id, WINDOW)), Answer::Absent);
+    }
+    (0..5).for_each(|id| world.stop(id));
+    assert_eq!(world.ask(5, question(Hash([9; 32]), WINDOW)), Answer::Unavailable);
+}
+
+#[test]
+fn a_slot_leads_to_the_block_that_decides_it() {
+    let mut world = archived();
+    for slot in 1..=2 * LAST {
+        let Answer::Proof(proof) = world.ask(2, Question::Slot(slot)) else { panic!("slot {slot}") };
+        assert!(proof.verify_slot(slot, &*world.test.chain).is_ok());
+    }
+}
+
+#[test]
+fn a_power_cut_on_all_at_any_moment_changes_no_share() {
+    let whole = archived();
+    let mut world = World::new(&STAKES, &TRANSFERS);
+    for lasts in 1..16 {
+        world.run_for(f64::from(lasts) * 0.04);
+        (0..STAKES.len()).for_each(|id| world.start(id));
+    }
+    world.run_for(4.0);
+    assert!(world.members.iter().zip(&whole.members).all(|(it, whole)| it.disk.files == whole.disk.files));
+}
+
+#[test]
+fn damaged_and_lost_shares_are_made_again_unasked() {
+    let mut world = archived();
+    let shares: Vec<_> = world.members.iter().map(|member| member.disk.files.clone()).collect();
+    world.members[1].disk.files.clear();
+    world.start(1);
+    // Most of the stake has damage in volume 0, so each mend needs the sound cells of damaged files.
+    for (id, percent) in [(2, 1), (3, 70), (4, 96), (5, 100)] {
+        let file = world.members[id].disk.files.get_mut(&0).unwrap();
+        let place = (file.len() - 1) * percent / 100;
+        file[place] ^= 1;
+    }
+    world.members[0].lie = forge;
+    world.run_for(20.0);
+    assert!(world.members.iter().zip(&shares).all(|(member, shares)| member.disk.files == *shares));
+}
+
+#[test]
+fn one_who_joins_while_nothing_can_be_dropped_makes_its_shares_and_frees_the_rest() {
+    let mut world = World::new(&STAKES, &TRANSFERS);
+    [0, 1].into_iter().for_each(|id| world.stop(id));
+    world.members[3].disk.first = LAST - 1;
+    world.run_for(12.0);
+    assert!(world.members[2..].iter().all(|member| member.disk.first == LAST + 1));
+}
+
+#[test]
+fn one_who_is_behind_is_fed_what_its_peers_have_dropped_and_no_more() {
+    let mut world = World::new(&STAKES, &TRANSFERS);
+    (world.members[5].disk.tip, world.members[5].outlook.is_behind) = (0, true);
+    world.run_for(8.0);
+    assert_eq!(world.members[5].disk.tip, LAST - 1, "the last has no certificates of its own");
+}
+
+#[test]
+fn a_greedy_peer_gets_only_its_budget_and_less_while_live_blocks_are_short() {
+    for (is_swamped, most_mb) in [(false, 20), (true, 4)] {
+        let mut world = archived();
+        world.members[3].outlook.is_swamped = is_swamped;
+        world.run_for(0.5);
+        world.members[3].sent_bytes = 0;
+        for _ in 0..100 {
+            let want = Message::Want { parcel: Parcel::Cell(0, 0), from: 0, words: vec![u64::MAX; 170] };
+            world.inject(0, 3, want);
+            world.run_for(0.01);
+        }
+        assert!((1..most_mb).contains(&(world.members[3].sent_bytes / 1_000_000)));
+    }
+}
+
+#[test]
+fn no_number_that_a_peer_names_does_harm() {
+    let mut world = archived();
+    for volume in [0, 3, u64::MAX / 4, u64::MAX] {
+        world.inject(0, 3, Message::Call(volume));
+        for parcel in [Parcel::Catalogue(volume), Parcel::Cell(volume, 0), Parcel::Cell(volume, u8::MAX)] {
+            world.inject(0, 3, Message::Want { parcel, from: u16::MAX, words: vec![u64::MAX] });
+            world.inject(0, 3, Message::Want { parcel, from: 0, words: Vec::new() });
+        }
+    }
+    world.members[0].lie = |messages| {
+        for (place, message) in (0..).zip(messages) {
+            if let Message::Chunk { total, index, .. } = message {
+                (*total, *index) = [(0, 0), (u32::MAX, 0), (*total, u16::MAX), (1, 1)][place % 4];
+            }
+        }
+    };
+    world.members[3].disk.files.clear();
+    world.start(3);
+    (1..=LAST).for_each(|height| world.check(3, Question::Block(height), height));
+}

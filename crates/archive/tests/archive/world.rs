@@ -1,0 +1,237 @@
+//! A committee of archivists, and one made-up chain.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_archive::{Answer, Archivist, Disk, Message, Outlook, Output, Question, Setup, Volume};
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::*;
+use tidewater_rotor::Time;
+
+/// So a volume has 4 blocks.
+pub(crate) const WINDOW: Height = 16;
+const STEP: Duration = Duration::from_millis(10);
+const ONE_WAY: Duration = Duration::from_millis(100);
+
+type Entries = Arc<Vec<(Arc<Block>, Option<Finality>)>>;
+
+#[derive(Clone)]
+pub(crate) struct Memory {
+    chain: Entries,
+    pub(crate) first: Height,
+    pub(crate) tip: Height,
+    pub(crate) files: BTreeMap<Volume, Vec<u8>>,
+    drafts: BTreeMap<Volume, Vec<u8>>,
+}
+
+impl Memory {
+    fn whole(&self, height: Height) -> Option<&(Arc<Block>, Option<Finality>)> {
+        (self.first..=self.tip).contains(&height).then(|| &self.chain[height as usize - 1])
+    }
+}
+
+impl Disk for Memory {
+    fn first(&self) -> Height {
+        self.first
+    }
+
+    fn tip(&self) -> Height {
+        self.tip
+    }
+
+    fn entry(&self, height: Height) -> Option<(Header, Option<Finality>)> {
+        self.whole(height).map(|(block, finality)| (*block.header(), finality.clone()))
+    }
+
+    fn transfers(&self, height: Height) -> Option<Vec<Transfer>> {
+        self.whole(height).map(|(block, _)| block.body().transfers().to_vec())
+    }
+
+    fn size(&self, volume: Volume) -> u64 {
+        self.files.get(&volume).map_or(0, Vec::len) as u64
+    }
+
+    fn read(&self, volume: Volume, offset: u64, length: usize) -> Vec<u8> {
+        self.files
+            .get(&volume)
+            .into_iter()
+            .flat_map(|file| file.iter().skip(offset as usize).take(length))
+            .copied()
+            .collect()
+    }
+
+    fn append(&mut self, volume: Volume, bytes: &[u8]) -> io::Result<()> {
+        self.drafts.entry(volume).or_default().extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn discard(&mut self, volume: Volume) -> io::Result<()> {
+        self.drafts.retain(|&draft, _| draft != volume);
+        Ok(())
+    }
+
+    fn publish(&mut self, volume: Volume) -> io::Result<()> {
+        self.files.extend(self.drafts.remove_entry(&volume));
+        Ok(())
+    }
+}
+
+pub(crate) struct Member {
+    /// `None` while it is down.
+    archivist: Option<Archivist>,
+    pub(crate) disk: Memory,
+    pub(crate) outlook: Outlook,
+    /// Changes what it sends.
+    pub(crate) lie: fn(&mut Vec<Message>),
+    pub(crate) sent_bytes: usize,
+}
+
+pub(crate) struct World {
+    pub(crate) test: TestChain,
+    chain: Entries,
+    pub(crate) members: Vec<Member>,
+    pub(crate) now: Time,
+    wire: VecDeque<(Time, ValidatorId, ValidatorId, Message)>,
+    answer: Option<Answer>,
+}
+
+impl World {
+    /// All hold a chain whose blocks have so many `transfers`, and then a retention's worth of empty ones. Every third
+    /// block is final through its child.
+    pub(crate) fn new(stakes: &[Stake], transfers: &[u64]) -> Self {
+        let mut test = TestChain::new(stakes);
+        let mut genesis = test.chain.genesis().clone();
+        genesis.parameters.replay_window = WINDOW;
+        test.chain = Arc::new(Chain::reopen(genesis).unwrap());
+        let (mut chain, mut parent) = (Vec::new(), Header::GENESIS);
+        for (height, count) in (1..).zip(transfers.iter().chain(&[0; WINDOW as usize])) {
+            let transfers = (0..*count).map(|number| transfer(height, number)).collect();
+            let body = Body::from(&Batch::new(&test.chain.id(), transfers));
+            let block = Block::seal(&test.chain.id(), 2 * height, &parent, 1, body);
+            parent = *block.header();
+            chain.push((block.clone().into(), (height % 3 > 0).then(|| certify(&test, block.id()))));
+        }
+        let (tip, chain) = (parent.height, Arc::new(chain));
+        let disk =
+            Memory { chain: chain.clone(), first: 1, tip, files: BTreeMap::new(), drafts: BTreeMap::new() };
+        let member = |_| Member {
+            archivist: None,
+            disk: disk.clone(),
+            outlook: Outlook::default(),
+            lie: |_| {},
+            sent_bytes: 0,
+        };
+        let members = stakes.iter().map(member).collect();
+        let mut world = Self { test, chain, members, now: Time::ZERO, wire: VecDeque::new(), answer: None };
+        (0..stakes.len()).for_each(|id| world.start(id));
+        world
+    }
+
+    pub(crate) fn block(&self, height: Height) -> &Arc<Block> {
+        &self.chain[height as usize - 1].0
+    }
+
+    /// Also after a power cut, which takes the drafts.
+    pub(crate) fn start(&mut self, id: usize) {
+        let (chain, me) = (self.test.chain.clone(), id as ValidatorId);
+        let setup = Setup { verifier: chain.clone(), chain, me, retained: WINDOW, seed: [id as u8; 32] };
+        self.members[id].archivist = Some(Archivist::new(setup));
+        self.members[id].disk.drafts.clear();
+    }
+
+    pub(crate) fn stop(&mut self, id: usize) {
+        self.members[id].archivist = None;
+    }
+
+    pub(crate) fn inject(&mut self, from: ValidatorId, to: ValidatorId, message: Message) {
+        self.wire.push_back((self.now + ONE_WAY, from, to, message));
+    }
+
+    pub(crate) fn run_for(&mut self, seconds: f64) {
+        let end = self.now + Duration::from_secs_f64(seconds);
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    /// Asks validator `id`, and waits for the answer.
+    pub(crate) fn ask(&mut self, id: usize, question: Question) -> Answer {
+        self.call(id, |archivist, now, Member { disk, .. }, out| {
+            archivist.ask(now, disk, (0, question), out)
+        });
+        loop {
+            match self.answer.take() {
+                Some(answer) => return answer,
+                None => self.step(),
+            }
+        }
+    }
+
+    /// Checks that validator `id` gives the block at `height`, with a proof.
+    #[track_caller]
+    pub(crate) fn check(&mut self, id: usize, question: Question, height: Height) {
+        let Answer::Block(block, proof) = self.ask(id, question) else { panic!("no block for {question:?}") };
+        assert!(block == *self.block(height) && proof.verify(&*self.test.chain) == Ok(block.id()));
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let due = self.wire.partition_point(|(at, ..)| *at <= self.now);
+        for (_, from, to, message) in Vec::from_iter(self.wire.drain(..due)) {
+            self.call(to.into(), |it, now, member, out| {
+                it.on_message(now, &mut member.disk, (from, &message), out)
+            });
+        }
+        for id in 0..self.members.len() {
+            self.call(id, |archivist, now, member, out| {
+                if archivist.deadline() <= now {
+                    archivist.turn(now, &mut member.disk, member.outlook, out).unwrap();
+                }
+            });
+        }
+    }
+
+    fn call(&mut self, id: usize, call: impl FnOnce(&mut Archivist, Time, &mut Member, &mut Vec<Output>)) {
+        let (member, mut out) = (&mut self.members[id], Vec::new());
+        let Some(mut archivist) = member.archivist.take() else { return };
+        call(&mut archivist, self.now, member, &mut out);
+        member.archivist = Some(archivist);
+        for output in out {
+            match output {
+                Output::Send(to, mut messages) => {
+                    (member.lie)(&mut messages);
+                    member.sent_bytes += borsh::object_length(&messages).unwrap();
+                    let at = self.now + ONE_WAY;
+                    self.wire
+                        .extend(messages.into_iter().map(|message| (at, id as ValidatorId, to, message)));
+                }
+                Output::Answer(_, answer) => self.answer = Some(answer),
+                Output::Block(block, finality) => {
+                    let height = block.header().height;
+                    assert!((block, finality.as_deref().cloned()) == self.chain[height as usize - 1]);
+                    member.disk.tip = if finality.is_some() { height } else { member.disk.tip };
+                }
+                Output::DropBelow(first) => member.disk.first = first,
+                Output::Count(..) => {}
+            }
+        }
+    }
+}
+
+/// The archive checks no signatures of transfers, so these have none.
+fn transfer(height: Height, number: u64) -> Transfer {
+    let (sender, reference) = (Address([1; 32]), Reference(u128::from(height << 32 | number).to_le_bytes()));
+    let payment =
+        Payment { sender, receiver: sender, amount: 1, reference, expires: height + number % WINDOW };
+    Transfer { payment, signature: Signature([number as u8; 64]) }
+}
+
+fn certify(test: &TestChain, block: BlockId) -> Finality {
+    let signers: Signers = test.chain.committee(0).ids().collect();
+    let votes: Vec<_> =
+        signers.iter().map(|id| test.signer(id).sign_vote(Vote::Notar(block)).signature).collect();
+    let votes = Some(Aggregate { signers, signature: test.chain.sum(&votes).unwrap() });
+    Finality::OneRound(Certificate { claim: Claim::FastFinal(block), votes, fallback_votes: None })
+}

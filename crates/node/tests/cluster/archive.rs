@@ -1,0 +1,80 @@
+//! What clients get once blocks have been dropped.
+
+use tidewater_api::{Code, FinalBlock, SlotStatus, TransferStatus};
+use tidewater_chain::{Parameters, Receipt};
+use tidewater_node::{Hooks, Node};
+
+use crate::harness::{Cluster, Reply};
+
+const WINDOW: u64 = 32;
+
+fn cluster(size: u8) -> Cluster {
+    let mut cluster = Cluster::with(size, Parameters { replay_window: WINDOW, ..Parameters::default() });
+    cluster.configs.iter_mut().for_each(|config| config.retain_blocks = WINDOW);
+    cluster
+}
+
+fn receipt(reply: &Reply) -> Receipt {
+    match reply.json() {
+        TransferStatus::Final { receipt, .. } => *receipt,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Waits until validator `id` has dropped the block at `height`.
+async fn wait_until_dropped(cluster: &Cluster, id: usize, height: u64) {
+    let mut tip = 0;
+    loop {
+        tip = cluster.wait_for(id, |status| status.height > tip).await.height;
+        let metrics = String::from_utf8(cluster.get(id, "/metrics").await.0.into_body().into()).unwrap();
+        let first = metrics.lines().find_map(|line| line.strip_prefix("tidewater_first_whole_height "));
+        if first.unwrap().parse::<f64>().unwrap() > height as f64 {
+            return;
+        }
+        assert!(tip < height + 40 * WINDOW, "nothing is dropped");
+    }
+}
+
+#[tokio::test]
+async fn dropped_blocks_and_their_receipts_come_back_from_two_of_five() {
+    let mut cluster = cluster(5);
+    (0..5).for_each(|id| cluster.start(id));
+    let expires = cluster.wait_for(0, |status| status.healthy && status.height > 1).await.height + WINDOW - 1;
+    let [paid, unsent] = [1, 2].map(|amount| cluster.test.transfer(0, 100, amount, 0, expires));
+    let given = receipt(&cluster.submit(0, &paid).await);
+    let header = given.block.header;
+    for id in 0..5 {
+        wait_until_dropped(&cluster, id, expires).await;
+    }
+    (2..5).for_each(|id| cluster.stop(id));
+
+    let chain = &*cluster.test.chain;
+    let block: FinalBlock = cluster.get(1, &format!("/v1/blocks/{}", header.height)).await.json();
+    assert_eq!((block.proof.verify(chain), block.transfers), (Ok(header.id(&chain.id())), Some(vec![paid])));
+    let slot = cluster.get(1, &format!("/v1/slots/{}", header.slot)).await.json();
+    assert!(matches!(slot, SlotStatus::Final { proof, .. } if proof.header == header));
+
+    let [path, other] = [paid, unsent].map(|it| format!("/v1/transfers/{}", it.id(&chain.id())));
+    assert_eq!(cluster.get(1, &path).await.code(), Code::ExpiryNeeded);
+    for reply in [cluster.get(1, &format!("{path}?expires={expires}")).await, cluster.submit(1, &paid).await]
+    {
+        let again = receipt(&reply);
+        assert_eq!((again.verify(chain), again.index, again.block.header), (Ok(()), given.index, header));
+    }
+    let unknown = cluster.get(1, &format!("{other}?expires={expires}")).await.json();
+    assert!(matches!(unknown, TransferStatus::Unknown { .. }));
+    assert_eq!(cluster.submit(1, &unsent).await.code(), Code::Expired);
+
+    // One share alone proves nothing, either way.
+    cluster.stop(0);
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_eq!(cluster.submit(1, &paid).await.code(), Code::Unavailable);
+}
+
+#[test]
+fn a_retention_shorter_than_the_replay_window_is_refused() {
+    let mut cluster = cluster(1);
+    cluster.configs[0].retain_blocks = WINDOW - 1;
+    let error = Node::start(&cluster.configs[0], Hooks::default()).err().unwrap().to_string();
+    assert!(error.contains("replay window") && error.contains("retain at least 32"), "{error}");
+}

@@ -1,0 +1,75 @@
+//! The files of the coded archive, one for each volume. What is in them is the archivist's business, and so are their
+//! checksums.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::{self, File};
+use std::path::PathBuf;
+
+use crate::error::{Context, Result};
+use crate::files::{PacedFile, read_up_to, sync_path};
+use crate::folder::{Folder, SHARES};
+use crate::task::Closing;
+
+/// A year has over a million volumes.
+const FILES_PER_FOLDER: u64 = 4096;
+
+/// Reads and writes the files. A file that cannot be read is taken to be empty.
+pub struct Shares {
+    dir: PathBuf,
+    drafts: BTreeMap<u64, PacedFile>,
+}
+
+impl Shares {
+    pub(crate) fn of(folder: &Folder) -> Self {
+        Self { dir: folder.dir.join(SHARES), drafts: BTreeMap::new() }
+    }
+
+    fn folder(&self, volume: u64) -> PathBuf {
+        self.dir.join(format!("{:06}", volume / FILES_PER_FOLDER))
+    }
+
+    fn path(&self, volume: u64) -> PathBuf {
+        self.folder(volume).join(format!("{volume:09}"))
+    }
+
+    /// The size of a volume's file, or 0.
+    pub fn size(&self, volume: u64) -> u64 {
+        self.path(volume).metadata().map_or(0, |it| it.len())
+    }
+
+    /// So many bytes of a volume's file, or fewer if it ends first.
+    pub fn read(&self, volume: u64, offset: u64, length: usize) -> Vec<u8> {
+        File::open(self.path(volume)).and_then(|file| read_up_to(&file, offset, length)).unwrap_or_default()
+    }
+
+    /// Adds to the draft of a volume's file. The caller sets the pace.
+    pub fn append(&mut self, volume: u64, bytes: &[u8]) -> Result<()> {
+        let draft = match self.drafts.entry(volume) {
+            Entry::Occupied(draft) => draft.into_mut(),
+            Entry::Vacant(free) => {
+                free.insert(PacedFile::create(&self.dir, &volume.to_string(), Closing::begun())?)
+            }
+        };
+        draft.append(bytes)
+    }
+
+    /// Forgets a draft.
+    pub fn discard(&mut self, volume: u64) -> Result<()> {
+        self.drafts.remove(&volume).map_or(Ok(()), PacedFile::discard)
+    }
+
+    /// Makes a draft durable, and only then puts it in the place of the volume's file.
+    pub fn publish(&mut self, volume: u64) -> Result<()> {
+        let folder = self.folder(volume);
+        fs::create_dir_all(&folder).context("create", &folder)?;
+        sync_path(&self.dir)?;
+        self.drafts.remove(&volume).map_or(Ok(()), |draft| draft.finish(&self.path(volume)))
+    }
+}
+
+impl std::fmt::Debug for Shares {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Shares").field("dir", &self.dir).finish_non_exhaustive()
+    }
+}
