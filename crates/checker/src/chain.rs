@@ -1,6 +1,7 @@
 //! The audited chain, replayed block by block in the checker's own ledger.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::Result;
@@ -8,7 +9,7 @@ use rayon::prelude::*;
 
 use crate::format::{Address, Hash, Header, Transfer, first_forgery, merkle_root};
 use crate::ledger::Ledger;
-use crate::record::{Answer, BlockEntry, Entries, Record};
+use crate::record::{Answer, BlockEntry, Entries, Position, Record};
 use crate::report::{Findings, Rule};
 use crate::witness::{Source, Witness};
 
@@ -48,6 +49,8 @@ pub(crate) struct Chain {
     pub complete: bool,
     /// The true balances for the heights and accounts that the log asks about.
     balances: BTreeMap<(u64, Address), u64>,
+    /// Where the transfers are of each account whose statement the log asks for.
+    statements: BTreeMap<Address, Vec<Position>>,
     /// Sorted by id.
     transfers: Vec<Included>,
 }
@@ -59,10 +62,15 @@ impl Chain {
             Answer::Balance(answer) => Some(((answer.height, answer.address.0), 0)),
             _ => None,
         });
+        let listed = record.log.requests().filter_map(|request| match &request.answer {
+            Answer::Statement(page) => Some((page.address, Vec::new())),
+            _ => None,
+        });
         let mut chain = Chain {
             headers: vec![Header::GENESIS],
             complete: false,
             balances: asked.collect(),
+            statements: listed.collect(),
             transfers: Vec::new(),
         };
         chain.note_balances(&ledger);
@@ -130,6 +138,14 @@ impl Chain {
             place: place(index),
             sent: AtomicBool::new(false),
         }));
+        for (index, transfer) in (0..).zip(transfers) {
+            for address in [transfer.sender(), transfer.receiver()] {
+                let places = self.statements.get_mut(&address);
+                if let Some(places) = places.filter(|places| places.last() != Some(&(height, index))) {
+                    places.push((height, index));
+                }
+            }
+        }
         self.headers.push(header);
         self.note_balances(ledger);
     }
@@ -157,6 +173,15 @@ impl Chain {
 
     pub(crate) fn balance(&self, height: u64, address: Address) -> Option<u64> {
         self.balances.get(&(height, address)).copied().filter(|_| height <= self.tip())
+    }
+
+    /// Every place within `range` where `address` pays or is paid.
+    pub(crate) fn statement(
+        &self,
+        address: &Address,
+        range: Range<Position>,
+    ) -> impl Iterator<Item = Position> {
+        self.statements.get(address).into_iter().flatten().copied().filter(move |place| range.contains(place))
     }
 
     /// Finds a transfer that some client sent or asked about.

@@ -77,7 +77,7 @@ rules! {
     BadTransfers "bad_transfers_fail" "probes",
     ReadsFollowReceipts "reads_follow_receipts" "reads after a receipt from the same validator",
     Restarts "restarts_catch_up" "answers of restarted validators",
-    Streams "streams_have_no_gaps" "streamed blocks",
+    Streams "streams_have_no_gaps" "streamed blocks, and pages of statements",
     Evidence "evidence_is_sound" "pieces of evidence",
     HonestVotes "honest_votes_agree" "slots with signed votes",
     Heals "finality_after_heal" "healed partitions, at each watched validator",

@@ -82,7 +82,9 @@ impl Period {
             Line::Request(request) => {
                 let member = &mut self.members[request.validator];
                 let life = match &request.answer {
-                    Answer::Progress(progress) if progress.phase != "voting" => return false,
+                    Answer::Progress(progress) if !["voting", "following"].contains(&&*progress.phase) => {
+                        return false;
+                    }
                     Answer::Progress(progress) if progress.is_serving() => Life::Back,
                     Answer::Progress(_) => Life::Voting,
                     _ => return false,
@@ -125,7 +127,7 @@ pub(crate) struct Timeline {
 impl Timeline {
     pub(crate) fn new(record: &Record) -> Timeline {
         let member = Member { life: Life::Back, paused: false, remembers: true, restart: None };
-        let mut now = Period { members: vec![member; record.committee.stakes.len()], ..Period::default() };
+        let mut now = Period { members: vec![member; record.nodes()], ..Period::default() };
         let mut periods = vec![now.weighed(0, record)];
         for (at_us, line) in &record.log.lines {
             if now.apply(*at_us, line) {

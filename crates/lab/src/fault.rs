@@ -22,7 +22,9 @@ pub enum Who {
     Regions(Vec<String>),
     /// Those on these hosts.
     Hosts(Vec<String>),
-    /// These.
+    /// Every follower, and no validator.
+    Followers,
+    /// These, which may be followers.
     Ids(Vec<ValidatorId>),
 }
 

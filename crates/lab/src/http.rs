@@ -59,9 +59,9 @@ impl Api {
     }
 }
 
-/// Whether a validator both votes and serves. After a start, either may come first.
+/// Whether a validator both votes and serves. After a start, either may come first. A follower only serves.
 pub(crate) fn is_back(status: &Status) -> bool {
-    status.phase == Phase::Voting && status.serving
+    matches!(status.phase, Phase::Voting | Phase::Following) && status.serving
 }
 
 /// Cuts a stream's chunks into lines.

@@ -33,7 +33,7 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
     record::clear(out)?;
     let scratch = tempfile::Builder::new().prefix("scratch-").tempdir_in(scratch);
     let scratch = scratch.context("cannot make a folder for the validators' data")?;
-    let free = FreePorts::claim(scenario.validators as usize)?;
+    let free = FreePorts::claim(scenario.validators as usize + usize::from(scenario.followers))?;
     let plan =
         Arc::new(Plan::new(scenario, vec![Host::local()], free.ports.clone(), scratch.path().to_owned())?);
     eprintln!("making keys for {} validators and {} accounts", plan.roles.len(), plan.scenario.accounts);
@@ -126,11 +126,11 @@ pub(crate) fn last_lines(log: &Path) -> String {
     lines[lines.len().saturating_sub(5)..].join("\n")
 }
 
-/// Waits until all validators of the plan say that they vote and serve.
+/// Waits until all validators of the plan say that they vote and serve, and all followers that they serve.
 fn wait_until_voting(plan: Arc<Plan>) -> Result<()> {
     let deadline_us =
         now_us() + LAUNCH_PATIENCE_US + LAUNCH_PATIENCE_PER_VALIDATOR_US * plan.roles.len() as u64;
-    let (mut waiting, api): (Vec<_>, _) = (plan.ids().collect(), Api::new(plan)?);
+    let (mut waiting, api): (Vec<_>, _) = (plan.nodes().collect(), Api::new(plan)?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     while !waiting.is_empty() {
         let count = waiting.len();

@@ -23,6 +23,8 @@ pub struct Scenario {
     pub seed: u64,
     /// How many validators there are, the groups' included.
     pub validators: u64,
+    /// How many followers there are. They have the numbers after the validators'.
+    pub followers: u16,
     /// How many accounts the load draws from.
     pub accounts: u64,
     /// Whether each of the load's transfers opens its receiver's account.
@@ -80,6 +82,7 @@ impl Default for Scenario {
         Self {
             seed: 1,
             validators: 16,
+            followers: 0,
             accounts: 100_000,
             new_receivers: false,
             rate: 1000.0,
@@ -211,6 +214,7 @@ impl Scenario {
         self.profile.check()?;
         let most = MAX_VALIDATORS as u64;
         ensure!((1..=most).contains(&self.validators), "validators must be from 1 to {most}");
+        ensure!(u64::from(self.followers) <= self.validators, "followers must be no more than validators");
         ensure!(self.clients.is_none_or(|n| (1..=most).contains(&n)), "clients must be from 1 to {most}");
         ensure!((2..=1_000_000_000).contains(&self.accounts), "accounts must be from 2 to a billion");
         ensure!(
@@ -243,6 +247,9 @@ pub struct Flags {
     /// How many validators [default: 16]
     #[arg(long, value_name = "N")]
     pub validators: Option<u64>,
+    /// How many followers, each the first choice of one client [default: 0]
+    #[arg(long, value_name = "N")]
+    pub followers: Option<u16>,
     /// Transfers offered a second [default: 1000]
     #[arg(long, value_name = "PER_S")]
     pub rate: Option<f64>,
@@ -283,6 +290,7 @@ impl Flags {
         let scenario = Scenario {
             profile: self.profile.as_deref().map(read_toml).transpose()?.unwrap_or(file.profile),
             validators: self.validators.unwrap_or(file.validators),
+            followers: self.followers.unwrap_or(file.followers),
             rate: self.rate.unwrap_or(file.rate),
             accounts: self.accounts.unwrap_or(file.accounts),
             seconds: self.seconds.unwrap_or(file.seconds),

@@ -34,9 +34,7 @@ fn every_shipped_scenario_makes_a_plan() {
         let plan = plan_file(path.clone()).unwrap_or_else(|error| panic!("{}: {error:#}", path.display()));
         assert_eq!(plan.stake_of(plan.ids()), stake::TOTAL_STAKE);
         assert!((plan.merchants.iter().map(|merchant| merchant.share).sum::<f64>() - 1.0).abs() < 1e-9);
-        assert!(
-            plan.merchants.iter().all(|merchant| plan.role(merchant.validators[0]).region == merchant.region)
-        );
+        assert!(plan.merchants.iter().all(|merchant| plan.region(merchant.validators[0]) == merchant.region));
     }
 }
 

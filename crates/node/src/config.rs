@@ -1,7 +1,7 @@
 //! The validator's config file.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::{fs, thread};
 
@@ -13,6 +13,7 @@ use tidewater_validator::Tuning;
 
 const DEFAULT_WORKERS: usize = 4;
 const MAX_WORKERS: usize = 256;
+const DEFAULT_BLOCKS_MB_PER_S: NonZeroU32 = NonZeroU32::new(32).unwrap();
 
 /// What the config file says above each key of [`Tuning`].
 const TUNING_COMMENTS: &[(&str, &str)] = &[
@@ -51,6 +52,8 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     /// Where to serve HTTP.
     pub api: SocketAddr,
+    /// The most that the API sends of whole blocks, to all clients and followers together.
+    pub api_blocks_mb_per_s: NonZeroU32,
     /// How many threads check blocks. `None` is one a core, up to four.
     pub workers: Option<usize>,
     /// How many of the latest final blocks stay whole on this disk.
@@ -68,6 +71,7 @@ impl Default for Config {
             data_dir: "data".into(),
             listen: None,
             api: (Ipv4Addr::LOCALHOST, 8700).into(),
+            api_blocks_mb_per_s: DEFAULT_BLOCKS_MB_PER_S,
             workers: None,
             retain_blocks: DEFAULT_RETAINED_BLOCKS,
             tuning: Tuning::default(),
@@ -118,7 +122,8 @@ impl Config {
         let listen =
             self.listen.map_or("# listen = \"0.0.0.0:8600\"".into(), |at| format!("listen = \"{at}\""));
         let workers = self.workers.map_or("# workers = 4".into(), |count| format!("workers = {count}"));
-        let (api, retain_blocks, tuning) = (self.api, self.retain_blocks, render_tuning(&self.tuning));
+        let Self { api, api_blocks_mb_per_s, retain_blocks, .. } = self;
+        let tuning = render_tuning(&self.tuning);
         format!(
             r#"# A Tidewater validator. Relative paths are taken from this file's folder.
 
@@ -137,6 +142,10 @@ data_dir = {data_dir}
 
 # Where clients reach it, over HTTP. To serve other machines, put a proxy with TLS in front or use "0.0.0.0:8700".
 api = "{api}"
+
+# The most that the API sends of whole blocks, to everyone together, so that they leave the line to votes and pieces.
+# With every block full, one follower takes 10.
+api_blocks_mb_per_s = {api_blocks_mb_per_s}
 
 # Threads that decode blocks and check their signatures. By default: one a core, up to four.
 {workers}

@@ -109,7 +109,9 @@ impl Node {
             wrap_archive: hooks.archive,
         };
         let (runtime, notices) = Runtime::start(parts, &halt)?;
-        let server = Server::start(listener, runtime.service(), notices, &halt)?;
+        let mut service = runtime.service();
+        service.blocks_mb_per_s = Some(config.api_blocks_mb_per_s);
+        let server = Server::start(listener, service, notices, &halt)?;
         let api = server.address();
         tracing::info!(chain = %chain.id(), validator = me, height, %listen, %api, signatures, "started");
         Ok(Self { server, runtime, halt })

@@ -1,5 +1,6 @@
 //! What the API is served from. A validator and a follower differ only in their [`Backend`].
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -186,6 +187,8 @@ pub struct Service {
     pub(crate) verifier: Arc<RememberingVerifier>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) backend: Arc<dyn Backend>,
+    /// The most that it sends of whole blocks. `None` is no limit.
+    pub(crate) blocks_mb_per_s: Option<NonZeroU32>,
     archive: Archive,
     block_reads: Arc<Semaphore>,
     progress: Arc<Progress>,
@@ -201,7 +204,7 @@ impl Service {
     ) -> Self {
         let (chain, metrics) = (verifier.chain.clone(), progress.metrics.clone());
         let block_reads = Semaphore::new(MAX_BLOCK_READS).into();
-        Self { chain, verifier, metrics, backend, archive, block_reads, progress }
+        Self { chain, verifier, metrics, backend, blocks_mb_per_s: None, archive, block_reads, progress }
     }
 
     pub(crate) fn is_caught_up(&self) -> bool {

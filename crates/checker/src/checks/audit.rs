@@ -107,8 +107,7 @@ fn check_refusals(case: &Case) {
 
 fn check_lines(case: &Case) {
     let Case { record, findings, .. } = case;
-    findings
-        .count(Rule::StaysUp, (0..record.committee.stakes.len()).filter(|id| record.is_honest(*id)).count());
+    findings.count(Rule::StaysUp, (0..record.nodes()).filter(|id| record.is_honest(*id)).count());
     for (at_us, line) in &record.log.lines {
         match line {
             Line::Exit { validator, status } if record.is_honest(*validator) => {

@@ -4,7 +4,7 @@ use rayon::prelude::*;
 
 use super::{Case, parse_hash};
 use crate::format::{Hash, Proof};
-use crate::record::{Answer, Balance, Receipt, Request, SlotStatus};
+use crate::record::{Answer, Balance, Receipt, Request, SlotStatus, Statement};
 use crate::report::Rule;
 use crate::witness::Source;
 
@@ -17,10 +17,10 @@ pub(super) fn check_answers(case: &Case) {
 }
 
 fn check_answer(case: &Case, request: &Request) {
-    let source = Source { validator: request.validator, at_us: request.at_us };
     let honest = case.record.is_honest(request.validator);
     match &request.answer {
-        Answer::Receipt(receipt) => check_receipt(case, request, receipt, source),
+        Answer::Receipt(receipt) => check_receipt(case, request, receipt, transfer_id(case, request)),
+        Answer::Statement(page) if honest => check_statement(case, request, page),
         Answer::Slot(SlotStatus::Final { proof }) => {
             let about = |slot| proof.header.slot == slot;
             check_proof(
@@ -78,13 +78,14 @@ fn check_proof(case: &Case, request: &Request, proof: &Proof, rule: Rule, suppor
     }
 }
 
-fn check_receipt(case: &Case, request: &Request, receipt: &Receipt, source: Source) {
+fn check_receipt(case: &Case, request: &Request, receipt: &Receipt, asked: Option<Hash>) {
+    let source = Source { validator: request.validator, at_us: request.at_us };
     let Receipt { transfer, index, path, block } = receipt;
     let id = transfer.id(&case.record.committee.chain);
     let path: Vec<Hash> = path.iter().map(|hash| hash.0).collect();
     let valid = case.witness.proof(block, source) && block.header.includes(transfer.leaf(), *index, &path);
     if case.record.is_honest(source.validator) {
-        let sound = valid && transfer_id(case, request) == Some(id);
+        let sound = valid && asked == Some(id);
         case.findings.require(Rule::ProofsVerify, sound, || {
             format!("{request}, gave no valid receipt for that transfer")
         });
@@ -93,6 +94,19 @@ fn check_receipt(case: &Case, request: &Request, receipt: &Receipt, source: Sour
         case.witness.receipt(block.header.height, source);
         case.check_position(source.validator, &block.header, *index, case.chain.find(&id));
     }
+}
+
+/// A page holds exactly the account's transfers from where it was asked to begin up to its `next`.
+fn check_statement(case: &Case, request: &Request, page: &Statement) {
+    for receipt in &page.transfers {
+        check_receipt(case, request, receipt, Some(receipt.transfer.id(&case.record.committee.chain)));
+    }
+    let listed: Vec<_> = page.transfers.iter().map(|it| (it.block.header.height, it.index)).collect();
+    let due: Vec<_> = case.chain.statement(&page.address, page.from..page.next).collect();
+    let is_within = page.next == page.from || page.next > page.from && page.next <= (case.chain.tip() + 1, 0);
+    case.findings.require(Rule::Streams, listed == due && is_within || !case.chain.complete, || {
+        format!("{request}, listed {listed:?} up to {:?}; the chain has {due:?}", page.next)
+    });
 }
 
 fn check_balance(case: &Case, request: &Request, answer: &Balance) {
@@ -114,6 +128,7 @@ fn height_shown(case: &Case, request: &Request) -> Option<u64> {
         Answer::Progress(progress) if request.path == "/health" || progress.is_serving() => {
             Some(progress.height)
         }
+        Answer::Statement(page) if !page.more => Some(below(page.next.0)),
         Answer::NotFinal => {
             case.chain.find(&transfer_id(case, request)?).map(|place| below(place.height.into()))
         }

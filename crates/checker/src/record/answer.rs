@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::format::{Evidence, Hex, Money, Proof, Transfer, Vote};
+use crate::format::{Address, Evidence, Hex, Money, Proof, Transfer, Vote};
 
 pub(crate) enum Answer {
     /// No answer came.
@@ -16,6 +16,7 @@ pub(crate) enum Answer {
     Unread,
     Progress(Progress),
     Balance(Balance),
+    Statement(Statement),
     Slot(SlotStatus),
     Block(Box<Proof>),
     Receipt(Box<Receipt>),
@@ -75,6 +76,35 @@ pub(crate) struct Receipt {
     pub block: Proof,
 }
 
+/// A height, and a place in that block.
+pub(crate) type Position = (u64, u32);
+
+/// A page of an account's transfers, with what was asked for.
+pub(crate) struct Statement {
+    pub address: Address,
+    pub from: Position,
+    pub transfers: Vec<Receipt>,
+    pub next: Position,
+    pub more: bool,
+}
+
+impl Statement {
+    fn read(address: &str, path: &str, body: &Value) -> serde_json::Result<Statement> {
+        let position = |text: &str| {
+            let (height, index) = text.split_once('.').unwrap_or((text, "0"));
+            serde_json::from_str(&format!("[{height},{index}]"))
+        };
+        let from = path.split(['?', '&']).find_map(|parameter| parameter.strip_prefix("from="));
+        Ok(Statement {
+            address: Hex::deserialize(Value::from(address))?.0,
+            from: position(from.unwrap_or("0"))?,
+            transfers: Deserialize::deserialize(&body["transfers"])?,
+            next: position(Deserialize::deserialize(&body["next"])?)?,
+            more: Deserialize::deserialize(&body["more"])?,
+        })
+    }
+}
+
 impl Answer {
     pub(super) fn read(path: &str, status: u16, body: &Value) -> Answer {
         match (status, body["code"].as_str()) {
@@ -92,6 +122,9 @@ impl Answer {
         Ok(match parts[..] {
             ["health"] | ["v1", "status"] => Answer::Progress(Deserialize::deserialize(body)?),
             ["v1", "accounts", _] => Answer::Balance(Deserialize::deserialize(body)?),
+            ["v1", "accounts", address, "transfers"] => {
+                Answer::Statement(Statement::read(address, path, body)?)
+            }
             ["v1", "slots", _] => Answer::Slot(Deserialize::deserialize(body)?),
             ["v1", "blocks", _] => Answer::Block(Deserialize::deserialize(&body["proof"])?),
             ["v1", "evidence"] => Answer::Evidence(Deserialize::deserialize(&body["evidence"])?),

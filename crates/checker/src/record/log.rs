@@ -150,11 +150,11 @@ impl std::fmt::Display for Request {
 }
 
 impl Line {
-    fn parse(text: &[u8], committee_size: usize) -> Result<(u64, Line)> {
+    fn parse(text: &[u8], nodes: usize) -> Result<(u64, Line)> {
         let value: Value = serde_json::from_slice(text)?;
         let at_us = value["at_us"].as_u64().filter(|at_us| *at_us < 1 << 62).context("no at_us")?;
         let mut named = value["validators"].as_array().into_iter().flatten().chain([&value["validator"]]);
-        ensure!(named.all(|id| id.as_u64().unwrap_or(0) < committee_size as u64), "no such validator");
+        ensure!(named.all(|id| id.as_u64().unwrap_or(0) < nodes as u64), "no such validator");
         Ok((at_us, Line::deserialize(&value)?))
     }
 }
@@ -170,12 +170,12 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub(super) fn read(files: &[PathBuf], committee_size: usize, findings: &Findings) -> Result<Log> {
+    pub(super) fn read(files: &[PathBuf], nodes: usize, findings: &Findings) -> Result<Log> {
         let mut log = Log::default();
         for file in files {
             let text = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
             let lines: Vec<&[u8]> = text.split_inclusive(|byte| *byte == b'\n').collect();
-            let parsed: Vec<_> = lines.par_iter().map(|line| Line::parse(line, committee_size)).collect();
+            let parsed: Vec<_> = lines.par_iter().map(|line| Line::parse(line, nodes)).collect();
             for ((result, line), number) in parsed.into_iter().zip(lines).zip(1..) {
                 match result {
                     Ok(line) => log.lines.push(line),

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-pub(crate) use answer::{Answer, Balance, Receipt, SlotStatus, Stall};
+pub(crate) use answer::{Answer, Balance, Position, Receipt, SlotStatus, Stall, Statement};
 pub(crate) use binary::{BlockEntry, Entries, LoadEntry, Reply};
 pub(crate) use log::{Action, Disk, Event, Line, Log, Purpose, Request};
 
@@ -19,6 +19,8 @@ use crate::report::{Findings, Rule};
 #[derive(Deserialize)]
 struct Run {
     validators: Vec<Validator>,
+    #[serde(default)]
+    followers: u16,
 }
 
 #[derive(Deserialize)]
@@ -33,6 +35,7 @@ pub(crate) struct Record {
     pub log: Log,
     pub load_files: Vec<PathBuf>,
     pub flood_files: Vec<PathBuf>,
+    /// For each validator, and then for each follower.
     honest: Vec<bool>,
 }
 
@@ -49,18 +52,25 @@ impl Record {
             same_stakes,
             "run.json and genesis.json list different validators: they are from different runs"
         );
+        let validators = run.validators.iter().map(|validator| validator.lie.is_none());
+        let honest: Vec<_> = validators.chain((0..run.followers).map(|_| true)).collect();
         let record = Record {
             dir: dir.to_owned(),
-            log: Log::read(&files(dir, ".ndjson")?, committee.stakes.len(), findings)?,
+            log: Log::read(&files(dir, ".ndjson")?, honest.len(), findings)?,
             load_files: files(dir, ".transfers.zst")?,
             flood_files: files(dir, ".flood.zst")?,
-            honest: run.validators.iter().map(|validator| validator.lie.is_none()).collect(),
+            honest,
             committee,
         };
         for file in &record.log.broken_tails {
             record.broken_tail(file, "its last line is cut short", findings);
         }
         Ok(record)
+    }
+
+    /// How many have an API: the validators, and after them the followers, which have no stake.
+    pub(crate) fn nodes(&self) -> usize {
+        self.honest.len()
     }
 
     pub(crate) fn is_honest(&self, validator: usize) -> bool {

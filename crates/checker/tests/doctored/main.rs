@@ -1,6 +1,7 @@
 //! Every check can fail: each test doctors a faultless record in one way, and names all the promises that break.
 
 mod excuses;
+mod followers;
 mod forge;
 mod run;
 

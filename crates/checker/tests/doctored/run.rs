@@ -25,6 +25,7 @@ pub(crate) struct Run {
     pub forge: Forge,
     /// By height, from the genesis block.
     pub blocks: Vec<Block>,
+    pub followers: usize,
     pub log: Vec<Value>,
     pub load: Vec<(Transfer, Reply)>,
     /// The blocks of the audit, and of the restarted validator, each with its proof.
@@ -55,8 +56,15 @@ impl Run {
         }
         blocks.push(last(&forge, &blocks, HEIGHTS + 1));
         let chain: Vec<_> = blocks[1..].iter().map(|block| (block.clone(), forge.one_round(block))).collect();
-        let mut run =
-            Run { forge, blocks, log: Vec::new(), load: Vec::new(), restarted: chain[..1].to_vec(), chain };
+        let mut run = Run {
+            forge,
+            blocks,
+            followers: 0,
+            log: Vec::new(),
+            load: Vec::new(),
+            restarted: chain[..1].to_vec(),
+            chain,
+        };
         run.faults();
         run.watch_and_load();
         run.reads();
@@ -157,16 +165,18 @@ impl Run {
     }
 
     fn audit(&mut self) {
-        for validator in 0..4 {
-            self.ask(AUDIT_MS, validator, "/v1/status", json!({"phase": "voting", "height": HEIGHTS}));
-            self.ask(AUDIT_MS, validator, "/v1/evidence", json!({"evidence": []}));
-            self.ask(AUDIT_MS, validator, "/v1/blocks/1?transfers=false", json!({"proof": self.chain[0].1}));
-            self.balance(AUDIT_MS, validator, HEIGHTS, 0);
-            // The last block pays nothing into account 1.
-            self.log.last_mut().unwrap()["body"]["balance"] = json!((FUNDS + 3 * (HEIGHTS - 1)).to_string());
-        }
+        (0..4).for_each(|validator| self.audit_one(validator));
         self.evidence(4, ["notar", "skip"]);
         self.line(AUDIT_MS + 1, "audited", json!({"tip_height": HEIGHTS}));
+    }
+
+    pub(crate) fn audit_one(&mut self, validator: usize) {
+        self.ask(AUDIT_MS, validator, "/v1/status", json!({"phase": "voting", "height": HEIGHTS}));
+        self.ask(AUDIT_MS, validator, "/v1/evidence", json!({"evidence": []}));
+        self.ask(AUDIT_MS, validator, "/v1/blocks/1?transfers=false", json!({"proof": self.chain[0].1}));
+        self.balance(AUDIT_MS, validator, HEIGHTS, 0);
+        // The last block pays nothing into account 1.
+        self.log.last_mut().unwrap()["body"]["balance"] = json!((FUNDS + 3 * (HEIGHTS - 1)).to_string());
     }
 
     pub(crate) fn write(&self) -> TempDir {
@@ -176,7 +186,10 @@ impl Run {
         let validators: Vec<_> = (0..VALIDATORS)
             .map(|id| json!({"stake": stake(id), "lie": (id == LIAR).then_some("mix")}))
             .collect();
-        write("run.json", json!({"validators": validators}).to_string().as_bytes());
+        write(
+            "run.json",
+            json!({"validators": validators, "followers": self.followers}).to_string().as_bytes(),
+        );
         write("genesis.json", self.forge.genesis.to_string().as_bytes());
         write("accounts.bin", &self.forge.accounts);
         write(

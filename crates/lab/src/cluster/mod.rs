@@ -24,7 +24,7 @@ pub use self::child::run_validator;
 use self::operator::Operator;
 use self::usage::Sampler;
 use crate::fault::{Disk, Fault};
-use crate::plan::Plan;
+use crate::plan::{GENESIS_FILE, Plan};
 use crate::record::{Happening, INSIDE_DIR, Log, host_log};
 use crate::{files, seed};
 
@@ -55,8 +55,14 @@ impl Cluster {
             let data = Config::load(plan.config_path(id))?.data_dir;
             Ok((id, Member { data, process: None, paused: false }))
         };
+        let mut members: BTreeMap<_, _> =
+            plan.validators_on(host).into_iter().map(member).collect::<Result<_>>()?;
+        for id in plan.followers() {
+            let data = members[&0].data.with_file_name(id.to_string());
+            members.insert(id, Member { data, process: None, paused: false });
+        }
         Ok(Self {
-            members: plan.validators_on(host).into_iter().map(member).collect::<Result<_>>()?,
+            members,
             conditions: Vec::new(),
             sampler: Sampler::start(plan.clone(), &inside, address)?,
             operator: Operator::start(plan.clone())?,
@@ -69,7 +75,8 @@ impl Cluster {
     /// Creates the validators' logs and starts them, as at a chain's launch.
     pub fn launch(&mut self) -> Result<()> {
         let chain = self.plan.chain()?;
-        self.members.par_iter().try_for_each(|(_, member)| tidewater_store::init(&member.data, &chain))?;
+        let validators = self.members.par_iter().filter(|(id, _)| self.plan.ids().contains(id));
+        validators.try_for_each(|(_, member)| tidewater_store::init(&member.data, &chain))?;
         self.ids().into_iter().try_for_each(|id| self.start(id))
     }
 
@@ -84,7 +91,7 @@ impl Cluster {
         self.restart(self.ids(), if has_data { Disk::Intact } else { Disk::Empty })
     }
 
-    /// This host's validators.
+    /// This host's validators and followers.
     pub fn ids(&self) -> Vec<ValidatorId> {
         self.members.keys().copied().collect()
     }
@@ -130,7 +137,9 @@ impl Cluster {
     }
 
     fn start(&mut self, id: ValidatorId) -> Result<()> {
-        self.operator.on_start(id, self.members[&id].data.clone());
+        if self.plan.ids().contains(&id) {
+            self.operator.on_start(id, self.members[&id].data.clone());
+        }
         let output = files::append(&output_path(&self.inside, id))?;
         let mut command = self.command(id)?;
         // In a group of its own, a Ctrl-C reaches it only through us, and is not mistaken for a crash.
@@ -144,6 +153,9 @@ impl Cluster {
 
     /// The program that operators run, unless the validator needs the lab's hooks.
     fn command(&self, id: ValidatorId) -> Result<Command> {
+        if self.plan.followers().contains(&id) {
+            return self.follower_command(id);
+        }
         if self.plan.is_shaped() || !self.plan.is_honest(id) {
             // By this name it is the same program even if it has been rebuilt since the run began.
             let mut command = Command::new("/proc/self/exe");
@@ -155,6 +167,16 @@ impl Cluster {
         command.args(["run", "--parent", &std::process::id().to_string()]);
         command.arg("--config").arg(self.plan.config_path(id));
         command.arg("--trace").arg(trace::path(&self.inside, id));
+        Ok(command)
+    }
+
+    fn follower_command(&self, id: ValidatorId) -> Result<Command> {
+        let sources: Vec<_> = self.plan.sources(id).into_iter().map(|id| self.plan.address(id)).collect();
+        let mut command = Command::new(shipped_program()?);
+        command.args(["follow", "--parent", &std::process::id().to_string()]);
+        command.args(["--api", &self.plan.address(id), "--sources", &sources.join(",")]);
+        command.arg("--genesis").arg(self.plan.dir.join(GENESIS_FILE));
+        command.arg("--data-dir").arg(&self.members[&id].data);
         Ok(command)
     }
 

@@ -89,7 +89,7 @@ async fn audit_old_receipts(context: &Context, audited: &[ValidatorId], rng: &mu
 /// The honest validators to audit, and those of them that were restarted.
 async fn running(context: &Context, rng: &mut impl Rng) -> (Vec<ValidatorId>, Vec<ValidatorId>) {
     let (plan, restarted) = (&context.plan, context.restarted.lock().clone());
-    let mut honest: Vec<_> = plan.ids().filter(|id| plan.is_honest(*id)).collect();
+    let mut honest: Vec<_> = plan.nodes().filter(|id| plan.is_honest(*id)).collect();
     honest.shuffle(rng);
     let (back, steady): (Vec<_>, Vec<_>) = honest.into_iter().partition(|id| restarted.contains(id));
     let answering = async |ids: Vec<ValidatorId>| {

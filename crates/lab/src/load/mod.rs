@@ -139,6 +139,9 @@ fn observers(context: &Arc<Context>) -> JoinSet<()> {
         tasks.spawn(observe::follow_planned(context.clone()));
         tasks.spawn(observe::stream_blocks(context.clone()));
         tasks.spawn(probe::probe(context.clone()));
+        for follower in plan.followers() {
+            tasks.spawn(observe::read_statements(context.clone(), follower));
+        }
     }
     tasks
 }

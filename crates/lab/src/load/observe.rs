@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use tidewater_api::FinalBlock;
+use tidewater_api::{FinalBlock, Status};
 use tidewater_chain::ValidatorId;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -28,6 +28,7 @@ const REWATCH_AFTER: Duration = Duration::from_millis(200);
 /// Over all hosts together.
 const SAMPLES_PER_S: f64 = 25.0;
 const STREAM_FOR: Duration = Duration::from_secs(3);
+const STATEMENT_PAGES: usize = 3;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 /// How many of the validators of one restart are followed, and how many that a sample found down.
 const MAX_FOLLOWED: usize = 8;
@@ -85,7 +86,7 @@ async fn read_lines<T: DeserializeOwned>(
 pub(super) async fn stream_blocks(context: Arc<Context>) {
     let mut rng = seed::rng(context.plan.scenario.seed, "stream", 0);
     loop {
-        let validator = rng.random_range(context.plan.ids());
+        let validator = rng.random_range(context.plan.nodes());
         let from_height =
             context.height.load(Ordering::Relaxed).saturating_sub(rng.random_range(0..RECENT_SLOTS)).max(1);
         let (mut heights, mut hashes) = (Vec::new(), Vec::new());
@@ -108,7 +109,7 @@ pub(super) async fn sample(context: Arc<Context>) {
     let (mut asking, mut following) = (JoinSet::new(), JoinSet::new());
     let mut followed = Vec::new();
     loop {
-        let (validator, context) = (rng.random_range(context.plan.ids()), context.clone());
+        let (validator, context) = (rng.random_range(context.plan.nodes()), context.clone());
         let path = questions(&context, &mut rng).choose(&mut rng).cloned().unwrap_or_default();
         asking.spawn(
             async move { (context.ask(Purpose::Sample, validator, path).await.0, validator, context) },
@@ -121,6 +122,28 @@ pub(super) async fn sample(context: Arc<Context>) {
             if matches!(status, 0 | 503) && followed.len() < MAX_FOLLOWED && !followed.contains(&validator) {
                 followed.push(validator);
                 following.spawn(follow(context, validator));
+            }
+        }
+    }
+}
+
+/// Reads statements from the followers, for ever: a few pages from somewhere in the past, so that some end in mid-block.
+pub(super) async fn read_statements(context: Arc<Context>, follower: ValidatorId) {
+    let mut rng = seed::rng(context.plan.scenario.seed, "statements", follower.into());
+    loop {
+        let address = match context.recall(&mut rng) {
+            Some(transfer) if rng.random() => transfer.payment.sender,
+            _ => context.population.receiver(&mut rng),
+        };
+        let mut from = rng.random_range(0..=context.height.load(Ordering::Relaxed)).to_string();
+        for _ in 0..STATEMENT_PAGES {
+            let path =
+                format!("/v1/accounts/{address}/transfers?from={from}&limit={}", rng.random_range(1..10));
+            let (_, page) = context.ask(Purpose::Sample, follower, path).await;
+            sleep(REWATCH_AFTER).await;
+            match page["next"].as_str() {
+                Some(next) if page["more"] == true => next.clone_into(&mut from),
+                _ => break,
             }
         }
     }
@@ -172,7 +195,8 @@ async fn follow(context: Arc<Context>, validator: ValidatorId) -> ValidatorId {
             let mut voting = false;
             for path in questions(&context, &mut rng) {
                 let (_, body) = context.ask(Purpose::Restart, validator, path).await;
-                voting |= body["phase"] == "voting" && body["healthy"] == true;
+                voting |= serde_json::from_value(body)
+                    .is_ok_and(|status: Status| is_back(&status) && status.healthy);
             }
             if voting {
                 return validator;

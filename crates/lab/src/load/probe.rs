@@ -20,7 +20,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// Sends a round of probes every second of the load, to validators at random.
 pub(super) async fn probe(context: Arc<Context>) {
     let mut rng = seed::rng(context.plan.scenario.seed, "probe", 0);
-    let (mut asking, count) = (JoinSet::new(), context.plan.ids().end);
+    let (mut asking, count) = (JoinSet::new(), context.plan.nodes().end);
     sleep(until(context.start_us)).await;
     for round in (0..).take_while(|_| now_us() < context.end_us) {
         let mut validator = rng.random_range(0..count);

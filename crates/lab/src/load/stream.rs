@@ -100,7 +100,7 @@ impl Shop {
         route: Route,
         validator: ValidatorId,
     ) -> Stream {
-        let (plan, there) = (&context.plan, context.plan.role(validator).region);
+        let (plan, there) = (&context.plan, context.plan.region(validator));
         let far = plan.is_shaped() && there != self.region;
         let delay_ms = if far { plan.scenario.profile.one_way_ms(self.region, there) } else { 0.0 };
         let delay = Duration::from_secs_f64(delay_ms / 1000.0);

@@ -91,6 +91,11 @@ pub(super) fn faults(plan: &Plan) -> Result<Vec<Timed>> {
     let (mut faults, mut backed_up) = (Vec::new(), Vec::new());
     for Timed { at_s, outside, fault } in asked {
         let fault = resolve(plan, &fault).with_context(|| format!("in the fault at {at_s} s"))?;
+        let is_spared = |party: &&[ValidatorId]| party.iter().all(|id| plan.ids().contains(id));
+        ensure!(
+            !fault.is_about_links() || fault.parties().iter().all(is_spared),
+            "the fault at {at_s} s names a follower, but those speak HTTP, which the lab does not shape"
+        );
         match &fault {
             Fault::Backup { validators } => backed_up.extend(validators.iter().copied()),
             Fault::Restart { validators, disk: Disk::Old } => ensure!(
@@ -196,9 +201,10 @@ fn select(plan: &Plan, who: &Who) -> Result<Vec<ValidatorId>> {
             let on = |address: &String| plan.host(address).map(|host| plan.validators_on(host));
             addresses.iter().map(on).collect::<Result<Vec<_>>>()?.concat()
         }
+        Who::Followers => plan.followers().collect(),
         Who::Ids(ids) => ids.clone(),
     };
-    let exist = !chosen.is_empty() && chosen.iter().all(|id| usize::from(*id) < roles.len());
+    let exist = !chosen.is_empty() && chosen.iter().all(|id| plan.nodes().contains(id));
     ensure!(exist, "{who:?} names no validator, or one that does not exist");
     Ok(chosen)
 }

@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rand::seq::SliceRandom;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tidewater_chain::{
@@ -22,6 +23,7 @@ use tidewater_validator::Tuning;
 pub use self::cast::Role;
 pub use self::hosts::{FreePorts, Host, Merchant};
 use crate::fault::Timed;
+use crate::profile::Region;
 use crate::scenario::Scenario;
 use crate::{files, seed};
 
@@ -34,6 +36,9 @@ const PLAN_FILE: &str = "plan.json";
 /// Every client checks every block's certificate, and on one machine that adds up.
 const MAX_LOCAL_MERCHANTS: u64 = 64;
 
+/// How many validators each follower follows.
+const SOURCES: usize = 5;
+
 /// All that is decided before a run begins.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Plan {
@@ -45,7 +50,7 @@ pub struct Plan {
     pub roles: Vec<Role>,
     /// Each validator's place in `hosts`.
     pub placement: Vec<usize>,
-    /// Each validator's port, for UDP and HTTP alike.
+    /// Each validator's port, for UDP and HTTP alike, and then each follower's.
     pub ports: Vec<u16>,
     /// The clients.
     pub merchants: Vec<Merchant>,
@@ -62,7 +67,8 @@ impl Plan {
         let roles = cast::roles(&scenario)?;
         let most = if hosts.len() == 1 { MAX_LOCAL_MERCHANTS } else { u64::MAX };
         let merchants = scenario.clients.unwrap_or(scenario.validators.min(most));
-        let plan = Self {
+        ensure!(scenario.followers == 0 || hosts.len() == 1, "followers run on one machine only");
+        let mut plan = Self {
             placement: hosts::place(&scenario.profile, &hosts, &roles)?,
             merchants: hosts::merchants(&scenario, &hosts, &roles, merchants)?,
             faults: Vec::new(),
@@ -72,7 +78,17 @@ impl Plan {
             ports,
             dir,
         };
+        plan.introduce_followers();
         Ok(Self { faults: cast::faults(&plan)?, ..plan })
+    }
+
+    /// Each follower becomes the first choice of one merchant, and stands in that one's region.
+    fn introduce_followers(&mut self) {
+        let (followers, failover) = (self.followers(), self.scenario.failover);
+        for (follower, merchant) in followers.zip(&mut self.merchants) {
+            merchant.validators.insert(0, follower);
+            merchant.validators.truncate(if failover { usize::MAX } else { 1 });
+        }
     }
 
     /// Whether [`Self::write`] has done its work.
@@ -147,6 +163,7 @@ impl Plan {
             api: bind,
             workers: self.scenario.workers,
             retain_blocks: self.scenario.retain_blocks,
+            api_blocks_mb_per_s: Config::default().api_blocks_mb_per_s,
             tuning: self.tuning(id)?,
         };
         let key = path.with_extension("key");
@@ -170,14 +187,42 @@ impl Plan {
         0..self.roles.len() as ValidatorId
     }
 
+    /// Every follower.
+    pub fn followers(&self) -> std::ops::Range<ValidatorId> {
+        self.ids().end..self.ids().end + self.scenario.followers
+    }
+
+    /// Everyone who has an API: the validators, and then the followers.
+    pub fn nodes(&self) -> std::ops::Range<ValidatorId> {
+        0..self.followers().end
+    }
+
+    /// Whom a follower follows: a liar first, if there is one, and then others at random.
+    pub fn sources(&self, follower: ValidatorId) -> Vec<ValidatorId> {
+        let mut sources: Vec<_> = self.ids().collect();
+        sources.shuffle(&mut seed::rng(self.scenario.seed, "sources", follower.into()));
+        let liar = sources.iter().position(|id| !self.is_honest(*id));
+        sources.swap(0, liar.unwrap_or(0));
+        sources.truncate(SOURCES);
+        sources
+    }
+
+    /// Where a validator or a follower is.
+    pub fn region(&self, id: ValidatorId) -> Region {
+        match id.checked_sub(self.ids().end) {
+            Some(follower) => self.merchants.get(usize::from(follower)).map_or(0, |merchant| merchant.region),
+            None => self.role(id).region,
+        }
+    }
+
     /// A validator's part.
     pub fn role(&self, id: ValidatorId) -> &Role {
         &self.roles[usize::from(id)]
     }
 
-    /// Whether a validator is honest.
+    /// Whether a validator is honest. Every follower is.
     pub fn is_honest(&self, id: ValidatorId) -> bool {
-        self.role(id).lie.is_none()
+        self.followers().contains(&id) || self.role(id).lie.is_none()
     }
 
     /// The stake of some validators together.
@@ -185,10 +230,10 @@ impl Plan {
         ids.into_iter().map(|id| self.role(id).stake).sum()
     }
 
-    /// A validator's `host:port`.
+    /// A validator's or a follower's `host:port`.
     pub fn address(&self, id: ValidatorId) -> String {
         let place = usize::from(id);
-        format!("{}:{}", self.hosts[self.placement[place]].address, self.ports[place])
+        format!("{}:{}", self.hosts[*self.placement.get(place).unwrap_or(&0)].address, self.ports[place])
     }
 
     /// The place in `hosts` of the host with this address.

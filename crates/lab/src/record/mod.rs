@@ -47,6 +47,7 @@ pub fn describe(plan: &Plan, dir: &Path) -> Result<()> {
         "seed": plan.scenario.seed,
         "regions": profile.regions,
         "validators": validators.collect::<Vec<_>>(),
+        "followers": plan.scenario.followers,
         "loss_percent": profile.loss_percent,
         "settings": plan.scenario,
     });

@@ -26,6 +26,8 @@ pub(super) struct Cost {
     pub(super) honest_rss_mb_max: Option<f64>,
     /// The most that an honest validator's mean memory rose from the load's middle third to its last.
     pub(super) honest_rss_growth_mb: Option<f64>,
+    pub(super) follower_cores_max: Option<f64>,
+    pub(super) follower_rss_mb_max: Option<f64>,
     /// The largest data folder, each as it was last seen.
     pub(super) disk_mb_max: Option<f64>,
     /// The UDP payload that the mean honest validator received during the load, for each transfer made final in it.
@@ -101,7 +103,8 @@ pub(super) fn measure(
     load: &Range<Micros>,
     finals: &[(Micros, Header)],
 ) -> Result<Cost> {
-    let samples = read_samples(dir)?;
+    let (samples, of_followers): (Vec<_>, Vec<_>) =
+        read_samples(dir)?.into_iter().partition(|sample| plan.ids().contains(&sample.validator));
     let (mut spenders, mut moments, mut threads) = (BTreeMap::new(), BTreeMap::new(), Named::new());
     let during = |pair: &&[Sample]| {
         pair[0].pid == pair[1].pid && load.contains(&pair[0].at_us.midpoint(pair[1].at_us))
@@ -158,11 +161,23 @@ pub(super) fn measure(
         rss_mb_max: samples.iter().map(peak_mb).reduce(f64::max),
         honest_rss_mb_max: honest().flatten().map(peak_mb).reduce(f64::max),
         honest_rss_growth_mb: honest().filter_map(|life| growth_mb(life, load)).reduce(f64::max),
+        follower_cores_max: of_followers
+            .chunk_by(|a, b| a.pid == b.pid)
+            .filter_map(|life| cores(life, load))
+            .reduce(f64::max),
+        follower_rss_mb_max: of_followers.iter().map(peak_mb).reduce(f64::max),
         cores_by_thread: threads.into_iter().map(|(name, busy_s)| (name, busy_s / seconds)).collect(),
         counters,
         by_validator,
         usage: moments.into_iter().map(finish).collect(),
     })
+}
+
+/// The mean over as much of one process's life as fell within the load.
+fn cores(life: &[Sample], load: &Range<Micros>) -> Option<f64> {
+    let mut during = life.iter().filter(|sample| load.contains(&sample.at_us));
+    let (first, last) = (during.next()?, during.next_back()?);
+    Some((last.cpu_ms - first.cpu_ms) * 1000.0 / (last.at_us - first.at_us) as f64)
 }
 
 /// The first third is left for buffers and caches to fill.

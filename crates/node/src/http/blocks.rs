@@ -142,5 +142,7 @@ async fn read(api: &Api, height: Height, form: Form) -> Result<Bytes, Problem> {
     let unsent = api
         .node
         .read_block(height, move |block, proof| Unsent::new(form.write(proof, Some(&block)), Some(room)));
-    Ok(Bytes::from_owner(unsent.await?))
+    let unsent = unsent.await?;
+    api.upload.wait_to_send(unsent.bytes.len()).await;
+    Ok(Bytes::from_owner(unsent))
 }

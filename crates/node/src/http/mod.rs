@@ -13,6 +13,7 @@ mod server;
 mod statements;
 mod stream;
 mod transfers;
+mod upload;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -38,6 +39,7 @@ use self::failure::Reply;
 pub use self::failure::explain;
 use self::parameters::Known;
 pub use self::server::{Listener, Server};
+use self::upload::Upload;
 use crate::desk::Desk;
 use crate::service::Service;
 
@@ -48,6 +50,7 @@ struct Api {
     node: Arc<Service>,
     desk: Desk,
     unsent_blocks: UnsentBlocks,
+    upload: Upload,
     /// The answers that never change, which for a large committee take milliseconds to write.
     genesis: Bytes,
     validators: Bytes,
@@ -67,7 +70,14 @@ struct Description;
 
 fn router(node: Arc<Service>, desk: Desk) -> Router {
     let (genesis, validators) = (to_json(node.chain.genesis()), to_json(&Validators::from(&*node.chain)));
-    let api = Arc::new(Api { node, desk, unsent_blocks: UnsentBlocks::new(), genesis, validators });
+    let api = Arc::new(Api {
+        upload: Upload::new(node.blocks_mb_per_s),
+        node,
+        desk,
+        unsent_blocks: UnsentBlocks::new(),
+        genesis,
+        validators,
+    });
     let of_the_chain = OpenApiRouter::new()
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::look_up))

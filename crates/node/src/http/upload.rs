@@ -1,0 +1,55 @@
+//! Keeps whole blocks to their share of the line.
+//!
+//! A request of a hundred bytes brings megabytes, and anyone may ask. Unchecked, a few dozen followers would fill the line on
+//! which a validator votes.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// After a pause, as much may leave at once as this long allows: by default, the same full block to three followers.
+const BURST: Duration = Duration::from_millis(250);
+
+pub(super) struct Upload {
+    mb_per_s: Option<NonZeroU32>,
+    /// When all that has left is paid for. Those who wait for the lock get it in turn.
+    paid_until: Mutex<Instant>,
+}
+
+impl Upload {
+    /// `None` is no limit.
+    pub(super) fn new(mb_per_s: Option<NonZeroU32>) -> Self {
+        Self { mb_per_s, paid_until: Instant::now().into() }
+    }
+
+    /// A client that leaves while it waits is not paid for, so requests alone cannot use up the share.
+    pub(super) async fn wait_to_send(&self, bytes: usize) {
+        let Some(mb_per_s) = self.mb_per_s else { return };
+        let mut paid_until = self.paid_until.lock().await;
+        if *paid_until > Instant::now() + BURST {
+            sleep_until(*paid_until - BURST).await;
+        }
+        *paid_until =
+            (*paid_until).max(Instant::now()) + Duration::from_micros(bytes as u64) / mb_per_s.get();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_gets_the_share_and_those_who_leave_cost_nothing() {
+        let (upload, began) = (Upload::new(NonZeroU32::new(32)), Instant::now());
+        join_all((0..83).map(|_| upload.wait_to_send(4_000_000))).await;
+        assert_eq!(began.elapsed().as_secs_f32().round(), 10.0);
+        join_all((0..1000).map(|_| timeout(Duration::from_millis(1), upload.wait_to_send(4_000_000)))).await;
+        upload.wait_to_send(1).await;
+        assert!(began.elapsed() < Duration::from_secs(11));
+    }
+}
