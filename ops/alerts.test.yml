@@ -90,3 +90,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidewaterNotDropping",instance="a"}', value: 1}
           - {labels: '{alertname="TidewaterSharesLacking",instance="b"}', value: 1}
+
+  - name: a follower has caught one source lying, and hears two of four
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_source_lies_total{instance="a"}', values: 3x10}
+      - {series: 'tidewater_heard_sources{instance="a"}', values: 2x10}
+      - {series: 'tidewater_sources{instance="a"}', values: 4x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TidewaterSourceLies"}', value: 1}
+          - {labels: '{alertname="TidewaterFewSources"}', value: 1}

@@ -57,6 +57,17 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has caught a validator lying. Save /v1/evidence, and read its log."}
 
+      - alert: TidewaterSourceLies
+        expr: tidewater_source_lies_total > 0
+        labels: {severity: warning}
+        annotations: {summary: "A source of the follower {{ $labels.instance }} has lied. `tidewater status` names it."}
+
+      - alert: TidewaterFewSources
+        expr: tidewater_heard_sources / tidewater_sources <= 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The follower {{ $labels.instance }} hears only {{ $value | humanizePercentage }} of its sources."}
+
       - alert: TidewaterOldDisk
         expr: tidewater_old_disk_total > 0
         labels: {severity: warning}

@@ -6,11 +6,17 @@ import { ensure, Expired, Problem, Unanswered } from "./errors.js";
 import { searchBlocks } from "./expiry.js";
 import { Validators, type Options, type Question } from "./failover.js";
 import { Address, Hash, Transfer, type Block, type Receipt } from "./formats.js";
-import type { Api } from "./http.js";
+import { Api } from "./http.js";
+import { order, verifyStatement, type Statement } from "./statement.js";
 import { verifyBlock, verifyProof, verifyReceipt, verifySlot, type SlotOutcome } from "./verify.js";
 
 const EXPIRY_BLOCKS = 150;
 const Balance = struct({ balance: money, height: u64 });
+
+function checked(position: string): string {
+  order(position);
+  return position;
+}
 
 export interface Order {
   receiver: string;
@@ -115,6 +121,46 @@ export class Client {
       signal,
     );
     return { balance: BigInt(balance), height };
+  }
+
+  /**
+   * A page of an account's transfers, from a height or from an earlier page's `next`. Only followers answer this.
+   * Each transfer is verified. **That none is left out is the follower's word**, so ask your own.
+   */
+  async statement(address: string, from = "1", signal?: AbortSignal): Promise<Statement> {
+    const path = `/v1/accounts/${Address.read(address)}/transfers?from=${checked(from)}`;
+    const question = async (api: Api) => verifyStatement(this.chain, address, from, await api.request(path));
+    return this.#validators.ask(question, signal);
+  }
+
+  /**
+   * The pages of `statement` without end, about one for each block. When a follower fails, it goes on from the same
+   * place at another. If none answers in time it throws `Unanswered`: call it again from the last `next`.
+   */
+  async *statements(address: string, from = "1", signal?: AbortSignal): AsyncGenerator<Statement, never> {
+    const path = `/v1/accounts/${Address.read(address)}/transfers/stream`;
+    for (checked(from); ;) {
+      // A page finds a follower that is up, and its stream is then read for as long as it lasts.
+      const { page, url } = await this.#validators.ask(async (api) => {
+        for await (const line of api.stream(`${path}?from=${from}`)) {
+          const page = verifyStatement(this.chain, address, from, line);
+          if (order(page.next) > order(from)) return { page, url: api.url };
+        }
+        throw new Problem("unavailable");
+      }, signal);
+      from = page.next;
+      yield page;
+      try {
+        for await (const line of new Api(url, signal).stream(`${path}?from=${from}`)) {
+          const page = verifyStatement(this.chain, address, from, line);
+          from = page.next;
+          yield page;
+        }
+      } catch (failure) {
+        signal?.throwIfAborted();
+        this.#validators.options.onFailure(url, failure as Error);
+      }
+    }
   }
 
   async #requestReceipt(api: Api, id: Hash, path: string, transfer?: Transfer): Promise<Receipt> {

@@ -65,7 +65,7 @@ function parse(line: string): Json {
 export class Api {
   constructor(
     readonly url: string,
-    readonly signal: AbortSignal,
+    readonly signal?: AbortSignal,
   ) {}
 
   /** Yields each line of the answer. With a `body`, the request is a POST. */

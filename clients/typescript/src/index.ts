@@ -5,4 +5,5 @@ export { Expired, Invalid, Problem, Unanswered, type Check } from "./errors.js";
 export { verifyEvidence } from "./evidence.js";
 export type { Options } from "./failover.js";
 export type * from "./formats.js";
+export { verifyStatement, type Statement } from "./statement.js";
 export { verifyBlock, verifyCertificate, verifyProof, verifyReceipt, verifySlot, type SlotOutcome } from "./verify.js";

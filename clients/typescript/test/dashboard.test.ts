@@ -139,3 +139,15 @@ test("the dashboard", TIMEOUT, async (context) => {
     }),
   );
 });
+
+test("the dashboard of a follower", TIMEOUT, async (context) => {
+  const { network, signal } = await startDevnet(context);
+  await watch(context, network.follower, async (page) => {
+    await page.goto(network.follower);
+    await see(page, "#verdict", /Healthy.*hears 4 of 4 sources/s);
+    await see(page, "#slots [data-state=one]");
+    assert.equal(await page.isVisible("#gauge"), false);
+    await signal(0, "SIGKILL");
+    await see(page, "#verdict", /Healthy.*hears 3 of 4 sources/s);
+  });
+});

@@ -45,9 +45,15 @@ export async function startDevnet(test: TestContext): Promise<{ network: Network
     await ended;
   });
   for await (const line of createInterface(devnet.stdout)) {
-    const { dir, apis, pids, receipt } = JSON.parse(line);
+    const { dir, apis, pids, receipt, follower } = JSON.parse(line);
     const [genesis, key] = [await readJson(join(dir, "genesis.json")), await readFile(join(dir, "alice.key"), "utf8")];
-    const network = { genesis, key, apis, liar: await serve(test, liar(new Chain(genesis), apis[1], receipt)) };
+    const network = {
+      genesis,
+      key,
+      apis,
+      follower: follower.api,
+      liar: await serve(test, liar(new Chain(genesis), apis[1], receipt)),
+    };
     return { network, receipt, signal: async (validator, signal) => process.kill(pids[validator], signal) };
   }
   throw new Error("the devnet did not start");

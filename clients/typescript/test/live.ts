@@ -7,7 +7,10 @@ import {
   Expired,
   Unanswered,
   verifyReceipt,
+  verifyStatement,
   type Options,
+  type Receipt,
+  type Statement,
   type Transfer,
 } from "../src/index.js";
 import { equal, fails, nameOf, type Suite } from "./expect.js";
@@ -17,6 +20,7 @@ export interface Network {
   /** The text of a funded account's key file. */
   key: string;
   apis: string[];
+  follower: string;
   /** `${liar}/${lie}` is the API of a validator that tells that lie. */
   liar: string;
 }
@@ -37,7 +41,7 @@ const FORGERIES = {
 /** So long that a busy machine cannot bring in the next validator before the first has answered. */
 const PATIENT = { patienceMs: 60_000 };
 
-export function liveSuite({ genesis, key, apis, liar }: Network, signal: Signal): Suite {
+export function liveSuite({ genesis, key, apis, follower, liar }: Network, signal: Signal): Suite {
   const chain = new Chain(genesis);
   const alice = new Account(key);
   const stranger = () => new Account(crypto.getRandomValues(new Uint8Array(32)));
@@ -76,6 +80,32 @@ export function liveSuite({ genesis, key, apis, liar }: Network, signal: Signal)
       equal((await client.block(header.height))?.transfers[receipt.index], transfer);
       equal((await client.slot(header.slot))?.status, "final");
       equal([await client.slot(2 ** 40), await client.block(2 ** 40)], [undefined, undefined]);
+    },
+    async "a follower passes payments on, and lists them in pages and in a stream that resumes"() {
+      const [client, shop] = [new Client(chain, [apis[0]!, follower]), stranger().address];
+      const pay = async () => (await new Client(chain, [follower]).submit(await sign(shop))).transfer;
+      const paid = [await pay(), await pay()];
+      const page = await client.statement(shop);
+      const transfersOf = ({ transfers }: Statement) => transfers.map(({ transfer }) => transfer);
+      equal(transfersOf(page), paid);
+
+      const [first, second] = page.transfers as [Receipt, Receipt];
+      const check = (change: object, address = shop, from = "1") =>
+        verifyStatement(chain, address, from, { ...page, ...change });
+      await fails(() => check({ transfers: [second, first] }), "WrongTransfer");
+      await fails(() => check({ transfers: [first, first] }), "WrongTransfer");
+      await fails(() => check({ transfers: [{ ...first, transfer: second.transfer }] }), "NotIncluded");
+      await fails(() => check({}, stranger().address), "WrongTransfer");
+      await fails(() => check({}, shop, page.next), "WrongTransfer");
+      await fails(() => check({ next: "1.0" }), "Malformed");
+
+      const listed: Transfer[] = [];
+      for await (const later of client.statements(shop, `${second.block.header.height}`)) {
+        listed.push(...transfersOf(later));
+        if (paid.length === 2) paid.push(await pay());
+        if (listed.length === 2) break;
+      }
+      equal(listed, paid.slice(1));
     },
     async "bad payments are refused"() {
       const transfer = await sign();

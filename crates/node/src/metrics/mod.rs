@@ -191,12 +191,12 @@ impl Scrape {
     /// Adds the gauges that every kind of node has.
     pub fn progress(&mut self, status: &Status) {
         let phases = Family::<Label, Gauge>::default();
-        for (phase, name) in [
-            (Phase::CatchingUp, "catching_up"),
-            (Phase::Observing, "observing"),
-            (Phase::Voting, "voting"),
-            (Phase::Following, "following"),
-        ] {
+        // A follower that said that it is not voting would set off alerts.
+        let later = match status.validator {
+            Some(_) => &[(Phase::Observing, "observing"), (Phase::Voting, "voting")][..],
+            None => &[(Phase::Following, "following")],
+        };
+        for &(phase, name) in [(Phase::CatchingUp, "catching_up")].iter().chain(later) {
             phases.get_or_create(&[("phase", name)]).set((phase == status.phase).into());
         }
         self.0.register("phase", "1 for the phase that the node is in", phases);

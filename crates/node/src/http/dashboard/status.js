@@ -15,7 +15,8 @@ export function showVerdict(tone, headline, ...reasons) {
 /** `validators` is sorted by stake, largest first. */
 export function showStatus(status, validators) {
   const heard = percent(status.heard_stake, status.total_stake);
-  showVerdict(...judge(status, heard));
+  showVerdict(...(status.sources ? judgeFollower(status) : judge(status, heard)));
+  document.body.classList.toggle("follower", Boolean(status.sources));
   write(byId("name"), status.name);
   write(byId("chain"), `· chain ${status.chain_id.slice(0, 8)} · v${status.version}`);
   write(byId("tip"), `Final to slot ${number(status.slot)}, height ${number(status.height)}.`);
@@ -63,6 +64,15 @@ function judge(status, heard) {
   }
   if (heard < 80) return ["slow", "Healthy, in two rounds", `${hears}. One round needs 80%; two rounds need 60%.`];
   return ["good", "Healthy", `${hears}, enough for blocks to be final in one round.`];
+}
+
+function judgeFollower({ sources, serving, healthy, slot, finalized_slot, since_final_ms }) {
+  const hears = `It is a follower, and hears ${number(sources.filter(({ height }) => height !== null).length)} of ${count(sources.length, "source")}.`;
+  const lies = sources.filter(({ lies }) => lies).map(({ url }) => `${url} has sent false answers. None was believed.`);
+  if (healthy) return [lies.length ? "slow" : "good", "Healthy", hears, ...lies];
+  if (finalized_slot > slot) return ["slow", "Catching up", `It has slot ${number(slot)} of ${number(finalized_slot)}.`, hears, ...lies];
+  if (!serving) return ["slow", "Catching up", "It waits for half of its sources to say how far the chain has come.", hears, ...lies];
+  return ["bad", "Stalled, or cut off", `No source has had a new block for ${duration(since_final_ms)}.`, hears, ...lies];
 }
 
 function explainStall({ stall, total_stake }) {

@@ -1,0 +1,40 @@
+// An account's transfers, as a follower lists them.
+
+import type { Chain } from "./chain.js";
+import { bool, list, string, struct } from "./codec.js";
+import { ensure } from "./errors.js";
+import { Receipt } from "./formats.js";
+import { verifyReceipt } from "./verify.js";
+
+const Page = struct({ transfers: list(Receipt), next: string, more: bool });
+
+export interface Statement {
+  /** Transfers to and from the account, in the chain's order. Each one's time is in its block's header. */
+  transfers: Receipt[];
+  /** Where the next page begins, at any follower. Save it together with what you make of this one. */
+  next: string;
+  /** Whether the follower has blocks from `next` on. An empty page may have more after it. */
+  more: boolean;
+}
+
+/** `HEIGHT.INDEX`, or `HEIGHT` for the start of a block, as a number that orders it. */
+export function order(position: string): bigint {
+  const [, height, index = "0"] = /^(\d{1,20})(?:\.(\d{1,9}))?$/.exec(position) ?? [];
+  ensure(height, "Malformed", "a position is HEIGHT.INDEX");
+  return (BigInt(height) << 32n) + BigInt(index);
+}
+
+/** Checks that no transfer is false, another account's, or outside `from` to `next`. It cannot see one left out. */
+export function verifyStatement(chain: Chain, address: string, from: string, json: unknown): Statement {
+  const page = Page.read(json);
+  let least = order(from);
+  for (const receipt of page.transfers) {
+    const { sender, receiver } = verifyReceipt(chain, receipt).transfer.payment;
+    ensure(sender === address || receiver === address, "WrongTransfer", "a transfer is another account's");
+    const place = order(`${receipt.block.header.height}.${receipt.index}`);
+    ensure(place >= least, "WrongTransfer", "a transfer is repeated, or out of order");
+    least = place + 1n;
+  }
+  ensure(order(page.next) >= least, "Malformed", "the next page would repeat this one");
+  return page;
+}
