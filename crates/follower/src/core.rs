@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use tidewater_chain::{Batch, BlockId, Finality, FinalityProof, Height, Record};
 use tidewater_ledger::Ledger;
-use tidewater_node::serve::{Metrics, Notice, Progress};
+use tidewater_node::serve::{Metrics, NEAR_TIP_SLOTS, Notice, Progress};
 use tidewater_store::{Archive, Log, Opened};
 use tokio::sync::{mpsc, oneshot};
 
@@ -165,11 +165,12 @@ impl Core {
         self.log.flush()
     }
 
-    /// The disk may be old or empty, so only the sources can say that it has caught up.
+    /// The disk may be old or empty, so only the sources can say that it has caught up. And the goal may be hours old by now.
     fn begin_serving(&self) {
         let height = self.ledger.tip().height;
         if self.is_tip_provable
             && self.goal.is_some_and(|goal| height >= goal)
+            && self.errands.frontier() <= height + Height::from(NEAR_TIP_SLOTS)
             && !self.progress.serving.swap(true, SeqCst)
         {
             self.progress.caught_up.store(true, SeqCst);

@@ -11,26 +11,30 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, TryRecvError};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use fjall::config::FilterPolicy;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::RwLock;
 use tidewater_chain::{Address, Block, Height};
 use tidewater_node::serve::{Backend, Mentions, report_failure};
 use tidewater_store::Archive;
 use tokio::sync::watch;
 
-/// About half an hour.
-const ERA_BLOCKS: Height = 4096;
-/// One search looks into so many eras at most: about three weeks.
+/// About seven minutes. Longer eras cost more to write, and shorter ones more to search.
+const ERA_BLOCKS: Height = 1024;
+/// One search looks into so many eras at most: about five days.
 const MAX_ERAS_SEARCHED: u64 = 1024;
-/// A start looks for gaps in so many eras, and more than that is never in the database's journals under load.
-const ERAS_CHECKED: u64 = 16;
+/// A start looks for gaps in so many eras: seven hours, in which all but an idle chain empties the database's journals.
+const ERAS_CHECKED: u64 = 64;
 /// Two addresses that begin alike only cost each other the reading of a block.
 const ADDRESS_BYTES: usize = 12;
 const MEMTABLE_BYTES: u64 = 32 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
+/// Both are below what the database waits at, which is 20 and 4.
+const MAX_UNMERGED_TABLES: usize = 16;
+const MAX_UNWRITTEN_TABLES: usize = 2;
 
 /// What a key says of its block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,15 +85,28 @@ impl Keys {
         let last =
             keys.keyspace.last_key_value().map(|it| it.key()).transpose()?.map_or(0, |key| height_of(&key));
         // A damaged journal loses blocks, and a later journal may still have the next.
-        let (era, mut complete) = (last / ERA_BLOCKS, 0);
-        complete += (era.saturating_sub(ERAS_CHECKED) * ERA_BLOCKS).saturating_sub(1);
+        let era = last / ERA_BLOCKS;
+        let mut complete = (era.saturating_sub(ERAS_CHECKED) * ERA_BLOCKS).saturating_sub(1);
         for height in keys.heights(Fact::Indexed, complete + 1..=(era + 1) * ERA_BLOCKS - 1) {
             complete += Height::from(height? == complete + 1);
         }
         Ok((keys, complete))
     }
 
+    /// The database would make a write wait for its threads too, but for ever if a full disk stops them meanwhile.
+    fn wait_for_room(&self) -> fjall::Result<()> {
+        while self.keyspace.l0_table_count() >= MAX_UNMERGED_TABLES
+            || self.keyspace.sealed_memtable_count() >= MAX_UNWRITTEN_TABLES
+        {
+            // This fails once one of them has.
+            self.database.persist(PersistMode::Buffer)?;
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+
     fn add(&self, block: &Block) -> fjall::Result<()> {
+        self.wait_for_room()?;
         let payments = block.body().transfers().iter().map(|transfer| &transfer.payment);
         let addresses = payments.flat_map(|payment| [&payment.sender, &payment.receiver]);
         let mut facts: Vec<_> = addresses.map(Fact::mentions).chain([Fact::Indexed]).collect();

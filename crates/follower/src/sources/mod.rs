@@ -70,11 +70,16 @@ impl Sources {
 pub(crate) struct Errands {
     relays: Vec<mpsc::Sender<Vec<Transfer>>>,
     damaged: mpsc::Sender<Height>,
+    sources: Arc<Sources>,
 }
 
 impl Errands {
     pub(crate) fn source_count(&self) -> usize {
         self.relays.len()
+    }
+
+    pub(crate) fn frontier(&self) -> Height {
+        self.sources.frontier().height
     }
 
     pub(crate) fn pass_on(&self, source: SourceId, transfers: Vec<Transfer>) {
@@ -98,7 +103,10 @@ pub(crate) struct Work {
 pub(crate) fn errands(sources: &Arc<Sources>, core: mpsc::Sender<Input>) -> (Errands, Work) {
     let (senders, relays) = sources.all.iter().map(|_| mpsc::channel(MAX_UNSENT_BATCHES)).unzip();
     let (report, damaged) = mpsc::channel(1);
-    (Errands { relays: senders, damaged: report }, Work { sources: sources.clone(), core, relays, damaged })
+    (
+        Errands { relays: senders, damaged: report, sources: sources.clone() },
+        Work { sources: sources.clone(), core, relays, damaged },
+    )
 }
 
 impl Work {
