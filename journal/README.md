@@ -81,6 +81,7 @@ A page whose design has since been *replaced* says so at its top.
 - [Whose answers set a fence](who-sets-the-fence.md): a fork, and its cure
 - [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word
 - [Answers after everyone has lost power](receipts-and-power-cuts.md): why no answer trails a receipt
+- [Certified snapshots](snapshots.md): joining an old chain, and proving a balance
 
 ## The code and its checks
 

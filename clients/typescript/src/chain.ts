@@ -9,7 +9,7 @@ import { Genesis, Hash, Header, Payment, UnprovenEntry, type BlockId, type Entry
 
 const SLOTS_PER_WINDOW = 4;
 
-type Kind = "transfer" | "block" | "vote" | "slice" | "seal" | "leader" | "genesis";
+type Kind = "transfer" | "block" | "vote" | "attestation" | "snapshot" | "slice" | "seal" | "leader" | "genesis";
 
 const message = (kind: Kind, chainId: Hash, value: Uint8Array) =>
   join([utf8ToBytes(`tidewater/${kind}`), hexToBytes(chainId), value]);

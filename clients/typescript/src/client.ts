@@ -8,6 +8,7 @@ import { Validators, type Options, type Question } from "./failover.js";
 import { Address, Hash, Transfer, type Block, type Receipt } from "./formats.js";
 import { Api } from "./http.js";
 import { order, verifyStatement, type Statement } from "./statement.js";
+import { verifyBalance, type ProvenBalance } from "./verify.js";
 import { verifyBlock, verifyProof, verifyReceipt, verifySlot, type SlotOutcome } from "./verify.js";
 
 const EXPIRY_BLOCKS = 150;
@@ -161,6 +162,18 @@ export class Client {
         this.#validators.options.onFailure(url, failure as Error);
       }
     }
+  }
+
+  /** A verified balance in a snapshot. It is the latest of a majority's, as an old one has a good proof too. */
+  async provenBalance(address: string, signal?: AbortSignal): Promise<ProvenBalance> {
+    const path = `/v1/accounts/${Address.read(address)}/proof`;
+    const question = async (api: Api) => verifyBalance(this.chain, address, await api.request(path));
+    let latest = await this.#validators.ask(question, signal);
+    await this.#validators.survey(async (api) => {
+      const other = await question(api);
+      if (other.height > latest.height) latest = other;
+    }, signal);
+    return latest;
   }
 
   async #requestReceipt(api: Api, id: Hash, path: string, transfer?: Transfer): Promise<Receipt> {

@@ -11,6 +11,7 @@ export type Check =
   | "UnsafeAddress"
   | "WrongBlock"
   | "WrongCertificate"
+  | "WrongPage"
   | "WrongSlot"
   | "WrongTransfer"
   | "ZeroAmount";

@@ -88,6 +88,21 @@ export type Receipt = Value<typeof Receipt>;
 export const Block = struct({ proof: FinalityProof, transfers: list(Transfer) });
 export type Block = Value<typeof Block>;
 
+export const Manifest = struct({ header: Header, pages: u32, root: Hash });
+export type Manifest = Value<typeof Manifest>;
+
+export const SnapshotCertificate = struct({ manifest: Manifest, attested: Aggregate });
+export type SnapshotCertificate = Value<typeof SnapshotCertificate>;
+
+export const AccountPage = struct({
+  accounts: list(struct({ address: Address, number: u32, balance: money })),
+  next: option(Address),
+});
+export type AccountPage = Value<typeof AccountPage>;
+
+export const BalanceProof = struct({ page: AccountPage, index: u32, path: list(Hash), snapshot: SnapshotCertificate });
+export type BalanceProof = Value<typeof BalanceProof>;
+
 export const SliceHeader = struct({
   slot: u64,
   index: u8,

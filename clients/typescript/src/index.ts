@@ -6,4 +6,5 @@ export { verifyEvidence } from "./evidence.js";
 export type { Options } from "./failover.js";
 export type * from "./formats.js";
 export { verifyStatement, type Statement } from "./statement.js";
+export { verifyBalance, type ProvenBalance } from "./verify.js";
 export { verifyBlock, verifyCertificate, verifyProof, verifyReceipt, verifySlot, type SlotOutcome } from "./verify.js";

@@ -2,7 +2,7 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { join } from "./codec.js";
 import { hash } from "./crypto.js";
 import { ensure } from "./errors.js";
-import { Transfer, type Block, type Hash, type Receipt } from "./formats.js";
+import { AccountPage, Transfer, type BalanceProof, type Block, type Hash, type Receipt } from "./formats.js";
 
 const ZERO = "00".repeat(32);
 
@@ -21,12 +21,24 @@ export function tree(transfers: Transfer[], index = 0): { root: Hash; path: Hash
   return { root: level[0] ?? ZERO, path };
 }
 
-export function checkInclusion({ transfer, index, path, block: { header } }: Receipt): void {
-  const fits = index < header.transfers && path.length === 32 - Math.clz32(header.transfers - 1);
-  ensure(fits, "NotIncluded", "the index or the path does not fit the block");
-  const climb = (below: Hash, sibling: Hash, level: number) =>
+/** The root that `path` leads to from leaf `index` of `width`, if the index and the path fit such a tree. */
+function climb(start: Hash, index: number, width: number, path: Hash[]): Hash | undefined {
+  if (index >= width || path.length !== 32 - Math.clz32(width - 1)) return undefined;
+  const step = (below: Hash, sibling: Hash, level: number) =>
     (index >>> level) & 1 ? node(sibling, below) : node(below, sibling);
-  ensure(path.reduce(climb, leaf(transfer)) === header.root, "NotIncluded", "the path misses the block's root");
+  return path.reduce(step, start);
+}
+
+export function checkInclusion({ transfer, index, path, block: { header } }: Receipt): void {
+  const root = climb(leaf(transfer), index, header.transfers, path);
+  ensure(root === header.root, "NotIncluded", "the path does not lead to the block's root");
+}
+
+export function checkPage({ page, index, path, snapshot: { manifest } }: BalanceProof): void {
+  // One zero marks a leaf, and the other a page of accounts.
+  const start = hash(join([Uint8Array.of(0, 0), AccountPage.bytes(page)]));
+  const root = climb(start, index, manifest.pages, path);
+  ensure(root === manifest.root, "WrongPage", "the path does not lead to the snapshot's root");
 }
 
 export function checkContents({ proof: { header }, transfers }: Block): void {

@@ -2,11 +2,11 @@
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { sameBlock, type Chain } from "./chain.js";
-import { blsVerify, VOTE_TAG } from "./crypto.js";
+import { blsVerify, hash, VOTE_TAG } from "./crypto.js";
 import { ensure } from "./errors.js";
-import { Block, Certificate, FinalityProof, Hash, Receipt, Vote } from "./formats.js";
+import { Address, BalanceProof, Block, Certificate, FinalityProof, Hash, Manifest, Receipt, Vote } from "./formats.js";
 import type { Aggregate, BlockId, Claim, Finality } from "./formats.js";
-import { checkContents, checkInclusion } from "./merkle.js";
+import { checkContents, checkInclusion, checkPage } from "./merkle.js";
 
 function requirements(claim: Claim): { percent: bigint; vote: Vote; fallback?: Vote } {
   if ("fast_final" in claim) return { percent: 80n, vote: { notar: claim.fast_final } };
@@ -23,6 +23,16 @@ function signersOf(chain: Chain, { signers }: Aggregate): number[] {
   return ids;
 }
 
+function checkStake(chain: Chain, signers: number[], percent: bigint): void {
+  const stake = [...new Set(signers)].reduce((sum, id) => sum + BigInt(chain.genesis.validators[id]!.stake), 0n);
+  ensure(stake * 100n >= chain.totalStake * percent, "TooLittleStake", `under ${percent}% of the stake signed`);
+}
+
+function checkSum(chain: Chain, signers: number[], signature: string, message: Uint8Array): void {
+  const key = signers.map((id) => chain.voteKey(id)).reduce((sum, key) => sum.add(key));
+  ensure(blsVerify(signature, message, VOTE_TAG, key), "BadSignature", "the signers did not sign this on this chain");
+}
+
 export function verifyCertificate(chain: Chain, json: unknown): Certificate {
   const certificate = Certificate.read(json);
   const { percent, vote, fallback } = requirements(certificate.claim);
@@ -31,15 +41,10 @@ export function verifyCertificate(chain: Chain, json: unknown): Certificate {
     aggregate && vote ? [{ vote, signature: aggregate.signature, signers: signersOf(chain, aggregate) }] : [];
   const parts = [...part(certificate.votes, vote), ...part(certificate.fallback_votes, fallback)];
 
-  const union = [...new Set(parts.flatMap(({ signers }) => signers))];
-  const stake = union.reduce((sum, id) => sum + BigInt(chain.genesis.validators[id]!.stake), 0n);
-  ensure(stake * 100n >= chain.totalStake * percent, "TooLittleStake", `under ${percent}% of the stake signed`);
-
-  for (const { vote, signature, signers } of parts) {
-    const key = signers.map((id) => chain.voteKey(id)).reduce((sum, key) => sum.add(key));
-    const signed = blsVerify(signature, chain.message("vote", Vote.bytes(vote)), VOTE_TAG, key);
-    ensure(signed, "BadSignature", "the signers did not cast this vote on this chain");
-  }
+  const voters = parts.flatMap(({ signers }) => signers);
+  checkStake(chain, voters, percent);
+  for (const { vote, signature, signers } of parts)
+    checkSum(chain, signers, signature, chain.message("vote", Vote.bytes(vote)));
   return certificate;
 }
 
@@ -98,4 +103,24 @@ export function verifySlot(chain: Chain, slot: number, json: unknown): SlotOutco
   if (slot === header.slot) return { status: "final", proof };
   ensure(header.parent.slot < slot && slot < header.slot, "WrongSlot", `this proof does not decide slot ${slot}`);
   return { status: "skipped", proof };
+}
+
+export type ProvenBalance = { balance: bigint; height: number; proof: BalanceProof };
+
+/** Proves what `address` held at the `height` of a snapshot. It is up to you to see that this is recent enough. */
+export function verifyBalance(chain: Chain, address: string, json: unknown): ProvenBalance {
+  const [wanted, proof] = [Address.read(address), BalanceProof.read(json)];
+  const { accounts, next } = proof.page;
+  checkPage(proof);
+  // Hex of one length and case sorts as its bytes do.
+  const fromFirst = proof.index === 0 || (accounts.length > 0 && accounts[0]!.address <= wanted);
+  ensure(fromFirst && (next === null || wanted < next), "WrongPage", "this page does not speak for the address");
+
+  const { manifest, attested } = proof.snapshot;
+  const signers = signersOf(chain, attested);
+  checkStake(chain, signers, 60n);
+  const digest = hash(chain.message("snapshot", Manifest.bytes(manifest)));
+  checkSum(chain, signers, attested.signature, chain.message("attestation", Hash.bytes(digest)));
+  const balance = BigInt(accounts.find((account) => account.address === wanted)?.balance ?? 0);
+  return { balance, height: manifest.header.height, proof };
 }

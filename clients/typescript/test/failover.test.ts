@@ -36,6 +36,14 @@ test("an old height loses to honest ones, however much sooner it comes", async (
   assert.equal(await (await client(context, [paused, honest], hasty)).height(), height);
 });
 
+test("a false balance is passed over for one that is proven", async (context) => {
+  const named = (name: string) => vectors.balances.find((it: any) => it.name === name);
+  const [good, forged] = [named("an account"), named("another balance")];
+  const scripts = [forged, good, good].map(({ input }) => async (): Promise<[number, unknown]> => [200, input.proof]);
+  const { balance } = await (await client(context, scripts)).provenBalance(good.input.address);
+  assert.equal(balance, BigInt(good.result));
+});
+
 test("a liar's refusal does not end a payment while the others are only busy", async (context) => {
   const busyOnce = (): Script => {
     let asked = 0;

@@ -9,6 +9,7 @@ import { join } from "../src/codec.js";
 import { blsVerify, edVerify, hash, VOTE_TAG } from "../src/crypto.js";
 import { Finality, Genesis, Header, Payment, SliceHeader, Transfer, UnprovenEntry, Vote } from "../src/formats.js";
 import { Account, Chain, verifyCertificate, verifyEvidence, verifyReceipt, verifySlot } from "../src/index.js";
+import { verifyBalance } from "../src/index.js";
 import { leaf, tree } from "../src/merkle.js";
 import { equal, fails, type Suite } from "./expect.js";
 
@@ -88,6 +89,8 @@ export function vectorSuite(vectors: any): Suite {
     certificates: () => cases(vectors.certificates, (input) => void verifyCertificate(chain, input)),
     receipts: () => cases(vectors.receipts, (input) => void verifyReceipt(chain, input)),
     slots: () => cases(vectors.slots, ({ slot, proof }) => verifySlot(chain, slot, proof).status),
+    balances: () =>
+      cases(vectors.balances, ({ address, proof }) => String(verifyBalance(chain, address, proof).balance)),
     evidence: () => cases(vectors.evidence, (input) => verifyEvidence(chain, input)),
 
     async "JSON that would read as one value and verify as another is refused"() {

@@ -25,6 +25,10 @@ pub const DEFAULT_REPLAY_WINDOW: Height = 256;
 /// longest takes 3 GB of a validator's memory when blocks are full, and a restart reads all its blocks.
 pub const REPLAY_WINDOWS: RangeInclusive<Height> = 4..=4_096;
 
+/// With fewer blocks between snapshots, one would be gone before it could be fetched. With more, a new validator could
+/// not fetch the blocks after it within a minute.
+const SNAPSHOT_INTERVALS: RangeInclusive<Height> = 4..=128;
+
 /// All that a client needs to check a receipt. Its hash is the chain's id.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -324,6 +328,11 @@ impl Chain {
     /// The time from one block to the next: Δ_block.
     pub fn slot_time(&self) -> Duration {
         Duration::from_millis(self.genesis.parameters.slot_ms.into())
+    }
+
+    /// Validators certify a snapshot at every height that is a multiple of this: half the replay window, within bounds.
+    pub fn snapshot_blocks(&self) -> Height {
+        (self.replay_window() / 2).clamp(*SNAPSHOT_INTERVALS.start(), *SNAPSHOT_INTERVALS.end())
     }
 
     /// How many blocks could hold any one transfer. See [`Parameters::replay_window`].

@@ -45,6 +45,8 @@ pub enum Domain {
     Attestation,
     /// The digest of an archived volume's manifest.
     Volume,
+    /// A snapshot's digest.
+    Snapshot,
 }
 
 impl Domain {
@@ -61,6 +63,7 @@ impl Domain {
             Self::Witness => b"tidewater/witness",
             Self::Attestation => b"tidewater/attestation",
             Self::Volume => b"tidewater/volume",
+            Self::Snapshot => b"tidewater/snapshot",
         }
     }
 

@@ -78,6 +78,11 @@ impl Tree {
         (self.levels.len()..=height).fold(self.root(), |hash, _| node(&hash, &Hash::ZERO))
     }
 
+    /// The nodes `height` levels above the leaves. There are none above the root.
+    pub fn level(&self, height: usize) -> &[Hash] {
+        self.levels.get(height).map_or(&[], Vec::as_slice)
+    }
+
     /// The siblings on the way from leaf `index` to the root.
     pub fn path(&self, index: usize) -> Vec<Hash> {
         let below_root = &self.levels[..self.levels.len().saturating_sub(1)];

@@ -26,6 +26,9 @@ pub enum ProofError {
     /// The Merkle path does not lead to the header's root.
     #[error("the transfer is not at that place in that block")]
     NotIncluded,
+    /// The page is not of that snapshot, or does not speak for that address.
+    #[error("the page is not the one of that snapshot that would list the account")]
+    WrongPage,
     /// The block neither fills nor passes over the slot.
     #[error("the proof is about another slot")]
     WrongSlot,

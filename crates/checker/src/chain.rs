@@ -58,9 +58,12 @@ pub(crate) struct Chain {
 impl Chain {
     pub(crate) fn replay(record: &Record, witness: &Witness, findings: &Findings) -> Result<Chain> {
         let mut ledger = Ledger::open(&record.dir.join("accounts.bin"), &record.committee)?;
-        let asked = record.log.requests().filter_map(|request| match &request.answer {
-            Answer::Balance(answer) => Some(((answer.height, answer.address.0), 0)),
-            _ => None,
+        let asked = record.log.requests().flat_map(|request| match &request.answer {
+            Answer::Balance(answer) => vec![((answer.height, answer.address.0), 0)],
+            Answer::BalanceProof(asked, proof) => {
+                proof.listed().chain([*asked]).map(|address| ((proof.header().height, address), 0)).collect()
+            }
+            _ => Vec::new(),
         });
         let listed = record.log.requests().filter_map(|request| match &request.answer {
             Answer::Statement(page) => Some((page.address, Vec::new())),

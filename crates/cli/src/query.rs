@@ -13,7 +13,7 @@ use crate::output::Output;
 use crate::transfer::{default_receipt_path, show_receipt};
 use crate::verify::date;
 
-/// Print an account's balance, on a validator's word
+/// Print an account's balance, on a validator's word unless it is to be proven
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  tidewater balance $(tidewater address alice.key) --genesis devnet/genesis.json"
@@ -21,13 +21,23 @@ use crate::verify::date;
 pub(crate) struct Balance {
     /// The account
     address: Address,
+    /// Take it from the latest certified snapshot, up to a minute ago, and check its proof
+    #[arg(long)]
+    proven: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Balance {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let account = self.connection.client()?.balance(&self.address).await?;
+        let client = self.connection.client()?;
+        if self.proven {
+            let (balance, proof) = client.proven_balance(&self.address).await?;
+            let (address, height) = (self.address, proof.snapshot.height());
+            let answer = json!({ "address": address, "balance": balance.to_string(), "height": height, "proof": proof });
+            return out.show(&format!("{balance} at height {height}, proven"), &answer);
+        }
+        let account = client.balance(&self.address).await?;
         out.show(&format!("{} at height {}", account.balance, account.height), &json!(account))
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidewater_api::{Account, Code, SlotStatus, Status, TransferStatus};
 use tidewater_chain::{
-    Address, Chain, Evidence, FinalityProof, Height, Receipt, Slot, SlotOutcome, TransferId, ValidatorId,
-    Verifier,
+    Address, BalanceProof, Chain, Evidence, FinalityProof, Height, Receipt, Slot, SlotOutcome, TransferId,
+    ValidatorId, Verifier,
 };
 
 use crate::failover::{Roster, optional};
@@ -68,8 +68,8 @@ impl Client {
         Ok(heights.map_err(Error::Unanswered)?.into_iter().fold(0, Height::max))
     }
 
-    /// An account's balance, on one validator's word: headers commit to transfers, not to balances. To know that
-    /// you were paid, use a receipt or [`Self::blocks`].
+    /// An account's balance, as it is now, on one validator's word. To know that you were paid, use a receipt or
+    /// [`Self::blocks`].
     pub async fn balance(&self, address: &Address) -> Result<Account, Error> {
         let answer = self.roster.ask(&self.timing, |validator| async {
             self.serving(validator).await?;
@@ -77,6 +77,18 @@ impl Client {
             (account.address == *address).then_some(account).ok_or(Fault::Wrong("another account's balance"))
         });
         answer.await.map_err(Error::Unanswered)
+    }
+
+    /// An account's balance in a certified snapshot, and the proof, whose header says as of when. An old snapshot has a
+    /// good proof too, so this asks every validator, and takes the latest of a majority.
+    pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
+        let answers = self.roster.survey(&self.timing, |validator| async {
+            let proof = validator.balance_proof(address).await?;
+            Ok((proof.verify(address, &*self.verifier)?, proof))
+        });
+        let latest =
+            answers.await.map_err(Error::Unanswered)?.into_iter().max_by_key(|it| it.1.snapshot.height());
+        Ok(latest.expect("a survey without answers is an error"))
     }
 
     /// The receipt of a transfer, however old. `None` if no validator has one, which proves nothing.

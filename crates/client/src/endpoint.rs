@@ -13,7 +13,7 @@ use tidewater_api::{
     Account, BINARY, Event, EvidenceList, FinalBlock, NDJSON, Position, Problem, SlotStatus, Statement,
     Status, StreamEvent, TransferStatus,
 };
-use tidewater_chain::{Address, Height, Slot, Transfer, TransferId};
+use tidewater_chain::{Address, BalanceProof, Height, Slot, Transfer, TransferId};
 
 use crate::transport::{self, Outgoing, Pool};
 use crate::{Fault, Frames, Lines, Submitter};
@@ -83,6 +83,11 @@ impl Endpoint {
         self.open(&format!("/v1/accounts/{address}/transfers/stream?from={from}"), NDJSON)
             .await
             .map(Lines::new)
+    }
+
+    /// The proof of an account's balance in the latest snapshot.
+    pub async fn balance_proof(&self, address: &Address) -> Result<BalanceProof, Fault> {
+        self.get(&format!("/v1/accounts/{address}/proof")).await
     }
 
     /// What has become of a transfer.

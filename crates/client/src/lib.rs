@@ -18,11 +18,11 @@
 //!
 //! | answer of [`Client`] | rests on |
 //! |---|---|
-//! | a receipt, a block, a slot's outcome, evidence | signatures, checked here |
+//! | a receipt, a block, a slot's outcome, evidence, [`Client::proven_balance`] | signatures, checked here |
 //! | [`Error::Expired`] | every block that could have held the transfer, fetched and checked here |
 //! | a statement | signatures, for each transfer in it; the follower's word, that none is left out |
 //! | a height | a proof that the chain has come at least that far; the best of a majority of the validators |
-//! | a balance, `None`, [`Error::heard`] | the word of the validators asked |
+//! | [`Client::balance`], `None`, [`Error::heard`] | the word of the validators asked |
 //!
 //! [`Endpoint`] is the layer below: one validator, and no checks. It also opens the full-duplex stream for
 //! submitting in bulk, whose answers [`Receipts`] checks.

@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Result, ensure};
 use tidewater_chain::Chain;
-use tidewater_client::Endpoint;
+use tidewater_client::{Client, Endpoint};
 use tidewater_node::serve::{Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service};
 use tokio::sync::{mpsc, oneshot};
 
@@ -68,11 +68,12 @@ impl Follower {
 
         let (metrics, (inbox, inputs)) = (Arc::<Metrics>::default(), mpsc::channel(MAX_INPUTS));
         let (progress, notices) = Progress::new(height, metrics.clone());
+        let validators = Client::new(chain.clone(), sources.clone());
         let sources = Arc::new(Sources::new(chain.clone(), sources, height));
         let (errands, work) = sources::errands(&sources, inbox.clone());
         let (nudge, nudges) = std::sync::mpsc::sync_channel(1);
         let core = Core::new(store, errands, nudge, progress.clone(), metrics);
-        let handle = Arc::new(Handle { inbox, sources, index, progress: progress.clone() });
+        let handle = Arc::new(Handle { inbox, sources, validators, index, progress: progress.clone() });
 
         let (halt, (stop, stopped)) = (Arc::<Halt>::default(), oneshot::channel::<()>());
         let mut threads = Threads { handle: handle.clone(), stop: Some(stop), running: Vec::new() };

@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Health, Phase, Problem, Status};
-use tidewater_chain::{Address, Batch, BlockId, Height, TransferId};
+use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, TransferId};
+use tidewater_client::Client;
 use tidewater_node::serve::{Asked, Backend, Mentions, NEAR_TIP_SLOTS, PATIENCE, Progress, Scrape, explain};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -17,6 +18,8 @@ use crate::sources::Sources;
 pub(crate) struct Handle {
     pub(crate) inbox: mpsc::Sender<Input>,
     pub(crate) sources: Arc<Sources>,
+    /// Asks the same sources for what only validators have.
+    pub(crate) validators: Client,
     pub(crate) index: Arc<Index>,
     pub(crate) progress: Arc<Progress>,
 }
@@ -95,6 +98,14 @@ impl Backend for Handle {
             balance: ledger.balance(&address),
             height: ledger.tip().height,
         }))
+    }
+
+    fn balance_proof(&self, address: Address) -> Asked<'_, Option<BalanceProof>> {
+        Box::pin(async move {
+            let proven =
+                timeout(PATIENCE, self.validators.proven_balance(&address)).await.map_err(|_| Code::Busy)?;
+            Ok(proven.ok().map(|(_, proof)| proof))
+        })
     }
 
     fn is_pending(&self, id: TransferId) -> Asked<'_, bool> {

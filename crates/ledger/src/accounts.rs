@@ -15,7 +15,7 @@ use tidewater_chain::{AccountNumber as Number, Address, Header, Height, MAX_NUMB
 use crate::column::Column;
 use crate::hashing::{Keys, shard, share};
 use crate::turnover::Turnover;
-use crate::{OpeningError, RecentNumbers, Snapshot};
+use crate::{OpeningError, RecentNumbers, Snapshot, SpentBlock, Whole};
 
 const SHARDS: usize = 256;
 
@@ -251,10 +251,39 @@ impl Accounts {
         opened.chain(emptied).next().map_or(Ok(()), |_| Err(OpeningError::Mismatch))
     }
 
-    pub(crate) fn snapshot(&self, tip: Header, replay_window: Height) -> Snapshot {
+    /// Moves from no accounts at all to those at the height `tip`.
+    pub(crate) fn fill(&mut self, tip: Height, whole: Whole) -> Result<(), OpeningError> {
+        let Whole { numbers, mut accounts, mut flips } = whole;
+        let before = tip.saturating_sub(MAX_NUMBERING_AGE);
+        self.turnover = Turnover::new(before, self.keys.clone());
+        (before + 1..=tip)
+            .for_each(|height| self.turnover.push(flips.remove(&height).unwrap_or_default().into()));
+        accounts.sort_unstable_by_key(|it| it.number);
+        // Free numbers are set aside until the end, so that each account opens in its old place.
+        let mut free = Vec::new();
+        let mut pass_to = |this: &mut Self, number: Number| {
+            free.extend((this.balances.len()..number as usize).map(|_| this.append(Words::default(), 0)));
+        };
+        for batch in accounts.chunks(BATCH) {
+            self.warm(batch.iter().map(|it| &it.address), std::iter::empty());
+            for it in batch {
+                pass_to(self, it.number);
+                if self.open(&it.address, it.balance) != Some(it.number) {
+                    return Err(OpeningError::Duplicate(it.address));
+                }
+            }
+        }
+        pass_to(self, numbers);
+        self.vacant =
+            free.into_iter().filter(|&number| number as usize >= self.genesis).map(Reverse).collect();
+        Ok(())
+    }
+
+    pub(crate) fn snapshot(&self, tip: Header, replay_window: Height, spent: Vec<SpentBlock>) -> Snapshot {
         Snapshot {
             tip,
             replay_window,
+            spent,
             count: self.count(),
             genesis: self.genesis,
             flips: self.turnover.blocks(),

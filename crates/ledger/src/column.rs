@@ -94,6 +94,16 @@ impl<const WORDS: usize> View<WORDS> {
         self.overwritten.lock().get(&number).copied().unwrap_or(current)
     }
 
+    /// Faster than one by one: the cache misses overlap, and the lock is taken once.
+    pub(crate) fn get_all(&self, numbers: &[Number]) -> Vec<[u64; WORDS]> {
+        let mut values = Vec::from_iter(numbers.iter().map(|&number| self.cells.load(number)));
+        let overwritten = self.overwritten.lock();
+        for (value, number) in values.iter_mut().zip(numbers) {
+            *value = overwritten.get(number).copied().unwrap_or(*value);
+        }
+        values
+    }
+
     pub(crate) fn to_vec(&self) -> Vec<[u64; WORDS]> {
         let mut values: Vec<_> = (0..self.cells.count).map(|n| self.cells.load(n as Number)).collect();
         self.overwritten.lock().iter().for_each(|(&number, &old)| values[number as usize] = old);

@@ -12,7 +12,7 @@ use crate::accounts::{Accounts, BATCH, Holding};
 use crate::draft::Changes;
 use crate::hashing::{Keys, keys};
 use crate::replay::{ReplayWindow, fingerprint};
-use crate::{Draft, Numbering, RecentNumbers, Rejection, Snapshot};
+use crate::{Draft, Numbering, RecentNumbers, Rejection, Snapshot, SpentBlock, Whole};
 
 /// Room is made in advance for at most this many accounts, whatever a genesis claims.
 const MAX_RESERVED_ACCOUNTS: u64 = 1 << 26;
@@ -76,18 +76,22 @@ impl Ledger {
         if let Some(flaw) = flaw {
             return Err(flaw);
         }
-        Ok(Self {
+        Ok(Self::at(chain, Header::GENESIS, accounts, keys))
+    }
+
+    fn at(chain: &Chain, tip: Header, accounts: Accounts, keys: Keys) -> Self {
+        Self {
             chain_id: chain.id(),
-            genesis,
-            least_balance,
+            genesis: chain.genesis().accounts,
+            least_balance: chain.genesis().parameters.least_balance,
             replay_window: chain.replay_window(),
-            tip: Header::GENESIS,
-            tip_id: chain.genesis_block(),
+            tip,
+            tip_id: tip.id(&chain.id()),
             accounts,
             replay: ReplayWindow::new(keys.clone()),
             states: BTreeMap::new(),
             keys,
-        })
+        }
     }
 
     /// Moves a ledger from genesis to where a [`Snapshot`] was taken. The caller must then [`Self::remember`] the
@@ -108,11 +112,22 @@ impl Ledger {
         Ok(self)
     }
 
-    /// Puts a final transfer back into the replay window. Each is to be given once.
-    pub fn remember(&mut self, id: &TransferId, expires: Height) {
-        if expires > self.tip.height {
-            self.replay.insert(fingerprint(id), expires);
+    /// The ledger after the block `tip`, of a state that owes nothing to the genesis's accounts file. The caller must then
+    /// [`Self::remember`] the recent blocks.
+    pub fn from_whole(chain: &Chain, tip: Header, whole: Whole, seed: u64) -> Result<Self, OpeningError> {
+        let (keys, genesis) = (keys(seed), chain.genesis().accounts);
+        if whole.accounts.iter().try_fold(0u64, |sum, it| sum.checked_add(it.balance)) != Some(genesis.supply)
+        {
+            return Err(OpeningError::Mismatch);
         }
+        let mut accounts = Accounts::new(genesis.count as usize, whole.accounts.len(), keys.clone());
+        accounts.fill(tip.height, whole)?;
+        Ok(Self::at(chain, tip, accounts, keys))
+    }
+
+    /// Puts a final block's transfers back into the replay window. Each block is to be given once.
+    pub fn remember(&mut self, block: SpentBlock) {
+        self.replay.remember(block, self.tip.height);
     }
 
     /// How many blocks could hold any one transfer.
@@ -316,9 +331,7 @@ impl Ledger {
         self.accounts.write(changes.balances.iter());
         (self.tip, self.tip_id) = (*header, block.id());
         self.replay.expire(header.height);
-        for (id, transfer) in block.body().ids().iter().zip(block.body().transfers()) {
-            self.remember(id, transfer.payment.expires);
-        }
+        self.remember(SpentBlock::new(header.height, block.body().ids(), block.body().transfers()));
         // Ids order by slot, so parents are judged before their children.
         for (id, state) in std::mem::take(&mut self.states) {
             if self.contains(state.parent) {
@@ -334,9 +347,9 @@ impl Ledger {
         Ok(draft.changes)
     }
 
-    /// The final balances as they are now, without copying them.
+    /// The final state as it is now, without copying it.
     pub fn snapshot(&self) -> Snapshot {
-        self.accounts.snapshot(self.tip, self.replay_window)
+        self.accounts.snapshot(self.tip, self.replay_window, self.replay.blocks())
     }
 }
 

@@ -23,4 +23,5 @@ pub use fair_queue::FairQueue;
 pub use ledger::{Ledger, OpeningError};
 pub use numbering::Numbering;
 pub use queue::{Forwarded, Queue};
-pub use snapshot::{RecentNumbers, Snapshot};
+pub use replay::SpentBlock;
+pub use snapshot::{Frozen, RecentNumbers, Snapshot, Whole};

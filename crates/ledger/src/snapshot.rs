@@ -1,11 +1,12 @@
-//! The final accounts at one height, for another thread to write out.
+//! The final state at one height, for another thread to write out or to hash.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{AccountNumber, Address, Header, Height};
+use tidewater_chain::{AccountNumber, Address, Header, Height, Listing};
 
+use crate::SpentBlock;
 use crate::accounts::address;
 use crate::column::View;
 use crate::turnover::Flips;
@@ -25,6 +26,7 @@ pub struct RecentNumbers {
 pub struct Snapshot {
     pub(crate) tip: Header,
     pub(crate) replay_window: Height,
+    pub(crate) spent: Vec<SpentBlock>,
     pub(crate) count: usize,
     /// How many accounts the genesis has.
     pub(crate) genesis: usize,
@@ -49,6 +51,18 @@ impl Snapshot {
         self.count
     }
 
+    /// The blocks that hold transfers which have not expired, the oldest first.
+    pub fn spent(&self) -> &[SpentBlock] {
+        &self.spent
+    }
+
+    /// Copies the balances, so that it can be kept for long.
+    pub fn freeze(self) -> Frozen {
+        let Self { tip, spent, flips, addresses, balances, .. } = self;
+        let flips = (tip.height + 1 - flips.len() as Height..).zip(flips).collect();
+        Frozen { tip, balances: balances.to_vec().into_flattened(), flips, spent, addresses }
+    }
+
     /// The accounts opened since genesis that still hold money, by number; the balance of every number, which is
     /// zero if it has no account; and the recent changes. This copies the balances.
     pub fn read(self) -> (impl ExactSizeIterator<Item = Address>, Vec<u64>, RecentNumbers) {
@@ -64,4 +78,46 @@ impl Snapshot {
         let opened: Vec<_> = opened.map(|number| number as AccountNumber).collect();
         (opened.into_iter().map(address), balances, recent)
     }
+}
+
+/// The final state at one height. Later blocks pay for it only when they give an old number to a new account.
+#[derive(Debug)]
+pub struct Frozen {
+    /// The last block that it reflects.
+    pub tip: Header,
+    /// The balance of every number, which is zero if it has no account.
+    pub balances: Vec<u64>,
+    /// For each of the last `MAX_NUMBERING_AGE` heights, the oldest first, the accounts that its block opened or emptied.
+    pub flips: Vec<(Height, Arc<[AccountNumber]>)>,
+    /// The blocks that hold transfers which have not expired, the oldest first.
+    pub spent: Vec<SpentBlock>,
+    addresses: Arc<View<4>>,
+}
+
+impl Frozen {
+    /// The numbers that have an account: one that holds money, or was emptied lately.
+    pub fn numbers_in_use(&self) -> Vec<AccountNumber> {
+        let mut in_use = Vec::from_iter(self.balances.iter().map(|&balance| balance > 0));
+        self.flips
+            .iter()
+            .flat_map(|(_, flips)| flips.iter())
+            .for_each(|&number| in_use[number as usize] = true);
+        (0..).zip(in_use).filter_map(|(number, in_use)| in_use.then_some(number)).collect()
+    }
+
+    /// The addresses of numbers that are in use.
+    pub fn addresses(&self, numbers: &[AccountNumber]) -> Vec<Address> {
+        self.addresses.get_all(numbers).into_iter().map(address).collect()
+    }
+}
+
+/// What [`crate::Ledger::from_whole`] needs of a [`Frozen`] state.
+#[derive(Debug, Default)]
+pub struct Whole {
+    /// How many numbers have ever been in use.
+    pub numbers: AccountNumber,
+    /// Those that are now, in any order.
+    pub accounts: Vec<Listing>,
+    /// What each recent block opened or emptied, if anything.
+    pub flips: BTreeMap<Height, Vec<AccountNumber>>,
 }

@@ -8,7 +8,7 @@ use tidewater_archive::check_retention;
 use tidewater_chain::{KeySigner, Signer};
 use tidewater_net::{Peer, RECEIVE_BUFFER_BYTES, UdpWire, Wire};
 use tidewater_store::Opened;
-use tidewater_validator::{Machine, Setup, Validator};
+use tidewater_validator::{Machine, Setup, Tuning, Validator};
 
 use crate::halt::Halt;
 use crate::http::{Listener, Server};
@@ -75,7 +75,8 @@ impl Node {
         }
         let (height, signatures) = (ledger.tip().height, tidewater_ed25519::backend());
         let signer: Arc<dyn Signer> = Arc::new(KeySigner::new(chain.id(), keys));
-        let (seed, tuning) = (rand::random(), config.tuning);
+        let (seed, tuning) =
+            (rand::random(), Tuning { retained_blocks: config.retain_blocks, ..config.tuning });
         let validator = Validator::new(Setup {
             chain: chain.clone(),
             verifier: chain.clone(),

@@ -9,7 +9,8 @@ use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Event, Health, Problem, Status};
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{
-    Address, Batch, Block, BlockId, Chain, Evidence, Finality, FinalityProof, Height, TransferId,
+    Address, BalanceProof, Batch, Block, BlockId, Chain, Evidence, Finality, FinalityProof, Height,
+    TransferId,
 };
 use tidewater_store::{Archive, Error};
 use tidewater_validator::Admission;
@@ -45,6 +46,9 @@ pub trait Backend: Send + Sync {
 
     /// An account's balance in the ledger.
     fn account(&self, address: Address) -> Asked<'_, Account>;
+
+    /// Proves an account's balance in the latest certified snapshot, if it can.
+    fn balance_proof(&self, address: Address) -> Asked<'_, Option<BalanceProof>>;
 
     /// Whether it is still passing this transfer on.
     fn is_pending(&self, id: TransferId) -> Asked<'_, bool>;
@@ -103,8 +107,8 @@ pub enum Notice {
     },
     /// These transfers are no longer pending.
     Dropped(Vec<(TransferId, Admission)>),
-    /// Nothing that is pending will reach a leader.
-    Banned,
+    /// Nothing is pending any more, for this reason.
+    DroppedAll(Admission),
 }
 
 /// The API's end of [`Progress::notify`].
@@ -162,6 +166,12 @@ impl Progress {
         self.metrics.count_block(&header, rounds, direct);
         self.publish(Event::Final { header, hash, rounds, direct, finality_ms: finality_ms(at) });
         Ok(())
+    }
+
+    /// The chain goes on from `height`. The blocks up to it will not be announced.
+    pub fn leap(&self, height: Height) -> anyhow::Result<()> {
+        self.announced.store(height, SeqCst);
+        self.notify(Notice::DroppedAll(Admission::CatchingUp))
     }
 
     /// Tells the API. An error is fatal.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{Address, Header, Height};
-use tidewater_ledger::{RecentNumbers, Snapshot};
+use tidewater_ledger::{RecentNumbers, Snapshot, SpentBlock};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{Context, Result};
@@ -22,6 +22,8 @@ pub(crate) struct Checkpoint {
     pub(crate) end: Position,
     pub(crate) live: Live,
     pub(crate) recent: RecentNumbers,
+    /// The part of the replay window that a leap has passed over. The log has the rest.
+    pub(crate) spent: Vec<SpentBlock>,
     pub(crate) opened: Vec<Address>,
     pub(crate) balances: Vec<u64>,
 }
@@ -69,6 +71,7 @@ impl Checkpoints {
         closing: Closing,
     ) -> Result<()> {
         let replay_window = snapshot.replay_window();
+        let spent = Vec::from_iter(snapshot.spent().iter().take_while(|it| it.height <= live.base).cloned());
         let (tip, (opened, balances, recent)) = (*snapshot.tip(), snapshot.read());
         let mut file = PacedFile::create(&self.dir, "checkpoint", closing)?;
         let mut hasher = Xxh3::with_seed(self.salt ^ tip.height);
@@ -76,7 +79,9 @@ impl Checkpoints {
             hasher.update(bytes);
             file.append(bytes)
         };
-        put(&encode(&(tip, end, live, recent, opened.len() as u32)))?;
+        put(&encode(&(tip, end, live, recent, spent.len() as u32)))?;
+        spent.iter().try_for_each(|block| put(&encode(block)))?;
+        put(&encode(&(opened.len() as u32)))?;
         opened.into_iter().try_for_each(|address| put(&address.0))?;
         put(&encode(&(balances.len() as u32)))?;
         for chunk in balances.chunks(1 << 12) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tidewater_chain::{Allocation, Chain, Finality, Header, Height, Recovered, Slot};
-use tidewater_ledger::Ledger;
+use tidewater_ledger::{Ledger, SpentBlock};
 
 use crate::checkpoint::{Checkpoint, Checkpoints};
 use crate::entry::Entry;
@@ -129,13 +129,14 @@ fn find_base(
 ) -> Result<Base> {
     let checkpoints = Checkpoints::of(folder);
     for height in checkpoints.newest_first()? {
-        if let Some(Checkpoint { tip, end: start, live, recent, opened, balances }) =
+        if let Some(Checkpoint { tip, end: start, live, recent, spent, opened, balances }) =
             checkpoints.read(height)?
         {
             let end = index_log(reader, tip, start, synced)?;
             if let Ok(mut ledger) = genesis()?.restore(tip, &opened, &balances, &recent)
                 && refill_replay_window(reader, live.base, &mut ledger)?
             {
+                spent.into_iter().for_each(|block| ledger.remember(block));
                 return Ok(Base { ledger, live, start, end });
             }
             synced = end;
@@ -184,15 +185,16 @@ fn genesis_ledger(chain: &Chain, path: &Path, seed: u64) -> Result<Ledger> {
 /// Says whether all the blocks that it needs could be read.
 fn refill_replay_window(reader: &Reader, base: Height, ledger: &mut Ledger) -> Result<bool> {
     let tip = ledger.tip().height;
-    let unexpired = |height| -> Result<Vec<_>> {
-        let transfers =
-            reader.transfers(height)?.into_iter().filter(|transfer| transfer.payment.expires > tip);
-        Ok(transfers.map(|transfer| (transfer.id(&reader.chain_id), transfer.payment.expires)).collect())
+    let unexpired = |height| -> Result<_> {
+        let mut transfers = reader.transfers(height)?;
+        if transfers.iter().all(|transfer| transfer.payment.expires <= tip) {
+            transfers.clear();
+        }
+        let ids = Vec::from_iter(transfers.iter().map(|transfer| transfer.id(&reader.chain_id)));
+        Ok(SpentBlock::new(height, &ids, &transfers))
     };
     read_ahead(tip.saturating_sub(ledger.replay_window()).max(base) + 1..=tip, unexpired, |spent| {
-        let spent = unless_damaged(spent)?;
-        spent.iter().flatten().for_each(|(id, expires)| ledger.remember(id, *expires));
-        Ok(spent.is_some())
+        Ok(unless_damaged(spent)?.map(|block| ledger.remember(block)).is_some())
     })
 }
 

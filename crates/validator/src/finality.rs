@@ -69,6 +69,11 @@ impl Committer {
         }
     }
 
+    /// The blocks whose certificates might be bettered have left the log.
+    pub(crate) fn on_leap(&mut self) {
+        self.upgradable.clear();
+    }
+
     pub(crate) fn has_announced(&self) -> bool {
         self.announced.is_some()
     }
@@ -136,9 +141,7 @@ impl Committer {
         if view.votor().finalized().slot <= tip.slot + RECENT_SLOTS || cx.now < self.next_proof_ask {
             return;
         }
-        let heard = view.peers.trusted_and_heard(cx.now);
-        let candidates = if heard.peers().is_empty() { view.peers.trusted() } else { &heard };
-        let Some(peer) = candidates.draw(&mut cx.rng, 1).pop() else { return };
+        let Some(peer) = view.peers.draw_likely(cx, 1).pop() else { return };
         self.next_proof_ask = cx.now + cx.timing.retry;
         self.proof_credit.truncate(PROOF_SOURCES - 1);
         self.proof_credit.insert(0, (peer, PROOFS_PER_QUERY));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_chain::{
     Batch, Block, BlockId, Finality, FinalityProof, Height, Payment, Record, TransferId, UnixMs, ValidatorId,
 };
-use tidewater_ledger::{Ledger, Rejection};
+use tidewater_ledger::{Ledger, Rejection, Snapshot};
 
 use crate::{Job, Message, Note, Outcome, Priority, Recipients, Source};
 
@@ -99,28 +99,36 @@ pub enum Command {
         /// Why it is final.
         proof: Arc<FinalityProof>,
     },
+    /// The ledger has leapt to a certified snapshot. The log is to go on from there, in order with the writes, and the next
+    /// [`Command::Final`] is of its child. No transfer is pending any more, and the blocks between may hold those that were.
+    Leap(Box<Snapshot>),
     /// For metrics and traces.
     Note(Note),
     /// Stop, and tell the operator why. The validator does nothing after this.
     Halt(Halt),
 }
 
-/// A block is proven final, and our ledger refuses it. Any further answer could be wrong.
+/// A block is proven final, and our ledger does not agree with it. Any further answer could be wrong.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Halt {
     /// The block.
     pub block: BlockId,
-    /// What the ledger has against it.
-    pub rejection: Rejection,
+    /// What the ledger has against it. If nothing, then the state after it is not the one that was certified.
+    pub rejection: Option<Rejection>,
 }
 
 impl fmt::Display for Halt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { block: BlockId { slot, hash }, rejection } = self;
+        match rejection {
+            Some(rejection) => {
+                write!(f, "the final block {hash} of slot {slot} is invalid here: {rejection}")?
+            }
+            None => write!(f, "the ledger after block {hash} of slot {slot} is not the certified one")?,
+        }
         write!(
             f,
-            "the final block {hash} of slot {slot} is invalid here: {rejection}. Either this validator's state is \
-             wrong, or far more than a fifth of the stake is lying. Keep the data folder as evidence, and start again \
+            ". Either this validator's state is wrong, or far more than a fifth of the stake is lying. Keep the data folder as evidence, and start again \
              with an empty one. If it stops at the same block, tell the other operators, and trust no later receipt"
         )
     }

@@ -18,6 +18,8 @@ pub enum Lane {
     Votes,
     /// Our own slices. A leader whose slices waited behind checks would be taken for dead just when it is busiest.
     Slices,
+    /// Snapshots, which take seconds and must give way to everything else.
+    Snapshots,
     /// All else.
     Workers,
 }
@@ -87,6 +89,8 @@ pub enum Job {
     Forwarded(Vec<(ValidatorId, Transfer)>),
     /// Check the certificates of an old block, from this peer.
     Finality(ValidatorId, Box<Finality>),
+    /// Hash, certify or restore a snapshot.
+    Snapshot(tidewater_snapshot::Work),
 }
 
 /// What came of a [`Job`].
@@ -119,6 +123,8 @@ pub enum Outcome {
     },
     /// The certificates from this peer, if they verified.
     Finality(ValidatorId, Option<Box<Finality>>),
+    /// For the snapshots.
+    Snapshot(tidewater_snapshot::Done),
 }
 
 impl Job {
@@ -128,6 +134,7 @@ impl Job {
             // A search for liars is long, and there is only one thread for votes.
             Self::Votes(check) if !check.is_search() => Lane::Votes,
             Self::Encode { .. } => Lane::Slices,
+            Self::Snapshot(_) => Lane::Snapshots,
             _ => Lane::Workers,
         }
     }
@@ -152,7 +159,11 @@ impl Job {
             Self::Rebuild(rebuild) => Some(usize::from(rebuild.slice().header.needed) / 2),
             Self::Signatures(signatures) => Some(signatures.transfers().len()),
             Self::Forwarded(transfers) => Some(transfers.len()),
-            Self::Votes(_) | Self::Encode { .. } | Self::Hash(..) | Self::Finality(..) => None,
+            Self::Votes(_)
+            | Self::Encode { .. }
+            | Self::Hash(..)
+            | Self::Finality(..)
+            | Self::Snapshot(_) => None,
         }
     }
 
@@ -192,6 +203,7 @@ impl Job {
             Self::Finality(from, finality) => {
                 Outcome::Finality(from, finality.verify(verifier).is_ok().then_some(finality))
             }
+            Self::Snapshot(work) => Outcome::Snapshot(work.run(verifier)),
         }
     }
 }
@@ -252,6 +264,7 @@ impl std::fmt::Debug for Job {
             Self::Signatures(it) => write!(f, "Signatures({:?}, {:?})", it.source, it.range),
             Self::Forwarded(transfers) => write!(f, "Forwarded({} transfers)", transfers.len()),
             Self::Finality(from, finality) => write!(f, "Finality({:?} from {from})", finality.block()),
+            Self::Snapshot(work) => work.fmt(f),
         }
     }
 }

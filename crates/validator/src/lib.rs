@@ -14,7 +14,8 @@
 //! | `witnesses` | seals, and when a block may have our notar vote |
 //! | `lifecycle` | from a start to a first vote |
 //! | `finality` | announcing and logging final blocks; old certificates |
-//! | `repair` | serving pieces and blocks to peers |
+//! | `snapshots` | taking snapshots and having them certified; joining from one |
+//! | `repair` | serving pieces, blocks and snapshots to peers |
 //! | `flow` | how large a block may be, and how fast others may catch up |
 //! | `leader` | taking transfers in, building our blocks, and dealing their pieces |
 //! | `forwarder` | our clients' transfers, until they are final |
@@ -39,6 +40,7 @@ mod peers;
 mod policy;
 mod progress;
 mod repair;
+mod snapshots;
 mod status;
 #[cfg(test)]
 mod testing;

@@ -1,5 +1,6 @@
 //! Holds the components, and carries what each puts out to those that need it. It decides nothing itself.
 
+mod snapshots;
 mod timers;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use crate::peers::Peers;
 use crate::policy::Timing;
 use crate::policy::blocks::BEHIND_SLOTS;
 use crate::repair::Repair;
+use crate::snapshots::Snapshots;
 use crate::view::view;
 use crate::witnesses::Witnesses;
 use crate::{
@@ -77,6 +79,7 @@ pub struct Validator {
     witnesses: Witnesses,
     lifecycle: Lifecycle,
     committer: Committer,
+    snapshots: Snapshots,
     repair: Repair,
     flow: Flow,
     leader: Leader,
@@ -112,6 +115,7 @@ impl Validator {
             lifecycle: Lifecycle::new(&cx, nonce, &recovered),
             witnesses: Witnesses::default(),
             committer: Committer::default(),
+            snapshots: Snapshots::default(),
             repair: Repair::new(&cx),
             flow: Flow::new(ledger.tip()),
             forwarder: Forwarder::new(&cx, outbox_seed, first_number),
@@ -150,6 +154,11 @@ impl Validator {
         self.blocks.held().block(block)
     }
 
+    /// The certified snapshots that it can answer for, the newest first.
+    pub fn snapshots(&self) -> &[tidewater_snapshot::Certified] {
+        self.snapshots.shelf()
+    }
+
     /// Whether a client's transfer is being looked after here.
     pub fn is_pending(&self, id: &TransferId) -> bool {
         self.forwarder.is_pending(id, self.ledger().tip().height)
@@ -165,6 +174,7 @@ impl Validator {
         // Nobody drops a block of the replay window.
         let near = self.cx.chain.replay_window().min(BEHIND_SLOTS);
         let is_behind = self.consensus.votor().finalized().slot > self.cx.tip_slot + near;
+        let is_behind = is_behind && !self.snapshots.is_arriving(&self.cx);
         Outlook { is_behind, is_swamped: self.flow.is_swamped() }
     }
 
@@ -199,6 +209,8 @@ impl Machine for Validator {
         self.apply_announced();
         if !self.lifecycle.is_halted() {
             self.on_event(event);
+        }
+        if !self.lifecycle.is_halted() {
             self.route();
             self.fire_timers();
         }
@@ -292,6 +304,7 @@ impl Validator {
                 refusal.into_iter().for_each(|busy| peers.reply_briefly(cx, from, busy));
             }
             Message::WantFinality(height) => self.repair.serve_proofs(cx, blocks, from, height),
+            Message::Snapshot(message) => self.on_snapshot_message(from, message),
             _ if peers.is_banned(from) => {}
             Message::Certificate(certificate) => consensus.on_certificate(from, *certificate),
             Message::Welcome(welcome) => {
@@ -362,6 +375,7 @@ impl Validator {
             }
             Outcome::Finality(_, Some(finality)) => self.on_old_finality(*finality),
             Outcome::Finality(from, None) => self.peers.ban(cx, from),
+            Outcome::Snapshot(done) => self.on_snapshot_work(done),
         }
     }
 
@@ -445,6 +459,9 @@ impl Validator {
     }
 
     fn fetch(&mut self) {
+        if self.snapshots.is_arriving(&self.cx) {
+            return;
+        }
         self.blocks.fetch(&mut self.cx, &self.peers, &self.consensus, |block| self.witnesses.header(block));
     }
 
@@ -460,19 +477,28 @@ impl Validator {
         let Some(announced) = self.committer.take_announced() else { return };
         let (block, has_certificates) = (announced.block.clone(), announced.finality.is_some());
         if let Err(rejection) = self.blocks.executor.finalize(&block) {
-            self.lifecycle.halt();
-            return self.cx.effects.push(Command::Halt(Halt { block: block.id(), rejection }));
+            return self.halt(Halt { block: block.id(), rejection: Some(rejection) });
         }
         self.cx.tip_slot = block.id().slot;
         self.committer.commit(&mut self.cx, &self.peers, announced);
         self.consensus.on_final(&block);
         self.forwarder.on_final(&block);
         self.repair.on_final(block, has_certificates);
+        self.on_new_tip();
+    }
+
+    fn on_new_tip(&mut self) {
+        self.snapshots.on_tip(&mut self.cx, self.blocks.ledger());
         self.witnesses.forget(&self.cx, view!(self));
         self.blocks.follow_head(&self.cx, self.consensus.votor());
         self.blocks.executor.execute_waiting(&mut self.cx);
         self.route();
         self.forwarder.review(&mut self.cx, view!(self));
+    }
+
+    fn halt(&mut self, halt: Halt) {
+        self.lifecycle.halt();
+        self.cx.effects.push(Command::Halt(halt));
     }
 
     /// As a leader we tell ourselves what we would tell another forwarder.

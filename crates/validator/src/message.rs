@@ -111,6 +111,8 @@ pub enum Message {
     Report(Report),
     /// From one archivist to another. The driver hands it over, and the validator never sees it.
     Archive(tidewater_archive::Message),
+    /// About snapshots.
+    Snapshot(tidewater_snapshot::Message),
 }
 
 /// A [`Seal`] as it travels. With the header, one who lacks the block can ask for its transfers at once.
@@ -281,6 +283,7 @@ impl Message {
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,
             Self::Block(BlockReply::Busy { .. }) => Priority::Live,
             Self::RepairedPiece(_) | Self::Block(_) | Self::Finality(_) | Self::Archive(_) => Priority::Bulk,
+            Self::Snapshot(message) => message.priority(),
         }
     }
 }

@@ -306,6 +306,16 @@ pub(crate) mod repair {
     pub(crate) const MAX_WAITING: usize = 128;
 }
 
+pub(crate) mod snapshots {
+    use std::time::Duration;
+
+    /// Our attestation goes round 1,200 peers in a second and a half, and is no burst beside the votes.
+    pub(crate) const ATTESTATIONS_PER_TICK: usize = 16;
+
+    /// While no certificate comes of it, it goes round again after pauses that grow to this.
+    pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+}
+
 pub(crate) mod leader {
     use std::time::Duration;
     use tidewater_chain::MAX_BLOCK_TRANSFERS;

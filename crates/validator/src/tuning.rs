@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
-use tidewater_chain::{Chain, MAX_BLOCK_TRANSFERS, ValidatorId};
+use tidewater_archive::DEFAULT_RETAINED_BLOCKS;
+use tidewater_chain::{Chain, Height, MAX_BLOCK_TRANSFERS, ValidatorId};
 use tidewater_rotor::{MAX_NEEDED, Relays};
 
 /// The fewest pieces that may rebuild a full slice. A full block must fit the slice indexes left once its parent is ready.
@@ -42,6 +43,10 @@ pub struct Tuning {
     /// it, so that a handful of validators take the paths of a large committee.
     #[serde(skip)]
     pub longest_short_fan_out: usize,
+    /// How many blocks the validator keeps whole, as its peers presumably do. If it lacks more, it leaps to a snapshot. This is
+    /// set from `retain_blocks`, which the archivist follows too.
+    #[serde(skip)]
+    pub retained_blocks: Height,
 }
 
 impl Tuning {
@@ -72,6 +77,7 @@ impl Default for Tuning {
             repair_total_mb_per_s: 32,
             send_datagrams_per_s: 40_000,
             longest_short_fan_out: 128,
+            retained_blocks: DEFAULT_RETAINED_BLOCKS,
         }
     }
 }

@@ -25,7 +25,13 @@ fn largest() -> Vec<(&'static str, Message)> {
     let test = TestChain::new(&[1]);
     let batch = Batch::new(&test.chain.id(), vec![test.transfer(0, 1, 2, 3, 4); MAX_BLOCK_TRANSFERS]);
     let block = Block::seal(&test.chain.id(), 7, &Header::GENESIS, 30, Body::from(&batch));
-    [about_votes(&test, &block), about_blocks(&test, &block), about_the_archive()].concat()
+    [
+        about_votes(&test, &block),
+        about_blocks(&test, &block),
+        about_the_archive(),
+        about_snapshots(&test, &block),
+    ]
+    .concat()
 }
 
 fn about_the_archive() -> Vec<(&'static str, Message)> {
@@ -109,6 +115,28 @@ fn about_blocks(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)>
         ("forward", Message::Forward { number: 9, transfers: transfers[..TRANSFERS_PER_MESSAGE].to_vec() }),
         ("taken", Message::Taken { numbers: vec![3..=7, 9..=9], queue_ms: 450 }),
     ]
+}
+
+fn about_snapshots(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)> {
+    use tidewater_chain::{AccountPage, Listing, Manifest, Page, SnapshotCertificate};
+    use tidewater_snapshot::{Attestation, Fragment, Message as About, Request};
+
+    let manifest = Manifest { header: *block.header(), pages: 40, root: block.header().root };
+    let (digest, address) = (manifest.digest(&test.chain.id()), test.allocations[0].address);
+    let signature = test.signer(0).attest(&digest);
+    let attested = Aggregate { signers: (0..MAX_VALIDATORS as ValidatorId).collect(), signature };
+    let accounts = vec![Listing { address, number: 2, balance: 3 }; 30];
+    let bytes = Page::Accounts(AccountPage { accounts, next: Some(address) }).encode();
+    let request = Request { height: 1, tier: 0, group: 1, places: 5 };
+    let messages = [
+        ("attest", About::Attest(Box::new(Attestation { height: 1, digest, signature }))),
+        ("want_snapshot", About::WantCertificate(1)),
+        ("snapshot", About::Certificate(Box::new(SnapshotCertificate { manifest, attested }))),
+        ("want_fragments", About::Want(request)),
+        ("fragment", About::Fragment(Fragment { height: 1, tier: 0, index: 32, bytes })),
+        ("fragments_refused", About::Busy(request)),
+    ];
+    messages.into_iter().map(|(name, message)| (name, Message::Snapshot(message))).collect()
 }
 
 #[test]

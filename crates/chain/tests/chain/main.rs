@@ -2,6 +2,7 @@
 
 mod arbitrary;
 mod attacks;
+mod balances;
 mod certificates;
 mod encodings;
 mod evidence;

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tidewater_chain::*;
 
 use crate::fixture::*;
-use crate::{attacks, certificates, encodings, evidence, genesis, receipts};
+use crate::{attacks, balances, certificates, encodings, evidence, genesis, receipts};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
 
@@ -103,6 +103,14 @@ fn vectors() -> Vec<(&'static str, Value)> {
         (
             "slots",
             table(receipts::slot_cases(), |(slot, proof)| json!({ "slot": slot, "proof": proof }), outcome),
+        ),
+        (
+            "balances",
+            table(
+                balances::cases(),
+                |(address, proof)| json!({ "address": address, "proof": proof }),
+                |balance| json!(balance.to_string()),
+            ),
         ),
         ("evidence", table(evidence::cases(), plain, plain)),
     ]

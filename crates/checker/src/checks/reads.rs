@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 use super::{Case, parse_hash};
-use crate::format::{Hash, Proof};
+use crate::format::{Address, BalanceProof, Hash, Hex, Proof};
 use crate::record::{Answer, Balance, Receipt, Request, SlotStatus, Statement};
 use crate::report::Rule;
 use crate::witness::Source;
@@ -47,6 +47,7 @@ fn check_answer(case: &Case, request: &Request) {
             check_proof(case, request, proof, Rule::ProofsVerify, about);
         }
         Answer::Balance(balance) if honest => check_balance(case, request, balance),
+        Answer::BalanceProof(address, proof) => check_balance_proof(case, request, *address, proof),
         Answer::Malformed(why) if honest => {
             case.findings.violate(Rule::ProofsVerify, format!("{request}, gave an unreadable answer: {why}"));
         }
@@ -117,6 +118,26 @@ fn check_balance(case: &Case, request: &Request, answer: &Balance) {
     case.findings.require(Rule::Balances, about && right, || {
         let truth = replayed.map_or("has no such height".into(), |amount| format!("gives {amount}"));
         format!("{request}, said that {address:?} held {} at height {height}; the replay {truth}", balance.0)
+    });
+}
+
+/// What verifies must be true, whoever serves it: the block, the balance asked for, and all the others on its page.
+fn check_balance_proof(case: &Case, request: &Request, asked: Address, proof: &BalanceProof) {
+    if let Err(why) = proof.verify(asked, &case.record.committee) {
+        let is_liar = !case.record.is_honest(request.validator);
+        return case
+            .findings
+            .require(Rule::Balances, is_liar, || format!("{request}, gave a bad proof: {why}"));
+    }
+    let (chain, height) = (case.chain, proof.header().height);
+    let is_final =
+        chain.headers.get(height as usize).map_or(!chain.never_reached(height), |it| it == proof.header());
+    let is_wrong =
+        |&address: &Address| chain.balance(height, address).is_some_and(|it| it != proof.balance(address));
+    let wrong = proof.listed().chain([asked]).find(is_wrong).map(Hex);
+    case.findings.require(Rule::Balances, is_final && wrong.is_none(), || match wrong {
+        Some(address) => format!("{request}, proved a false balance of {address:?} at height {height}"),
+        None => format!("{request}, proved a snapshot of a block that is not the chain's at height {height}"),
     });
 }
 

@@ -55,8 +55,8 @@ impl Header {
         time: Time { unix_ms: 0, leader_ms: 0, leap_ms: 0, leap_support: 0 },
     };
 
-    pub(crate) fn id(&self, chain: &Hash) -> BlockId {
-        let bytes = [
+    pub(super) fn bytes(&self) -> Vec<u8> {
+        [
             &self.slot.to_le_bytes()[..],
             &self.height.to_le_bytes(),
             &self.parent.bytes(),
@@ -67,8 +67,12 @@ impl Header {
             &self.time.leader_ms.to_le_bytes(),
             &self.time.leap_ms.to_le_bytes(),
             &[self.time.leap_support],
-        ];
-        BlockId { slot: self.slot, hash: Hex(hash(&[&message("block", chain, &bytes.concat())])) }
+        ]
+        .concat()
+    }
+
+    pub(crate) fn id(&self, chain: &Hash) -> BlockId {
+        BlockId { slot: self.slot, hash: Hex(hash(&[&message("block", chain, &self.bytes())])) }
     }
 
     /// Whether this block's parent link passes over `slot`, which skips it for good.
@@ -77,15 +81,18 @@ impl Header {
     }
 
     pub(crate) fn includes(&self, leaf: Hash, index: u32, path: &[Hash]) -> bool {
-        let depth = u64::from(self.transfers).next_power_of_two().trailing_zeros();
-        let climb = |below: Hash, (level, sibling): (usize, &Hash)| match index >> level & 1 {
-            0 => node(&below, sibling),
-            _ => node(sibling, &below),
-        };
-        index < self.transfers
-            && path.len() == depth as usize
-            && path.iter().enumerate().fold(leaf, climb) == self.root.0
+        climb(leaf, index, self.transfers, path) == Some(self.root.0)
     }
+}
+
+/// The root that `path` leads to from place `index` among so many `leaves`, if both fit such a tree.
+pub(super) fn climb(leaf: Hash, index: u32, leaves: u32, path: &[Hash]) -> Option<Hash> {
+    let depth = u64::from(leaves).next_power_of_two().trailing_zeros();
+    let step = |below: Hash, (level, sibling): (usize, &Hash)| match index >> level & 1 {
+        0 => node(&below, sibling),
+        _ => node(sibling, &below),
+    };
+    (index < leaves && path.len() == depth as usize).then(|| path.iter().enumerate().fold(leaf, step))
 }
 
 fn node(left: &Hash, right: &Hash) -> Hash {

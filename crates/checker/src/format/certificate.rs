@@ -86,6 +86,10 @@ impl Signers {
         (0..self.0.len() * 8).filter(|id| self.contains(*id))
     }
 
+    pub(super) fn are_of(&self, committee: &Committee) -> bool {
+        self.ids().all(|id| id < committee.stakes.len()) && self.0.last().is_some_and(|byte| *byte != 0)
+    }
+
     pub(crate) fn add(&mut self, others: &Signers) {
         self.0.resize(self.0.len().max(others.0.len()), 0);
         self.0.iter_mut().zip(&others.0).for_each(|(byte, other)| *byte |= other);
@@ -95,7 +99,7 @@ impl Signers {
 #[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
 pub(crate) struct Aggregate {
     pub signers: Signers,
-    signature: Hex<96>,
+    pub(super) signature: Hex<96>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash, Deserialize)]
@@ -117,8 +121,7 @@ impl Certificate {
         ensure!(fallback.is_some() || self.fallback_votes.is_none(), "WrongCertificate");
         let mut union = Signers::default();
         for (_, Aggregate { signers, .. }) in self.parts() {
-            let known = signers.ids().all(|id| id < committee.stakes.len());
-            ensure!(known && signers.0.last().is_some_and(|byte| *byte != 0), "UnknownSigner");
+            ensure!(signers.are_of(committee), "UnknownSigner");
             union.add(signers);
         }
         ensure!(committee.reaches(committee.stake_of(|id| union.contains(id)), percent), "TooLittleStake");

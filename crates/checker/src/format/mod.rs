@@ -4,6 +4,7 @@ mod block;
 mod certificate;
 mod committee;
 mod evidence;
+mod snapshot;
 mod transfer;
 #[cfg(test)]
 mod vectors;
@@ -15,6 +16,7 @@ pub(crate) use block::{BlockId, Header, Time, merkle_root};
 pub(crate) use certificate::{Certificate, Claim, Finality, Proof, Signers, Vote};
 pub(crate) use committee::Committee;
 pub(crate) use evidence::Evidence;
+pub(crate) use snapshot::BalanceProof;
 pub(crate) use transfer::{Address, Transfer, first_forgery};
 
 pub(crate) type Hash = [u8; 32];

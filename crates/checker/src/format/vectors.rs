@@ -54,6 +54,14 @@ fn transfers() {
 }
 
 #[test]
+fn balances() {
+    let (vectors, committee) = load();
+    judge(&vectors["balances"], |input| {
+        parse::<BalanceProof>(&input["proof"]).verify(parse::<Hex<32>>(&input["address"]).0, &committee)
+    });
+}
+
+#[test]
 fn certificates_receipts_and_evidence() {
     let (vectors, committee) = load();
     judge(&vectors["certificates"], |input| parse::<Certificate>(input).verify(&committee));

@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::format::{Address, Evidence, Hex, Money, Proof, Transfer, Vote};
+use crate::format::{Address, BalanceProof, Evidence, Hex, Money, Proof, Transfer, Vote};
 
 pub(crate) enum Answer {
     /// No answer came.
@@ -17,6 +17,8 @@ pub(crate) enum Answer {
     Progress(Progress),
     Balance(Balance),
     Statement(Statement),
+    /// With the account that was asked about.
+    BalanceProof(Address, Box<BalanceProof>),
     Slot(SlotStatus),
     Block(Box<Proof>),
     Receipt(Box<Receipt>),
@@ -124,6 +126,10 @@ impl Answer {
             ["v1", "accounts", _] => Answer::Balance(Deserialize::deserialize(body)?),
             ["v1", "accounts", address, "transfers"] => {
                 Answer::Statement(Statement::read(address, path, body)?)
+            }
+            ["v1", "accounts", address, "proof"] => {
+                let address: Hex<32> = Deserialize::deserialize(Value::from(address))?;
+                Answer::BalanceProof(address.0, Deserialize::deserialize(body)?)
             }
             ["v1", "slots", _] => Answer::Slot(Deserialize::deserialize(body)?),
             ["v1", "blocks", _] => Answer::Block(Deserialize::deserialize(&body["proof"])?),

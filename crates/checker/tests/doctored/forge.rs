@@ -25,6 +25,13 @@ fn vote_key(validator: usize) -> SecretKey {
     SecretKey::key_gen(&[validator as u8; 32], &[]).unwrap()
 }
 
+fn sum(message: &[u8], signers: &[usize]) -> String {
+    let tag = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+    let signatures: Vec<_> = signers.iter().map(|id| vote_key(*id).sign(message, tag, &[])).collect();
+    let sum = AggregateSignature::aggregate(&signatures.iter().collect::<Vec<_>>(), false).unwrap();
+    hex(sum.to_signature().serialize())
+}
+
 /// Account `n`'s key, which is also validator `n`'s slice key.
 fn key(account: u8) -> SigningKey {
     SigningKey::from([account; 32])
@@ -49,6 +56,8 @@ pub(crate) struct Block {
     pub height: u64,
     pub hash: Hash,
     pub header: Value,
+    /// The header's byte form.
+    bytes: Vec<u8>,
     pub transfers: Vec<Transfer>,
     /// The Merkle tree's levels, from the leaves up, without the root.
     levels: Vec<Vec<Hash>>,
@@ -176,7 +185,15 @@ impl Forge {
             "slot": slot, "height": height, "parent": parent.id(), "slices": 1, "transfers": count, "root": hex(root),
             "time": {"unix_ms": times[0], "leader_ms": times[1], "leap_ms": 0, "leap_support": 0},
         });
-        Block { slot, height, hash: hash(&[&self.message("block", &bytes)]), header, transfers, levels }
+        Block {
+            slot,
+            height,
+            hash: hash(&[&self.message("block", &bytes)]),
+            header,
+            bytes,
+            transfers,
+            levels,
+        }
     }
 
     /// The vote that a claim of this kind is made of, and the sum of these validators' signatures of it.
@@ -187,10 +204,22 @@ impl Forge {
             "final" => (json!(block.slot), [&[4], &slot[..]].concat()),
             _ => (block.id(), [&[0], &slot[..], &block.hash].concat()),
         };
-        let (message, tag) = (self.message("vote", &vote), b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_");
-        let signatures: Vec<_> = voters.iter().map(|id| vote_key(*id).sign(&message, tag, &[])).collect();
-        let sum = AggregateSignature::aggregate(&signatures.iter().collect::<Vec<_>>(), false).unwrap();
-        (json!({kind: content}), hex(sum.to_signature().serialize()))
+        (json!({kind: content}), sum(&self.message("vote", &vote), voters))
+    }
+
+    /// Proves that `account` holds `balance` after `block`, by a snapshot of one page.
+    pub(crate) fn balance_proof(&self, block: &Block, account: u8, balance: u64, signers: &[usize]) -> Value {
+        let root = hash(&[&[0, 0, 1, 0, 0, 0], &address(account), &[0; 4], &balance.to_le_bytes(), &[0]]);
+        let digest = hash(&[&self.message("snapshot", &[&block.bytes[..], &[1, 0, 0, 0], &root].concat())]);
+        let bits = signers.iter().fold(0u8, |bits, id| bits | 1 << id);
+        let attested =
+            json!({"signers": hex([bits]), "signature": sum(&self.message("attestation", &digest), signers)});
+        let accounts =
+            [json!({"address": hex(address(account)), "number": 0, "balance": balance.to_string()})];
+        json!({
+            "page": {"accounts": accounts, "next": null}, "index": 0, "path": [],
+            "snapshot": {"manifest": {"header": block.header, "pages": 1, "root": hex(root)}, "attested": attested},
+        })
     }
 
     pub(crate) fn vote(&self, kind: &str, block: &Block, voter: usize) -> Value {

@@ -287,6 +287,27 @@ fn definitive_answers_that_are_wrong() {
 }
 
 #[test]
+fn snapshots_that_prove_another_balance_or_nothing() {
+    let prove = |validator, error, signers: &'static [usize]| {
+        move |run: &mut Run| {
+            let proof = run.forge.balance_proof(&run.chain[9].0, 1, FUNDS + 3 * 10 + error, signers);
+            run.ask(
+                9_000,
+                validator,
+                &format!("/v1/accounts/{}/proof", const_hex::encode(forge::address(1))),
+                proof,
+            );
+        }
+    };
+    breaks(&[], prove(1, 0, &[0, 1, 2]));
+    breaks(&["balances_match"], prove(1, 0, &[0, 1]));
+    breaks(&["balances_match"], prove(1, 1, &[0, 1, 2]));
+    // A liar may serve what does not verify, but it should never have been able to get such a certificate.
+    breaks(&[], prove(4, 1, &[4]));
+    breaks(&["balances_match"], prove(4, 1, &[0, 1, 2]));
+}
+
+#[test]
 fn probes_that_take_effect() {
     breaks(&["bad_transfers_fail"], |run| {
         let mut forged = run.forge.transfer(2, 3, 1, 5, 200);

@@ -12,6 +12,7 @@ mod peer;
 mod plot;
 mod post;
 mod slices;
+mod snapshots;
 mod split;
 mod transfers;
 mod version;
@@ -28,6 +29,7 @@ use leader::Leader;
 pub use lie::Lie;
 use peer::Peer;
 use plot::{Fate, Plot, send};
+use snapshots::Forger;
 use voter::Voter;
 use witness::Witness;
 
@@ -48,7 +50,16 @@ pub fn corrupt(
         return Box::new(aimed::Aimed::new(validator, plot));
     }
     let (leader, voter, peer) = (Leader::new(&plot), Voter::default(), Peer::default());
-    Box::new(Liar { validator, plot, leader, voter, witness: Witness::default(), peer, commands: Vec::new() })
+    Box::new(Liar {
+        validator,
+        plot,
+        leader,
+        voter,
+        witness: Witness::default(),
+        peer,
+        forger: Forger::default(),
+        commands: Vec::new(),
+    })
 }
 
 struct Liar {
@@ -58,6 +69,7 @@ struct Liar {
     voter: Voter,
     witness: Witness,
     peer: Peer,
+    forger: Forger,
     /// What the validator inside wants done.
     commands: Vec<Command>,
 }
@@ -218,6 +230,7 @@ impl Liar {
             Message::RepairedPiece(_) | Message::Block(_) | Message::Finality(_) => {
                 peer::on_served(&mut self.plot, slot, message)
             }
+            Message::Snapshot(message) => self.forger.on_send(&mut self.plot, slot, message),
             other => Fate::Send(other),
         }
     }

@@ -26,7 +26,7 @@ use crate::seed;
 const MIN_WATCHED: usize = 3;
 const REWATCH_AFTER: Duration = Duration::from_millis(200);
 /// Over all hosts together.
-const SAMPLES_PER_S: f64 = 25.0;
+const SAMPLES_PER_S: f64 = 30.0;
 const STREAM_FOR: Duration = Duration::from_secs(3);
 const STATEMENT_PAGES: usize = 3;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -211,6 +211,7 @@ fn questions(context: &Context, rng: &mut impl Rng) -> Vec<String> {
     let slot = rng.random_range(slot.saturating_sub(RECENT_SLOTS).max(1)..=slot + COMING_SLOTS);
     let mut paths = vec![
         format!("/v1/accounts/{}", context.population.receiver(rng)),
+        format!("/v1/accounts/{}/proof", context.population.receiver(rng)),
         format!("/v1/slots/{slot}"),
         "/health".to_owned(),
         "/v1/status".to_owned(),

@@ -89,6 +89,22 @@ impl History {
         }))
     }
 
+    /// The longest from an honest validator's last restart in an outage until it voted. `None` if one never did.
+    pub(super) fn rejoin_max_s(&self, plan: &Plan) -> Option<f64> {
+        let mut longest_us = 0;
+        for id in plan.ids().filter(|id| plan.is_honest(*id)) {
+            let is_restart =
+                |fault: &Fault| matches!(fault, Fault::Restart { .. }) && fault.victims().contains(&id);
+            let restarts =
+                Vec::from_iter(self.faults().filter(|(_, it)| is_restart(it)).map(|(at_us, _)| at_us));
+            for outage in &self.outages[usize::from(id)] {
+                let last = restarts.iter().rfind(|at_us| outage.contains(at_us));
+                longest_us = longest_us.max(last.map_or(0, |at_us| outage.end - at_us));
+            }
+        }
+        (longest_us < Micros::MAX / 2).then(|| to_seconds(longest_us))
+    }
+
     /// When the two-second promise does not apply: a fifth of the stake lies, more than a fifth is down, or the
     /// network is not whole.
     pub(super) fn excused(&self, plan: &Plan) -> Vec<Range<Micros>> {

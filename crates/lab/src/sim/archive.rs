@@ -59,7 +59,7 @@ impl archive::Disk for View<'_> {
     }
 
     fn tip(&self) -> Height {
-        self.disk.finals().len() as Height
+        self.disk.height()
     }
 
     fn entry(&self, height: Height) -> Option<(Header, Option<Finality>)> {
@@ -200,7 +200,7 @@ impl World<'_> {
                 self.handle(index, Event::Archived(block, finality))
             }
             Output::DropBelow(height) => {
-                let (tip, first) = (host.disk.finals().len() as Height, host.disk.first());
+                let (tip, first) = (host.disk.height(), host.disk.first());
                 host.disk.drop_below(height);
                 self.trace(format_args!("{index} drops the blocks below {height}"));
                 if honest { self.oracle.on_dropped(id, first..height, tip) } else { Ok(()) }
@@ -228,7 +228,7 @@ impl World<'_> {
         let untried = hosts.clone().filter(|&index| !self.oracle.archives.has_answered(self.hosts[index].id));
         let Some(index) = untried.choose(rng).or_else(|| hosts.choose(rng)) else { return Ok(()) };
         let (disk, chain) = (&self.hosts[index].disk, &self.cluster.chain);
-        let block = &disk.finals()[rng.random_range(1..disk.first()) as usize - 1].block;
+        let block = &self.oracle.blocks()[rng.random_range(1..disk.first()) as usize - 1];
         let (header, before) = (block.header(), disk.first());
         let question = match (rng.random_range(0..6), block.body().transfers().iter().choose(rng)) {
             (0, _) => Question::Proof(header.height),

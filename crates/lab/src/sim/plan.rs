@@ -15,7 +15,7 @@ use super::cluster::POOR_BALANCE;
 use super::faults::{self, Fault};
 use super::network::Weather;
 use super::wall_clocks::WallClocks;
-use super::{MS, Micros, SECOND, restore, schism, siege};
+use super::{MS, Micros, SECOND, join, restore, schism, siege};
 use crate::liars::Lie;
 use crate::{seed, stake};
 
@@ -42,6 +42,9 @@ const SLOW_DISK_SEEDS: Range<u64> = 860_000..RESTORE_SEEDS.start;
 
 /// One seed in four hundred is a crawl, and all of these are.
 const CRAWL_SEEDS: Range<u64> = 850_000..SLOW_DISK_SEEDS.start;
+
+/// In one in ten of the ordinary seeds a validator [joins](join) from a snapshot, and in all of these.
+pub(super) const JOIN_SEEDS: Range<u64> = 800_000..810_000;
 
 /// Everything about a run that is drawn before it begins.
 #[derive(Debug, Clone)]
@@ -80,6 +83,7 @@ pub(super) struct Plan {
     pub(super) heal_at: Micros,
     pub(super) is_siege: bool,
     pub(super) is_schism: bool,
+    pub(super) is_join: bool,
     /// Until the healing the network is far slower than timeouts allow, and nothing else is wrong with it.
     pub(super) is_crawl: bool,
 }
@@ -111,6 +115,7 @@ impl Plan {
             heal_at: 2 * SECOND,
             is_siege: false,
             is_schism: false,
+            is_join: false,
             is_crawl: false,
         }
     }
@@ -121,7 +126,10 @@ impl Plan {
         let rng = &mut seed::rng(seed, "siege", 0);
         let schism_rng = &mut seed::rng(seed, "schism", 0);
         let restore_rng = &mut seed::rng(seed, "restore", 0);
-        if RESTORE_SEEDS.contains(&seed) {
+        let join_rng = &mut seed::rng(seed, "join", 0);
+        if JOIN_SEEDS.contains(&seed) {
+            plan = join::draw(plan, join_rng);
+        } else if RESTORE_SEEDS.contains(&seed) {
             plan = restore::draw(plan, restore_rng);
         } else if (rng.random_ratio(1, 20) && !SCHISM_SEEDS.contains(&seed)) || SIEGE_SEEDS.contains(&seed) {
             plan = siege::draw(plan, rng);
@@ -129,6 +137,8 @@ impl Plan {
             plan = schism::draw(plan, schism_rng);
         } else if restore_rng.random_ratio(1, 20) {
             plan = restore::draw(plan, restore_rng);
+        } else if join_rng.random_ratio(1, 10) {
+            plan = join::draw(plan, join_rng);
         }
         let rng = &mut seed::rng(seed, "crawl", 0);
         if (rng.random_ratio(1, 400) && !(CRAWL_SEEDS.start..SIEGE_SEEDS.end).contains(&seed))
@@ -158,7 +168,9 @@ impl Plan {
         // A pile that expired at once would cost nothing.
         if !plan.has_pile() {
             let windows = [4, 5, 8, 8, 16, 32, DEFAULT_REPLAY_WINDOW, DEFAULT_REPLAY_WINDOW];
-            plan.replay_window = pick(&mut seed::rng(seed, "replay window", 0), &windows);
+            // Snapshots come every half window.
+            let windows = if plan.is_join { &[8, 16, 16, 24][..] } else { &windows };
+            plan.replay_window = pick(&mut seed::rng(seed, "replay window", 0), windows);
         }
         plan.wall_clocks = WallClocks::draw(&plan, &mut seed::rng(seed, "wall clocks", 0));
         plan
@@ -207,6 +219,15 @@ impl Plan {
         self.tuning.vote_collectors = rng.random_range(1..=((self.stakes.len() as u16 - 1) / 2).max(1));
     }
 
+    /// In half the seeds one who lacks more blocks than it retains still fetches them, so that the archive has to feed it.
+    pub(super) fn tuning_of(&self, id: ValidatorId) -> Tuning {
+        let leaps = self.is_join || seed::rng(self.seed, "leaps", 0).random();
+        Tuning {
+            retained_blocks: if leaps { self.retained(id) } else { DEFAULT_RETAINED_BLOCKS },
+            ..self.tuning
+        }
+    }
+
     /// How many blocks a validator keeps whole. Their operators choose differently.
     pub(super) fn retained(&self, id: ValidatorId) -> Height {
         let spare = |most| seed::rng(self.seed, "retained", id.into()).random_range(0..=most);
@@ -239,7 +260,7 @@ impl Plan {
         self.faults.iter().any(|(_, fault)| matches!(fault, Fault::Pile { .. }))
     }
 
-    fn cast_roles(&mut self, rng: &mut impl Rng) {
+    pub(super) fn cast_roles(&mut self, rng: &mut impl Rng) {
         let mut free: Vec<_> = (0..self.stakes.len() as ValidatorId).collect();
         free.shuffle(rng);
         if rng.random_ratio(2, 3) {

@@ -238,10 +238,8 @@ impl<'a> World<'a> {
             Fault::Rot(host) => {
                 let disk = &mut self.hosts[host].disk;
                 let durable =
-                    disk.finals()[..disk.durable_height() as usize].get(disk.first() as usize - 1..);
-                if let Some(block) =
-                    durable.and_then(|it| it.choose(&mut self.rng)).map(|stored| stored.block.id())
-                {
+                    Vec::from_iter((disk.first()..=disk.durable_height()).filter_map(|it| disk.whole(it)));
+                if let Some(block) = durable.choose(&mut self.rng).map(|stored| stored.block.id()) {
                     disk.rotten.insert(block);
                     self.oracle.paths.reach("disk: final block damaged");
                 }

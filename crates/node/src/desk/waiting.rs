@@ -46,8 +46,8 @@ pub(super) async fn serve(node: Arc<Service>, mut notices: Notices, tickets: Tic
                     waiting.sweep();
                 }
                 Some(Notice::Dropped(verdicts)) => waiting.dismiss(verdicts),
-                Some(Notice::Banned) => {
-                    waiting.dismiss(waiting.pending.keys().map(|&id| (id, Admission::Banned)).collect());
+                Some(Notice::DroppedAll(verdict)) => {
+                    waiting.dismiss(waiting.pending.keys().map(|&id| (id, verdict)).collect());
                 }
                 None => return,
             },

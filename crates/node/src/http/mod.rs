@@ -85,6 +85,7 @@ fn router(node: Arc<Service>, desk: Desk) -> Router {
         .routes(routes!(queries::account))
         .routes(routes!(statements::statement))
         .routes(routes!(statements::follow_account))
+        .routes(routes!(queries::balance_proof))
         .routes(routes!(queries::slot))
         .routes(routes!(queries::evidence))
         .routes(routes!(blocks::block))

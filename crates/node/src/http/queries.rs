@@ -6,7 +6,7 @@ use axum::response::Response;
 use futures_util::stream::unfold;
 use tidewater_api::{Account, Code, Event, EvidenceList, NDJSON, Problem, SlotStatus, write_line};
 use tidewater_archive::Question;
-use tidewater_chain::{Address, Slot};
+use tidewater_chain::{Address, BalanceProof, Slot};
 
 use super::failure::Reply;
 use super::{Shared, streaming};
@@ -25,6 +25,21 @@ pub(super) async fn account(State(api): Shared, Path(address): Path<Address>) ->
     // Receipts go out before the ledger applies their block. The archive gets it after the ledger.
     api.node.read(least, |_| Ok(())).await?;
     Ok(Json(read().await?))
+}
+
+/// An account's balance in the latest certified snapshot, with its proof.
+///
+/// That is usually under a minute old. A balance of zero has a proof too.
+#[utoipa::path(get, path = "/v1/accounts/{address}/proof", tag = "chain", params(("address" = Address, Path)),
+    responses((status = 200, description = "The page that lists the account, or would", body = BalanceProof)))]
+pub(super) async fn balance_proof(
+    State(api): Shared,
+    Path(address): Path<Address>,
+) -> Reply<Json<BalanceProof>> {
+    let lacking = || {
+        Problem::new(Code::NotFound, "no certified snapshot is here yet; ask another node, or in a minute")
+    };
+    Ok(Json(api.node.backend.balance_proof(address).await?.ok_or_else(lacking)?))
 }
 
 /// A slot's irrevocable outcome, with its proof.

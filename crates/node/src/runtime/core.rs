@@ -9,7 +9,8 @@ use anyhow::Result;
 use tidewater_api as api;
 use tidewater_chain::{Block, FinalityProof, Record, UnixMs};
 use tidewater_validator::{
-    Answer, Command, Counter, Event, Machine, Message, Note, Phase, Priority, Time, UNSENT_INTERVAL,
+    Admission, Answer, Command, Counter, Event, Machine, Message, Note, Phase, Priority, Time,
+    UNSENT_INTERVAL,
 };
 
 use super::disk::Task;
@@ -127,8 +128,13 @@ impl Core {
             }
             Command::Admitted { ticket, verdicts } => self.notify(Notice::Admitted { ticket, verdicts })?,
             Command::Final { block, proof } => self.announce(block, proof)?,
+            Command::Leap(snapshot) => {
+                tracing::info!(height = snapshot.tip().height, "joined from a certified snapshot");
+                self.shared.progress.leap(snapshot.tip().height)?;
+                self.disk_tasks.push(Task::Leap(*snapshot));
+            }
             Command::Note(Note::Dropped(verdicts)) => self.notify(Notice::Dropped(verdicts))?,
-            Command::Note(Note::Banned(true)) => self.notify(Notice::Banned)?,
+            Command::Note(Note::Banned(true)) => self.notify(Notice::DroppedAll(Admission::Banned))?,
             Command::Note(note) => self.note(note),
             Command::Halt(halt) => return Err(halt.into()),
         }

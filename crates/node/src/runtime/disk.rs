@@ -29,6 +29,8 @@ pub(super) enum Task {
     /// The ledger as of the last final block written.
     Checkpoint(Snapshot),
     DropBelow(Height),
+    /// The ledger to go on from, in place of that.
+    Leap(Snapshot),
 }
 
 impl Task {
@@ -139,6 +141,10 @@ impl Writer<'_> {
                 Task::Checkpoint(snapshot) if self.log.wants_checkpoint() => self.log.checkpoint(snapshot),
                 // The core saw the same request twice.
                 Task::Checkpoint(_) => {}
+                Task::Leap(snapshot) => {
+                    provable = Some(snapshot.tip().height);
+                    self.log.leap(snapshot, None)?;
+                }
             }
         }
         if let Some(number) = sync {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Health, Problem, Status};
 use tidewater_archive::{Answer, Question};
-use tidewater_chain::{Address, Batch, BlockId, Chain, TransferId, ValidatorId};
+use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Chain, TransferId, ValidatorId};
 use tidewater_net::Network;
 use tidewater_store::Archive;
 use tidewater_validator::{Event, Time, Validator};
@@ -67,6 +67,10 @@ impl Backend for Handle {
             let ledger = validator.ledger();
             Account { address, balance: ledger.balance(&address), height: ledger.tip().height }
         }))
+    }
+
+    fn balance_proof(&self, address: Address) -> Asked<'_, Option<BalanceProof>> {
+        Box::pin(self.ask(move |validator, _| Some(validator.snapshots().first()?.prove(&address))))
     }
 
     fn is_pending(&self, id: TransferId) -> Asked<'_, bool> {

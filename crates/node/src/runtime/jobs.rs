@@ -16,6 +16,8 @@ pub(super) struct Jobs {
     pub(super) votes: Pool,
     pub(super) slices: Pool,
     pub(super) others: Pool,
+    /// Has a thread of its own too, for one job takes seconds.
+    pub(super) snapshots: Pool,
 }
 
 impl Jobs {
@@ -24,6 +26,7 @@ impl Jobs {
             Lane::Votes => self.votes.push(job),
             Lane::Slices => self.slices.push(job),
             Lane::Workers => self.others.push(job),
+            Lane::Snapshots => self.snapshots.push(job),
         }
     }
 
@@ -42,7 +45,7 @@ impl Jobs {
     }
 
     fn pools(&self) -> impl Iterator<Item = &Pool> {
-        [&self.votes, &self.slices, &self.others].into_iter()
+        [&self.votes, &self.slices, &self.others, &self.snapshots].into_iter()
     }
 }
 
@@ -73,4 +76,11 @@ impl Pool {
         }
         Ok(())
     }
+}
+
+/// Has the calling thread give way to the others: it gets a tenth of a core that one of them wants.
+pub(super) fn give_way() {
+    // Elsewhere this would slow the whole process. If it fails, the thread only keeps its priority.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(10);
 }

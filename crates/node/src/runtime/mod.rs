@@ -105,6 +105,10 @@ impl Runtime {
             let watch = watch.clone();
             runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&*it.verifier, &it.inbox, watch))?;
         }
+        runtime.spawn(halt, "snapshots", |it| {
+            jobs::give_way();
+            it.jobs.snapshots.serve(&*it.verifier, &it.inbox, None)
+        })?;
         runtime.spawn(halt, "core", |_| core.run())?;
         Ok((runtime, notices))
     }

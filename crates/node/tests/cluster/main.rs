@@ -7,3 +7,4 @@ mod durability;
 mod finality;
 mod harness;
 mod refusals;
+mod snapshots;

@@ -117,3 +117,19 @@ fn a_leap_keeps_votes_and_says_nothing_of_what_it_passed_over() {
     world.check_ledger(&store);
     check_from(&world, &store, 501, 900);
 }
+
+#[test]
+fn the_replay_window_of_a_leap_outlasts_restarts_and_later_checkpoints() {
+    let (world, other) = (World::new(600, 12), World::new(300, 12));
+    let mut source = other.open();
+    other.advance(&mut source, 300);
+    world.open().log.leap(source.ledger.snapshot(), None).unwrap();
+    for height in [300, 310, 400, 600] {
+        (height > 300).then(|| world.checkpoint_at(height));
+        let store = world.open();
+        world.check_ledger(&store);
+        // It goes into snapshots, so it must be just as at one who never restarted.
+        world.advance(&mut source, height);
+        assert_eq!(store.ledger.snapshot().spent(), source.ledger.snapshot().spent());
+    }
+}

@@ -228,6 +228,13 @@ impl Executor {
         Ok(())
     }
 
+    /// Takes a ledger whose tip is final and above ours, and forgets all up to that.
+    pub(crate) fn leap(&mut self, cx: &Context, ledger: Ledger) {
+        self.held.advance(ledger.tip().id(&cx.chain.id()));
+        self.held.undo_executions();
+        self.ledger = ledger;
+    }
+
     /// Keeps `block` in place of the copy that we hold, for one is enough.
     pub(crate) fn share(&mut self, block: &Arc<Block>) {
         self.held.swap(block);

@@ -26,11 +26,12 @@ const fn promptly(fire: fn(&mut Validator), due: fn(&Validator) -> Option<Time>)
 
 /// What one puts out has reached the other components before the next fires. The order follows a transfer's way, so that it
 /// gets as far as it can in one call.
-const TIMERS: [Timer; 12] = [
+const TIMERS: [Timer; 13] = [
     each_tick(Validator::survey_peers),
     each_tick(Validator::advance_lifecycle),
     each_tick(Validator::watch_leaders),
     each_tick(Validator::recover_votes),
+    each_tick(Validator::tend_snapshots),
     each_tick(Validator::recover_blocks),
     each_tick(Validator::control_flow),
     each_tick(Validator::chase_transfers),
@@ -120,6 +121,10 @@ impl Validator {
         }
         self.consensus.bypass_collectors(&mut self.cx, &self.peers);
         self.committer.seek_one_round(&mut self.cx);
+    }
+
+    fn tend_snapshots(&mut self) {
+        self.snapshots.tick(&mut self.cx, view!(self));
     }
 
     fn recover_blocks(&mut self) {

@@ -100,6 +100,12 @@ impl Peers {
         self.trusted.only(|peer| self.presence.is_heard(now, peer))
     }
 
+    /// Up to `count` trusted peers, drawn by stake from those that are heard, if any are.
+    pub(crate) fn draw_likely(&self, cx: &mut Context, count: usize) -> Vec<ValidatorId> {
+        let heard = self.trusted_and_heard(cx.now);
+        if heard.peers().is_empty() { self.trusted() } else { &heard }.draw(&mut cx.rng, count)
+    }
+
     /// The peers that are voting.
     pub(crate) fn heard(&self, now: Time) -> Vec<ValidatorId> {
         self.all().iter().copied().filter(|&peer| self.presence.is_heard(now, peer)).collect()

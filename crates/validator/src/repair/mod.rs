@@ -1,4 +1,4 @@
-//! Answers peers' requests for pieces, blocks and old certificates, within a budget.
+//! Answers peers' requests for pieces, blocks, snapshots and old certificates, within a budget.
 //!
 //! Those who are catching up would take all of it, all at once, from machines that live blocks need. So they also have a
 //! smaller budget of their own, which [`crate::flow`] sets.
@@ -10,12 +10,14 @@ use std::sync::Arc;
 
 use tidewater_chain::{Block, Header, Height, ValidatorId};
 use tidewater_rotor::{BlockReply, BlockRequest, Budget, PieceRequest};
+use tidewater_snapshot as snapshot;
 
 use self::library::Library;
 use crate::blocks::Blocks;
 use crate::context::Context;
 use crate::policy::blocks::ANCESTORS_SENT;
 use crate::policy::repair::{OLD_SLOTS, READ_COST_BYTES, READ_TRANSFER_COST_BYTES, REQUEST_COST_BYTES};
+use crate::snapshots::Snapshots;
 use crate::{Answer, Command, Counter, Message, Query, Recipients, Time};
 
 pub(crate) struct Repair {
@@ -93,6 +95,23 @@ impl Repair {
         None
     }
 
+    /// A snapshot comes out of the same budget as old blocks. Returns what to tell a peer that is over it.
+    pub(crate) fn serve_snapshot(
+        &mut self,
+        cx: &mut Context,
+        snapshots: &Snapshots,
+        peer: ValidatorId,
+        request: snapshot::Request,
+    ) -> Option<Message> {
+        let image = snapshots.image(request.height)?;
+        if !self.may_catch_up_by(cx, peer, request.most_bytes()) || !self.may_serve(cx, peer) {
+            return Some(Message::Snapshot(snapshot::Message::Busy(request)));
+        }
+        let fragments = image.answer(request).into_iter().map(snapshot::Message::Fragment);
+        self.serve(cx, peer, fragments.map(Message::Snapshot).collect());
+        None
+    }
+
     pub(crate) fn serve_proofs(
         &mut self,
         cx: &mut Context,
@@ -127,8 +146,12 @@ impl Repair {
     /// Whether `request` is not for the transfers of an old block, or else within the budget for those.
     fn may_catch_up(&mut self, cx: &mut Context, peer: ValidatorId, request: BlockRequest) -> bool {
         let is_old = request.block().slot.saturating_add(OLD_SLOTS) <= cx.tip_slot;
-        let cost = (request.most_transfer_bytes() as f64 / self.catch_up_share) as usize;
-        let allowed = !is_old || cost == 0 || self.catch_up.spend(cx.now, peer, cost);
+        !is_old || self.may_catch_up_by(cx, peer, request.most_transfer_bytes())
+    }
+
+    fn may_catch_up_by(&mut self, cx: &mut Context, peer: ValidatorId, bytes: usize) -> bool {
+        let cost = (bytes as f64 / self.catch_up_share) as usize;
+        let allowed = cost == 0 || self.catch_up.spend(cx.now, peer, cost);
         self.is_short |= !allowed;
         cx.effects.count(Counter::RepairsRefused, usize::from(!allowed));
         allowed

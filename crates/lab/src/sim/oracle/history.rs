@@ -8,7 +8,7 @@ use tidewater_chain::{
 };
 use tidewater_validator::{Admission, Validator};
 
-use super::{Verdict, require};
+use super::{Stop, Verdict, require};
 use crate::sim::cluster::Cluster;
 use crate::sim::disk::Disk;
 use crate::sim::paths::Paths;
@@ -142,6 +142,23 @@ impl History {
         Ok(())
     }
 
+    /// The balances after a block that a snapshot calls final at `height`.
+    pub(super) fn balances_after(&self, block: BlockId, height: Height) -> Verdict<&BTreeMap<Address, u64>> {
+        let known = self.chain.get(height as usize).filter(|(known, _)| *known == block);
+        let unknown = || Stop::Violation("one chain", format!("a snapshot has {block:?} at height {height}"));
+        known.map(|(_, balances)| balances).ok_or_else(unknown)
+    }
+
+    /// Of the transfers that could still be paid, the ledger must know just which have been.
+    pub(super) fn check_replay_window(&self, validator: &Validator) -> Verdict {
+        let (ledger, height) = (validator.ledger(), validator.ledger().tip().height);
+        for (id, transfer) in self.issued.iter().filter(|(_, it)| it.payment.expires > height) {
+            let (theirs, due) = (ledger.is_spent(id, transfer.payment.expires), self.is_paid_by(id, height));
+            require!(theirs == due, "money", "{} has {id} as spent: {theirs}", validator.id());
+        }
+        Ok(())
+    }
+
     pub(super) fn check_balances(&self, validator: &Validator) -> Verdict {
         let (id, ledger) = (validator.id(), validator.ledger());
         let balances = &self.chain[ledger.tip().height as usize].1;
@@ -167,7 +184,8 @@ impl History {
     /// The disk's blocks were joined from their parts and checked against their headers as they were written.
     pub(super) fn check_archive(&self, id: ValidatorId, disk: &Disk, height: Height) -> Verdict {
         let stored = disk.finals().iter().map(|it| it.block.id());
-        let whole = stored.eq(self.chain[1..=height as usize].iter().map(|(block, _)| *block));
+        let whole =
+            stored.eq(self.chain[disk.base() as usize + 1..=height as usize].iter().map(|(block, _)| *block));
         require!(whole, "rebuildable", "the disk of {id} does not hold the chain up to height {height}");
         Ok(())
     }

@@ -9,6 +9,7 @@ mod dates;
 mod history;
 mod memory;
 mod progress;
+mod snapshots;
 mod splits;
 
 use std::collections::BTreeSet;
@@ -34,6 +35,7 @@ use dates::Dates;
 use history::History;
 use memory::Memory;
 use progress::Progress;
+use snapshots::Snapshots;
 use splits::Splits;
 
 /// Why a run ended early.
@@ -86,6 +88,7 @@ pub(super) struct Oracle<'a> {
     progress: Progress<'a>,
     desks: Vec<Desk>,
     splits: Splits,
+    snapshots: Snapshots,
 }
 
 impl<'a> Oracle<'a> {
@@ -103,11 +106,17 @@ impl<'a> Oracle<'a> {
             progress: Progress::new(plan, cluster.chain.clone()),
             desks: plan.stakes.iter().map(|_| Desk::default()).collect(),
             splits: Splits::default(),
+            snapshots: Snapshots::default(),
         }
     }
 
     pub(super) fn height(&self) -> Height {
         self.history.height()
+    }
+
+    /// The final chain, from height 1.
+    pub(super) fn blocks(&self) -> &[Arc<Block>] {
+        self.history.blocks()
     }
 
     pub(super) fn balance(&self, address: &Address) -> u64 {
@@ -221,6 +230,10 @@ impl<'a> Oracle<'a> {
         match message {
             Message::Votes(votes) => votes.iter().try_for_each(|it| self.ballots.check_durable(id, it.vote)),
             Message::Certificate(certificate) => self.ballots.check_certificate(certificate),
+            Message::Snapshot(tidewater_snapshot::Message::Attest(attestation)) => {
+                let verdict = self.snapshots.on_attestation(id, attestation);
+                self.unless_outnumbered(verdict)
+            }
             Message::Witnessed(seal) => {
                 let leads = self.cluster.chain.leader(seal.header.slot) == id;
                 let verdict = self.splits.on_word(now, id, leads, seal.header);
@@ -321,6 +334,24 @@ impl<'a> Oracle<'a> {
         self.progress.on_final(now, id, header, is_news)
     }
 
+    /// The validator's ledger has just come from a snapshot.
+    pub(super) fn on_leap(&mut self, now: Micros, validator: &Validator) -> Verdict {
+        let (id, tip) = (validator.id(), validator.ledger().tip());
+        let desk = &mut self.desks[usize::from(id)];
+        self.paths.reach(if desk.height == 0 {
+            "snapshot: joined from nothing"
+        } else {
+            "snapshot: leapt to"
+        });
+        // Their clients are told to ask again.
+        (desk.height, desk.pending) = (tip.height, BTreeSet::new());
+        let verdict = self.history.balances_after(tip.id(&self.cluster.chain.id()), tip.height).map(drop);
+        self.unless_outnumbered(verdict)?;
+        self.history.check_balances(validator)?;
+        self.history.check_replay_window(validator)?;
+        self.progress.on_final(now, id, tip, false)
+    }
+
     pub(super) fn on_admitted(&mut self, id: ValidatorId, batch: &Batch, verdicts: &[Admission]) -> Verdict {
         require!(verdicts.len() == batch.ids().len(), "answers", "{id} gives {} verdicts", verdicts.len());
         for ((transfer_id, transfer), &verdict) in batch.iter().zip(verdicts) {
@@ -410,6 +441,7 @@ impl<'a> Oracle<'a> {
     ) -> Verdict<bool> {
         for (validator, _) in running {
             self.history.check_balances(validator)?;
+            self.snapshots.check_proofs(validator, &self.history, &*self.cluster.verifier)?;
             self.progress.check_bounded(validator)?;
         }
         let owed = |&(validator, disk): &(&Validator, &Disk)| {
@@ -420,6 +452,7 @@ impl<'a> Oracle<'a> {
                 || pending.first().map(|transfer| format!("{id} still has transfer {transfer} pending"));
             closed
                 .or_else(transfer)
+                .or_else(|| snapshots::owed(validator, self.cluster.chain.snapshot_blocks()))
                 .or_else(|| disk.rotten.first().map(|block| format!("{id} has not mended {block:?}")))
         };
         let liars = self.plan.stake_of(&self.plan.byzantine);

@@ -1,0 +1,48 @@
+//! What a snapshot costs at full size: `cargo bench -p tidewater-snapshot [-- ACCOUNTS]`.
+
+use std::time::Instant;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Accounts, Address, Allocation, Chain, Genesis, Spent};
+use tidewater_ledger::{Ledger, SpentBlock};
+use tidewater_snapshot::{Image, restore};
+
+/// A replay window of 256 blocks at 48,000 transfers a second.
+const BLOCKS: u64 = 256;
+const TRANSFERS: usize = 19_200;
+
+fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
+    let (began, outcome) = (Instant::now(), work());
+    println!("  {what:<8} {:>5} ms", began.elapsed().as_millis());
+    outcome
+}
+
+fn main() {
+    let accounts = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(10_000_000);
+    for (name, shared_bytes) in [("random addresses", 0), ("addresses that begin alike", 16)] {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let allocate = |_| {
+            let mut address = Address(rng.random());
+            address.0[..shared_bytes].fill(0);
+            Allocation { address, balance: 1 }
+        };
+        let allocations = Vec::from_iter((0..accounts).map(allocate));
+        let opening = Accounts::of(allocations.iter().copied()).expect("the supply is small");
+        let genesis = Genesis { accounts: opening, ..TestChain::new(&[1; 4]).chain.genesis().clone() };
+        let chain = Chain::reopen(genesis).expect("only the accounts differ");
+        let mut ledger = Ledger::genesis(&chain, allocations, 1).expect("they are the genesis's");
+        for height in 1..=BLOCKS {
+            let spend = |_| Spent { fingerprint: rng.random(), expires_in: 255 };
+            ledger.remember(SpentBlock { height, transfers: (0..TRANSFERS).map(spend).collect() });
+        }
+
+        println!("{accounts} accounts, {name}");
+        let snapshot = timed("take", || ledger.snapshot());
+        let image = timed("hash", || Image::new(snapshot));
+        let pages = timed("serve", || Vec::from_iter(image.pages(0).map(|page| page.encode())));
+        println!("  {} pages, {} MB", pages.len(), pages.iter().map(Vec::len).sum::<usize>() / 1_000_000);
+        timed("restore", || restore(&chain, &image.manifest(), pages, 2)).expect("they are its own pages");
+    }
+}

@@ -1,0 +1,181 @@
+//! Fetches a certified snapshot from the top of its tree down. No fragment is asked for before its hash is known.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_chain::merkle;
+use tidewater_chain::{Hash, Manifest, ValidatorId};
+use tidewater_rotor::Time;
+
+use crate::message::{GROUP, TIER_LEVELS, top_tier};
+use crate::sources::Sources;
+use crate::{Fragment, Request};
+
+/// The most fragments asked for in one call. Every 20 ms, that is 70 MB/s.
+const ASKED_AT_ONCE: u32 = 32 * GROUP;
+
+/// A source loses its seat when it has been of no use for so many timeouts.
+const TIMEOUTS_PER_SEAT: u32 = 3;
+
+/// A peer has sent a fragment that is not the certified one.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Lie;
+
+/// A tier, and the index of the fragment above.
+type GroupId = (u8, u32);
+
+/// Fragments whose hashes are known, and of which some are missing.
+#[derive(Debug)]
+struct Group {
+    hashes: Vec<Hash>,
+    /// A bit for each place.
+    missing: u32,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Asked {
+    peer: ValidatorId,
+    places: u32,
+    until: Time,
+}
+
+/// A snapshot on its way here.
+#[derive(Debug)]
+pub struct Download {
+    manifest: Manifest,
+    /// How long a request may take.
+    timeout: Duration,
+    pages: Vec<Vec<u8>>,
+    pages_held: u32,
+    groups: BTreeMap<GroupId, Group>,
+    /// Each group is in one of these two.
+    unasked: BTreeSet<GroupId>,
+    asked: BTreeMap<GroupId, Asked>,
+    sources: Sources,
+    moved_at: Time,
+}
+
+impl Download {
+    /// Begins to fetch the snapshot of a `manifest` whose certificate has been verified.
+    pub fn new(now: Time, manifest: Manifest, timeout: Duration) -> Self {
+        let tier = top_tier(manifest.pages);
+        let padding = merkle::depth(manifest.pages as usize)..usize::from(tier) * TIER_LEVELS;
+        let top = padding.fold(manifest.root, |hash, _| merkle::node(&hash, &Hash::ZERO));
+        let (groups, unasked, asked, sources) = Default::default();
+        let pages = vec![Vec::new(); manifest.pages as usize];
+        let mut download =
+            Self { manifest, timeout, pages, pages_held: 0, groups, unasked, asked, sources, moved_at: now };
+        download.want((tier, 0), vec![top]);
+        download
+    }
+
+    /// What it fetches.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// When it began, or a fragment last came.
+    pub fn moved_at(&self) -> Time {
+        self.moved_at
+    }
+
+    /// Whether most of the pages are here.
+    pub fn is_half_done(&self) -> bool {
+        self.pages_held > self.manifest.pages / 2
+    }
+
+    /// Whether all are.
+    pub fn is_done(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    /// The pages, for [`crate::restore`].
+    pub fn into_pages(self) -> Vec<Vec<u8>> {
+        self.pages
+    }
+
+    /// The requests to send now. `draw` gives up to so many peers at random. To be called on every tick.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        draw: impl FnOnce(usize) -> Vec<ValidatorId>,
+    ) -> Vec<(ValidatorId, Request)> {
+        let overdue = Vec::from_iter(self.asked.iter().filter(|(_, it)| now >= it.until).map(|(&id, _)| id));
+        overdue.into_iter().for_each(|id| self.settle(now, id));
+        self.sources.renew(now, self.timeout * TIMEOUTS_PER_SEAT, draw);
+        let (mut requests, mut fragments) = (Vec::new(), 0);
+        // The higher tiers go first, for the lower ones wait for them.
+        while fragments < ASKED_AT_ONCE
+            && let Some(&id @ (tier, group)) = self.unasked.last()
+            && let Some(Group { missing, .. }) = self.groups.get(&id)
+            && let Some(peer) = self.sources.engage(missing.count_ones())
+        {
+            fragments += missing.count_ones();
+            self.unasked.remove(&id);
+            self.asked.insert(id, Asked { peer, places: *missing, until: now + self.timeout });
+            requests
+                .push((peer, Request { height: self.manifest.header.height, tier, group, places: *missing }));
+        }
+        requests
+    }
+
+    /// `from` will not answer `request`.
+    pub fn on_busy(&mut self, now: Time, from: ValidatorId, request: Request) {
+        self.give_up_on(now, from, (request.tier, request.group));
+    }
+
+    fn give_up_on(&mut self, now: Time, from: ValidatorId, id: GroupId) {
+        if self.asked.get(&id).is_some_and(|asked| asked.peer == from) {
+            self.settle(now, id);
+        }
+    }
+
+    /// Takes a fragment if it is missing, whoever sends it and however late.
+    pub fn on_fragment(&mut self, now: Time, from: ValidatorId, fragment: Fragment) -> Result<(), Lie> {
+        let (id, place) = ((fragment.tier, fragment.index / GROUP), fragment.index % GROUP);
+        let is_wanted = |group: &&mut Group| {
+            fragment.height == self.manifest.header.height && group.missing >> place & 1 == 1
+        };
+        let Some(group) = self.groups.get_mut(&id).filter(is_wanted) else { return Ok(()) };
+        if fragment.node(self.manifest.pages) != Some(group.hashes[place as usize]) {
+            self.sources.dismiss(from);
+            self.give_up_on(now, from, id);
+            return Err(Lie);
+        }
+        group.missing &= !(1 << place);
+        self.moved_at = now;
+        // Fragments leave in order, so what has not come before the last is lost.
+        let is_last =
+            self.asked.get(&id).is_some_and(|asked| asked.peer == from && asked.places >> place == 1);
+        if is_last || group.missing == 0 {
+            self.settle(now, id);
+        }
+        match fragment.tier.checked_sub(1) {
+            Some(below) => self.want((below, fragment.index), fragment.hashes()),
+            None => {
+                (self.pages[fragment.index as usize], self.pages_held) = (fragment.bytes, self.pages_held + 1)
+            }
+        }
+        Ok(())
+    }
+
+    fn want(&mut self, id: GroupId, hashes: Vec<Hash>) {
+        let missing = u32::MAX >> (GROUP - hashes.len() as u32);
+        self.groups.insert(id, Group { hashes, missing });
+        self.unasked.insert(id);
+    }
+
+    /// Ends the request for a group, if there is one. What is still missing will be asked for again.
+    fn settle(&mut self, now: Time, id: GroupId) {
+        let missing = self.groups[&id].missing;
+        if let Some(Asked { peer, places, .. }) = self.asked.remove(&id) {
+            self.sources.settle(now, peer, places.count_ones(), missing.count_ones());
+        }
+        if missing == 0 {
+            self.groups.remove(&id);
+            self.unasked.remove(&id);
+        } else {
+            self.unasked.insert(id);
+        }
+    }
+}

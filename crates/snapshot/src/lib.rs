@@ -1,0 +1,20 @@
+//! Certified snapshots of the ledger. No I/O, clocks or threads. `docs/snapshots.md` has the whole story.
+//!
+//! An [`Image`] is the ledger at one height, as pages under a Merkle root. A [`Tally`] gathers attestations of that root
+//! until they make a certificate. With only the certificate, a [`Download`] fetches the pages from peers who may lie, and
+//! [`restore`] makes a ledger of them.
+
+mod download;
+mod image;
+mod message;
+mod restore;
+mod sources;
+mod tally;
+mod work;
+
+pub use download::{Download, Lie};
+pub use image::{Certified, Image};
+pub use message::{Attestation, Fragment, Message, Request};
+pub use restore::restore;
+pub use tally::{Attestations, Tally};
+pub use work::{Done, Work};

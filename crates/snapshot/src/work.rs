@@ -1,0 +1,69 @@
+//! What is too heavy for the thread that votes.
+
+use std::sync::Arc;
+
+use tidewater_chain::{Header, Manifest, SnapshotCertificate, ValidatorId, Verifier};
+use tidewater_ledger::{Ledger, Snapshot};
+
+use crate::{Attestations, Image, restore};
+
+/// A job for a thread that nothing waits for.
+pub enum Work {
+    /// Make an image, and free these older ones.
+    Hash(Box<Snapshot>, Vec<Arc<Image>>),
+    /// Make a certificate.
+    Certify(Box<Attestations>),
+    /// Check a certificate from this peer.
+    Check(ValidatorId, Box<SnapshotCertificate>),
+    /// Make a ledger of these pages, with this seed.
+    Restore(Box<Manifest>, Vec<Vec<u8>>, u64),
+}
+
+/// What came of some [`Work`].
+#[derive(Debug)]
+pub enum Done {
+    /// The image.
+    Hashed(Arc<Image>),
+    /// A good certificate.
+    Certified(Box<SnapshotCertificate>),
+    /// There is none, because of these peers.
+    Forged(Vec<ValidatorId>),
+    /// The ledger.
+    Restored(Box<Ledger>),
+    /// The certified pages for this block are no ledger.
+    Unsound(Box<Header>),
+}
+
+impl Work {
+    /// Does it.
+    pub fn run(self, verifier: &dyn Verifier) -> Done {
+        match self {
+            Self::Hash(snapshot, retired) => {
+                drop(retired);
+                Done::Hashed(Arc::new(Image::new(*snapshot)))
+            }
+            Self::Certify(attestations) => {
+                attestations.certify(verifier).map_or_else(Done::Forged, |it| Done::Certified(Box::new(it)))
+            }
+            Self::Check(_, certificate) if certificate.verify(verifier).is_ok() => {
+                Done::Certified(certificate)
+            }
+            Self::Check(from, _) => Done::Forged(vec![from]),
+            Self::Restore(manifest, pages, seed) => match restore(verifier.chain(), &manifest, pages, seed) {
+                Ok(ledger) => Done::Restored(Box::new(ledger)),
+                Err(_) => Done::Unsound(Box::new(manifest.header)),
+            },
+        }
+    }
+}
+
+impl std::fmt::Debug for Work {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Hash(snapshot, _) => write!(f, "Hash(height {})", snapshot.tip().height),
+            Self::Certify(_) => write!(f, "Certify"),
+            Self::Check(from, certificate) => write!(f, "Check(height {} from {from})", certificate.height()),
+            Self::Restore(manifest, ..) => write!(f, "Restore(height {})", manifest.header.height),
+        }
+    }
+}

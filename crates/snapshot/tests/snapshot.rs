@@ -1,0 +1,191 @@
+//! A ledger whose accounts come and go, through its snapshots and over a bad network to another ledger.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_chain::testing::{ACCOUNTS, TestChain};
+use tidewater_chain::{
+    AccountNumbers, Address, Batch, Block, Body, Hash, Height, MAX_MESSAGE_BYTES, Payment, Reference,
+    Signature, Signer, Transfer, ValidatorId,
+};
+use tidewater_ledger::Ledger;
+use tidewater_rotor::Time;
+use tidewater_snapshot::{Attestation, Certified, Download, Image, Lie, Message, Tally, restore};
+
+static TEST: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(&[1; 5]));
+
+const TICK: Duration = Duration::from_millis(20);
+const TIMEOUT: Duration = Duration::from_millis(660);
+
+/// Opens and empties accounts, many of whose addresses begin alike.
+struct World {
+    ledger: Ledger,
+    known: Vec<Address>,
+    rng: ChaCha8Rng,
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let ledger = Ledger::genesis(&TEST.chain, TEST.allocations.clone(), seed).unwrap();
+        let known = TEST.allocations.iter().map(|it| it.address).collect();
+        Self { ledger, known, rng: ChaCha8Rng::seed_from_u64(1) }
+    }
+
+    fn step(&mut self, tries: usize) -> Block {
+        let (Self { ledger, known, rng }, chain) = (self, TEST.chain.id());
+        let (tip, mut transfers) = (*ledger.tip(), Vec::new());
+        let mut draft = ledger.begin(tip.id(&chain)).unwrap();
+        for _ in 0..tries {
+            let senders = if rng.random() { &known[..ACCOUNTS as usize] } else { &known[..] };
+            let (sender, mut receiver) = (*senders.choose(rng).unwrap(), *known.choose(rng).unwrap());
+            if rng.random() {
+                receiver = Address(rng.random());
+                receiver.0[..rng.random_range(0..8)].fill(7);
+                known.push(receiver);
+            }
+            let is_whole = ledger.balance(&sender) < 10 || rng.random_ratio(1, 2_000);
+            let amount = if is_whole { ledger.balance(&sender) } else { 5 };
+            let expires = tip.height + rng.random_range(1..40);
+            let payment = Payment { sender, receiver, amount, reference: Reference(rng.random()), expires };
+            let transfer = Transfer { payment, signature: Signature([0; 64]) };
+            transfers
+                .extend(ledger.apply(&mut draft, &transfer.id(&chain), &payment).ok().map(|()| transfer));
+        }
+        let block = Block::seal(&chain, tip.slot + 1, &tip, 1, Body::from(&Batch::new(&chain, transfers)));
+        ledger.finalize(&block).unwrap();
+        block
+    }
+
+    fn image_after(&mut self, blocks: Height, tries: usize) -> Image {
+        (0..blocks).for_each(|_| drop(self.step(tries)));
+        Image::new(self.ledger.snapshot())
+    }
+}
+
+fn pages(image: &Image) -> Vec<Vec<u8>> {
+    image.pages(0).map(|page| page.encode()).collect()
+}
+
+fn attestation(image: &Image, signer: ValidatorId) -> Attestation {
+    let digest = image.manifest().digest(&TEST.chain.id());
+    Attestation { height: image.height(), digest, signature: TEST.signer(signer).attest(&digest) }
+}
+
+#[test]
+fn a_restored_ledger_goes_on_just_as_the_one_that_it_came_from() {
+    for height in [1, 30, 64, 150] {
+        let mut world = World::new(1);
+        let recent = Vec::from_iter((0..height).map(|_| world.step(40)));
+        let image = Image::new(world.ledger.snapshot());
+        let mut restored = restore(&TEST.chain, &image.manifest(), pages(&image), 2).unwrap();
+        for (id, transfer) in recent.iter().flat_map(|it| it.body().ids().iter().zip(it.body().transfers())) {
+            assert_eq!(restored.is_spent(id, transfer.payment.expires), transfer.payment.expires > height);
+        }
+        for _ in 0..80 {
+            let oldest = world.ledger.tip().height.saturating_sub(64);
+            let numbers = |it: &Ledger| {
+                Vec::from_iter(
+                    world.known.iter().map(|address| it.numbering(oldest).unwrap().number(address)),
+                )
+            };
+            assert_eq!(numbers(&restored), numbers(&world.ledger));
+            restored.finalize(&world.step(40)).unwrap();
+            assert_eq!(
+                Image::new(restored.snapshot()).manifest(),
+                Image::new(world.ledger.snapshot()).manifest()
+            );
+        }
+    }
+}
+
+#[test]
+fn an_image_holds_still_and_proves_every_balance_while_numbers_go_to_other_accounts() {
+    let mut world = World::new(1);
+    let image = Arc::new(world.image_after(100, 40));
+    let due = Vec::from_iter(world.known.iter().map(|it| (*it, world.ledger.balance(it))));
+    let before = pages(&image);
+    world.image_after(150, 40);
+    assert_eq!(pages(&image), before);
+
+    let mut tally = Tally::default();
+    (0..3).for_each(|signer| tally.add(signer, attestation(&image, signer)));
+    let certificate = tally.poll(&TEST.chain, image.manifest()).unwrap().certify(&*TEST.chain).unwrap();
+    let certified = Certified { image, certificate };
+    let edges = [(Address([0; 32]), 0), (Address([255; 32]), 0)];
+    for (address, balance) in due.into_iter().step_by(7).chain(edges) {
+        assert_eq!(certified.prove(&address).verify(&address, &*TEST.chain), Ok(balance));
+    }
+}
+
+#[test]
+fn a_forged_attestation_is_blamed_on_its_sender_and_others_take_its_place() {
+    let (image, mut tally) = (World::new(1).image_after(1, 1), Tally::default());
+    let poll =
+        |tally: &mut Tally| tally.poll(&TEST.chain, image.manifest()).map(|it| it.certify(&*TEST.chain));
+    (0..2).for_each(|signer| tally.add(signer, attestation(&image, signer)));
+    tally.add(2, Attestation { digest: Hash::ZERO, ..attestation(&image, 2) });
+    assert_eq!(poll(&mut tally), None);
+    tally.add(3, attestation(&image, 0));
+    assert_eq!((poll(&mut tally), poll(&mut tally)), (Some(Err(vec![3])), None));
+    tally.remove(3);
+    tally.add(4, attestation(&image, 4));
+    assert!(poll(&mut tally).unwrap().is_ok());
+}
+
+#[test]
+fn pages_that_are_not_the_manifests_restore_nothing() {
+    let image = World::new(1).image_after(10, 40);
+    let edits: [fn(&mut Vec<Vec<u8>>); 3] = [|it| drop(it.pop()), |it| it.swap(0, 1), |it| it[0][10] ^= 1];
+    for edit in edits {
+        let mut pages = pages(&image);
+        edit(&mut pages);
+        assert!(restore(&TEST.chain, &image.manifest(), pages, 2).is_err());
+    }
+}
+
+/// Of twenty peers two are silent, two always busy, and two spoil one fragment in fifty. A twentieth of the datagrams is lost.
+#[test]
+fn a_download_survives_liars_and_loss_and_blames_only_for_forgeries() {
+    for (blocks, tries, least_pages) in [(0, 0, 2), (30, 60, 33), (60, 2_000, 1_025)] {
+        let (image, mut rng) = (World::new(1).image_after(blocks, tries), ChaCha8Rng::seed_from_u64(blocks));
+        assert!(image.manifest().pages >= least_pages, "{:?}", image.manifest());
+        let (mut now, mut peers) = (Time::ZERO, Vec::from_iter(0..20));
+        let mut download = Download::new(now, image.manifest(), TIMEOUT);
+        while !download.is_done() {
+            now += TICK;
+            assert!(now < Time::from_secs(5), "it is held up");
+            for (peer, request) in
+                download.poll(now, |count| peers.choose_multiple(&mut rng, count).copied().collect())
+            {
+                let answer = if peer < 4 { Vec::new() } else { image.answer(request) };
+                (peer < 2).then(|| download.on_busy(now, peer, request));
+                for mut fragment in answer {
+                    assert!(
+                        borsh::object_length(&Message::Fragment(fragment.clone())).unwrap()
+                            < MAX_MESSAGE_BYTES
+                    );
+                    if peer < 6 && rng.random_ratio(1, 50) {
+                        fragment.bytes.extend(Hash::ZERO.0);
+                        assert_eq!(download.on_fragment(now, peer, fragment), Err(Lie));
+                        peers.retain(|&other| other != peer);
+                    } else if !rng.random_ratio(1, 20) {
+                        download.on_fragment(now, peer, fragment).unwrap();
+                    }
+                }
+            }
+        }
+        assert_eq!(download.into_pages(), pages(&image));
+    }
+}
+
+#[test]
+fn no_request_is_too_wild_to_answer() {
+    let image = World::new(1).image_after(30, 60);
+    for (tier, group) in [(0, u32::MAX), (0, 1 << 26), (1, 1), (3, 0), (u8::MAX, 0)] {
+        let request = tidewater_snapshot::Request { height: 30, tier, group, places: u32::MAX };
+        assert_eq!(image.answer(request), []);
+    }
+}

@@ -1,0 +1,65 @@
+//! Carries what concerns snapshots between the components.
+
+use tidewater_chain::ValidatorId;
+use tidewater_ledger::Ledger;
+use tidewater_snapshot::{Done, Message};
+
+use crate::snapshots::Output;
+use crate::{Command, Counter, Halt, Validator};
+
+impl Validator {
+    pub(super) fn on_snapshot_message(&mut self, from: ValidatorId, message: Message) {
+        let Self { cx, peers, snapshots, repair, .. } = self;
+        match message {
+            Message::Want(request) => {
+                let refusal = repair.serve_snapshot(cx, snapshots, from, request);
+                refusal.into_iter().for_each(|busy| peers.reply_briefly(cx, from, busy));
+            }
+            Message::WantCertificate(height) => self.send_certificate(from, height),
+            _ if peers.is_banned(from) => {}
+            Message::Attest(attestation) => {
+                snapshots.on_attestation(from, *attestation);
+                self.send_certificate(from, attestation.height);
+            }
+            Message::Certificate(certificate) => snapshots.on_certificate(from, certificate),
+            Message::Fragment(it) => {
+                snapshots.on_fragment(cx, from, it).unwrap_or_else(|_| peers.ban(cx, from))
+            }
+            Message::Busy(request) => snapshots.on_busy(cx, from, request),
+        }
+    }
+
+    fn send_certificate(&mut self, peer: ValidatorId, from_height: u64) {
+        if let Some(answer) = self.snapshots.certificate_from(from_height)
+            && self.peers.may_inform(self.cx.now, peer)
+        {
+            self.cx.effects.send(peer, crate::Message::Snapshot(answer));
+        }
+    }
+
+    pub(super) fn on_snapshot_work(&mut self, done: Done) {
+        match self.snapshots.on_done(&mut self.cx, done) {
+            None => {}
+            Some(Output::Forgers(forgers)) => {
+                forgers.into_iter().for_each(|it| self.peers.ban(&mut self.cx, it))
+            }
+            // Blocks may have come as far meanwhile.
+            Some(Output::Restored(ledger)) if ledger.tip().height <= self.ledger().tip().height => {}
+            Some(Output::Restored(ledger)) => self.leap(*ledger),
+            Some(Output::Diverged(header)) => {
+                self.halt(Halt { block: header.id(&self.cx.chain.id()), rejection: None });
+            }
+        }
+    }
+
+    /// It changes nothing of what we have signed, or of when we may vote: the ledger has only caught up faster.
+    fn leap(&mut self, ledger: Ledger) {
+        self.cx.tip_slot = ledger.tip().slot;
+        self.cx.effects.push(Command::Leap(Box::new(ledger.snapshot())));
+        self.cx.effects.count(Counter::SnapshotsJoined, 1);
+        self.blocks.executor.leap(&self.cx, ledger);
+        self.committer.on_leap();
+        self.forwarder.on_leap(&mut self.cx);
+        self.on_new_tip();
+    }
+}

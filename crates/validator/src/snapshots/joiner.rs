@@ -1,0 +1,118 @@
+//! Decides whether to leap to a snapshot, and to which, and fetches it.
+//!
+//! Whenever that does not go well, the blocks are fetched as if there were no snapshots.
+
+use rand::Rng;
+use tidewater_chain::{Height, Manifest, ValidatorId};
+use tidewater_snapshot::{Download, Fragment, Request, Work};
+
+use crate::context::Context;
+use crate::view::View;
+use crate::{Counter, Forged, Job, Message, Time};
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// Blocks give way to it until this time at most, for liars who alone had it could make it last.
+    Fetching(Box<Download>, Time),
+    Restoring,
+}
+
+#[derive(Default)]
+pub(super) struct Joiner {
+    stage: Stage,
+    next_ask: Time,
+}
+
+impl Joiner {
+    pub(super) fn is_arriving(&self, cx: &Context) -> bool {
+        match &self.stage {
+            Stage::Idle => false,
+            Stage::Fetching(download, until) => cx.now < *until && is_moving(cx, download),
+            Stage::Restoring => true,
+        }
+    }
+
+    pub(super) fn on_fragment(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorId,
+        it: Fragment,
+    ) -> Result<(), Forged> {
+        let Stage::Fetching(download, _) = &mut self.stage else { return Ok(()) };
+        download.on_fragment(cx.now, from, it).map_err(|_| Forged)?;
+        if download.is_done()
+            && let Stage::Fetching(download, _) = std::mem::replace(&mut self.stage, Stage::Restoring)
+        {
+            let work = Work::Restore(Box::new(*download.manifest()), download.into_pages(), cx.rng.random());
+            cx.effects.run(Job::Snapshot(work));
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_busy(&mut self, cx: &Context, from: ValidatorId, request: Request) {
+        if let Stage::Fetching(download, _) = &mut self.stage {
+            download.on_busy(cx.now, from, request);
+        }
+    }
+
+    /// `best` is of the highest certificate that has been verified.
+    pub(super) fn tick(&mut self, cx: &mut Context, view: View, best: Option<&Manifest>) {
+        let (tip, finalized) = (view.ledger().tip(), view.votor().finalized().slot);
+        // No fewer slots than blocks lie between.
+        let may_be_far = finalized.saturating_sub(tip.slot) > longest_walk(cx, tip.height);
+        let is_fetching = matches!(self.stage, Stage::Fetching(..));
+        if (may_be_far || is_fetching) && cx.now >= self.next_ask {
+            self.next_ask = cx.now + cx.timing.retry;
+            let known = best.map_or(0, |it| it.header.height).max(tip.height);
+            for peer in view.peers.draw_likely(cx, 1) {
+                cx.effects
+                    .send(peer, Message::Snapshot(tidewater_snapshot::Message::WantCertificate(known + 1)));
+            }
+        }
+        // Votor never looks below the ledger's tip, so it must have come that far.
+        if let Some(best) = best.filter(|it| it.header.slot <= finalized && self.prefers(cx, tip.height, it))
+        {
+            let interval = cx.timing.slot * cx.chain.snapshot_blocks() as u32;
+            let download = Download::new(cx.now, *best, cx.timing.overdue);
+            self.stage = Stage::Fetching(Box::new(download), cx.now + interval);
+            cx.effects.count(Counter::SnapshotsBegun, 1);
+        }
+        match &mut self.stage {
+            Stage::Fetching(download, _) if download.manifest().header.height <= tip.height => {
+                self.stage = Stage::Idle
+            }
+            Stage::Fetching(download, _) => {
+                for (peer, request) in download.poll(cx.now, |count| view.peers.draw_likely(cx, count)) {
+                    cx.effects.send(peer, Message::Snapshot(tidewater_snapshot::Message::Want(request)));
+                }
+            }
+            Stage::Idle | Stage::Restoring => {}
+        }
+    }
+
+    /// Whether to fetch the snapshot of `manifest`, instead of what we are doing.
+    fn prefers(&self, cx: &Context, tip: Height, manifest: &Manifest) -> bool {
+        match &self.stage {
+            Stage::Idle => manifest.header.height.saturating_sub(tip) > longest_walk(cx, tip),
+            // Peers keep the last but one, which is worth finishing if that is nearer than beginning again.
+            Stage::Fetching(download, _) => {
+                let is_promising = download.is_half_done() && is_moving(cx, download);
+                let grace = if is_promising { cx.chain.snapshot_blocks() } else { 0 };
+                manifest.header.height > download.manifest().header.height + grace
+            }
+            Stage::Restoring => false,
+        }
+    }
+}
+
+/// The most blocks that are fetched one by one from the height `tip`. A leap gives up the blocks that we hold whole, so it
+/// is only for one who lacks more than it has, or more than it would keep.
+fn longest_walk(cx: &Context, tip: Height) -> Height {
+    tip.min(cx.tuning.retained_blocks).max(cx.chain.snapshot_blocks())
+}
+
+fn is_moving(cx: &Context, download: &Download) -> bool {
+    cx.now < download.moved_at() + cx.timing.stall
+}

@@ -1,0 +1,187 @@
+//! Takes a snapshot at intervals and has it certified, and joins from one when the chain is too far ahead.
+//!
+//! No vote or block waits for anything here. A validator that is still hashing when the next snapshot is due leaves that
+//! one out, and if too many do, it is not certified.
+
+mod joiner;
+mod round;
+
+use std::sync::Arc;
+
+use tidewater_chain::{Header, Height, SnapshotCertificate, ValidatorId};
+use tidewater_ledger::Ledger;
+use tidewater_snapshot::{Attestation, Certified, Done, Fragment, Image, Message, Request, Tally, Work};
+
+use self::joiner::Joiner;
+use self::round::Round;
+use crate::context::Context;
+use crate::view::View;
+use crate::{Counter, Forged, Job};
+
+/// What the other components need to know.
+pub(crate) enum Output {
+    /// These peers sent something forged.
+    Forgers(Vec<ValidatorId>),
+    /// A certified ledger, to go on from.
+    Restored(Box<Ledger>),
+    /// The state that was certified after this block is not ours.
+    Diverged(Header),
+}
+
+/// Our latest snapshot, until it is certified.
+#[derive(Default)]
+enum Own {
+    #[default]
+    None,
+    Hashing,
+    Attesting(Arc<Image>, Round),
+}
+
+#[derive(Default)]
+pub(crate) struct Snapshots {
+    own: Own,
+    /// Our last two that were certified, the newer first. Those who began to fetch the older have time to finish.
+    shelf: Vec<Certified>,
+    tally: Tally,
+    /// The highest certificate that we have verified, whether or not we have its snapshot.
+    best: Option<SnapshotCertificate>,
+    /// A higher one that waits for its check, which is of one at a time.
+    offered: Option<(ValidatorId, Box<SnapshotCertificate>)>,
+    is_checking: bool,
+    joiner: Joiner,
+}
+
+/// Questions.
+impl Snapshots {
+    pub(crate) fn shelf(&self) -> &[Certified] {
+        &self.shelf
+    }
+
+    /// The answer for a peer whose latest is at `height`, or who wants none below it.
+    pub(crate) fn certificate_from(&self, height: Height) -> Option<Message> {
+        self.best.clone().filter(|it| it.height() >= height).map(|it| Message::Certificate(Box::new(it)))
+    }
+
+    pub(crate) fn image(&self, height: Height) -> Option<&Image> {
+        self.shelf.iter().map(|it| &*it.image).find(|image| image.height() == height)
+    }
+
+    /// Whether a snapshot is on its way, so that fetching the blocks below it would be a waste.
+    pub(crate) fn is_arriving(&self, cx: &Context) -> bool {
+        self.joiner.is_arriving(cx)
+    }
+
+    fn best_height(&self) -> Height {
+        self.best.as_ref().map_or(0, SnapshotCertificate::height)
+    }
+}
+
+/// Events.
+impl Snapshots {
+    /// To be called whenever the ledger has a new tip.
+    pub(crate) fn on_tip(&mut self, cx: &mut Context, ledger: &Ledger) {
+        let height = ledger.tip().height;
+        let is_due = height.is_multiple_of(cx.chain.snapshot_blocks());
+        if !is_due || height < self.best_height() {
+            return;
+        }
+        let uncertified = match std::mem::replace(&mut self.own, Own::Hashing) {
+            Own::None => None,
+            Own::Hashing => return cx.effects.count(Counter::SnapshotsLeftOut, 1),
+            Own::Attesting(image, _) => Some(image),
+        };
+        let retired = self.shelf.drain(self.shelf.len().min(1)..).map(|it| it.image).chain(uncertified);
+        cx.effects.run(Job::Snapshot(Work::Hash(Box::new(ledger.snapshot()), retired.collect())));
+    }
+
+    pub(crate) fn on_attestation(&mut self, from: ValidatorId, attestation: Attestation) {
+        self.tally.add(from, attestation);
+    }
+
+    /// One who puts a forgery in the place of a good offer is banned for it, and the good one comes again.
+    pub(crate) fn on_certificate(&mut self, from: ValidatorId, certificate: Box<SnapshotCertificate>) {
+        if certificate.height() > self.offered.as_ref().map_or(self.best_height(), |(_, it)| it.height()) {
+            self.offered = Some((from, certificate));
+        }
+    }
+
+    pub(crate) fn on_fragment(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorId,
+        it: Fragment,
+    ) -> Result<(), Forged> {
+        self.joiner.on_fragment(cx, from, it)
+    }
+
+    pub(crate) fn on_busy(&mut self, cx: &Context, from: ValidatorId, request: Request) {
+        self.joiner.on_busy(cx, from, request);
+    }
+
+    pub(crate) fn on_done(&mut self, cx: &mut Context, done: Done) -> Option<Output> {
+        match done {
+            Done::Hashed(image) => {
+                let digest = image.manifest().digest(&cx.chain.id());
+                let ours =
+                    Attestation { height: image.height(), digest, signature: cx.signer.attest(&digest) };
+                self.tally.add(cx.me, ours);
+                self.own = Own::Attesting(image, Round::new(cx, ours));
+            }
+            Done::Certified(certificate) => {
+                self.is_checking = false;
+                self.best = Some(*certificate);
+            }
+            Done::Forged(forgers) => {
+                self.is_checking = false;
+                forgers.iter().for_each(|&forger| self.tally.remove(forger));
+                return Some(Output::Forgers(forgers));
+            }
+            Done::Restored(ledger) => {
+                self.joiner = Joiner::default();
+                return Some(Output::Restored(ledger));
+            }
+            Done::Unsound(header) => return Some(Output::Diverged(*header)),
+        }
+        self.shelve(cx)
+    }
+
+    /// Settles our latest snapshot, if the best certificate has come as far.
+    fn shelve(&mut self, cx: &mut Context) -> Option<Output> {
+        let Own::Attesting(image, _) = &self.own else { return None };
+        let (image, certificate) =
+            (image.clone(), self.best.clone().filter(|it| it.height() >= image.height())?);
+        self.own = Own::None;
+        if certificate.manifest == image.manifest() {
+            cx.effects.count(Counter::SnapshotsCertified, 1);
+            self.shelf.insert(0, Certified { image, certificate });
+        } else if certificate.height() == image.height() {
+            return Some(Output::Diverged(certificate.manifest.header));
+        }
+        None
+    }
+
+    /// To be called on every tick.
+    pub(crate) fn tick(&mut self, cx: &mut Context, view: View) {
+        if let Own::Attesting(_, round) = &mut self.own {
+            round.go_on(cx, view.peers);
+        }
+        if !self.is_checking
+            && let Some(work) = self.next_check(cx)
+        {
+            self.is_checking = true;
+            cx.effects.run(Job::Snapshot(work));
+        }
+        self.joiner.tick(cx, view, self.best.as_ref().map(|it| &it.manifest));
+    }
+
+    /// Whatever this gives is for a height above the best certificate's.
+    fn next_check(&mut self, cx: &Context) -> Option<Work> {
+        if let Some((from, certificate)) =
+            self.offered.take().filter(|(_, it)| it.height() > self.best_height())
+        {
+            return Some(Work::Check(from, certificate));
+        }
+        let Own::Attesting(image, _) = &self.own else { return None };
+        self.tally.poll(&cx.chain, image.manifest()).map(|it| Work::Certify(Box::new(it)))
+    }
+}

@@ -1,0 +1,52 @@
+# Certified snapshots
+
+## The problem
+
+A validator with an empty disk fetched and executed the whole chain, which at full load grows by 0.9 TB a day. And a balance was one
+validator's word. Both need a root of the ledger that anyone can check against the genesis. The aim was a first vote within 60 s, with 10 million
+accounts under 48,000 transfers a second, at a cost of a percent or two of the processor and none of the wait for a receipt.
+
+## Where the root goes
+
+The first design put the root into a header, some blocks after the state that it is of. Every voter works out the header by itself, so each must have
+the root in time. What does one do that has not?
+
+| it | then |
+|---|---|
+| does not vote | 40% that are slow stall the chain, and they are slow just when it is busiest. One that has restarted has lost the state at that height, and must keep or replay it |
+| votes for the leader's root unchecked | the certificate says nothing of the root |
+| votes if the leader leaves the root out | honest leaders must guess how far the voters have come, and lose their windows when they are wrong |
+
+So the root is in no block. Validators sign it apart, when they are done, and 60% of the stake is a certificate. That takes 1,200 small datagrams
+each way and one pairing a validator, once in 51 s. Nothing in voting, leading or the header changed. The manifest holds the header, so the one certificate
+proves the block too, and a joiner needs no search for a block that names the root. A validator whose own root differs learns that its ledger is wrong.
+
+Over 20% would be enough to include an honest signer. It is 60%, so that a proof of a balance is as hard to forge as a receipt.
+
+The archive's roots are not in the snapshot, as the first design had them. [Its validators count for themselves](../docs/archive.md), and a joiner asks them.
+
+## The tree
+
+| option | for | against |
+|---|---|---|
+| a trie, kept up with every block | a root at every height | about 24 hashes for each of 38,000 accounts a block, on the path to a vote or beside it |
+| pages by account number | no sorting; the genesis's addresses need not travel | cannot prove that an account is empty; its gain is only for accounts of the genesis, which a chain that has run for years has few of |
+| **pages by address, hashed afresh** | one tree serves joining and proofs, of zero too; no state between snapshots; the worst case is the usual one | a sort, and all of it hashed each time |
+
+The first two were not built. Addresses are the senders' to choose, so pages hold a fixed count and not a fixed prefix.
+
+The replay window is kept a second time, as one list for each block in the block's order. That needs no sorting, and consecutive snapshots share the lists.
+Copying its hash tables would have stopped the core thread for tens of milliseconds. Fetching the window's blocks instead would be 786 MB in place of 88.
+
+## Fetching
+
+Blocks are fetched in segments, each from one peer with one path, since a path beside each datagram would take half of it. Here the tree's upper levels
+travel first, 32 hashes to a datagram, for 3% more. Every datagram is then checked by itself, any peer can fill any gap, and nothing unchecked is held.
+
+One wrong guess was found by reading. "Ask anyone but the peer who was asked last" lets two silent peers pass the top fragment between them for ever.
+Peers with equal room now take turns.
+
+## The interval
+
+It is no parameter of the genesis. One was tried, and had only one use: to make it small in tests, where the replay window is small already.
+A shorter one costs more hashing, and a longer one leaves a joiner more blocks: 128 blocks are up to 393 MB beside the snapshot's 541.
