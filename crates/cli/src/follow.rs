@@ -32,6 +32,9 @@ pub(crate) struct Follow {
     /// Where the chain and its indexes are kept. Never a validator's folder
     #[arg(long, value_name = "DIR", default_value = "follower")]
     data_dir: PathBuf,
+    /// Keep only so many of the latest blocks, and fetch older ones when asked for them [default: keep all]
+    #[arg(long, value_name = "N")]
+    retain_blocks: Option<u64>,
     /// Where to serve HTTP
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8700")]
     api: SocketAddr,
@@ -41,10 +44,10 @@ pub(crate) struct Follow {
 
 impl Follow {
     pub(crate) fn run(self, out: Output) -> Result<()> {
-        let Self { sources, genesis, accounts, data_dir, api, daemon } = self;
+        let Self { sources, genesis, accounts, data_dir, retain_blocks, api, daemon } = self;
         daemon.begin(out)?;
         let accounts = accounts.unwrap_or_else(|| genesis.path.with_file_name(ACCOUNTS_FILE));
         let chain = files::read_chain(&genesis.path)?.into();
-        tidewater_follower::run(Config { chain, accounts, data_dir, api, sources })
+        tidewater_follower::run(Config { chain, accounts, data_dir, retain_blocks, api, sources })
     }
 }

@@ -52,6 +52,7 @@ fn follow(dir: &Path, sources: &str) -> Result<()> {
         chain: Chain::from_json(&fs::read(dir.join("genesis.json"))?)?.into(),
         accounts: dir.join("accounts.bin"),
         data_dir: dir.join("data"),
+        retain_blocks: None,
         api: API.parse()?,
         sources: sources.split(',').map(str::parse).collect::<Result<_, _>>()?,
     })
@@ -64,7 +65,7 @@ fn address(number: u64) -> Address {
 /// Writes a genesis into `dir`, and makes full blocks among accounts at random, which is the worst for the index.
 fn invent(dir: &Path) -> Result<(Arc<World>, Vec<FinalBlock>)> {
     let allocations: Vec<_> =
-        (0..ACCOUNTS).map(|n| Allocation { address: address(n), balance: 1 << 30 }).collect();
+        (0..ACCOUNTS).map(|n| Allocation { address: address(n), balance: 200 }).collect();
     let bytes = allocations.iter().flat_map(|it| it.address.0.into_iter().chain(it.balance.to_le_bytes()));
     fs::write(dir.join("accounts.bin"), bytes.collect::<Vec<_>>())?;
     let accounts = Accounts::of(allocations.iter().copied())?;

@@ -12,6 +12,7 @@ use tidewater_node::serve::{Metrics, NEAR_TIP_SLOTS, Notice, Progress};
 use tidewater_store::{Archive, Log, Opened};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::index::Index;
 use crate::outbox::Outbox;
 use crate::sources::{Errands, Proven, SourceId};
 
@@ -36,6 +37,16 @@ pub(crate) enum Input {
     Stop,
 }
 
+/// Blocks are dropped so many at a time.
+const DROP_STEP: Height = 16;
+
+/// What becomes of a block once it is stored: it is indexed, and at last it may be dropped.
+pub(crate) struct History {
+    pub(crate) index: Arc<Index>,
+    pub(crate) nudge_index: SyncSender<()>,
+    pub(crate) retain_blocks: Option<Height>,
+}
+
 pub(crate) struct Core {
     pub(crate) ledger: Ledger,
     pub(crate) outbox: Outbox,
@@ -51,7 +62,7 @@ pub(crate) struct Core {
     /// The height from which to serve.
     goal: Option<Height>,
     errands: Errands,
-    nudge_index: SyncSender<()>,
+    history: History,
     progress: Arc<Progress>,
     metrics: Arc<Metrics>,
 }
@@ -60,7 +71,7 @@ impl Core {
     pub(crate) fn new(
         Opened { log, archive, ledger, recovered }: Opened,
         errands: Errands,
-        nudge_index: SyncSender<()>,
+        history: History,
         progress: Arc<Progress>,
         metrics: Arc<Metrics>,
     ) -> Self {
@@ -74,7 +85,7 @@ impl Core {
             log,
             archive,
             errands,
-            nudge_index,
+            history,
             progress,
             metrics,
         }
@@ -138,11 +149,20 @@ impl Core {
             self.progress.archived.send_replace(height);
         }
         // If it is full, the index has a nudge waiting already.
-        let _ = self.nudge_index.try_send(());
+        let _ = self.history.nudge_index.try_send(());
+        self.drop_old_blocks().context(CANNOT_WRITE)?;
         if self.log.wants_checkpoint() {
             self.log.checkpoint(self.ledger.snapshot());
         }
         self.progress.notify(Notice::Dropped(self.outbox.review(&self.ledger)))
+    }
+
+    /// The index would have to fetch again what it has not read yet.
+    fn drop_old_blocks(&mut self) -> tidewater_store::Result<()> {
+        let Some(retained) = self.history.retain_blocks else { return Ok(()) };
+        let old = self.ledger.tip().height.saturating_sub(retained).min(self.history.index.height());
+        self.log.drop_below(old - old % DROP_STEP + 1)?;
+        self.log.flush()
     }
 
     /// The block's own certificates, from its `proof` or from that of an earlier block.

@@ -7,18 +7,20 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use anyhow::{Result, ensure};
-use tidewater_chain::Chain;
+use tidewater_chain::{Chain, Height};
 use tidewater_client::{Client, Endpoint};
 use tidewater_node::serve::{Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::core::{Core, Input};
+use crate::core::{Core, History, Input};
 use crate::handle::Handle;
 use crate::index::Index;
 use crate::sources::{self, Sources};
 
 /// Clients' batches and questions beyond this many are `busy`. Blocks wait their turn, and are never dropped.
 const MAX_INPUTS: usize = 1024;
+/// So are questions about dropped blocks beyond this many.
+const MAX_RECALLS: usize = 64;
 
 /// How to run a follower.
 #[derive(Debug, Clone)]
@@ -29,6 +31,8 @@ pub struct Config {
     pub accounts: PathBuf,
     /// The folder for the chain and its indexes.
     pub data_dir: PathBuf,
+    /// How many of the latest blocks stay on this disk. `None` is all. Older ones are fetched when they are asked for.
+    pub retain_blocks: Option<Height>,
     /// Where to serve HTTP.
     pub api: SocketAddr,
     /// The APIs of the validators to follow, the nearest first. Other followers will do too.
@@ -52,10 +56,15 @@ pub struct Follower {
 
 impl Follower {
     /// Opens the port and the data folder, and starts the threads.
-    pub fn start(Config { chain, accounts, data_dir, api, sources }: Config) -> Result<Self> {
+    pub fn start(Config { chain, accounts, data_dir, retain_blocks, api, sources }: Config) -> Result<Self> {
         let distinct: HashSet<_> = sources.iter().map(Endpoint::to_string).collect();
         ensure!(!sources.is_empty(), "there is nobody to follow; name the APIs of several validators");
         ensure!(distinct.len() == sources.len(), "a source is named twice; name each once");
+        let least = 2 * chain.replay_window();
+        ensure!(
+            retain_blocks.is_none_or(|blocks| blocks >= least),
+            "a follower needs two replay windows of blocks, to refuse replays and to know what has expired; retain at least {least}"
+        );
         let listener = Listener::bind(api)?;
         let store = tidewater_store::open(&data_dir, chain.clone(), &accounts, rand::random())?;
         ensure!(
@@ -72,13 +81,16 @@ impl Follower {
         let sources = Arc::new(Sources::new(chain.clone(), sources, height));
         let (errands, work) = sources::errands(&sources, inbox.clone());
         let (nudge, nudges) = std::sync::mpsc::sync_channel(1);
-        let core = Core::new(store, errands, nudge, progress.clone(), metrics);
-        let handle = Arc::new(Handle { inbox, sources, validators, index, progress: progress.clone() });
+        let (recalls, questions) = mpsc::channel(MAX_RECALLS);
+        let history = History { retain_blocks, index: index.clone(), nudge_index: nudge };
+        let core = Core::new(store, errands, history, progress.clone(), metrics);
+        let handle =
+            Arc::new(Handle { inbox, recalls, sources, validators, index, progress: progress.clone() });
 
         let (halt, (stop, stopped)) = (Arc::<Halt>::default(), oneshot::channel::<()>());
         let mut threads = Threads { handle: handle.clone(), stop: Some(stop), running: Vec::new() };
         threads.running.push(halt.spawn("core", move || core.run(inputs))?);
-        threads.running.push(halt.spawn("sources", move || work.until(stopped))?);
+        threads.running.push(halt.spawn("sources", move || work.until(questions, stopped))?);
         let (blocks, backend) = (archive.clone(), handle.clone());
         threads
             .running

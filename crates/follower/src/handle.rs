@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Health, Phase, Problem, Status};
+use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, TransferId};
 use tidewater_client::Client;
 use tidewater_node::serve::{Asked, Backend, Mentions, NEAR_TIP_SLOTS, PATIENCE, Progress, Scrape, explain};
@@ -13,10 +14,11 @@ use tokio::time::timeout;
 
 use crate::core::{Core, Input};
 use crate::index::Index;
-use crate::sources::Sources;
+use crate::sources::{Recall, Sources};
 
 pub(crate) struct Handle {
     pub(crate) inbox: mpsc::Sender<Input>,
+    pub(crate) recalls: mpsc::Sender<Recall>,
     pub(crate) sources: Arc<Sources>,
     /// Asks the same sources for what only validators have.
     pub(crate) validators: Client,
@@ -151,6 +153,12 @@ impl Backend for Handle {
             }
             now
         })
+    }
+
+    fn recall(&self, question: Question) -> Asked<'_, Answer> {
+        let (reply, answer) = oneshot::channel();
+        drop(self.recalls.try_send((question, reply)));
+        Box::pin(async { Ok(answer.await.unwrap_or(Answer::Busy)) })
     }
 
     fn mend(&self, block: BlockId) {

@@ -17,9 +17,10 @@ use anyhow::{Context, Result};
 use fjall::config::FilterPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::RwLock;
+use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Address, Block, Height};
 use tidewater_node::serve::{Backend, Mentions, report_failure};
-use tidewater_store::Archive;
+use tidewater_store::{Archive, Error};
 use tokio::sync::watch;
 
 /// About seven minutes. Longer eras cost more to write, and shorter ones more to search.
@@ -192,11 +193,21 @@ impl Index {
         nudges: &Receiver<()>,
         backend: &dyn Backend,
     ) -> Result<()> {
+        let waiter = tokio::runtime::Builder::new_current_thread().build()?;
         while nudges.try_recv() != Err(TryRecvError::Disconnected) {
             if self.is_damaged.swap(false, Relaxed) {
                 self.start_afresh()?;
             }
-            match archive.block(self.height() + 1).inspect_err(|error| report_failure(error, backend)) {
+            let height = self.height() + 1;
+            // Only an index that has lost keys can lack a block that the log has dropped.
+            let block = match archive.block(height) {
+                Err(Error::Pruned { .. }) => match waiter.block_on(backend.recall(Question::Block(height))) {
+                    Ok(Answer::Block(block, _)) => Ok(Some(block)),
+                    _ => Ok(None),
+                },
+                held => held.inspect_err(|error| report_failure(error, backend)),
+            };
+            match block {
                 Ok(Some(block)) => self.add(&block).with_context(|| self.advice())?,
                 Ok(None) | Err(_) => drop(nudges.recv()),
             }

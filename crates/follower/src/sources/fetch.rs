@@ -52,19 +52,22 @@ pub(super) async fn mend(
     core: mpsc::Sender<Input>,
 ) {
     while let Some(height) = damaged.recv().await {
-        let lowest = watch::Sender::new(height);
-        let _ = core.send(Input::Mended(fetch(sources.clone(), height, lowest.subscribe()).await)).await;
+        let _ = core.send(Input::Mended(alone(sources.clone(), height).await)).await;
         // Those who read it meanwhile have reported it again.
         let _ = damaged.try_recv();
     }
 }
 
+/// Fetches a block that waits for no other.
+pub(super) async fn alone(sources: Arc<Sources>, height: Height) -> Proven {
+    fetch(sources, height, watch::Sender::new(height).subscribe()).await
+}
+
 /// Waits until the block at `height` exists, and does not give up until it has it.
 async fn fetch(sources: Arc<Sources>, height: Height, mut lowest: watch::Receiver<Height>) -> Proven {
     let _ = sources.frontier.subscribe().wait_for(|frontier| frontier.height >= height).await;
-    let mut ranked: Vec<_> = sources.all.iter().collect();
-    ranked.sort_by_cached_key(|source| source.rank());
-    let mut waiting: VecDeque<_> = ranked.into_iter().map(|source| (source, Duration::ZERO)).collect();
+    let mut waiting: VecDeque<_> =
+        sources.ranked().into_iter().map(|source| (source, Duration::ZERO)).collect();
     let (mut asked, mut slots) = (FuturesUnordered::new(), 1);
     loop {
         if let Some((source, pause)) = waiting.pop_front() {

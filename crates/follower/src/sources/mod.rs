@@ -1,9 +1,10 @@
 //! The validators that we follow. Any of them may lie, stall or die, and one that does none of these is enough.
 //!
 //! Each is [watched](watch) for the proofs of new blocks, which are small. A block's transfers are [fetched](fetch) from
-//! only one. Clients' transfers are [relayed](relay) on a stream to each.
+//! only one. Clients' transfers are [relayed](relay) on a stream to each. Blocks that we have dropped are [recalled](recall).
 
 mod fetch;
+mod recall;
 mod relay;
 mod source;
 mod watch;
@@ -17,6 +18,7 @@ use tidewater_chain::{Block, Chain, FinalityProof, Header, Height, Transfer, Ver
 use tidewater_client::{CachingVerifier, Endpoint, Timing};
 use tokio::sync::{mpsc, oneshot};
 
+pub(crate) use self::recall::Recall;
 use self::source::Source;
 use crate::core::Input;
 
@@ -59,6 +61,13 @@ impl Sources {
 
     pub(crate) fn frontier(&self) -> Header {
         *self.frontier.borrow()
+    }
+
+    /// The likeliest to be quick comes first.
+    fn ranked(&self) -> Vec<&Source> {
+        let mut ranked: Vec<_> = self.all.iter().collect();
+        ranked.sort_by_cached_key(|source| source.rank());
+        ranked
     }
 
     pub(crate) fn describe(&self) -> Vec<SourceStatus> {
@@ -110,8 +119,8 @@ pub(crate) fn errands(sources: &Arc<Sources>, core: mpsc::Sender<Input>) -> (Err
 }
 
 impl Work {
-    /// Runs until the sender of `stop` is dropped.
-    pub(crate) fn until(self, stop: oneshot::Receiver<()>) -> Result<()> {
+    /// Also answers `questions`, and runs until the sender of `stop` is dropped.
+    pub(crate) fn until(self, questions: mpsc::Receiver<Recall>, stop: oneshot::Receiver<()>) -> Result<()> {
         let Self { sources, core, relays, damaged } = self;
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.thread_name("worker").enable_all().build()?.block_on(async {
@@ -120,6 +129,7 @@ impl Work {
                 tokio::spawn(watch::watch(sources.clone(), id));
                 tokio::spawn(relay::relay(sources.clone(), id, transfers, core.clone()));
             }
+            tokio::spawn(recall::serve(sources.clone(), questions));
             tokio::spawn(set_goal(sources.clone(), core.clone()));
             tokio::spawn(fetch::mend(sources.clone(), damaged, core.clone()));
             tokio::spawn(fetch::follow(sources, core));

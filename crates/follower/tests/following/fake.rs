@@ -12,10 +12,10 @@ use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tidewater_api::{BlockQuery, BlocksQuery, FinalBlock, HEARTBEAT_INTERVAL};
+use tidewater_api::{BlockQuery, BlocksQuery, FinalBlock, HEARTBEAT_INTERVAL, SlotStatus, TransferStatus};
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{Batch, Block, Claim, Finality, FinalityProof, Header, Height, Transfer};
-use tidewater_client::Endpoint;
+use tidewater_chain::{Batch, Block, Claim, Finality, FinalityProof, Header, Height, Transfer, TransferId};
+use tidewater_client::{Endpoint, ProvenBlock};
 use tokio::sync::watch;
 
 pub(crate) struct World {
@@ -61,6 +61,8 @@ impl World {
             .route("/v1/status", get(status))
             .route("/v1/blocks/{height}", get(block))
             .route("/v1/blocks", get(proofs))
+            .route("/v1/slots/{slot}", get(slot))
+            .route("/v1/transfers/{id}", get(look_up))
             .route("/v1/transfers/stream", post(submit));
         let router = router.with_state(Source { world: self.clone(), conduct });
         tokio::spawn(async move {
@@ -109,7 +111,8 @@ impl Source {
         }
     }
 
-    fn frame(&self, height: Height, whole: bool) -> Option<Vec<u8>> {
+    /// The block as this source tells it.
+    fn block(&self, height: Height, whole: bool) -> Option<FinalBlock> {
         let mut block = match self.conduct {
             Conduct::Inventing => {
                 self.world.seal(&Header { height: height - 1, ..Header::GENESIS }, Vec::new(), &[0, 1, 2])
@@ -121,7 +124,11 @@ impl Source {
         {
             alter(&self.world, &mut block);
         }
-        let mut frame = Vec::new();
+        Some(block)
+    }
+
+    fn frame(&self, height: Height, whole: bool) -> Option<Vec<u8>> {
+        let (block, mut frame) = (self.block(height, whole)?, Vec::new());
         FinalBlock::write_frame(&block.proof, block.transfers.as_deref().filter(|_| whole), &mut frame);
         Some(frame)
     }
@@ -149,6 +156,34 @@ async fn block(
         Conduct::Stalling => Body::from_stream(start.chain(stream::pending())),
         _ => frame.into(),
     })
+}
+
+/// No slot is skipped, so a block's slot is its height.
+async fn slot(State(source): State<Source>, Path(slot): Path<u64>) -> Json<SlotStatus> {
+    Json(
+        source
+            .block(slot, true)
+            .map_or(SlotStatus::Undecided { slot }, |it| SlotStatus::Final { slot, proof: it.proof }),
+    )
+}
+
+/// A source that alters blocks gives the first block's first receipt for any id, and a stale one knows none.
+async fn look_up(
+    State(Source { world, conduct }): State<Source>,
+    Path(id): Path<TransferId>,
+) -> Json<TransferStatus> {
+    let chain = &*world.test.chain;
+    let receipt = (1..=world.height()).find_map(|height| {
+        let proven = ProvenBlock::check(world.block(height)?, height, chain).ok()?;
+        proven.receipt(match conduct {
+            Conduct::Altering(_) => 0,
+            Conduct::Stale(_) => return None,
+            _ => proven.block().body().ids().iter().position(|held| *held == id)?,
+        })
+    });
+    Json(
+        receipt.map_or(TransferStatus::Unknown { id }, |it| TransferStatus::Final { id, receipt: it.into() }),
+    )
 }
 
 async fn proofs(State(source): State<Source>, Query(query): Query<BlocksQuery>) -> Body {

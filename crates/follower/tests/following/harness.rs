@@ -16,6 +16,7 @@ use crate::fake::{Conduct, World};
 pub(crate) struct Stage {
     pub(crate) world: Arc<World>,
     pub(crate) follower: Option<Follower>,
+    pub(crate) retain_blocks: Option<Height>,
     dir: TempDir,
 }
 
@@ -37,9 +38,14 @@ pub(crate) async fn eventually<T>(what: &str, mut look: impl AsyncFnMut() -> Opt
 
 impl Stage {
     pub(crate) fn new(blocks: Height) -> Self {
+        Self::on(TestChain::new(&[1; 5]), blocks)
+    }
+
+    pub(crate) fn on(test: TestChain, blocks: Height) -> Self {
         let stage = Self {
-            world: World::new(TestChain::new(&[1; 5])),
+            world: World::new(test),
             follower: None,
+            retain_blocks: None,
             dir: tempfile::tempdir().unwrap(),
         };
         let accounts = stage
@@ -77,8 +83,14 @@ impl Stage {
             sources.push(self.world.serve(conduct).await);
         }
         let (chain, api) = (self.world.test.chain.clone(), ([127, 0, 0, 1], 0).into());
-        let config =
-            Config { chain, accounts: self.path("accounts.bin"), data_dir: self.path("data"), api, sources };
+        let config = Config {
+            chain,
+            accounts: self.path("accounts.bin"),
+            data_dir: self.path("data"),
+            retain_blocks: self.retain_blocks,
+            api,
+            sources,
+        };
         self.follower = Some(Follower::start(config).unwrap());
     }
 

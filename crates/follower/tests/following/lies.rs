@@ -12,7 +12,7 @@ fn parent(world: &World, block: &FinalBlock) -> Header {
     world.block(block.proof.header.height - 1).map_or(Header::GENESIS, |it| it.proof.header)
 }
 
-fn forgers() -> [Conduct; 6] {
+pub(crate) fn forgers() -> [Conduct; 6] {
     [
         Conduct::Altering(|_, block| block.transfers.as_mut().unwrap()[0].payment.amount += 1),
         Conduct::Altering(|_, block| block.transfers = None),

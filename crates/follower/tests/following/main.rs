@@ -4,4 +4,5 @@ mod disk;
 mod fake;
 mod harness;
 mod lies;
+mod retention;
 mod serving;

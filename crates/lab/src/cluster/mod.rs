@@ -26,6 +26,7 @@ use self::usage::Sampler;
 use crate::fault::{Disk, Fault};
 use crate::plan::{GENESIS_FILE, Plan};
 use crate::record::{Happening, INSIDE_DIR, Log, host_log};
+use crate::scenario::Scenario;
 use crate::{files, seed};
 
 /// Dropping it kills the processes. They also die with the thread that started them.
@@ -177,6 +178,11 @@ impl Cluster {
         command.args(["--api", &self.plan.address(id), "--sources", &sources.join(",")]);
         command.arg("--genesis").arg(self.plan.dir.join(GENESIS_FILE));
         command.arg("--data-dir").arg(&self.members[&id].data);
+        // Every second one keeps no more than it must, or than the validators do.
+        if (id - self.plan.followers().start) % 2 == 1 {
+            let Scenario { retain_blocks, replay_window, .. } = self.plan.scenario;
+            command.args(["--retain-blocks", &retain_blocks.max(2 * replay_window).to_string()]);
+        }
         Ok(command)
     }
 

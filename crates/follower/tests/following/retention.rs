@@ -1,0 +1,65 @@
+//! A follower that keeps only the latest blocks.
+
+use std::time::Duration;
+
+use tidewater_api::{Code, SlotStatus, TransferStatus};
+use tidewater_chain::Chain;
+use tidewater_chain::testing::TestChain;
+
+use crate::fake::Conduct;
+use crate::harness::{Stage, eventually};
+use crate::lies::forgers;
+
+/// It has followed 60 blocks and dropped the first.
+async fn pruned() -> Stage {
+    let test = TestChain::new(&[1; 5]);
+    let mut genesis = test.chain.genesis().clone();
+    genesis.parameters.replay_window = 10;
+    let mut stage = Stage::on(TestChain { chain: Chain::reopen(genesis).unwrap().into(), ..test }, 60);
+    stage.retain_blocks = Some(20);
+    stage.follow(&[Conduct::Honest]).await;
+    let id = stage.truth()[0].id(&stage.world.test.chain.id());
+    eventually("it drops blocks", async || {
+        stage.grow(1);
+        stage.caught_up().await;
+        stage.endpoint().transfer(&id, None).await.err().filter(|it| it.code() == Some(Code::ExpiryNeeded))
+    })
+    .await;
+    stage
+}
+
+#[tokio::test]
+async fn dropped_blocks_come_back_from_the_one_honest_source_even_for_a_new_index() {
+    let mut stage = pruned().await;
+    stage.stop();
+    std::fs::remove_dir_all(stage.path("data/statements")).unwrap();
+    stage.follow(&[&forgers()[..5], &[Conduct::Stale(0), Conduct::Honest]].concat()).await;
+    stage.assert_true().await;
+
+    let (endpoint, old) = (stage.endpoint(), stage.truth()[4]);
+    let Ok(TransferStatus::Final { receipt, .. }) = endpoint.submit(&old, Duration::ZERO).await else {
+        panic!()
+    };
+    assert_eq!((receipt.transfer, receipt.verify(&*stage.world.test.chain)), (old, Ok(())));
+    assert_eq!(
+        endpoint.slot(2).await,
+        Ok(SlotStatus::Final { slot: 2, proof: stage.world.block(2).unwrap().proof })
+    );
+}
+
+#[tokio::test]
+async fn it_calls_nothing_expired_on_the_word_of_a_source() {
+    let mut stage = pruned().await;
+    stage.follow(&[forgers()[0], Conduct::Stale(0)]).await;
+    stage.caught_up().await;
+    let (endpoint, old) = (stage.endpoint(), stage.truth()[4]);
+    let id = old.id(&stage.world.test.chain.id());
+    assert_eq!(endpoint.submit(&old, Duration::ZERO).await.unwrap_err().code(), Some(Code::Unavailable));
+    assert_eq!(
+        endpoint.transfer(&id, Some(old.payment.expires)).await.unwrap_err().code(),
+        Some(Code::Unavailable)
+    );
+
+    let recent = stage.world.test.transfer(7, 1, 1, 0, stage.world.height());
+    assert_eq!(endpoint.submit(&recent, Duration::ZERO).await.unwrap_err().code(), Some(Code::Expired));
+}
