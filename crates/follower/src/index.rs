@@ -9,11 +9,13 @@
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use fjall::compaction::Leveled;
 use fjall::config::FilterPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::RwLock;
@@ -33,6 +35,8 @@ const ERAS_CHECKED: u64 = 64;
 const ADDRESS_BYTES: usize = 12;
 const MEMTABLE_BYTES: u64 = 32 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
+/// With the default of 4, merging writes half as much again.
+const TABLES_PER_MERGE: u8 = 12;
 /// Both are below what the database waits at, which is 20 and 4.
 const MAX_UNMERGED_TABLES: usize = 16;
 const MAX_UNWRITTEN_TABLES: usize = 2;
@@ -81,6 +85,7 @@ impl Keys {
             KeyspaceCreateOptions::default()
                 .filter_policy(FilterPolicy::disabled())
                 .max_memtable_size(MEMTABLE_BYTES)
+                .compaction_strategy(Arc::new(Leveled::default().with_l0_threshold(TABLES_PER_MERGE)))
         };
         let keys = Self { keyspace: database.keyspace("mentions", options)?, database };
         let last =
