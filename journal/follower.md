@@ -40,12 +40,36 @@ EPYC of 32 cores with a load average of 30 to 100, so the times are rough. There
 | redb 5, a B-tree, synced every tenth block | 1 to 100; 201 to 300 | 175 ms; 444 ms | 20 MB; 77 MB |
 | fjall 3, a log-structured tree, in one era | 1 to 1,024; 1,025 to 2,048 | 140; 309 | 5.2; 8.8 |
 | fjall, eras of 256 blocks | 2,049 to 3,072 | 136 | 5.4 |
-| **fjall, eras of 1,024** | 2,049 to 3,072 | 186 | 6.5 |
+| fjall, eras of 1,024 | 2,049 to 3,072; 5,121 to 6,144 | 186; 184 | 6.5; 6.7 |
+| the same, with the writer waiting for each merge, as at the chain's pace | 1,025 to 2,048 | 298 | 10.4 |
+| **the same, merging 12 tables at a time, not 4** | 1,025 to 2,048 | 210 | 7.0 |
+| the same, with eras of 256 | 1,025 to 2,048 | 124 | 4.9 |
 
 The B-tree fell behind the chain within two minutes. The log-structured tree also grew dearer, for every merge writes old keys again. With the era first in the key, old keys
-are left alone. The price is one seek for each era searched, 77,000 for a year. SQLite is a B-tree too, and RocksDB needs a C++ compiler; neither was tried.
+are left alone. The price is one seek for each era searched, 77,000 for a year, which is why eras are not shorter still. SQLite is a B-tree too, and RocksDB needs a C++ compiler; neither was tried.
 
 **A wrong guess.** Eras were 4,096 blocks at first, which is the second row: too long to help.
 
 **Found by accident.** The machine's disk filled during that row's run. One of fjall's threads stopped, and the writer, which was waiting for it, waited for ever. A follower would have
 served ever older statements, and hung when told to stop. It now does that waiting itself, and looks for a failure meanwhile.
+
+## What full blocks cost
+
+`benches/full_blocks.rs`, one run, on the same machine at a load average near 12, before tables were merged 12 at a time. The follower was held to two cores. There were
+ten million accounts, and 200 blocks for each row. Its two sources were stand-ins on loopback.
+
+| | |
+|---|---|
+| catching up, until all is indexed | 12.8 full blocks a second, on 1.92 cores |
+| one block every 400 ms | 0.74 cores; receipts 51 ms after the block was to be had, p99 125, at most 137 |
+| memory | 1,116 MB at most |
+
+400 blocks are less than an era, so the index was cheaper than it will be. By the table above it settles near half a core, which puts the whole at about one. That sum is an estimate.
+
+**Not measured:** full blocks from real validators. `scenarios/bench-follower.toml` was tried twice, at low priority, while other work held the load average above 100. The validators
+carried under a tenth of the load and missed the two seconds, and the generator ran late, so both runs are void.
+
+## Keeping less
+
+A follower that drops blocks fetches them again from its sources. A block proves itself, but a transfer's absence does not: showing it takes a whole replay window of blocks, up to a
+gigabyte, for any client who asks. So such a follower says `unavailable`, and leaves that proof to the client, which knows how to make it.
