@@ -74,6 +74,7 @@ A page whose design has since been *replaced* says so at its top.
 - [Dust: bounding the accounts](dust.md): the least balance
 - [The log: a short sync before each vote](log.md): what a vote waits for
 - [The id index: sorted runs](id-index.md): finding any transfer by its id
+- [The coded archive](archive.md): shares of old blocks, and why they need no certificate
 
 ## Restarts
 

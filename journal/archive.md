@@ -1,0 +1,42 @@
+# The coded archive
+
+With every block full a disk grew by 0.9 TB a day, at each of 1,200 validators. Other chains prune and give old blocks up, but promise 3 says that any honest validator
+can return any final block. [docs/archive.md](../docs/archive.md) describes what was built. This is why.
+
+The frame was given: under 20% may say falsely that they hold their shares, and another 20% may vanish. So 80% must hold theirs before anyone drops a block, and any 40% must decode.
+
+## No certificate
+
+The plan was a BLS certificate for each volume: 80% sign the root, and the certificate is kept and passed on. It would have needed sums, a search for bad signatures, a second
+file, and a way to spread it. Working out who *reads* it showed that nobody needs one.
+
+- To drop, a validator needs to know that 80% hold their shares. It can ask them, for links are authenticated. That is 2,400 small datagrams for each 26 s, beside the thousands a second of live blocks.
+- To read, it needs the true root. It made that itself, or else any 20% of the stake can tell it, since all honest validators make the same one.
+- A volume that has *not* reached 80% must be readable too. With a fifth gone for good and the liars silent none ever will, and one who joins from a snapshot must still serve it. So the second way was needed in any case.
+
+A roll call is also stronger. A certificate says what was so on the day of coding, and the roll what is so a day later, when the blocks are about to go. What is lost: a stranger cannot check that
+a volume was held, and a validator that falls behind cannot drop on the strength of others' old words.
+
+## What is coded, and when
+
+| choice | why not the other |
+|---|---|
+| A volume is coded as soon as it is ripe, not as it leaves the retention | Its blocks are still in the page cache, operators who retain more hold nobody up, and stragglers have a day. The price is that the cost shows from the first minute. |
+| Stripes of about a block | One code over a volume would make one block cost 245 MB to read. One stripe for each block would make an empty block cost 1,200 hashes. |
+| A Merkle path for each cell | A path for each datagram would be a third of it, and one for each piece as much on the disk. A cell has one sender, so a bad one still names its liar. |
+| Certificates stay whole at every validator | They differ between validators, so they cannot be coded to one root. Keeping one for each volume would save 23 GB a year of 700, but old receipts would carry up to 63 headers, and one-round certificates would be lost. |
+| A coded index, 8 bytes a transfer | With only the expiry, finding a transfer takes the 256 blocks that could hold it: 1 GB. The index costs 5% more disk, and makes it five stripes of 256 KB. Finding one by its id alone would take a stripe of every volume. |
+| Pieces by rounding up | Rounding down lets many small validators hold 40% and no piece. Rounding up is always safe, and wastes up to a piece each, so the units are made finer until the waste is a tenth. |
+| The disk is lent through a trait, not driven by events | The archivist has a thread to itself, so it may wait for the disk. That spared a state for each read, and the simulator still runs the same code. |
+
+Not built: a two-dimensional code, with which a lost share costs about its own size to remake, and not the whole history. At 40% in each direction it takes well over three times the history.
+
+## What it costs
+
+MEASURED
+
+## Wrong guesses
+
+- "The log can be cut at the first block that is kept." Blocks are not written in order: one who catches up logs live blocks long before their turn. So the log notes for each file the highest slot that begins in it.
+- "Only the newest checkpoint matters." A restart may fall back to an older one, which needs its own replay window. The room therefore comes back about two windows late.
+- "A damaged share is thrown away and made again." If most validators have one bad cell each in the same volume, that loses it, though every stripe could still be decoded. The file now stays until its successor is synced.
