@@ -26,14 +26,31 @@ a volume was held, and a validator that falls behind cannot drop on the strength
 | A Merkle path for each cell | A path for each datagram would be a third of it, and one for each piece as much on the disk. A cell has one sender, so a bad one still names its liar. |
 | Certificates stay whole at every validator | They differ between validators, so they cannot be coded to one root. Keeping one for each volume would save 23 GB a year of 700, but old receipts would carry up to 63 headers, and one-round certificates would be lost. |
 | A coded index, 8 bytes a transfer | With only the expiry, finding a transfer takes the 256 blocks that could hold it: 1 GB. The index costs 5% more disk, and makes it five stripes of 256 KB. Finding one by its id alone would take a stripe of every volume. |
-| Pieces by rounding up | Rounding down lets many small validators hold 40% and no piece. Rounding up is always safe, and wastes up to a piece each, so the units are made finer until the waste is a tenth. |
+| Pieces by rounding up | Rounding down lets many small validators hold 40% and no piece. Rounding up is always safe, and wastes up to a piece each, so the units are made finer until the waste is 8%, which keeps shares and catalogues together under three times full blocks. |
 | The disk is lent through a trait, not driven by events | The archivist has a thread to itself, so it may wait for the disk. That spared a state for each read, and the simulator still runs the same code. |
 
 Not built: a two-dimensional code, with which a lost share costs about its own size to remake, and not the whole history. At 40% in each direction it takes well over three times the history.
 
 ## What it costs
 
-MEASURED
+All on one shared 32-core Xeon with SHA instructions, and while the code still allowed 2.75 times a stripe.
+
+| `cargo bench -p tidewater-archive`, a full block, median | 16 validators | 1,200 |
+|---|---|---|
+| code it, and hash every cell | 7.3 ms | 12.4 ms |
+| decode it from spare pieces alone | 12 ms | 29 ms |
+
+**Processor and memory.** Seven real validators on one site took 48,000/s for 170 s, with a replay window of 64, 75 blocks retained and their data in memory. The archive's thread used 0.037 cores of each
+validator's 0.76, which is 4.9%. By the benchmark, 1,200 would add 0.01. Memory stayed between 214 and 277 MB, p99 was 451 ms, and the log began to give its room back after 150 s. There was no run without the archive beside it.
+
+**Disk and reading.** Two runs of `bench-archive.toml`, with 16 validators on five continents, are void as measures of time: others had the machine at a load of 90 to 110, and the first broke promise 4.
+In the second the largest validator's shares were 160 MB of 1,564 in all, which is 47 bytes a transfer where the log and its index take 172. Fifteen dropped blocks, nine of them full, came back in 0.5 to 1.7 s, starved as it was.
+The run of 20 minutes with 300 blocks retained has not been made.
+
+**1,200 archivists** in one test, on a model network with a round trip of 200 ms and no limit on bandwidth or processor: all had dropped a volume after 1.9 s, and none had sent over 70 KB for it. A full block came back
+in 0.42 s. With a fifth of the validators gone and a fifth dripping or silent it took 1.1 s, and 2.5 s for one that had to get the catalogue first.
+
+**Faults.** `archive.toml` and `archive-return.toml` first ran at a load of 100. Every block came back, but both broke promise 4 and left transfers unanswered. At a load of 20 to 30, unchanged, both passed.
 
 ## Wrong guesses
 

@@ -29,7 +29,7 @@ pub struct Code {
 
 impl Code {
     /// The stake is cut into equal units, and each validator gets a piece for every unit that it has begun. So any 40% of
-    /// the stake has 40% of the units' worth of pieces. Finer units waste less in rounding, and ten for each validator
+    /// the stake has 40% of the units' worth of pieces. Finer units waste less in rounding, and thirteen for each validator
     /// are always fine enough.
     pub fn new(committee: &Committee) -> Self {
         let with_units = |units: usize| {

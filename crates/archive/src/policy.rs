@@ -13,7 +13,7 @@ pub(crate) const STRIPE_KEYS: usize = 1 << 15;
 /// The cells of this share of the stake decode.
 pub(crate) const DECODING_PERCENT: u64 = quorum::SOME_ALIVE;
 /// All cells together, in percent of their stripe. 250 would do, but a piece cannot be split between two validators.
-pub(crate) const MOST_CODED_PERCENT: usize = 275;
+pub(crate) const MOST_CODED_PERCENT: usize = 270;
 /// What one datagram carries of a cell or a catalogue.
 pub const CHUNK_BYTES: usize = 1376;
 pub(crate) const MAX_CATALOGUE_BYTES: usize = 64 * CHUNK_BYTES;

@@ -68,5 +68,5 @@ fn the_code_is_pinned() {
     let code = Code::new(TestChain::new(&[19, 20, 7, 31, 23]).chain.committee(0));
     let (_, leaves) = code.encode(&stripe(600_001), 0);
     let root: Hash = merkle::Tree::new(&leaves).root();
-    assert_eq!(root.to_string(), "2d8b308edaaab38477c19753641f33d399f0c794d97ecc2e65ec80e780a41d1b");
+    assert_eq!(root.to_string(), "af985c4713e417fc59732e5ec5c8430af567091083da45d9a3991768660da5d6");
 }

@@ -182,3 +182,35 @@ fn no_number_that_a_peer_names_does_harm() {
     world.start(3);
     (1..=LAST).for_each(|height| world.check(3, Question::Block(height), height));
 }
+
+/// Prints what the journal gives: `cargo test -p tidewater-archive -- --ignored --nocapture`.
+#[test]
+#[ignore = "1,200 validators code a full block, which takes a minute"]
+fn twelve_hundred_drop_and_rebuild() {
+    let stakes: Vec<_> = (1..=1200).map(|rank| (1e6 / f64::from(rank).sqrt()) as u64).collect();
+    let mut world = World::new(&stakes, &[24_000, 0, 0, 0]);
+    while world.members.iter().any(|member| member.disk.first == 1) {
+        world.run_for(0.1);
+    }
+    let sent = world.members.iter().map(|member| member.sent_bytes).max();
+    let kept: usize = world.members.iter().map(|member| member.disk.files[&0].len()).sum();
+    println!("all have dropped it after {:?}, sent {sent:?} bytes at most, and keep {kept}", world.now);
+    let time = |world: &mut World, id, what: &str| {
+        let asked_at = world.now;
+        world.check(id, Question::Block(1), 1);
+        println!("{what}: {:?}", world.now - asked_at);
+    };
+    time(&mut world, 1199, "all are well");
+    for id in 0..1190 {
+        match id % 10 {
+            3 | 8 => world.stop(id),
+            4 => world.members[id].lie = drip,
+            9 => world.members[id].lie = silence,
+            _ => {}
+        }
+    }
+    time(&mut world, 1198, "two fifths are gone or lying");
+    world.members[1197].disk.files.clear();
+    world.start(1197);
+    time(&mut world, 1197, "and it has no catalogue");
+}
