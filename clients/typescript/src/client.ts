@@ -90,7 +90,10 @@ export class Client {
    * A verified receipt, however old. `undefined` proves nothing: nobody has one yet. Give `{ id, expires }` for a
    * transfer that may be older than the blocks which validators keep whole.
    */
-  async receipt(transfer: string | { id: string; expires: number }, signal?: AbortSignal): Promise<Receipt | undefined> {
+  async receipt(
+    transfer: string | { id: string; expires: number },
+    signal?: AbortSignal,
+  ): Promise<Receipt | undefined> {
     const id = Hash.read(typeof transfer === "string" ? transfer : transfer.id);
     const query = typeof transfer === "string" ? "" : `?expires=${u64.read(transfer.expires)}`;
     const question = (api: Api) => this.#requestReceipt(api, id, `/v1/transfers/${id}${query}`);
