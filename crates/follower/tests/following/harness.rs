@@ -63,11 +63,16 @@ impl Stage {
         self.dir.path().join(name)
     }
 
-    /// Adds blocks. Two in three have the shop paying, being paid and paying itself, among others' transfers.
+    /// Adds blocks. In turn the shop pays, is paid and pays itself; has no part; only pays; and is only paid.
     pub(crate) fn grow(&self, blocks: Height) {
         for _ in 0..blocks {
             let height = self.world.height() + 1;
-            let pairs = &[(2, 3), (0, 1), (4, 5), (1, 2), (1, 1)][..if height % 3 == 2 { 1 } else { 5 }];
+            let pairs: &[_] = match height % 4 {
+                1 => &[(2, 3), (0, 1), (4, 5), (1, 2), (1, 1)],
+                2 => &[(2, 3)],
+                3 => &[(4, 5), (1, 2)],
+                _ => &[(0, 1)],
+            };
             let pay = |&(from, to)| {
                 self.world.test.transfer(from, to, 1 + from + height, height.into(), height + 9)
             };
