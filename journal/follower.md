@@ -22,6 +22,9 @@ ever, or through a later one each time, so that the log never had a certificate.
 **What a validator risks.** The API's thread was [shared fairly](crowds.md) already, but not the line: a request of a hundred bytes brings 3.8 MB. So whole blocks
 now have a budget of their own, as large as repair's. A client is charged when its block leaves, not when it asks, or one that asks and hangs up could spend it all.
 
+Four validators carried 10,000 transfers a second, a quarter of them through a follower, while 100 connections read blocks from one of them for 40 s. The crowd got 32.2 MB/s.
+The follower took 142 of its 150 blocks from the other three, no slot was skipped, and the p99 was 574 ms. That was one run, on loopback, where no line can fill: it shows the budget, not the harm without it.
+
 ## Transfers
 
 A validator's verdict has no proof, and its receipt is no sooner than our own block. So the follower reads the answers only to know that the stream is alive.
@@ -68,6 +71,11 @@ ten million accounts, and 200 blocks for each row. Its two sources were stand-in
 
 **Not measured:** full blocks from real validators. `scenarios/bench-follower.toml` was tried twice, at low priority, while other work held the load average above 100. The validators
 carried under a tenth of the load and missed the two seconds, and the generator ran late, so both runs are void.
+
+## Planted bugs
+
+Four were planted, and the tests missed one: an index without senders. In the tests' chain, the account was paid in every block in which it paid, so those blocks were read anyway.
+The checker caught it in a real run. The chain now has blocks of each kind, and the tests catch it too.
 
 ## Keeping less
 
