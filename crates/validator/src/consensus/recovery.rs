@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewater_chain::{BlockId, Claim, SignedVote, Signers, Slot, ValidatorId, Vote, Window, quorum};
-use tidewater_votor::Votor;
+use tidewater_votor::{SKIP_AHEAD_WINDOWS, Votor};
 
 use super::collectors;
 use super::outlook::Outlook;
@@ -67,7 +67,12 @@ impl Recovery {
             ask_for_gaps(cx, peers, outlook);
         }
         let of_parent = parent.and_then(|parent| lack_of_parent(votor, parent));
-        let lacks = [self.lack_of_outcome(cx, outlook), lack_of_progress(cx, outlook), of_parent];
+        let lacks = [
+            self.lack_of_outcome(cx, outlook),
+            lack_of_progress(cx, outlook),
+            lack_of_skip(cx, outlook),
+            of_parent,
+        ];
         let earliest = lacks.iter().flatten().map(|lack| lack.slot).min();
         if std::mem::replace(&mut self.lacking, earliest) != earliest {
             (self.gap, self.next_ask) = (Duration::ZERO, self.next_ask.min(cx.now + cx.timing.retry));
@@ -105,17 +110,22 @@ impl Recovery {
 
 /// The chain's next certificate. It is due at once if others seem to have it.
 fn lack_of_progress(cx: &Context, outlook: Outlook) -> Option<Lack> {
-    let is_due = is_left_out(cx, outlook) || is_trailing(outlook) || outlook.progress.is_overdue(cx.now);
+    let is_due = is_trailing(outlook) || outlook.progress.is_overdue(cx.now);
     is_due.then(|| Lack { slot: outlook.progress.awaited(), awaited: None })
 }
 
-/// Whether the others are skipping our window without us, and a certificate may have passed us by. We have no vote
-/// there to grow overdue, and if we lead next they are already waiting.
-fn is_left_out(cx: &Context, Outlook { votor, progress }: Outlook) -> bool {
-    let slot = progress.awaited();
-    let is_skipping = || cx.committee().reaches(votor.skip_stake(slot), quorum::SOME_ALIVE);
-    let has_skipped = |other| other != slot && votor.is_skip_certified(other);
-    votor.first_vote(slot).is_none() && (Window::of(slot).slots().any(has_skipped) || is_skipping())
+/// The first skip certificate that may have passed us by, in the window in play or one that is skipped ahead. We have no
+/// vote there to grow overdue, and if we lead next the others will be waiting as soon as that window comes up.
+fn lack_of_skip(cx: &Context, Outlook { votor, progress }: Outlook) -> Option<Lack> {
+    let is_left_out = |&slot: &Slot| {
+        let is_skipping = || {
+            slot == progress.awaited() && cx.committee().reaches(votor.skip_stake(slot), quorum::SOME_ALIVE)
+        };
+        let has_skipped = || Window::of(slot).slots().any(|other| votor.is_skip_certified(other));
+        votor.first_vote(slot).is_none() && !votor.is_certified(slot) && (has_skipped() || is_skipping())
+    };
+    let last = votor.ready_window().plus(SKIP_AHEAD_WINDOWS).last();
+    (progress.awaited()..=last).find(is_left_out).map(|slot| Lack { slot, awaited: None })
 }
 
 /// Whether the chain has gone far past a slot that we have no certificate for, with nothing final to jump to.

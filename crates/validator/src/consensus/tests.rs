@@ -135,6 +135,17 @@ fn a_standstill_is_about_the_slot_in_play_though_an_old_one_has_no_certificate()
     assert_eq!(bench.consensus.resend(&mut bench.cx, &bench.peers), Some(in_play));
 }
 
+#[test]
+fn one_who_has_no_vote_there_asks_at_once_for_the_rest_of_a_window_that_is_skipped_ahead() {
+    let asks = [2, 4].map(|certified| {
+        let mut bench = Bench::new(&[1; VALIDATORS]);
+        Window::of(9).slots().take(certified).for_each(|slot| bench.certify(Claim::Skip(slot)));
+        bench.consensus.recover(&mut bench.cx, &bench.peers, None, false);
+        bench.sent().iter().any(|it| matches!(it, Message::Ask(_)))
+    });
+    assert_eq!(asks, [true, false]);
+}
+
 /// The skip certificates of a window come one by one, long after our votes, so something is overdue all the while.
 #[test]
 fn asks_that_have_grown_rare_are_prompt_again_for_the_next_certificate_that_is_lacking() {
