@@ -53,6 +53,7 @@ The witnesses' mend is enough for such disks, so no seed needed timeouts to grow
 | 864935, on 6495713 | honest leaders | After a restart of all, most had voted to the end of one window, and so were no witnesses in the next. Its leader had not yet claimed it, and made blocks that nobody could vote for. | A leader that resumes gives up the next window, claimed or not. The turn is still lost, but at once. |
 | the test `relapse`, its seed 5, after those | bounded state | A search for old certificates brought some that were newer than any in the pool. They went to the ledger alone, which ran 137 slots ahead while the pool kept them all. | The pool gets them too. |
 | 6202477, on b00ff44 | honest leaders | Gossip brought a validator that was waiting for its fence two of a window's four skip certificates. It looked for such gaps only once the window was in play, and then its own late vote hid this one for 260 ms. It led next. | It looks as far as windows are skipped ahead. |
+| 540397, 544799 and 6212710, on 366e4aa | no spinning | A leader handed itself a pile of 72,000 transfers by a forwarder's least credit, one datagram's worth in each call. | Credit does not apply to our own. |
 
 The first mend makes that failure rarer, not impossible: one whom gossip passes by still depends on whom it asks. Having late holders send their votes all the same would
 close most of what is left, but it adds datagrams when they are already late.

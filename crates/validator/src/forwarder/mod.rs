@@ -18,6 +18,7 @@ use self::outbox::Outbox;
 use crate::context::Context;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::peers::Peers;
+use crate::policy::forwarder::MAX_AT_ONCE;
 use crate::view::View;
 use crate::{Admission, Counter, Message, Note, Recipients, Time};
 
@@ -141,8 +142,9 @@ impl Forwarder {
         // Between all validators that is a block, or a slot of the load, however unequal their parts are. A backlog counts
         // for nothing, but a load that rises need not wait until blocks have shown it.
         let inflow = if self.outbox.is_congested(cx.now) { 0 } else { self.courier.inflow(cx.now) };
-        self.courier
-            .aim(cx.leader(window), self.outbox.usual_per_block().max(inflow) + TRANSFERS_PER_MESSAGE);
+        let credit = self.outbox.usual_per_block().max(inflow) + TRANSFERS_PER_MESSAGE;
+        // Nothing is unanswered when we lead ourselves, so little credit would only cut a backlog into crumbs.
+        self.courier.aim(cx.leader(window), if cx.leader(window) == cx.me { MAX_AT_ONCE } else { credit });
         window
     }
 
