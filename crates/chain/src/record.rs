@@ -19,7 +19,7 @@ pub enum Record {
         /// The transfers.
         batch: Arc<Batch>,
     },
-    /// A block. If it is already stored as final, this copy replaces a damaged one.
+    /// A block whose signatures are good. If it is already stored as final, this copy replaces a damaged one.
     Block {
         /// Its header.
         header: Header,

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidewater_chain::{Batch, Block, BlockId, Claim, Finality, Header, Record, SliceHeader, Slot, Window};
+use tidewater_chain::{
+    Batch, Block, BlockId, Claim, Finality, Header, PartId, Record, SliceHeader, Slot, Window,
+};
 use tidewater_ledger::{Ledger, Rejection};
 use tidewater_rotor::Contents;
 use tidewater_votor::Votor;
@@ -20,14 +22,16 @@ pub(crate) struct Executor {
     /// The resolver says in it which blocks it wants.
     pub(super) held: Held,
     incoming: BTreeMap<Slot, Incoming>,
+    /// The records of the fetched blocks that are being checked. A restart takes the blocks in the log for checked.
+    unlogged: BTreeMap<BlockId, Record>,
     outputs: VecDeque<Output>,
 }
 
 impl Executor {
-    /// `logged` are the blocks above the ledger's tip that the log gave back.
+    /// `logged` are the blocks above the ledger's tip that the log gave back. Their signatures are good.
     pub(super) fn new(cx: &mut Context, ledger: Ledger, logged: Vec<Arc<Block>>) -> Self {
-        let (incoming, outputs) = Default::default();
-        let mut executor = Self { held: Held::new(ledger.tip().slot), ledger, incoming, outputs };
+        let (incoming, unlogged, outputs) = Default::default();
+        let mut executor = Self { held: Held::new(ledger.tip().slot), ledger, incoming, unlogged, outputs };
         for block in logged {
             executor.outputs.push_back(Output::Header { block: block.id(), parent: block.header().parent });
             executor.held.hold(block, Standing::Signed);
@@ -120,12 +124,22 @@ impl Executor {
         self.held.on_header(block, header);
     }
 
-    /// Takes a block that has been fetched and written. One that is proven final needs no more checks.
-    pub(super) fn on_fetched(&mut self, cx: &mut Context, block: Arc<Block>, batches: Vec<Arc<Batch>>) {
+    /// Takes a block that has been fetched, and whose transfers have been written as these `parts`. One that is proven final
+    /// needs no more checks.
+    pub(super) fn on_fetched(
+        &mut self,
+        cx: &mut Context,
+        block: Arc<Block>,
+        batches: &[Arc<Batch>],
+        parts: Vec<PartId>,
+    ) {
         let (id, parent) = (block.id(), block.header().parent);
+        let record = Record::Block { header: *block.header(), parts };
         if self.held.is_proven(id) {
+            cx.effects.write(record);
             return self.held.hold(block, Standing::Final);
         }
+        self.unlogged.insert(id, record);
         self.outputs.push_back(Output::Header { block: id, parent });
         let unchecked = batches.iter().filter(|_| !self.held.is_notarized(id));
         let checks = unchecked.map(|batch| cx.effects.check_signatures(Source::Fetched(id), batch)).sum();
@@ -138,6 +152,7 @@ impl Executor {
         self.held
             .set_standing(block, if checks == 0 { Standing::Signed } else { Standing::Checking(checks) });
         if checks == 0 {
+            self.unlogged.remove(&block).into_iter().for_each(|record| cx.effects.write(record));
             self.execute_waiting(cx);
         }
     }
@@ -222,6 +237,7 @@ impl Executor {
     pub(crate) fn finalize(&mut self, block: &Block) -> Result<(), Rejection> {
         self.ledger.finalize(block)?;
         self.held.advance(block.id());
+        self.unlogged.retain(|it, _| it.slot > block.id().slot);
         Ok(())
     }
 

@@ -136,9 +136,9 @@ impl Resolver {
         cx.effects.count(Counter::BlocksFetched, 1);
         cx.effects.note(Note::Fetched(id));
         let parts = batches.iter().filter_map(|batch| cx.effects.write_part(id.slot, batch)).collect();
-        cx.effects.write(Record::Block { header, parts });
-        if id.slot > cx.tip_slot {
-            executor.on_fetched(cx, block, batches);
+        match id.slot > cx.tip_slot {
+            true => executor.on_fetched(cx, block, &batches, parts),
+            false => cx.effects.write(Record::Block { header, parts }),
         }
     }
 
