@@ -460,7 +460,7 @@ impl Validator {
     /// As a leader we tell ourselves what we would tell another forwarder.
     fn mind_own_queue(&mut self) {
         let queue = self.leader.queue_for(&self.cx, self.cx.me, self.block_limit());
-        self.forwarder.on_queue(&self.cx, queue);
+        self.forwarder.on_queue(&self.cx, &self.peers, self.cx.me, queue);
     }
 
     fn block_limit(&self) -> usize {

@@ -382,7 +382,7 @@ pub(crate) mod forwarder {
     /// How many transfers one review looks at. Even a full outbox is gone through in under a second.
     pub(crate) const REVIEWED_AT_ONCE: usize = 4096;
 
-    /// While leaders are congested, we hold only this many times what a block has lately taken from us, and this many times
+    /// While leaders are congested, we hold back only this many times what a block has lately taken from us, and this many times
     /// an equal share of a block. Every validator does so, which bounds the whole chain's backlog however many there are.
     /// Without the equal share, one whose transfers wait a little longer than the others' would get less and less in.
     pub(crate) const USUAL_BLOCKS: usize = 2;

@@ -83,6 +83,10 @@ impl Courier {
         ids.into_iter().rev().for_each(|id| self.unsent.push_front(id));
     }
 
+    pub(super) fn unsent(&self) -> usize {
+        self.unsent.len()
+    }
+
     /// How many new transfers have come in the last slot.
     pub(super) fn inflow(&self, now: Time) -> usize {
         self.arrivals.partition_point(|&at| now < at + self.timing.slot)
@@ -131,15 +135,8 @@ impl Courier {
         self.next_number
     }
 
-    /// Says whether this answers a datagram that was waiting for it. Each transfer that is taken earns credit for another,
-    /// unless the leader has enough to be going on with. Then we `pause`, and start over.
-    pub(super) fn on_taken(
-        &mut self,
-        now: Time,
-        from: ValidatorId,
-        runs: Vec<RangeInclusive<u32>>,
-        pause: Duration,
-    ) -> bool {
+    /// Says whether this answers a datagram that was waiting for it. Each transfer that is taken earns credit for another.
+    pub(super) fn on_taken(&mut self, now: Time, from: ValidatorId, runs: Vec<RangeInclusive<u32>>) -> bool {
         let line = &mut self.line;
         let mut is_news = false;
         for run in runs.into_iter().filter(|run| line.leader == Some(from) && !run.is_empty()) {
@@ -150,10 +147,14 @@ impl Courier {
                 (line.silent_since, line.tries, is_news) = (now, 0, true);
             }
         }
-        if is_news && !pause.is_zero() {
-            (line.paused_until, line.given, line.earned) = (now + pause, 0, 0);
-        }
         is_news
+    }
+
+    /// `leader` has enough to be going on with. If it is the one that we send to, we start over at that time.
+    pub(super) fn pause(&mut self, leader: ValidatorId, until: Time) {
+        if self.line.leader == Some(leader) {
+            (self.line.paused_until, self.line.given, self.line.earned) = (until, 0, 0);
+        }
     }
 
     /// The transfers to send again.

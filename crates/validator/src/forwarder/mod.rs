@@ -72,7 +72,7 @@ impl Forwarder {
                 ledger.check_funds(payment, self.outbox.promised_by(&payment.sender))
             {
                 refusal(rejection)
-            } else if !self.outbox.has_room(cx.now, &payment.sender, equal_share) {
+            } else if !self.outbox.has_room(cx.now, &payment.sender, self.courier.unsent(), equal_share) {
                 Admission::Busy { retry_after: cx.timing.slot }
             } else {
                 self.outbox.insert(*id, *transfer, height);
@@ -101,15 +101,18 @@ impl Forwarder {
         numbers: Vec<RangeInclusive<u32>>,
         queue: Duration,
     ) {
-        // More is to arrive when the leader has half a slot's work left.
-        let early_by = queue.saturating_sub(peers.one_way(cx, from) * 2 + cx.timing.slot / 2);
-        if self.courier.on_taken(cx.now, from, numbers, early_by.min(cx.timing.slot * 2)) {
-            self.on_queue(cx, queue);
+        if self.courier.on_taken(cx.now, from, numbers) {
+            self.on_queue(cx, peers, from, queue);
         }
     }
 
-    /// If the leader, who may be us, has more than its next block can take, clients may have to wait.
-    pub(crate) fn on_queue(&mut self, cx: &Context, queue: Duration) {
+    /// Our next transfer would wait so long at `leader`, who may be us. More is to arrive when it has half a slot's work
+    /// left. If it has more than its next block can take, clients may have to wait.
+    pub(crate) fn on_queue(&mut self, cx: &Context, peers: &Peers, leader: ValidatorId, queue: Duration) {
+        let early_by = queue.saturating_sub(peers.one_way(cx, leader) * 2 + cx.timing.slot / 2);
+        if !early_by.is_zero() {
+            self.courier.pause(leader, cx.now + early_by.min(cx.timing.slot * 2));
+        }
         if queue >= cx.timing.slot {
             self.outbox.on_congestion(cx.now + cx.timing.congestion);
         }

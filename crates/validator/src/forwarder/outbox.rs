@@ -113,15 +113,17 @@ impl Outbox {
         self.tally.senders.get(sender).map_or(0, |&(_, amount)| amount)
     }
 
-    /// `equal_share` is a block's transfers, divided among all validators.
-    pub(super) fn has_room(&self, now: Time, sender: &Address, equal_share: usize) -> bool {
-        let room = match self.is_congested(now) {
-            true => self.usual_per_block() * USUAL_BLOCKS + equal_share * EQUAL_BLOCKS,
-            false => 3 * MAX_BLOCK_TRANSFERS,
-        };
-        let waiting = self.tally.waiting;
+    /// Whether we take another transfer of `sender`, while the courier has so many `unsent`. `equal_share` is a block's
+    /// transfers, divided among all validators.
+    ///
+    /// Under congestion only the unsent count. If those on their way did, a slow way would leave leaders with too little.
+    pub(super) fn has_room(&self, now: Time, sender: &Address, unsent: usize, equal_share: usize) -> bool {
         let is_light = || self.tally.senders.get(sender).is_none_or(|&(count, _)| count < LIGHT_SENDER);
-        self.pending.len() < MAX_PENDING && (waiting < room * 3 / 4 || (waiting < room && is_light()))
+        let fits = |held: usize, room: usize| held < room * 3 / 4 || (held < room && is_light());
+        let small_room = self.usual_per_block() * USUAL_BLOCKS + equal_share * EQUAL_BLOCKS;
+        self.pending.len() < MAX_PENDING
+            && fits(self.tally.waiting, 3 * MAX_BLOCK_TRANSFERS)
+            && (!self.is_congested(now) || fits(unsent.min(self.tally.waiting), small_room))
     }
 
     /// Takes a transfer that could be paid at the final `height`.

@@ -128,3 +128,16 @@ fn a_new_load_goes_out_at_once_but_a_backlog_must_earn_its_credit() {
     Window(1).slots().for_each(|slot| sender.0.certify(Claim::Skip(slot)));
     assert_eq!(sender.sent_after(1_000).len(), 1);
 }
+
+#[test]
+fn under_congestion_only_what_we_hold_back_makes_us_busy() {
+    let mut sender = Sender::new();
+    let (leader, mut amounts) = (sender.0.cx.leader(Window(1)), (1..).map(|amount| (amount, 9)));
+    let mut taken_of = |sender: &mut Sender, count| {
+        let verdicts = sender.admit(&Vec::from_iter(amounts.by_ref().take(count)));
+        verdicts.into_iter().filter(|it| *it == Admission::Pending).count()
+    };
+    assert_eq!((taken_of(&mut sender, 800), sender.sent_after(0).len()), (800, 100));
+    sender.answer(leader, 1, 500);
+    assert_eq!(taken_of(&mut sender, 200), 150);
+}

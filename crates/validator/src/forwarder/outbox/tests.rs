@@ -68,7 +68,7 @@ impl Desk {
     }
 
     fn has_room(&self) -> bool {
-        self.outbox.has_room(Time::ZERO, &self.test.allocations[2].address, 8)
+        self.outbox.has_room(Time::ZERO, &self.test.allocations[2].address, 0, 8)
     }
 }
 
