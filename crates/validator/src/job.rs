@@ -18,8 +18,10 @@ pub enum Lane {
     Votes,
     /// Our own slices. A leader whose slices waited behind checks would be taken for dead just when it is busiest.
     Slices,
-    /// All else.
+    /// What must be done before a block can be executed or filled, and the search for liars when many lie at once.
     Workers,
+    /// What can wait for the processor. Others may check a block's signatures for us, but only we can relay and vote.
+    Background,
 }
 
 /// What a run of signatures belongs to.
@@ -128,7 +130,8 @@ impl Job {
             // A search for liars is long, and there is only one thread for votes.
             Self::Votes(check) if !check.is_search() => Lane::Votes,
             Self::Encode { .. } => Lane::Slices,
-            _ => Lane::Workers,
+            Self::Votes(_) | Self::Rebuild(_) | Self::Hash(..) | Self::Forwarded(_) => Lane::Workers,
+            Self::Signatures(_) | Self::Finality(..) => Lane::Background,
         }
     }
 

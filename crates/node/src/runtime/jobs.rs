@@ -16,6 +16,7 @@ pub(super) struct Jobs {
     pub(super) votes: Pool,
     pub(super) slices: Pool,
     pub(super) others: Pool,
+    pub(super) background: Pool,
 }
 
 impl Jobs {
@@ -24,12 +25,13 @@ impl Jobs {
             Lane::Votes => self.votes.push(job),
             Lane::Slices => self.slices.push(job),
             Lane::Workers => self.others.push(job),
+            Lane::Background => self.background.push(job),
         }
     }
 
     pub(super) fn cancel(&self, source: Source) {
-        let spared = self.others.queue.put(|queue| queue.cancel(source));
-        self.others.backlog.fetch_sub(spared, Relaxed);
+        let spared = self.background.queue.put(|queue| queue.cancel(source));
+        self.background.backlog.fetch_sub(spared, Relaxed);
     }
 
     /// How many are waiting or running.
@@ -42,7 +44,7 @@ impl Jobs {
     }
 
     fn pools(&self) -> impl Iterator<Item = &Pool> {
-        [&self.votes, &self.slices, &self.others].into_iter()
+        [&self.votes, &self.slices, &self.others, &self.background].into_iter()
     }
 }
 

@@ -36,6 +36,9 @@ use crate::metrics::Metrics;
 /// The API takes notices as fast as they come. So many unread means that its thread is stuck.
 const MAX_NOTICES: usize = 16_384;
 
+/// A machine that is short of time should drop checks that others will make, and not pieces, votes or its own blocks.
+const CHECKER_NICENESS: i32 = 10;
+
 /// What a runtime is made of.
 pub(crate) struct Parts {
     pub(crate) chain: Arc<Chain>,
@@ -97,8 +100,13 @@ impl Runtime {
         runtime.spawn(halt, "votes", |it| it.jobs.votes.serve(&it.verifier, &it.inbox, None))?;
         runtime.spawn(halt, "worker", |it| it.jobs.slices.serve(&it.verifier, &it.inbox, None))?;
         for _ in 0..workers {
-            let watch = watch.clone();
-            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&it.verifier, &it.inbox, watch))?;
+            let [for_worker, for_checker] = [watch.clone(), watch.clone()];
+            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&it.verifier, &it.inbox, for_worker))?;
+            runtime.spawn(halt, "checker", |it| {
+                // Best effort. On Linux it is this thread's alone.
+                let _ = rustix::process::nice(CHECKER_NICENESS);
+                it.jobs.background.serve(&it.verifier, &it.inbox, for_checker)
+            })?;
         }
         runtime.spawn(halt, "core", |_| core.run())?;
         Ok((runtime, notices))
