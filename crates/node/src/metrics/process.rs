@@ -6,8 +6,19 @@ use std::path::Path;
 use rustix::param::{clock_ticks_per_second, page_size};
 
 /// The names of the threads that last as long as the validator. The rest, such as a checkpoint's, are "other".
-const ROLES: [&str; 10] =
-    ["core", "votes", "worker", "disk", "reader", "http", "http-read", "net-receive", "net-send", "other"];
+const ROLES: [&str; 11] = [
+    "core",
+    "votes",
+    "worker",
+    "checker",
+    "disk",
+    "reader",
+    "http",
+    "http-read",
+    "net-receive",
+    "net-send",
+    "other",
+];
 const OTHER: usize = ROLES.len() - 1;
 
 /// Clock ticks for each role. It remembers them so that rounding never makes a counter fall.
