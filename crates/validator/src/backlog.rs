@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::policy::flow::RESTLESS_LAPS;
 use crate::{Source, Time};
 
 /// The time from one look at the workers to the next.
@@ -18,9 +19,9 @@ struct Lap {
 pub(crate) struct Pace {
     /// The work done a second.
     pub(crate) per_s: f64,
-    /// They had no rest, and a job has waited long. So that is all that they can do, whoever sent the work and however it
-    /// was timed. Workers that merely stumbled have rested.
-    pub(crate) is_behind: bool,
+    /// The same over the last few laps in which they had no rest, if a job has waited long. That is all that they can do,
+    /// whoever sent the work and however it was timed. Workers that merely stumbled have rested.
+    pub(crate) utmost_per_s: Option<f64>,
 }
 
 /// The jobs of one source, or of none, are taken to end in the order in which they began, which is nearly so.
@@ -29,6 +30,8 @@ pub(crate) struct Backlog {
     /// When each unfinished job was handed out, its source, and how much work it is.
     waiting: VecDeque<(Time, Option<Source>, usize)>,
     lap: Lap,
+    /// The work done a second in the last laps without rest, the latest first.
+    restless: VecDeque<f64>,
 }
 
 impl Backlog {
@@ -43,8 +46,10 @@ impl Backlog {
         self.lap.done += place.and_then(|place| self.waiting.remove(place)).map_or(0, |(.., work)| work);
     }
 
+    /// What others have done for us counts as done, for a block may be as large as we can get through in either way.
     pub(crate) fn on_cancelled(&mut self, source: Source) {
-        self.waiting.retain(|&(_, it, _)| it != Some(source));
+        self.lap.done += self.waiting.iter().filter(|it| it.1 == Some(source)).map(|it| it.2).sum::<usize>();
+        self.waiting.retain(|it| it.1 != Some(source));
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -56,6 +61,9 @@ impl Backlog {
         let lap = std::mem::replace(&mut self.lap, Lap { since: now, ..Lap::default() });
         let is_behind = self.waiting.front().is_some_and(|&(begun, ..)| now >= begun + behind);
         let per_s = lap.done as f64 / (now - lap.since).as_secs_f64().max(f64::EPSILON);
-        Pace { per_s, is_behind: is_behind && !lap.has_rested }
+        self.restless.push_front(per_s);
+        self.restless.truncate(if lap.has_rested { 0 } else { RESTLESS_LAPS });
+        let mean = self.restless.iter().sum::<f64>() / self.restless.len() as f64;
+        Pace { per_s, utmost_per_s: (is_behind && !lap.has_rested).then_some(mean) }
     }
 }

@@ -415,6 +415,9 @@ pub(crate) mod flow {
     /// What we can carry is judged by the best of so many slots, which is more than liars often lead in a row.
     pub(crate) const REMEMBERED_SLOTS: usize = 12;
 
+    /// Certificates spare us work in lumps, so the speed of workers who are behind is taken over so many slots.
+    pub(crate) const RESTLESS_LAPS: usize = 3;
+
     /// A link of 5 Mbit/s carries blocks of this size, and growth from here to a full block takes half a minute.
     pub(crate) const LEAST_CAPACITY: u16 = 250;
 

@@ -151,9 +151,9 @@ impl Flow {
     fn look(&mut self, cx: &mut Context) -> Report {
         let (signs, lost_percent) = (std::mem::take(&mut self.signs), self.losses.percent());
         let lap = cx.effects.backlog().end_lap(cx.now, cx.timing.slot);
-        let carried = lap.per_s * cx.timing.slot.as_secs_f64();
+        let in_a_slot = |per_s: f64| per_s * cx.timing.slot.as_secs_f64();
         self.carried.truncate(REMEMBERED_SLOTS - 1);
-        self.carried.push_front(carried);
+        self.carried.push_front(in_a_slot(lap.per_s));
 
         let is_host_behind = signs.is_link_behind || cx.effects.is_disk_behind(cx.now, cx.timing.slot);
         // Loss and lateness come of bad wires and of liars too, and then a smaller block cures nothing. And queues that do
@@ -165,10 +165,10 @@ impl Flow {
 
         let most_carried = self.most_carried();
         let retreat = |capacity: f64| (most_carried * RETREAT).min(capacity / GROWTH);
-        adjust(&mut self.host_capacity, |capacity| match (lap.is_behind, is_host_behind) {
-            (true, _) => carried * RETREAT,
-            (false, true) => retreat(capacity),
-            (false, false) => f64::MAX,
+        adjust(&mut self.host_capacity, |capacity| match lap.utmost_per_s {
+            Some(per_s) => in_a_slot(per_s) * RETREAT,
+            None if is_host_behind => retreat(capacity),
+            None => f64::MAX,
         });
         adjust(&mut self.network_capacity, |capacity| {
             // What one leader can feign costs only a step, which the others' slots more than win back.

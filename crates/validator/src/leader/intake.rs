@@ -109,7 +109,7 @@ impl Intake {
         self.deadline().filter(|&due| now >= due)?;
         self.jobs += 1;
         // Small jobs keep a slice from waiting behind them; a backlog needs large ones, which spend less time in queues.
-        let size = (self.unchecked.len() / 8).clamp(*JOB_TRANSFERS.end(), BACKLOG_JOB_TRANSFERS);
+        let size = (self.unchecked.len() / MAX_JOBS).clamp(*JOB_TRANSFERS.end(), BACKLOG_JOB_TRANSFERS);
         // Where blocks are small the workers are slow, and a block must not wait long behind a job.
         Some(self.take_unchecked((size * block_limit / MAX_BLOCK_TRANSFERS).max(*JOB_TRANSFERS.start())))
     }
