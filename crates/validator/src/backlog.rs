@@ -1,8 +1,8 @@
 //! How far behind our own workers are, and how fast they work while they are.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::{BTreeSet, VecDeque};
 
+use crate::policy::Timing;
 use crate::policy::flow::RESTLESS_LAPS;
 use crate::{Source, Time};
 
@@ -12,6 +12,8 @@ struct Lap {
     since: Time,
     done: usize,
     has_rested: bool,
+    /// A block was notarized before our checks of it were done.
+    was_spared: bool,
 }
 
 /// How the workers did in a lap.
@@ -47,18 +49,29 @@ impl Backlog {
     }
 
     /// What others have done for us counts as done, for a block may be as large as we can get through in either way.
-    pub(crate) fn on_cancelled(&mut self, source: Source) {
+    pub(crate) fn on_spared(&mut self, source: Source) {
         self.lap.done += self.waiting.iter().filter(|it| it.1 == Some(source)).map(|it| it.2).sum::<usize>();
+        self.lap.was_spared = true;
+    }
+
+    pub(crate) fn on_cancelled(&mut self, source: Source) {
         self.waiting.retain(|it| it.1 != Some(source));
+    }
+
+    /// Those that have jobs waiting.
+    pub(crate) fn sources(&self) -> BTreeSet<Source> {
+        self.waiting.iter().filter_map(|&(_, source, _)| source).collect()
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 
-    /// How the workers have done since the last call. A job that has waited `behind` has waited long.
-    pub(crate) fn end_lap(&mut self, now: Time, behind: Duration) -> Pace {
+    /// How the workers have done since the last call.
+    pub(crate) fn end_lap(&mut self, now: Time, timing: &Timing) -> Pace {
         let lap = std::mem::replace(&mut self.lap, Lap { since: now, ..Lap::default() });
+        // Where the chain waits for our checks, a slot's lateness is all that the timeouts allow, and too late to report.
+        let behind = if lap.was_spared { timing.slot } else { timing.behind };
         let is_behind = self.waiting.front().is_some_and(|&(begun, ..)| now >= begun + behind);
         let per_s = lap.done as f64 / (now - lap.since).as_secs_f64().max(f64::EPSILON);
         self.restless.push_front(per_s);

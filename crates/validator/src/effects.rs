@@ -66,10 +66,16 @@ impl Effects {
         Signatures::of(source, batch).map(|part| self.run(Job::Signatures(part))).count()
     }
 
-    /// A certificate has made the checks of `source` needless.
+    /// A notarization has made the checks of `source` needless.
+    pub(crate) fn spare_checks(&mut self, source: Source) {
+        self.backlog.on_spared(source);
+        self.count(Counter::BlocksUnchecked, 1);
+        self.cancel_checks(source);
+    }
+
+    /// Nothing waits for the checks of `source` any more.
     pub(crate) fn cancel_checks(&mut self, source: Source) {
         self.backlog.on_cancelled(source);
-        self.count(Counter::BlocksUnchecked, 1);
         self.push(Command::Cancel(source));
     }
 

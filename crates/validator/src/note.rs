@@ -82,6 +82,7 @@ counters! {
     RepairsRefused "repairs_refused" "Repair requests dropped for being over budget.",
     PieceRequests "piece_requests" "Requests that we sent for pieces of a live slice.",
     BlocksUnchecked "blocks_unchecked" "Blocks that were notarized before we had checked all of their signatures.",
+    ChecksAbandoned "checks_abandoned" "Blocks whose signatures we stopped checking because the chain had passed them by.",
     BlocksFetched "blocks_fetched" "Blocks that we fetched by their hash.",
     Reforwarded "reforwarded" "Transfers sent to a further leader because they went missing.",
     ForwardsLost "forwards_lost" "Transfers sent again because their datagram was not acknowledged.",

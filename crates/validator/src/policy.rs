@@ -16,6 +16,8 @@ pub(crate) struct Timing {
     pub(crate) jitter: Duration,
     /// Δ_timeout: how late a block may be.
     pub(crate) late: Duration,
+    /// How long our oldest job may have waited before we count as behind: a few slices' worth.
+    pub(crate) behind: Duration,
     /// How long a report holds. One comes every slot while it is needed, and two may be lost.
     pub(crate) report_life: Duration,
     /// How long a leader may go without starting a slice.
@@ -82,6 +84,7 @@ impl Timing {
             tick: ms * 20,
             jitter: ms * 40,
             late: ms * 480,
+            behind: ms * 100,
             report_life: slot * 3,
             quiet: ms * 480,
             longest_way: ms * 160,
@@ -376,6 +379,10 @@ pub(crate) mod forwarder {
 
     /// The most transfers sent in one go, however much credit there is.
     pub(crate) const MAX_AT_ONCE: usize = 256 * TRANSFERS_PER_MESSAGE;
+
+    /// The most credit that all forwarders together get for a load that blocks have yet to show. It reaches a leader before
+    /// that can answer, and takes an eighth of a second on a link of 1 Gbit/s.
+    pub(crate) const RISE_CREDIT: usize = 4 * MAX_BLOCK_TRANSFERS;
 
     pub(crate) const MAX_PENDING: usize = 8 * MAX_BLOCK_TRANSFERS;
 

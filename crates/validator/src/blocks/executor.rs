@@ -15,7 +15,7 @@ use super::held::{Held, Standing};
 use super::incoming::{Incoming, Made, OwnSlice};
 use crate::context::Context;
 use crate::policy::blocks::{BEHIND_SLOTS, KEPT_SLOTS};
-use crate::{Note, Source};
+use crate::{Counter, Note, Source};
 
 pub(crate) struct Executor {
     ledger: Ledger,
@@ -222,10 +222,29 @@ impl Executor {
     fn on_notarized(&mut self, cx: &mut Context, block: BlockId) {
         self.held.notarize(block);
         if let Some((_, Standing::Checking(_))) = self.held.get(block) {
-            cx.effects.cancel_checks(Source::Fetched(block));
+            cx.effects.spare_checks(Source::Fetched(block));
             self.await_checks(cx, block, 0);
         }
         self.advance(cx, block.slot);
+    }
+
+    /// Gives up the slices of slots that are skipped or have a block, and all needless checks. Those go before the checks of later
+    /// slots, and a leader can leave a window's worth behind. A block that is wanted after all is fetched.
+    pub(super) fn drop_needless(&mut self, cx: &mut Context, votor: &Votor) {
+        let held = &self.held;
+        for (&slot, incoming) in self.incoming.iter_mut().filter(|(slot, _)| !held.wants_any_in(**slot)) {
+            if votor.is_skip_certified(slot) || held.in_slot(slot).next().is_some() {
+                incoming.close();
+            }
+        }
+        let is_needless = |source: &Source| match *source {
+            Source::Slices(slot) => !self.incoming.get(&slot).is_some_and(Incoming::is_open),
+            Source::Fetched(block) => !matches!(held.get(block), Some((_, Standing::Checking(_)))),
+        };
+        for source in cx.effects.backlog().sources().into_iter().filter(is_needless) {
+            cx.effects.count(Counter::ChecksAbandoned, 1);
+            cx.effects.cancel_checks(source);
+        }
     }
 
     /// Takes verified certificates.

@@ -84,6 +84,10 @@ impl Held {
         self.wanted.get(block).is_some()
     }
 
+    pub(super) fn wants_any_in(&self, slot: Slot) -> bool {
+        self.wanted.has_any_in(slot)
+    }
+
     pub(crate) fn is_proven(&self, block: BlockId) -> bool {
         self.proven.contains_key(&block)
     }

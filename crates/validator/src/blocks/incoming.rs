@@ -94,7 +94,8 @@ enum State {
     Open,
     /// Its leader has signed something that no honest one would.
     Void,
-    Made,
+    /// Its block is made, or the slot has no more use for one.
+    Closed,
 }
 
 /// One slot's slices.
@@ -139,7 +140,7 @@ impl Incoming {
     }
 
     fn take(&mut self, (slot, index): (Slot, u8), last: bool, basis: Basis, slice: Slice) {
-        if self.state != State::Open || self.made.is_some() || index < self.first {
+        if !self.is_open() || self.made.is_some() || index < self.first {
             return;
         }
         if last || self.parent.is_none() {
@@ -174,9 +175,20 @@ impl Incoming {
     }
 
     pub(super) fn void(&mut self) {
-        if self.state == State::Open {
+        if self.is_open() {
             *self = Self { state: State::Void, ..Self::default() };
         }
+    }
+
+    pub(super) fn close(&mut self) {
+        if self.is_open() {
+            *self = Self { state: State::Closed, ..Self::default() };
+        }
+    }
+
+    /// Whether a block may yet come of it.
+    pub(super) fn is_open(&self) -> bool {
+        self.state == State::Open
     }
 
     pub(super) fn is_void(&self) -> bool {
@@ -185,7 +197,7 @@ impl Incoming {
 
     /// The first slice that matters, while there is any point in repairing slices.
     pub(super) fn repair_from(&self) -> Option<u8> {
-        (self.state == State::Open).then_some(self.first)
+        self.is_open().then_some(self.first)
     }
 
     /// The parent that the slices name, while a block may yet come of them.
@@ -200,7 +212,7 @@ impl Incoming {
         let is_complete = self.last.map_or(self.rebuilding > 0, |last| here > usize::from(last));
         let is_held_up = |slice: &Slice| slice.packed.is_some() || !is_near_enough(cx, slot, slice);
         let is_stuck = self.making.is_some() && self.slices.values().any(is_held_up);
-        self.state == State::Open && is_complete && !is_stuck
+        self.is_open() && is_complete && !is_stuck
     }
 
     /// Does all that can be done, and returns the block once it is complete and its signatures are known to be good.
@@ -220,9 +232,9 @@ impl Incoming {
             is_signed && ledger.contains(made.draft.parent())
         })?;
         if self.unchecked > 0 {
-            cx.effects.cancel_checks(Source::Slices(slot));
+            cx.effects.spare_checks(Source::Slices(slot));
         }
-        *self = Self { state: State::Made, ..Self::default() };
+        self.close();
         Some(made)
     }
 

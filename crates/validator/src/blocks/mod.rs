@@ -85,7 +85,7 @@ impl Blocks {
         self.executor.move_to(cx, votor.ready_window());
     }
 
-    /// See [`Resolver::fetch`].
+    /// See [`Resolver::fetch`], and then [`Executor::drop_needless`], which goes by what that has found to be wanted.
     pub(crate) fn fetch(
         &mut self,
         cx: &mut Context,
@@ -94,6 +94,7 @@ impl Blocks {
         sealed: impl Fn(BlockId) -> Option<Header>,
     ) {
         self.resolver.fetch(cx, (peers, consensus), (&self.receiver, &mut self.executor), sealed);
+        self.executor.drop_needless(cx, consensus.votor());
     }
 
     /// See [`Resolver::on_reply`].

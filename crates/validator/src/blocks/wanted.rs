@@ -38,6 +38,11 @@ impl Wants {
         self.0.iter().find_map(|blocks| blocks.get(&block))
     }
 
+    pub(super) fn has_any_in(&self, slot: Slot) -> bool {
+        let ids = BlockId { slot, hash: Hash::ZERO }..first_after(slot);
+        self.0.iter().any(|blocks| blocks.range(ids.clone()).next().is_some())
+    }
+
     pub(super) fn get_mut(&mut self, block: BlockId) -> Option<&mut Wanted> {
         self.0.iter_mut().find_map(|blocks| blocks.get_mut(&block))
     }

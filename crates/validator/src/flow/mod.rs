@@ -150,7 +150,7 @@ impl Flow {
 
     fn look(&mut self, cx: &mut Context) -> Report {
         let (signs, lost_percent) = (std::mem::take(&mut self.signs), self.losses.percent());
-        let lap = cx.effects.backlog().end_lap(cx.now, cx.timing.slot);
+        let lap = cx.effects.backlog().end_lap(cx.now, &cx.timing);
         let in_a_slot = |per_s: f64| per_s * cx.timing.slot.as_secs_f64();
         self.carried.truncate(REMEMBERED_SLOTS - 1);
         self.carried.push_front(in_a_slot(lap.per_s));

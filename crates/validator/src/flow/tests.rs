@@ -3,7 +3,7 @@ use tidewater_rotor::Arrivals;
 use super::*;
 use crate::testing::Bench;
 use crate::view::view;
-use crate::{Command, Message, Recipients};
+use crate::{Command, Message, Recipients, Source};
 
 const SLOT: Duration = Duration::from_millis(400);
 
@@ -40,6 +40,23 @@ fn workers_that_stumble_for_half_a_slot_are_not_behind() {
     bench.cx.effects.backlog().on_begun(bench.cx.now, None, 1_000);
     bench.wait(SLOT / 2);
     assert_eq!(flow.look(&mut bench.cx), Report::WELL);
+}
+
+#[test]
+fn workers_are_behind_sooner_if_the_chain_waits_for_them_than_if_it_spares_them_checks() {
+    let is_behind = |is_spared| {
+        let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new(&Header::GENESIS));
+        let backlog = bench.cx.effects.backlog();
+        backlog.on_begun(Time::ZERO, Some(Source::Slices(1)), 1_000);
+        backlog.on_begun(Time::ZERO + SLOT / 2, Some(Source::Slices(2)), 1_000);
+        if is_spared {
+            backlog.on_spared(Source::Slices(1));
+        }
+        backlog.on_cancelled(Source::Slices(1));
+        bench.wait(SLOT);
+        flow.look(&mut bench.cx) != Report::WELL
+    };
+    assert_eq!([false, true].map(is_behind), [true, false]);
 }
 
 #[test]

@@ -18,7 +18,7 @@ use self::outbox::Outbox;
 use crate::context::Context;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::peers::Peers;
-use crate::policy::forwarder::MAX_AT_ONCE;
+use crate::policy::forwarder::{MAX_AT_ONCE, RISE_CREDIT};
 use crate::view::View;
 use crate::{Admission, Counter, Message, Note, Recipients, Time};
 
@@ -143,9 +143,10 @@ impl Forwarder {
     fn aim(&mut self, cx: &Context, view: View) -> Window {
         let window = target(cx, view);
         // Between all validators that is a block, or a slot of the load, however unequal their parts are. A backlog counts
-        // for nothing, but a load that rises need not wait until blocks have shown it.
+        // for nothing, but a load that rises need not wait until blocks have shown it. Clients choose how steeply it does.
         let inflow = if self.outbox.is_congested(cx.now) { 0 } else { self.courier.inflow(cx.now) };
-        let credit = self.outbox.usual_per_block().max(inflow) + TRANSFERS_PER_MESSAGE;
+        let (usual, steepest_rise) = (self.outbox.usual_per_block(), RISE_CREDIT / cx.committee().size());
+        let credit = inflow.clamp(usual, usual + steepest_rise) + TRANSFERS_PER_MESSAGE;
         // Nothing is unanswered when we lead ourselves, so little credit would only cut a backlog into crumbs.
         self.courier.aim(cx.leader(window), if cx.leader(window) == cx.me { MAX_AT_ONCE } else { credit });
         window

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use tidewater_chain::Claim;
 use tidewater_chain::testing::{BALANCE, TestChain};
+use tidewater_chain::{Claim, MAX_BLOCK_TRANSFERS, Payment, Reference};
 
 use super::*;
 use crate::Command;
@@ -140,4 +140,19 @@ fn under_congestion_only_what_we_hold_back_makes_us_busy() {
     assert_eq!((taken_of(&mut sender, 800), sender.sent_after(0).len()), (800, 100));
     sender.answer(leader, 1, 500);
     assert_eq!(taken_of(&mut sender, 200), 150);
+}
+
+#[test]
+fn clients_who_bring_every_validator_a_block_at_once_send_a_leader_no_more_than_four() {
+    let mut sender = Sender::new();
+    let transfer = sender.0.test.transfer(0, 1, 1, 0, 9);
+    let numbered = |number: u128| Transfer {
+        payment: Payment { reference: Reference(number.to_le_bytes()), ..transfer.payment },
+        ..transfer
+    };
+    let (Sender(bench, ours), numbers) = (&mut sender, 0..MAX_BLOCK_TRANSFERS as u128);
+    let batch = Batch::new(&bench.cx.chain.id(), numbers.map(numbered).collect());
+    ours.admit(&bench.cx, bench.blocks.ledger(), MAX_BLOCK_TRANSFERS, &batch);
+    let datagrams: usize = (0..20).map(|_| sender.sent_after(0).len()).sum();
+    assert_eq!(datagrams - 1, 4 * MAX_BLOCK_TRANSFERS / 10 / TRANSFERS_PER_MESSAGE);
 }

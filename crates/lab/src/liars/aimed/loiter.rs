@@ -1,10 +1,11 @@
 //! Wastes its window, and then votes to skip it, as an honest leader would that cannot lead. [`Lie::Loiter`] wastes only
 //! time. [`Lie::Swamp`] leaves everyone's workers so much to check that the next leader may be given up on, and
-//! [`Lie::Forestall`] does that to the leader before.
+//! [`Lie::Bury`] does that all at once. [`Lie::Forestall`] does it to the leader before.
 
+use std::iter::{repeat, repeat_n};
 use std::time::Duration;
 
-use tidewater_chain::{Transfer, ValidatorId, Vote, Window};
+use tidewater_chain::{MAX_BLOCK_TRANSFERS, Transfer, ValidatorId, Vote, Window};
 use tidewater_rotor::{Basis, CodedSlice, Contents, MAX_NEEDED, Packer, Redundancy};
 use tidewater_validator::{Job, Message};
 
@@ -36,24 +37,45 @@ impl Loiter {
     /// Fills every slot of `window`. Each lacks its first slice, so that nothing shows the block to be invalid.
     fn swamp(&self, scene: &mut Scene, window: Window, mut after: Duration) {
         let Some(transfer) = self.genuine else { return };
-        let ledger = scene.validator.ledger();
-        let (mut packer, numbering) =
-            (Packer::new(ledger.tip().height), ledger.numbering(ledger.tip().height));
-        while Contents::has_room(&packer, MAX_NEEDED) {
-            packer.push(&transfer, numbering.as_ref());
-        }
-        let payload = Contents::payload(Basis::On(ledger.tip().id(&scene.plot.chain().id())), packer);
-        let silent = scene.validator.status(scene.now).silent;
-        for (slot, index) in window.slots().flat_map(|slot| (1..=JUNK_SLICES).map(move |index| (slot, index)))
+        let (payloads, silent) = (junk(scene, &transfer), scene.validator.status(scene.now).silent);
+        let (victims, whole_after) = (scene.victims(), after + junk_time(window));
+        for (slot, (payload, index)) in
+            window.slots().flat_map(|slot| repeat(slot).zip(payloads.iter().zip(1..)))
         {
-            let (last, signer) = (index == JUNK_SLICES, &*scene.plot.signer);
+            let (last, signer) = (usize::from(index) == payloads.len(), &*scene.plot.signer);
             let coded = CodedSlice::encode(slot, index, last, payload.clone(), Redundancy::LEAST, signer);
+            let mut pieces = Vec::from_iter((0..coded.total()).map(|index| coded.piece(index)));
+            if scene.plot.lie == Lie::Bury {
+                let kept_back = pieces.split_off(usize::from(coded.slice().header.needed) - 1);
+                scene.send_pieces(whole_after, &victims, &kept_back[..1]);
+            }
             let mut post = Post { relays: &scene.relays, silent: &silent, slot, out: Vec::new() };
-            post.by_relays((0..coded.total()).map(|index| coded.piece(index)).collect(), &mut scene.plot);
+            post.by_relays(pieces, &mut scene.plot);
             scene.timetable.entry(scene.now + after).or_default().append(&mut post.out);
             after += JUNK_GAP;
         }
     }
+}
+
+/// The payloads of a slot's slices. More transfers than a block may hold would void it unchecked, so the rest are padding.
+fn junk(scene: &Scene, transfer: &Transfer) -> Vec<Vec<u8>> {
+    let (ledger, tip) = (scene.validator.ledger(), scene.validator.ledger().tip());
+    let (mut packer, numbering, mut count) = (Packer::new(tip.height), ledger.numbering(tip.height), 0);
+    while Contents::has_room(&packer, MAX_NEEDED) {
+        packer.push(transfer, numbering.as_ref());
+        count += 1;
+    }
+    let basis = Basis::On(tip.id(&scene.plot.chain().id()));
+    let [full, mut padding] = [packer, Packer::new(0)].map(|packer| Contents::payload(basis, packer));
+    padding.resize(full.len(), 0);
+    // Signatures wait for slices to be rebuilt, so padding would only put off what is to come at once.
+    let padding = repeat(padding).take_while(|_| scene.plot.lie != Lie::Bury);
+    repeat_n(full, MAX_BLOCK_TRANSFERS / count).chain(padding).take(JUNK_SLICES.into()).collect()
+}
+
+/// How long a window's junk takes to leave.
+fn junk_time(window: Window) -> Duration {
+    JUNK_GAP * u32::from(JUNK_SLICES) * window.slots().count() as u32
 }
 
 impl Tactic for Loiter {
@@ -61,9 +83,9 @@ impl Tactic for Loiter {
         if scene.leads(window.first()) {
             let all = Vec::from_iter(scene.plot.peers());
             let after = match scene.plot.lie {
-                Lie::Swamp => {
+                Lie::Swamp | Lie::Bury => {
                     self.swamp(scene, window, Duration::ZERO);
-                    JUNK_GAP * u32::from(JUNK_SLICES) * window.slots().count() as u32
+                    junk_time(window)
                 }
                 Lie::Forestall => Duration::ZERO,
                 _ => {
