@@ -2,7 +2,7 @@
 //!
 //! Votes say so by themselves. A word that we are ready fills the gaps between them, and reaches those whom they do not.
 
-use tidewater_chain::{Slot, ValidatorId, Window};
+use tidewater_chain::{Signers, Slot, ValidatorId, Window};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::collectors;
@@ -52,13 +52,21 @@ impl Heartbeat {
         }
     }
 
-    /// We are silent until our fence, so the windows just after it would be skipped before we had voted again.
+    /// We are silent until our fence, so the windows just after it would be skipped before we had voted again. The leaders
+    /// on the way there are told in any case, for they hurry if nothing becomes final without us.
     pub(super) fn announce_return(&mut self, cx: &mut Context, peers: &Peers, outlook: Outlook, fence: Slot) {
-        let is_near = Window::of(fence) <= outlook.votor.ready_window().plus(ANNOUNCED_WINDOWS);
-        if is_near && cx.now >= self.to_all_at && leads_soon(cx, fence) {
-            self.to_all_at = cx.now + cx.timing.word_after_word;
-            cx.effects.send_all(peers.everyone(), vec![Message::Returning(fence)]);
+        if cx.now < self.to_all_at {
+            return;
         }
+        self.to_all_at = cx.now + cx.timing.word_after_word;
+        let ready = outlook.votor.ready_window();
+        let to = if Window::of(fence) <= ready.plus(ANNOUNCED_WINDOWS) && leads_soon(cx, fence) {
+            peers.everyone()
+        } else {
+            let leaders: Signers = cx.coming_leaders(ready.first(), ANNOUNCED_WINDOWS).collect();
+            Recipients::Many(leaders.iter().filter(|&leader| leader != cx.me).collect())
+        };
+        cx.effects.send_all(to, vec![Message::Returning(fence)]);
     }
 }
 

@@ -345,6 +345,11 @@ impl Consensus {
         outlook!(self).is_doubtful(slot)
     }
 
+    /// See [`Outlook::is_unopposed`].
+    pub(crate) fn is_unopposed(&self, slot: Slot) -> bool {
+        outlook!(self).is_unopposed(slot)
+    }
+
     /// See [`Outlook::is_divided`].
     pub(crate) fn is_divided(&self, cx: &Context, slot: Slot) -> bool {
         outlook!(self).is_divided(cx, slot)

@@ -15,7 +15,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_chain::{Header, MAX_BLOCK_TRANSFERS, ValidatorId};
+use tidewater_chain::{Header, MAX_BLOCK_TRANSFERS, ValidatorId, Window, takes_transfers};
 use tidewater_rotor::Redundancy;
 
 use self::losses::Losses;
@@ -50,8 +50,11 @@ pub(crate) struct Flow {
     network_capacity: f64,
     /// The part of the budget for repair that those who are catching up may use.
     catch_up_share: f64,
-    /// How often the limit is halved because nothing becomes final, whatever the reason and whatever is reported.
+    /// How often the limit is halved because nothing becomes final, whatever is reported.
     halvings: u32,
+    /// The window that was ready on the last tick, and when one last ended whose blocks nobody had found late.
+    window: Window,
+    unopposed_at: Time,
     slow_start: SlowStart,
     /// Whether the last look found the network or the disk overloaded.
     is_swamped: bool,
@@ -73,6 +76,8 @@ impl Flow {
             network_capacity: MAX_BLOCK_TRANSFERS as f64,
             catch_up_share: 1.0,
             halvings: 0,
+            window: Window::of(tip.slot),
+            unopposed_at: Time::ZERO,
             slow_start: SlowStart::new(tip),
             is_swamped: false,
             next_look,
@@ -102,8 +107,13 @@ impl Flow {
         self.signs.is_catch_up_short |= is_catch_up_short;
         let progress = view.consensus.progress();
         self.signs.is_chain_late |= progress.is_overdue(cx.now);
-        let stalled_for = progress.since_final(cx.now).saturating_sub(cx.timing.stall);
-        self.halvings = stalled_for.div_duration_f32(cx.timing.slot) as u32;
+        let window = std::mem::replace(&mut self.window, view.votor().ready_window());
+        if window != self.window && view.consensus.is_unopposed(window.last()) {
+            self.unopposed_at = cx.now;
+        }
+        // Smaller blocks help only one who is late. If nobody is, they would leave transfers to expire for nothing.
+        let in_doubt_for = progress.since_final(cx.now).min(cx.now.saturating_since(self.unopposed_at));
+        self.halvings = in_doubt_for.saturating_sub(cx.timing.stall).div_duration_f32(cx.timing.slot) as u32;
         if self.is_loaded() {
             self.soundings.sound(cx, view.peers);
         } else {
@@ -112,7 +122,8 @@ impl Flow {
         if cx.now >= self.next_look {
             self.next_look = cx.now + cx.timing.slot;
             self.losses.count(cx, view.blocks.receiver.assembler(), view.consensus.first_uncertified());
-            self.slow_start.look(view.ledger().tip(), self.halvings > 0);
+            let is_held_back = self.halvings > 0 || !takes_transfers(cx.tip_slot, self.window.first());
+            self.slow_start.look(view.ledger().tip(), is_held_back);
             let report = self.look(cx);
             self.reports.send(cx, view, report);
         }

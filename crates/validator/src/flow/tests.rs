@@ -1,3 +1,4 @@
+use tidewater_chain::{Claim, Signer, Vote};
 use tidewater_rotor::Arrivals;
 
 use super::*;
@@ -200,4 +201,24 @@ fn after_a_stall_blocks_grow_from_the_largest_of_the_last_few_and_after_a_restar
     });
     assert_eq!(limits, [24_000, 24_000, 8_000, 8_000, 10_000, 12_500]);
     assert_eq!([0, 9_000].map(|transfers| SlowStart::new(&block(1, transfers)).limit()), [250, 9_000]);
+}
+
+/// The limit after four windows in which nothing became final, though each block was notarized.
+fn limit_in_a_stretch(is_opposed: bool) -> usize {
+    let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new(&Header::GENESIS));
+    for block in bench.empty_blocks(16) {
+        if is_opposed {
+            let skip = bench.test.signer(0).sign_vote(Vote::Skip(block.id().slot));
+            bench.consensus.on_votes(0, vec![skip]);
+        }
+        bench.wait(SLOT);
+        bench.certify(Claim::Notar(block.id()));
+        flow.tick(&mut bench.cx, view!(bench), false);
+    }
+    flow.block_limit(&bench.cx)
+}
+
+#[test]
+fn while_nothing_is_final_blocks_shrink_if_anyone_at_all_finds_them_late() {
+    assert_eq!([false, true].map(limit_in_a_stretch), [MAX_BLOCK_TRANSFERS, LEAST_CAPACITY.into()]);
 }

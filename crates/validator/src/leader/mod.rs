@@ -166,8 +166,7 @@ impl Leader {
         if !matches!(builder.footing(), Footing::Ready(_)) {
             builder.stand_on(footing(view, Window::of(builder.slot())));
         }
-        // Nothing of ours can be final before the next leader's first block, so that should not wait for the cadence.
-        if view.consensus.is_divided(cx, builder.slot()) {
+        if is_in_the_way(cx, view, builder.slot()) {
             builder.close_by(cx.now);
         }
         // The final chain may have passed its parent by.
@@ -280,6 +279,14 @@ fn may_lead(view: View, from: Slot, slot: Slot) -> bool {
         && slot > view.votor().finalized().slot
         && Window::of(slot) >= view.votor().ready_window()
         && !view.consensus.is_doubtful(slot)
+}
+
+/// Whether finality waits for a later slot than `slot`, which should therefore not wait for the cadence. That is the next
+/// leader's first, if the votes are divided, or the fence of a validator that may be all that is lacking.
+fn is_in_the_way(cx: &Context, view: View, slot: Slot) -> bool {
+    view.consensus.is_divided(cx, slot)
+        || (view.consensus.progress().since_final(cx.now) >= cx.timing.hurry_after
+            && view.peers.presence().is_anyone_fenced_beyond(cx.now, slot))
 }
 
 /// What the first block of `window` has to stand on. What fails there is dropped, so that must have a certificate: the

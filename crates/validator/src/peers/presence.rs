@@ -84,6 +84,12 @@ impl Presence {
             && self.is_outlived(committee, peer)
     }
 
+    /// Whether anyone has lately said that it cannot vote until a slot after `slot`.
+    pub(crate) fn is_anyone_fenced_beyond(&self, now: Time, slot: Slot) -> bool {
+        let mut returning = self.peers.iter().filter_map(|peer| peer.returning);
+        returning.any(|(from, at)| from > slot && now < at + self.timing.silence)
+    }
+
     /// Whether 60% of the stake has been heard well after `peer` was.
     fn is_outlived(&self, committee: &Committee, peer: ValidatorId) -> bool {
         let after = self.peers[usize::from(peer)].heard_at.map(|at| at + self.timing.outlived_by);
