@@ -216,8 +216,8 @@ pub(crate) mod lifecycle {
 pub(crate) mod blocks {
     use std::time::Duration;
 
-    /// A validator whose ledger is this many slots behind finality stops serving and catches up. It is more than a run of
-    /// skipped windows.
+    /// A validator that has executed nothing within this many slots of finality stops serving and catches up. It is more
+    /// than a run of skipped windows.
     pub(crate) const BEHIND_SLOTS: u64 = 32;
 
     /// The slices of so many slots are kept while they wait for their parent, at 2 MB for a full block.

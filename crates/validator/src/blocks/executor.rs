@@ -56,9 +56,16 @@ impl Executor {
         self.incoming.len() + self.held.footprint()
     }
 
-    /// Whether the ledger is so far behind finality that we stop serving, and only catch up.
+    /// Whether we are so far behind finality that we stop serving, and only catch up.
     pub(super) fn is_behind(&self, votor: &Votor) -> bool {
-        votor.finalized().slot > self.ledger.tip().slot + BEHIND_SLOTS
+        self.trails_by_over(BEHIND_SLOTS, votor)
+    }
+
+    /// Whether finality is over so many `slots` beyond all that we have executed of the chain. The tip would be no measure:
+    /// when a long stretch becomes final at once, everybody's is far behind for a moment, and nobody lacks anything.
+    pub(super) fn trails_by_over(&self, slots: Slot, votor: &Votor) -> bool {
+        let from = votor.finalized().slot.saturating_sub(slots);
+        self.ledger.tip().slot < from && !self.held.has_executed_certified_from(from)
     }
 
     /// `window` is the one that is ready.

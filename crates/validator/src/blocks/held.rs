@@ -98,6 +98,11 @@ impl Held {
         self.certified.get(&block) == Some(&true)
     }
 
+    /// Whether we have executed a certified block in `slot` or later. Any other could be a liar's, on a parent of long ago.
+    pub(super) fn has_executed_certified_from(&self, slot: Slot) -> bool {
+        self.certified.range(BlockId { slot, hash: Hash::ZERO }..).any(|(&block, _)| self.is_executed(block))
+    }
+
     /// Whether a block that is not known to be final may be fetched and executed yet.
     pub(crate) fn has_room_for(&self, header: &Header) -> bool {
         header.transfers == 0 || takes_transfers(self.floor, header.slot)

@@ -81,7 +81,7 @@ impl Blocks {
     /// To be called whenever a certificate or a final block may have moved the chain's head.
     pub(crate) fn follow_head(&mut self, cx: &Context, votor: &Votor) {
         // One who is closing a gap keeps the slices that come meanwhile, or it would have to fetch those blocks too.
-        self.receiver.move_to(cx, votor.ready_window(), votor.finalized().slot > cx.tip_slot + KEPT_SLOTS);
+        self.receiver.move_to(cx, votor.ready_window(), self.executor.trails_by_over(KEPT_SLOTS, votor));
         self.executor.move_to(cx, votor.ready_window());
     }
 
