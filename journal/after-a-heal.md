@@ -47,9 +47,9 @@ peers sent ancestors' headers only while those were not final. They now keep the
 
 They keep them in memory, so peers that have restarted since are as slow as before.
 
-**`relapse` still fails.** In one run, catching up took 4 s in place of 23. But the validator then waited for its fence, nine windows on, for the liar kept the chain moving: 12.5 s in all. It could resume
+**`relapse` still failed.** In one run, catching up took 4 s in place of 23. But the validator then waited for its fence, nine windows on, for the liar kept the chain moving: 12.5 s in all. It could resume
 from its log when nothing becomes *final*, and not only when nothing is certified. That would give liars one more way to have a restored backup trusted, so it needs its own argument, and was not done.
-And when the stretch of 130 slots became final, one validator took 2.7 s to work through it, which broke promise 4 there. We have not traced that.
+And when the stretch of 130 slots became final, one validator took 2.7 s to work through it, which broke promise 4 there. [Both were taken up later](ending-a-stretch.md).
 
 ## A one-round certificate after a restart
 
