@@ -53,6 +53,7 @@ A page whose design has since been *replaced* says so at its top.
 - [The witnesses, the collectors and the restarts, attacked](votes-attacked.md): answers that used up the pace, and what held
 - [The clock and the flow, attacked](clock-attacked.md): five aimed liars, and what still works
 - [The early start, attacked](early-start-attacked.md): three liars that did harm, and their mends
+- [Blocks taken unchecked, attacked](unchecked-blocks-attacked.md): a forged transfer made final by way of the log, and three ways to lose a window
 - [The flow, attacked](flow-attacked.md): what liars could do with the pace of sending, the controller and forwarding
 - [Blocks that the machines can carry](overload.md): the throttle; *replaced*
 - [Machines that drop bursts](shared-machines.md): several validators behind one queue; partly *replaced*
