@@ -53,10 +53,12 @@ with no such credit. Only the leader knows how many are rising at once, so to ha
   `AloneOn` forgets slices but not their checks. A block's hash covers its signatures, so a certificate for another block vouches for nothing.
 - **A leader's forwarded checks.** A liar that casts no votes sent each coming leader 30,000 well-signed junk transfers a second, with a fifth down and workers eight times slower. On two seeds nobody was skipped, and the longest slot
   took 789 and 836 ms, against 619 and 690 with no junk and 797 and 689 with jobs taken as they come. Yielding until the parent is ready was tried too. It helped there, but skipped 17 leaders against 2 under plain overload.
+- **Liars who vote at once, and then fall silent,** so that slow machines which were being spared are suddenly needed. With a fifth down and machines up to 22 times slower, voting in four windows of six
+  cost no leader on three seeds. Never voting and always voting each cost one. That was after the mends.
 - **The two capacities.** On links of 16 Mbit/s at 5,000/s they give the very same figures as one. On 10 Mbit/s both fail: 8 leaders skipped against 9, and a slot of 5.4 s against 3.0. One seed cannot tell them apart.
 
 ## What is left
 
 - Slices of junk are still rebuilt and hashed ahead of all signatures. `swamp` and `bury` cost no leader with that.
 - A step back of 500 for a late certificate comes off the network's capacity, which may stand far above the machine's. It then changes nothing.
-- Not tried: liars who vote at once while slow machines are spared, and then fall silent; and whether clients' floods starve the node's checkers, which run at a lower priority. A forecast has no such priorities.
+- Not tried: whether clients' floods starve the node's checkers, which run at a lower priority. A forecast has no such priorities.
