@@ -58,6 +58,29 @@ The witnesses' mend is enough for such disks, so no seed needed timeouts to grow
 The first mend makes that failure rarer, not impossible: one whom gossip passes by still depends on whom it asks. Having late holders send their votes all the same would
 close most of what is left, but it adds datagrams when they are already late.
 
+## What seeds still find
+
+On fcc89c4, six of 22,860 seeds failed. The first row is from earlier commits. All of these are **open**, and no check excuses them.
+
+| seeds | fail | cause | what stands in the way |
+|---|---|---|---|
+| 6217013 on 366e4aa; 20210410, 21053697 and eight more on d0c773a | two seconds | A fault that spared pings lasted a minute or more, so timeouts had grown, and stayed so after the heal. Only the first seed was traced; the others were picked from two million for such faults and a liar, which makes about one in 200,000. | It is [the heal that is not seen](../docs/promises.md#the-fine-print). Most come within a window or two of the heal, so shrinking faster would not do. |
+| 566330 | no conflict | All lost power, and one came back on an old disk. Nobody remembered its lost votes, so it rightly resumed. But a copy of them was still in the network, and reached a peer after that peer had answered. | It is within [the exact assumption](../docs/restarts.md#the-exact-assumption), which speaks of those who held a vote when they answered. The oracle is stricter. |
+| 560222, 6236327 | honest leaders | Soon after many had resumed from their logs, a block was executed by all and got next to no votes. It seems to have lain within their [reach](../docs/witnesses.md#restarts), where they are no witnesses. | A leader gives up only the next window, and only if it has resumed itself. The witnesses could skip ahead what they sit out. That was not built. |
+| 865540, 882031 | honest leaders | With syncs of 900 ms, the windows before a leader's were skipped so quickly that its claim was not yet durable. | It would have to claim further ahead than the next live window. |
+| 963020 | honest leaders | With syncs of 900 ms, a leader gave up the last slot of its own window. | Not traced. |
+
+## Limits that scenarios still miss
+
+Each cause was tried against a control, in one run each. No limit was moved.
+
+| scenario | p99 and its limit, ms | cause | control |
+|---|---|---|---|
+| `mislead`, a forecast | 5,190; 2,500 | The liars say that their queues are long, so forwarders hold back and the liars' blocks are under half full. That leaves hardly more room than the load needs. | 833 without that one lie. But a leader can always leave its blocks empty: with `censor` it is 10,131. |
+| `mirage`, real | 4,940; 3,000 | A real run's leaders follow from its ports, by way of the chain's id. In this one the liar twice led three windows in a row, which is 4.8 s. | 2,873 in the forecast. When its leaders were listed, the liar had at most two in a row. |
+| `junk-funded-long`, real | 2,650; 2,000 | One merchant's nearest validator is the liar. It waits 1.5 s there for each transfer, and keeps coming back. | `junk-funded` had 1,585 with a merchant that leaves for good. The shipped client stays with whoever answered last, but the lab's is part of the test, and was left as it is. |
+| `empty-forwards`, real, on a busy machine | 2,134 and 2,116; 2,000 | The liar's flood holds up what it forwards for its own merchant. | 989 and 849 without the time that a merchant gives the liar. |
+
 ## The checker was the one that was wrong
 
 A run on real machines passed, though its report had 18 slots over 2 s. The report timed a slot's outcome until the block was announced. The checker stopped at the
