@@ -23,6 +23,7 @@ A page whose design has since been *replaced* says so at its top.
 - [One rule for the standstill](standstill.md): three halts, the end of pausing, and how timeouts grow
 - [The two seconds after a heal](healing.md): why finality was slow after a partition; partly *replaced*
 - [The first seconds after a heal or a restart](after-a-heal.md): a slow start, a divided window, and a long way back
+- [Ending a stretch that is not final](ending-a-stretch.md): hurrying to a fence, and who is behind
 
 ## Moving blocks
 
