@@ -1,7 +1,7 @@
 # Ending a stretch that is not final
 
 In `scenarios/relapse.toml`, 22% of the stake is down and a liar of 19% keeps the chain certified and not final. Then 2% come back. On real processes it failed in three ways.
-All runs here are of eight validators on one machine that other work kept overloaded, so the times are noisy. Each run has a chain id of its own, and so other leaders.
+All runs here are of eight validators on one machine that other work kept overloaded, so the times are noisy. The chain id, and so who leads, follows from the seed and from the ports that were free.
 
 ## The fence was too far
 
@@ -42,10 +42,11 @@ The leader lost the rest of its window, and an outcome took 1.7 s. A validator i
 
 With witnesses made to forget again, the simulator's test failed and the scenario passed. The liar's second seal came while the ledgers were still at work, and was not heard. And where
 it did split the votes, it took the skip vote of the returning 2% for a failure, and ended the split with its own. It now repeats the seal, and minds only those that it aimed at.
+With forgetful witnesses the chain then stalled for good, and the scenario failed.
 
 The first form of the scenario had 61% honest and running. It passes, at 2,500 transfers a second for 330 s, but shows nothing: with no leader paused the liar is never needed, and every block was final in one round.
 
 ## What remains
 
-**The scenario can still miss `unanswered`.** The liar ends the stretch only in a window of its own. In one run it had none for so long that the stretch had about 175 blocks, and transfers last 150.
-Those that came after its first 64 slots could be in no block, by [the bound on what is held](unsettled-blocks.md), and 8,035 expired. A longer life for the transfers would pass, but might hide the halving too, so the scenario stays.
+**The scenario can still miss `unanswered`.** The liar ends the stretch only in a window of its own. On one chain id, in both its runs, it had none for so long that over 160 blocks passed, and transfers last 150.
+Those that came after its first 64 slots could be in no block, by [the bound on what is held](unsettled-blocks.md), and 8,035 and 8,274 expired. A longer life for the transfers would pass, but might hide the halving too, so the scenario stays.
