@@ -16,6 +16,8 @@ pub(crate) struct Timing {
     pub(crate) jitter: Duration,
     /// Δ_timeout: how late a block may be.
     pub(crate) late: Duration,
+    /// How long our oldest job may have waited before we count as behind: a few slices' worth.
+    pub(crate) behind: Duration,
     /// How long a report holds. One comes every slot while it is needed, and two may be lost.
     pub(crate) report_life: Duration,
     /// How long a leader may go without starting a slice.
@@ -36,6 +38,8 @@ pub(crate) struct Timing {
     pub(crate) standstill: Duration,
     /// How long without a new certificate is a stall: longer than any slot may take.
     pub(crate) stall: Duration,
+    /// How long with nothing final before leaders hurry towards a fence. Two lying leaders in a row do not last so long.
+    pub(crate) hurry_after: Duration,
     /// How long with nothing final before timeouts grow. Liars hardly ever lead for so long on end.
     pub(crate) timeouts_grow_after: Duration,
 
@@ -82,6 +86,7 @@ impl Timing {
             tick: ms * 20,
             jitter: ms * 40,
             late: ms * 480,
+            behind: ms * 100,
             report_life: slot * 3,
             quiet: ms * 480,
             longest_way: ms * 160,
@@ -92,6 +97,7 @@ impl Timing {
             start_patience: ms * 600,
             standstill: ms * 1_100,
             stall: ms * 2_200,
+            hurry_after: slot * 11,
             timeouts_grow_after: slot * 25,
             silence,
             word_after_vote: ms * 450,
@@ -210,8 +216,8 @@ pub(crate) mod lifecycle {
 pub(crate) mod blocks {
     use std::time::Duration;
 
-    /// A validator whose ledger is this many slots behind finality stops serving and catches up. It is more than a run of
-    /// skipped windows.
+    /// A validator that has executed nothing within this many slots of finality stops serving and catches up. It is more
+    /// than a run of skipped windows.
     pub(crate) const BEHIND_SLOTS: u64 = 32;
 
     /// The slices of so many slots are kept while they wait for their parent, at 2 MB for a full block.
@@ -387,12 +393,16 @@ pub(crate) mod forwarder {
     /// The most transfers sent in one go, however much credit there is.
     pub(crate) const MAX_AT_ONCE: usize = 256 * TRANSFERS_PER_MESSAGE;
 
+    /// The most credit that all forwarders together get for a load that blocks have yet to show. It reaches a leader before
+    /// that can answer, and takes an eighth of a second on a link of 1 Gbit/s.
+    pub(crate) const RISE_CREDIT: usize = 4 * MAX_BLOCK_TRANSFERS;
+
     pub(crate) const MAX_PENDING: usize = 8 * MAX_BLOCK_TRANSFERS;
 
     /// How many transfers one review looks at. Even a full outbox is gone through in under a second.
     pub(crate) const REVIEWED_AT_ONCE: usize = 4096;
 
-    /// While leaders are congested, we hold only this many times what a block has lately taken from us, and this many times
+    /// While leaders are congested, we hold back only this many times what a block has lately taken from us, and this many times
     /// an equal share of a block. Every validator does so, which bounds the whole chain's backlog however many there are.
     /// Without the equal share, one whose transfers wait a little longer than the others' would get less and less in.
     pub(crate) const USUAL_BLOCKS: usize = 2;
@@ -424,6 +434,9 @@ pub(crate) mod flow {
 
     /// What we can carry is judged by the best of so many slots, which is more than liars often lead in a row.
     pub(crate) const REMEMBERED_SLOTS: usize = 12;
+
+    /// Certificates spare us work in lumps, so the speed of workers who are behind is taken over so many slots.
+    pub(crate) const RESTLESS_LAPS: usize = 3;
 
     /// A link of 5 Mbit/s carries blocks of this size, and growth from here to a full block takes half a minute.
     pub(crate) const LEAST_CAPACITY: u16 = 250;

@@ -6,10 +6,11 @@ use std::path::Path;
 use rustix::param::{clock_ticks_per_second, page_size};
 
 /// The names of the threads that last as long as the node. The rest, such as a checkpoint's, are "other".
-const ROLES: [&str; 13] = [
+const ROLES: [&str; 14] = [
     "core",
     "votes",
     "worker",
+    "checker",
     "disk",
     "reader",
     "archive",

@@ -18,6 +18,7 @@ pub(super) struct Jobs {
     pub(super) others: Pool,
     /// Has a thread of its own too, for one job takes seconds.
     pub(super) snapshots: Pool,
+    pub(super) background: Pool,
 }
 
 impl Jobs {
@@ -27,12 +28,13 @@ impl Jobs {
             Lane::Slices => self.slices.push(job),
             Lane::Workers => self.others.push(job),
             Lane::Snapshots => self.snapshots.push(job),
+            Lane::Background => self.background.push(job),
         }
     }
 
     pub(super) fn cancel(&self, source: Source) {
-        let spared = self.others.queue.put(|queue| queue.cancel(source));
-        self.others.backlog.fetch_sub(spared, Relaxed);
+        let spared = self.background.queue.put(|queue| queue.cancel(source));
+        self.background.backlog.fetch_sub(spared, Relaxed);
     }
 
     /// How many are waiting or running.
@@ -45,7 +47,7 @@ impl Jobs {
     }
 
     fn pools(&self) -> impl Iterator<Item = &Pool> {
-        [&self.votes, &self.slices, &self.others, &self.snapshots].into_iter()
+        [&self.votes, &self.slices, &self.others, &self.background, &self.snapshots].into_iter()
     }
 }
 

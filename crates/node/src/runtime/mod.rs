@@ -102,8 +102,13 @@ impl Runtime {
         runtime.spawn(halt, "votes", |it| it.jobs.votes.serve(&*it.verifier, &it.inbox, None))?;
         runtime.spawn(halt, "worker", |it| it.jobs.slices.serve(&*it.verifier, &it.inbox, None))?;
         for _ in 0..workers {
-            let watch = watch.clone();
-            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&*it.verifier, &it.inbox, watch))?;
+            let [for_worker, for_checker] = [watch.clone(), watch.clone()];
+            runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&*it.verifier, &it.inbox, for_worker))?;
+            runtime.spawn(halt, "checker", |it| {
+                // A busy machine should drop checks that others will make, and not pieces, votes or its own blocks.
+                jobs::give_way();
+                it.jobs.background.serve(&*it.verifier, &it.inbox, for_checker)
+            })?;
         }
         runtime.spawn(halt, "snapshots", |it| {
             jobs::give_way();

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidewater_chain::{Batch, Block, BlockId, Claim, Finality, Header, Record, SliceHeader, Slot, Window};
+use tidewater_chain::{
+    Batch, Block, BlockId, Claim, Finality, Header, PartId, Record, SliceHeader, Slot, Window,
+};
 use tidewater_ledger::{Ledger, Rejection};
 use tidewater_rotor::Contents;
 use tidewater_votor::Votor;
@@ -13,21 +15,23 @@ use super::held::{Held, Standing};
 use super::incoming::{Incoming, Made, OwnSlice};
 use crate::context::Context;
 use crate::policy::blocks::{BEHIND_SLOTS, KEPT_SLOTS};
-use crate::{Note, Source};
+use crate::{Counter, Note, Source};
 
 pub(crate) struct Executor {
     ledger: Ledger,
     /// The resolver says in it which blocks it wants.
     pub(super) held: Held,
     incoming: BTreeMap<Slot, Incoming>,
+    /// The records of the fetched blocks that are being checked. A restart takes the blocks in the log for checked.
+    unlogged: BTreeMap<BlockId, Record>,
     outputs: VecDeque<Output>,
 }
 
 impl Executor {
-    /// `logged` are the blocks above the ledger's tip that the log gave back.
+    /// `logged` are the blocks above the ledger's tip that the log gave back. Their signatures are good.
     pub(super) fn new(cx: &mut Context, ledger: Ledger, logged: Vec<Arc<Block>>) -> Self {
-        let (incoming, outputs) = Default::default();
-        let mut executor = Self { held: Held::new(ledger.tip().slot), ledger, incoming, outputs };
+        let (incoming, unlogged, outputs) = Default::default();
+        let mut executor = Self { held: Held::new(ledger.tip().slot), ledger, incoming, unlogged, outputs };
         for block in logged {
             executor.outputs.push_back(Output::Header { block: block.id(), parent: block.header().parent });
             executor.held.hold(block, Standing::Signed);
@@ -52,9 +56,16 @@ impl Executor {
         self.incoming.len() + self.held.footprint()
     }
 
-    /// Whether the ledger is so far behind finality that we stop serving, and only catch up.
+    /// Whether we are so far behind finality that we stop serving, and only catch up.
     pub(super) fn is_behind(&self, votor: &Votor) -> bool {
-        votor.finalized().slot > self.ledger.tip().slot + BEHIND_SLOTS
+        self.trails_by_over(BEHIND_SLOTS, votor)
+    }
+
+    /// Whether finality is over so many `slots` beyond all that we have executed of the chain. The tip would be no measure:
+    /// when a long stretch becomes final at once, everybody's is far behind for a moment, and nobody lacks anything.
+    pub(super) fn trails_by_over(&self, slots: Slot, votor: &Votor) -> bool {
+        let from = votor.finalized().slot.saturating_sub(slots);
+        self.ledger.tip().slot < from && !self.held.has_executed_certified_from(from)
     }
 
     /// `window` is the one that is ready.
@@ -120,12 +131,22 @@ impl Executor {
         self.held.on_header(block, header);
     }
 
-    /// Takes a block that has been fetched and written. One that is proven final needs no more checks.
-    pub(super) fn on_fetched(&mut self, cx: &mut Context, block: Arc<Block>, batches: Vec<Arc<Batch>>) {
+    /// Takes a block that has been fetched, and whose transfers have been written as these `parts`. One that is proven final
+    /// needs no more checks.
+    pub(super) fn on_fetched(
+        &mut self,
+        cx: &mut Context,
+        block: Arc<Block>,
+        batches: &[Arc<Batch>],
+        parts: Vec<PartId>,
+    ) {
         let (id, parent) = (block.id(), block.header().parent);
+        let record = Record::Block { header: *block.header(), parts };
         if self.held.is_proven(id) {
+            cx.effects.write(record);
             return self.held.hold(block, Standing::Final);
         }
+        self.unlogged.insert(id, record);
         self.outputs.push_back(Output::Header { block: id, parent });
         let unchecked = batches.iter().filter(|_| !self.held.is_notarized(id));
         let checks = unchecked.map(|batch| cx.effects.check_signatures(Source::Fetched(id), batch)).sum();
@@ -138,6 +159,7 @@ impl Executor {
         self.held
             .set_standing(block, if checks == 0 { Standing::Signed } else { Standing::Checking(checks) });
         if checks == 0 {
+            self.unlogged.remove(&block).into_iter().for_each(|record| cx.effects.write(record));
             self.execute_waiting(cx);
         }
     }
@@ -210,10 +232,29 @@ impl Executor {
     fn on_notarized(&mut self, cx: &mut Context, block: BlockId) {
         self.held.notarize(block);
         if let Some((_, Standing::Checking(_))) = self.held.get(block) {
-            cx.effects.cancel_checks(Source::Fetched(block));
+            cx.effects.spare_checks(Source::Fetched(block));
             self.await_checks(cx, block, 0);
         }
         self.advance(cx, block.slot);
+    }
+
+    /// Gives up the slices of slots that are skipped or have a block, and all needless checks. Those go before the checks of later
+    /// slots, and a leader can leave a window's worth behind. A block that is wanted after all is fetched.
+    pub(super) fn drop_needless(&mut self, cx: &mut Context, votor: &Votor) {
+        let held = &self.held;
+        for (&slot, incoming) in self.incoming.iter_mut().filter(|(slot, _)| !held.wants_any_in(**slot)) {
+            if votor.is_skip_certified(slot) || held.in_slot(slot).next().is_some() {
+                incoming.close();
+            }
+        }
+        let is_needless = |source: &Source| match *source {
+            Source::Slices(slot) => !self.incoming.get(&slot).is_some_and(Incoming::is_open),
+            Source::Fetched(block) => !matches!(held.get(block), Some((_, Standing::Checking(_)))),
+        };
+        for source in cx.effects.backlog().sources().into_iter().filter(is_needless) {
+            cx.effects.count(Counter::ChecksAbandoned, 1);
+            cx.effects.cancel_checks(source);
+        }
     }
 
     /// Takes verified certificates.
@@ -225,6 +266,7 @@ impl Executor {
     pub(crate) fn finalize(&mut self, block: &Block) -> Result<(), Rejection> {
         self.ledger.finalize(block)?;
         self.held.advance(block.id());
+        self.unlogged.retain(|it, _| it.slot > block.id().slot);
         Ok(())
     }
 

@@ -89,6 +89,10 @@ impl Held {
         self.wanted.get(block).is_some()
     }
 
+    pub(super) fn wants_any_in(&self, slot: Slot) -> bool {
+        self.wanted.has_any_in(slot)
+    }
+
     pub(crate) fn is_proven(&self, block: BlockId) -> bool {
         self.proven.contains_key(&block)
     }
@@ -97,6 +101,11 @@ impl Held {
     /// ones among those have checked every signature in it.
     pub(super) fn is_notarized(&self, block: BlockId) -> bool {
         self.certified.get(&block) == Some(&true)
+    }
+
+    /// Whether we have executed a certified block in `slot` or later. Any other could be a liar's, on a parent of long ago.
+    pub(super) fn has_executed_certified_from(&self, slot: Slot) -> bool {
+        self.certified.range(BlockId { slot, hash: Hash::ZERO }..).any(|(&block, _)| self.is_executed(block))
     }
 
     /// Whether a block that is not known to be final may be fetched and executed yet.

@@ -81,11 +81,11 @@ impl Blocks {
     /// To be called whenever a certificate or a final block may have moved the chain's head.
     pub(crate) fn follow_head(&mut self, cx: &Context, votor: &Votor) {
         // One who is closing a gap keeps the slices that come meanwhile, or it would have to fetch those blocks too.
-        self.receiver.move_to(cx, votor.ready_window(), votor.finalized().slot > cx.tip_slot + KEPT_SLOTS);
+        self.receiver.move_to(cx, votor.ready_window(), self.executor.trails_by_over(KEPT_SLOTS, votor));
         self.executor.move_to(cx, votor.ready_window());
     }
 
-    /// See [`Resolver::fetch`].
+    /// See [`Resolver::fetch`], and then [`Executor::drop_needless`], which goes by what that has found to be wanted.
     pub(crate) fn fetch(
         &mut self,
         cx: &mut Context,
@@ -94,6 +94,7 @@ impl Blocks {
         sealed: impl Fn(BlockId) -> Option<Header>,
     ) {
         self.resolver.fetch(cx, (peers, consensus), (&self.receiver, &mut self.executor), sealed);
+        self.executor.drop_needless(cx, consensus.votor());
     }
 
     /// See [`Resolver::on_reply`].

@@ -5,7 +5,9 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_chain::{Batch, Block, BlockId, Body, Header, Record, Signers, Slot, ValidatorId, Vote};
+use tidewater_chain::{
+    Batch, Block, BlockId, Body, Header, PartId, Record, Signers, Slot, ValidatorId, Vote,
+};
 use tidewater_rotor::{BlockReply, Fetched, Fetcher, Urn, Want};
 
 use super::executor::Executor;
@@ -134,9 +136,10 @@ impl Resolver {
         if !executor.held.is_proven(id) && !executor.held.has_room_for(&header) {
             return executor.on_header(id, header);
         }
-        write(cx, &block, &batches);
-        if id.slot > cx.tip_slot {
-            executor.on_fetched(cx, block, batches);
+        let parts = write_parts(cx, id, &batches);
+        match id.slot > cx.tip_slot {
+            true => executor.on_fetched(cx, block, &batches, parts),
+            false => cx.effects.write(Record::Block { header, parts }),
         }
     }
 
@@ -144,7 +147,9 @@ impl Resolver {
     pub(crate) fn on_archived(&mut self, cx: &mut Context, executor: &mut Executor, block: Arc<Block>) {
         let id = block.id();
         if self.damaged.remove(&id) {
-            write(cx, &block, &[Arc::new(Batch::new(&cx.chain.id(), block.body().transfers().to_vec()))]);
+            let batch = Arc::new(Batch::new(&cx.chain.id(), block.body().transfers().to_vec()));
+            let parts = write_parts(cx, id, &[batch]);
+            cx.effects.write(Record::Block { header: *block.header(), parts });
         } else if id.slot > cx.tip_slot && executor.held.get(id).is_none() {
             // The log takes it with the record that makes it final.
             executor.held.hold(block, Standing::Final);
@@ -218,11 +223,11 @@ impl Resolver {
     }
 }
 
-fn write(cx: &mut Context, block: &Block, batches: &[Arc<Batch>]) {
+/// Writes the transfers of a block that has been fetched.
+fn write_parts(cx: &mut Context, block: BlockId, batches: &[Arc<Batch>]) -> Vec<PartId> {
     cx.effects.count(Counter::BlocksFetched, 1);
-    cx.effects.note(Note::Fetched(block.id()));
-    let parts = batches.iter().filter_map(|batch| cx.effects.write_part(block.id().slot, batch)).collect();
-    cx.effects.write(Record::Block { header: *block.header(), parts });
+    cx.effects.note(Note::Fetched(block));
+    batches.iter().filter_map(|batch| cx.effects.write_part(block.slot, batch)).collect()
 }
 
 /// Holds back while the block may be about to come by Rotor, for votes often outrun the last slice's checks.

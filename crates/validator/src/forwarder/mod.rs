@@ -17,6 +17,7 @@ use self::outbox::Outbox;
 use crate::context::Context;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::peers::Peers;
+use crate::policy::forwarder::{MAX_AT_ONCE, RISE_CREDIT};
 use crate::view::View;
 use crate::{Admission, Counter, Message, Note, Recipients, Time};
 
@@ -66,7 +67,7 @@ impl Forwarder {
                 ledger.check_funds(payment, self.outbox.promised_by(&payment.sender))
             {
                 rejection.into()
-            } else if !self.outbox.has_room(cx.now, &payment.sender, equal_share) {
+            } else if !self.outbox.has_room(cx.now, &payment.sender, self.courier.unsent(), equal_share) {
                 Admission::Busy { retry_after: cx.timing.slot }
             } else {
                 self.outbox.insert(*id, *transfer, height);
@@ -100,15 +101,18 @@ impl Forwarder {
         numbers: Vec<RangeInclusive<u32>>,
         queue: Duration,
     ) {
-        // More is to arrive when the leader has half a slot's work left.
-        let early_by = queue.saturating_sub(peers.one_way(cx, from) * 2 + cx.timing.slot / 2);
-        if self.courier.on_taken(cx.now, from, numbers, early_by.min(cx.timing.slot * 2)) {
-            self.on_queue(cx, queue);
+        if self.courier.on_taken(cx.now, from, numbers) {
+            self.on_queue(cx, peers, from, queue);
         }
     }
 
-    /// If the leader, who may be us, has more than its next block can take, clients may have to wait.
-    pub(crate) fn on_queue(&mut self, cx: &Context, queue: Duration) {
+    /// Our next transfer would wait so long at `leader`, who may be us. More is to arrive when it has half a slot's work
+    /// left. If it has more than its next block can take, clients may have to wait.
+    pub(crate) fn on_queue(&mut self, cx: &Context, peers: &Peers, leader: ValidatorId, queue: Duration) {
+        let early_by = queue.saturating_sub(peers.one_way(cx, leader) * 2 + cx.timing.slot / 2);
+        if !early_by.is_zero() {
+            self.courier.pause(leader, cx.now + early_by.min(cx.timing.slot * 2));
+        }
         if queue >= cx.timing.slot {
             self.outbox.on_congestion(cx.now + cx.timing.congestion);
         }
@@ -139,10 +143,12 @@ impl Forwarder {
     fn aim(&mut self, cx: &Context, view: View) -> Window {
         let window = target(cx, view);
         // Between all validators that is a block, or a slot of the load, however unequal their parts are. A backlog counts
-        // for nothing, but a load that rises need not wait until blocks have shown it.
+        // for nothing, but a load that rises need not wait until blocks have shown it. Clients choose how steeply it does.
         let inflow = if self.outbox.is_congested(cx.now) { 0 } else { self.courier.inflow(cx.now) };
-        self.courier
-            .aim(cx.leader(window), self.outbox.usual_per_block().max(inflow) + TRANSFERS_PER_MESSAGE);
+        let (usual, steepest_rise) = (self.outbox.usual_per_block(), RISE_CREDIT / cx.committee().size());
+        let credit = inflow.clamp(usual, usual + steepest_rise) + TRANSFERS_PER_MESSAGE;
+        // Nothing is unanswered when we lead ourselves, so little credit would only cut a backlog into crumbs.
+        self.courier.aim(cx.leader(window), if cx.leader(window) == cx.me { MAX_AT_ONCE } else { credit });
         window
     }
 
