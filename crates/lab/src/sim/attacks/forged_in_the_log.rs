@@ -73,7 +73,7 @@ fn attack(plan: &Plan, restarted: &[HostId]) -> bool {
     let vote = Message::Votes([Vote::Notar(id), Vote::Final(id.slot)].map(|it| signer.sign_vote(it)).into());
     tell_all(&mut world, &vote);
     for index in 0..2 {
-        let payload = Contents::payload(Basis::Unknown, Packer::new(0));
+        let payload = Contents::payload(Basis::Unknown, 0, Packer::new(0));
         let coded = CodedSlice::encode(id.slot, index, false, payload, Redundancy::MOST, &*signer);
         tell_all(&mut world, &Message::Piece(Box::new(coded.piece(0))));
         run_for(&mut world, 410 * MS);
