@@ -55,6 +55,8 @@ A page whose design has since been *replaced* says so at its top.
 - [The witnesses, the collectors and the restarts, attacked](votes-attacked.md): answers that used up the pace, and what held
 - [The clock and the flow, attacked](clock-attacked.md): five aimed liars, and what still works
 - [The early start, attacked](early-start-attacked.md): three liars that did harm, and their mends
+- [A notarized block waits for no checks of ours](unchecked-blocks.md): going at the speed of the fastest 60%
+- [Leaders that were buried, and leaders that starved](starved-leaders.md): credit, and who is told "busy"
 - [Blocks taken unchecked, attacked](unchecked-blocks-attacked.md): a forged transfer made final by way of the log, and three ways to lose a window
 - [The flow, attacked](flow-attacked.md): what liars could do with the pace of sending, the controller and forwarding
 - [Blocks that the machines can carry](overload.md): the throttle; *replaced*
@@ -108,4 +110,5 @@ A page whose design has since been *replaced* says so at its top.
 - [Hundreds of validators on one machine](scale-one-machine.md): what large committees cost
 - [1,200 validators, simulated](scale-simulated.md): forecasts at full size
 - [Real machines](scale-real-machines.md): up to 1,200 validators on 249 machines
+- [1,200 real validators, after the redesign](twelve-hundred.md): 41,000 a second of 48,000, and why
 - [One command on each host](one-command-on-each-host.md): running a scenario on many hosts

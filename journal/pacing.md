@@ -49,4 +49,4 @@ A slice wakes all of a validator's workers at once, and on a busy machine the th
 p50 / p99 at 48,000/s went from 717 / 1,171 ms to 608 / 908, and at 57,000/s from 871 / 1,815 to 869 / 2,005. The first of those runs was also the machines' first, so that was a hint and no more.
 
 But on a machine with no time to spare, the workers then got almost none. In `bench-stall` on eight cores they had 0.08 of a core for each validator, less than the API's thread and the core's, which were busy with the backlog that
-this made. A priority that fails just when load is the trouble is not worth a hint, so it is gone.
+this made. A priority that fails just when load is the trouble is not worth a hint, so it is gone. It [came back](unchecked-blocks.md#on-real-machines) for the checks that others can make for us.

@@ -23,6 +23,7 @@ Forecasts of 1,200 validators on seed 77, with a relay cap of 120% and one run e
 datagrams a transfer is missed by more than it was. We took the time, for that is what a merchant sees. 300 seats would leave the two near regions one word to spare, and 320 leave them nearly two.
 
 **It fits this geography.** The gain comes where the nearest regions together hold just over the threshold. With 65% or 75% in them, the two panels would be equally fast. No panel gets much below two thirds:
-liars hold a fifth, and the overlap of two quorums must be well above that.
+liars hold a fifth, and the overlap of two quorums must be well above that. It also needs the genesis to list validators by region, as the lab's does, for each seat is drawn from its own stretch of that list.
+Shuffled, the two near regions decide only three slots in five.
 
 Two small things were tried beside it, and left: forwarding with 20 ms to spare in place of 40 and twice as often gave 564 / 853, and more closing slices changed nothing.
