@@ -76,9 +76,11 @@ fn attestation(image: &Image, signer: ValidatorId) -> Attestation {
 
 #[test]
 fn a_restored_ledger_goes_on_just_as_the_one_that_it_came_from() {
-    for height in [1, 30, 64, 150] {
+    for height in [1, 30, 64, 115, 150] {
         let mut world = World::new(1);
-        let recent = Vec::from_iter((0..height).map(|_| world.step(40)));
+        // In the quiet blocks, numbers come free and nobody takes them.
+        let recent =
+            Vec::from_iter((0..height).map(|at| world.step(if (40..120).contains(&at) { 0 } else { 40 })));
         let image = Image::new(world.ledger.snapshot());
         let mut restored = restore(&TEST.chain, &image.manifest(), pages(&image), 2).unwrap();
         for (id, transfer) in recent.iter().flat_map(|it| it.body().ids().iter().zip(it.body().transfers())) {
