@@ -50,3 +50,37 @@ Peers with equal room now take turns.
 
 It is no parameter of the genesis. One was tried, and had only one use: to make it small in tests, where the replay window is small already.
 A shorter one costs more hashing, and a longer one leaves a joiner more blocks: 128 blocks are up to 393 MB beside the snapshot's 541.
+
+## What it costs
+
+All of this is from a machine that was shared with other work, at a lower priority than that work. None of it is a clean measurement.
+
+`cargo bench -p tidewater-snapshot`, with 10 million accounts and a full replay window, which is 398,871 pages and 541 MB:
+
+| addresses | on the core thread | hashing | restoring |
+|---|---|---|---|
+| random | under 1 ms | 1.8 s | 4.0 s |
+| all alike in their first 16 bytes | under 1 ms | 2.7 s | 3.1 s |
+
+`bench-join.toml` has 10 validators, 10 million accounts, 48,000 transfers a second, and 15% that serve false snapshots. It was run three times.
+
+| load average, of 32 cores | what came of it |
+|---|---|
+| 50 to 84 | void: the validators got 0.27 cores each, and the chain fell behind before the first snapshot |
+| 40 to 52 | the joiner voted after **79 s**, which misses the aim. The chain was overloaded from 17 s after one snapshot until well after the next |
+| 18 to 42 | it voted after **57 s**: 4 s to start, 34 s to fetch and restore, and 19 s for 209 blocks. Every transfer was paid. One slot, before the first snapshot, took 2.3 s to be final, so the run failed |
+
+In the last, the `snapshots` thread took 0.028 of a validator's 0.85 cores, or 3.3%. In the seconds of the second and third snapshots the p99 was 1.6 and 1.0 s,
+against about 0.8 s around them. All ten validators hash at once there, on one machine, and other seconds were as bad for other reasons.
+**The effect on `bench-steady` has not been measured:** its one run was void.
+
+The snapshot came at 18 MB/s from seven honest peers, which is about the least share of their budgets that those who catch up are given. A larger
+committee has more peers to ask. In `join.toml`, with 200,000 accounts, a joiner leaps after 2 s and votes at its fence, after 13 s.
+
+## What is left
+
+- The margin is thin at 10 million accounts. Most of the bytes are addresses, which a joiner often has already in the genesis's accounts file.
+- The hashing sorts afresh and reads every address from memory at random. The last snapshot's order could be merged with the new accounts instead.
+- Snapshots are in memory only. After a restart of all there is none until the next, and one who is far behind meanwhile takes the archive's way.
+- A follower cannot start from a snapshot, for the API serves no pages.
+- The simulator's accounts fit one page, and its trees have two tiers. Only the crate's tests and real runs have more.

@@ -34,7 +34,7 @@ pub struct Image {
 }
 
 impl Image {
-    /// Sorts and hashes the whole state, which takes about a second for ten million accounts.
+    /// Sorts and hashes the whole state, which takes about two seconds for ten million accounts.
     pub fn new(snapshot: Snapshot) -> Self {
         let state = snapshot.freeze();
         let mut rest = vec![Source::Numbers];
@@ -143,7 +143,7 @@ fn parts(length: usize, most: usize) -> impl Iterator<Item = Range<usize>> {
 }
 
 /// Sorts by the first four bytes of each address, which fit one word with its number, and then settles the ties. Senders
-/// choose their receivers, so all may tie: that costs about three times as much, and no more.
+/// choose their receivers, so all may tie: that costs about half as much again, and no more.
 fn by_address(state: &Frozen) -> Vec<AccountNumber> {
     let mut order = state.numbers_in_use();
     let mut keys = Vec::with_capacity(order.len());
