@@ -7,6 +7,7 @@ use tidewater_chain::{
     Batch, Block, Body, Domain, Finality, Hash, Header, Height, TRANSFER_BYTES, Transfer, ValidatorId, merkle,
 };
 
+use crate::Disk;
 use crate::context::Terms;
 use crate::index::{KEY_BYTES, Key};
 use crate::policy::{STRIPE_BYTES, STRIPE_KEYS};
@@ -33,12 +34,29 @@ pub(crate) fn block_stripes(headers: &[Header]) -> Vec<Range<usize>> {
     stripes
 }
 
-fn bytes_of(headers: &[Header]) -> usize {
+pub(crate) fn bytes_of(headers: &[Header]) -> usize {
     headers.iter().map(|header| header.transfers as usize * TRANSFER_BYTES).sum()
 }
 
 pub(crate) fn decode_transfers(bytes: &[u8]) -> impl Iterator<Item = Transfer> {
     bytes.as_chunks().0.iter().map(Transfer::from_bytes)
+}
+
+/// These blocks' transfers, if our log has them all.
+pub(crate) fn read_stripe(disk: &dyn Disk, headers: &[Header]) -> Option<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(bytes_of(headers));
+    for header in headers.iter().filter(|header| header.transfers > 0) {
+        disk.transfers(header.height)?
+            .iter()
+            .for_each(|transfer| bytes.extend_from_slice(&transfer.to_bytes()));
+    }
+    Some(bytes)
+}
+
+/// The block of `header`, if these are its `transfers`.
+pub(crate) fn decode_block(chain_id: &Hash, header: Header, transfers: &[u8]) -> Option<Block> {
+    let batch = Batch::new(chain_id, decode_transfers(transfers).collect());
+    Block::join(chain_id, header, Body::from(&batch))
 }
 
 impl Manifest {
@@ -68,10 +86,9 @@ impl Manifest {
         (!bytes.is_empty()).then_some((stripe, bytes))
     }
 
-    /// The block at `place`, if these are its `transfers`.
-    pub(crate) fn block(&self, chain_id: &Hash, place: usize, transfers: &[u8]) -> Option<Block> {
-        let batch = Batch::new(chain_id, decode_transfers(transfers).collect());
-        Block::join(chain_id, self.headers[place], Body::from(&batch))
+    /// The headers of the blocks in `stripe`, unless it is one of the index.
+    pub(crate) fn headers_in(&self, stripe: u8) -> Option<&[Header]> {
+        Some(&self.headers[block_stripes(&self.headers).into_iter().nth(stripe.into())?])
     }
 }
 

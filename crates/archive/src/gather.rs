@@ -3,17 +3,20 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rand::seq::SliceRandom;
-use tidewater_chain::{Hash, ValidatorId};
+use tidewater_chain::{Hash, Header, ValidatorId};
 use tidewater_rotor::{Time, Urn};
 
 use crate::Parcel;
-use crate::catalogue::{Catalogue, Pattern};
-use crate::context::Context;
+use crate::catalogue::{Catalogue, Pattern, bytes_of, decode_block};
+use crate::context::{Context, Terms};
 use crate::download::{Download, Headway, Line};
 use crate::policy::TIMEOUT;
 
 /// A liar could leave certificates out of its catalogue, so this many copies are compared.
 const CATALOGUE_COPIES: usize = 3;
+/// Nearly half of those who offer a whole stripe may be liars. So many are asked at once, each the best of so many drawn.
+const WHOLE_SOURCES: usize = 2;
+const WHOLE_CANDIDATES: usize = 4;
 
 /// The peers that are yet to send one parcel, in the order in which they are asked.
 pub(crate) struct Sources {
@@ -82,8 +85,8 @@ pub(crate) struct StripeGathering {
     /// True parcels, and how many pieces they hold.
     cells: Vec<(ValidatorId, Vec<u8>)>,
     pieces: usize,
-    /// Pieces asked for beyond the need, once some have failed. Otherwise each of a few rounds would fail in part.
-    spare: usize,
+    /// The pieces of all requests that have failed.
+    failed: usize,
 }
 
 impl StripeGathering {
@@ -97,7 +100,7 @@ impl StripeGathering {
         let mut peers: Vec<_> = cx.terms.peers().collect();
         peers.shuffle(cx.rng);
         let sources = Sources::new(parcel, peers, line);
-        let mut gathering = Self { sources, pattern, cells: Vec::new(), pieces: 0, spare: 0 };
+        let mut gathering = Self { sources, pattern, cells: Vec::new(), pieces: 0, failed: 0 };
         if let Some(cell) = own {
             gathering.take(cx, cx.terms.me, cell);
         }
@@ -125,9 +128,59 @@ impl StripeGathering {
             return Some(terms.code.decode(pattern.length, &cells));
         }
         let of_peer = |peer| (terms.code.pieces(peer).len(), Some(pattern.parcel_bytes(terms, peer)));
-        let failed = self.sources.pump(cx, line, lacking + self.spare, of_peer);
-        self.spare = (self.spare + failed).min(terms.code.needed() / 2);
+        // Once some have failed, more is asked for than is needed. Otherwise each of a few rounds would fail in part.
+        let spare = self.failed.min(terms.code.needed() / 2);
+        self.failed += self.sources.pump(cx, line, lacking + spare, of_peer);
         None
+    }
+
+    /// Whether so many pieces have failed to come that the rest might not do.
+    pub(crate) fn is_failing(&self, terms: &Terms) -> bool {
+        self.failed > terms.code.total() - terms.code.needed()
+    }
+}
+
+/// A stripe of blocks, uncoded, from any one peer that holds them whole.
+pub(crate) struct WholeGathering {
+    pub(crate) sources: Sources,
+    headers: Vec<Header>,
+    stripe: Option<Vec<u8>>,
+    widen_at: Time,
+}
+
+impl WholeGathering {
+    pub(crate) fn new(line: &Line, parcel: Parcel, headers: Vec<Header>) -> Self {
+        Self { sources: Sources::new(parcel, Vec::new(), line), headers, stripe: None, widen_at: Time::ZERO }
+    }
+
+    /// Adds one of `holders` to the sources now and then. Any faster, and no peer that had once been busy would be asked
+    /// for the rest of what it had begun.
+    pub(crate) fn widen(&mut self, cx: &mut Context, line: &Line, holders: &Urn) {
+        if cx.now >= self.widen_at {
+            self.widen_at = cx.now + TIMEOUT;
+            let others = holders.only(|peer| !self.sources.order.contains(&peer));
+            let drawn = others.draw(cx.rng, WHOLE_CANDIDATES).into_iter();
+            self.sources.order.extend(drawn.min_by_key(|&peer| line.strikes(peer)));
+        }
+    }
+
+    /// Says whether the parcel is true.
+    pub(crate) fn take(&mut self, cx: &Context, parcel: Vec<u8>) -> bool {
+        let mut rest = &parcel[..];
+        let is_true = self.headers.iter().all(|header| {
+            let transfers = rest.split_off(..bytes_of(&[*header]));
+            transfers.and_then(|it| decode_block(&cx.terms.chain.id(), *header, it)).is_some()
+        });
+        self.stripe = self.stripe.take().or(is_true.then_some(parcel));
+        is_true
+    }
+
+    /// The stripe, once it is here. Until then it asks for more.
+    pub(crate) fn pump(&mut self, cx: &mut Context, line: &mut Line) -> Option<Vec<u8>> {
+        if self.stripe.is_none() {
+            self.sources.pump(cx, line, WHOLE_SOURCES, |_| (1, Some(bytes_of(&self.headers))));
+        }
+        self.stripe.take()
     }
 }
 

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::seq::SliceRandom;
-use tidewater_chain::{Block, Height, ValidatorId};
-use tidewater_rotor::Time;
+use tidewater_chain::{Block, Height, ValidatorId, quorum};
+use tidewater_rotor::{Time, Urn};
 
-use crate::catalogue::{Catalogue, Pattern};
+use crate::catalogue::{Catalogue, Pattern, decode_block};
 use crate::context::Context;
 use crate::download::Line;
-use crate::gather::{CatalogueGathering, Sources, StripeGathering};
+use crate::gather::{CatalogueGathering, Sources, StripeGathering, WholeGathering};
 use crate::policy::LINGER;
 use crate::roll::Roll;
 use crate::shelf::Shelf;
@@ -62,6 +62,7 @@ impl<K: Ord + Copy, V> InUse<K, V> {
 enum Gathering {
     Catalogue(CatalogueGathering),
     Stripe(StripeGathering),
+    Whole(WholeGathering),
 }
 
 impl Gathering {
@@ -69,6 +70,7 @@ impl Gathering {
         match self {
             Self::Catalogue(it) => &mut it.sources,
             Self::Stripe(it) => &mut it.sources,
+            Self::Whole(it) => &mut it.sources,
         }
     }
 }
@@ -79,7 +81,7 @@ pub(crate) struct Library {
     rolls: InUse<Volume, Roll>,
     gatherings: InUse<Parcel, Gathering>,
     catalogues: InUse<Volume, Arc<Catalogue>>,
-    stripes: InUse<Parcel, Bytes>,
+    stripes: InUse<(Volume, u8), Bytes>,
 }
 
 /// Questions.
@@ -127,16 +129,40 @@ impl Library {
 
     pub(crate) fn stripe(&mut self, cx: &mut Context, volume: Volume, stripe: u8) -> Option<Bytes> {
         let parcel = Parcel::Cell(volume, stripe);
-        if let Some(bytes) = self.stripes.touch(cx.now, parcel) {
+        if let Some(bytes) = self.stripes.touch(cx.now, (volume, stripe)) {
             return Some(bytes.clone());
         }
-        if self.gatherings.touch(cx.now, parcel).is_none() {
-            let pattern = Pattern::of(&self.catalogue(cx, volume)?.manifest, stripe)?;
-            let own = self.shelf.cell(cx, volume, stripe);
-            let gathering = StripeGathering::new(cx, &self.line, parcel, pattern, own);
-            self.gatherings.insert(cx.now, parcel, Gathering::Stripe(gathering));
+        match self.gatherings.touch(cx.now, parcel) {
+            Some(Gathering::Stripe(it)) if it.is_failing(cx.terms) => self.send_for_whole(cx, volume, stripe),
+            Some(_) => {}
+            None => {
+                let pattern = Pattern::of(&self.catalogue(cx, volume)?.manifest, stripe)?;
+                let own = self.shelf.cell(cx, volume, stripe);
+                let gathering = StripeGathering::new(cx, &self.line, parcel, pattern, own);
+                self.gatherings.insert(cx.now, parcel, Gathering::Stripe(gathering));
+            }
         }
         None
+    }
+
+    /// Those who leap have no shares of what they passed over, so there may be too few. But then nobody has dropped the
+    /// blocks, and of the 60% that certified them, over 20% is honest and still here.
+    fn send_for_whole(&mut self, cx: &mut Context, volume: Volume, stripe: u8) {
+        let Some(catalogue) = self.catalogue(cx, volume) else { return };
+        let Some(headers) = catalogue.manifest.headers_in(stripe) else { return };
+        let holds_whole = |word: &Word| word.share.is_some() && !word.has_dropped;
+        let holders: Urn = self.roll(cx, volume).those(cx.terms, holds_whole).collect();
+        if !cx.terms.committee().reaches(holders.total(), quorum::SOME_HONEST) {
+            return;
+        }
+        let parcel = Parcel::Stripe(volume, stripe);
+        if self.gatherings.touch(cx.now, parcel).is_none() {
+            let gathering = WholeGathering::new(&self.line, parcel, headers.to_vec());
+            self.gatherings.insert(cx.now, parcel, Gathering::Whole(gathering));
+        }
+        if let Some(Gathering::Whole(it)) = self.gatherings.peek(parcel) {
+            it.widen(cx, &self.line, &holders);
+        }
     }
 
     /// A block's transfers as they are coded. This is the way to send for a block ahead of time.
@@ -152,7 +178,7 @@ impl Library {
     pub(crate) fn block(&mut self, cx: &mut Context, height: Height) -> Option<Arc<Block>> {
         let transfers = self.transfers(cx, height)?;
         let manifest = &self.catalogue(cx, cx.terms.volume_of(height))?.manifest;
-        manifest.block(&cx.terms.chain.id(), manifest.place(height), &transfers).map(Arc::new)
+        decode_block(&cx.terms.chain.id(), manifest.headers[manifest.place(height)], &transfers).map(Arc::new)
     }
 }
 
@@ -178,6 +204,7 @@ impl Library {
         let is_true = match gathering {
             Gathering::Catalogue(it) => it.take(cx, &bytes),
             Gathering::Stripe(it) => it.take(cx, from, bytes),
+            Gathering::Whole(it) => it.take(cx, bytes),
         };
         if !is_true {
             self.line.on_forgery(cx, from);
@@ -213,13 +240,21 @@ impl Library {
                 }
                 is_over
             }
-            (Some(Gathering::Stripe(it)), _) => {
-                let Some(stripe) = it.pump(cx, &mut self.line) else { return false };
-                self.stripes.insert(cx.now, parcel, stripe.into());
-                cx.count(Counter::StripesRebuilt, 1);
-                true
+            (Some(Gathering::Stripe(it)), Parcel::Cell(volume, stripe)) => {
+                it.pump(cx, &mut self.line).map(|bytes| self.keep(cx, volume, stripe, bytes)).is_some()
+            }
+            (Some(Gathering::Whole(it)), Parcel::Stripe(volume, stripe)) => {
+                it.pump(cx, &mut self.line).map(|bytes| self.keep(cx, volume, stripe, bytes)).is_some()
             }
             _ => false,
         }
+    }
+
+    /// Whichever way it came, the other is given up.
+    fn keep(&mut self, cx: &mut Context, volume: Volume, stripe: u8, bytes: Vec<u8>) {
+        self.gatherings.0.remove(&Parcel::Cell(volume, stripe));
+        self.gatherings.0.remove(&Parcel::Stripe(volume, stripe));
+        self.stripes.insert(cx.now, (volume, stripe), bytes.into());
+        cx.count(Counter::StripesRebuilt, 1);
     }
 }

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_chain::merkle::Tree;
-use tidewater_chain::{Finality, Hash, Header, TRANSFER_BYTES};
+use tidewater_chain::{Finality, Hash, Header};
 use tidewater_rotor::Time;
 
-use crate::catalogue::{Catalogue, Manifest, block_stripes, decode_transfers};
+use crate::catalogue::{Catalogue, Manifest, block_stripes, decode_transfers, read_stripe};
 use crate::context::Context;
 use crate::index::{self, Key};
 use crate::library::Library;
@@ -53,9 +53,11 @@ impl Draft {
             let keys = self.keys.chunks(STRIPE_KEYS).nth(self.leaves.len() - self.stripes.len())?;
             return Some(index::encode(keys).into());
         };
-        let own = (!self.is_from_peers).then(|| read(cx, &self.headers[places.clone()])).flatten();
+        let own =
+            (!self.is_from_peers).then(|| read_stripe(cx.disk, &self.headers[places.clone()])).flatten();
         self.is_from_peers = own.is_none();
-        let stripe = own.or_else(|| library.stripe(cx, self.volume, self.leaves.len() as u8))?;
+        let stripe =
+            own.map(Bytes::from).or_else(|| library.stripe(cx, self.volume, self.leaves.len() as u8))?;
         let (mut transfers, chain_id) = (decode_transfers(&stripe), cx.terms.chain.id());
         for place in places {
             let of_block = transfers.by_ref().take(self.headers[place].transfers as usize);
@@ -80,16 +82,9 @@ impl Draft {
     }
 }
 
-/// These blocks' transfers, if our log has them all.
-fn read(cx: &Context, headers: &[Header]) -> Option<Bytes> {
-    let mut bytes = Vec::with_capacity(headers.iter().map(|it| it.transfers as usize * TRANSFER_BYTES).sum());
-    for header in headers.iter().filter(|header| header.transfers > 0) {
-        cx.disk
-            .transfers(header.height)?
-            .iter()
-            .for_each(|transfer| bytes.extend_from_slice(&transfer.to_bytes()));
-    }
-    Some(bytes.into())
+/// What it counts for to have asked each validator, as even the smallest stripe or catalogue from peers may have.
+fn messages_to_all(cx: &Context) -> usize {
+    cx.terms.committee().size() * REQUEST_COST_BYTES
 }
 
 /// Works through the shares that are lacking, one at a time and at a steady pace.
@@ -134,13 +129,14 @@ impl Maker {
             let (cell, leaves) = cx.terms.code.encode(&stripe, cx.terms.me);
             cx.disk.append(volume, &cell)?;
             draft.leaves.push(leaves);
-            self.rest(cx, stripe.len());
+            let requests = if draft.is_from_peers { messages_to_all(cx) } else { 0 };
+            self.rest(cx, stripe.len() + requests);
         }
         if let Some(draft) = self.draft.take_if(|draft| draft.is_done()) {
             cx.count(Counter::SharesRemade, usize::from(draft.is_from_peers));
             library.shelf.put(cx, volume, &draft.into_label(cx))?;
             self.volume = None;
-            self.rest(cx, 0);
+            self.rest(cx, messages_to_all(cx));
         } else if cx.now >= self.gives_up_at {
             (self.volume, self.draft) = (None, None);
             cx.disk.discard(volume)?;
@@ -148,9 +144,7 @@ impl Maker {
         Ok(())
     }
 
-    /// Even the smallest step may have cost a message to each validator.
     fn rest(&mut self, cx: &Context, bytes: usize) {
-        let bytes = bytes + cx.terms.committee().size() * REQUEST_COST_BYTES;
         self.next_at = self.next_at.max(cx.now) + time_for(bytes, self.rate);
         self.gives_up_at = self.next_at + PATIENCE;
     }

@@ -53,4 +53,6 @@ pub enum Parcel {
     Catalogue(Volume),
     /// The sender's cell of one stripe, after its Merkle path.
     Cell(Volume, u8),
+    /// A stripe of blocks as it is before coding, from one who still holds them whole.
+    Stripe(Volume, u8),
 }

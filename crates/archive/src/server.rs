@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tidewater_chain::ValidatorId;
 use tidewater_rotor::{Budget, Time};
 
+use crate::catalogue::read_stripe;
 use crate::context::Context;
 use crate::policy::{CHUNK_BYTES, LINGER, READ_COST_BYTES, REQUEST_COST_BYTES, REQUEST_WORDS, SERVE_RATE};
 use crate::shelf::Shelf;
@@ -84,6 +85,9 @@ impl Server {
                 shelf.share(cx, volume).and_then(|it| borsh::to_vec(&it.label.catalogue).ok())
             }
             Parcel::Cell(volume, stripe) => shelf.cell(cx, volume, stripe),
+            Parcel::Stripe(volume, stripe) => shelf
+                .share(cx, volume)
+                .and_then(|it| read_stripe(cx.disk, it.label.catalogue.manifest.headers_in(stripe)?)),
         };
         self.budget.charge(cx.now, peer, cx.cost(READ_COST_BYTES + bytes.as_ref().map_or(0, Vec::len) / 4));
         let bytes = Bytes::from(bytes?);

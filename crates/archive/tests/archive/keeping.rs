@@ -66,6 +66,20 @@ fn every_block_comes_back_from_the_two_fifths_that_are_left() {
 }
 
 #[test]
+fn what_two_fifths_leapt_over_comes_from_the_one_fifth_that_holds_it_whole() {
+    for lies in [[silence, forge], [drip, silence], [forge, forge]] {
+        let mut world = World::new(&STAKES, &TRANSFERS);
+        [4, 5].into_iter().for_each(|id| world.members[id].disk.first = LAST + 1);
+        (world.members[0].lie, world.members[1].lie) = (lies[0], lies[1]);
+        world.stop(2);
+        world.run_for(1.0);
+        (1..=LAST).for_each(|height| world.check(4, Question::Block(height), height));
+        world.run_for(30.0);
+        assert!([4, 5].iter().all(|&id| world.members[id].disk.files == archived().members[id].disk.files));
+    }
+}
+
+#[test]
 fn a_full_block_takes_a_few_round_trips() {
     let mut world = archived();
     let asked_at = world.now;
@@ -166,7 +180,8 @@ fn no_number_that_a_peer_names_does_harm() {
     let mut world = archived();
     for volume in [0, 3, u64::MAX / 4, u64::MAX] {
         world.inject(0, 3, Message::Call(volume));
-        for parcel in [Parcel::Catalogue(volume), Parcel::Cell(volume, 0), Parcel::Cell(volume, u8::MAX)] {
+        let of_stripe = |stripe| [Parcel::Cell(volume, stripe), Parcel::Stripe(volume, stripe)];
+        for parcel in [0, u8::MAX].into_iter().flat_map(of_stripe).chain([Parcel::Catalogue(volume)]) {
             world.inject(0, 3, Message::Want { parcel, from: u16::MAX, words: vec![u64::MAX] });
             world.inject(0, 3, Message::Want { parcel, from: 0, words: Vec::new() });
         }
@@ -181,6 +196,18 @@ fn no_number_that_a_peer_names_does_harm() {
     world.members[3].disk.files.clear();
     world.start(3);
     (1..=LAST).for_each(|height| world.check(3, Question::Block(height), height));
+}
+
+/// Or the disk fills, for nothing is dropped before it is coded. A quarter of the time must be left over for a backlog.
+#[test]
+fn full_blocks_are_coded_faster_than_they_come_in_a_large_committee() {
+    let mut world = World::new(&[1; 1200], &[24_000; 8]);
+    (1..1200).for_each(|id| world.stop(id));
+    while world.members[0].disk.files.len() < 2 {
+        world.run_for(0.01);
+    }
+    let took = world.now.since_start();
+    assert!(took < 8 * Duration::from_millis(300), "{took:?}");
 }
 
 /// Prints what the journal gives: `cargo test -p tidewater-archive -- --ignored --nocapture`.

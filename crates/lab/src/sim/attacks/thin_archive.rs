@@ -34,6 +34,31 @@ fn one_who_was_away_catches_up_from_the_last_two_fifths() {
     assert!(fed > 0);
 }
 
+/// Two fifths are cut off while the liar helps the rest to go on, and leap when they are back. Another fifth then goes for
+/// good. That leaves one fifth, whose shares are too few, but which has dropped nothing.
+#[test]
+fn blocks_that_two_fifths_leapt_over_come_back_from_those_who_hold_them_whole() {
+    for seed in 0..8 {
+        let plan = Plan {
+            lie: Some(Lie::Censor),
+            byzantine: vec![0],
+            doomed: vec![1],
+            faults: vec![
+                (SECOND, Fault::Partition(vec![0b11000, 0b11000, 0b11000, 0b00111, 0b00111])),
+                (30 * SECOND, Fault::Crash { host: 1, after_commands: 0 }),
+                (30 * SECOND, Fault::Partition(vec![0; 5])),
+            ],
+            heal_at: 40 * SECOND,
+            replay_window: 8,
+            most_spare_blocks: Some(0),
+            is_join: true,
+            ..Plan::calm(seed, vec![19, 20, 21, 20, 20])
+        };
+        let (verdict, summary) = play(&plan, false);
+        assert_eq!((verdict, summary.paths.has("snapshots_joined")), (Ok(()), true), "seed {seed}");
+    }
+}
+
 /// Nothing is dropped, so nobody asks for the share, and only the scrub can find it.
 #[test]
 fn damage_to_a_share_that_nobody_reads_is_mended() {
