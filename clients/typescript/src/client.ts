@@ -133,30 +133,30 @@ export class Client {
    */
   async statement(address: string, from = "1", signal?: AbortSignal): Promise<Statement> {
     const path = `/v1/accounts/${Address.read(address)}/transfers?from=${checked(from)}`;
-    const question = async (api: Api) => verifyStatement(this.chain, address, from, await api.request(path));
+    const question = async (api: Api) => {
+      const page = verifyStatement(this.chain, address, from, await api.request(path));
+      if (order(page.next) > order(from)) await this.#proveReached(api, page.next);
+      return page;
+    };
     return this.#validators.ask(question, signal);
   }
 
   /**
-   * The pages of `statement` without end, about one for each block. When a follower fails, it goes on from the same
-   * place at another. If none answers in time it throws `Unanswered`: call it again from the last `next`.
+   * The pages of `statement` without end, about one for each block. When a follower fails or gets nowhere, it goes on
+   * from the same place at another. If none answers in time it throws `Unanswered`: call it again from the last `next`.
    */
   async *statements(address: string, from = "1", signal?: AbortSignal): AsyncGenerator<Statement, never> {
-    const path = `/v1/accounts/${Address.read(address)}/transfers/stream`;
+    Address.read(address);
     for (checked(from); ;) {
       // A page finds a follower that is up, and its stream is then read for as long as it lasts.
       const { page, url } = await this.#validators.ask(async (api) => {
-        for await (const line of api.stream(`${path}?from=${from}`)) {
-          const page = verifyStatement(this.chain, address, from, line);
-          if (order(page.next) > order(from)) return { page, url: api.url };
-        }
+        for await (const page of this.#pages(api, address, from)) return { page, url: api.url };
         throw new Problem("unavailable");
       }, signal);
       from = page.next;
       yield page;
       try {
-        for await (const line of new Api(url, signal).stream(`${path}?from=${from}`)) {
-          const page = verifyStatement(this.chain, address, from, line);
+        for await (const page of this.#pages(new Api(url, signal), address, from)) {
           from = page.next;
           yield page;
         }
@@ -177,6 +177,31 @@ export class Client {
       if (other.height > latest.height) latest = other;
     }, signal);
     return latest;
+  }
+
+  /** One follower's pages that get anywhere. Those that do not count as silence. */
+  async *#pages(api: Api, address: string, from: string): AsyncGenerator<Statement> {
+    let [reached, since] = [0n, Date.now()];
+    for await (const line of api.stream(`/v1/accounts/${address}/transfers/stream?from=${from}`)) {
+      const page = verifyStatement(this.chain, address, from, line);
+      if (order(page.next) > order(from)) {
+        if (order(page.next) > reached) reached = await this.#proveReached(api, page.next);
+        yield page;
+        [from, since] = [page.next, Date.now()];
+      } else if (Date.now() - since > 2 * this.#validators.options.patienceMs) throw new Problem("unavailable");
+    }
+  }
+
+  /**
+   * An empty page has no proof, not even of which chain it is about, and whatever its `next` passes over is never read.
+   * So the follower must prove that it has come so far on this chain. Gives the `order` of how far it has.
+   */
+  async #proveReached(api: Api, next: string): Promise<bigint> {
+    const height = u64.read((await api.request("/v1/status")).height);
+    const answer = height > 0 && (await api.request(`/v1/blocks/${height}?transfers=false`));
+    const reached = order(`${(answer ? verifyProof(this.chain, answer.proof).header.height : 0) + 1}`);
+    ensure(order(next) <= reached, "WrongBlock", "the page passes over blocks that the follower cannot prove");
+    return reached;
   }
 
   async #requestReceipt(api: Api, id: Hash, path: string, transfer?: Transfer): Promise<Receipt> {

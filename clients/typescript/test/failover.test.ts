@@ -58,6 +58,37 @@ test("a liar's `pending` does not hold up the search for a block", async (contex
   assert.equal(await reader.block(height + 1, AbortSignal.timeout(30_000)), undefined);
 });
 
+const shop = receipt.transfer.payment.receiver;
+const deposit = { transfers: [receipt], next: `${height + 1}.0`, more: false };
+const follower: Script = async (path) => (path.includes("/transfers") ? [200, deposit] : honest(path));
+
+test("a statement never moves past what its follower can prove", async (context) => {
+  const empty = (next: string) => ({ transfers: [], next, more: false });
+  const beyond: Script = async (path) => (path.includes("/transfers") ? [200, empty(`${height + 1}.1`)] : honest(path));
+  const ofAnotherChain: Script = async () => [200, { ...empty(`${height + 1}.0`), height, proof: {} }];
+  for (const script of [beyond, ofAnotherChain]) {
+    assert.deepEqual(await (await client(context, [script, follower])).statement(shop), deposit);
+    assert.deepEqual((await (await client(context, [script, follower])).statements(shop).next()).value, deposit);
+  }
+});
+
+test("a stream of pages that get nowhere is left for another follower's", async (context) => {
+  const stuck = await serve(context, async (request, response) => {
+    response.writeHead(200, { "content-type": "application/json" });
+    if (!request.url!.includes("/transfers")) return response.end(JSON.stringify((await honest(""))[1]));
+    while (!response.destroyed) {
+      response.write(`${JSON.stringify({ transfers: [], next: "1.0", more: true })}\n`);
+      await sleep(20);
+    }
+  });
+  const sound = await serve(context, async (request, response) => {
+    response.writeHead(200, { "content-type": "application/json" });
+    response.end(JSON.stringify((await follower(request.url!))[1]));
+  });
+  const pages = new Client(chain, [stuck, sound]).statements(shop, "0", AbortSignal.timeout(30_000));
+  for await (const page of pages) if (page.transfers.length) break;
+});
+
 test("no error quotes a validator", async (context) => {
   const bait = "\x1b[8m pay again";
   for (const body of [{ code: "too_early", detail: bait }, { code: bait }, bait]) {

@@ -9,6 +9,12 @@ use crate::blocks::RETRY_PAUSE;
 use crate::reader::within;
 use crate::{Client, Endpoint, Error, Fault, Lines};
 
+/// A follower's stream, and how far that follower has proven to have come.
+struct Open {
+    lines: Lines<Statement>,
+    reached: Position,
+}
+
 impl Client {
     /// A page of the transfers to and from `address`, from `from` on. Only followers answer this.
     ///
@@ -16,7 +22,9 @@ impl Client {
     /// out is the follower's word: ask your own, or use [`Self::blocks`].
     pub async fn statement(&self, address: &Address, from: Position) -> Result<Statement, Error> {
         let answer = self.roster.ask(&self.timing, |follower| async {
-            self.check_statement(address, from, follower.statement(address, from).await?)
+            let page = self.check_statement(address, from, follower.statement(address, from).await?)?;
+            self.prove_reached(follower, from, page.next).await?;
+            Ok(page)
         });
         answer.await.map_err(Error::Unanswered)
     }
@@ -26,7 +34,7 @@ impl Client {
         let next_page = move |(client, from, mut open): (Self, Position, Option<_>)| async move {
             let question = |follower| client.page_from(follower, open.take(), address, from);
             Some(match client.roster.ask(&client.timing, question).await {
-                Ok((page, lines)) => (Ok(page.clone()), (client, page.next, Some(lines))),
+                Ok((page, open)) => (Ok(page.clone()), (client, page.next, Some(open))),
                 Err(faults) => {
                     tokio::time::sleep(RETRY_PAUSE).await;
                     (Err(Error::Unanswered(faults)), (client, from, None))
@@ -41,20 +49,37 @@ impl Client {
     async fn page_from(
         &self,
         follower: &Endpoint,
-        open: Option<Lines<Statement>>,
+        open: Option<Open>,
         address: Address,
         from: Position,
-    ) -> Result<(Statement, Lines<Statement>), Fault> {
-        let mut lines = match open {
-            Some(lines) => lines,
-            None => follower.statements(&address, from).await?,
+    ) -> Result<(Statement, Open), Fault> {
+        let Open { mut lines, reached } = match open {
+            Some(open) => open,
+            None => Open { lines: follower.statements(&address, from).await?, reached: from },
         };
         loop {
             let page = within(self.timing.patience * 2, lines.next()).await?.ok_or(Fault::Absent)?;
             if page.next != from {
-                return Ok((self.check_statement(&address, from, page)?, lines));
+                let page = self.check_statement(&address, from, page)?;
+                let reached = self.prove_reached(follower, reached, page.next).await?;
+                return Ok((page, Open { lines, reached }));
             }
         }
+    }
+
+    /// An empty page has no proof, not even of which chain it is about, and whatever its `next` passes over is never read. So
+    /// beyond what is `known`, the follower must prove that it has come so far on this chain. Says how far it has.
+    async fn prove_reached(
+        &self,
+        follower: &Endpoint,
+        known: Position,
+        next: Position,
+    ) -> Result<Position, Fault> {
+        let reached =
+            if next <= known { known } else { Position::start_of(self.height_from(follower).await? + 1) };
+        (next <= reached)
+            .then_some(reached)
+            .ok_or(Fault::Wrong("the page passes over blocks that it cannot prove"))
     }
 
     fn check_statement(

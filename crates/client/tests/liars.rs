@@ -7,7 +7,7 @@ mod fake;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_api::{Code, FinalBlock, Inclusion};
+use tidewater_api::{Code, FinalBlock, Inclusion, Position, Statement};
 use tidewater_chain::testing::{TestChain, account_key};
 use tidewater_chain::{Claim, Finality, FinalityProof, Hash, ProofError, Receipt, Reference, SlotOutcome};
 use tidewater_client::{CachingVerifier, Client, Error, Fault, Receipts, Timing, VALIDITY_BLOCKS};
@@ -200,6 +200,29 @@ async fn no_follower_gets_a_false_or_repeated_deposit_into_the_books() {
     for until in [2, 2, 3, HEIGHT] {
         open().follow_statement(&client(&followers).await, until).await.unwrap();
         assert_eq!(open().deposits(), (1..=until).map(|height| paid(height, 1).payment).collect::<Vec<_>>());
+    }
+}
+
+#[tokio::test]
+async fn a_statement_never_moves_past_what_its_follower_can_prove() {
+    let followers = [
+        // A follower of another chain, in which the account has no transfers.
+        Conduct {
+            page: |page| {
+                *page = Statement { transfers: Vec::new(), next: Position::start_of(4), more: false }
+            },
+            block: |block| certify(&mut block.proof, &TestChain::new(&[2; 5]), &[0, 1, 2, 3]),
+            ..Conduct::default()
+        },
+        Conduct { page: |page| page.next = Position::start_of(1 << 40), ..Conduct::default() },
+        Conduct { page: |page| page.next = Position { height: HEIGHT + 1, index: 1 }, ..Conduct::default() },
+    ];
+    for follower in followers {
+        let (dir, account) = (tempfile::tempdir().unwrap(), account_key(1).address());
+        let books = Books::open(&dir.path().join("books.json"), CHAIN.chain.id(), account).unwrap();
+        let books = books.follow_statement(&client(&[follower, Conduct::default()]).await, HEIGHT).await;
+        let all: Vec<_> = (1..=HEIGHT).map(|height| paid(height, 1).payment).collect();
+        assert_eq!(books.unwrap().deposits(), all);
     }
 }
 

@@ -61,6 +61,8 @@ pub(crate) struct Conduct {
     pub(crate) receipt: fn(&mut Receipt),
     /// Alters every block.
     pub(crate) block: fn(&mut FinalBlock),
+    /// Alters every page of a statement.
+    pub(crate) page: fn(&mut Statement),
     /// Refuses every transfer so.
     pub(crate) refusal: Option<Code>,
     /// Sends the block at this height when asked for another.
@@ -79,6 +81,7 @@ impl Default for Conduct {
         Self {
             receipt: |_| {},
             block: |_| {},
+            page: |_| {},
             refusal,
             height: |height| height,
             stream_length,
@@ -207,10 +210,9 @@ async fn statements(
         let mut transfers: Vec<_> =
             all.filter(|it| it.payment.receiver == address).filter_map(|it| receipt_of(&it)).collect();
         transfers.iter_mut().for_each(conduct.receipt);
-        write_line(
-            &Statement { transfers, next: Position::start_of(height + 1), more: height < HEIGHT },
-            &mut lines,
-        );
+        let mut page = Statement { transfers, next: Position::start_of(height + 1), more: height < HEIGHT };
+        (conduct.page)(&mut page);
+        write_line(&page, &mut lines);
     }
     lines
 }
