@@ -130,9 +130,11 @@ fn findings_of_follower(status: &Status) -> Vec<String> {
         (false, false) if !serving => {
             Some("It waits for half of its sources to say how far the chain has come.".into())
         }
-        (false, false) => {
-            Some("No source has a new block. Either the chain has stalled, or it needs other sources.".into())
-        }
+        (false, false) => Some(
+            "No source has a new block, or its statements are behind: `/health` says which. If it is the first, either \
+             the chain has stalled, or it needs other sources."
+                .into(),
+        ),
     };
     // The follower may be a stranger's, so its words are escaped for the terminal.
     let troubles =

@@ -10,10 +10,10 @@ use anyhow::{Result, ensure};
 use tidewater_chain::{Chain, Height};
 use tidewater_client::{Client, Endpoint};
 use tidewater_node::serve::{Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::core::{Core, History, Input};
-use crate::handle::Handle;
+use crate::handle::{BALANCE_PROOFS_AT_ONCE, Handle};
 use crate::index::Index;
 use crate::sources::{self, Sources};
 
@@ -84,8 +84,16 @@ impl Follower {
         let (recalls, questions) = mpsc::channel(MAX_RECALLS);
         let history = History { retain_blocks, index: index.clone(), nudge_index: nudge };
         let core = Core::new(store, errands, history, progress.clone(), metrics);
-        let handle =
-            Arc::new(Handle { inbox, recalls, sources, validators, index, progress: progress.clone() });
+        let balance_turns = Semaphore::new(BALANCE_PROOFS_AT_ONCE);
+        let handle = Arc::new(Handle {
+            inbox,
+            recalls,
+            sources,
+            validators,
+            balance_turns,
+            index,
+            progress: progress.clone(),
+        });
 
         let (halt, (stop, stopped)) = (Arc::<Halt>::default(), oneshot::channel::<()>());
         let mut threads = Threads { handle: handle.clone(), stop: Some(stop), running: Vec::new() };

@@ -9,12 +9,17 @@ use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, TransferId};
 use tidewater_client::Client;
 use tidewater_node::serve::{Asked, Backend, Mentions, NEAR_TIP_SLOTS, PATIENCE, Progress, Scrape, explain};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::core::{Core, Input};
 use crate::index::Index;
 use crate::sources::{Recall, Sources};
+
+/// Each proof of a balance takes a connection to every source, and as much memory as a liar likes to send on it.
+pub(crate) const BALANCE_PROOFS_AT_ONCE: usize = 4;
+/// A source's latest snapshot is an interval or two old. Any older one has as good a proof, and a liar has them all.
+const MAX_SNAPSHOT_INTERVALS: Height = 3;
 
 pub(crate) struct Handle {
     pub(crate) inbox: mpsc::Sender<Input>,
@@ -22,6 +27,7 @@ pub(crate) struct Handle {
     pub(crate) sources: Arc<Sources>,
     /// Asks the same sources for what only validators have.
     pub(crate) validators: Client,
+    pub(crate) balance_turns: Semaphore,
     pub(crate) index: Arc<Index>,
     pub(crate) progress: Arc<Progress>,
 }
@@ -71,6 +77,7 @@ impl Handle {
 
     fn check_health(&self, status: &Status) -> Result<Health, Problem> {
         let behind = status.finalized_slot - status.slot;
+        let unindexed = status.height.saturating_sub(self.index.height());
         let heard = format!("it hears {} of its {} sources", heard(status), status.sources.len());
         if !status.serving || behind > NEAR_TIP_SLOTS.into() {
             Err(explain(Code::CatchingUp, format!("{heard}, and is at least {behind} slots behind")))
@@ -79,6 +86,8 @@ impl Handle {
         {
             let seconds = status.since_final_ms / 1000;
             Err(explain(Code::Unavailable, format!("{heard}, and has had no block for {seconds} s")))
+        } else if unindexed > NEAR_TIP_SLOTS.into() {
+            Err(explain(Code::CatchingUp, format!("its statements lack the last {unindexed} blocks")))
         } else {
             Ok(Health { phase: status.phase, height: status.height })
         }
@@ -104,9 +113,13 @@ impl Backend for Handle {
 
     fn balance_proof(&self, address: Address) -> Asked<'_, Option<BalanceProof>> {
         Box::pin(async move {
+            let _turn = timeout(PATIENCE, self.balance_turns.acquire()).await.map_err(|_| Code::Busy)?;
             let proven =
                 timeout(PATIENCE, self.validators.proven_balance(&address)).await.map_err(|_| Code::Busy)?;
-            Ok(proven.ok().map(|(_, proof)| proof))
+            let age = MAX_SNAPSHOT_INTERVALS * self.sources.chain().snapshot_blocks()
+                + Height::from(NEAR_TIP_SLOTS);
+            let oldest = self.progress.height().saturating_sub(age);
+            Ok(proven.ok().map(|(_, proof)| proof).filter(|proof| proof.snapshot.height() >= oldest))
         })
     }
 
@@ -119,13 +132,8 @@ impl Backend for Handle {
             // The index is moments behind the receipts. If it is being made again, the answer says how far it has come.
             let (tip, index) = (self.progress.height(), self.index.clone());
             let _ = timeout(self.sources.chain().slot_time(), index.reached(tip)).await;
-            let search = tokio::task::spawn_blocking(move || index.find(&address, from..=tip, most));
-            timeout(PATIENCE, search)
-                .await
-                .ok()
-                .and_then(Result::ok)
-                .ok_or(Code::Busy)?
-                .ok_or(Code::Unavailable.into())
+            let found = timeout(PATIENCE, index.search(address, from..=tip, most)).await;
+            found.map_err(|_| Code::Busy)?.ok_or(Code::Unavailable.into())
         })
     }
 

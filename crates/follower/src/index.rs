@@ -23,12 +23,15 @@ use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Address, Block, Height};
 use tidewater_node::serve::{Backend, Mentions, report_failure};
 use tidewater_store::{Archive, Error};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::spawn_blocking;
 
 /// About seven minutes. Longer eras cost more to write, and shorter ones more to search.
 const ERA_BLOCKS: Height = 1024;
 /// One search looks into so many eras at most: about five days.
 const MAX_ERAS_SEARCHED: u64 = 1024;
+/// Fewer than the threads that read for clients, which receipts need too.
+const LONG_SEARCHES_AT_ONCE: usize = 1;
 /// A start looks for gaps in so many eras: seven hours, in which all but an idle chain empties the database's journals.
 const ERAS_CHECKED: u64 = 64;
 /// Two addresses that begin alike only cost each other the reading of a block.
@@ -144,12 +147,18 @@ pub(crate) struct Index {
     /// Every block up to this one is in the keys. It falls only while they are locked.
     height: watch::Sender<Height>,
     is_damaged: AtomicBool,
+    search_turns: Arc<Semaphore>,
 }
 
 impl Index {
     pub(crate) fn open(dir: PathBuf) -> Result<Self> {
-        let index =
-            Self { dir, keys: RwLock::default(), height: watch::Sender::new(0), is_damaged: false.into() };
+        let index = Self {
+            dir,
+            keys: RwLock::default(),
+            height: watch::Sender::new(0),
+            is_damaged: false.into(),
+            search_turns: Semaphore::new(LONG_SEARCHES_AT_ONCE).into(),
+        };
         match Keys::open(&index.dir) {
             Ok((keys, height)) => {
                 *index.keys.write() = Some(keys);
@@ -171,12 +180,25 @@ impl Index {
     }
 
     /// The first blocks among `heights`, up to `most`, that may mention `address`. `None` if the index cannot be read.
-    pub(crate) fn find(
-        &self,
-        address: &Address,
+    ///
+    /// A search of days costs many times what its request did. It waits for its turn here, and not in the threads' queue, so that
+    /// it ends with a client who leaves. Those who keep up with the chain search one era, and wait for nobody.
+    pub(crate) async fn search(
+        self: Arc<Self>,
+        address: Address,
         heights: RangeInclusive<Height>,
         most: usize,
     ) -> Option<Mentions> {
+        let is_long = heights.end().saturating_sub(*heights.start()) > ERA_BLOCKS;
+        let turn = if is_long { self.search_turns.clone().acquire_owned().await.ok() } else { None };
+        let search = spawn_blocking(move || {
+            let _held = turn;
+            self.find(&address, heights, most)
+        });
+        search.await.ok()?
+    }
+
+    fn find(&self, address: &Address, heights: RangeInclusive<Height>, most: usize) -> Option<Mentions> {
         let (keys, (from, tip)) = (self.keys.read(), heights.into_inner());
         let last = tip.min(self.height()).min(from.saturating_add(MAX_ERAS_SEARCHED * ERA_BLOCKS));
         if last < from {
@@ -263,6 +285,7 @@ fn is_damage(error: &fjall::Error) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
     use tidewater_chain::testing::{TestChain, account_key};
     use tidewater_chain::{Batch, Header};
 
@@ -289,6 +312,22 @@ mod tests {
         assert_eq!(find(3001..=20_000, 2), Mentions { heights: vec![4000, 5000], through: 5000 });
         assert_eq!(find(8000..=20_000, 9), Mentions { heights: vec![8000, 9000], through: 9500 });
         assert_eq!(find(8001..=8999, 9), Mentions { heights: vec![], through: 8999 });
+    }
+
+    #[test]
+    fn searches_for_clients_who_have_left_hold_up_no_other_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let index = Arc::new(Index::open(dir.path().join("index")).unwrap());
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.max_blocking_threads(4).enable_all().build().unwrap();
+        // No search ends while this is held.
+        let _slow = index.keys.write();
+        runtime.block_on(async {
+            for _ in 0..100 {
+                assert!(index.clone().search(account_key(1).address(), 1..=9999, 1).now_or_never().is_none());
+            }
+            tokio::time::timeout(Duration::from_secs(30), spawn_blocking(|| ())).await.unwrap().unwrap();
+        });
     }
 
     #[test]

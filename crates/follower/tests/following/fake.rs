@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -14,7 +15,10 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidewater_api::{BlockQuery, BlocksQuery, FinalBlock, HEARTBEAT_INTERVAL, SlotStatus, TransferStatus};
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{Batch, Block, Claim, Finality, FinalityProof, Header, Height, Transfer, TransferId};
+use tidewater_chain::{
+    AccountPage, Aggregate, BalanceProof, Batch, Block, Claim, Finality, FinalityProof, Header, Height,
+    Manifest, Page, Signer, SnapshotCertificate, Transfer, TransferId, Verifier, merkle,
+};
 use tidewater_client::{Endpoint, ProvenBlock};
 use tokio::sync::watch;
 
@@ -23,11 +27,18 @@ pub(crate) struct World {
     pub(crate) blocks: watch::Sender<Vec<FinalBlock>>,
     /// What honest sources have been sent.
     pub(crate) forwarded: Mutex<Vec<Transfer>>,
+    /// How often sources have been asked for the proof of a balance.
+    pub(crate) balances_asked: AtomicUsize,
 }
 
 impl World {
     pub(crate) fn new(test: TestChain) -> Arc<Self> {
-        Arc::new(Self { test, blocks: watch::Sender::default(), forwarded: Mutex::default() })
+        Arc::new(Self {
+            test,
+            blocks: watch::Sender::default(),
+            forwarded: Mutex::default(),
+            balances_asked: 0.into(),
+        })
     }
 
     pub(crate) fn height(&self) -> Height {
@@ -54,6 +65,23 @@ impl World {
         FinalBlock { proof, transfers: Some(transfers) }
     }
 
+    /// Proves that nobody held anything at `height`.
+    fn balance_proof(&self, height: Height) -> Option<BalanceProof> {
+        let (chain, page) = (&self.test.chain, AccountPage { accounts: Vec::new(), next: None });
+        let root = merkle::leaf(&Page::Accounts(page.clone()).encode());
+        let manifest = Manifest { header: self.block(height)?.proof.header, pages: 1, root };
+        let voters = [0, 1, 2, 3];
+        let signature =
+            chain.sum(&voters.map(|it| self.test.signer(it).attest(&manifest.digest(&chain.id()))))?;
+        let attested = Aggregate { signers: voters.into_iter().collect(), signature };
+        Some(BalanceProof {
+            page,
+            index: 0,
+            path: Vec::new(),
+            snapshot: SnapshotCertificate { manifest, attested },
+        })
+    }
+
     pub(crate) async fn serve(self: &Arc<Self>, conduct: Conduct) -> Endpoint {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = listener.local_addr().unwrap().to_string().parse().unwrap();
@@ -61,6 +89,7 @@ impl World {
             .route("/v1/status", get(status))
             .route("/v1/blocks/{height}", get(block))
             .route("/v1/blocks", get(proofs))
+            .route("/v1/accounts/{address}/proof", get(balance))
             .route("/v1/slots/{slot}", get(slot))
             .route("/v1/transfers/{id}", get(look_up))
             .route("/v1/transfers/stream", post(submit));
@@ -90,8 +119,12 @@ pub(crate) enum Conduct {
     Inventing,
     /// Says that the chain ends at this height.
     Stale(Height),
-    /// Takes this long over its status.
+    /// Takes this long over its status, and over the proof of a balance.
     Slow(Duration),
+    /// Takes this long over each whole block, as if it had to rebuild it.
+    Rebuilding(Duration),
+    /// Has no block below this height, and no snapshot.
+    Lacking(Height),
     /// Takes transfers, and drops them.
     Censoring,
 }
@@ -117,6 +150,7 @@ impl Source {
             Conduct::Inventing => {
                 self.world.seal(&Header { height: height - 1, ..Header::GENESIS }, Vec::new(), &[0, 1, 2])
             }
+            Conduct::Lacking(first) if height < first => return None,
             _ => self.world.block(height).filter(|_| height <= self.height())?,
         };
         if let Conduct::Altering(alter) = self.conduct
@@ -150,12 +184,26 @@ async fn block(
     Path(height): Path<Height>,
     Query(query): Query<BlockQuery>,
 ) -> Result<Body, StatusCode> {
-    let frame = source.frame(height, query.transfers != Some(false)).ok_or(StatusCode::NOT_FOUND)?;
+    let whole = query.transfers != Some(false);
+    if let (Conduct::Rebuilding(delay), true) = (source.conduct, whole) {
+        tokio::time::sleep(delay).await;
+    }
+    let frame = source.frame(height, whole).ok_or(StatusCode::NOT_FOUND)?;
     let start = stream::iter([Ok::<_, Infallible>(frame[..10].to_vec())]);
     Ok(match source.conduct {
         Conduct::Stalling => Body::from_stream(start.chain(stream::pending())),
         _ => frame.into(),
     })
+}
+
+async fn balance(State(source): State<Source>) -> Result<Json<BalanceProof>, StatusCode> {
+    source.world.balances_asked.fetch_add(1, SeqCst);
+    match source.conduct {
+        Conduct::Lacking(_) => return Err(StatusCode::NOT_FOUND),
+        Conduct::Slow(delay) => tokio::time::sleep(delay).await,
+        _ => {}
+    }
+    source.world.balance_proof(source.height()).map(Json).ok_or(StatusCode::NOT_FOUND)
 }
 
 /// No slot is skipped, so a block's slot is its height.

@@ -7,6 +7,7 @@ use tidewater_chain::Header;
 
 use crate::fake::{Conduct, World};
 use crate::harness::{Stage, eventually, shop};
+use crate::retention::pruned;
 
 fn parent(world: &World, block: &FinalBlock) -> Header {
     world.block(block.proof.header.height - 1).map_or(Header::GENESIS, |it| it.proof.header)
@@ -111,4 +112,18 @@ async fn it_stops_at_a_final_block_that_breaks_the_rules() {
     eventually("it stops", async || endpoint.status().await.err()).await;
     let error = stage.follower.take().unwrap().stop().unwrap_err();
     assert!(error.to_string().contains("height 4 is proven final"), "{error}");
+}
+
+#[tokio::test]
+async fn an_old_proof_of_a_balance_is_not_passed_on_as_the_latest() {
+    let mut stage = pruned().await;
+    stage.follow(&[Conduct::Stale(5), Conduct::Honest, Conduct::Honest]).await;
+    let tip = stage.caught_up().await.height;
+    assert_eq!(stage.endpoint().balance_proof(&shop()).await.unwrap().snapshot.height(), tip);
+
+    // The honest have just restarted, or are kept busy.
+    stage.follow(&[Conduct::Stale(5), Conduct::Lacking(0), Conduct::Lacking(0)]).await;
+    stage.caught_up().await;
+    let answer = stage.endpoint().balance_proof(&shop()).await.map(|it| it.snapshot.height());
+    assert_eq!(answer.map_err(|it| it.code()), Err(Some(Code::NotFound)));
 }

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use tidewater_api::{Code, SlotStatus, TransferStatus};
+use tidewater_api::{Code, Position, SlotStatus, TransferStatus};
 use tidewater_chain::Chain;
 use tidewater_chain::testing::TestChain;
 
 use crate::fake::Conduct;
-use crate::harness::{Stage, eventually};
+use crate::harness::{Stage, eventually, shop};
 use crate::lies::forgers;
 
 /// It has followed 60 blocks and dropped the first.
-async fn pruned() -> Stage {
+pub(crate) async fn pruned() -> Stage {
     let test = TestChain::new(&[1; 5]);
     let mut genesis = test.chain.genesis().clone();
     genesis.parameters.replay_window = 10;
@@ -62,4 +62,32 @@ async fn it_calls_nothing_expired_on_the_word_of_a_source() {
 
     let recent = stage.world.test.transfer(7, 1, 1, 0, stage.world.height());
     assert_eq!(endpoint.submit(&recent, Duration::ZERO).await.unwrap_err().code(), Some(Code::Expired));
+}
+
+#[tokio::test]
+async fn a_statement_gets_on_when_dropped_blocks_come_slowly() {
+    let mut stage = pruned().await;
+    stage.follow(&[Conduct::Rebuilding(Duration::from_secs(1))]).await;
+    stage.caught_up().await;
+    // Sixteen such blocks take longer than a client waits.
+    let page = stage.client().statement(&shop(), Position::default()).await.unwrap();
+    let listed: Vec<_> = page.transfers.iter().map(|receipt| receipt.transfer).collect();
+    let next = stage.client().statement(&shop(), page.next).await.unwrap().transfers[0].transfer;
+    assert!(page.more && !listed.is_empty());
+    assert_eq!([&listed[..], &[next]].concat(), stage.truth()[..=listed.len()]);
+}
+
+#[tokio::test]
+async fn it_is_not_healthy_while_its_statements_stand_still() {
+    let mut stage = pruned().await;
+    stage.stop();
+    std::fs::remove_dir_all(stage.path("data/statements")).unwrap();
+    stage.follow(&[Conduct::Lacking(5)]).await;
+    stage.grow(1);
+    assert!(!stage.caught_up().await.healthy);
+
+    stage.follow(&[Conduct::Honest]).await;
+    stage.assert_true().await;
+    stage.grow(1);
+    assert!(stage.caught_up().await.healthy);
 }

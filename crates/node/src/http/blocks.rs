@@ -31,7 +31,11 @@ impl UnsentBlocks {
         Self(Semaphore::new(MAX_UNSENT_BYTES).into())
     }
 
-    pub(super) async fn reserve(&self) -> Result<OwnedSemaphorePermit, Code> {
+    pub(super) fn try_reserve(&self) -> Option<OwnedSemaphorePermit> {
+        self.0.clone().try_acquire_many_owned(RESERVED_BYTES).ok()
+    }
+
+    async fn reserve(&self) -> Result<OwnedSemaphorePermit, Code> {
         let room = timeout(PATIENCE, self.0.clone().acquire_many_owned(RESERVED_BYTES)).await;
         room.ok().and_then(Result::ok).ok_or(Code::Busy)
     }

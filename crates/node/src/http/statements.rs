@@ -1,5 +1,7 @@
 //! An account's transfers, in pages and as a stream of pages.
 
+use std::time::{Duration, Instant};
+
 use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
@@ -17,6 +19,10 @@ use crate::service::{Mentions, RETRY_AFTER};
 
 /// A full block takes many milliseconds to read, so a page ends after this many.
 const MAX_PAGE_BLOCKS: usize = 16;
+/// An old block can take a second, so a page also begins no block after this long. Clients wait for about twice as long.
+const PAGE_TIME: Duration = Duration::from_secs(1);
+/// A page of so few takes about what a connection's buffers do, and so needs no room among the unsent blocks.
+const SHORT_PAGE_TRANSFERS: usize = 8;
 /// A proof with so many descendants takes as much room as a receipt more.
 const HEADERS_PER_RECEIPT: usize = 4;
 
@@ -67,12 +73,19 @@ async fn read(
     from: Position,
     limit: usize,
 ) -> Result<(Bytes, Position), Problem> {
+    let began = Instant::now();
     let Mentions { heights, through } =
         api.node.backend.mentions(address, from.height, MAX_PAGE_BLOCKS).await?;
-    let room = if heights.is_empty() { None } else { Some(api.unsent_blocks.reserve().await?) };
+    // Strangers can fill the room, and must not keep a deposit waiting by that.
+    let room = if heights.is_empty() { None } else { api.unsent_blocks.try_reserve() };
+    let limit = if room.is_some() { limit } else { limit.min(SHORT_PAGE_TRANSFERS) };
     let (mut transfers, mut weight) = (Vec::new(), 0);
     let mut next = from.max(Position::start_of(through + 1));
     'page: for height in heights {
+        if !transfers.is_empty() && began.elapsed() >= PAGE_TIME {
+            next = Position::start_of(height);
+            break;
+        }
         let (block, proof) = proven_block(&api.node, height).await?;
         for (index, &transfer) in (0..).zip(block.body().transfers()) {
             let (payment, place) = (&transfer.payment, Position { height, index });

@@ -72,7 +72,7 @@ function judgeFollower({ sources, serving, healthy, slot, finalized_slot, since_
   if (healthy) return [lies.length ? "slow" : "good", "Healthy", hears, ...lies];
   if (finalized_slot > slot) return ["slow", "Catching up", `It has slot ${number(slot)} of ${number(finalized_slot)}.`, hears, ...lies];
   if (!serving) return ["slow", "Catching up", "It waits for half of its sources to say how far the chain has come.", hears, ...lies];
-  return ["bad", "Stalled, or cut off", `No source has had a new block for ${duration(since_final_ms)}.`, hears, ...lies];
+  return ["bad", "Stalled, or cut off", `Its last block came ${duration(since_final_ms)} ago. If that is recent, its statements are behind.`, hears, ...lies];
 }
 
 function explainStall({ stall, total_stake }) {
