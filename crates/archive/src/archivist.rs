@@ -14,7 +14,8 @@ use crate::feeder::Feeder;
 use crate::library::Library;
 use crate::maker::Maker;
 use crate::policy::{
-    BUSY_TICK, CODING_RATE, HOLDING_PERCENT, IDLE_TICK, MAX_QUESTIONS, PATIENCE, REMAKING_RATE,
+    BUSY_TICK, CALLS_AHEAD, CODING_RATE, HOLDING_PERCENT, IDLE_TICK, MAX_QUESTIONS, MOST_VOLUMES_AHEAD,
+    PATIENCE, REMAKING_RATE, STRIPE_BYTES,
 };
 use crate::question::Inquiry;
 use crate::server::Server;
@@ -226,10 +227,26 @@ impl Parts {
             lacking.range(..last.unwrap_or(whole).min(whole)).copied().rfind(|&volume| Some(volume) != taken)
         });
         self.coder.step(cx, &mut self.library)?;
-        if !cx.outlook.is_swamped && !cx.outlook.is_behind {
+        if !cx.outlook.is_behind {
+            self.send_ahead(cx);
             self.mender.step(cx, &mut self.library)?;
         }
         Ok(())
+    }
+
+    /// Sends for what the mender will begin its next volumes with. A small volume takes several round trips and hardly any
+    /// bytes, so one at a time they could be remade more slowly than the chain makes them.
+    fn send_ahead(&mut self, cx: &mut Context) {
+        let Some(current) = self.mender.volume() else { return };
+        let count = (CALLS_AHEAD / cx.terms.committee().size()).min(MOST_VOLUMES_AHEAD);
+        for volume in Vec::from_iter(self.library.shelf.lacking().range(..current).rev().copied().take(count))
+        {
+            let length =
+                self.library.catalogue(cx, volume).and_then(|it| it.manifest.lengths().first().copied());
+            if length.is_some_and(|length| length <= STRIPE_BYTES / MOST_VOLUMES_AHEAD) {
+                self.library.stripe(cx, volume, 0);
+            }
+        }
     }
 
     /// Drops the oldest volume's blocks if they are past the retention, and 80% of the stake says that it holds its share

@@ -21,7 +21,7 @@ use crate::shelf::Shelf;
 use crate::{Counter, Parcel, Volume, Word};
 
 /// The most that is kept only in case it is wanted again.
-const KEPT_STRIPES: usize = 8;
+const KEPT_STRIPE_BYTES: usize = 32 << 20;
 const KEPT_CATALOGUES: usize = 64;
 
 /// Things that are kept for as long as they are asked for.
@@ -50,9 +50,9 @@ impl<K: Ord + Copy, V> InUse<K, V> {
         self.0.retain(|_, (used_at, _)| now < *used_at + LINGER);
     }
 
-    /// Forgets the least recently used, down to `most`.
-    fn trim(&mut self, most: usize) {
-        while self.0.len() > most {
+    /// Forgets the least recently used, until the rest have a `size` of `most` together.
+    fn trim(&mut self, most: usize, size: impl Fn(&V) -> usize) {
+        while self.0.values().map(|(_, value)| size(value)).sum::<usize>() > most {
             let oldest = self.0.iter().min_by_key(|(_, (used_at, _))| *used_at).map(|(key, _)| *key);
             self.0.retain(|key, _| Some(*key) != oldest);
         }
@@ -216,8 +216,8 @@ impl Library {
         self.rolls.sweep(now);
         self.gatherings.sweep(now);
         self.stripes.sweep(now);
-        self.stripes.trim(KEPT_STRIPES);
-        self.catalogues.trim(KEPT_CATALOGUES);
+        self.stripes.trim(KEPT_STRIPE_BYTES, Bytes::len);
+        self.catalogues.trim(KEPT_CATALOGUES, |_| 1);
     }
 
     /// Moves every gathering on, in a new order each time so that they share the line. Says whether any has ended.

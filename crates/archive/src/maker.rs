@@ -129,8 +129,10 @@ impl Maker {
             let (cell, leaves) = cx.terms.code.encode(&stripe, cx.terms.me);
             cx.disk.append(volume, &cell)?;
             draft.leaves.push(leaves);
-            let requests = if draft.is_from_peers { messages_to_all(cx) } else { 0 };
-            self.rest(cx, stripe.len() + requests);
+            // Remaking yields to live blocks but never stops, for peers may be unable to drop theirs without it.
+            let cost =
+                if draft.is_from_peers { cx.cost(stripe.len() + messages_to_all(cx)) } else { stripe.len() };
+            self.rest(cx, cost);
         }
         if let Some(draft) = self.draft.take_if(|draft| draft.is_done()) {
             cx.count(Counter::SharesRemade, usize::from(draft.is_from_peers));

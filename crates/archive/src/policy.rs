@@ -42,6 +42,9 @@ pub(crate) const REST: Duration = Duration::from_millis(150);
 /// A question that is this old is given up, and a share that has made no headway for this long waits for its next turn.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
 pub(crate) const MAX_QUESTIONS: usize = 8;
+/// While a share is remade, so many of the next volumes are sent for, but only as many as make so many calls of their rolls.
+pub(crate) const MOST_VOLUMES_AHEAD: usize = 24;
+pub(crate) const CALLS_AHEAD: usize = 600;
 
 /// The most that one request asks for, in words of 64 chunks, and the most bytes that are awaited at once.
 pub(crate) const REQUEST_WORDS: usize = 8;

@@ -152,6 +152,25 @@ fn one_who_joins_while_nothing_can_be_dropped_makes_its_shares_and_frees_the_res
 }
 
 #[test]
+fn one_who_is_always_short_of_room_remakes_its_shares_all_the_same() {
+    let mut world = World::new(&STAKES, &TRANSFERS);
+    (world.members[3].disk.first, world.members[3].outlook.is_swamped) = (LAST + 1, true);
+    world.run_for(40.0);
+    assert!(world.members.iter().all(|member| member.disk.first == LAST + 1));
+}
+
+#[test]
+fn small_volumes_are_remade_many_at_a_time() {
+    let mut world = World::new(&STAKES, &[1; 400]);
+    world.run_for(10.0);
+    world.members[3].disk.first = 401;
+    let shares = std::mem::take(&mut world.members[3].disk.files);
+    world.start(3);
+    world.run_for(10.0);
+    assert_eq!((shares.len(), world.members[3].disk.files.len()), (100, 100));
+}
+
+#[test]
 fn one_who_is_behind_is_fed_what_its_peers_have_dropped_and_no_more() {
     let mut world = World::new(&STAKES, &TRANSFERS);
     (world.members[5].disk.tip, world.members[5].outlook.is_behind) = (0, true);
