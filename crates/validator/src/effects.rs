@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, Evidence, PartId, Record, SignedVote, Slot, ValidatorId};
+use tidewater_chain::{Batch, Evidence, PartId, Record, SignedVote, Slot, ValidatorId, Vote};
 
 use crate::backlog::Backlog;
 use crate::{Command, Counter, Job, Message, Note, Recipients, Signatures, Source, Time};
@@ -22,6 +22,8 @@ pub(crate) struct Effects {
     synced: u64,
     /// Our votes, each with the sync that it waits for, and since when.
     unsynced_votes: VecDeque<(u64, Time, SignedVote)>,
+    /// How long the last ones to leave had waited.
+    last_wait: Option<Duration>,
 }
 
 impl Effects {
@@ -37,6 +39,15 @@ impl Effects {
     /// Whether a vote has waited this long for its sync.
     pub(crate) fn is_disk_behind(&self, now: Time, behind: Duration) -> bool {
         self.unsynced_votes.front().is_some_and(|&(_, since, _)| now >= since + behind)
+    }
+
+    pub(crate) fn holds_back_a_notar_vote(&self) -> bool {
+        self.unsynced_votes.iter().any(|(.., signed)| matches!(signed.vote, Vote::Notar(_)))
+    }
+
+    /// Whether the disk has lately been seen to sync within `limit`.
+    pub(crate) fn syncs_within(&self, limit: Duration) -> bool {
+        self.last_wait.is_some_and(|wait| wait <= limit)
     }
 
     pub(crate) fn push(&mut self, command: Command) {
@@ -133,6 +144,9 @@ impl Effects {
     pub(crate) fn on_synced(&mut self, sync: u64) -> Vec<SignedVote> {
         self.synced = self.synced.max(sync);
         let durable = self.unsynced_votes.partition_point(|&(needed, ..)| needed <= sync);
+        if durable > 0 {
+            self.last_wait = Some(self.now.saturating_since(self.unsynced_votes[0].1));
+        }
         self.unsynced_votes.drain(..durable).map(|(.., vote)| vote).collect()
     }
 

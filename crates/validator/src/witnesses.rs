@@ -86,10 +86,13 @@ impl Witnesses {
     }
 
     /// We vote again straight from our log, which does not say what we witnessed. That went no further than our
-    /// [`reach`], so we sit that out, unless nobody has voted yet and the chain is only now beginning.
-    pub(crate) fn on_resumed(&mut self, votor: &Votor) {
+    /// [`reach`], so we sit that out, unless nobody has voted yet and the chain is only now beginning. Returns the first
+    /// window in which we speak.
+    pub(crate) fn on_resumed(&mut self, votor: &Votor) -> Window {
         let is_beginning = votor.highest_certified() == 0 && votor.first_round(1).is_empty();
-        self.begin_at(reach(votor).plus(u64::from(!is_beginning)).first());
+        let first = reach(votor).plus(u64::from(!is_beginning));
+        self.begin_at(first.first());
+        first
     }
 
     pub(crate) fn footprint(&self) -> usize {

@@ -42,6 +42,17 @@ pub(crate) enum Output {
     Forger(ValidatorId),
 }
 
+/// The windows that resuming from our log has cost. We vote to skip them, so that nobody waits for them in vain.
+#[derive(Clone, Copy)]
+struct Forfeit {
+    /// An earlier life of ours may have begun those of ours up to this one.
+    claimed: Window,
+    /// We are no witness before this one. Nor are those who restarted with us, so a block there may never get a vote.
+    witnessed: Window,
+    /// When far validators have resumed too.
+    from: Time,
+}
+
 pub(crate) struct Consensus {
     votor: Votor,
     progress: Progress,
@@ -51,8 +62,7 @@ pub(crate) struct Consensus {
     to_all: Paced,
     recovery: Recovery,
     standstill: Standstill,
-    /// The last window that an earlier life of ours claimed, and when to tell the others not to wait for it.
-    forfeit: Option<(Window, Time)>,
+    forfeit: Option<Forfeit>,
     /// Since when our ledger has been far behind finality.
     lagging_since: Option<Time>,
 }
@@ -93,9 +103,9 @@ impl Consensus {
         self.votor.vote_from(slot);
     }
 
-    /// We vote again straight from our log, by which we may have begun every window of ours up to `claimed`.
-    pub(crate) fn on_resumed(&mut self, cx: &Context, claimed: Window) {
-        self.forfeit = Some((claimed, cx.now + cx.timing.quiet));
+    /// We vote again straight from our log. See [`Forfeit`].
+    pub(crate) fn on_resumed(&mut self, cx: &Context, claimed: Window, witnessed: Window) {
+        self.forfeit = Some(Forfeit { claimed, witnessed, from: cx.now + cx.timing.quiet });
     }
 
     pub(crate) fn on_votes(&mut self, from: ValidatorId, votes: Vec<SignedVote>) {
@@ -263,14 +273,12 @@ impl Consensus {
             }
         }
         // Only as far as the next leader that is present: those after it have time to come back.
+        let live = self.next_live_window(cx, peers, window);
         for ahead in (1..=SKIP_AHEAD_WINDOWS).map(|count| window.plus(count)) {
-            if self.is_given_up(ahead) {
-                continue;
-            } else if !self.is_led_by_absentee(cx, peers, ahead) {
-                break;
+            if !self.is_given_up(ahead) && (ahead < live || self.is_forfeit(cx, ahead)) {
+                cx.effects.count(Counter::SkippedAhead, 1);
+                self.votor.skip_ahead(ahead);
             }
-            cx.effects.count(Counter::SkippedAhead, 1);
-            self.votor.skip_ahead(ahead);
         }
     }
 
@@ -373,13 +381,20 @@ impl Consensus {
         self.pacemaker.is_stretched() && self.progress.is_overdue(now)
     }
 
+    fn is_forfeit(&self, cx: &Context, window: Window) -> bool {
+        self.forfeit.is_some_and(|Forfeit { claimed, witnessed, from }| {
+            cx.now >= from && (window < witnessed || (window <= claimed && cx.leader(window) == cx.me))
+        })
+    }
+
     /// A leader that is here but will not lead says so with a vote to skip its own window.
     fn is_led_by_absentee(&self, cx: &Context, peers: &Peers, window: Window) -> bool {
         let (slot, leader) = (window.first(), cx.leader(window));
-        if leader == cx.me {
+        if self.is_forfeit(cx, window) {
+            return true;
+        } else if leader == cx.me {
             // A run of skipped windows, or one withheld block, looks like a lag too, but not for this long.
-            return self.lagging_since.is_some_and(|since| cx.now >= since + cx.timing.standstill)
-                || self.forfeit.is_some_and(|(last, from)| window <= last && cx.now >= from);
+            return self.lagging_since.is_some_and(|since| cx.now >= since + cx.timing.standstill);
         }
         cx.tuning.skip_ahead
             && (peers.presence().is_absent(cx.now, cx.committee(), leader, slot)

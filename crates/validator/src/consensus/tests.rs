@@ -220,3 +220,17 @@ fn a_final_block_gets_our_vote_only_while_no_later_window_has_one() {
         assert_eq!(bench.consensus.votor().first_vote(1).is_some(), is_voted_for);
     }
 }
+
+#[test]
+fn one_who_resumes_from_its_log_skips_the_windows_in_which_it_is_no_witness() {
+    let mut bench = Bench::new(&[1; VALIDATORS]);
+    bench.consensus.vote_from(1);
+    bench.consensus.on_resumed(&bench.cx, Window(0), Window(3));
+    let given_up = [Default::default(), bench.cx.timing.quiet].map(|wait| {
+        bench.wait(wait);
+        bench.consensus.on_paused(bench.cx.now);
+        bench.consensus.watch_leaders(&mut bench.cx, &bench.peers, 1, |_, _| Arriving::default());
+        [1, 2, 3].map(|window| bench.consensus.is_given_up(Window(window)))
+    });
+    assert_eq!(given_up, [[false; 3], [true, true, false]]);
+}

@@ -6,6 +6,7 @@ mod dealer;
 mod echoes;
 mod intake;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_chain::{Block, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window};
@@ -33,8 +34,8 @@ pub(crate) struct Leader {
     due: Option<Time>,
     /// The last window that we have begun, in this life or an earlier one. None is begun twice.
     begun: Window,
-    /// The window that the log says we are about to lead, and the sync that makes it so.
-    claimed: Option<(Window, u64)>,
+    /// The windows that the log says we are about to lead, each with the sync that makes it so.
+    claimed: BTreeMap<Window, u64>,
     /// No window's first block closes sooner.
     earliest_close: Time,
 }
@@ -50,7 +51,7 @@ impl Leader {
             dealer: Dealer::new(relays),
             due: None,
             begun: Window::of(led),
-            claimed: None,
+            claimed: BTreeMap::new(),
             earliest_close: Time::ZERO,
         }
     }
@@ -132,14 +133,8 @@ impl Leader {
 /// Building.
 impl Leader {
     /// We vote again, straight from our log. Far validators resume a round trip later, and would sit out nine windows if
-    /// the chain moved before that. Returns the last window that we will not lead.
-    ///
-    /// That is the next one, even if we had not got to claiming it. Many have restarted with us, and those that had voted to the
-    /// end of this window are no witnesses there, so its blocks might be waited for in vain.
-    pub(crate) fn on_resumed(&mut self, cx: &Context, view: View) -> Window {
-        if view.votor().highest_certified() > 0 {
-            self.begun = self.begun.max(view.next_live_window(cx, view.votor().ready_window()));
-        }
+    /// the chain moved before that. Returns the last window that we had claimed, and so cannot lead.
+    pub(crate) fn on_resumed(&mut self, cx: &Context) -> Window {
         self.earliest_close = cx.now + cx.timing.patience;
         self.begun
     }
@@ -199,19 +194,27 @@ impl Leader {
         }
     }
 
-    /// Has the log say that we lead our next window, if that is near and from slot `from` on. Returns it once that is durable.
+    /// Has the log say that we lead those of our windows that are near, from slot `from` on. Returns the one that is ready or
+    /// next, once that is durable.
+    ///
+    /// The windows before ours can be skipped faster than a slow disk syncs, so there we claim all that could come up at
+    /// once. Otherwise we do not, for a restart costs every window that is claimed.
     pub(crate) fn claim(&mut self, cx: &mut Context, view: View, from: Slot) -> Option<Window> {
-        let ours = |&window: &Window| {
+        let current = view.votor().ready_window();
+        let coming = [current, view.next_live_window(cx, current)];
+        let ahead = if cx.effects.syncs_within(cx.timing.patience) { 0 } else { SKIP_AHEAD_WINDOWS };
+        let is_ours = |cx: &Context, window: Window| {
             window > self.begun && cx.leader(window) == cx.me && may_lead(view, from, window.first())
         };
-        let current = view.votor().ready_window();
-        let window = [current, view.next_live_window(cx, current)].into_iter().find(ours)?;
-        let sync = match self.claimed {
-            Some((claimed, sync)) if claimed == window => sync,
-            _ => cx.effects.write_durably(Record::Leading(window.first())),
-        };
-        self.claimed = Some((window, sync));
-        cx.effects.is_synced(sync).then_some(window)
+        self.claimed.retain(|&window, _| window >= current);
+        for window in (0..=ahead).map(|count| current.plus(count)).chain(coming) {
+            if is_ours(cx, window) {
+                let record = Record::Leading(window.first());
+                self.claimed.entry(window).or_insert_with(|| cx.effects.write_durably(record));
+            }
+        }
+        let window = coming.into_iter().find(|&window| is_ours(cx, window))?;
+        cx.effects.is_synced(self.claimed[&window]).then_some(window)
     }
 
     /// Begins when the window before ours is due to end, which is when forwarders turn to us, or else once ours is ready.

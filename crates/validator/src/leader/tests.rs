@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_chain::testing::{BALANCE, TestChain};
-use tidewater_chain::{Claim, MAX_BLOCK_TRANSFERS};
+use tidewater_chain::{Claim, MAX_BLOCK_TRANSFERS, Vote};
 
 use super::*;
 use crate::testing::Bench;
@@ -71,11 +71,21 @@ fn a_window_that_was_claimed_before_the_fence_was_passed_waits_for_no_sync() {
 }
 
 #[test]
-fn one_who_resumes_from_its_log_gives_up_the_next_window_too_unless_the_chain_is_only_beginning() {
-    let First(mut bench, mut ours) = First::new(0);
-    assert_eq!(ours.on_resumed(&bench.cx, view!(bench)), Window::of(0));
-    bench.certify(Claim::Skip(1));
-    assert_eq!(ours.on_resumed(&bench.cx, view!(bench)), Window::of(1).plus(1));
+fn only_a_slow_disk_has_us_claim_beyond_the_next_window() {
+    for (sync_ms, claims) in [(10, false), (900, true)] {
+        let test = TestChain::new(&[1; 5]);
+        let leads = |window| test.chain.leader(Window(window).first());
+        let far = (3..).find(|&it| leads(it) != leads(it - 1) && leads(it) != leads(it - 2)).unwrap();
+        let me = leads(far);
+        let mut bench = Bench::of(test, me);
+        let mut ours = Leader::new(&bench.cx, Relays::new(bench.cx.committee(), None), 0, 0);
+        (1..Window(far - 2).first()).for_each(|slot| bench.certify(Claim::Skip(slot)));
+        bench.cx.effects.cast(bench.cx.signer.sign_vote(Vote::Skip(1)));
+        bench.cx.effects.begin(bench.cx.now + Duration::from_millis(sync_ms));
+        bench.cx.effects.on_synced(1);
+        ours.claim(&mut bench.cx, view!(bench), 1);
+        assert_eq!(bench.written().contains(&Record::Leading(Window(far).first())), claims);
+    }
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Carries what concerns snapshots between the components.
 
 use tidewater_chain::ValidatorId;
-use tidewater_ledger::Ledger;
 use tidewater_snapshot::{Done, Message};
 
 use crate::snapshots::Output;
@@ -43,9 +42,6 @@ impl Validator {
             Some(Output::Forgers(forgers)) => {
                 forgers.into_iter().for_each(|it| self.peers.ban(&mut self.cx, it))
             }
-            // Blocks may have come as far meanwhile.
-            Some(Output::Restored(ledger)) if ledger.tip().height <= self.ledger().tip().height => {}
-            Some(Output::Restored(ledger)) => self.leap(*ledger),
             Some(Output::Diverged(header)) => {
                 self.halt(Halt { block: header.id(&self.cx.chain.id()), rejection: None });
             }
@@ -53,11 +49,16 @@ impl Validator {
     }
 
     /// It changes nothing of what we have signed, or of when we may vote: the ledger has only caught up faster.
-    fn leap(&mut self, ledger: Ledger) {
+    pub(super) fn leap_if_due(&mut self) {
+        // Blocks may have come as far meanwhile.
+        let tip = self.ledger().tip().height;
+        let Some(ledger) = self.snapshots.poll_restored(&self.cx).filter(|it| it.tip().height > tip) else {
+            return;
+        };
         self.cx.tip_slot = ledger.tip().slot;
         self.cx.effects.push(Command::Leap(Box::new(ledger.snapshot())));
         self.cx.effects.count(Counter::SnapshotsJoined, 1);
-        self.blocks.executor.leap(&self.cx, ledger);
+        self.blocks.executor.leap(&self.cx, *ledger);
         self.committer.on_leap();
         self.forwarder.on_leap(&mut self.cx);
         self.on_new_tip();

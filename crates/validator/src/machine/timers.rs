@@ -82,10 +82,10 @@ impl Validator {
                 self.witnesses.begin_at(slot);
             }
             Some(Joined::FromLog(slot)) => {
+                // Before we cast any vote, for that would add to the reach.
+                let witnessed = self.witnesses.on_resumed(self.consensus.votor());
                 self.consensus.vote_from(slot);
-                self.witnesses.on_resumed(self.consensus.votor());
-                let forfeit = self.leader.on_resumed(&self.cx, view!(self));
-                self.consensus.on_resumed(&self.cx, forfeit);
+                self.consensus.on_resumed(&self.cx, self.leader.on_resumed(&self.cx), witnessed);
             }
             None => {}
         }
@@ -103,6 +103,7 @@ impl Validator {
         self.witnesses.forget(&self.cx, view!(self));
         self.witnesses.pace(&mut self.cx, &self.peers);
         if let Some(from) = self.lifecycle.voting_from() {
+            self.leader.claim(&mut self.cx, view!(self), from);
             self.consensus.watch_leaders(&mut self.cx, &self.peers, from, |cx, slot| {
                 self.witnesses.judge(cx, &self.blocks, slot)
             });
@@ -124,6 +125,7 @@ impl Validator {
     }
 
     fn tend_snapshots(&mut self) {
+        self.leap_if_due();
         self.snapshots.tick(&mut self.cx, view!(self));
     }
 

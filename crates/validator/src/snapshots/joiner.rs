@@ -4,6 +4,7 @@
 
 use rand::Rng;
 use tidewater_chain::{Height, Manifest, ValidatorId};
+use tidewater_ledger::Ledger;
 use tidewater_snapshot::{Download, Fragment, Request, Work};
 
 use crate::context::Context;
@@ -17,6 +18,7 @@ enum Stage {
     /// Blocks give way to it until this time at most, for liars who alone had it could make it last.
     Fetching(Box<Download>, Time),
     Restoring,
+    Restored(Box<Ledger>),
 }
 
 #[derive(Default)]
@@ -30,7 +32,7 @@ impl Joiner {
         match &self.stage {
             Stage::Idle => false,
             Stage::Fetching(download, until) => cx.now < *until && is_moving(cx, download),
-            Stage::Restoring => true,
+            Stage::Restoring | Stage::Restored(_) => true,
         }
     }
 
@@ -55,6 +57,19 @@ impl Joiner {
         if let Stage::Fetching(download, _) = &mut self.stage {
             download.on_busy(cx.now, from, request);
         }
+    }
+
+    pub(super) fn on_restored(&mut self, ledger: Box<Ledger>) {
+        self.stage = Stage::Restored(ledger);
+    }
+
+    /// The ledger to leap to. A leap gives up our blocks, so it waits until the votes that vouch for them have left.
+    pub(super) fn poll(&mut self, cx: &Context) -> Option<Box<Ledger>> {
+        match std::mem::take(&mut self.stage) {
+            Stage::Restored(ledger) if !cx.effects.holds_back_a_notar_vote() => return Some(ledger),
+            stage => self.stage = stage,
+        }
+        None
     }
 
     /// `best` is of the highest certificate that has been verified.
@@ -88,7 +103,7 @@ impl Joiner {
                     cx.effects.send(peer, Message::Snapshot(tidewater_snapshot::Message::Want(request)));
                 }
             }
-            Stage::Idle | Stage::Restoring => {}
+            Stage::Idle | Stage::Restoring | Stage::Restored(_) => {}
         }
     }
 
@@ -102,7 +117,7 @@ impl Joiner {
                 let grace = if is_promising { cx.chain.snapshot_blocks() } else { 0 };
                 manifest.header.height > download.manifest().header.height + grace
             }
-            Stage::Restoring => false,
+            Stage::Restoring | Stage::Restored(_) => false,
         }
     }
 }

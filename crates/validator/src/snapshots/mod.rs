@@ -22,8 +22,6 @@ use crate::{Counter, Forged, Job};
 pub(crate) enum Output {
     /// These peers sent something forged.
     Forgers(Vec<ValidatorId>),
-    /// A certified ledger, to go on from.
-    Restored(Box<Ledger>),
     /// The state that was certified after this block is not ours.
     Diverged(Header),
 }
@@ -136,13 +134,15 @@ impl Snapshots {
                 forgers.iter().for_each(|&forger| self.tally.remove(forger));
                 return Some(Output::Forgers(forgers));
             }
-            Done::Restored(ledger) => {
-                self.joiner = Joiner::default();
-                return Some(Output::Restored(ledger));
-            }
+            Done::Restored(ledger) => self.joiner.on_restored(ledger),
             Done::Unsound(header) => return Some(Output::Diverged(*header)),
         }
         self.shelve(cx)
+    }
+
+    /// A certified ledger, to go on from.
+    pub(crate) fn poll_restored(&mut self, cx: &Context) -> Option<Box<Ledger>> {
+        self.joiner.poll(cx)
     }
 
     /// Settles our latest snapshot, if the best certificate has come as far.
