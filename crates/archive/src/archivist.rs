@@ -1,12 +1,12 @@
 //! Holds the archive's parts, gives each its turn, and decides when blocks may be dropped.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_chain::{BlockId, Chain, Height, ValidatorId, Verifier};
+use tidewater_chain::{BlockId, Chain, Height, ValidatorId, Verifier, quorum};
 use tidewater_rotor::Time;
 
 use crate::context::{Context, Terms};
@@ -19,7 +19,7 @@ use crate::policy::{
 };
 use crate::question::Inquiry;
 use crate::server::Server;
-use crate::{Answer, Code, Disk, Message, Outlook, Output, Question, Volume};
+use crate::{Answer, Code, Custody, Disk, Message, Outlook, Output, Question, Volume};
 
 /// What an archivist starts from.
 pub struct Setup {
@@ -57,7 +57,7 @@ enum Asker {
 struct Parts {
     library: Library,
     server: Server,
-    /// One makes shares of the blocks that we hold, oldest first. The other remakes the rest, newest first.
+    /// One makes shares of the volumes of which we hold blocks, oldest first. The other remakes the rest, newest first.
     coder: Maker,
     mender: Maker,
     feeder: Feeder,
@@ -181,7 +181,7 @@ impl Archivist {
 impl Parts {
     /// Returns when the next one is due.
     fn turn(&mut self, cx: &mut Context) -> io::Result<Time> {
-        self.first = self.first.max(cx.disk.first());
+        self.first = cx.next_whole(self.first);
         let is_surveying = self.library.shelf.survey(cx);
         self.feeder.feed(cx, &mut self.library);
         self.pursue_inquiries(cx);
@@ -215,12 +215,11 @@ impl Parts {
     }
 
     fn make_shares(&mut self, cx: &mut Context) -> io::Result<()> {
-        // The first volume of which we hold every block.
-        let whole: Volume = cx.terms.volume_of(self.first + *cx.terms.heights(0).end() - 1);
+        let (oldest, whole) = (cx.terms.volume_of(self.first), cx.terms.volume_of(cx.disk.first()));
         let (lacking, taken) = (self.library.shelf.lacking(), self.mender.volume());
         self.coder.offer(cx.now, |last| {
-            let after = last.filter(|&last| last >= whole).map_or(Included(whole), Excluded);
-            lacking.range((after, Unbounded)).copied().find(|&volume| Some(volume) != taken)
+            let from = last.map_or(oldest, |last| oldest.max(last + 1));
+            next_held(cx, lacking, from, taken)
         });
         let taken = self.coder.volume();
         self.mender.offer(cx.now, |last| {
@@ -258,9 +257,14 @@ impl Parts {
             return false;
         }
         let Some(ours) = self.library.shelf.word(cx, volume).share else { return false };
+        let is_left_behind = self.first < cx.disk.base();
         let roll = self.library.roll(cx, volume);
         let holding = terms.committee().stake(terms.me) + roll.stake(terms, |word| word.share == Some(ours));
-        if terms.committee().reaches(holding, HOLDING_PERCENT) {
+        // Blocks from before a leap may be years old, and never again have 80%. An honest peer's roll call will do for them.
+        let dropped = roll.stake(terms, |word| word.share == Some(ours) && word.custody == Custody::Dropped);
+        if terms.committee().reaches(holding, HOLDING_PERCENT)
+            || (is_left_behind && terms.committee().reaches(dropped, quorum::SOME_HONEST))
+        {
             self.first = last + 1;
             cx.out.push(Output::DropBelow(self.first));
             return true;
@@ -270,5 +274,22 @@ impl Parts {
             self.library.shelf.condemn(cx, volume);
         }
         false
+    }
+}
+
+/// The first `lacking` volume from `from` on of which we hold any block, but for the one that is `taken`. After a leap, a
+/// million may be lacking of which we hold none, so it does not look at each.
+fn next_held(
+    cx: &Context,
+    lacking: &BTreeSet<Volume>,
+    mut from: Volume,
+    taken: Option<Volume>,
+) -> Option<Volume> {
+    loop {
+        let volume = lacking.range(from..).copied().find(|&volume| Some(volume) != taken)?;
+        from = cx.terms.volume_of(cx.next_whole(*cx.terms.heights(volume).start()));
+        if from == volume {
+            return Some(volume);
+        }
     }
 }

@@ -8,7 +8,7 @@ use tidewater_chain::{Chain, Committee, Height, ValidatorId, Verifier};
 use tidewater_rotor::Time;
 
 use crate::policy::{MAX_VOLUME_BLOCKS, SWAMPED_COST};
-use crate::{Code, Counter, Disk, Message, Outlook, Output};
+use crate::{Code, Counter, Custody, Disk, Message, Outlook, Output};
 
 /// Volume `v` holds the blocks from height `v * volume_blocks + 1` on.
 pub type Volume = u64;
@@ -60,6 +60,27 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// The first block from `height` on that we hold whole, or will.
+    pub(crate) fn next_whole(&self, height: Height) -> Height {
+        // In this order, or a leap in between would hide what it has left behind.
+        let first = self.disk.first();
+        let left = self.disk.left_behind().into_iter().find(|blocks| blocks.end > height);
+        left.map_or(first, |blocks| blocks.start).max(height)
+    }
+
+    pub(crate) fn custody(&self, volume: Volume) -> Custody {
+        let (first, last) = self.terms.heights(volume).into_inner();
+        if first >= self.disk.first() {
+            Custody::Whole
+        } else if first > self.disk.base() {
+            Custody::Dropped
+        } else if self.disk.left_behind().iter().any(|it| it.contains(&first) && it.contains(&last)) {
+            Custody::LeftBehind
+        } else {
+            Custody::PassedOver
+        }
+    }
+
     pub(crate) fn send(&mut self, to: ValidatorId, message: Message) {
         self.out.push(Output::Send(to, vec![message]));
     }

@@ -7,7 +7,7 @@ use tidewater_chain::{Height, quorum};
 
 use crate::context::Context;
 use crate::library::Library;
-use crate::{Output, Volume};
+use crate::{Custody, Output, Volume};
 
 /// How many blocks beyond the validator's tip are sent for, and handed over.
 const BLOCKS_AHEAD: Height = 4;
@@ -53,7 +53,7 @@ impl Feeder {
 
     fn is_dropped(&mut self, cx: &mut Context, library: &mut Library, volume: Volume) -> bool {
         if volume >= self.dropped_below {
-            let stake = library.roll(cx, volume).stake(cx.terms, |word| word.has_dropped);
+            let stake = library.roll(cx, volume).stake(cx.terms, |word| word.custody != Custody::Whole);
             if cx.terms.committee().reaches(stake, quorum::SOME_HONEST) {
                 self.dropped_below = volume + 1;
             }

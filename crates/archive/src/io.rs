@@ -1,6 +1,7 @@
 //! What goes into an archivist, and what comes out.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_chain::{
@@ -13,8 +14,14 @@ use crate::{Message, Volume};
 ///
 /// What cannot be read is simply not there. A write that fails is the end of the validator.
 pub trait Disk {
-    /// The height of the first block that is held whole, or will be.
+    /// The height from which all blocks are held whole, or will be.
     fn first(&self) -> Height;
+
+    /// The height that the chain last leapt to, or 0.
+    fn base(&self) -> Height;
+
+    /// The blocks below that which are still held whole, rising.
+    fn left_behind(&self) -> Vec<Range<Height>>;
 
     /// The height of the last final block.
     fn tip(&self) -> Height;

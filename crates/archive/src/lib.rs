@@ -31,5 +31,5 @@ pub use archivist::{Archivist, Setup};
 pub use code::Code;
 pub use context::{Volume, volume_blocks};
 pub use io::{Answer, Counter, Disk, Outlook, Output, Question};
-pub use message::{Message, Parcel, Word};
+pub use message::{Custody, Message, Parcel, Word};
 pub use policy::{CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, check_retention};

@@ -18,7 +18,7 @@ use crate::gather::{CatalogueGathering, Sources, StripeGathering, WholeGathering
 use crate::policy::LINGER;
 use crate::roll::Roll;
 use crate::shelf::Shelf;
-use crate::{Counter, Parcel, Volume, Word};
+use crate::{Counter, Custody, Parcel, Volume, Word};
 
 /// The most that is kept only in case it is wanted again.
 const KEPT_STRIPE_BYTES: usize = 32 << 20;
@@ -150,7 +150,9 @@ impl Library {
     fn send_for_whole(&mut self, cx: &mut Context, volume: Volume, stripe: u8) {
         let Some(catalogue) = self.catalogue(cx, volume) else { return };
         let Some(headers) = catalogue.manifest.headers_in(stripe) else { return };
-        let holds_whole = |word: &Word| word.share.is_some() && !word.has_dropped;
+        let holds_whole = |word: &Word| {
+            word.share.is_some() && matches!(word.custody, Custody::Whole | Custody::LeftBehind)
+        };
         let holders: Urn = self.roll(cx, volume).those(cx.terms, holds_whole).collect();
         if !cx.terms.committee().reaches(holders.total(), quorum::SOME_HONEST) {
             return;

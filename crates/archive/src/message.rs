@@ -42,8 +42,21 @@ pub enum Message {
 pub struct Word {
     /// The digest of the volume's manifest, if its share is durable and not known to be damaged.
     pub share: Option<Hash>,
-    /// Whether it has given up any of the volume's blocks.
-    pub has_dropped: bool,
+    /// What has become of the volume's blocks there.
+    pub custody: Custody,
+}
+
+/// What a validator has done with a volume's blocks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Custody {
+    /// It holds them whole, or will.
+    Whole,
+    /// It has dropped them after a roll call.
+    Dropped,
+    /// It has leapt past them, and serves them only as stripes.
+    LeftBehind,
+    /// It has leapt past them, and lacks some.
+    PassedOver,
 }
 
 /// Something that comes from one peer and is checked as a whole, so that a bad one names its liar.

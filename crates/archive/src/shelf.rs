@@ -92,10 +92,7 @@ impl Shelf {
     /// What we tell a peer, and count for ourselves.
     pub(crate) fn word(&mut self, cx: &mut Context, volume: Volume) -> Word {
         let share = (!self.lacking.contains(&volume)).then(|| self.share(cx, volume)).flatten();
-        Word {
-            share: share.map(|it| it.digest),
-            has_dropped: *cx.terms.heights(volume).start() < cx.disk.first(),
-        }
+        Word { share: share.map(|it| it.digest), custody: cx.custody(volume) }
     }
 
     /// Our cell as a parcel, if it is sound.

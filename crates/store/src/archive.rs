@@ -11,6 +11,7 @@ use tidewater_chain::{
 use crate::error::{Error, Result};
 use crate::ids::IdIndex;
 use crate::reader::Reader;
+use crate::retention::Leaps;
 
 /// A full block takes 6 MB with its ids and its tree.
 const CACHED_BLOCKS: usize = 8;
@@ -22,13 +23,15 @@ pub struct Archive {
     pub(crate) reader: Arc<Reader>,
     pub(crate) ids: Arc<IdIndex>,
     pub(crate) evidence: Arc<Mutex<Vec<Evidence>>>,
+    pub(crate) leaps: Arc<Mutex<Leaps>>,
     /// The most recently used first.
     cache: Arc<Mutex<VecDeque<Arc<Block>>>>,
 }
 
 impl Archive {
-    pub(crate) fn new(reader: Arc<Reader>, ids: Arc<IdIndex>, evidence: Vec<Evidence>) -> Self {
-        Self { reader, ids, evidence: Arc::new(Mutex::new(evidence)), cache: Arc::default() }
+    pub(crate) fn new(reader: Arc<Reader>, ids: Arc<IdIndex>, evidence: Vec<Evidence>, leaps: Leaps) -> Self {
+        let (evidence, leaps) = (Arc::new(Mutex::new(evidence)), Arc::new(Mutex::new(leaps)));
+        Self { reader, ids, evidence, leaps, cache: Arc::default() }
     }
 
     /// The height of the last final block.
@@ -46,9 +49,19 @@ impl Archive {
         if (1..first).contains(&height) { Err(Error::Pruned { first }) } else { Ok(()) }
     }
 
+    /// What leaps have left behind below [`Self::first`]. Only its headers, certificates and transfers can be read, which
+    /// is what the coded archive needs.
+    pub fn leaps(&self) -> Leaps {
+        self.leaps.lock().clone()
+    }
+
+    fn require_or_left(&self, height: Height) -> Result<()> {
+        self.require(height).or_else(|pruned| self.leaps.lock().has_left(height).then_some(()).ok_or(pruned))
+    }
+
     /// A final block's header.
     pub fn header(&self, height: Height) -> Result<Option<Header>> {
-        self.require(height)?;
+        self.require_or_left(height)?;
         match height {
             0 => Ok(Some(Header::GENESIS)),
             _ if height > self.height() => Ok(None),
@@ -58,7 +71,7 @@ impl Archive {
 
     /// A final block's own certificates, if it has any.
     pub fn finality(&self, height: Height) -> Result<Option<Finality>> {
-        self.require(height)?;
+        self.require_or_left(height)?;
         if !(1..=self.height()).contains(&height) {
             return Ok(None);
         }
@@ -95,7 +108,7 @@ impl Archive {
 
     /// A final block's transfers. This is cheaper than [`Self::block`], for it trusts the checksums and builds no tree.
     pub fn transfers(&self, height: Height) -> Result<Option<Vec<Transfer>>> {
-        self.require(height)?;
+        self.require_or_left(height)?;
         (1..=self.height()).contains(&height).then(|| self.reader.transfers(height)).transpose()
     }
 

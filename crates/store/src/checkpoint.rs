@@ -71,7 +71,8 @@ impl Checkpoints {
         closing: Closing,
     ) -> Result<()> {
         let replay_window = snapshot.replay_window();
-        let spent = Vec::from_iter(snapshot.spent().iter().take_while(|it| it.height <= live.base).cloned());
+        let spent =
+            Vec::from_iter(snapshot.spent().iter().take_while(|it| it.height <= live.leaps.base).cloned());
         let (tip, (opened, balances, recent)) = (*snapshot.tip(), snapshot.read());
         let mut file = PacedFile::create(&self.dir, "checkpoint", closing)?;
         let mut hasher = Xxh3::with_seed(self.salt ^ tip.height);

@@ -19,7 +19,7 @@ pub(crate) const SHARES: &str = "shares";
 pub(crate) const CHECKPOINTS: &str = "checkpoints";
 
 /// Goes up with every change to how the folder is laid out.
-const FORMAT_VERSION: u64 = 5;
+const FORMAT_VERSION: u64 = 6;
 
 /// Seeds the label's checksum in every version.
 pub(crate) const LABEL_SEED: u64 = 1;

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{BlockId, Certificate, Chain, Evidence, Height, SignedVote, Slot};
 
 use crate::entry::Entry;
+use crate::retention::Leaps;
 use crate::segments::{Position, Segments};
 
 const MAX_EVIDENCE: usize = 2048;
@@ -23,8 +24,7 @@ pub(crate) struct Live {
     /// Where the blocks are that may yet become final.
     pub(crate) blocks: BTreeMap<BlockId, Position>,
     pub(crate) evidence: Vec<Evidence>,
-    /// The height that the chain last leapt to, or 0. The log lacks that block, and those before it.
-    pub(crate) base: Height,
+    pub(crate) leaps: Leaps,
     /// The last block that has been given up, or leapt over.
     pub(crate) dropped: Height,
     /// For the start of each of the log's files, the highest slot of any block that begins in it.
@@ -45,7 +45,10 @@ impl Live {
             Entry::Leading(slot) => self.led = self.led.max(slot),
             Entry::Fence(slot) => self.fence = Some(slot),
             Entry::Revocation => self.fence = None,
-            Entry::DroppedBelow(first) => self.dropped = self.dropped.max(first.saturating_sub(1)),
+            Entry::DroppedBelow(first) => {
+                self.dropped = self.dropped.max(first.saturating_sub(1));
+                self.leaps.drop_below(first);
+            }
             Entry::Evidence(evidence) if self.has_room_for(chain, &evidence) => self.evidence.push(evidence),
             _ => {}
         }

@@ -143,15 +143,16 @@ impl Log {
     pub fn drop_below(&mut self, first: Height) -> Result<()> {
         self.guard(|log| {
             let first = first.min(log.archive.height());
-            if first > log.archive.first() {
+            if first > log.live.leaps.oldest().unwrap_or(log.archive.first()) {
                 log.write_entry(Entry::DroppedBelow(first))?;
-                log.archive.ids.drop_below(first);
+                log.archive.ids.drop_below(log.live.dropped + 1);
+                *log.archive.leaps.lock() = log.live.leaps.clone();
             }
             Ok(())
         })
     }
 
-    /// Makes the tip of `snapshot` the last final block, and gives up all blocks up to it. What we have signed is kept.
+    /// Makes the tip of `snapshot` the last final block. What we have signed is kept, and the blocks so far are left behind.
     /// It returns once that is durable, and a crash before then leaves either the old chain or the new.
     pub fn leap(&mut self, snapshot: Snapshot, finality: Option<Finality>) -> Result<()> {
         self.flush()?;
@@ -164,11 +165,13 @@ impl Log {
             let upgrade = finality.map(|finality| Entry::Upgrade { height: header.height, finality });
             let finality_at = upgrade.map(|entry| log.write_entry(entry)).transpose()?;
             log.archive.reader.heights.write(&Row { header, block_at: 0, finality_at })?;
-            (log.tip, log.live.base, log.live.dropped) = (header, header.height, header.height);
+            log.live.leaps.leap(log.live.dropped + 1..log.tip.height + 1, header.height);
+            (log.tip, log.live.dropped) = (header, header.height);
             log.live.prune(header.slot);
             log.begin_checkpoint(snapshot, Closing::begun())?;
             log.checkpointing.wait()?;
             Checkpoints::of(&log.folder).remove_below(header.height)?;
+            *log.archive.leaps.lock() = log.live.leaps.clone();
             log.archive.ids.leap(header.height + 1)?;
             *log.archive.reader.tip.write() = header;
             Ok(())
@@ -198,8 +201,9 @@ impl Log {
 
     /// A start reads the replay window, and any block that has not been dropped may be asked for.
     fn needs_now(&mut self) -> Result<Needs> {
-        let unreplayable = self.tip.height.saturating_sub(self.chain.replay_window()).max(self.live.base);
-        let last_unneeded = unreplayable.min(self.live.dropped);
+        let unreplayable =
+            self.tip.height.saturating_sub(self.chain.replay_window()).max(self.live.leaps.base);
+        let last_unneeded = unreplayable.min(self.live.leaps.oldest().map_or(self.live.dropped, |it| it - 1));
         let Some(row) = self.archive.reader.heights.row(last_unneeded)? else { return Ok(Needs::default()) };
         let starts =
             self.parts.iter().map(|part| part.at).chain(self.live.start_of_blocks(row.header.slot + 1));

@@ -106,7 +106,7 @@ pub fn open_with(
     let writer = FrameWriter::new(reader.frames.segments.clone(), watermark, end)?;
     let run_weight = stagger(limits.recent_ids, !seed);
     let ids = IdIndex::open(folder.dir.join(IDS), reader.clone(), live.dropped + 1, run_weight)?;
-    let archive = Archive::new(reader, ids, live.evidence.clone());
+    let archive = Archive::new(reader, ids, live.evidence.clone(), live.leaps.clone());
     let mut log = Log::new(folder, chain, writer, archive.clone(), live, schedule);
     log.flush()?;
     Ok(Opened { log, archive, ledger, recovered })
@@ -134,7 +134,7 @@ fn find_base(
         {
             let end = index_log(reader, tip, start, synced)?;
             if let Ok(mut ledger) = genesis()?.restore(tip, &opened, &balances, &recent)
-                && refill_replay_window(reader, live.base, &mut ledger)?
+                && refill_replay_window(reader, live.leaps.base, &mut ledger)?
             {
                 spent.into_iter().for_each(|block| ledger.remember(block));
                 return Ok(Base { ledger, live, start, end });

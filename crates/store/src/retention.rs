@@ -2,7 +2,9 @@
 //! costs the protocol something shows there.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{BlockId, Header, Height, PartId, Slot, takes_transfers};
 
 /// The most that one record may take up. A full block's transfers fit.
@@ -50,6 +52,42 @@ impl<T: Clone> Parts<T> {
             let is_recent = |held: &Held<T>| held.tip_when_written + PART_GRACE_BLOCKS > tip.height;
             self.0.retain(|_, held| held.slot > tip.slot || is_recent(held));
         }
+    }
+}
+
+/// What leaps have done to a log. The blocks that it had before one may be the last copies, so they stay until they are
+/// dropped like any others.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Leaps {
+    /// The height that the chain last leapt to, or 0. The log lacks that block.
+    pub base: Height,
+    /// The heights below it that the log still has, rising.
+    pub left_behind: Vec<Range<Height>>,
+}
+
+impl Leaps {
+    /// Takes a leap to `base` of a log that has these `blocks` since its last.
+    pub fn leap(&mut self, blocks: Range<Height>, base: Height) {
+        self.left_behind.extend((!blocks.is_empty()).then_some(blocks));
+        self.base = base;
+    }
+
+    /// Gives up what was left behind below `first`.
+    pub fn drop_below(&mut self, first: Height) {
+        self.left_behind.retain_mut(|blocks| {
+            blocks.start = blocks.start.max(first);
+            blocks.start < blocks.end
+        });
+    }
+
+    /// The first block that is left behind.
+    pub fn oldest(&self) -> Option<Height> {
+        self.left_behind.first().map(|blocks| blocks.start)
+    }
+
+    /// Whether this one is.
+    pub fn has_left(&self, height: Height) -> bool {
+        self.left_behind.iter().any(|blocks| blocks.contains(&height))
     }
 }
 

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tidewater_archive::{CHUNK_BYTES, Parcel};
+use tidewater_archive::{CHUNK_BYTES, Custody, Parcel};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
     Aggregate, Batch, Block, Body, Certificate, Claim, Finality, Hash, Header, MAX_BLOCK_TRANSFERS,
@@ -37,7 +37,7 @@ fn largest() -> Vec<(&'static str, Message)> {
 fn about_the_archive() -> Vec<(&'static str, Message)> {
     use tidewater_archive::Message::{Call, Chunk, Refused, Want, Word};
     let (parcel, bytes) = (Parcel::Cell(9, 3), vec![7; CHUNK_BYTES].into());
-    let word = tidewater_archive::Word { share: Some(Hash([5; 32])), has_dropped: true };
+    let word = tidewater_archive::Word { share: Some(Hash([5; 32])), custody: Custody::Dropped };
     let messages = [
         ("archive_call", Call(9)),
         ("archive_word", Word(9, word)),

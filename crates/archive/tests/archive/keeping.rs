@@ -80,6 +80,27 @@ fn what_two_fifths_leapt_over_comes_from_the_one_fifth_that_holds_it_whole() {
 }
 
 #[test]
+fn blocks_from_before_a_leap_go_once_an_honest_peer_has_dropped_them_and_not_on_the_word_of_those_who_leapt()
+{
+    let mut world = World::new(&STAKES, &TRANSFERS);
+    world.members[3].disk.leap(6, LAST);
+    [4, 5].into_iter().for_each(|id| world.members[id].disk.leap(0, LAST));
+    [0, 1, 2].into_iter().for_each(|id| world.stop(id));
+    world.run_for(40.0);
+    assert_eq!(world.members[3].disk.left_behind, Some(1..7));
+    assert!(world.members[4].disk.files.contains_key(&0), "they were the last copies");
+
+    let mut world = archived();
+    [0, 1, 2].into_iter().for_each(|id| world.stop(id));
+    world.members[3].disk.first = 1;
+    world.members[3].disk.files.clear();
+    world.members[3].disk.leap(6, LAST);
+    world.start(3);
+    world.run_for(6.0);
+    assert_eq!(world.members[3].disk.left_behind, None, "though four fifths will never hold shares again");
+}
+
+#[test]
 fn a_full_block_takes_a_few_round_trips() {
     let mut world = archived();
     let asked_at = world.now;

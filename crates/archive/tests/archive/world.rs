@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,19 +23,35 @@ pub(crate) struct Memory {
     chain: Entries,
     pub(crate) first: Height,
     pub(crate) tip: Height,
+    base: Height,
+    pub(crate) left_behind: Option<Range<Height>>,
     pub(crate) files: BTreeMap<Volume, Vec<u8>>,
     drafts: BTreeMap<Volume, Vec<u8>>,
 }
 
 impl Memory {
+    /// As if it had leapt from the height `from` to `base`.
+    pub(crate) fn leap(&mut self, from: Height, base: Height) {
+        (self.left_behind, self.base, self.first) = (Some(self.first..from + 1), base, base + 1);
+    }
+
     fn whole(&self, height: Height) -> Option<&(Arc<Block>, Option<Finality>)> {
-        (self.first..=self.tip).contains(&height).then(|| &self.chain[height as usize - 1])
+        let is_left = self.left_behind.as_ref().is_some_and(|it| it.contains(&height));
+        (is_left || (self.first..=self.tip).contains(&height)).then(|| &self.chain[height as usize - 1])
     }
 }
 
 impl Disk for Memory {
     fn first(&self) -> Height {
         self.first
+    }
+
+    fn base(&self) -> Height {
+        self.base
+    }
+
+    fn left_behind(&self) -> Vec<Range<Height>> {
+        self.left_behind.iter().cloned().collect()
     }
 
     fn tip(&self) -> Height {
@@ -114,8 +131,15 @@ impl World {
             chain.push((block.clone().into(), (height % 3 > 0).then(|| certify(&test, block.id()))));
         }
         let (tip, chain) = (parent.height, Arc::new(chain));
-        let disk =
-            Memory { chain: chain.clone(), first: 1, tip, files: BTreeMap::new(), drafts: BTreeMap::new() };
+        let disk = Memory {
+            chain: chain.clone(),
+            first: 1,
+            tip,
+            base: 0,
+            left_behind: None,
+            files: BTreeMap::new(),
+            drafts: BTreeMap::new(),
+        };
         let member = |_| Member {
             archivist: None,
             disk: disk.clone(),
@@ -213,7 +237,12 @@ impl World {
                     assert!((block, finality.as_deref().cloned()) == self.chain[height as usize - 1]);
                     member.disk.tip = if finality.is_some() { height } else { member.disk.tip };
                 }
-                Output::DropBelow(first) => member.disk.first = first,
+                Output::DropBelow(first) => {
+                    let Memory { first: held, left_behind, .. } = &mut member.disk;
+                    *left_behind =
+                        left_behind.take().map(|it| it.start.max(first)..it.end).filter(|it| !it.is_empty());
+                    *held = first.max(*held);
+                }
                 Output::Count(..) => {}
             }
         }

@@ -4,7 +4,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use tidewater_archive::{Message, Word};
+use tidewater_archive::{Custody, Message, Word};
 use tidewater_chain::{Hash, ValidatorId};
 
 use crate::seed;
@@ -48,7 +48,7 @@ impl LyingArchivist {
                 *bytes = forged.into();
             }
             (Way::Misleading, Some(Message::Word(_, word))) => {
-                *word = Word { share: Some(Hash::ZERO), has_dropped: true };
+                *word = Word { share: Some(Hash::ZERO), custody: Custody::Dropped };
             }
             _ => {}
         }

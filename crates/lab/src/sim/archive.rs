@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -58,16 +59,24 @@ impl archive::Disk for View<'_> {
         self.disk.first()
     }
 
+    fn base(&self) -> Height {
+        self.disk.base()
+    }
+
+    fn left_behind(&self) -> Vec<Range<Height>> {
+        self.disk.left_behind()
+    }
+
     fn tip(&self) -> Height {
         self.disk.height()
     }
 
     fn entry(&self, height: Height) -> Option<(Header, Option<Finality>)> {
-        self.disk.whole(height).map(|it| (*it.block.header(), it.finality.clone()))
+        self.disk.whole_or_left(height).map(|it| (*it.block.header(), it.finality.clone()))
     }
 
     fn transfers(&self, height: Height) -> Option<Vec<Transfer>> {
-        let sound = self.disk.whole(height).filter(|it| !self.disk.rotten.contains(&it.block.id()));
+        let sound = self.disk.whole_or_left(height).filter(|it| !self.disk.rotten.contains(&it.block.id()));
         sound.map(|it| it.block.body().transfers().to_vec())
     }
 
@@ -200,7 +209,7 @@ impl World<'_> {
                 self.handle(index, Event::Archived(block, finality))
             }
             Output::DropBelow(height) => {
-                let (tip, first) = (host.disk.height(), host.disk.first());
+                let (tip, first) = (host.disk.height(), host.disk.oldest());
                 host.disk.drop_below(height);
                 self.trace(format_args!("{index} drops the blocks below {height}"));
                 if honest { self.oracle.on_dropped(id, first..height, tip) } else { Ok(()) }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -172,6 +173,14 @@ impl Disk<'_> {
 impl archive::Disk for Disk<'_> {
     fn first(&self) -> Height {
         self.node.archive.first()
+    }
+
+    fn base(&self) -> Height {
+        self.node.archive.leaps().base
+    }
+
+    fn left_behind(&self) -> Vec<Range<Height>> {
+        self.node.archive.leaps().left_behind
     }
 
     fn tip(&self) -> Height {

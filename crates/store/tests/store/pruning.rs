@@ -119,6 +119,39 @@ fn a_leap_keeps_votes_and_says_nothing_of_what_it_passed_over() {
 }
 
 #[test]
+fn the_blocks_before_a_leap_stay_until_they_are_dropped() {
+    let (world, other) = (with_small_files(1800), World::new(500, 12));
+    let mut source = other.open();
+    other.advance(&mut source, 500);
+    let mut store = world.open();
+    advance_dropping(&world, &mut store, 300, 200);
+    store.log.leap(source.ledger.snapshot(), None).unwrap();
+    drop(store);
+
+    let check = |store: &Opened, left: std::ops::Range<Height>| {
+        for height in 1..=500 {
+            let due = left.contains(&height).then(|| world.block(height).body().transfers().to_vec());
+            assert_eq!(store.archive.transfers(height).ok().flatten(), due, "{height}");
+        }
+    };
+    let mut store = world.open();
+    advance_dropping(&world, &mut store, 1200, 1200);
+    check(&store, 100..301);
+    store.log.drop_below(200).unwrap();
+    check(&store, 200..301);
+    store.log.sync().unwrap();
+    drop(store);
+
+    let mut store = world.open();
+    check(&store, 200..301);
+    check_from(&world, &store, 501, 1200);
+    let oldest = world.files_in("log").remove(0);
+    advance_dropping(&world, &mut store, 1800, 300);
+    check(&store, 0..0);
+    eventually(|| !oldest.exists());
+}
+
+#[test]
 fn the_replay_window_of_a_leap_outlasts_restarts_and_later_checkpoints() {
     let (world, other) = (World::new(600, 12), World::new(300, 12));
     let mut source = other.open();

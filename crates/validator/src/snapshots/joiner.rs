@@ -122,7 +122,7 @@ impl Joiner {
     }
 }
 
-/// The most blocks that are fetched one by one from the height `tip`. A leap gives up the blocks that we hold whole, so it
+/// The most blocks that are fetched one by one from the height `tip`. After a leap every old block must be rebuilt, so it
 /// is only for one who lacks more than it has, or more than it would keep.
 fn longest_walk(cx: &Context, tip: Height) -> Height {
     tip.min(cx.tuning.retained_blocks).max(cx.chain.snapshot_blocks())

@@ -4,7 +4,7 @@ use crate::liars::Lie;
 use crate::sim::disk::Mishap;
 use crate::sim::faults::Fault;
 use crate::sim::plan::Plan;
-use crate::sim::{SECOND, play};
+use crate::sim::{Micros, SECOND, play};
 
 /// One fifth is away while blocks are dropped on the word of the liar. As it comes back, another fifth goes for good.
 /// It misses less than it has, or it would always leap to a snapshot.
@@ -34,21 +34,16 @@ fn one_who_was_away_catches_up_from_the_last_two_fifths() {
     assert!(fed > 0);
 }
 
-/// Two fifths are cut off while the liar helps the rest to go on, and leap when they are back. Another fifth then goes for
-/// good. That leaves one fifth, whose shares are too few, but which has dropped nothing.
-#[test]
-fn blocks_that_two_fifths_leapt_over_come_back_from_those_who_hold_them_whole() {
+/// Validators 3 and 4 are cut off for 29 s, while the liar helps the rest to go on. They leap when `then` lets them back.
+fn leap_over_what_two_fifths_hold(then: &[(Micros, Fault)], heal_at: Micros) {
     for seed in 0..8 {
+        let cut = (SECOND, Fault::Partition(vec![0b11000, 0b11000, 0b11000, 0b00111, 0b00111]));
         let plan = Plan {
             lie: Some(Lie::Censor),
             byzantine: vec![0],
             doomed: vec![1],
-            faults: vec![
-                (SECOND, Fault::Partition(vec![0b11000, 0b11000, 0b11000, 0b00111, 0b00111])),
-                (30 * SECOND, Fault::Crash { host: 1, after_commands: 0 }),
-                (30 * SECOND, Fault::Partition(vec![0; 5])),
-            ],
-            heal_at: 40 * SECOND,
+            faults: [&[cut], then].concat(),
+            heal_at,
             replay_window: 8,
             most_spare_blocks: Some(0),
             is_join: true,
@@ -57,6 +52,24 @@ fn blocks_that_two_fifths_leapt_over_come_back_from_those_who_hold_them_whole() 
         let (verdict, summary) = play(&plan, false);
         assert_eq!((verdict, summary.paths.has("snapshots_joined")), (Ok(()), true), "seed {seed}");
     }
+}
+
+/// The network is whole again, and a fifth goes for good.
+fn reunion(at: Micros) -> [(Micros, Fault); 2] {
+    [(at, Fault::Crash { host: 1, after_commands: 0 }), (at, Fault::Partition(vec![0; 5]))]
+}
+
+/// That leaves one fifth, whose shares are too few, but which has dropped nothing.
+#[test]
+fn blocks_that_two_fifths_leapt_over_come_back_from_those_who_hold_them_whole() {
+    leap_over_what_two_fifths_hold(&reunion(30 * SECOND), 40 * SECOND);
+}
+
+/// That last fifth is cut off in its turn, and leaps too, before the others have made their shares.
+#[test]
+fn a_leap_does_not_give_up_the_last_copies_of_blocks() {
+    let cut = (30 * SECOND, Fault::Partition(vec![0b00100, 0b00100, 0b11011, 0b00100, 0b00100]));
+    leap_over_what_two_fifths_hold(&[&[cut], &reunion(42 * SECOND)[..]].concat(), 50 * SECOND);
 }
 
 /// Nothing is dropped, so nobody asks for the share, and only the scrub can find it.
