@@ -15,7 +15,8 @@ use crate::{Counter, Forged, Job, Message, Time};
 enum Stage {
     #[default]
     Idle,
-    /// Blocks give way to it until this time at most, for liars who alone had it could make it last.
+    /// Blocks give way to it until this time at most, for liars who alone had it could make it last. Turning to a
+    /// newer one does not put that off, or one who can finish none would never fetch a block.
     Fetching(Box<Download>, Time),
     Restoring,
     Restored(Box<Ledger>),
@@ -89,9 +90,12 @@ impl Joiner {
         // Votor never looks below the ledger's tip, so it must have come that far.
         if let Some(best) = best.filter(|it| it.header.slot <= finalized && self.prefers(cx, tip.height, it))
         {
-            let interval = cx.timing.slot * cx.chain.snapshot_blocks() as u32;
+            let until = match self.stage {
+                Stage::Fetching(_, until) => until,
+                _ => cx.now + cx.timing.slot * cx.chain.snapshot_blocks() as u32,
+            };
             let download = Download::new(cx.now, *best, cx.timing.overdue);
-            self.stage = Stage::Fetching(Box::new(download), cx.now + interval);
+            self.stage = Stage::Fetching(Box::new(download), until);
             cx.effects.count(Counter::SnapshotsBegun, 1);
         }
         match &mut self.stage {
