@@ -81,8 +81,13 @@ impl Default for Witnesses {
 
 impl Witnesses {
     /// Bears witness from `slot` on.
-    pub(crate) fn begin_at(&mut self, slot: Slot) {
+    fn begin_at(&mut self, slot: Slot) {
         self.first_slot = Some(slot);
+    }
+
+    /// We vote again from `fence` on. Our [`reach`] may have gone one window further than our votes.
+    pub(crate) fn on_fenced(&mut self, fence: Slot) {
+        self.begin_at(Window::of(fence).plus(1).first());
     }
 
     /// We vote again straight from our log, which does not say what we witnessed. That went no further than our
@@ -235,7 +240,7 @@ impl Witnesses {
 fn reach(votor: &Votor) -> Window {
     let ready = votor.ready_window();
     let is_voted = |&ahead: &u64| votor.first_vote(ready.plus(ahead).last()).is_some();
-    ready.plus((0..SKIP_AHEAD_WINDOWS).take_while(is_voted).count() as u64)
+    ready.plus((0..=SKIP_AHEAD_WINDOWS).take_while(is_voted).count() as u64)
 }
 
 /// Whether the seals of `slot` are heard and kept. Both ends only ever move on, so a slot that we have forgotten never

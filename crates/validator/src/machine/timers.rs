@@ -79,7 +79,7 @@ impl Validator {
         match self.lifecycle.advance(&mut self.cx, view!(self)) {
             Some(Joined::AtFence(slot)) => {
                 self.consensus.vote_from(slot);
-                self.witnesses.begin_at(slot);
+                self.witnesses.on_fenced(slot);
             }
             Some(Joined::FromLog(slot)) => {
                 // Before we cast any vote, for that would add to the reach.

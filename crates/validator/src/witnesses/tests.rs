@@ -124,6 +124,22 @@ fn once_we_have_voted_through_a_window_we_speak_in_the_next_and_a_restart_sits_t
 }
 
 #[test]
+fn we_speak_in_the_window_after_all_that_we_have_skipped_ahead_so_a_fence_costs_one_more() {
+    let next = Window(2).plus(SKIP_AHEAD_WINDOWS);
+    for (fence, words) in [(Window(next.0 - 1), 1), (next, 0)] {
+        let mut voter = Voter::new();
+        let Bench { cx, consensus, peers, .. } = &mut voter.0;
+        consensus.vote_from(1);
+        consensus.on_resumed(cx, Window(0), next);
+        cx.now += cx.timing.quiet;
+        consensus.watch_leaders(cx, peers, 1, |_, _| Arriving::default());
+        voter.1.on_fenced(fence.first());
+        voter.hear(Header { slot: next.first(), ..A }, [1]);
+        assert_eq!(voter.witnessed().len(), words);
+    }
+}
+
+#[test]
 fn a_forged_seal_shuts_out_no_true_one() {
     let Voter(mut bench, mut ours) = Voter::new();
     let forged = sealed_by(&bench, (bench.test.chain.leader(1) + 1) % 10, B);
