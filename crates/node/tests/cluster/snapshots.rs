@@ -32,6 +32,8 @@ async fn a_validator_joins_from_a_snapshot_restarts_from_it_and_proves_balances(
     assert_eq!(proven(&cluster, 0, paid, height).await, 700);
     assert_eq!(proven(&cluster, 0, account_key(101).address(), height).await, 0);
 
+    // A chain of two intervals is half fetched before a certificate comes, and then there is rightly no leap.
+    cluster.wait_for(0, |status| status.height > 150).await;
     cluster.stop(4);
     std::fs::remove_dir_all(&cluster.configs[4].data_dir).unwrap();
     for leaps in [1, 0] {
