@@ -87,6 +87,7 @@ A page whose design has since been *replaced* says so at its top.
 - [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word
 - [Answers after everyone has lost power](receipts-and-power-cuts.md): why no answer trails a receipt
 - [Certified snapshots](snapshots.md): joining an old chain, and proving a balance
+- [The archive, snapshots and time, attacked](years-attacked.md): how a leap lost blocks, and what else was tried
 
 ## The code and its checks
 
