@@ -9,6 +9,7 @@ use crate::sim::cluster::Cluster;
 use crate::sim::disk::{Disk, Mishap};
 use crate::sim::faults::Fault;
 use crate::sim::network::Weather;
+use crate::sim::oracle::Stop;
 use crate::sim::plan::Plan;
 use crate::sim::world::World;
 use crate::sim::{MS, Micros, SECOND};
@@ -97,7 +98,7 @@ fn one_whose_lost_votes_nobody_holds_may_vote_twice_and_the_chain_stays_whole() 
 }
 
 /// The same, but validator 4 has the lost vote. If it answers, the disk is found out. If it is frozen, with a fifth of the
-/// stake, nothing tells it from one that has crashed.
+/// stake, nothing tells it from one that has crashed. This is a counterexample that we keep: the oracle does not excuse it.
 #[test]
 fn so_may_one_whose_lost_votes_only_a_silent_fifth_holds() {
     for is_silent in [false, true] {
@@ -121,10 +122,8 @@ fn so_may_one_whose_lost_votes_only_a_silent_fifth_holds() {
         }
         assert_eq!((0..4).try_for_each(|host| world.crash(host)), Ok(()));
         world.hosts[0].disk = Disk::new(cluster.chain.id());
-        assert_eq!(world.run_until(Micros::MAX), Ok(()));
-        let paths = &world.oracle.paths;
-        let is_excused = paths.has("old disk: trusted, for the silent held what it lacks");
-        assert_eq!((is_excused, paths.has("old_disk")), (is_silent, !is_silent));
+        let votes_twice = matches!(world.run_until(Micros::MAX), Err(Stop::Violation("no conflict", _)));
+        assert_eq!((votes_twice, world.oracle.paths.has("old_disk")), (is_silent, !is_silent));
     }
 }
 

@@ -9,14 +9,17 @@ use tidewater_archive::{Answer, Counter, Question, Volume, volume_blocks};
 use tidewater_chain::{Block, Height, ValidatorId};
 
 use super::{Verdict, require};
-use crate::sim::Micros;
 use crate::sim::cluster::Cluster;
 use crate::sim::disk::Disk;
 use crate::sim::paths::Paths;
 use crate::sim::plan::Plan;
+use crate::sim::{Micros, SECOND};
 
 /// A run waits for blocks to be dropped if no validator retains more than this.
 const LONGEST_AWAITED_RETENTION: Height = 40;
+
+/// For so long after the healing a block may still be unavailable, as the checker allows too.
+const RECOVERY: Micros = 10 * SECOND;
 
 pub(in crate::sim) struct Archives<'a> {
     plan: &'a Plan,
@@ -85,7 +88,8 @@ impl<'a> Archives<'a> {
             proof.verify(&*self.cluster.verifier).ok() == found.map(|block| block.id()) && found.is_some()
         };
         let is_right = match answer {
-            Answer::Busy | Answer::Unavailable => return Ok(()),
+            Answer::Busy => return Ok(()),
+            Answer::Unavailable => now < self.plan.heal_at + RECOVERY,
             Answer::Absent => found.is_none(),
             Answer::Proof(proof) => !wants_block && proves(proof),
             Answer::Block(block, proof) => wants_block && Some(block) == found && proves(proof),

@@ -1,6 +1,5 @@
 //! What validators on old disks have forgotten, who could have told them, and which of them therefore count as Byzantine
-//! (`docs/restarts.md`): those that trusted the disk when no honest validator had held any of its lost votes as it
-//! answered, and those that held one and had not answered had at most a fifth of the stake.
+//! (`docs/restarts.md`): those that trusted the disk when no honest validator held any of its lost votes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,8 +29,6 @@ struct Life {
     /// The answers of peers that held one of those.
     telling: Vec<(ValidatorId, Welcome)>,
     told_by: Option<ValidatorId>,
-    /// The peers whose answers have reached it.
-    answered: BTreeSet<ValidatorId>,
 }
 
 pub(super) struct Memory<'a> {
@@ -138,11 +135,11 @@ impl<'a> Memory<'a> {
         let life = &mut self.lives[usize::from(to)];
         match message {
             Message::Votes(votes) => votes.iter().for_each(|signed| self.hear(to, from, signed.vote)),
-            Message::Welcome(welcome) if life.nonce == Some(welcome.nonce) => {
-                life.answered.insert(from);
-                if life.telling.contains(&(from, (**welcome).clone())) {
-                    life.told_by = Some(from);
-                }
+            Message::Welcome(welcome)
+                if life.nonce == Some(welcome.nonce)
+                    && life.telling.contains(&(from, (**welcome).clone())) =>
+            {
+                life.told_by = Some(from);
             }
             _ => {}
         }
@@ -165,7 +162,7 @@ impl<'a> Memory<'a> {
 
     /// `id` trusts its log, and votes from slot `first` on.
     pub(super) fn on_resumed(&mut self, id: ValidatorId, first: Slot, paths: &mut Paths) -> Verdict {
-        let Life { start, told_by, answered, lost, lost_window, .. } = &self.lives[usize::from(id)];
+        let Life { start, told_by, lost, lost_window, .. } = &self.lives[usize::from(id)];
         require!(
             !self.found_old.contains_key(&id),
             "old disk",
@@ -190,15 +187,8 @@ impl<'a> Memory<'a> {
             "{id} trusts its log, though {holders:?} have all along held some of {lost:?}"
         );
         let has_lost = self.had_old_disk.contains(&id) && (!lost.is_empty() || *lost_window);
-        // A holder that has answered got the vote only afterwards, or it would have told.
-        let holders = holders_before(u64::MAX);
-        let silent = self.plan.stake_of(holders.iter().filter(|holder| !answered.contains(holder)));
-        if has_lost && silent <= self.plan.total() / 5 {
-            paths.reach(match (holders.is_empty(), silent) {
-                (true, _) => "old disk: trusted, for only liars held what it lacks",
-                (false, 0) => "old disk: trusted, for what it lacks came after the answers",
-                (false, _) => "old disk: trusted, for the silent held what it lacks",
-            });
+        if has_lost && holders_before(u64::MAX).is_empty() {
+            paths.reach("old disk: trusted, for only liars held what it lacks");
             self.excused.insert(id);
         }
         Ok(())

@@ -477,7 +477,7 @@ impl<'a> Oracle<'a> {
         Ok(true)
     }
 
-    /// A validator that forgot votes which no honest answer could show it counts as Byzantine.
+    /// A validator that forgot votes which no honest validator held counts as Byzantine.
     fn unless_excused(&self, id: ValidatorId, verdict: Verdict) -> Verdict {
         match verdict {
             Err(Stop::Violation("no conflict" | "one word", _)) if self.memory.is_excused(id) => Ok(()),
