@@ -60,15 +60,27 @@ close most of what is left, but it adds datagrams when they are already late.
 
 ## What seeds still find
 
-On fcc89c4, six of 22,860 seeds failed. The first row is from earlier commits. All of these are **open**, and no check excuses them.
+One kind is **open**, and no check excuses it.
 
 | seeds | fail | cause | what stands in the way |
 |---|---|---|---|
-| 6217013 on 366e4aa; 20210410, 21053697 and eight more on d0c773a | two seconds | A fault that spared pings lasted a minute or more, so timeouts had grown, and stayed so after the heal. Only the first seed was traced; the others were picked from two million for such faults and a liar, which makes about one in 200,000. | It is [the heal that is not seen](../docs/promises.md#the-fine-print). Most come within a window or two of the heal, so shrinking faster would not do. |
-| 566330 | no conflict | All lost power, and one came back on an old disk. Nobody remembered its lost votes, so it rightly resumed. But a copy of them was still in the network, and reached a peer after that peer had answered. | It is within [the exact assumption](../docs/restarts.md#the-exact-assumption), which speaks of those who held a vote when they answered. The oracle is stricter. |
-| 560222, 6236327 | honest leaders | Soon after many had resumed from their logs, a block was executed by all and got next to no votes. It seems to have lain within their [reach](../docs/witnesses.md#restarts), where they are no witnesses. | A leader gives up only the next window, and only if it has resumed itself. The witnesses could skip ahead what they sit out. That was not built. |
-| 865540, 882031 | honest leaders | With syncs of 900 ms, the windows before a leader's were skipped so quickly that its claim was not yet durable. | It would have to claim further ahead than the next live window. |
-| 963020 | honest leaders | With syncs of 900 ms, a leader gave up the last slot of its own window. | Not traced. |
+| 6217013 on 366e4aa; 20210410, 21053697 and eight more on d0c773a; 30011625 on 7bc0931 | two seconds | A fault that spared pings lasted a minute or more, so timeouts had grown, and stayed so after the heal. The first and the last were traced; in the last, all seals were lost for two minutes. The others were picked from two million for such faults and a liar, which makes about one in 200,000. | It is [the heal that is not seen](../docs/promises.md#the-fine-print). Most come within a window or two of the heal, so shrinking faster would not do. Growing only when something is seen to come late would make the rule behind all short cuts rest on one of them. |
+
+## What seeds found, and what mended it
+
+On fcc89c4, six of 22,860 seeds failed. With the archive and snapshots, on 7bc0931, eight of 12,000 did, and seven of those in new ways. Any change shifts a seed's run, so a seed that passes afterwards shows
+little. Each mend but the leap's has a test that aims at its cause.
+
+| seeds | fail | cause | mend |
+|---|---|---|---|
+| 560222, 6236327 | honest leaders | Many had resumed from their logs, after they had skipped windows ahead. They were no witnesses up to their [reach](../docs/witnesses.md#restarts), and each window there waited out a timeout. | One that resumes votes to skip what it sits out. That took the place of the rule that a leader gives up its next window. It still costs those windows, but at once. |
+| 865540, 882031 | honest leaders | With syncs of 900 ms, the window before a leader's was skipped before its claim was durable. | On a slow disk it claims three windows ahead. On all disks that would be one rule fewer, but a power cut would then cost four windows. |
+| 963020, 30022991 | honest leaders | All could skip three windows ahead, but no reach went beyond the third. So the words for the fourth waited for a sync, which took as long as the timeout. | The reach goes one window further, and a witness begins one window after its fence. Holding the timeout until the sync is done would have let a liar make a slot longer. |
+| 30001948, 30010860 | durable first | A validator voted for old blocks, and leapt to a snapshot while those votes were being synced. They left when it had given the blocks up. Those were final already. | A leap waits for such votes. |
+| 30005044 | live once healed | So many had leapt that under 40% had shares of the early volumes, so nobody could drop them. | [A stripe can be fetched whole](../docs/archive.md#rebuilding). |
+| 30007862, 30009552, 30009940 | live once healed | Shares were remade one volume at a time, at several round trips each. With volumes of one block that was slower than the oracle's patience. | Up to 24 small volumes are sent for ahead. |
+| 30009975 | live once healed | A validator with a slow disk is always short of room, and so never remade a share. Its peers' disks would have filled. | It remakes at an eighth of the pace. |
+| 566330 | no conflict | All lost power, and one came back on an old disk. A copy of its lost votes was still in the network, and reached a peer half a second after that peer had answered. | None can be had: the copy may come later than any wait. The oracle now excuses what [the exact assumption](../docs/restarts.md#the-exact-assumption) covers, which is this and a silent fifth. |
 
 ## Limits that scenarios still miss
 
