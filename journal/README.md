@@ -104,6 +104,7 @@ A page whose design has since been *replaced* says so at its top.
 - [What a client checks, and what that costs](client.md): trusting no validator
 - [A second client, from the documents alone](typescript-client.md): a test of the documents
 - [A node for exchanges](follower.md): whom to ask for each block, and which database
+- [The follower, attacked](follower-attacked.md): statements that skip or stand still, and a flood that starves the checkers
 - [Trying it as an operator](operator.md): a launch among strangers
 
 ## Scale

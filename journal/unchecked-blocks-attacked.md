@@ -61,4 +61,4 @@ with no such credit. Only the leader knows how many are rising at once, so to ha
 
 - Slices of junk are still rebuilt and hashed ahead of all signatures. `swamp` and `bury` cost no leader with that.
 - A step back of 500 for a late certificate comes off the network's capacity, which may stand far above the machine's. It then changes nothing.
-- Not tried: whether clients' floods starve the node's checkers, which run at a lower priority. A forecast has no such priorities.
+- Clients' floods [can starve the node's checkers](follower-attacked.md#starving-the-checkers), which run at a lower priority. A forecast has no such priorities.
