@@ -21,6 +21,8 @@ The first seconds of such an overload still cost several leaders in a row.
 Credit followed what blocks had lately taken, so a new load had to earn it, a round trip at a time and anew with each leader. Half a second of 48,000/s from rest left 13,000 behind, and three full blocks to drain them.
 Now credit also follows what clients have brought in the last slot (38aed58), which took that run's p99 from 818 ms to 777. [An attack](unchecked-blocks-attacked.md) then bounded it.
 
+One slot of the load was too little for a leader on a slow link, whose answers take two. `bad-links` on real processes had a p99 of 2,896, 2,406 and 2,187 ms on seeds 7302 to 7304. With two slots of the load it has 2,303, 2,154 and 2,021.
+
 ## Busy, while the leader had too little
 
 Under congestion a forwarder held twice what blocks had lately taken from it, and counted all that it had not yet seen in a block. If the way to a block takes over two slots, as it does on slow machines, less gets

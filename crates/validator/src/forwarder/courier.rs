@@ -49,7 +49,7 @@ impl Line {
 pub(super) struct Courier {
     timing: Timing,
     unsent: VecDeque<TransferId>,
-    /// When each of the last slot's new transfers came, as far as a block would hold them.
+    /// When each of the latest new transfers came, as far as a block would hold them.
     arrivals: VecDeque<Time>,
     /// The longest that a leader holds back its answer.
     answer_wait: Duration,
@@ -87,9 +87,9 @@ impl Courier {
         self.unsent.len()
     }
 
-    /// How many new transfers have come in the last slot.
+    /// How many new transfers have come in the last two slots, which is how long a slow leader takes to answer.
     pub(super) fn inflow(&self, now: Time) -> usize {
-        self.arrivals.partition_point(|&at| now < at + self.timing.slot)
+        self.arrivals.partition_point(|&at| now < at + self.timing.slot * 2)
     }
 
     /// Sends to `leader` from now on, with at least this `credit` beside what we earn. What the last one has not answered is missed, like all

@@ -142,7 +142,7 @@ impl Forwarder {
     /// Turns the courier to the leader of the window to send for, and returns that.
     fn aim(&mut self, cx: &Context, view: View) -> Window {
         let window = target(cx, view);
-        // Between all validators that is a block, or a slot of the load, however unequal their parts are. A backlog counts
+        // Between all validators that is a block, or two slots of the load, however unequal their parts are. A backlog counts
         // for nothing, but a load that rises need not wait until blocks have shown it. Clients choose how steeply it does.
         let inflow = if self.outbox.is_congested(cx.now) { 0 } else { self.courier.inflow(cx.now) };
         let (usual, steepest_rise) = (self.outbox.usual_per_block(), RISE_CREDIT / cx.committee().size());
