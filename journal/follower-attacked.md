@@ -20,7 +20,7 @@ Each has a test that failed before, and passes now.
 
 ## Starving the checkers
 
-**This is not mended.** Blocks' signatures are checked [at a lower priority](unchecked-blocks.md#on-real-machines), because others can check them for us. Nothing raises it when they cannot.
+Blocks' signatures were always checked [at a lower priority](unchecked-blocks.md#on-real-machines), because others can check them for us. Nothing raised it when they could not.
 
 Two validators had half of the stake each, so every vote was needed. One had two cores by `taskset`, and its AVX-512 turned off. The other took all the load, 24,000 transfers a second for 35 s, on two more cores with the lab and the flood.
 The flood was 20 connections: twelve looked up old receipts, and eight asked for `/metrics`. It took about 1.3 of the victim's cores. These were debug builds, on a machine with a load average of 25 to 55, so the times are noisy.
@@ -40,7 +40,10 @@ The flood was 20 connections: twelve looked up old receipts, and eight asked for
 The victim was smaller than [the guide](../docs/operating.md) asks for that load, but it carried it until the flood came. Among many validators, a flood must reach over 40% of the stake, or over 20% with a fifth down. Every API is public.
 
 **A wrong guess** was that lowering the reading threads would do. It did not. Only equal priority removed the skips, and that gives back the one clear gain on saturated machines. Lowering the whole API would make merchants wait
-behind checks on just those machines, which was not measured. So nothing was changed. The next thing to try is to give way only while certificates are in fact sparing us checks.
+behind checks on just those machines, which was not measured.
+
+**The mend** came afterwards: checks give way only for a slot or two after a certificate has spared us some. A victim whose vote is needed is never spared, so it runs as in the third row. A unit test shows that;
+the flood was not run again. Liars who vote and then stop could still catch one block at the low priority.
 
 ## Tried, and not found
 

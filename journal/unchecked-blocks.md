@@ -49,6 +49,9 @@ the checks still took the processor from everything else, until they were droppe
 **So the checks now have threads of a lower priority.** [We had tried that and taken it out](pacing.md#workers-at-a-lower-priority-lost), because workers that starved stopped the validator. Now only what others can do for us gives way.
 That is the one change that showed clearly, in one run.
 
+It had two prices. Ten validators and their clients on eight cores, all far too slow, carried 9,100 a second with it and 10,400 without (four seeds each; 7,900 on b0bfea7). And [a flood could starve a validator whose vote
+was needed](follower-attacked.md#starving-the-checkers). So checks now give way only while certificates are sparing us some. That form has not run on several machines.
+
 **The controller then retreated too far,** to half a block, for a validator that drops its checks seems very slow. Checks that a certificate has spared now count as done (9742630). That has run only in forecasts, where it is no clear gain:
 34,104 a second against 33,837.
 

@@ -34,6 +34,7 @@ pub(crate) struct Backlog {
     lap: Lap,
     /// The work done a second in the last laps without rest, the latest first.
     restless: VecDeque<f64>,
+    was_spared_last_lap: bool,
 }
 
 impl Backlog {
@@ -58,6 +59,11 @@ impl Backlog {
         self.waiting.retain(|it| it.1 != Some(source));
     }
 
+    /// Whether the chain has lately gone on without our checks. If not, it may be waiting for them.
+    pub(crate) fn is_being_spared(&self) -> bool {
+        self.lap.was_spared || self.was_spared_last_lap
+    }
+
     /// Those that have jobs waiting.
     pub(crate) fn sources(&self) -> BTreeSet<Source> {
         self.waiting.iter().filter_map(|&(_, source, _)| source).collect()
@@ -70,6 +76,7 @@ impl Backlog {
     /// How the workers have done since the last call.
     pub(crate) fn end_lap(&mut self, now: Time, timing: &Timing) -> Pace {
         let lap = std::mem::replace(&mut self.lap, Lap { since: now, ..Lap::default() });
+        self.was_spared_last_lap = lap.was_spared;
         // Where the chain waits for our checks, a slot's lateness is all that the timeouts allow, and too late to report.
         let behind = if lap.was_spared { timing.slot } else { timing.behind };
         let is_behind = self.waiting.front().is_some_and(|&(begun, ..)| now >= begun + behind);

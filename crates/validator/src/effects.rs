@@ -74,7 +74,8 @@ impl Effects {
 
     /// Has the signatures in `batch` checked, and says how many outcomes that will have.
     pub(crate) fn check_signatures(&mut self, source: Source, batch: &Arc<Batch>) -> usize {
-        Signatures::of(source, batch).map(|part| self.run(Job::Signatures(part))).count()
+        let gives_way = self.backlog.is_being_spared();
+        Signatures::of(source, batch, gives_way).map(|part| self.run(Job::Signatures(part))).count()
     }
 
     /// A notarization has made the checks of `source` needless.

@@ -20,9 +20,9 @@ pub enum Lane {
     Slices,
     /// Snapshots, which take seconds and must give way to everything else.
     Snapshots,
-    /// What must be done before a block can be executed or filled, and the search for liars when many lie at once.
+    /// What must be done before a block can be filled or voted for, and the search for liars when many lie at once.
     Workers,
-    /// What can wait for the processor. Others may check a block's signatures for us, but only we can relay and vote.
+    /// What can wait for the processor: old certificates, and signatures while others are checking them for us.
     Background,
 }
 
@@ -40,17 +40,20 @@ pub enum Source {
 pub struct Signatures {
     /// Where they come from.
     pub source: Source,
+    /// Others have lately been checking blocks for us, so these can wait for the processor.
+    gives_way: bool,
     batch: Arc<Batch>,
     range: Range<usize>,
 }
 
 impl Signatures {
     /// All of `batch`, in parts that threads can share.
-    pub(crate) fn of(source: Source, batch: &Arc<Batch>) -> impl Iterator<Item = Self> {
+    pub(crate) fn of(source: Source, batch: &Arc<Batch>, gives_way: bool) -> impl Iterator<Item = Self> {
         let count = batch.ids().len();
         let range = move |start: usize| start..count.min(start + CHECKED_AT_ONCE);
         (0..count).step_by(CHECKED_AT_ONCE).map(move |at| Self {
             source,
+            gives_way,
             batch: batch.clone(),
             range: range(at),
         })
@@ -137,6 +140,7 @@ impl Job {
             Self::Votes(check) if !check.is_search() => Lane::Votes,
             Self::Encode { .. } => Lane::Slices,
             Self::Votes(_) | Self::Rebuild(_) | Self::Hash(..) | Self::Forwarded(_) => Lane::Workers,
+            Self::Signatures(it) if !it.gives_way => Lane::Workers,
             Self::Signatures(_) | Self::Finality(..) => Lane::Background,
             Self::Snapshot(_) => Lane::Snapshots,
         }
@@ -280,7 +284,7 @@ mod tests {
 
     fn signatures(source: Source, transfers: Vec<Transfer>) -> Vec<Job> {
         let batch = Arc::new(Batch::new(&tidewater_chain::Hash::ZERO, transfers));
-        Signatures::of(source, &batch).map(Job::Signatures).collect()
+        Signatures::of(source, &batch, false).map(Job::Signatures).collect()
     }
 
     #[test]

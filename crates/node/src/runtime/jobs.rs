@@ -33,8 +33,9 @@ impl Jobs {
     }
 
     pub(super) fn cancel(&self, source: Source) {
-        let spared = self.background.queue.put(|queue| queue.cancel(source));
-        self.background.backlog.fetch_sub(spared, Relaxed);
+        for pool in [&self.others, &self.background] {
+            pool.backlog.fetch_sub(pool.queue.put(|queue| queue.cancel(source)), Relaxed);
+        }
     }
 
     /// How many are waiting or running.

@@ -1,10 +1,13 @@
+use std::sync::Arc;
 use tidewater_chain::{Claim, Signer, Vote};
+
+use tidewater_chain::Batch;
 use tidewater_rotor::Arrivals;
 
 use super::*;
 use crate::testing::Bench;
 use crate::view::view;
-use crate::{Command, Message, Recipients, Source};
+use crate::{Command, Lane, Message, Recipients, Source};
 
 const SLOT: Duration = Duration::from_millis(400);
 
@@ -221,4 +224,18 @@ fn limit_in_a_stretch(is_opposed: bool) -> usize {
 #[test]
 fn while_nothing_is_final_blocks_shrink_if_anyone_at_all_finds_them_late() {
     assert_eq!([false, true].map(limit_in_a_stretch), [MAX_BLOCK_TRANSFERS, LEAST_CAPACITY.into()]);
+}
+
+#[test]
+fn our_checks_give_way_only_while_others_are_making_them_for_us() {
+    let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new(&Header::GENESIS));
+    let batch = Arc::new(Batch::new(&bench.cx.chain.id(), vec![bench.test.transfer(0, 1, 1, 0, 9)]));
+    let lanes = [false, true, false, false].map(|is_spared| {
+        flow.look(&mut bench.cx);
+        is_spared.then(|| bench.cx.effects.spare_checks(Source::Slices(1)));
+        bench.cx.effects.check_signatures(Source::Slices(2), &batch);
+        let Some(Command::Run(job)) = bench.commands().pop() else { panic!("a check is a job") };
+        job.lane()
+    });
+    assert_eq!(lanes, [Lane::Workers, Lane::Background, Lane::Background, Lane::Workers]);
 }
