@@ -60,7 +60,7 @@ close most of what is left, but it adds datagrams when they are already late.
 
 ## What seeds still find
 
-One kind is **open**, and no check excuses it.
+On 01fc009, 30,000 fresh seeds from 30100000 on passed, and 1,200 sieges and 1,000 joins. One kind is **open** all the same, and no check excuses it.
 
 | seeds | fail | cause | what stands in the way |
 |---|---|---|---|
