@@ -74,6 +74,7 @@ A page whose design has since been *replaced* says so at its top.
 - [What a full block costs](full-blocks.md): the first profile
 - [The processor, after the pieces became lean](processor.md): the latest one
 - [Benchmarks of the first design](first-benchmarks.md): sixteen validators, commit by commit
+- [Benchmarks of the second design](earlier-benchmarks.md): two slots to a window, and the first runs on many machines
 - [The ledger: cache misses and pauses](ledger.md): executing on the thread that votes
 - [Dust: bounding the accounts](dust.md): the least balance
 - [The log: a short sync before each vote](log.md): what a vote waits for

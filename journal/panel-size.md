@@ -22,6 +22,8 @@ Forecasts of 1,200 validators on seed 77, with a relay cap of 120% and one run e
 **The choice.** Where validators have links of their own, as ours will, the larger panel takes 70 ms off the median and 90 off the p99. Behind a shared queue it gains nothing, and costs 3% more datagrams. So the aim of 0.145
 datagrams a transfer is missed by more than it was. We took the time, for that is what a merchant sees. 300 seats would leave the two near regions one word to spare, and 320 leave them nearly two.
 
+**A later price.** On machines that send only 40,000 datagrams a second, the next forecast of 48,000/s lost one honest leader, where the last with 208 seats had lost none. Much else had changed between them, and we ran no control.
+
 **It fits this geography.** The gain comes where the nearest regions together hold just over the threshold. With 65% or 75% in them, the two panels would be equally fast. No panel gets much below two thirds:
 liars hold a fifth, and the overlap of two quorums must be well above that. It also needs the genesis to list validators by region, as the lab's does, for each seat is drawn from its own stretch of that list.
 Shuffled, the two near regions decide only three slots in five.

@@ -152,7 +152,7 @@ said (one is the third with collectors), and in one, two regions' clients starte
 
 ### How many validators carry 48,000/s
 
-`9b72861`, closing slices not tripled, two checking threads. [BENCHMARKS.md](../BENCHMARKS.md#on-real-machines) has the table.
+`9b72861`, closing slices not tripled, two checking threads. [The benchmarks of that design](earlier-benchmarks.md#on-real-machines) has the table.
 With a machine each, 80 validators held 48,000/s and then full blocks, with p99 786 ms. With two to a machine, 480 held 48,000/s
 for 20 s with p50 629 ms and p99 927, and gave out at 60,000/s. With three, 240 carried it with p99 1,517. So what counts is how many share
 a machine, more than how many there are.
