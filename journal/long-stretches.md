@@ -24,7 +24,7 @@ is already known, and a block that waits for its parent is woken by that parent.
 
 ## What it gave
 
-`sim::attacks::long_stretch` cuts 22% of the stake off for two minutes, with empty blocks. Over its eight seeds the stretch is
+`attacks::long_stretch` cuts 22% of the stake off for two minutes, with empty blocks. Over its eight seeds the stretch is
 final 0.9 to 1.9 s after the healing. Before, it took 0.9 to 2.3 s, so the gain there is small. Both figures are from before
 the runs of headers, without which siege 900654 took 2.25 s over some 340 blocks.
 

@@ -1,14 +1,16 @@
 //! The `tidewater-lab` program.
 
+mod suite;
+
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use tidewater_lab::report::Report;
-use tidewater_lab::scenario::Flags;
-use tidewater_lab::sim::forecast;
-use tidewater_lab::{cluster, fleet, run, suite};
+use tidewater_report::Report;
+use tidewater_runner::{cluster, fleet, run};
+use tidewater_scenario::Flags;
+use tidewater_sim::forecast;
 
 /// Most of what a validator allocates is freed by another thread, which the C library does slowly.
 #[global_allocator]
@@ -48,7 +50,7 @@ enum Command {
         scratch: Option<PathBuf>,
     },
     /// Runs the real validator code under simulated time, network and disks
-    Sim(tidewater_lab::sim::Options),
+    Sim(tidewater_sim::Options),
     /// Plays a scenario in simulated time, with limited links and measured processor costs: for large committees
     Forecast {
         #[command(flatten)]
@@ -79,7 +81,7 @@ fn execute(command: Command) -> Result<bool> {
         Command::Run { flags, out, scratch } => {
             return run::run(flags.scenario()?, &out, scratch.as_ref().unwrap_or(&out)).map(announce);
         }
-        Command::Sim(options) => return Ok(tidewater_lab::sim::run(&options)),
+        Command::Sim(options) => return Ok(tidewater_sim::run(&options)),
         Command::Forecast { flags, options, out } => {
             let forecast = forecast::run(flags.scenario()?, &options)?;
             println!("{forecast}");

@@ -8,18 +8,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-
-use crate::expect::Judged;
-use crate::scenario::{Flags, Scenario};
-use crate::sim::forecast;
-use crate::{files, run};
+use tidewater_runner::run;
+use tidewater_scenario::expect::Judged;
+use tidewater_scenario::files;
+use tidewater_scenario::{Flags, Scenario};
+use tidewater_sim::forecast;
 
 /// What is kept of a run or a forecast. The record is far larger.
 const KEPT_FILES: [&str; 3] = ["report.json", "report.html", "summary.txt"];
 
 /// Which scenarios to play.
 #[derive(Debug, clap::Args)]
-pub struct Options {
+pub(crate) struct Options {
     /// Only those whose names begin with one of these [default: all]
     pub names: Vec<String>,
     /// The folder of scenarios
@@ -44,7 +44,7 @@ pub struct Options {
 
 /// How a scenario is meant to be played.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
-pub enum Way {
+pub(crate) enum Way {
     /// Real processes on this machine.
     Run,
     /// Simulated time.
@@ -148,7 +148,7 @@ impl Table {
 }
 
 /// Plays the scenarios one after another, and says whether all that were played passed.
-pub fn run(options: &Options) -> Result<bool> {
+pub(crate) fn run(options: &Options) -> Result<bool> {
     let (entries, out) = (choose(options)?, options.out.as_deref());
     let cores = options.cores.unwrap_or(std::thread::available_parallelism()?.get() as f64);
     let memory_gb = options.memory_gb.map_or_else(free_memory_gb, Ok)?;

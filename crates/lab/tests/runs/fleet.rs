@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewater_lab::clock::{from_seconds, until};
-use tidewater_lab::plan::Plan;
-use tidewater_lab::record::client_path;
-use tidewater_lab::report::Report;
+use tidewater_report::Report;
+use tidewater_report::record::client_path;
+use tidewater_scenario::clock::{from_seconds, until};
+use tidewater_scenario::plan::Plan;
 
 use super::{Lab, folder, sound_report};
 

@@ -1,0 +1,55 @@
+//! What a liar's archivist sends. Most say that they hold their shares, so that honest validators drop their blocks, and
+//! then give no use of them.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use tidewater_archive::{Custody, Message, Word};
+use tidewater_chain::{Hash, ValidatorId};
+use tidewater_scenario::seed;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Way {
+    /// It sends no chunk, and does not say so.
+    Silent,
+    /// One byte of each answer is wrong.
+    Forging,
+    /// It sends just enough of each answer not to be given up.
+    Dripping,
+    /// It sends nothing, names a false root for every volume, and says that it has dropped them all.
+    Misleading,
+}
+
+/// Rewrites an honest archivist's messages.
+#[derive(Debug)]
+pub struct LyingArchivist {
+    way: Way,
+    rng: ChaCha8Rng,
+}
+
+impl LyingArchivist {
+    /// The seed picks each liar's way.
+    pub fn new(seed: u64, id: ValidatorId) -> Self {
+        let mut rng = seed::rng(seed, "lying archivist", id.into());
+        let ways = [Way::Silent, Way::Forging, Way::Forging, Way::Dripping, Way::Misleading];
+        Self { way: *ways.choose(&mut rng).expect("there are ways"), rng }
+    }
+
+    /// Changes the messages for one peer.
+    pub fn rewrite(&mut self, messages: &mut Vec<Message>) {
+        let count = messages.len();
+        match (self.way, messages.get_mut(self.rng.random_range(0..count.max(1)))) {
+            (Way::Silent | Way::Misleading, Some(Message::Chunk { .. })) => messages.clear(),
+            (Way::Dripping, Some(Message::Chunk { .. })) => messages.truncate(count - count / 4),
+            (Way::Forging, Some(Message::Chunk { bytes, .. })) => {
+                let mut forged = bytes.to_vec();
+                forged[self.rng.random_range(0..bytes.len())] ^= 1;
+                *bytes = forged.into();
+            }
+            (Way::Misleading, Some(Message::Word(_, word))) => {
+                *word = Word { share: Some(Hash::ZERO), custody: Custody::Dropped };
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! The run as its logs tell it: when the load ran, what went wrong, and who was down when.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use tidewater_chain::ValidatorId;
+use tidewater_scenario::clock::{Micros, SECOND, to_seconds};
+use tidewater_scenario::fault::Fault;
+use tidewater_scenario::files;
+use tidewater_scenario::plan::Plan;
+use tidewater_scenario::stake::TOTAL_STAKE;
+
+use crate::record::trace::{self, Mark};
+use crate::record::{Happening, INSIDE_DIR, LOG_SUFFIX, Line};
+
+pub(super) struct History {
+    /// The logs' lines in order of time, without the requests.
+    pub(super) lines: Vec<Line>,
+    /// Each validator's trace.
+    pub(super) traces: Vec<Vec<(Micros, Mark)>>,
+    pub(super) load: Range<Micros>,
+    /// For each validator, when it was dead, paused, or back but not yet voting.
+    pub(super) outages: Vec<Vec<Range<Micros>>>,
+}
+
+impl History {
+    pub(super) fn read(plan: &Plan, dir: &Path) -> Result<Self> {
+        let logs = files::list(dir, LOG_SUFFIX)?.into_par_iter().map(|path| files::read_lines::<Line>(&path));
+        let mut lines: Vec<_> = logs.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+        lines.retain(|line| !matches!(line.happening, Happening::Request(_)));
+        lines.sort_by_key(|line| line.at_us);
+        let load = lines.iter().find_map(|line| match line.happening {
+            Happening::Load { start_us, end_us } => Some(start_us..end_us),
+            _ => None,
+        });
+        let load = load.with_context(|| format!("{} holds no record of a load", dir.display()))?;
+        // What befalls a host after the run is no fault of it.
+        let drained = lines.iter().rfind(|line| matches!(line.happening, Happening::Drained));
+        let over_us = drained.map_or(Micros::MAX, |line| line.at_us);
+        lines.retain(|line| line.at_us <= over_us || !matches!(line.happening, Happening::Fault(_)));
+        let traces = plan.ids().into_par_iter().map(|id| trace::read(&dir.join(INSIDE_DIR), id));
+        let mut history = Self { lines, traces: traces.collect::<Result<_>>()?, load, outages: Vec::new() };
+        history.outages = plan.ids().into_par_iter().map(|id| history.find_outages(id)).collect();
+        Ok(history)
+    }
+
+    pub(super) fn faults(&self) -> impl Iterator<Item = (Micros, &Fault)> {
+        self.lines.iter().filter_map(|line| match &line.happening {
+            Happening::Fault(fault) => Some((line.at_us, fault)),
+            _ => None,
+        })
+    }
+
+    /// The faults since the load began, for a chart. One that many hosts each did their part of is one mark.
+    pub(super) fn fault_marks(&self) -> Vec<(f64, String)> {
+        let mut merged: Vec<(Micros, Fault)> = Vec::new();
+        for (at_us, fault) in self.faults().filter(|(at_us, _)| *at_us >= self.load.start) {
+            let mut recent = merged.iter_mut().filter(|(first_us, _)| at_us < first_us + SECOND / 2);
+            if !recent.any(|(_, earlier)| earlier.absorb(fault)) {
+                merged.push((at_us, fault.clone()));
+            }
+        }
+        merged.iter().map(|(at_us, fault)| (to_seconds(at_us - self.load.start), fault.to_string())).collect()
+    }
+
+    fn find_outages(&self, id: ValidatorId) -> Vec<Range<Micros>> {
+        // For each change: whether the validator goes or is back, if either, and whether it now stands still.
+        let change = |line: &Line| match &line.happening {
+            Happening::Exit { validator, .. } if *validator == id => Some((line.at_us, Some(true), false)),
+            Happening::Fault(fault) if fault.victims().contains(&id) => match fault {
+                Fault::Kill { .. } | Fault::Restart { .. } => Some((line.at_us, Some(true), false)),
+                Fault::Pause { .. } => Some((line.at_us, None, true)),
+                Fault::Resume { .. } => Some((line.at_us, None, false)),
+                _ => None,
+            },
+            _ => None,
+        };
+        let mut changes: Vec<_> = self.lines.iter().filter_map(change).collect();
+        let voting = self.traces[usize::from(id)].iter().filter(|(_, mark)| matches!(mark, Mark::Voting));
+        changes.extend(voting.map(|(at_us, _)| (*at_us, Some(false), false)));
+        changes.sort_unstable();
+        let mut gone = false;
+        spans(changes.into_iter().map(|(at_us, goes, paused)| {
+            gone = goes.unwrap_or(gone);
+            (at_us, gone || paused)
+        }))
+    }
+
+    /// The longest from an honest validator's last restart in an outage until it voted. `None` if one never did.
+    pub(super) fn rejoin_max_s(&self, plan: &Plan) -> Option<f64> {
+        let mut longest_us = 0;
+        for id in plan.ids().filter(|id| plan.is_honest(*id)) {
+            let is_restart =
+                |fault: &Fault| matches!(fault, Fault::Restart { .. }) && fault.victims().contains(&id);
+            let restarts =
+                Vec::from_iter(self.faults().filter(|(_, it)| is_restart(it)).map(|(at_us, _)| at_us));
+            for outage in &self.outages[usize::from(id)] {
+                let last = restarts.iter().rfind(|at_us| outage.contains(at_us));
+                longest_us = longest_us.max(last.map_or(0, |at_us| outage.end - at_us));
+            }
+        }
+        (longest_us < Micros::MAX / 2).then(|| to_seconds(longest_us))
+    }
+
+    /// When the two-second promise does not apply: a fifth of the stake lies, more than a fifth is down, or the
+    /// network is not whole.
+    pub(super) fn excused(&self, plan: &Plan) -> Vec<Range<Micros>> {
+        if plan.stake_of(plan.ids().filter(|id| !plan.is_honest(*id))) * 5 >= TOTAL_STAKE {
+            return spans([(0, true)]);
+        }
+        let mut down = BTreeMap::<Micros, i64>::new();
+        for id in plan.ids().filter(|id| plan.is_honest(*id)) {
+            for outage in &self.outages[usize::from(id)] {
+                *down.entry(outage.start).or_default() += plan.role(id).stake as i64;
+                *down.entry(outage.end).or_default() -= plan.role(id).stake as i64;
+            }
+        }
+        let mut stake = 0;
+        let mut excused = spans(down.into_iter().map(|(at_us, change)| {
+            stake += change;
+            (at_us, stake * 5 > TOTAL_STAKE as i64)
+        }));
+        excused.extend(self.disturbances());
+        excused
+    }
+
+    /// When the network was not whole.
+    pub(super) fn disturbances(&self) -> Vec<Range<Micros>> {
+        let links = self.faults().filter(|(_, fault)| fault.is_about_links());
+        spans(links.map(|(at_us, fault)| (at_us, *fault != Fault::Heal)))
+    }
+
+    /// Whether a partition kept the validator from 60% of the stake at any time in `during`.
+    pub(super) fn was_cut_off(&self, plan: &Plan, id: ValidatorId, during: &Range<Micros>) -> bool {
+        let is_small = |side: &Vec<ValidatorId>| plan.stake_of(side.iter().copied()) * 5 < TOTAL_STAKE * 3;
+        let state = |(at_us, fault): (_, &Fault)| match fault {
+            Fault::Partition { sides, .. } => {
+                Some((at_us, sides.iter().any(|side| side.contains(&id) && is_small(side))))
+            }
+            Fault::Heal => Some((at_us, false)),
+            _ => None,
+        };
+        spans(self.faults().filter_map(state))
+            .iter()
+            .any(|cut| cut.start <= during.end && during.start < cut.end)
+    }
+
+    /// Whether the validator was running and voting throughout.
+    pub(super) fn was_up(&self, id: ValidatorId, during: &Range<Micros>) -> bool {
+        self.outages[usize::from(id)]
+            .iter()
+            .all(|outage| outage.end <= during.start || during.end < outage.start)
+    }
+}
+
+/// The stretches in which something holds, from the times at which it is said to or not to.
+fn spans(states: impl IntoIterator<Item = (Micros, bool)>) -> Vec<Range<Micros>> {
+    let (mut spans, mut since) = (Vec::new(), None);
+    for (at_us, holds) in states {
+        match holds {
+            true => since = since.or(Some(at_us)),
+            false => spans.extend(since.take().map(|since| since..at_us)),
+        }
+    }
+    spans.extend(since.map(|since| since..Micros::MAX));
+    spans
+}

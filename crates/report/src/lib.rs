@@ -1,0 +1,189 @@
+//! From a record to `report.json`, `report.html` and a verdict.
+
+mod absent;
+mod blocks;
+mod chart;
+mod cost;
+mod history;
+mod html;
+mod latency;
+pub mod measure;
+pub mod record;
+mod skips;
+mod slots;
+mod split;
+mod summary;
+mod upload;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use serde::Serialize;
+use tidewater_scenario::Step;
+use tidewater_scenario::clock::{Micros, SECOND, from_seconds};
+use tidewater_scenario::expect::{self, Judged};
+use tidewater_scenario::fault::Fault;
+use tidewater_scenario::plan::Plan;
+use tidewater_scenario::{files, stake};
+
+use self::history::History;
+use self::latency::{Backlog, Second, Traffic};
+use self::measure::{Latency, RAMP_US, SETTLE_US, Spans, slowest_per_s};
+
+const MAX_SEND_LAG_MS: f64 = 10.0;
+
+/// The contents of `report.json`, whose keys `docs/lab.md` explains.
+#[derive(Serialize)]
+pub struct Report {
+    seed: u64,
+    validators: usize,
+    crashed_percent: f64,
+    byzantine_percent: f64,
+    #[serde(flatten)]
+    all: Latency,
+    p99_settled_ms: Option<f64>,
+    honest_p99_ms: Option<f64>,
+    final_per_s: Option<f64>,
+    rejoin_max_s: Option<f64>,
+    send_lag_p99_ms: Option<f64>,
+    void: bool,
+    absent: Vec<String>,
+    violations: Vec<String>,
+    unmet: Vec<String>,
+    expectations: Vec<Judged>,
+    promises: Vec<tidewater_checker::Promise>,
+    backlog: Option<Backlog>,
+    by_region: BTreeMap<String, Latency>,
+    by_step: Vec<StepReport>,
+    client_counts: BTreeMap<String, u64>,
+    #[serde(flatten)]
+    slots: slots::Slots,
+    #[serde(flatten)]
+    skips: skips::Skips,
+    #[serde(flatten)]
+    spread: blocks::Spread,
+    #[serde(flatten)]
+    upload: upload::Upload,
+    split: Vec<split::Stage>,
+    split_transfers: u64,
+    seconds: Vec<Second>,
+    #[serde(flatten)]
+    cost: cost::Cost,
+}
+
+/// One step of the load.
+#[derive(Serialize)]
+struct StepReport {
+    rate: f64,
+    final_per_s_min: Option<f64>,
+    final_per_s: Option<f64>,
+    #[serde(flatten)]
+    latency: Latency,
+    by_region: BTreeMap<String, Latency>,
+    #[serde(flatten)]
+    cost: Option<cost::Mean>,
+}
+
+impl Report {
+    /// Checks and measures the record in `dir`, and writes the report there.
+    pub fn write(plan: &Plan, dir: &Path) -> Result<Self> {
+        let (chain, history) = (plan.chain()?, History::read(plan, dir)?);
+        let load = &history.load;
+        let traffic = Traffic::read(plan, dir, &chain.id(), load.start)?;
+        let settled_us = history.faults().last().map_or(0, |(at_us, _)| at_us + SETTLE_US);
+        let lags = Spans::new(traffic.offers.iter().map(|offer| offer.lag_us.into()).collect());
+        let send_lag_p99_ms = lags.percentile_ms(99.0);
+        let regions = plan.scenario.profile.regions.iter().zip(0..=u8::MAX);
+        let regions: Vec<_> =
+            regions.map(|(name, place)| (name, traffic.waits(|offer| offer.region == place))).collect();
+        let killed = history.faults().filter(|(_, fault)| matches!(fault, Fault::Kill { .. }));
+        let killed: BTreeSet<_> = killed.flat_map(|(_, fault)| fault.victims()).collect();
+        let slots = slots::measure(plan, &history);
+        let times: Vec<_> = history.traces.par_iter().map(|trace| split::Times::new(trace)).collect();
+        let cost = cost::measure(plan, dir, load, &slots.finals)?;
+        let (split, split_transfers) = split::measure(&chain, &times, &traffic.traced);
+        let (seconds, checked) = (traffic.seconds(load.start), tidewater_checker::check(dir)?);
+        let mut report = Self {
+            seed: plan.scenario.seed,
+            validators: plan.roles.len(),
+            crashed_percent: stake::to_percent(plan.stake_of(plan.ids().filter(|id| killed.contains(id)))),
+            byzantine_percent: stake::to_percent(plan.stake_of(plan.ids().filter(|id| !plan.is_honest(*id)))),
+            all: Latency::from(&traffic.waits(|_| true)),
+            p99_settled_ms: traffic.waits(|offer| offer.scheduled_us >= settled_us).percentile_ms(99.0),
+            honest_p99_ms: traffic.honest_waits().percentile_ms(99.0),
+            final_per_s: final_per_s(&traffic, load.start, load.end),
+            rejoin_max_s: history.rejoin_max_s(plan),
+            send_lag_p99_ms,
+            void: send_lag_p99_ms.is_some_and(|lag_ms| lag_ms > MAX_SEND_LAG_MS),
+            absent: absent::find(plan, &history, dir)?,
+            violations: checked.violations,
+            promises: checked.promises,
+            backlog: traffic.backlog(load.start, &seconds),
+            unmet: Vec::new(),
+            expectations: Vec::new(),
+            by_region: regions.iter().map(|(name, waits)| ((*name).clone(), waits.into())).collect(),
+            by_step: steps(plan, &slots, &traffic, &cost, load.start),
+            client_counts: traffic.counts.clone(),
+            skips: skips::measure(plan, &chain, &history, &slots.finals),
+            spread: blocks::measure(plan, &chain, &history, &times, &slots.finals),
+            upload: upload::measure(&chain, &cost),
+            slots,
+            split,
+            split_transfers,
+            seconds,
+            cost,
+        };
+        report.expectations = expect::judge(&plan.scenario.expect, &serde_json::to_value(&report)?);
+        report.unmet = expect::unmet(&report.expectations);
+        files::write_json(&dir.join("report.json"), &report)?;
+        files::write(
+            &dir.join("report.html"),
+            html::render(&report, plan, &regions, &history.fault_marks()),
+        )?;
+        Ok(report)
+    }
+
+    /// Whether every host did its part, nothing was violated, and the scenario's expectations were met.
+    pub fn passed(&self) -> bool {
+        self.failures().next().is_none()
+    }
+}
+
+/// Receipts a second, once the load has had time to fill the pipe.
+fn final_per_s(traffic: &Traffic, start_us: Micros, end_us: Micros) -> Option<f64> {
+    let steady = start_us + RAMP_US..end_us;
+    let receipts = traffic.receipts_us().filter(|at_us| steady.contains(at_us)).count();
+    (!steady.is_empty()).then(|| receipts as f64 * SECOND as f64 / (steady.end - steady.start) as f64)
+}
+
+fn steps(
+    plan: &Plan,
+    slots: &slots::Slots,
+    traffic: &Traffic,
+    cost: &cost::Cost,
+    start_us: Micros,
+) -> Vec<StepReport> {
+    let mut end_us = start_us;
+    let measure = |Step { seconds, rate }| {
+        let span = end_us..end_us + from_seconds(seconds);
+        end_us = span.end;
+        let latency = Latency::from(&traffic.waits(|offer| span.contains(&offer.scheduled_us)));
+        let in_region = |(name, region): (&String, u8)| {
+            let waits = traffic.waits(|offer| offer.region == region && span.contains(&offer.scheduled_us));
+            (name.clone(), Latency::from(&waits))
+        };
+        let final_per_s_min = slowest_per_s(&slots.finals, &(span.start + RAMP_US..span.end));
+        let cost = cost.during(&((span.start - start_us) / SECOND + 2..(span.end - start_us) / SECOND + 1));
+        StepReport {
+            rate,
+            final_per_s_min,
+            final_per_s: final_per_s(traffic, span.start, span.end),
+            latency,
+            by_region: plan.scenario.profile.regions.iter().zip(0..=u8::MAX).map(in_region).collect(),
+            cost,
+        }
+    };
+    plan.scenario.steps().into_iter().map(measure).collect()
+}

@@ -1,0 +1,274 @@
+//! One host's validators, each a child process, and the faults that strike them.
+
+mod child;
+mod disk;
+mod operator;
+mod shaping;
+mod usage;
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use rustix::process::{Pid, Signal, kill_process};
+use tidewater_chain::ValidatorId;
+use tidewater_node::Config;
+use tidewater_report::record::{Happening, INSIDE_DIR, Log, host_log, trace};
+use tidewater_scenario::Scenario;
+use tidewater_scenario::fault::{Disk, Fault};
+use tidewater_scenario::plan::{GENESIS_FILE, Plan};
+use tidewater_scenario::{files, seed};
+
+pub use self::child::run_validator;
+use self::operator::Operator;
+use self::usage::Sampler;
+
+/// Dropping it kills the processes. They also die with the thread that started them.
+pub struct Cluster {
+    plan: Arc<Plan>,
+    members: BTreeMap<ValidatorId, Member>,
+    /// What has been done to the workers, and to the links since they last healed, for validators that start later.
+    conditions: Vec<Fault>,
+    inside: PathBuf,
+    sampler: Sampler,
+    operator: Operator,
+    log: Log,
+}
+
+struct Member {
+    data: PathBuf,
+    process: Option<Child>,
+    paused: bool,
+}
+
+impl Cluster {
+    /// Gets ready to run the validators of `host`, recording into `out`.
+    pub fn new(plan: Arc<Plan>, host: usize, out: &Path) -> Result<Self> {
+        let (address, inside) = (&plan.hosts[host].address, out.join(INSIDE_DIR));
+        files::create_dir(&inside)?;
+        let member = |id| {
+            let data = Config::load(plan.config_path(id))?.data_dir;
+            Ok((id, Member { data, process: None, paused: false }))
+        };
+        let mut members: BTreeMap<_, _> =
+            plan.validators_on(host).into_iter().map(member).collect::<Result<_>>()?;
+        for id in plan.followers() {
+            let data = members[&0].data.with_file_name(id.to_string());
+            members.insert(id, Member { data, process: None, paused: false });
+        }
+        Ok(Self {
+            members,
+            conditions: Vec::new(),
+            sampler: Sampler::start(plan.clone(), &inside, address)?,
+            operator: Operator::start(plan.clone())?,
+            log: Log::open(out, &host_log(address))?,
+            inside,
+            plan,
+        })
+    }
+
+    /// Creates the validators' logs and starts them, as at a chain's launch.
+    pub fn launch(&mut self) -> Result<()> {
+        let chain = self.plan.chain()?;
+        let validators = self.members.par_iter().filter(|(id, _)| self.plan.ids().contains(id));
+        validators.try_for_each(|(_, member)| tidewater_store::init(&member.data, &chain))?;
+        self.ids().into_iter().try_for_each(|id| self.start(id))
+    }
+
+    /// The plan that it is part of.
+    pub fn plan(&self) -> &Arc<Plan> {
+        &self.plan
+    }
+
+    /// Starts the validators again after a power cut, on whatever data they have.
+    pub fn relaunch(&mut self) -> Result<()> {
+        let has_data = self.members.values().any(|member| member.data.exists());
+        self.restart(self.ids(), if has_data { Disk::Intact } else { Disk::Empty })
+    }
+
+    /// This host's validators and followers.
+    pub fn ids(&self) -> Vec<ValidatorId> {
+        self.members.keys().copied().collect()
+    }
+
+    /// Does this host's part of `fault`, and records it.
+    pub fn inflict(&mut self, fault: &Fault) -> Result<()> {
+        self.operator.on_fault(fault);
+        let mine =
+            |ids: &[ValidatorId]| ids.iter().copied().filter(|id| self.members.contains_key(id)).collect();
+        match fault {
+            Fault::Kill { validators } => self.kill(mine(validators)),
+            Fault::Pause { validators } => self.set_paused(mine(validators), true),
+            Fault::Resume { validators } => self.set_paused(mine(validators), false),
+            Fault::Backup { validators } => self.back_up(mine(validators)),
+            Fault::Restart { validators, disk } => self.restart(mine(validators), *disk),
+            Fault::Partition { .. } | Fault::Degrade { .. } | Fault::Heal | Fault::Slow { .. } => {
+                self.log.note(Happening::Fault(fault.clone()));
+                if *fault == Fault::Heal {
+                    self.conditions.retain(|earlier| !earlier.is_about_links());
+                }
+                self.conditions.push(fault.clone());
+                self.members
+                    .values_mut()
+                    .flat_map(|member| &mut member.process)
+                    .for_each(|to| tell(to, fault));
+                Ok(())
+            }
+        }
+    }
+
+    /// Records the validators that have ended unasked, and says where to look for the reasons.
+    pub fn reap(&mut self) -> Result<Vec<PathBuf>> {
+        let mut ended = Vec::new();
+        for (&validator, member) in &mut self.members {
+            if let Some(status) = member.process.as_mut().map(Child::try_wait).transpose()?.flatten() {
+                member.process = None;
+                self.sampler.follow(validator, None);
+                self.log.note(Happening::Exit { validator, status: status.to_string() });
+                ended.push(output_path(&self.inside, validator));
+            }
+        }
+        self.log.check().map(|()| ended)
+    }
+
+    fn start(&mut self, id: ValidatorId) -> Result<()> {
+        if self.plan.ids().contains(&id) {
+            self.operator.on_start(id, self.members[&id].data.clone());
+        }
+        let output = files::append(&output_path(&self.inside, id))?;
+        let mut command = self.command(id)?;
+        // In a group of its own, a Ctrl-C reaches it only through us, and is not mistaken for a crash.
+        command.stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output).process_group(0);
+        let mut process = command.spawn().with_context(|| format!("cannot start validator {id}"))?;
+        self.conditions.iter().for_each(|fault| tell(&mut process, fault));
+        self.sampler.follow(id, Some((process.id(), self.members[&id].data.clone())));
+        self.member(id).process = Some(process);
+        Ok(())
+    }
+
+    /// The program that operators run, unless the validator needs the lab's hooks.
+    fn command(&self, id: ValidatorId) -> Result<Command> {
+        if self.plan.followers().contains(&id) {
+            return self.follower_command(id);
+        }
+        if self.plan.is_shaped() || !self.plan.is_honest(id) {
+            // By this name it is the same program even if it has been rebuilt since the run began.
+            let mut command = Command::new("/proc/self/exe");
+            command.arg0("tidewater-lab");
+            command.arg("validator").arg(&self.plan.dir).arg(id.to_string()).arg(&self.inside);
+            return Ok(command);
+        }
+        let mut command = Command::new(shipped_program()?);
+        command.args(["run", "--parent", &std::process::id().to_string()]);
+        command.arg("--config").arg(self.plan.config_path(id));
+        command.arg("--trace").arg(trace::path(&self.inside, id));
+        Ok(command)
+    }
+
+    fn follower_command(&self, id: ValidatorId) -> Result<Command> {
+        let sources: Vec<_> = self.plan.sources(id).into_iter().map(|id| self.plan.address(id)).collect();
+        let mut command = Command::new(shipped_program()?);
+        command.args(["follow", "--parent", &std::process::id().to_string()]);
+        command.args(["--api", &self.plan.address(id), "--sources", &sources.join(",")]);
+        command.arg("--genesis").arg(self.plan.dir.join(GENESIS_FILE));
+        command.arg("--data-dir").arg(&self.members[&id].data);
+        // Every second one keeps no more than it must, or than the validators do.
+        if (id - self.plan.followers().start) % 2 == 1 {
+            let Scenario { retain_blocks, replay_window, .. } = self.plan.scenario;
+            command.args(["--retain-blocks", &retain_blocks.max(2 * replay_window).to_string()]);
+        }
+        Ok(command)
+    }
+
+    fn kill(&mut self, mut validators: Vec<ValidatorId>) -> Result<()> {
+        validators.retain(|id| self.members[id].process.is_some());
+        self.note(&validators, |validators| Fault::Kill { validators });
+        self.end(&validators)
+    }
+
+    /// Signals all before waiting for any, so that they die at once.
+    fn end(&mut self, validators: &[ValidatorId]) -> Result<()> {
+        let mut processes = Vec::new();
+        for &id in validators {
+            self.sampler.follow(id, None);
+            self.member(id).paused = false;
+            processes.extend(self.member(id).process.take());
+        }
+        processes.iter_mut().try_for_each(Child::kill)?;
+        Ok(processes.iter_mut().try_for_each(|process| process.wait().map(drop))?)
+    }
+
+    fn set_paused(&mut self, mut validators: Vec<ValidatorId>, paused: bool) -> Result<()> {
+        validators.retain(|id| self.members[id].process.is_some() && self.members[id].paused != paused);
+        self.note(&validators, |validators| match paused {
+            true => Fault::Pause { validators },
+            false => Fault::Resume { validators },
+        });
+        for id in validators {
+            let member = self.member(id);
+            member.paused = paused;
+            if let Some(process) = &member.process {
+                kill_process(Pid::from_child(process), if paused { Signal::STOP } else { Signal::CONT })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The validators stand still meanwhile, so that each copy is a state that its disk really had.
+    fn back_up(&mut self, validators: Vec<ValidatorId>) -> Result<()> {
+        let running: Vec<_> = validators.iter().copied().filter(|id| !self.members[id].paused).collect();
+        self.set_paused(running.clone(), true)?;
+        self.note(&validators, |validators| Fault::Backup { validators });
+        validators.par_iter().try_for_each(|id| disk::back_up(&self.members[id].data))?;
+        self.set_paused(running, false)
+    }
+
+    fn restart(&mut self, validators: Vec<ValidatorId>, disk: Disk) -> Result<()> {
+        self.kill(validators.clone())?;
+        validators.par_iter().try_for_each(|id| {
+            let mut rng = seed::rng(self.plan.scenario.seed, "damage", (*id).into());
+            disk::prepare(&self.members[id].data, disk, &mut rng)
+        })?;
+        self.note(&validators, |validators| Fault::Restart { validators, disk });
+        validators.into_iter().try_for_each(|id| self.start(id))
+    }
+
+    fn note(&self, validators: &[ValidatorId], fault: impl FnOnce(Vec<ValidatorId>) -> Fault) {
+        if !validators.is_empty() {
+            self.log.note(Happening::Fault(fault(validators.to_vec())));
+        }
+    }
+
+    fn member(&mut self, id: ValidatorId) -> &mut Member {
+        self.members.get_mut(&id).expect("callers pass only this host's validators")
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let _ = self.end(&self.ids());
+    }
+}
+
+/// Where the `tidewater` program is: beside this one.
+pub fn shipped_program() -> Result<PathBuf> {
+    let path = std::env::current_exe()?.with_file_name("tidewater");
+    ensure!(path.exists(), "there is no {}; `cargo build --workspace` makes it", path.display());
+    Ok(path)
+}
+
+fn output_path(inside: &Path, id: ValidatorId) -> PathBuf {
+    inside.join(format!("{id}.log"))
+}
+
+/// A validator that has just died cannot be told, and `reap` will report it.
+fn tell(process: &mut Child, fault: &Fault) {
+    let mut line = Vec::new();
+    tidewater_api::write_line(fault, &mut line);
+    let _ = process.stdin.as_mut().map(|stdin| stdin.write_all(&line));
+}

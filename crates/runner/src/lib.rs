@@ -1,0 +1,9 @@
+//! Runs real validator processes, on one host or on several, under load, faults and floods, and records what clients
+//! see. `docs/lab.md` says how to use it.
+
+pub mod cluster;
+pub mod fleet;
+mod flood;
+mod http;
+mod load;
+pub mod run;

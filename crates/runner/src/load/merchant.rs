@@ -1,0 +1,276 @@
+//! A merchant's bookkeeping: what to send now and where, what is still owed, and the record of it all.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::mem;
+
+use borsh::BorshSerialize;
+use foldhash::HashMap;
+use tidewater_api::{Code, Inclusion};
+use tidewater_chain::{FinalityProof, MAX_BLOCK_TRANSFERS, Transfer, TransferId};
+use tidewater_report::record::Entry;
+use tidewater_scenario::clock::{MS, Micros, SECOND};
+use tidewater_scenario::plan::Plan;
+
+use super::routes::{Route, Routes};
+use super::schedule::Scheduled;
+
+/// How long a transfer may go unanswered before it is sent elsewhere, at the usual slot time. The wait grows with
+/// each attempt, up to a few times this.
+const PATIENCE_US: Micros = 1500 * MS;
+const PATIENCE_SLOTS: f64 = 3.75;
+const MAX_PATIENCE_FACTOR: u32 = 3;
+/// The wait after a refusal that names none.
+const RETRY_AFTER_US: Micros = 200 * MS;
+/// How long a transfer that was sent more than once is remembered, so that late answers are recorded too.
+const REMEMBER_US: Micros = 20 * SECOND;
+/// Retries may come this much faster than the load at its peak.
+const RETRY_FACTOR: f64 = 2.0;
+/// How much unused allowance for retries may pile up: enough for all that a failed stream owed.
+const RETRY_BURST_S: f64 = 1.5;
+
+pub(super) struct Merchant {
+    pub(super) routes: Routes,
+    /// Signed, and not yet due.
+    pub(super) upcoming: VecDeque<Scheduled>,
+    /// For each route, the lines to write to its stream.
+    pub(super) outboxes: Vec<Vec<u8>>,
+    /// Encoded entries that have yet to go to the record.
+    pub(super) journal: Vec<u8>,
+    region: u8,
+    patience_us: Micros,
+    offered: u32,
+    proofs: u32,
+    /// How many transfers have no definitive answer.
+    owed: usize,
+    sent: HashMap<TransferId, Sent>,
+    alarms: BinaryHeap<Reverse<(Micros, TransferId)>>,
+    /// To be sent again, oldest first.
+    retries: BinaryHeap<Reverse<(u32, TransferId)>>,
+    /// Retries are held in proportion to the load, and to what blocks can carry. Otherwise a backlog of a million
+    /// would be sent again in full every time that it was told "busy", or a stream failed.
+    retries_per_s: f64,
+    allowance: f64,
+    allowed_us: Micros,
+}
+
+struct Sent {
+    number: u32,
+    transfer: Transfer,
+    attempts: u32,
+    stage: Stage,
+    /// When its stage runs out. Alarms for other times are stale.
+    alarm_us: Micros,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Asked(Route),
+    Refused { avoid: Option<Route> },
+    Queued { avoid: Option<Route> },
+    Answered,
+}
+
+impl Merchant {
+    pub(super) fn new(plan: &Plan, number: usize) -> Self {
+        let (part, slot_s) = (&plan.merchants[number], f64::from(plan.scenario.slot_ms) / 1000.0);
+        let patience_us = PATIENCE_US.max((PATIENCE_SLOTS * slot_s * SECOND as f64) as Micros);
+        Self {
+            routes: Routes::new(&part.validators, patience_us),
+            upcoming: VecDeque::new(),
+            outboxes: vec![Vec::new(); part.validators.len()],
+            journal: Vec::new(),
+            region: part.region as u8,
+            patience_us,
+            offered: 0,
+            proofs: 0,
+            owed: 0,
+            sent: HashMap::default(),
+            alarms: BinaryHeap::new(),
+            retries: BinaryHeap::new(),
+            retries_per_s: part.share
+                * (RETRY_FACTOR * plan.scenario.peak_rate()).min(MAX_BLOCK_TRANSFERS as f64 / slot_s),
+            allowance: 0.0,
+            allowed_us: 0,
+        }
+    }
+
+    /// Whether every transfer signed so far has been sent, and has its answer.
+    pub(super) fn is_drained(&self) -> bool {
+        self.owed == 0 && self.upcoming.is_empty()
+    }
+
+    /// Puts what is due into the outboxes.
+    pub(super) fn tick(&mut self, now_us: Micros) {
+        let route = self.routes.best(now_us, None);
+        while let Some(&Scheduled { at_us, id, transfer }) = self.upcoming.front()
+            && at_us <= now_us
+        {
+            self.upcoming.pop_front();
+            self.record(&Entry::Offered {
+                scheduled_us: at_us,
+                at_us: now_us,
+                region: self.region,
+                transfer,
+            });
+            let sent =
+                Sent { number: self.offered, transfer, attempts: 0, stage: Stage::Answered, alarm_us: 0 };
+            self.sent.insert(id, sent);
+            (self.offered, self.owed) = (self.offered + 1, self.owed + 1);
+            self.send_or_queue(id, route, now_us);
+        }
+        while let Some(&Reverse((alarm_us, id))) = self.alarms.peek()
+            && alarm_us <= now_us
+        {
+            self.alarms.pop();
+            self.ring(id, alarm_us, now_us);
+        }
+        if route.is_some() {
+            self.retry(now_us);
+        }
+    }
+
+    fn ring(&mut self, id: TransferId, alarm_us: Micros, now_us: Micros) {
+        match self.sent.get(&id).filter(|sent| sent.alarm_us == alarm_us).map(|sent| sent.stage) {
+            Some(Stage::Asked(route)) => {
+                self.routes.timed_out(route, now_us);
+                self.enter(id, Stage::Queued { avoid: Some(route) }, 0);
+            }
+            Some(Stage::Refused { avoid }) => self.enter(id, Stage::Queued { avoid }, 0),
+            Some(Stage::Answered) => drop(self.sent.remove(&id)),
+            Some(Stage::Queued { .. }) | None => {}
+        }
+    }
+
+    fn retry(&mut self, now_us: Micros) {
+        let elapsed_s =
+            now_us.saturating_sub(mem::replace(&mut self.allowed_us, now_us)) as f64 / SECOND as f64;
+        let most = (self.retries_per_s * RETRY_BURST_S).max(1.0);
+        self.allowance = (self.allowance + elapsed_s * self.retries_per_s).min(most);
+        while self.allowance >= 1.0
+            && let Some(Reverse((_, id))) = self.retries.pop()
+        {
+            if let Some(Stage::Queued { avoid }) = self.sent.get(&id).map(|sent| sent.stage) {
+                self.allowance -= 1.0;
+                self.send_or_queue(id, self.routes.best(now_us, avoid), now_us);
+            }
+        }
+    }
+
+    fn send_or_queue(&mut self, id: TransferId, route: Option<Route>, now_us: Micros) {
+        let (Some(route), Some(sent)) = (route, self.sent.get_mut(&id)) else {
+            return self.enter(id, Stage::Queued { avoid: None }, 0);
+        };
+        sent.attempts += 1;
+        tidewater_api::write_line(&sent.transfer, &mut self.outboxes[route]);
+        let alarm_us = now_us + self.patience_us * u64::from(sent.attempts.min(MAX_PATIENCE_FACTOR));
+        let entry =
+            Entry::Sent { number: sent.number, at_us: now_us, validator: self.routes.validator(route) };
+        self.record(&entry);
+        self.enter(id, Stage::Asked(route), alarm_us);
+    }
+
+    fn enter(&mut self, id: TransferId, stage: Stage, alarm_us: Micros) {
+        let Some(sent) = self.sent.get_mut(&id) else { return };
+        (sent.stage, sent.alarm_us) = (stage, alarm_us);
+        match stage {
+            Stage::Queued { .. } => self.retries.push(Reverse((sent.number, id))),
+            _ => self.alarms.push(Reverse((alarm_us, id))),
+        }
+    }
+
+    /// A stream has failed. All that it owed goes elsewhere.
+    pub(super) fn lost(&mut self, route: Route, reason: String, now_us: Micros) {
+        if !self.routes.close(route, now_us) {
+            return;
+        }
+        self.outboxes[route].clear();
+        self.record(&Entry::Lost { at_us: now_us, validator: self.routes.validator(route), reason });
+        let owed = self.sent.iter().filter(|(_, sent)| sent.stage == Stage::Asked(route));
+        for id in owed.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.enter(id, Stage::Queued { avoid: None }, 0);
+        }
+    }
+
+    /// The transfer with this id and its number, unless it was never sent or is long since answered.
+    pub(super) fn find(&self, id: &TransferId) -> Option<(u32, Transfer)> {
+        self.sent.get(id).map(|sent| (sent.number, sent.transfer))
+    }
+
+    /// Records a block's proof, and returns its number.
+    pub(super) fn proof(&mut self, route: Route, proof: &FinalityProof, now_us: Micros) -> u32 {
+        let proof = serde_json::to_string(proof).expect("a proof is JSON");
+        self.record(&Entry::Proof { at_us: now_us, validator: self.routes.validator(route), proof });
+        self.proofs += 1;
+        self.proofs - 1
+    }
+
+    /// A receipt has been checked.
+    pub(super) fn receipt(
+        &mut self,
+        route: Route,
+        receipt: Inclusion,
+        proof_number: u32,
+        verified: bool,
+        at_us: Micros,
+    ) {
+        let (Inclusion { id, index, path, signature, .. }, validator) =
+            (receipt, self.routes.validator(route));
+        let Some((number, _)) = self.find(&id) else { return };
+        self.record(&Entry::Final {
+            number,
+            at_us,
+            validator,
+            proof_number,
+            index,
+            path,
+            verified,
+            signature,
+        });
+        if verified {
+            self.routes.gave_receipt(route, at_us);
+            self.settle(id, at_us);
+        }
+    }
+
+    pub(super) fn expired(&mut self, route: Route, id: TransferId, at_us: Micros) {
+        let Some((number, _)) = self.find(&id) else { return };
+        self.record(&Entry::Expired { number, at_us, validator: self.routes.validator(route) });
+        self.settle(id, at_us);
+    }
+
+    pub(super) fn rejected(
+        &mut self,
+        route: Route,
+        id: TransferId,
+        code: Code,
+        after_ms: Option<u64>,
+        at_us: Micros,
+    ) {
+        let Some(&Sent { number, stage, .. }) = self.sent.get(&id) else { return };
+        let (validator, retry_after_ms) = (self.routes.validator(route), after_ms.unwrap_or(0) as u32);
+        self.record(&Entry::Rejected { number, at_us, validator, code: code.to_string(), retry_after_ms });
+        if code == Code::Expired {
+            self.settle(id, at_us);
+        } else if stage == Stage::Asked(route) {
+            let wait_us = after_ms.map_or(RETRY_AFTER_US, |_| u64::from(retry_after_ms) * MS);
+            self.enter(id, Stage::Refused { avoid: (code != Code::Busy).then_some(route) }, at_us + wait_us);
+        }
+    }
+
+    fn settle(&mut self, id: TransferId, now_us: Micros) {
+        let Some(sent) = self.sent.get(&id).filter(|sent| sent.stage != Stage::Answered) else { return };
+        self.owed -= 1;
+        match sent.attempts {
+            1 => drop(self.sent.remove(&id)),
+            _ => self.enter(id, Stage::Answered, now_us + REMEMBER_US),
+        }
+    }
+
+    fn record(&mut self, entry: &Entry) {
+        entry.serialize(&mut self.journal).expect("writing to memory cannot fail");
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,61 @@
+use tidewater_chain::Hash;
+use tidewater_scenario::Scenario;
+use tidewater_scenario::plan::Host;
+
+use super::*;
+
+const T: Micros = 100 * SECOND;
+const ID: TransferId = Hash([1; 32]);
+
+/// A merchant with two open streams, which has just sent one transfer on the first.
+fn waiting() -> Merchant {
+    let scenario = Scenario { validators: 2, ..Scenario::default() };
+    let mut merchant =
+        Merchant::new(&Plan::new(scenario, vec![Host::local()], vec![0; 2], "".into()).unwrap(), 0);
+    merchant.upcoming.push_back(Scheduled { at_us: T, id: ID, transfer: Transfer::from_bytes(&[0; 160]) });
+    assert_eq!(sent_at(&mut merchant, T - 1), [false, false]);
+    assert_eq!(sent_at(&mut merchant, T), [true, false]);
+    merchant
+}
+
+/// Which streams are written to at that time, while both validators keep up.
+fn sent_at(merchant: &mut Merchant, now_us: Micros) -> [bool; 2] {
+    (0..2).for_each(|route| merchant.routes.heard(route, now_us, now_us / SECOND));
+    merchant.tick(now_us);
+    [0, 1].map(|route| !mem::take(&mut merchant.outboxes[route]).is_empty())
+}
+
+fn receipt() -> Inclusion {
+    Inclusion { id: ID, height: 1, index: 0, path: Vec::new(), signature: None }
+}
+
+#[test]
+fn an_unanswered_transfer_goes_elsewhere_and_both_answers_are_recorded() {
+    let mut merchant = waiting();
+    assert_eq!(sent_at(&mut merchant, T + PATIENCE_US - 1), [false, false]);
+    assert_eq!(sent_at(&mut merchant, T + PATIENCE_US), [false, true]);
+    (0..2).for_each(|route| merchant.receipt(route, receipt(), 0, true, T + 2 * SECOND));
+    assert!(merchant.is_drained());
+    let mut journal = merchant.journal.as_slice();
+    let entries = std::iter::from_fn(|| borsh::BorshDeserialize::deserialize(&mut journal).ok());
+    assert_eq!(entries.filter(|entry| matches!(entry, Entry::Final { .. })).count(), 2);
+    assert_eq!(sent_at(&mut merchant, T + 60 * SECOND), [false, false]);
+    assert!(merchant.sent.is_empty());
+}
+
+#[test]
+fn busy_is_obeyed() {
+    let mut merchant = waiting();
+    merchant.rejected(0, ID, Code::Busy, Some(2000), T);
+    assert_eq!(sent_at(&mut merchant, T + 2 * SECOND - 1), [false, false]);
+    assert_eq!(sent_at(&mut merchant, T + 2 * SECOND), [true, false]);
+}
+
+#[test]
+fn a_bad_receipt_settles_nothing_and_a_lost_stream_is_made_up_for_at_once() {
+    let mut merchant = waiting();
+    merchant.receipt(0, receipt(), 0, false, T);
+    merchant.lost(0, "it lied".to_owned(), T);
+    merchant.tick(T);
+    assert!(!merchant.is_drained() && !merchant.outboxes[1].is_empty());
+}

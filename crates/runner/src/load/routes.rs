@@ -1,0 +1,169 @@
+//! Which validator a merchant turns to, judged only by what it hears from them.
+
+use std::cmp::Reverse;
+
+use tidewater_api::HEARTBEAT_INTERVAL;
+use tidewater_chain::{Height, ValidatorId};
+use tidewater_scenario::clock::{MS, Micros, SECOND};
+
+/// Three heartbeats missed, and a stream is given up.
+const SILENCE_US: Micros = 3 * HEARTBEAT_INTERVAL.as_micros() as Micros;
+/// A new stream has a handshake or two to get through first.
+const OPENING_US: Micros = 2 * SECOND;
+const REOPEN_AFTER_US: Micros = 500 * MS;
+const SHUN_US: Micros = 5 * SECOND;
+/// Regions learn of a block at different times, but not this many blocks apart.
+const MAX_LAG_BLOCKS: Height = 2;
+/// The stream in use, and one to turn to at once.
+const WANTED_STREAMS: usize = 2;
+
+/// A place in a merchant's list of validators.
+pub(super) type Route = usize;
+
+/// A merchant's validators, nearest first.
+pub(super) struct Routes {
+    links: Vec<Link>,
+    /// A validator whose height stands still for this long is cut off, or the chain has stalled.
+    patience_us: Micros,
+}
+
+#[derive(Default)]
+struct Link {
+    validator: ValidatorId,
+    state: State,
+    /// When it entered its state or, while it is open, last said anything.
+    since_us: Micros,
+    height: Height,
+    rose_us: Micros,
+    receipt_us: Micros,
+    shunned_until_us: Micros,
+}
+
+#[derive(Default, PartialEq)]
+enum State {
+    #[default]
+    Closed,
+    Opening,
+    Open,
+}
+
+impl Routes {
+    pub(super) fn new(validators: &[ValidatorId], patience_us: Micros) -> Self {
+        let links = validators.iter().map(|&validator| Link { validator, ..Link::default() });
+        Self { links: links.collect(), patience_us }
+    }
+
+    pub(super) fn validator(&self, route: Route) -> ValidatorId {
+        self.links[route].validator
+    }
+
+    /// The nearest good route, or failing that the open one that is furthest on. It is `avoid` only if there is no
+    /// other as good.
+    pub(super) fn best(&self, now_us: Micros, avoid: Option<Route>) -> Option<Route> {
+        let open = (0..self.links.len()).filter(|route| self.links[*route].state == State::Open);
+        open.min_by_key(|&route| {
+            let (good, avoided) = (self.is_good(route, now_us), Some(route) == avoid);
+            (!good, avoided, Reverse(if good { 0 } else { self.links[route].height }), route)
+        })
+    }
+
+    fn is_good(&self, route: Route, now_us: Micros) -> bool {
+        let link = &self.links[route];
+        let keeps_up = self.links.iter().all(|other| other.height <= link.height + MAX_LAG_BLOCKS);
+        let moves = now_us < link.rose_us + self.patience_us;
+        link.state == State::Open && keeps_up && moves && now_us >= link.shunned_until_us
+    }
+
+    /// The routes to open now: the closed ones that are nearer than the good ones that we need.
+    pub(super) fn open_wanted(&mut self, now_us: Micros) -> Vec<Route> {
+        let (mut opened, mut hopes) = (Vec::new(), 0);
+        for route in 0..self.links.len() {
+            let good = self.is_good(route, now_us);
+            let link = &mut self.links[route];
+            // One that failed before is tried again, but not counted on.
+            let untried = link.height == 0 && link.receipt_us == 0 && link.shunned_until_us == 0;
+            if link.state == State::Closed && now_us >= link.since_us + REOPEN_AFTER_US {
+                (link.state, link.since_us) = (State::Opening, now_us);
+                opened.push(route);
+            }
+            hopes += usize::from(good || (untried && link.state == State::Opening));
+            if hopes == WANTED_STREAMS {
+                break;
+            }
+        }
+        opened
+    }
+
+    /// A route whose stream has said nothing for too long.
+    pub(super) fn silent(&self, now_us: Micros) -> Option<Route> {
+        self.links.iter().position(|link| match link.state {
+            State::Closed => false,
+            State::Opening => now_us > link.since_us + OPENING_US,
+            State::Open => now_us > link.since_us + SILENCE_US,
+        })
+    }
+
+    /// Says whether the stream had been working.
+    pub(super) fn close(&mut self, route: Route, now_us: Micros) -> bool {
+        let link = &mut self.links[route];
+        (link.since_us, link.shunned_until_us) = (now_us, now_us);
+        std::mem::take(&mut link.state) == State::Open
+    }
+
+    pub(super) fn heard(&mut self, route: Route, now_us: Micros, height: Height) {
+        let link = &mut self.links[route];
+        (link.state, link.since_us) = (State::Open, now_us);
+        if height > link.height {
+            (link.height, link.rose_us) = (height, now_us);
+        }
+    }
+
+    pub(super) fn gave_receipt(&mut self, route: Route, now_us: Micros) {
+        self.links[route].receipt_us = now_us;
+    }
+
+    /// A transfer went unanswered there. If so have all the others, while the chain moved on, leave it be for a while.
+    pub(super) fn timed_out(&mut self, route: Route, now_us: Micros) {
+        let good = self.is_good(route, now_us);
+        let link = &mut self.links[route];
+        if good && now_us > link.receipt_us + 2 * self.patience_us {
+            link.shunned_until_us = now_us + SHUN_US;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const T: Micros = 100 * SECOND;
+
+    fn two_open() -> Routes {
+        let mut routes = Routes::new(&[7, 8, 9], 1500 * MS);
+        assert_eq!((routes.open_wanted(T), routes.best(T, None)), (vec![0, 1], None));
+        (0..2).for_each(|route| routes.heard(route, T, 10));
+        assert_eq!((routes.best(T, None), routes.best(T, Some(0))), (Some(0), Some(1)));
+        routes
+    }
+
+    #[test]
+    fn a_silent_validator_is_left_and_returned_to_only_once_it_speaks() {
+        let (mut routes, later) = (two_open(), T + 800 * MS);
+        routes.heard(1, later, 12);
+        assert_eq!(routes.silent(later), Some(0));
+        assert!(routes.close(0, later));
+        assert_eq!(routes.open_wanted(later + REOPEN_AFTER_US), [0, 2]);
+        assert_eq!(routes.best(later + REOPEN_AFTER_US, None), Some(1));
+        routes.heard(0, later + SECOND, 13);
+        assert_eq!(routes.best(later + SECOND, None), Some(0));
+    }
+
+    #[test]
+    fn when_the_near_ones_stand_still_a_far_one_is_tried() {
+        let (mut routes, later) = (two_open(), T + 2 * SECOND);
+        (0..2).for_each(|route| routes.heard(route, later, 10));
+        assert_eq!((routes.open_wanted(later), routes.best(later, None)), (vec![2], Some(0)));
+        routes.heard(2, later, 15);
+        assert_eq!(routes.best(later, Some(2)), Some(2));
+    }
+}

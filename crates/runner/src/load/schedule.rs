@@ -1,0 +1,139 @@
+//! The transfers that a merchant will send: Poisson arrivals, Zipf accounts, each freshly signed.
+
+use anyhow::Result;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use rand_distr::{Exp1, Zipf};
+use rayon::prelude::*;
+use tidewater_chain::{AccountKey, Address, Hash, Height, Payment, Reference, Transfer, TransferId};
+use tidewater_scenario::Step;
+use tidewater_scenario::clock::{Micros, SECOND};
+use tidewater_scenario::plan::{ACCOUNTS_FILE, Plan, accounts};
+use tidewater_scenario::seed;
+
+/// Expanding a key costs as much as signing with it, so the busiest senders' keys are kept.
+const MAX_KEPT_KEYS: u64 = 1 << 20;
+const MAX_AMOUNT: u64 = 1000;
+
+/// The accounts that the load draws from.
+pub(super) struct Population {
+    seed: u64,
+    chain_id: Hash,
+    addresses: Vec<Address>,
+    keys: Vec<AccountKey>,
+    senders: Zipf<f64>,
+    receivers: Zipf<f64>,
+    /// What it takes to open an account, if every transfer is to open one.
+    opening: Option<u64>,
+}
+
+impl Population {
+    /// Gets ready to sign about `expected` transfers.
+    pub(super) fn new(plan: &Plan, chain_id: Hash, expected: u64) -> Result<Self> {
+        let (seed, count, profile) = (plan.scenario.seed, plan.scenario.accounts, &plan.scenario.profile);
+        let mut addresses = accounts::addresses(&plan.dir.join(ACCOUNTS_FILE))?;
+        anyhow::ensure!(addresses.len() as u64 >= count, "the accounts file is cut short; plan again");
+        addresses.truncate(count as usize);
+        let kept = count.min(MAX_KEPT_KEYS).min(expected / 2);
+        Ok(Self {
+            seed,
+            chain_id,
+            addresses,
+            keys: (0..kept).into_par_iter().map(|number| accounts::key(seed, number)).collect(),
+            senders: Zipf::new(count as f64, profile.sender_zipf)?,
+            receivers: Zipf::new(count as f64, profile.receiver_zipf)?,
+            opening: plan.scenario.new_receivers.then(|| accounts::least_balance(&plan.scenario)),
+        })
+    }
+
+    /// A receiver, so most often a busy account.
+    pub(super) fn receiver(&self, rng: &mut impl Rng) -> Address {
+        self.addresses[self.draw(self.receivers, rng)]
+    }
+
+    /// A valid transfer.
+    pub(super) fn transfer(&self, expires: Height, rng: &mut impl Rng) -> Transfer {
+        let sender = self.draw(self.senders, rng);
+        let payment = Payment {
+            sender: self.addresses[sender],
+            receiver: if self.opening.is_some() { Address(rng.random()) } else { self.receiver(rng) },
+            amount: self.opening.unwrap_or(0) + rng.random_range(1..=MAX_AMOUNT),
+            reference: Reference(rng.random()),
+            expires,
+        };
+        match self.keys.get(sender) {
+            Some(key) => key.sign(&self.chain_id, payment),
+            None => accounts::key(self.seed, sender as u64).sign(&self.chain_id, payment),
+        }
+    }
+
+    fn draw(&self, ranks: Zipf<f64>, rng: &mut impl Rng) -> usize {
+        (rng.sample(ranks) as usize).clamp(1, self.addresses.len()) - 1
+    }
+}
+
+/// A transfer and its time.
+#[derive(Clone, Copy)]
+pub(super) struct Scheduled {
+    pub(super) at_us: Micros,
+    pub(super) id: TransferId,
+    pub(super) transfer: Transfer,
+}
+
+/// One merchant's arrivals. They do not depend on any answer: the loop is open.
+pub(super) struct Schedule {
+    start_us: Micros,
+    /// The steps still to come, last first: when each ends, and this merchant's rate in it.
+    steps: Vec<(f64, f64)>,
+    /// When the next transfer is due, in seconds from the start.
+    next_s: f64,
+    rng: ChaCha8Rng,
+}
+
+impl Schedule {
+    pub(super) fn new(plan: &Plan, merchant: usize, start_us: Micros) -> Self {
+        let (mut end_s, share) = (0.0, plan.merchants[merchant].share);
+        let step = |Step { seconds, rate }| {
+            end_s += seconds;
+            (end_s, rate * share)
+        };
+        let mut steps: Vec<_> = plan.scenario.steps().into_iter().map(step).collect();
+        steps.reverse();
+        let rng = seed::rng(plan.scenario.seed, "load", merchant as u64);
+        let mut schedule = Self { start_us, steps, next_s: 0.0, rng };
+        schedule.advance();
+        schedule
+    }
+
+    /// Signs the transfers that are due before `horizon_us`.
+    pub(super) fn sign_until(
+        &mut self,
+        horizon_us: Micros,
+        from: &Population,
+        expires: Height,
+    ) -> Vec<Scheduled> {
+        let mut batch = Vec::new();
+        while let Some(at_us) = self.next_us().filter(|at_us| *at_us < horizon_us) {
+            let transfer = from.transfer(expires, &mut self.rng);
+            batch.push(Scheduled { at_us, id: transfer.id(&from.chain_id), transfer });
+            self.advance();
+        }
+        batch
+    }
+
+    fn next_us(&self) -> Option<Micros> {
+        (!self.steps.is_empty()).then(|| self.start_us + (self.next_s * SECOND as f64) as Micros)
+    }
+
+    /// A Poisson process has no memory, so a gap that passes the end of a step is drawn anew from there.
+    fn advance(&mut self) {
+        while let Some(&(end_s, rate)) = self.steps.last() {
+            self.next_s += self.rng.sample::<f64, _>(Exp1) / rate;
+            if self.next_s < end_s {
+                return;
+            }
+            self.next_s = end_s;
+            self.steps.pop();
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The numbered accounts of a run. The load uses the first ones, and the probes a few more.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use tidewater_chain::{AccountKey, Accounts, Address, Allocation};
+
+use crate::scenario::Scenario;
+use crate::{files, seed};
+
+/// The least balance of a chain whose load opens no accounts.
+const LEAST_BALANCE: u64 = 1_000_000_000;
+
+/// What every account holds at genesis: the least, and more above it than the busiest sender can spend.
+pub const BALANCE: u64 = LEAST_BALANCE + 10_000_000_000;
+
+/// How many accounts beyond the load's are kept for probes that overspend.
+pub const SPARE: u64 = 256;
+
+/// How many accounts are funded for floods that need money.
+pub const ATTACKERS: u64 = 20_000;
+
+/// The least that an account may hold, short of nothing. Opening one costs that much, so a load that opens accounts
+/// needs it smaller: each sender can then open a hundred.
+pub fn least_balance(scenario: &Scenario) -> u64 {
+    if scenario.new_receivers { LEAST_BALANCE / 10 } else { LEAST_BALANCE }
+}
+
+/// The key of a flood's account. Those numbered from [`ATTACKERS`] on hold nothing at genesis.
+pub fn attacker_key(seed: u64, number: u64) -> AccountKey {
+    AccountKey::from_seed(&seed::secret(seed, "attacker", number))
+}
+
+/// The key of an account.
+pub fn key(seed: u64, number: u64) -> AccountKey {
+    AccountKey::from_seed(&seed::secret(seed, "account", number))
+}
+
+/// Funds the load's accounts, the spare ones and any that floods need, and writes the accounts file.
+pub(super) fn write(path: &Path, scenario: &Scenario) -> Result<Accounts> {
+    let attackers = if scenario.floods.iter().any(|flood| flood.needs_funds()) { ATTACKERS } else { 0 };
+    let keys = (0..scenario.accounts + SPARE).into_par_iter().map(|number| key(scenario.seed, number));
+    let keys = keys.chain((0..attackers).into_par_iter().map(|number| attacker_key(scenario.seed, number)));
+    let allocations: Vec<_> =
+        keys.map(|key| Allocation { address: key.address(), balance: BALANCE }).collect();
+    let mut bytes = Vec::with_capacity(allocations.len() * Allocation::BYTES);
+    allocations.iter().try_for_each(|allocation| borsh::to_writer(&mut bytes, allocation))?;
+    files::write(path, bytes)?;
+    Ok(Accounts::of(allocations)?)
+}
+
+/// The addresses in an accounts file, by number.
+pub fn addresses(path: &Path) -> Result<Vec<Address>> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes.chunks_exact(Allocation::BYTES).filter_map(<[u8]>::first_chunk).copied().map(Address).collect())
+}

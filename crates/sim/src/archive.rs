@@ -1,0 +1,253 @@
+//! Does for a simulated validator's archivist what the node does for a real one, and plays the clients who ask it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use tidewater_archive::{self as archive, Archivist, Output, Question, Setup, Volume};
+use tidewater_chain::{BlockId, Finality, Header, Height, Transfer, ValidatorId};
+use tidewater_liars::LyingArchivist;
+use tidewater_scenario::seed;
+use tidewater_validator::{Event, Message};
+
+use super::Micros;
+use super::cluster::Cluster;
+use super::disk::Disk;
+use super::faults::HostId;
+use super::host::Input;
+use super::oracle::Verdict;
+use super::plan::Plan;
+use super::world::{Happening, World};
+
+/// A disk's shares.
+#[derive(Default, Clone)]
+pub(super) struct Shelf {
+    pub(super) files: BTreeMap<Volume, Vec<u8>>,
+    drafts: BTreeMap<Volume, Vec<u8>>,
+    /// The files that have been spoiled, and not replaced since.
+    pub(super) spoiled: Vec<Volume>,
+}
+
+impl Shelf {
+    pub(super) fn lose_power(&mut self) {
+        self.drafts.clear();
+    }
+
+    /// Flips a bit of one file.
+    pub(super) fn spoil(&mut self, rng: &mut impl Rng) {
+        let sound = self.files.iter_mut().filter(|(volume, _)| !self.spoiled.contains(volume));
+        if let Some((&volume, file)) = sound.choose(rng) {
+            let place = rng.random_range(0..file.len());
+            file[place] ^= 1;
+            self.spoiled.push(volume);
+        }
+    }
+}
+
+/// A disk as an archivist sees it.
+struct View<'a> {
+    disk: &'a mut Disk,
+    /// The power fails before a share is durable.
+    is_failing: bool,
+    published: Vec<Volume>,
+}
+
+impl archive::Disk for View<'_> {
+    fn first(&self) -> Height {
+        self.disk.first()
+    }
+
+    fn base(&self) -> Height {
+        self.disk.base()
+    }
+
+    fn left_behind(&self) -> Vec<Range<Height>> {
+        self.disk.left_behind()
+    }
+
+    fn tip(&self) -> Height {
+        self.disk.height()
+    }
+
+    fn entry(&self, height: Height) -> Option<(Header, Option<Finality>)> {
+        self.disk.whole_or_left(height).map(|it| (*it.block.header(), it.finality.clone()))
+    }
+
+    fn transfers(&self, height: Height) -> Option<Vec<Transfer>> {
+        let sound = self.disk.whole_or_left(height).filter(|it| !self.disk.rotten.contains(&it.block.id()));
+        sound.map(|it| it.block.body().transfers().to_vec())
+    }
+
+    fn size(&self, volume: Volume) -> u64 {
+        self.disk.shelf.files.get(&volume).map_or(0, |file| file.len() as u64)
+    }
+
+    fn read(&self, volume: Volume, offset: u64, length: usize) -> Vec<u8> {
+        let rest = self
+            .disk
+            .shelf
+            .files
+            .get(&volume)
+            .and_then(|file| file.get(offset as usize..))
+            .unwrap_or_default();
+        rest[..length.min(rest.len())].to_vec()
+    }
+
+    fn append(&mut self, volume: Volume, bytes: &[u8]) -> io::Result<()> {
+        self.disk.shelf.drafts.entry(volume).or_default().extend(bytes);
+        Ok(())
+    }
+
+    fn discard(&mut self, volume: Volume) -> io::Result<()> {
+        self.disk.shelf.drafts.remove(&volume);
+        Ok(())
+    }
+
+    fn publish(&mut self, volume: Volume) -> io::Result<()> {
+        if self.is_failing {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        let shelf = &mut self.disk.shelf;
+        shelf.files.extend(shelf.drafts.remove_entry(&volume));
+        shelf.spoiled.retain(|&spoiled| spoiled != volume);
+        self.published.push(volume);
+        Ok(())
+    }
+}
+
+/// One life of an archivist.
+pub(super) struct Archiver {
+    archivist: Archivist,
+    liar: Option<LyingArchivist>,
+    /// When its next turn is on the agenda.
+    turn_at: Micros,
+    /// By ticket.
+    questions: Vec<Question>,
+}
+
+impl Archiver {
+    pub(super) fn new(plan: &Plan, cluster: &Cluster, me: ValidatorId, life: u32) -> Self {
+        let seed = seed::rng(plan.seed, "archivist", u64::from(life) << 16 | u64::from(me)).random();
+        let (chain, verifier) = (cluster.chain.clone(), cluster.verifier.clone());
+        let lies = plan.lie.is_some() && plan.byzantine.contains(&me);
+        Self {
+            archivist: Archivist::new(Setup { chain, verifier, me, retained: plan.retained(me), seed }),
+            liar: lies.then(|| LyingArchivist::new(plan.seed, me)),
+            turn_at: Micros::MAX,
+            questions: Vec::new(),
+        }
+    }
+}
+
+/// Something for an archivist.
+pub(super) enum Errand {
+    /// Its turn, unless it has had an earlier one since this was planned.
+    Turn(Micros),
+    Message(ValidatorId, archive::Message),
+    Ask(Question),
+    Mend(BlockId),
+}
+
+impl World<'_> {
+    pub(super) fn archive(&mut self, index: HostId, errand: Errand) -> Verdict {
+        let host = &mut self.hosts[index];
+        let now = host.clock(self.now);
+        let Some(process) = &mut host.process else { return Ok(()) };
+        let is_failing = process.crash_after_commands.is_some();
+        let (mut disk, mut out) =
+            (View { disk: &mut host.disk, is_failing, published: Vec::new() }, Vec::new());
+        let Archiver { archivist, turn_at, questions, .. } = &mut process.archiver;
+        match errand {
+            Errand::Turn(at) if at != *turn_at => return Ok(()),
+            Errand::Turn(_) => {
+                *turn_at = Micros::MAX;
+                if archivist.turn(now, &mut disk, process.machine.validator().outlook(), &mut out).is_err() {
+                    self.oracle.paths.reach("archive: power lost while a share was written");
+                    return self.crash(index);
+                }
+            }
+            Errand::Message(from, message) => {
+                archivist.on_message(now, &mut disk, (from, &message), &mut out)
+            }
+            Errand::Ask(question) => {
+                archivist.ask(now, &mut disk, (questions.len() as u64, question), &mut out);
+                questions.push(question);
+            }
+            Errand::Mend(block) => archivist.mend(now, block),
+        }
+        disk.published.into_iter().for_each(|volume| self.oracle.archives.on_published(host.id, volume));
+        self.plan_turn(index);
+        out.into_iter().try_for_each(|output| self.obey_archivist(index, output))
+    }
+
+    pub(super) fn plan_turn(&mut self, index: HostId) {
+        let host = &mut self.hosts[index];
+        let deadline = host.process.as_ref().map(|process| process.archiver.archivist.deadline());
+        let due = deadline.map_or(Micros::MAX, |deadline| host.true_time(deadline).max(self.now));
+        if let Some(process) = host.process.as_mut().filter(|process| due < process.archiver.turn_at) {
+            process.archiver.turn_at = due;
+            self.agenda.add(
+                due,
+                Happening::Input(index, Some(host.life), Input::Archive(Box::new(Errand::Turn(due)))),
+            );
+        }
+    }
+
+    fn obey_archivist(&mut self, index: HostId, output: Output) -> Verdict {
+        let host = &mut self.hosts[index];
+        let Some(process) = &mut host.process else { return Ok(()) };
+        let (id, honest) = (host.id, host.honest);
+        match output {
+            Output::Send(to, mut messages) => {
+                process.archiver.liar.iter_mut().for_each(|liar| liar.rewrite(&mut messages));
+                self.send(index, &[to], messages.into_iter().map(Message::Archive).collect())
+            }
+            Output::Block(block, finality) => {
+                self.oracle.on_archived(&block)?;
+                self.handle(index, Event::Archived(block, finality))
+            }
+            Output::DropBelow(height) => {
+                let (tip, first) = (host.disk.height(), host.disk.oldest());
+                host.disk.drop_below(height);
+                self.trace(format_args!("{index} drops the blocks below {height}"));
+                if honest { self.oracle.on_dropped(id, first..height, tip) } else { Ok(()) }
+            }
+            Output::Answer(ticket, answer) if honest => {
+                self.oracle.on_recalled(self.now, id, process.archiver.questions[ticket as usize], &answer)
+            }
+            Output::Count(counter, 1..) if honest => {
+                self.oracle.archives.on_count(counter, &mut self.oracle.paths);
+                Ok(())
+            }
+            Output::Answer(..) | Output::Count(..) => Ok(()),
+        }
+    }
+
+    /// A client asks one validator about a block that it has dropped: for the block, its proof, a slot up to its own, one of
+    /// its transfers, or a transfer that is in no block.
+    pub(super) fn ask_archive(&mut self) -> Verdict {
+        let rng = &mut seed::rng(self.plan.seed, "question", self.now);
+        let has_dropped = |&index: &HostId| {
+            let host = &self.hosts[index];
+            host.honest && host.process.is_some() && host.disk.first() > 1
+        };
+        let hosts = (0..self.hosts.len()).filter(has_dropped);
+        let untried = hosts.clone().filter(|&index| !self.oracle.archives.has_answered(self.hosts[index].id));
+        let Some(index) = untried.choose(rng).or_else(|| hosts.choose(rng)) else { return Ok(()) };
+        let (disk, chain) = (&self.hosts[index].disk, &self.cluster.chain);
+        let block = &self.oracle.blocks()[rng.random_range(1..disk.first()) as usize - 1];
+        let (header, before) = (block.header(), disk.first());
+        let question = match (rng.random_range(0..6), block.body().transfers().iter().choose(rng)) {
+            (0, _) => Question::Proof(header.height),
+            (1, _) => Question::Slot(rng.random_range(header.parent.slot + 1..=header.slot)),
+            (2, _) => Question::Transfer { id: block.id().hash, expires: header.height, before },
+            (3 | 4, Some(it)) => {
+                Question::Transfer { id: it.id(&chain.id()), expires: it.payment.expires, before }
+            }
+            _ => Question::Block(header.height),
+        };
+        self.deliver(index, Input::Archive(Box::new(Errand::Ask(question))))
+    }
+}

@@ -1,0 +1,102 @@
+//! A leader gives each half of the voters its own block, while under 80% of the stake votes (white paper 2.11, Example 44).
+
+use tidewater_chain::{Evidence, Stake, ValidatorId, Vote, Window};
+use tidewater_scenario::lie::Lie;
+
+use super::status;
+use crate::cluster::Cluster;
+use crate::faults::Fault;
+use crate::plan::Plan;
+use crate::world::World;
+use crate::{MS, SECOND};
+
+const LIAR: ValidatorId = 0;
+const CRASHED: usize = 1;
+
+/// Plans in which the liar leads the second window, and not the first. It has accomplices among the last `stakes`.
+fn plans(stakes: &[Stake], accomplices: usize) -> impl Iterator<Item = Plan> {
+    let gang = (0..stakes.len() as ValidatorId).rev().take(accomplices).chain([LIAR]);
+    let plan = move |seed| Plan {
+        lie: Some(Lie::Example44),
+        byzantine: gang.clone().collect(),
+        faults: vec![(0, Fault::Crash { host: CRASHED, after_commands: 0 })],
+        diameter: 150 * MS,
+        transfers_per_s: 20,
+        ..Plan::calm(seed, stakes.to_vec())
+    };
+    (0..).map(plan).filter(|plan| {
+        let chain = Cluster::new(plan).chain;
+        let [first, second] = [1, 2].map(|window| chain.leader(Window(window).first()));
+        second == LIAR && !plan.byzantine.contains(&first) && usize::from(first) != CRASHED
+    })
+}
+
+/// The network is healed from the start, so the oracle allows no split, and no slot of over 2 s.
+fn goes_on(stakes: &[Stake], accomplices: usize) {
+    for plan in plans(stakes, accomplices).take(12) {
+        let plan = Plan { doomed: vec![CRASHED as ValidatorId], heal_at: 100 * MS, ..plan };
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        while world.now < 15 * SECOND {
+            assert_eq!(world.run_until(15 * SECOND), Ok(()), "seed {}", plan.seed);
+        }
+        let status = status(&world, 2);
+        assert!(status.stall.is_none() && status.finalized_slot > Window(2).last(), "{status:?}");
+    }
+}
+
+#[test]
+fn one_liar_of_half_a_percent_and_a_fifth_crashed() {
+    goes_on(&[5, 200, 199, 199, 199, 198], 0);
+}
+
+#[test]
+fn nineteen_percent_lying_and_one_and_a_half_crashed() {
+    goes_on(&[190, 15, 199, 199, 199, 198], 0);
+}
+
+#[test]
+fn nineteen_percent_in_three_hands_and_a_fifth_crashed() {
+    goes_on(&[7, 20, 11, 10, 10, 10, 10, 10, 6, 6], 2);
+}
+
+/// What is left of the attack. The liar cannot make the partition, but sometimes its sides are the partition's.
+#[test]
+fn a_split_across_a_partition_is_safe_is_reported_and_ends_when_stake_returns() {
+    let (honest, rejoined_at, heal_at) = (2..6, 6 * SECOND, 18 * SECOND);
+    let mut splits = 0;
+    for mut plan in plans(&[19, 20, 22, 9, 18, 12], 0).take(8) {
+        plan.heal_at = heal_at;
+        plan.faults.push((rejoined_at, Fault::Partition(vec![0; 6])));
+        plan.faults.push((heal_at, Fault::Restart(CRASHED, None)));
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        assert_eq!(world.run_until(SECOND), Ok(()));
+        while honest.clone().any(|host| status(&world, host).window < Window(2)) {
+            assert_eq!(world.run_until(world.now + MS), Ok(()));
+        }
+        world.network.cuts = vec![0, 0, 0b11_0000, 0b11_0000, 0b1100, 0b1100];
+        assert_eq!(world.run_until(heal_at - SECOND), Ok(()));
+        if status(&world, 2).stall.is_some() {
+            splits += 1;
+            for host in honest.clone() {
+                let stall = status(&world, host).stall.expect("all are stalled");
+                // The liar may lead again while the partition lasts, and have better luck then.
+                assert!((Window(2).first()..=stall.slot).all(|slot| cluster.chain.leader(slot) == LIAR));
+                assert!(stall.slot >= Window(2).first());
+                assert!(
+                    matches!(stall.first_round[..], [(Vote::Notar(_), _), (Vote::Notar(_), _), ..]),
+                    "{stall:?}"
+                );
+                let convicts = |it: &Evidence| {
+                    matches!(it, Evidence::Seals(_))
+                        && it.slot() == stall.slot
+                        && it.verify(&*cluster.verifier) == Ok(LIAR)
+                };
+                assert!(world.hosts[host].disk.evidence.iter().any(convicts), "seed {}: {host}", plan.seed);
+            }
+        }
+        assert_eq!(world.run_until(u64::MAX), Ok(()), "seed {}", plan.seed);
+    }
+    assert!(splits > 0);
+}

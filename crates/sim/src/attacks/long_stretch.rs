@@ -1,0 +1,70 @@
+//! Liars whose stake decides each quorum can withhold their final votes, and so make a long chain that is not final.
+//! Stake that returns must fetch all of it before it can vote for a block.
+
+use tidewater_chain::Vote;
+use tidewater_scenario::lie::Lie;
+use tidewater_validator::Time;
+
+use super::{blind_oracle, script, status, withhold};
+use crate::cluster::Cluster;
+use crate::faults::Fault;
+use crate::plan::Plan;
+use crate::withholding::Withholding;
+use crate::world::World;
+use crate::{Micros, SECOND, play};
+
+const LEAVES_AT: Micros = 3 * SECOND;
+const RETURNS_AT: Micros = 123 * SECOND;
+
+/// 19% lie, and the 22% of host 4 are cut off for two minutes.
+fn cut_off(seed: u64) -> Plan {
+    Plan {
+        lie: Some(Lie::WithholdRepair),
+        byzantine: vec![0],
+        faults: vec![(LEAVES_AT, Fault::Partition(vec![16, 16, 16, 16, 15]))],
+        heal_at: RETURNS_AT,
+        transfers_per_s: 0,
+        ..Plan::calm(seed, vec![19, 20, 20, 19, 22])
+    }
+}
+
+/// How long after its return is the stretch final?
+fn time_to_finality(seed: u64) -> Micros {
+    let plan = cut_off(seed);
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    assert_eq!(world.run_until(LEAVES_AT), Ok(()));
+    let filter = |now, _: &_, message| {
+        withhold(message, |vote| !matches!(vote, Vote::Final(_)))
+            .filter(|_| now < Time::from_micros(RETURNS_AT))
+    };
+    script(&mut world, 0, Box::new(filter), Box::new(|_, _, _, _| ()));
+    assert_eq!(world.run_until(RETURNS_AT), Ok(()));
+    let before = status(&world, 1);
+    assert!(before.window.first() > before.tip.slot + 200, "the stretch is long");
+    blind_oracle(&mut world);
+    let is_final = |&waited: &Micros| {
+        assert_eq!(world.run_until(RETURNS_AT + waited), Ok(()));
+        status(&world, 1).finalized_slot > before.finalized_slot
+    };
+    (1..600).map(|tenths| tenths * SECOND / 10).find(is_final).expect("within a minute")
+}
+
+#[test]
+fn stake_that_returns_to_a_long_stretch_makes_it_final_within_two_seconds() {
+    let times = Vec::from_iter((0..8).map(time_to_finality));
+    assert!(times.iter().all(|&time| time <= 2 * SECOND), "{times:?}");
+}
+
+/// Host 4 fetches the stretch from its end, so it executes all of it at once, and has no certificates for most of it.
+#[test]
+fn nothing_is_kept_of_a_long_stretch_once_the_ledger_has_passed_it() {
+    for seed in 0..4 {
+        let faults = vec![
+            (LEAVES_AT, Fault::Withhold(Box::new(Withholding::FINAL_VOTES))),
+            (LEAVES_AT, Fault::Partition(vec![16, 16, 16, 16, 15])),
+        ];
+        let plan = Plan { faults, heal_at: 2 * RETURNS_AT, ..cut_off(seed) };
+        assert_eq!(play(&plan, false).0, Ok(()), "seed {seed}");
+    }
+}

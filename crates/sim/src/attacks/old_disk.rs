@@ -1,0 +1,162 @@
+//! When a validator trusts its log, which may be old, and what the oracle then makes of it.
+
+use tidewater_chain::{Stake, Vote, Window};
+use tidewater_scenario::lie::Lie;
+use tidewater_validator::{Message, Phase};
+
+use super::{script, status};
+use crate::cluster::Cluster;
+use crate::disk::{Disk, Mishap};
+use crate::faults::Fault;
+use crate::network::Weather;
+use crate::oracle::Stop;
+use crate::plan::Plan;
+use crate::world::World;
+use crate::{MS, Micros, SECOND};
+
+fn censor(censored: fn(usize, &Message) -> bool) -> Fault {
+    Fault::Weather(Weather { censored: Some(censored), ..Weather::default() })
+}
+
+fn is_of_a_block(message: &Message) -> bool {
+    use Message::{Block, Piece, Relay, RepairedPiece};
+    matches!(message, Relay { .. } | Piece(_) | RepairedPiece(_) | Block(_))
+}
+
+/// Validator 0 votes to skip the first windows, and stops. The rest skip on, until they have dropped those votes. They
+/// then stall, and it comes back with the disk that `init` made. It learns of no early certificate, which would give it
+/// away, so it finds itself ready in the first window.
+#[test]
+fn it_does_not_resume_where_its_peers_no_longer_keep_votes() {
+    let (stall_at, back_at) = (40 * SECOND, 41 * SECOND);
+    let stall = censor(|_, message| match message {
+        Message::Certificate(certificate) => certificate.claim.slot() < 40,
+        _ => matches!(message, Message::Votes(_)) || is_of_a_block(message),
+    });
+    let faults = vec![
+        (0, censor(|_, message| is_of_a_block(message))),
+        (3 * SECOND, Fault::Crash { host: 0, after_commands: 0 }),
+        (stall_at, stall),
+        (back_at, Fault::Restart(0, Some(Mishap::Old))),
+    ];
+    let plan = |seed| Plan {
+        faults: faults.clone(),
+        forgetful: vec![0],
+        heal_at: 50 * SECOND,
+        ..Plan::calm(seed, vec![12, 19, 35, 34])
+    };
+    // As the first leader it would vote for its own block.
+    let plan = (0..).map(plan).find(|plan| Cluster::new(plan).chain.leader(1) != 0).unwrap();
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    assert_eq!(world.run_until(stall_at), Ok(()));
+    let first_votes = |world: &World| world.hosts[0].disk.recover().votes.into_iter().map(|it| it.vote);
+    assert!(first_votes(&world).any(|vote| vote == Vote::Skip(1)));
+    world.hosts[0].disk = Disk::new(cluster.chain.id());
+
+    assert_eq!(world.run_until(plan.heal_at - SECOND), Ok(()));
+    let ours = status(&world, 0);
+    assert_eq!((ours.phase, ours.window), (Phase::Voting, Window::of(1)));
+    assert_eq!(first_votes(&world).next(), None);
+    assert_eq!(world.run_until(Micros::MAX), Ok(()));
+}
+
+/// The exact assumption. The first leader votes for its block, and nobody else sees either. All lose power, and it comes
+/// back with the disk that `init` made, so it makes another block and votes for that. It counts as Byzantine for this,
+/// but every other rule still binds it, and with 11% it breaks no promise.
+#[test]
+fn one_whose_lost_votes_nobody_holds_may_vote_twice_and_the_chain_stays_whole() {
+    let heal_at = 2 * SECOND;
+    let unheard = censor(|_, message| matches!(message, Message::Votes(_)) || is_of_a_block(message));
+    let mut faults = vec![(0, unheard)];
+    faults.extend((0..5).map(|host| (heal_at, Fault::Restart(host, (host == 0).then_some(Mishap::Old)))));
+    let plan = |seed| Plan {
+        faults: faults.clone(),
+        forgetful: vec![0],
+        heal_at,
+        transfers_per_s: 100,
+        ..Plan::calm(seed, vec![11, 22, 22, 22, 23])
+    };
+    // Several, so that either block's hash is the lower.
+    for plan in (0..).map(plan).filter(|plan| Cluster::new(plan).chain.leader(1) == 0).take(6) {
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        // Its vote waits for the witnesses, who are as far away as the seed has put them.
+        while world.now < heal_at && !world.oracle.paths.has("vote: notar") {
+            assert_eq!(world.run_until(world.now + MS), Ok(()));
+        }
+        assert_eq!((0..5).try_for_each(|host| world.crash(host)), Ok(()));
+        let lost = world.hosts[0].disk.recover().votes.into_iter().find_map(|signed| match signed.vote {
+            Vote::Notar(block) => Some(block),
+            _ => None,
+        });
+        world.hosts[0].disk = Disk::new(cluster.chain.id());
+        assert_eq!(world.run_until(Micros::MAX), Ok(()));
+        let (lost, kept) = (lost.expect("it voted"), world.hosts[1].disk.finals()[0].block.id());
+        assert!(lost.slot == kept.slot && lost != kept, "{lost:?} and {kept:?}");
+    }
+}
+
+/// The same, but validator 4 has the lost vote. If it answers, the disk is found out. If it is frozen, with a fifth of the
+/// stake, nothing tells it from one that has crashed. This is a counterexample that we keep: the oracle does not excuse it.
+#[test]
+fn so_may_one_whose_lost_votes_only_a_silent_fifth_holds() {
+    for is_silent in [false, true] {
+        let back_at = 2 * SECOND;
+        let only_4 =
+            censor(|to, message| (to != 4 && matches!(message, Message::Votes(_))) || is_of_a_block(message));
+        let mut faults = vec![(0, only_4), (back_at, Fault::Weather(Weather::default()))];
+        faults.extend(is_silent.then_some((back_at - 500 * MS, Fault::Pause(4, 4 * SECOND))));
+        faults.extend((0..4).map(|host| (back_at, Fault::Restart(host, (host == 0).then_some(Mishap::Old)))));
+        let plan = |seed| Plan {
+            faults: faults.clone(),
+            forgetful: vec![0],
+            heal_at: 6 * SECOND,
+            ..Plan::calm(seed, vec![11, 23, 23, 23, 20])
+        };
+        let plan = (0..).map(plan).find(|plan| Cluster::new(plan).chain.leader(1) == 0).unwrap();
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        while !world.oracle.paths.has("vote: notar") {
+            assert_eq!(world.run_until(world.now + MS), Ok(()));
+        }
+        assert_eq!((0..4).try_for_each(|host| world.crash(host)), Ok(()));
+        world.hosts[0].disk = Disk::new(cluster.chain.id());
+        let votes_twice = matches!(world.run_until(Micros::MAX), Err(Stop::Violation("no conflict", _)));
+        assert_eq!((votes_twice, world.oracle.paths.has("old_disk")), (is_silent, !is_silent));
+    }
+}
+
+/// Validator 1 restarts. The others that answer hold under 60%, and the liar's votes keep the chain moving, so neither a fence
+/// nor a stall comes. Returns its phase 2 s later, and 20 s later.
+fn beside_a_mute_liar(stakes: &[Stake], mishap: Option<Mishap>) -> [Phase; 2] {
+    let heal_at = 4 * SECOND;
+    let faults =
+        vec![(3 * SECOND, Fault::Crash { host: 1, after_commands: 0 }), (heal_at, Fault::Restart(1, mishap))];
+    let plan = Plan {
+        lie: Some(Lie::WithholdRepair),
+        byzantine: vec![0],
+        faults,
+        heal_at,
+        ..Plan::calm(0, stakes.to_vec())
+    };
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    assert_eq!(world.run_until(2 * SECOND), Ok(()));
+    let mute = |_, _: &_, message| Some(message).filter(|it| !matches!(it, Message::Welcome(_)));
+    script(&mut world, 0, Box::new(mute), Box::new(|_, _, _, _| ()));
+    [2, 20].map(|seconds| {
+        assert_eq!(world.run_until(heal_at + seconds * SECOND), Ok(()));
+        status(&world, 1).phase
+    })
+}
+
+#[test]
+fn a_liar_that_votes_but_never_answers_cannot_keep_a_log_out() {
+    assert_eq!(beside_a_mute_liar(&[19, 27, 27, 27], None), [Phase::Observing, Phase::Voting]);
+}
+
+#[test]
+fn nor_can_it_have_a_missing_one_trusted() {
+    assert!(!beside_a_mute_liar(&[19, 27, 27, 27], Some(Mishap::Empty)).contains(&Phase::Voting));
+}

@@ -1,0 +1,179 @@
+//! What work costs on a 2.3 GHz Xeon with AVX-512. Each figure names the page of `journal/` that it comes from.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tidewater_chain::{
+    Aggregate, Chain, Record, Seal, SignedSlice, Transfer, ValidatorId, Verifier, Vote, VoteSignature,
+};
+use tidewater_rotor::BlockReply;
+use tidewater_validator::{Answer, Event, Message, Outcome};
+
+use super::{MS, Nanos};
+use crate::crypto::StandInVerifier;
+
+/// `transport`: these two fit its processor time, and its times to send a vote and a run of four to all.
+const RUN: Nanos = 2_900;
+const DATAGRAM: Nanos = 1_500;
+
+/// `vote-checking`: counting a vote; and 4.5 ms for three checks, which add up 1,680 signatures and as many keys.
+const VOTE: Nanos = 600;
+const PAIRING: Nanos = MS;
+const POINT: Nanos = 450;
+const PAIRINGS_PER_CULPRIT: Nanos = 4;
+
+/// `signature-verifier`: one alone, and up to eight together.
+const SIGNATURE: Nanos = 47_000;
+const EIGHT_SIGNATURES: Nanos = 78_000;
+
+/// `lean-pieces`; encoding is scaled from `slices`. The receiving thread hashes each piece as it parses it. Coding is for
+/// each needed piece, and is charged as at twice the pieces.
+const HASH_PIECE: Nanos = 2_700;
+const ENCODE_PIECE: Nanos = 3_200;
+const REBUILD_PIECE: Nanos = 4_600;
+const HASH_TRANSFER: Nanos = 500;
+
+/// `ledger`: with ten million accounts. A leader first tries transfers one by one. The block's tree is included.
+const APPLY: Nanos = 800;
+/// `account-numbers`: looking up both of a transfer's accounts.
+const NUMBERS: Nanos = 350;
+const TRY: Nanos = 1_600;
+const FINALIZE: Nanos = 130;
+
+/// `log`: the median after a full block.
+pub(super) const SYNC: Nanos = 3_200_000;
+
+/// Estimates, not measurements.
+const EVENT: Nanos = 500;
+const FILE_PIECE: Nanos = 200;
+const TICK: Nanos = 5_000;
+const JOB: Nanos = 30_000;
+const SIGN_VOTE: Nanos = 200_000;
+const READ: Nanos = MS;
+
+/// Sending or receiving a run.
+pub(super) fn of_run(datagrams: usize) -> Nanos {
+    RUN + DATAGRAM * datagrams as Nanos
+}
+
+/// On the receiving thread, apart from [`of_run`].
+pub(super) fn of_parsing(message: &Message) -> Nanos {
+    match message {
+        Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) => HASH_PIECE,
+        _ => 0,
+    }
+}
+
+/// On the core thread, apart from what [`of_record`] and the [`Meter`] tell.
+pub(super) fn of_event(event: &Event) -> Nanos {
+    let message = match event {
+        Event::Message { message, .. } => message,
+        Event::Submit { batch, .. } => return TICK + APPLY * batch.ids().len() as Nanos,
+        _ => return TICK,
+    };
+    EVENT
+        + match message {
+            Message::Votes(votes) => VOTE * votes.len() as Nanos,
+            Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) => FILE_PIECE,
+            Message::Block(BlockReply::Chunk { transfers, .. }) => HASH_TRANSFER * transfers.len() as Nanos,
+            _ => 0,
+        }
+}
+
+/// The work on the core thread that led to `record`. `leads` says whether a slot is this validator's.
+pub(super) fn of_record(record: &Record, leads: impl Fn(u64) -> bool) -> Nanos {
+    match record {
+        Record::Vote(_) => SIGN_VOTE,
+        Record::Part { slot, batch, .. } => {
+            batch.transfers().len() as Nanos * (NUMBERS + APPLY + if leads(*slot) { TRY } else { 0 })
+        }
+        Record::Final { block, .. } => FINALIZE * Nanos::from(block.header().transfers),
+        _ => 0,
+    }
+}
+
+/// A job that came to `outcome`, and whose checks the [`Meter`] put at `metered`.
+pub(super) fn of_job(outcome: &Outcome, metered: Nanos) -> Nanos {
+    JOB + match outcome {
+        Outcome::Encoded(coded) => ENCODE_PIECE * Nanos::from(coded.slice().header.needed),
+        Outcome::Rebuilt { slice, .. } => REBUILD_PIECE * Nanos::from(slice.header.needed),
+        Outcome::Hashed(.., batch) => HASH_TRANSFER * batch.ids().len() as Nanos,
+        Outcome::Forwarded { genuine, .. } => metered + HASH_TRANSFER * genuine.len() as Nanos,
+        _ => metered,
+    }
+}
+
+pub(super) fn of_read(answer: &Answer) -> Nanos {
+    match answer {
+        Answer::Block(block) => READ + HASH_TRANSFER * Nanos::from(block.header().transfers),
+        _ => READ,
+    }
+}
+
+pub(super) fn of_signatures(count: usize) -> Nanos {
+    if count == 1 { SIGNATURE } else { EIGHT_SIGNATURES * count.div_ceil(8) as Nanos }
+}
+
+/// Checks stand-in signatures, and adds up what real ones would have cost.
+pub(super) struct Meter {
+    verifier: StandInVerifier,
+    spent: AtomicU64,
+}
+
+impl Meter {
+    pub(super) fn new(verifier: StandInVerifier) -> Self {
+        Self { verifier, spent: AtomicU64::new(0) }
+    }
+
+    /// The cost since the last reading.
+    pub(super) fn read(&self) -> Nanos {
+        // Nearly always nothing, and a swap is far slower than a load.
+        if self.spent.load(Relaxed) == 0 { 0 } else { self.spent.swap(0, Relaxed) }
+    }
+
+    fn charge(&self, cost: Nanos) -> &StandInVerifier {
+        self.spent.fetch_add(cost, Relaxed);
+        &self.verifier
+    }
+}
+
+impl Verifier for Meter {
+    fn chain(&self) -> &Chain {
+        self.verifier.chain()
+    }
+
+    fn sum(&self, signatures: &[VoteSignature]) -> Option<VoteSignature> {
+        self.charge(POINT * signatures.len() as Nanos).sum(signatures)
+    }
+
+    fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
+        self.charge(PAIRING + POINT * votes.signers.iter().count() as Nanos).check_votes(vote, votes)
+    }
+
+    fn check_attested(&self, digest: &tidewater_chain::Hash, attested: &Aggregate) -> bool {
+        let cost = PAIRING + POINT * attested.signers.iter().count() as Nanos;
+        self.charge(cost).check_attested(digest, attested)
+    }
+
+    fn find_bad_votes(
+        &self,
+        vote: &Vote,
+        signatures: &[(ValidatorId, VoteSignature)],
+        limit: usize,
+    ) -> Vec<ValidatorId> {
+        let culprits = self.verifier.find_bad_votes(vote, signatures, limit);
+        self.charge(PAIRING * (1 + PAIRINGS_PER_CULPRIT * culprits.len() as Nanos));
+        culprits
+    }
+
+    fn check_seal(&self, seal: &Seal) -> bool {
+        self.charge(SIGNATURE).check_seal(seal)
+    }
+
+    fn check_slice(&self, slice: &SignedSlice) -> bool {
+        self.charge(SIGNATURE).check_slice(slice)
+    }
+
+    fn check_transfers(&self, transfers: &[Transfer]) -> Vec<bool> {
+        self.charge(of_signatures(transfers.len())).check_transfers(transfers)
+    }
+}

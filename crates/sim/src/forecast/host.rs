@@ -1,0 +1,383 @@
+//! A simulated machine with the node's threads: the core, one for votes, some workers, the disk's, and the link's two.
+
+use std::iter;
+use std::sync::Arc;
+
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use tidewater_chain::{Batch, Block, Record, Slot, ValidatorId};
+use tidewater_ledger::Ledger;
+use tidewater_scenario::brake::Brake;
+use tidewater_scenario::seed;
+use tidewater_validator::{
+    Admission, Answer, Command, Event, Job, JobQueue, Lane, Machine, Message, Priority, Query, Recipients,
+    Setup, Time, UNSENT_INTERVAL, Validator,
+};
+
+use super::costs::{self, Meter};
+use super::diary::{Diary, Thread};
+use super::link::{Arrival, Departure, Link};
+use super::received::Received;
+use super::stage::Stage;
+use super::{BATCHES, MS, Nanos, SECOND, clients, nanos};
+use crate::agenda::Agenda;
+use crate::crypto::{StandInSigner, StandInVerifier};
+use crate::disk::Disk;
+
+const DEFAULT_WORKERS: usize = 4;
+const FIRST_STARTS_WITHIN: Nanos = 100 * MS;
+
+/// The load begins when every validator has this many final blocks.
+const WARM_UP_BLOCKS: usize = 2;
+
+/// What a kill takes with it. Each thread is known by when it is next free.
+struct Process {
+    machine: Box<dyn Machine>,
+    started_at: Nanos,
+    link: Link,
+    /// When its send queue is next looked at.
+    look_at: Nanos,
+    results: Agenda<Event>,
+    core: Nanos,
+    votes: Nanos,
+    slices: Nanos,
+    workers: Vec<Nanos>,
+    /// What waits for one of those.
+    jobs: JobQueue,
+    reader: Nanos,
+    syncer: Nanos,
+}
+
+impl Process {
+    /// Has the validator keep this copy of a block in place of its own.
+    fn swap_in(&mut self, block: Arc<Block>) {
+        let (query, answer) = (Query::Block(block.id()), Answer::Block(block));
+        self.results.add(self.core, Event::Loaded { query, answer });
+    }
+}
+
+pub(super) struct Host<'a> {
+    id: ValidatorId,
+    stage: &'a Stage,
+    rng: ChaCha8Rng,
+    meter: Arc<Meter>,
+    disk: Disk,
+    sync_time: Nanos,
+    slowdown: f64,
+    process: Option<Process>,
+    /// When each transfer was scheduled, by when it is next tried.
+    orders: Agenda<Nanos>,
+    /// The same for the batch that awaits its verdicts.
+    submitted: Vec<Nanos>,
+    commands: Vec<Command>,
+    /// From each batch of hosts.
+    pub(super) inbound: Vec<Vec<Arrival>>,
+    pub(super) brake: Brake,
+    pub(super) diary: Diary,
+    pub(super) violation: Option<String>,
+}
+
+impl<'a> Host<'a> {
+    pub(super) fn new(id: ValidatorId, stage: &'a Stage) -> Self {
+        let mut host = Self {
+            id,
+            stage,
+            rng: seed::rng(stage.plan.scenario.seed, "forecast", id.into()),
+            meter: Arc::new(Meter::new(StandInVerifier(stage.chain.clone()))),
+            disk: Disk::new(stage.chain.id()),
+            sync_time: costs::SYNC,
+            slowdown: stage.slowdown(id),
+            process: None,
+            orders: Agenda::new(),
+            submitted: Vec::new(),
+            commands: Vec::new(),
+            inbound: (0..BATCHES).map(|_| Vec::new()).collect(),
+            brake: Brake::default(),
+            diary: Diary::default(),
+            violation: None,
+        };
+        let at = host.rng.random_range(0..FIRST_STARTS_WITHIN);
+        host.start(at);
+        host
+    }
+
+    pub(super) fn start(&mut self, now: Nanos) {
+        let Stage { chain, allocations, plan, .. } = self.stage;
+        let ledger = Ledger::genesis(chain, allocations.clone(), self.rng.random());
+        let (signer, tuning) = (Arc::new(StandInSigner(self.id)), self.stage.tunings[usize::from(self.id)]);
+        let validator = Validator::new(Setup {
+            chain: chain.clone(),
+            me: self.id,
+            signer: signer.clone(),
+            verifier: self.meter.clone(),
+            ledger: self.disk.replay(&self.stage.chain, ledger.expect("they are the chain's")),
+            recovered: self.disk.recover(),
+            seed: self.rng.random(),
+            tuning,
+        });
+        let machine = match plan.role(self.id).lie {
+            Some(lie) => tidewater_liars::corrupt(
+                lie,
+                validator,
+                signer,
+                self.meter.clone(),
+                &self.stage.liars,
+                self.rng.random(),
+            ),
+            None => Box::new(validator),
+        };
+        self.diary.restarted = self.diary.kills.last().map(|_| (now, None));
+        self.process = Some(Process {
+            machine,
+            started_at: now,
+            link: Link::new(self.id, self.stage.link_mbit(self.id), tuning.pace(chain, self.id)),
+            look_at: now,
+            results: Agenda::new(),
+            core: now,
+            votes: now,
+            slices: now,
+            workers: vec![now; plan.scenario.workers.unwrap_or(DEFAULT_WORKERS).max(1)],
+            jobs: JobQueue::default(),
+            reader: now,
+            syncer: now,
+        });
+    }
+
+    pub(super) fn kill(&mut self, now: Nanos) {
+        self.process = None;
+        self.diary.kills.push(now);
+    }
+
+    pub(super) fn confirm_disk_if_awaited(&mut self, now: Nanos) {
+        let Some(process) = self.process.as_mut().filter(|_| self.diary.restarted.is_some()) else { return };
+        let status = process.machine.validator().status(Time::from_nanos(now - process.started_at));
+        if status.unanswered.is_some_and(|it| !it.is_confirmed) {
+            process.results.add(now, Event::Confirm);
+        }
+    }
+
+    /// Whether it is warmed up, and has decided `slot`.
+    pub(super) fn is_ready(&self, slot: Slot) -> bool {
+        !self.stage.plan.is_honest(self.id)
+            || (self.disk.finals().len() >= WARM_UP_BLOCKS && slot < self.diary.decided_below)
+    }
+
+    pub(super) fn open_to_clients(&mut self, start: Nanos) {
+        self.sync_time = self.stage.machines.sync_ms.map_or(costs::SYNC, |ms| ms * MS);
+        if self.stage.steady.contains(&self.id) {
+            self.diary.received =
+                Received::new(start..start + nanos(self.stage.plan.scenario.load_seconds()));
+            for at in clients::schedule(self.stage, self.id, start, &mut self.rng) {
+                self.orders.add(at + self.stage.wire(self.id, self.id), at);
+                self.diary.offered.push(at);
+            }
+        }
+    }
+
+    pub(super) fn owes_answers(&self) -> bool {
+        self.diary.waits.len() < self.diary.offered.len()
+    }
+
+    pub(super) fn run_until(&mut self, end: Nanos, out: &mut Vec<Departure>) {
+        let Some(mut process) = self.process.take() else {
+            return self.inbound.iter_mut().for_each(Vec::clear);
+        };
+        self.inbound
+            .iter_mut()
+            .for_each(|from| from.drain(..).for_each(|arrival| process.link.expect(arrival)));
+        loop {
+            let tick = process.started_at + process.machine.deadline().since_start().as_nanos() as Nanos;
+            let others =
+                process.results.next_at().min(self.orders.next_at()).min(process.link.next_arrival_at());
+            process.core = process.core.max(tick.min(others).min(end));
+            if process.core >= end {
+                break;
+            } else if tick <= process.core {
+                self.handle(&mut process, Event::Tick, out);
+            } else if let Some((_, event)) = process.results.pop_by(process.core) {
+                self.handle(&mut process, event, out);
+            } else if self.orders.next_at() <= process.core {
+                self.submit(&mut process, out);
+            } else if let Some(arrival) = process.link.receive(&mut self.diary) {
+                self.receive(&mut process, &arrival, out);
+            }
+        }
+        process.link.transmit_until(end, (self.stage, out), &mut self.diary, &mut self.rng);
+        if end >= process.look_at {
+            process.look_at = end + UNSENT_INTERVAL.as_nanos() as Nanos;
+            process.link.live_wait(end).inspect(|&waited| process.results.add(end, Event::Unsent(waited)));
+        }
+        self.process = Some(process);
+    }
+
+    /// Submits all that is due in one batch, as the node does.
+    fn submit(&mut self, process: &mut Process, out: &mut Vec<Departure>) {
+        let height = process.machine.validator().ledger().tip().height;
+        self.submitted = iter::from_fn(|| self.orders.pop_by(process.core)).map(|(_, it)| it).collect();
+        let transfer = |&at: &Nanos| clients::transfer(self.stage, (self.id, at), height, &mut self.rng);
+        let batch = Batch::new(&self.stage.chain.id(), self.submitted.iter().map(transfer).collect());
+        self.handle(process, Event::Submit { ticket: 0, batch: Arc::new(batch) }, out);
+    }
+
+    fn on_admitted(&mut self, now: Nanos, verdicts: Vec<Admission>) {
+        for (scheduled, verdict) in self.submitted.drain(..).zip(verdicts) {
+            match verdict {
+                Admission::Busy { retry_after } => {
+                    self.orders.add(now + retry_after.as_nanos() as Nanos, scheduled)
+                }
+                Admission::CatchingUp | Admission::Banned => self.orders.add(now + SECOND, scheduled),
+                _ => {}
+            }
+        }
+    }
+
+    fn receive(
+        &mut self,
+        process: &mut Process,
+        &Arrival { from, ref run, .. }: &Arrival,
+        out: &mut Vec<Departure>,
+    ) {
+        let plan = &self.stage.plan;
+        let abroad = plan.role(from).region != plan.role(self.id).region;
+        for datagram in run.messages() {
+            if !(abroad && self.rng.random_bool(plan.scenario.profile.loss_percent / 100.0)) {
+                self.diary.received.count(process.core, &datagram.message, datagram.udp_payload_bytes());
+                self.handle(process, Event::Message { from, message: datagram.message.clone() }, out);
+            }
+        }
+    }
+
+    /// Its commands take effect when the core thread is done with the event.
+    fn handle(&mut self, process: &mut Process, event: Event, out: &mut Vec<Departure>) {
+        let (mut commands, mut cost) = (std::mem::take(&mut self.commands), costs::of_event(&event));
+        process.machine.handle(Time::from_nanos(process.core - process.started_at), event, &mut commands);
+        cost += self.meter.read();
+        for command in &commands {
+            if let Command::Write(record) = command {
+                cost += costs::of_record(record, |slot| self.stage.chain.leader(slot) == self.id);
+            }
+        }
+        self.diary.on_work(process.core, Thread::Core, cost);
+        process.core += cost;
+        self.work(process, 0);
+        commands.drain(..).for_each(|command| self.obey(process, command, out));
+        self.commands = commands;
+    }
+
+    fn obey(&mut self, process: &mut Process, command: Command, out: &mut Vec<Departure>) {
+        let now = process.core;
+        match command {
+            Command::Send { to, priority, messages } => {
+                if let (&Recipients::One(peer), Priority::Bulk) = (&to, priority) {
+                    let bytes: usize = messages.iter().map(Message::size).sum();
+                    *self.diary.served.entry((now / SECOND, peer)).or_default() += bytes as u64;
+                }
+                process.link.transmit_until(now, (self.stage, out), &mut self.diary, &mut self.rng);
+                self.diary.overflows += u64::from(!process.link.send(now, to, priority, messages));
+            }
+            Command::Run(job) => match job.lane() {
+                Lane::Votes => process.votes = self.run(process, job, process.votes.max(now)),
+                Lane::Slices => process.slices = self.run(process, job, process.slices.max(now)),
+                Lane::Workers | Lane::Background | Lane::Snapshots => {
+                    process.jobs.push(job);
+                    self.work(process, now);
+                }
+            },
+            Command::Cancel(source) => drop(process.jobs.cancel(source)),
+            Command::Write(record) => self.write(process, record),
+            Command::Sync(number) => {
+                // One that has not yet begun covers this one too.
+                if process.syncer <= now + self.sync_time {
+                    process.syncer = process.syncer.max(now) + self.sync_time;
+                }
+                process.results.add(process.syncer, Event::Synced(number));
+            }
+            Command::Load(query) => {
+                let answer = self.disk.answer(query);
+                process.reader = process.reader.max(now) + costs::of_read(&answer);
+                process.results.add(process.reader, Event::Loaded { query, answer });
+            }
+            Command::Admitted { verdicts, .. } => self.on_admitted(now, verdicts),
+            Command::Final { block, .. } => self.announce(now, &block),
+            Command::Leap(snapshot) => {
+                self.violation = self.disk.leap(*snapshot).err().or(self.violation.take())
+            }
+            Command::Halt(halt) => self.violation = Some(format!("validator {} stops: {halt}", self.id)),
+            Command::Note(note) => self.diary.on_note(now, note),
+        }
+    }
+
+    /// Hands waiting jobs to the workers that have become free by now, to begin then, but not before `earliest`.
+    fn work(&mut self, process: &mut Process, earliest: Nanos) {
+        while let Some((free_at, worker)) = process.workers.iter().copied().zip(0..).min()
+            && free_at <= process.core
+            && let Some(job) = process.jobs.pop()
+        {
+            process.workers[worker] = self.run(process, job, free_at.max(earliest));
+        }
+    }
+
+    /// Returns when the job is done.
+    fn run(&mut self, process: &mut Process, job: Job, begins_at: Nanos) -> Nanos {
+        let thread = if job.lane() == Lane::Votes { Thread::Votes } else { Thread::Workers };
+        let delay = self.brake.delay(&job).as_nanos() as Nanos;
+        // Most of these are looked up and not run, so the meter sees nothing of them.
+        let known_cost = if let Job::Signatures(it) = &job {
+            Some(costs::of_signatures(it.transfers().len()))
+        } else {
+            None
+        };
+        let outcome = match job {
+            Job::Encode { .. } | Job::Rebuild(_) | Job::Hash(..) | Job::Signatures(_) => {
+                self.stage.workers.lock().run(job, &*self.meter, false)
+            }
+            _ => Ok(job.run(&*self.meter)),
+        };
+        let Ok(outcome) = outcome else {
+            self.violation = Some("a slice is rebuilt in two ways".into());
+            return begins_at;
+        };
+        let cost = costs::of_job(&outcome, known_cost.unwrap_or(0).max(self.meter.read()));
+        let cost =
+            if thread == Thread::Workers { (cost as f64 * self.slowdown) as Nanos + delay } else { cost };
+        self.diary.on_work(begins_at, thread, cost);
+        process.results.add(begins_at + cost, Event::Done(outcome));
+        begins_at + cost
+    }
+
+    /// A full block takes 6 MB, so the disks hold only final ones, and all hosts hold the same copy.
+    fn write(&mut self, process: &mut Process, record: Record) {
+        let record = match record {
+            Record::Part { .. } => return,
+            Record::Block { header, .. } => {
+                self.diary.slot(header.slot).held.get_or_insert(process.core);
+                let id = header.id(&self.stage.chain.id());
+                if let Some(block) = process.machine.validator().held_block(id) {
+                    process.swap_in(self.stage.share(block));
+                }
+                return;
+            }
+            Record::Final { block, finality } => {
+                let block = self.stage.settle(&block).block.clone();
+                process.swap_in(block.clone());
+                Record::Final { block, finality }
+            }
+            other => other,
+        };
+        if let Err(what) = self.disk.append(record) {
+            self.violation = Some(format!("validator {} writes {what}", self.id));
+        }
+    }
+
+    fn announce(&mut self, now: Nanos, block: &Arc<Block>) {
+        let settled = self.stage.settle(block);
+        if settled.block.id() != block.id() {
+            self.violation = Some(format!("both {:?} and {:?} are final", settled.block.id(), block.id()));
+        }
+        self.diary.on_final(now, block.id().slot);
+        let answered_at = now + self.stage.wire(self.id, self.id);
+        self.diary
+            .waits
+            .extend(settled.scheduled[usize::from(self.id)].iter().map(|&at| (at, answered_at - at)));
+    }
+}

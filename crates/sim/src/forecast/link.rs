@@ -1,0 +1,134 @@
+//! A host's link: the node's own send queue, drained as fast as the wire and one sending thread allow.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use rand::Rng;
+use tidewater_chain::ValidatorId;
+use tidewater_net::{self as net, Payload, Run, SendQueue};
+use tidewater_validator::{Message, Priority, Recipients};
+
+use super::diary::{Diary, Thread};
+use super::stage::Stage;
+use super::{MS, Nanos, costs};
+use crate::agenda::Agenda;
+
+/// The link's own header and tag.
+const LINK_BYTES: usize = net::MAX_DATAGRAM_BYTES - net::MAX_MESSAGE_BYTES;
+
+/// Those, and the headers of UDP, IPv4 and Ethernet.
+const OVERHEAD_BYTES: usize = LINK_BYTES + 8 + 20 + 38;
+
+pub(super) struct Datagram {
+    pub(super) message: Message,
+    bytes: usize,
+}
+
+impl Datagram {
+    pub(super) fn udp_payload_bytes(&self) -> usize {
+        self.bytes + LINK_BYTES
+    }
+}
+
+impl Payload for Datagram {
+    fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+pub(super) struct Arrival {
+    pub(super) at: Nanos,
+    pub(super) from: ValidatorId,
+    pub(super) run: Run<Datagram>,
+}
+
+/// A run as it leaves its host, and how it would arrive if nothing were in its way.
+pub(super) struct Departure {
+    pub(super) at: Nanos,
+    pub(super) arrival: Arrival,
+}
+
+/// What is on its way to each host.
+pub(super) type Mail = Vec<Vec<Arrival>>;
+
+fn wire_bytes(run: &Run<Datagram>) -> u64 {
+    run.messages().iter().map(|datagram| (datagram.bytes + OVERHEAD_BYTES) as u64).sum()
+}
+
+pub(super) struct Link {
+    me: ValidatorId,
+    mbit: u64,
+    queue: SendQueue<Datagram>,
+    sending_until: Nanos,
+    arrivals: Agenda<Arrival>,
+    receiving_until: Nanos,
+}
+
+impl Link {
+    pub(super) fn new(me: ValidatorId, mbit: u64, pace: Option<NonZeroU32>) -> Self {
+        let (mut queue, arrivals) = (SendQueue::default(), Agenda::new());
+        if let Some(limit) = pace {
+            queue.limit(limit);
+        }
+        Self { me, mbit, queue, sending_until: 0, arrivals, receiving_until: 0 }
+    }
+
+    /// Queues messages at `now`, which [`Self::transmit_until`] has reached, and says whether there was room.
+    pub(super) fn send(
+        &mut self,
+        now: Nanos,
+        to: Recipients,
+        priority: Priority,
+        messages: Vec<Message>,
+    ) -> bool {
+        let datagrams = messages.into_iter().map(|message| Datagram { bytes: message.size(), message });
+        self.queue.try_push(Duration::from_nanos(now), to, priority, datagrams.collect())
+    }
+
+    pub(super) fn live_wait(&self, now: Nanos) -> Option<Duration> {
+        self.queue.live_wait(Duration::from_nanos(now))
+    }
+
+    pub(super) fn transmit_until(
+        &mut self,
+        end: Nanos,
+        (stage, out): (&Stage, &mut Vec<Departure>),
+        diary: &mut Diary,
+        rng: &mut impl Rng,
+    ) {
+        let jitter = (stage.plan.scenario.profile.jitter_ms * MS as f64) as u32;
+        while self.sending_until < end {
+            let Some(run) = self.queue.pop(Duration::from_nanos(self.sending_until)) else {
+                self.sending_until = self.queue.due().map_or(end, |due| end.min(due.as_nanos() as Nanos));
+                continue;
+            };
+            let (to, bytes, cost) = (run.to, wire_bytes(&run), costs::of_run(run.messages().len()));
+            if to != self.me {
+                diary.on_sent(self.sending_until, &run.messages()[0].message, bytes);
+                diary.on_work(self.sending_until, Thread::Sender, cost);
+                self.sending_until += cost.max(bytes * 8_000 / self.mbit);
+                let at =
+                    self.sending_until + stage.wire(self.me, to) + Nanos::from(rng.random_range(0..=jitter));
+                out.push(Departure { at: self.sending_until, arrival: Arrival { at, from: self.me, run } });
+            }
+        }
+    }
+
+    pub(super) fn expect(&mut self, arrival: Arrival) {
+        self.arrivals.add(arrival.at, arrival);
+    }
+
+    pub(super) fn next_arrival_at(&self) -> Nanos {
+        self.arrivals.next_at().max(self.receiving_until)
+    }
+
+    /// What comes faster than the link or the receiving thread can take it waits, and is never dropped.
+    pub(super) fn receive(&mut self, diary: &mut Diary) -> Option<Arrival> {
+        let (at, (_, arrival)) = (self.next_arrival_at(), self.arrivals.pop_by(Nanos::MAX)?);
+        let parsing: Nanos = arrival.run.messages().iter().map(|it| costs::of_parsing(&it.message)).sum();
+        let cost = costs::of_run(arrival.run.messages().len()) + parsing;
+        diary.on_work(at, Thread::Receiver, cost);
+        self.receiving_until = at + cost.max(wire_bytes(&arrival.run) * 8_000 / self.mbit);
+        Some(arrival)
+    }
+}

@@ -1,0 +1,237 @@
+//! What a forecast found.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tidewater_rotor::Relays;
+use tidewater_scenario::expect::{self, Judged};
+use tidewater_scenario::{files, stake};
+
+use super::diary::{Diary, Second, Thread, Traffic};
+use super::figures::{self, Figures};
+use super::slots::{self, Row, Spread};
+use super::stage::Stage;
+use super::{MS, Nanos, SECOND, nanos, received, storm};
+
+/// The promise of two seconds.
+pub(super) const LONGEST_SLOT_MS: u64 = 2_000;
+
+/// The relays that are listed, by their rank in stake.
+const RELAY_RANKS: [usize; 4] = [1, 10, 100, 1000];
+
+/// What a forecast found. Printing it gives all the figures.
+#[derive(Debug, PartialEq)]
+pub struct Forecast {
+    /// Transfers that never became final.
+    pub unanswered: usize,
+    /// The longest from a slot's start to a certificate, at any steady validator.
+    pub slot_certified_max_ms: u64,
+    /// The same, to its irrevocable outcome.
+    pub slot_decided_max_ms: u64,
+    /// The most honest leaders in a row that lost a slot.
+    pub honest_leaders_skipped_in_a_row: usize,
+    /// The 99th percentile from a scheduled send to the answer, over the answered transfers.
+    pub p99_ms: u64,
+    /// What it broke of the limits that hold in every forecast, and of those of a forced repair storm.
+    pub violations: Vec<String>,
+    /// The scenario's expectations, but for those that need a real run.
+    pub expectations: Vec<Judged>,
+    /// The figures, under the keys of a run's report.
+    pub figures: Value,
+    rows: Vec<Row>,
+    /// The other tables and the summary.
+    lines: Vec<String>,
+}
+
+impl Forecast {
+    pub(super) fn new(stage: &Stage, diaries: &[Diary], run: Range<Nanos>, dropped: u64) -> Self {
+        let rows = slots::rows(stage, diaries, &run);
+        let waits = || diaries.iter().flat_map(|diary| diary.waits.iter().copied());
+        let worst = |of: fn(&Row) -> u64| rows.iter().map(of).max().unwrap_or(0);
+        let (certified, decided) =
+            (worst(|it| it.certified_after_start_ms), worst(|it| it.decided_after_start_ms));
+        let (skipped, in_a_row) = slots::honest_leaders_skipped(&rows);
+        let unanswered = diaries.iter().map(|diary| diary.offered.len().abs_diff(diary.waits.len())).sum();
+
+        let load_end = run.start + nanos(stage.plan.scenario.load_seconds());
+        let steady: Vec<_> = stage.steady.iter().map(|&id| &diaries[usize::from(id)].received).collect();
+        let figures = Figures { stage, diaries, rows: &rows, run: &run };
+        let received = received::table(&steady, figures.receipts(&(run.start..load_end)));
+
+        let mut lines = [seconds(diaries), received, relays(stage, diaries), counts(diaries)].concat();
+        lines.extend(
+            (dropped > 0).then(|| format!("Machines dropped {dropped} datagrams from their queues.")),
+        );
+        lines.extend(restarts(diaries));
+        lines.push(format!("The load began at {} ms. Times are p50 / p99 / most, in ms.", run.start / MS));
+        let mut from = run.start;
+        for step in stage.plan.scenario.steps() {
+            let during = from..from + nanos(step.seconds);
+            let spread = Spread::of(waits().filter(|(at, _)| during.contains(at)).map(|(_, wait)| wait));
+            lines.push(format!("{} a second for {} s: submit to final {spread}", step.rate, step.seconds));
+            from = during.end;
+        }
+        lines.push(format!(
+            "Unanswered: {unanswered}. Honest leaders skipped: {skipped}, at most {in_a_row} in a row."
+        ));
+        lines.push(format!(
+            "Every slot was certified within {certified} ms, and decided within {decided} ms."
+        ));
+        let broken = [
+            (unanswered > 0).then(|| format!("{unanswered} transfers were not answered")),
+            (certified > LONGEST_SLOT_MS).then(|| format!("a slot was certified only after {certified} ms")),
+            (in_a_row > 1).then(|| format!("{in_a_row} honest leaders in a row were skipped")),
+        ];
+        let violations: Vec<_> =
+            broken.into_iter().flatten().chain(storm::misses(stage, &rows, diaries)).collect();
+        let figures = figures.to_json();
+        let (unjudged, expectations): (Vec<_>, Vec<_>) = expect::judge(&stage.plan.scenario.expect, &figures)
+            .into_iter()
+            .partition(|it| stage.plan.scenario.forecast.is_none() && figures::needs_real_run(&it.key));
+        lines.extend(
+            unjudged.iter().map(|it| format!("Not judged, since only a real run has it: {}.", it.key)),
+        );
+        lines.extend(expectations.iter().filter(|it| it.is_met()).map(|it| format!("Met: {it}.")));
+        let misses = violations.iter().cloned().chain(expect::unmet(&expectations));
+        lines.extend(misses.map(|miss| format!("MISSED: {miss}.")));
+        Self {
+            violations,
+            expectations,
+            figures,
+            unanswered,
+            slot_certified_max_ms: certified,
+            slot_decided_max_ms: decided,
+            honest_leaders_skipped_in_a_row: in_a_row,
+            p99_ms: Spread::of(waits().map(|(_, wait)| wait)).p99,
+            rows,
+            lines,
+        }
+    }
+
+    /// Whether nothing was violated, and the scenario's expectations were met.
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.expectations.iter().all(Judged::is_met)
+    }
+
+    /// Leaves `report.json` in `dir`, and all that is printed as `summary.txt`.
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        let mut report = self.figures.clone();
+        report["violations"] = json!(self.violations);
+        report["unmet"] = json!(expect::unmet(&self.expectations));
+        report["expectations"] = json!(self.expectations);
+        files::create_dir(dir)?;
+        files::write_json(&dir.join("report.json"), &report)?;
+        files::write(&dir.join("summary.txt"), format!("{self}\n"))
+    }
+}
+
+impl fmt::Display for Forecast {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", Row::HEADING)?;
+        self.rows.iter().try_for_each(|row| writeln!(f, "{row}"))?;
+        write!(f, "\n{}", self.lines.join("\n"))
+    }
+}
+
+fn mbit(bytes: u64) -> f64 {
+    bytes as f64 * 8e-6
+}
+
+/// Upload and processor time, second by second.
+fn seconds(diaries: &[Diary]) -> Vec<String> {
+    let traffic: String = Traffic::ALL.iter().map(|it| format!("{:>9.8}", format!("{it:?}"))).collect();
+    let threads: String = Thread::ALL.iter().map(|it| format!("{:>10}", format!("{it:?}"))).collect();
+    let mut lines = vec![
+        "A validator's mean upload in Mbit/s, and the highest; its threads' mean and highest use of a core."
+            .into(),
+        format!("second{traffic}  highest{threads}"),
+    ];
+    for second in 0..diaries.iter().map(|diary| diary.seconds.len()).max().unwrap_or(0) {
+        let all = || diaries.iter().map(|diary| diary.seconds.get(second).copied().unwrap_or_default());
+        let mut line = format!("{second:6}");
+        for traffic in Traffic::ALL {
+            let total = all().map(|it| it.bytes[traffic as usize]).sum();
+            line += &format!("{:9.2}", mbit(total) / diaries.len() as f64);
+        }
+        line += &format!("{:9.0}", mbit(all().map(|it| it.bytes.iter().sum()).max().unwrap_or(0)));
+        for thread in Thread::ALL {
+            let cores = || all().map(|it: Second| it.busy[thread as usize] as f64 / SECOND as f64);
+            let (mean, most) = (cores().sum::<f64>() / diaries.len() as f64, cores().fold(0.0, f64::max));
+            line += &format!(" {mean:.2} {most:.2}");
+        }
+        lines.push(line);
+    }
+    lines.push(String::new());
+    lines
+}
+
+/// What some relays carried, beside what their stake and the cap predict.
+fn relays(stage: &Stage, diaries: &[Diary]) -> Vec<String> {
+    let relays = Relays::new(stage.chain.committee(0), stage.plan.scenario.relay_cap_percent);
+    let relayed =
+        |diary: &Diary| diary.seconds.iter().map(|it| it.bytes[Traffic::Relay as usize]).collect::<Vec<_>>();
+    let total = diaries.iter().flat_map(relayed).sum::<u64>().max(1);
+    let mut ranked = stage.steady.clone();
+    ranked.sort_by_key(|&id| std::cmp::Reverse(stage.plan.role(id).stake));
+    let line = |rank: usize| {
+        let id = *ranked.get(rank - 1)?;
+        let bytes = relayed(&diaries[usize::from(id)]);
+        Some(format!(
+            "Relay {id} holds {:.3}% of the stake, should carry {:.3}%, and carried {:.3}%: up to {:.0} of {} Mbit/s.",
+            stake::to_percent(stage.plan.role(id).stake),
+            relays.share(id) * 100.0,
+            bytes.iter().sum::<u64>() as f64 * 100.0 / total as f64,
+            mbit(bytes.into_iter().max().unwrap_or(0)),
+            stage.link_mbit(id),
+        ))
+    };
+    RELAY_RANKS.into_iter().filter_map(line).collect()
+}
+
+fn restarts(diaries: &[Diary]) -> Option<String> {
+    let restarts: Vec<_> = diaries.iter().filter_map(|diary| diary.restarted).collect();
+    let times = || restarts.iter().filter_map(|&(at, caught_up)| Some(caught_up? - at));
+    let (count, spread) = (restarts.len(), Spread::of(times()));
+    (count > 0)
+        .then(|| format!("Of {count} that started again, {} caught up, in {spread} ms.", times().count()))
+}
+
+/// The most bytes of repair that a validator served in one second: to one peer, and to all.
+pub(super) fn most_served(diaries: &[Diary]) -> (u64, u64) {
+    let mut to_all = BTreeMap::<_, u64>::new();
+    for (id, diary) in diaries.iter().enumerate() {
+        diary
+            .served
+            .iter()
+            .for_each(|((second, _), bytes)| *to_all.entry((id, *second)).or_default() += bytes);
+    }
+    let to_one = diaries.iter().flat_map(|diary| diary.served.values().copied());
+    (to_one.max().unwrap_or(0), to_all.into_values().max().unwrap_or(0))
+}
+
+/// What all validators counted together.
+pub(super) fn counters(diaries: &[Diary]) -> impl Iterator<Item = (&'static str, u64)> {
+    let mut counters = BTreeMap::<_, u64>::new();
+    for (counter, count) in diaries.iter().flat_map(|diary| &diary.counters) {
+        *counters.entry(*counter).or_default() += count;
+    }
+    counters.into_iter().map(|(counter, count)| (counter.name(), count))
+}
+
+fn counts(diaries: &[Diary]) -> Vec<String> {
+    let (to_one, to_all) = most_served(diaries);
+    let counters: Vec<_> = counters(diaries).map(|(name, count)| format!("{name} {count}")).collect();
+    vec![
+        format!(
+            "The most repair served in a second: {:.1} MB to one peer, {:.1} MB to all. Sends that found no room: {}.",
+            to_one as f64 / 1e6,
+            to_all as f64 / 1e6,
+            diaries.iter().map(|diary| diary.overflows).sum::<u64>(),
+        ),
+        format!("Counted by all together: {}.", counters.join(", ")),
+    ]
+}

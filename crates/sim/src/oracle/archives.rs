@@ -1,0 +1,123 @@
+//! Promise 3 once blocks are dropped: none goes before enough shares are durable, every answer about one is right, and in
+//! the end every validator has its shares and can answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_archive::{Answer, Counter, Question, Volume, volume_blocks};
+use tidewater_chain::{Block, Height, ValidatorId};
+
+use super::{Verdict, require};
+use crate::cluster::Cluster;
+use crate::disk::Disk;
+use crate::paths::Paths;
+use crate::plan::Plan;
+use crate::{Micros, SECOND};
+
+/// A run waits for blocks to be dropped if no validator retains more than this.
+const LONGEST_AWAITED_RETENTION: Height = 40;
+
+/// For so long after the healing a block may still be unavailable, as the checker allows too.
+const RECOVERY: Micros = 10 * SECOND;
+
+pub(crate) struct Archives<'a> {
+    plan: &'a Plan,
+    cluster: &'a Cluster,
+    /// Who has ever had a durable share of each volume.
+    holders: BTreeMap<Volume, BTreeSet<ValidatorId>>,
+    /// Who has rebuilt something for a client since the healing.
+    answered: BTreeSet<ValidatorId>,
+    /// The volumes below this were dropped by some honest validator before the healing.
+    dropped: Volume,
+}
+
+impl<'a> Archives<'a> {
+    pub(super) fn new(plan: &'a Plan, cluster: &'a Cluster) -> Self {
+        Self { plan, cluster, holders: BTreeMap::new(), answered: BTreeSet::new(), dropped: 0 }
+    }
+
+    pub(crate) fn on_published(&mut self, id: ValidatorId, volume: Volume) {
+        self.holders.entry(volume).or_default().insert(id);
+    }
+
+    pub(crate) fn has_answered(&self, id: ValidatorId) -> bool {
+        self.answered.contains(&id)
+    }
+
+    pub(crate) fn on_count(&self, counter: Counter, paths: &mut Paths) {
+        match counter {
+            Counter::SharesMade => paths.reach("archive: a share made"),
+            Counter::SharesRemade => paths.reach("archive: a share remade from peers"),
+            Counter::SharesDamaged => paths.reach("archive: a damaged share found"),
+            Counter::StripesRebuilt => paths.reach("archive: a stripe rebuilt"),
+            Counter::Forgeries => paths.reach("archive: a forgery caught"),
+            Counter::BytesServed | Counter::Refusals => {}
+        }
+    }
+
+    pub(super) fn on_dropped(&mut self, id: ValidatorId, heights: Range<Height>, tip: Height) -> Verdict {
+        let retained = self.plan.retained(id);
+        require!(heights.end + retained <= tip + 1, "retained", "{id} drops {heights:?} at height {tip}");
+        for volume in heights.map(|height| (height - 1) / volume_blocks(&self.cluster.chain)) {
+            let holders = self.holders.get(&volume).into_iter().flatten();
+            let stake = self.plan.stake_of(BTreeSet::from_iter(holders.chain(&self.plan.byzantine)));
+            require!(
+                stake > self.plan.under(80),
+                "shares first",
+                "{id} drops volume {volume}, of which only stake {stake} can say that it holds a share"
+            );
+        }
+        Ok(())
+    }
+
+    /// `chain` is the final chain from height 1.
+    pub(super) fn on_answer(
+        &mut self,
+        (now, id): (Micros, ValidatorId),
+        (question, answer): (Question, &Answer),
+        chain: &[Arc<Block>],
+    ) -> Verdict {
+        let found = chain.iter().find(|block| match question {
+            Question::Proof(height) | Question::Block(height) => block.header().height == height,
+            Question::Slot(slot) => block.id().slot >= slot,
+            Question::Transfer { id, .. } => block.body().ids().contains(&id),
+        });
+        let wants_block = matches!(question, Question::Block(_) | Question::Transfer { .. });
+        let proves = |proof: &tidewater_chain::FinalityProof| {
+            proof.verify(&*self.cluster.verifier).ok() == found.map(|block| block.id()) && found.is_some()
+        };
+        let is_right = match answer {
+            Answer::Busy => return Ok(()),
+            Answer::Unavailable => now < self.plan.heal_at + RECOVERY,
+            Answer::Absent => found.is_none(),
+            Answer::Proof(proof) => !wants_block && proves(proof),
+            Answer::Block(block, proof) => wants_block && Some(block) == found && proves(proof),
+        };
+        require!(is_right, "archived answers", "{id} answers {question:?} with {answer:?}");
+        self.answered.extend((now >= self.plan.heal_at && matches!(answer, Answer::Block(..))).then_some(id));
+        Ok(())
+    }
+
+    /// What the `running` honest validators have yet to show before the run may end.
+    pub(super) fn owed(&mut self, now: Micros, running: &[(ValidatorId, &Disk)]) -> Option<String> {
+        let blocks = volume_blocks(&self.cluster.chain);
+        if now <= self.plan.heal_at {
+            let dropped = running.iter().map(|(_, disk)| (disk.first() - 1) / blocks);
+            self.dropped = dropped.fold(self.dropped, Volume::max);
+        }
+        let can_drop = self.plan.stake_of(running.iter().map(|(id, _)| id)) > self.plan.under(80);
+        running.iter().find_map(|&(id, disk)| {
+            let is_awaited = self.plan.retained(id) <= LONGEST_AWAITED_RETENTION;
+            let missing = (0..self.dropped).find(|volume| !disk.shelf.files.contains_key(volume));
+            if let Some(volume) = missing.or(disk.shelf.spoiled.first().copied()) {
+                Some(format!("{id} has not made its share of volume {volume}"))
+            } else if can_drop && is_awaited && disk.first() == 1 {
+                Some(format!("{id} has dropped no block"))
+            } else {
+                (disk.first() > 1 && !self.answered.contains(&id))
+                    .then(|| format!("{id} has rebuilt no block"))
+            }
+        })
+    }
+}

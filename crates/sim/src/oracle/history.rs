@@ -1,0 +1,192 @@
+//! The one final chain, replayed in a ledger of our own: promises 1, 2, 3, 6 and 7, and the answers to clients.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewater_chain::{
+    Address, Batch, Block, BlockId, Height, MAX_NUMBERING_AGE, Transfer, TransferId, ValidatorId,
+};
+use tidewater_validator::{Admission, Validator};
+
+use super::{Stop, Verdict, require};
+use crate::cluster::Cluster;
+use crate::disk::Disk;
+use crate::paths::Paths;
+
+pub(super) struct History {
+    /// By height, from genesis: each final block, and the balances after it, with zero for an emptied account.
+    chain: Vec<(BlockId, BTreeMap<Address, u64>)>,
+    /// From height 1.
+    blocks: Vec<Arc<Block>>,
+    /// All that an account with money has ever signed.
+    issued: BTreeMap<TransferId, Transfer>,
+    paid_at: BTreeMap<TransferId, Height>,
+    least_balance: u64,
+    replay_window: Height,
+}
+
+impl History {
+    pub(super) fn new(cluster: &Cluster) -> Self {
+        let balances = cluster.allocations.iter().map(|it| (it.address, it.balance)).collect();
+        let chain = vec![(cluster.chain.genesis_block(), balances)];
+        Self {
+            chain,
+            blocks: Vec::new(),
+            issued: BTreeMap::new(),
+            paid_at: BTreeMap::new(),
+            least_balance: cluster.least_balance(),
+            replay_window: cluster.chain.replay_window(),
+        }
+    }
+
+    pub(super) fn height(&self) -> Height {
+        self.chain.len() as Height - 1
+    }
+
+    pub(super) fn blocks(&self) -> &[Arc<Block>] {
+        &self.blocks
+    }
+
+    pub(super) fn balance(&self, address: &Address) -> u64 {
+        self.chain.last().and_then(|(_, balances)| balances.get(address)).copied().unwrap_or(0)
+    }
+
+    pub(super) fn on_issued(&mut self, batch: &Batch) {
+        self.issued.extend(batch.iter().map(|(id, transfer)| (*id, *transfer)));
+    }
+
+    pub(super) fn on_final(&mut self, block: &Arc<Block>, paths: &mut Paths) -> Verdict {
+        let (id, header) = (block.id(), block.header());
+        if let Some((known, _)) = self.chain.get(header.height as usize) {
+            require!(
+                *known == id,
+                "one chain",
+                "{known:?} and {id:?} are both final at height {}",
+                header.height
+            );
+            return Ok(());
+        }
+        let (tip, mut balances) = self.chain.last().cloned().expect("genesis is there");
+        require!(
+            header.parent == tip && id.slot > tip.slot,
+            "one chain",
+            "{header:?} is final after {tip:?}"
+        );
+        for (id, transfer) in block.body().ids().iter().zip(block.body().transfers()) {
+            if balances.get(&transfer.payment.receiver) == Some(&0) {
+                paths.reach("account: opened again");
+            }
+            self.pay(id, transfer, header.height, &mut balances)?;
+            if balances[&transfer.payment.sender] == 0 {
+                paths.reach("account: emptied");
+            }
+        }
+        self.blocks.push(block.clone());
+        self.chain.push((id, balances));
+        Ok(())
+    }
+
+    fn pay(
+        &mut self,
+        id: &TransferId,
+        transfer: &Transfer,
+        height: Height,
+        balances: &mut BTreeMap<Address, u64>,
+    ) -> Verdict {
+        let payment = &transfer.payment;
+        require!(self.issued.get(id) == Some(transfer), "money", "no client signed {transfer:?}");
+        require!(self.paid_at.insert(*id, height).is_none(), "money", "{id} is paid twice");
+        let timely = (height..height + self.replay_window).contains(&payment.expires);
+        require!(timely, "money", "{payment:?} is paid at height {height}");
+        let funds = balances.entry(payment.sender).or_default();
+        require!((1..=*funds).contains(&payment.amount), "money", "{payment:?} is paid out of {funds}");
+        *funds -= payment.amount;
+        *balances.entry(payment.receiver).or_default() += payment.amount;
+        for left in [balances[&payment.sender], balances[&payment.receiver]] {
+            require!(left == 0 || left >= self.least_balance, "money", "{payment:?} leaves a party {left}");
+        }
+        Ok(())
+    }
+
+    fn is_paid_by(&self, id: &TransferId, height: Height) -> bool {
+        self.paid_at.get(id).is_some_and(|&at| at <= height)
+    }
+
+    /// `height` is that of the last final block that the validator has announced.
+    pub(super) fn check_expired(&self, id: &TransferId, height: Height) -> Verdict {
+        let over = self.issued.get(id).is_some_and(|transfer| transfer.payment.expires <= height);
+        require!(
+            over && !self.paid_at.contains_key(id),
+            "answers",
+            "{id} is called expired at height {height}"
+        );
+        Ok(())
+    }
+
+    pub(super) fn check_admission(&self, id: &TransferId, verdict: Admission, height: Height) -> Verdict {
+        let payment = self.issued[id].payment;
+        let settled_by = |height| self.is_paid_by(id, height) || payment.expires <= height;
+        let right = match verdict {
+            Admission::Pending => !settled_by(height) && payment.amount > 0,
+            Admission::Settled { height: by } => by <= height && settled_by(by),
+            Admission::TooEarly => payment.expires > height + self.replay_window,
+            Admission::ZeroAmount => payment.amount == 0,
+            Admission::InsufficientFunds
+            | Admission::BelowLeastBalance
+            | Admission::Busy { .. }
+            | Admission::CatchingUp => true,
+            // Nothing that liars do or say may make an honest validator believe this.
+            Admission::Banned => false,
+        };
+        require!(right, "answers", "{payment:?} is answered {verdict:?} at height {height}");
+        Ok(())
+    }
+
+    /// The balances after a block that a snapshot calls final at `height`.
+    pub(super) fn balances_after(&self, block: BlockId, height: Height) -> Verdict<&BTreeMap<Address, u64>> {
+        let known = self.chain.get(height as usize).filter(|(known, _)| *known == block);
+        let unknown = || Stop::Violation("one chain", format!("a snapshot has {block:?} at height {height}"));
+        known.map(|(_, balances)| balances).ok_or_else(unknown)
+    }
+
+    /// Of the transfers that could still be paid, the ledger must know just which have been.
+    pub(super) fn check_replay_window(&self, validator: &Validator) -> Verdict {
+        let (ledger, height) = (validator.ledger(), validator.ledger().tip().height);
+        for (id, transfer) in self.issued.iter().filter(|(_, it)| it.payment.expires > height) {
+            let (theirs, due) = (ledger.is_spent(id, transfer.payment.expires), self.is_paid_by(id, height));
+            require!(theirs == due, "money", "{} has {id} as spent: {theirs}", validator.id());
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_balances(&self, validator: &Validator) -> Verdict {
+        let (id, ledger) = (validator.id(), validator.ledger());
+        let balances = &self.chain[ledger.tip().height as usize].1;
+        let (counted, funded) = (ledger.account_count(), balances.values().filter(|&&it| it > 0).count());
+        require!(counted == funded, "money", "{id} counts {counted} accounts, and {funded} hold money");
+        let (kept, due) = (ledger.footprint(), self.lately_funded(ledger.tip().height));
+        require!(kept == due, "money", "{id} keeps {kept} accounts, and {due} have lately held money");
+        for (address, &balance) in balances {
+            let theirs = ledger.balance(address);
+            require!(theirs == balance, "money", "{id} gives {address} {theirs} for {balance}");
+        }
+        Ok(())
+    }
+
+    /// How many accounts held money at `tip`, or at a height whose numbering is still answered for.
+    fn lately_funded(&self, tip: Height) -> usize {
+        let recent = &self.chain[tip.saturating_sub(MAX_NUMBERING_AGE) as usize..=tip as usize];
+        let was_funded =
+            |address: &&Address| recent.iter().rev().any(|(_, it)| it.get(address).is_some_and(|&it| it > 0));
+        self.chain[tip as usize].1.keys().filter(was_funded).count()
+    }
+
+    /// The disk's blocks were joined from their parts and checked against their headers as they were written.
+    pub(super) fn check_archive(&self, id: ValidatorId, disk: &Disk, height: Height) -> Verdict {
+        let stored = disk.finals().iter().map(|it| it.block.id());
+        let whole =
+            stored.eq(self.chain[disk.base() as usize + 1..=height as usize].iter().map(|(block, _)| *block));
+        require!(whole, "rebuildable", "the disk of {id} does not hold the chain up to height {height}");
+        Ok(())
+    }
+}

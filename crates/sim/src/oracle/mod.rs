@@ -1,0 +1,501 @@
+//! Watches honest validators from outside, and stops the run at the first broken promise.
+//!
+//! It sees what they write, send and answer, and keeps its own chain, ledger and tallies. It shares no logic with them.
+
+mod archives;
+mod ballots;
+mod conduct;
+mod dates;
+mod history;
+mod memory;
+mod progress;
+mod snapshots;
+mod splits;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_archive::{Answer, Question};
+use tidewater_chain::{
+    Address, Batch, Block, FinalityProof, Height, Recovered, Slot, Stake, TransferId, ValidatorId, Vote,
+};
+use tidewater_scenario::lie::Lie;
+use tidewater_validator::{Admission, Command, Counter, Message, Note, Validator};
+
+use super::Micros;
+use super::cluster::Cluster;
+use super::disk::{Disk, Entry, Mishap};
+use super::paths::Paths;
+use super::plan::Plan;
+use archives::Archives;
+use ballots::Ballots;
+use conduct::Conduct;
+use dates::Dates;
+use history::History;
+use memory::Memory;
+use progress::Progress;
+use snapshots::Snapshots;
+use splits::Splits;
+
+/// Why a run ended early.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Stop {
+    /// The check that failed, and how.
+    Violation(&'static str, String),
+    /// Old disks that were trusted have taken the run outside the conditions of a promise, which then broke.
+    BeyondPromises,
+    /// The votes were split before the healing, and too little stake has come back to end the stall.
+    SplitForGood,
+}
+
+pub(super) type Verdict<T = ()> = Result<T, Stop>;
+
+/// Fails the named check unless the condition holds.
+macro_rules! require {
+    ($holds:expr, $check:literal, $($detail:tt)+) => {
+        if !$holds {
+            return Err($crate::oracle::Stop::Violation($check, format!($($detail)+)));
+        }
+    };
+}
+pub(super) use require;
+
+/// What one life of a validator has told its clients.
+#[derive(Default)]
+struct Desk {
+    /// Of its last final block.
+    height: Height,
+    /// How far it must catch up before it answers.
+    floor: Height,
+    /// The highest final block that an earlier life announced.
+    announced_before: Height,
+    serving: bool,
+    /// Taken in, and sure to be paid for.
+    pending: BTreeSet<TransferId>,
+}
+
+pub(super) struct Oracle<'a> {
+    plan: &'a Plan,
+    cluster: &'a Cluster,
+    pub(super) paths: Paths,
+    pub(super) archives: Archives<'a>,
+    history: History,
+    dates: Dates<'a>,
+    ballots: Ballots<'a>,
+    conduct: Conduct,
+    memory: Memory<'a>,
+    progress: Progress<'a>,
+    desks: Vec<Desk>,
+    splits: Splits,
+    snapshots: Snapshots,
+}
+
+impl<'a> Oracle<'a> {
+    pub(super) fn new(plan: &'a Plan, cluster: &'a Cluster) -> Self {
+        Self {
+            plan,
+            cluster,
+            paths: Paths::of(plan),
+            archives: Archives::new(plan, cluster),
+            history: History::new(cluster),
+            dates: Dates::new(plan, &cluster.chain.genesis().parameters),
+            ballots: Ballots::new(plan),
+            conduct: Conduct::new(cluster.chain.clone(), plan.stakes.len()),
+            memory: Memory::new(plan),
+            progress: Progress::new(plan, cluster.chain.clone()),
+            desks: plan.stakes.iter().map(|_| Desk::default()).collect(),
+            splits: Splits::default(),
+            snapshots: Snapshots::default(),
+        }
+    }
+
+    pub(super) fn height(&self) -> Height {
+        self.history.height()
+    }
+
+    /// The final chain, from height 1.
+    pub(super) fn blocks(&self) -> &[Arc<Block>] {
+        self.history.blocks()
+    }
+
+    pub(super) fn balance(&self, address: &Address) -> u64 {
+        self.history.balance(address)
+    }
+
+    pub(super) fn on_issued(&mut self, batch: &Batch) {
+        self.history.on_issued(batch);
+    }
+
+    /// `others` are the disks of the honest validators besides it.
+    pub(super) fn on_start<'d>(
+        &mut self,
+        now: Micros,
+        validator: &Validator,
+        (recovered, mishap): (&Recovered, Option<Mishap>),
+        others: impl Iterator<Item = (ValidatorId, &'d Disk)>,
+    ) {
+        let (id, tip) = (validator.id(), validator.ledger().tip());
+        // Any 40% of the stake includes one of those whose answers it must wait for.
+        let reliable = others.filter(|(other, _)| !self.plan.forgetful.contains(other));
+        let mut heights: Vec<_> = reliable.map(|(other, disk)| (disk.durable_height(), other)).collect();
+        heights.sort_unstable();
+        let mut stake = 0;
+        let floor = heights.iter().rev().find(|(_, other)| {
+            stake += self.plan.stake_of([other]);
+            stake > self.plan.under(40)
+        });
+        let floor = floor.map_or(0, |(height, _)| *height);
+        let desk = &mut self.desks[usize::from(id)];
+        let announced_before = desk.announced_before.max(desk.height);
+        *desk =
+            Desk { height: tip.height, floor, announced_before, serving: false, pending: BTreeSet::new() };
+        self.conduct.on_start(id, recovered.led);
+        self.splits.on_start(id, self.cluster.chain.leader(1));
+        self.memory.on_start(id, mishap, tip.slot, recovered, self.ballots.cast_by(id));
+        self.progress.on_start(now, id, tip.slot, recovered);
+    }
+
+    pub(super) fn on_crash(&mut self, id: ValidatorId) {
+        self.desks[usize::from(id)].pending.clear();
+        self.progress.on_crash(id);
+        self.memory.on_crash(id);
+    }
+
+    /// `disk` is what has survived.
+    pub(super) fn on_power_cut(&mut self, id: ValidatorId, disk: &Disk) {
+        self.on_crash(id);
+        self.memory.on_power_cut(id, disk);
+    }
+
+    /// A vote counts as cast from the moment that it is durable.
+    pub(super) fn on_durable(&mut self, now: Micros, id: ValidatorId, entry: &Entry, disk: &Disk) -> Verdict {
+        match entry {
+            Entry::Vote(signed) => {
+                self.paths.on_vote(signed.vote);
+                self.progress.on_vote(now, signed.vote);
+                let verdict = self.ballots.cast(now, id, signed.vote, disk, self.memory.suspect_stake());
+                self.unless_excused(id, verdict)?;
+                self.check_split(signed.vote)?;
+            }
+            Entry::Block(block) => self.ballots.on_held(block),
+            // A crash may come between this and the note of it.
+            Entry::Certificate(certificate) => {
+                let verdict = self.ballots.on_certified(certificate.claim, &mut self.paths);
+                self.unless_outnumbered(verdict)?;
+            }
+            Entry::Leading(slot) => {
+                self.conduct.on_leading(id, *slot);
+                self.memory.on_leading(id, *slot);
+                self.progress.on_leading(id, *slot);
+            }
+            Entry::Fence(slot) => {
+                self.progress.on_fence(id, *slot);
+                self.memory.on_fence(id);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_split(&mut self, vote: Vote) -> Verdict {
+        if !matches!(vote, Vote::Notar(block) if self.splits.on_notar(block)) {
+            return Ok(());
+        }
+        self.paths.reach("votes: split");
+        self.progress.on_split(vote.slot());
+        // No witnesses can stop a fifth of the stake.
+        let is_outnumbered = self.memory.suspect_stake() > self.plan.under(20);
+        if is_outnumbered { Ok(()) } else { self.splits.check_begun_by(vote.slot(), self.plan.heal_at) }
+    }
+
+    pub(super) fn on_false_word(&mut self, now: Micros, slot: Slot) {
+        self.splits.on_any_word(now, slot);
+    }
+
+    pub(super) fn on_delivery(&mut self, to: ValidatorId, from: ValidatorId, message: &Message) {
+        self.paths.on_delivery(message);
+        self.memory.on_delivery(to, from, message);
+    }
+
+    pub(super) fn on_send(
+        &mut self,
+        now: Micros,
+        validator: &Validator,
+        to: &[ValidatorId],
+        message: &Message,
+    ) -> Verdict {
+        let id = validator.id();
+        self.memory.on_send(validator, to, message);
+        match message {
+            Message::Votes(votes) => votes.iter().try_for_each(|it| self.ballots.check_durable(id, it.vote)),
+            Message::Certificate(certificate) => self.ballots.check_certificate(certificate),
+            Message::Snapshot(tidewater_snapshot::Message::Attest(attestation)) => {
+                let verdict = self.snapshots.on_attestation(id, attestation);
+                self.unless_outnumbered(verdict)
+            }
+            Message::Witnessed(seal) => {
+                let leads = self.cluster.chain.leader(seal.header.slot) == id;
+                let verdict = self.splits.on_word(now, id, leads, seal.header);
+                self.unless_excused(id, verdict)
+            }
+            _ => {
+                let verdict = self.conduct.on_send(id, message);
+                self.unless_excused(id, verdict)
+            }
+        }
+    }
+
+    /// Sees any command that neither writes nor sends.
+    pub(super) fn on_command(
+        &mut self,
+        now: Micros,
+        id: ValidatorId,
+        command: &Command,
+        disk: &Disk,
+    ) -> Verdict {
+        match command {
+            Command::Final { block, proof } => self.on_final(now, id, block, proof),
+            Command::Note(Note::Expired(ids)) => ids.iter().try_for_each(|transfer| {
+                let desk = &mut self.desks[usize::from(id)];
+                desk.pending.remove(transfer);
+                self.paths.reach("transfer: expired");
+                self.history.check_expired(transfer, desk.height)
+            }),
+            Command::Note(note) => self.on_note(now, id, note, disk),
+            _ => Ok(()),
+        }
+    }
+
+    fn on_note(&mut self, now: Micros, id: ValidatorId, note: &Note, disk: &Disk) -> Verdict {
+        match note {
+            Note::Phase(phase) => self.progress.on_phase(now, id, *phase),
+            Note::Closed(block) => self.dates.on_closed(now, id, *block),
+            Note::Serving(serving) => self.desks[usize::from(id)].serving = *serving,
+            Note::Certified(certificate) => {
+                self.ballots.check_certificate(certificate)?;
+                self.memory.on_certified(id, certificate);
+                let verdict = self.ballots.on_certified(certificate.claim, &mut self.paths);
+                self.unless_outnumbered(verdict)?;
+                self.progress.on_certified(now, id, certificate.claim)?;
+            }
+            Note::Culprit(culprit) => {
+                let lies = self.plan.lie.is_some() && self.plan.byzantine.contains(culprit);
+                require!(lies, "no honest culprit", "{id} blames {culprit}");
+                self.paths.reach("liar: blamed");
+            }
+            Note::Count(counter, _) => {
+                self.paths.on_count(*counter);
+                if *counter == Counter::OldDisk {
+                    self.memory.on_found_old(id, disk)?;
+                }
+            }
+            Note::Fenced(_) => self.check_caught_up(id, "votes")?,
+            Note::Resumed(first) => {
+                self.check_caught_up(id, "votes")?;
+                self.memory.on_resumed(id, *first, &mut self.paths)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn on_final(
+        &mut self,
+        now: Micros,
+        id: ValidatorId,
+        block: &Arc<Block>,
+        proof: &FinalityProof,
+    ) -> Verdict {
+        let (header, desk) = (block.header(), &mut self.desks[usize::from(id)]);
+        desk.height += 1;
+        require!(
+            header.height == desk.height,
+            "in order",
+            "{id} announces {header:?} at height {}",
+            desk.height
+        );
+        desk.pending.retain(|transfer| !block.body().ids().contains(transfer));
+        let proven = proof.verify(&*self.cluster.verifier);
+        require!(
+            proven == Ok(block.id()),
+            "proof",
+            "{id} proves {:?} with {proof:?}: {proven:?}",
+            block.id()
+        );
+        proof.finality.certificates().into_iter().try_for_each(|it| self.ballots.check_certificate(it))?;
+        self.paths.on_final(proof);
+        let is_news = header.height > self.history.height();
+        let verdict = self.history.on_final(block, &mut self.paths);
+        self.unless_outnumbered(verdict)?;
+        if is_news {
+            self.dates.on_final(now, block.id(), header, &mut self.paths)?;
+        }
+        self.progress.on_final(now, id, header, is_news)
+    }
+
+    /// The validator's ledger has just come from a snapshot.
+    pub(super) fn on_leap(&mut self, now: Micros, validator: &Validator) -> Verdict {
+        let (id, tip) = (validator.id(), validator.ledger().tip());
+        let desk = &mut self.desks[usize::from(id)];
+        self.paths.reach(if desk.height == 0 {
+            "snapshot: joined from nothing"
+        } else {
+            "snapshot: leapt to"
+        });
+        // Their clients are told to ask again.
+        (desk.height, desk.pending) = (tip.height, BTreeSet::new());
+        let verdict = self.history.balances_after(tip.id(&self.cluster.chain.id()), tip.height).map(drop);
+        self.unless_outnumbered(verdict)?;
+        self.history.check_balances(validator)?;
+        self.history.check_replay_window(validator)?;
+        self.progress.on_final(now, id, tip, false)
+    }
+
+    pub(super) fn on_admitted(&mut self, id: ValidatorId, batch: &Batch, verdicts: &[Admission]) -> Verdict {
+        require!(verdicts.len() == batch.ids().len(), "answers", "{id} gives {} verdicts", verdicts.len());
+        for ((transfer_id, transfer), &verdict) in batch.iter().zip(verdicts) {
+            if verdict != Admission::CatchingUp {
+                self.check_caught_up(id, "answers")?;
+                let verdict = self.check_not_trailing(id);
+                self.unless_outnumbered(verdict)?;
+            }
+            // A fifth of the stake is believed when it says so, and only a plan that is out for a fork gives liars that.
+            if verdict == Admission::Banned && self.plan.stake_of(&self.plan.byzantine) > self.plan.under(20)
+            {
+                continue;
+            }
+            let desk = &mut self.desks[usize::from(id)];
+            self.history.check_admission(transfer_id, verdict, desk.height)?;
+            let is_sure = self.cluster.can_always_pay(&transfer.payment);
+            if verdict == Admission::BelowLeastBalance {
+                require!(!is_sure, "answers", "{id} finds dust in {:?}", transfer.payment);
+                self.paths.reach("transfer: refused as below the least balance");
+            }
+            if verdict == Admission::Pending && is_sure {
+                desk.pending.insert(*transfer_id);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_dropped(&mut self, id: ValidatorId, heights: Range<Height>, tip: Height) -> Verdict {
+        self.paths.reach("archive: blocks dropped");
+        self.archives.on_dropped(id, heights, tip)
+    }
+
+    /// An archivist hands its validator a block as final.
+    pub(super) fn on_archived(&mut self, block: &Arc<Block>) -> Verdict {
+        self.paths.reach("archive: a block for the validator");
+        require!(self.history.blocks().contains(block), "archived answers", "{:?} is not final", block.id());
+        Ok(())
+    }
+
+    pub(super) fn on_recalled(
+        &mut self,
+        now: Micros,
+        id: ValidatorId,
+        question: Question,
+        answer: &Answer,
+    ) -> Verdict {
+        match (question, answer) {
+            (Question::Transfer { .. }, Answer::Block(..)) => {
+                self.paths.reach("archive: an old transfer found")
+            }
+            (_, Answer::Absent) => self.paths.reach("archive: an old transfer ruled out"),
+            _ => {}
+        }
+        self.archives.on_answer((now, id), (question, answer), self.history.blocks())
+    }
+
+    fn check_caught_up(&self, id: ValidatorId, act: &str) -> Verdict {
+        let Desk { height, floor, .. } = self.desks[usize::from(id)];
+        require!(
+            height >= floor,
+            "catches up first",
+            "{id} {act} at height {height}, but started after {floor}"
+        );
+        Ok(())
+    }
+
+    fn check_not_trailing(&self, id: ValidatorId) -> Verdict {
+        let Desk { height, announced_before, .. } = self.desks[usize::from(id)];
+        require!(
+            height >= announced_before,
+            "no answer trails a receipt",
+            "{id} answers at height {height}, but announced {announced_before} before it restarted"
+        );
+        Ok(())
+    }
+
+    pub(super) fn check_bounded(&self, validator: &Validator) -> Verdict {
+        self.progress.check_bounded(validator)
+    }
+
+    /// Looks over the running honest validators, and says whether the run has shown all that it must.
+    pub(super) fn review(
+        &mut self,
+        now: Micros,
+        running: &[(&Validator, &Disk)],
+        idle_liars: Stake,
+    ) -> Verdict<bool> {
+        for (validator, _) in running {
+            self.history.check_balances(validator)?;
+            self.snapshots.check_proofs(validator, &self.history, &*self.cluster.verifier)?;
+            self.progress.check_bounded(validator)?;
+        }
+        let owed = |&(validator, disk): &(&Validator, &Disk)| {
+            let id = validator.id();
+            let Desk { pending, serving, .. } = &self.desks[usize::from(id)];
+            let closed = (!serving).then(|| format!("{id} serves no client"));
+            let transfer =
+                || pending.first().map(|transfer| format!("{id} still has transfer {transfer} pending"));
+            closed
+                .or_else(transfer)
+                .or_else(|| snapshots::owed(validator, self.cluster.chain.snapshot_blocks()))
+                .or_else(|| disk.rotten.first().map(|block| format!("{id} has not mended {block:?}")))
+        };
+        let liars = self.plan.stake_of(&self.plan.byzantine);
+        let abstaining = if self.plan.lie.is_some_and(Lie::always_votes) { idle_liars } else { liars };
+        let unreliable = abstaining + self.memory.suspect_stake() - liars;
+        let disks: Vec<_> = running.iter().map(|(validator, disk)| (validator.id(), *disk)).collect();
+        let owed = running.iter().find_map(owed).or(self.archives.owed(now, &disks));
+        if !self.progress.review(now, unreliable, owed)? {
+            return Ok(false);
+        }
+        for &(validator, disk) in running {
+            let id = validator.id();
+            self.history.check_archive(id, disk, validator.ledger().tip().height)?;
+            for evidence in &disk.evidence {
+                let culprit = evidence.verify(&*self.cluster.verifier);
+                let is_guilty =
+                    culprit.is_ok_and(|it| self.plan.byzantine.contains(&it) || self.memory.is_excused(it));
+                require!(is_guilty, "no honest culprit", "{id} keeps {evidence:?}");
+            }
+            self.ballots.check_one_round(id, disk, self.progress.steady_for(id)..now)?;
+        }
+        Ok(true)
+    }
+
+    /// A validator that forgot votes which no honest validator held counts as Byzantine.
+    fn unless_excused(&self, id: ValidatorId, verdict: Verdict) -> Verdict {
+        match verdict {
+            Err(Stop::Violation("no conflict" | "one word", _)) if self.memory.is_excused(id) => Ok(()),
+            other => other,
+        }
+    }
+
+    fn unless_outnumbered(&self, verdict: Verdict) -> Verdict {
+        let byzantine = self.plan.stake_of(&self.plan.byzantine);
+        match verdict {
+            // The plan is out to find a fork, and these only herald it.
+            Err(Stop::Violation("certificates agree", _)) if byzantine > self.plan.under(20) => Ok(()),
+            Err(_)
+                if byzantine <= self.plan.under(20) && self.memory.suspect_stake() > self.plan.under(20) =>
+            {
+                Err(Stop::BeyondPromises)
+            }
+            other => other,
+        }
+    }
+}

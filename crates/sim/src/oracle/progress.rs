@@ -1,0 +1,269 @@
+//! Liveness once the faults are over, promise 4, and bounded state.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tidewater_chain::{Chain, Claim, Header, Height, Recovered, Slot, Stake, ValidatorId, Vote, Window};
+use tidewater_validator::{Phase, Validator};
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
+
+use super::{Stop, Verdict, require};
+use crate::plan::Plan;
+use crate::{MS, Micros, SECOND};
+
+/// Promise 4.
+const SLOT_LIMIT: Micros = 2 * SECOND;
+
+/// How long all must have been steady before there is no excuse for skipping an honest leader.
+const SETTLING: Micros = 2 * SECOND;
+
+/// A run goes on for at least this long once all is steady, and fails if it is not done this long after the healing.
+const STEADY_RUN: Micros = 5 * SECOND;
+const PATIENCE: Micros = 90 * SECOND;
+
+/// How long a network that is only slow may keep blocks from becoming final, while timeouts grow.
+const CRAWL_PATIENCE: Micros = 240 * SECOND;
+
+/// The most entries that a validator may keep, and how many more for each slot that it has not yet settled.
+const BASE_FOOTPRINT: usize = 200;
+const FOOTPRINT_PER_SLOT: usize = 10;
+
+/// A running honest validator.
+struct Runner {
+    voting_since: Option<Micros>,
+    /// Since when it has been caught up, and the slot that it then had to wait for before voting.
+    caught_up_since: Option<Micros>,
+    fence: Option<Slot>,
+    height: Height,
+    /// The last window that an earlier life was seen to claim. It may have signed slices, so this one must not.
+    led: Option<Window>,
+    /// The first slot that it has no certificate for, since when, and the later ones that it has.
+    frontier: Slot,
+    frontier_since: Micros,
+    certified: BTreeSet<Slot>,
+}
+
+impl Runner {
+    fn pass(&mut self, claim: Claim) {
+        match claim {
+            Claim::FastFinal(_) | Claim::Final(_) => self.frontier = self.frontier.max(claim.slot() + 1),
+            _ => drop(self.certified.insert(claim.slot())),
+        }
+        while self.certified.remove(&self.frontier) {
+            self.frontier += 1;
+        }
+    }
+}
+
+pub(super) struct Progress<'a> {
+    plan: &'a Plan,
+    chain: Arc<Chain>,
+    runners: BTreeMap<ValidatorId, Runner>,
+    /// Since when the conditions of promise 4 have held. Those that do not vote yet count as crashed.
+    steady_since: Option<Micros>,
+    /// The slots in which honest validators have voted for different blocks.
+    split: BTreeSet<Slot>,
+    /// The stake that runs, but cannot be counted on for one first-round vote to all.
+    unreliable: Stake,
+    /// Since when all has been steady even if that counts as crashed. A split slot needs that (Example 44).
+    cornerless_since: Option<Micros>,
+    /// The last window that each validator has been seen to claim on its disk.
+    claimed: BTreeMap<ValidatorId, Window>,
+    height_at_healing: Height,
+    /// When a block last became final for the first time.
+    news_at: Micros,
+    highest_certified: Slot,
+    first_skip_at: BTreeMap<Window, Micros>,
+}
+
+impl<'a> Progress<'a> {
+    pub(super) fn new(plan: &'a Plan, chain: Arc<Chain>) -> Self {
+        let (runners, claimed, first_skip_at) = Default::default();
+        Self {
+            plan,
+            chain,
+            runners,
+            steady_since: None,
+            split: BTreeSet::new(),
+            unreliable: 0,
+            cornerless_since: None,
+            claimed,
+            height_at_healing: 0,
+            news_at: 0,
+            highest_certified: 0,
+            first_skip_at,
+        }
+    }
+
+    pub(super) fn on_start(&mut self, now: Micros, id: ValidatorId, tip: Slot, log: &Recovered) {
+        let certified = BTreeSet::new();
+        let mut runner = Runner {
+            voting_since: None,
+            caught_up_since: None,
+            fence: None,
+            height: 0,
+            led: self.claimed.get(&id).copied(),
+            frontier: tip + 1,
+            frontier_since: now,
+            certified,
+        };
+        log.certificates.iter().for_each(|certificate| runner.pass(certificate.claim));
+        self.runners.insert(id, runner);
+    }
+
+    pub(super) fn on_leading(&mut self, id: ValidatorId, slot: Slot) {
+        self.claimed.insert(id, Window::of(slot));
+    }
+
+    pub(super) fn on_fence(&mut self, id: ValidatorId, slot: Slot) {
+        self.runners.entry(id).and_modify(|runner| runner.fence = Some(slot));
+    }
+
+    pub(super) fn on_crash(&mut self, id: ValidatorId) {
+        self.runners.remove(&id);
+    }
+
+    pub(super) fn on_phase(&mut self, now: Micros, id: ValidatorId, phase: Phase) {
+        if let Some(runner) = self.runners.get_mut(&id) {
+            runner.voting_since = (phase == Phase::Voting).then_some(now);
+            runner.caught_up_since =
+                (phase != Phase::CatchingUp).then(|| runner.caught_up_since.unwrap_or(now));
+        }
+        self.survey(now);
+    }
+
+    fn survey(&mut self, now: Micros) {
+        let voting =
+            self.runners.iter().filter(|(_, runner)| runner.voting_since.is_some()).map(|(id, _)| id);
+        let absent = self.plan.total() - self.plan.stake_of(voting.chain(&self.plan.byzantine));
+        let holds = |absent| now >= self.plan.heal_at && absent <= self.plan.most_absent();
+        self.steady_since = holds(absent).then(|| self.steady_since.unwrap_or(now));
+        let is_cornerless = holds(absent) && absent + self.unreliable <= self.plan.total() / 5;
+        self.cornerless_since = is_cornerless.then(|| self.cornerless_since.unwrap_or(now));
+    }
+
+    /// Since when all has been steady, with `id` voting.
+    pub(super) fn steady_for(&self, id: ValidatorId) -> Micros {
+        let voting_since = self.runners.get(&id).and_then(|runner| runner.voting_since);
+        self.steady_since.zip(voting_since).map_or(Micros::MAX, |(steady, voting)| steady.max(voting))
+    }
+
+    /// Since when `id` has been owed its turn in `slot`. One that waits for its fence has had time to say that it will
+    /// be back, and to claim its window.
+    fn owed_since(&self, id: ValidatorId, slot: Slot) -> Micros {
+        let fenced = self.runners.get(&id).filter(|runner| runner.fence.is_some_and(|fence| slot >= fence));
+        match self.steady_since.zip(fenced.and_then(|runner| runner.caught_up_since)) {
+            Some((steady, caught_up)) => steady.max(caught_up),
+            None => self.steady_for(id),
+        }
+    }
+
+    pub(super) fn on_vote(&mut self, now: Micros, vote: Vote) {
+        if let Vote::Skip(slot) = vote {
+            self.first_skip_at.entry(Window::of(slot)).or_insert(now);
+        }
+    }
+
+    pub(super) fn on_split(&mut self, slot: Slot) {
+        self.split.insert(slot);
+    }
+
+    pub(super) fn on_certified(&mut self, now: Micros, id: ValidatorId, claim: Claim) -> Verdict {
+        self.check_slot_time(now, id)?;
+        self.highest_certified = self.highest_certified.max(claim.slot());
+        if let Some(runner) = self.runners.get_mut(&id) {
+            let before = runner.frontier;
+            runner.pass(claim);
+            runner.frontier_since = if runner.frontier > before { now } else { runner.frontier_since };
+        }
+        Ok(())
+    }
+
+    fn check_slot_time(&self, now: Micros, id: ValidatorId) -> Verdict {
+        let Runner { frontier, frontier_since, .. } = self.runners[&id];
+        let mut since = self.steady_for(id).max(frontier_since);
+        if self.split.contains(&frontier) {
+            since = since.max(self.cornerless_since.unwrap_or(Micros::MAX));
+        }
+        let waited = now.saturating_sub(since);
+        require!(
+            waited <= SLOT_LIMIT + self.plan.disk_allowance(),
+            "two seconds",
+            "{id} has waited {} ms for slot {frontier}",
+            waited / MS
+        );
+        Ok(())
+    }
+
+    pub(super) fn on_final(
+        &mut self,
+        now: Micros,
+        id: ValidatorId,
+        header: &Header,
+        is_news: bool,
+    ) -> Verdict {
+        self.on_certified(now, id, Claim::Final(header.slot))?;
+        self.runners.entry(id).and_modify(|runner| runner.height = header.height);
+        self.news_at = if is_news { now } else { self.news_at };
+        if now <= self.plan.heal_at {
+            self.height_at_healing = self.height_at_healing.max(header.height);
+        }
+        for slot in (header.parent.slot + 1..=header.slot).filter(|_| is_news) {
+            let leader = self.chain.leader(slot);
+            let doubted_at = self.first_skip_at.get(&Window::of(slot)).copied().unwrap_or(now);
+            // Nobody prepares for a window beyond those that may be skipped ahead, so its words wait for a sync.
+            let is_sudden = Window::of(slot) > Window::of(header.parent.slot).plus(SKIP_AHEAD_WINDOWS);
+            let excused = (is_sudden && self.plan.disk_allowance() > 0)
+                || doubted_at
+                    <= self.owed_since(leader, slot).saturating_add(SETTLING + self.plan.disk_allowance())
+                || self.runners.get(&leader).is_some_and(|it| it.led == Some(Window::of(slot)));
+            require!(
+                slot == header.slot || excused,
+                "honest leaders",
+                "slot {slot} of {leader} is skipped, from {} ms on",
+                doubted_at / MS
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_bounded(&self, validator: &Validator) -> Verdict {
+        let unsettled = self.highest_certified.saturating_sub(validator.ledger().tip().slot) as usize;
+        let (id, footprint) = (validator.id(), validator.footprint());
+        let bounded = footprint <= BASE_FOOTPRINT + FOOTPRINT_PER_SLOT * unsettled;
+        require!(bounded, "bounded state", "{id} keeps {footprint} entries for {unsettled} unsettled slots");
+        Ok(())
+    }
+
+    /// Says whether the chain has come back in full. `owed` is something else that is still outstanding.
+    pub(super) fn review(&mut self, now: Micros, unreliable: Stake, owed: Option<String>) -> Verdict<bool> {
+        self.unreliable = unreliable;
+        self.survey(now);
+        self.runners.keys().try_for_each(|&id| self.check_slot_time(now, id))?;
+        if now < self.plan.heal_at {
+            let moves = !self.plan.is_crawl || now < self.news_at + CRAWL_PATIENCE;
+            require!(moves, "live while slow", "nothing is final since {} ms", self.news_at / MS);
+            return Ok(false);
+        }
+        let lagging = self.runners.iter().find_map(|(id, runner)| match runner.voting_since {
+            None => Some(format!("{id} does not vote")),
+            Some(_) if runner.height < self.height_at_healing + 4 => {
+                Some(format!("{id} finalizes nothing new"))
+            }
+            Some(_) => None,
+        });
+        let unsteady = self.steady_since.is_none().then(|| "too much stake does not vote".to_owned());
+        let Some(missing) = lagging.or(owed).or(unsteady) else {
+            // So that as many blocks are owed a one-round certificate by the end, however long votes may wait.
+            let length = STEADY_RUN + self.plan.longest_vote_wait();
+            return Ok(self.steady_since.is_some_and(|since| now >= since + length));
+        };
+        let is_cornered = self.cornerless_since.is_none()
+            && self.runners.values().all(|runner| self.split.contains(&runner.frontier));
+        if is_cornered && now >= self.plan.heal_at + PATIENCE {
+            return Err(Stop::SplitForGood);
+        }
+        require!(now < self.plan.heal_at + PATIENCE, "live once healed", "{missing}");
+        Ok(false)
+    }
+}

@@ -1,0 +1,260 @@
+//! Small forecasts. They run in simulated time, so they give the same figures on any machine.
+
+use std::path::Path;
+
+use tidewater_scenario::expect::{Bounds, Judged};
+use tidewater_scenario::lie::Lie;
+use tidewater_scenario::{Flags, Machines, Scenario, Step};
+use tidewater_sim::forecast::{self, Forecast, Options};
+
+fn scenario(name: &str) -> Scenario {
+    let scenario = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name));
+    Flags { scenario, validators: Some(20), ..Flags::default() }.scenario().unwrap()
+}
+
+fn play(scenario: Scenario, link_mbit: u32, threads: usize) -> anyhow::Result<Forecast> {
+    let threads = threads.try_into().ok();
+    forecast::run(scenario, &Options { link_mbit: Some(link_mbit), threads, ..Options::default() })
+}
+
+#[test]
+fn a_fifth_leaves_and_returns_alike_on_any_number_of_threads() {
+    let scenario = Scenario {
+        load: Vec::new(),
+        rate: 200.0,
+        seconds: 16.0,
+        ..scenario("forecast-leave-and-return.toml")
+    };
+    let forecast = play(scenario.clone(), 1000, 1).unwrap();
+    assert!(forecast.passed(), "{forecast}");
+    assert_eq!(forecast, play(scenario, 1000, 3).unwrap());
+}
+
+/// Most of these validators are heard only through certificates, which is never so in the simulator's small clusters.
+#[test]
+fn with_collectors_dead_leaders_are_skipped_ahead_and_no_vote_goes_to_all() {
+    let mut scenario = scenario("baseline.toml");
+    (scenario.validators, scenario.rate, scenario.seconds) = (100, 50.0, 30.0);
+    (scenario.crash_percent, scenario.drain_seconds) = (15.0, 3.0);
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.passed() && forecast.honest_leaders_skipped_in_a_row == 0, "{forecast}");
+    let counted = |counter| forecast.to_string().contains(counter);
+    assert!(counted("skipped_ahead") && !counted("collectors_bypassed"), "{forecast}");
+}
+
+#[test]
+fn a_coming_leader_whose_words_are_lost_is_hailed_and_not_skipped_ahead() {
+    let mut scenario = scenario("baseline.toml");
+    (scenario.validators, scenario.rate, scenario.seconds) = (100, 50.0, 15.0);
+    scenario.profile.loss_percent = 25.0;
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.passed() && !forecast.to_string().contains("skipped_ahead"), "{forecast}");
+}
+
+#[test]
+fn links_that_are_too_thin_show() {
+    let scenario = Scenario { rate: 2000.0, seconds: 2.0, drain_seconds: 2.0, ..scenario("baseline.toml") };
+    let ample = play(scenario.clone(), 1000, 1).unwrap();
+    assert!(ample.passed() && (500..900).contains(&ample.p99_ms), "{ample}");
+    let [tight, thin, thinner] = [5, 4, 2].map(|link_mbit| play(scenario.clone(), link_mbit, 1).unwrap());
+    // The p99 is of those that were answered. One in a hundred of the 4,000 that waited out the drain make it longer still.
+    let is_slow = thin.p99_ms > 1500 || thin.unanswered > 40;
+    assert!(tight.p99_ms >= 900 && is_slow && !thinner.passed(), "{tight}{thin}{thinner}");
+}
+
+#[test]
+fn a_minute_after_more_load_than_the_links_carry_all_is_paid_and_waits_are_short_again() {
+    let load = [(10.0, 5000.0), (60.0, 20.0), (10.0, 200.0)].map(|(seconds, rate)| Step { seconds, rate });
+    let scenario = Scenario { load: load.to_vec(), expiry_blocks: 250, ..scenario("baseline.toml") };
+    let forecast = play(scenario, 5, 2).unwrap();
+    let last_p99_ms = forecast.figures["by_step"][2]["p99_ms"].as_f64();
+    assert!(forecast.unanswered == 0 && last_p99_ms.is_some_and(|ms| ms < 1500.0), "{forecast}");
+}
+
+#[test]
+fn empty_forwards_cost_a_leader_nothing() {
+    let scenario = Scenario { validators: 7, seconds: 15.0, ..scenario("empty-forwards.toml") };
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.passed(), "{forecast}");
+}
+
+#[test]
+fn answers_to_liars_hold_up_no_vote() {
+    let mut scenario = Scenario { validators: 40, rate: 100.0, seconds: 30.0, ..scenario("pester.toml") };
+    scenario.tuning.insert("send_datagrams_per_s".into(), 1_333.into());
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.passed(), "{forecast}");
+}
+
+#[test]
+fn a_leader_cannot_leave_the_next_one_behind_its_own_pieces() {
+    let scenario = Scenario { rate: 1000.0, seconds: 20.0, ..scenario("clog.toml") };
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.passed(), "{forecast}");
+}
+
+#[test]
+fn slices_that_only_wait_for_a_busy_link_do_not_bury_it() {
+    let scenario = Scenario { rate: 5000.0, seconds: 10.0, ..scenario("baseline.toml") };
+    let forecast = play(scenario, 28, 1).unwrap();
+    assert!(forecast.passed() && forecast.p99_ms < 2000, "{forecast}");
+}
+
+#[test]
+fn leaders_make_smaller_blocks_for_slow_machines_and_only_for_those() {
+    for (slowdown, throttled) in [(1, false), (50, true)] {
+        let scenario = Scenario { validators: 8, rate: 10_000.0, seconds: 5.0, ..scenario("baseline.toml") };
+        let threads = 1.try_into().ok();
+        let options = Options { slowdown: Some(slowdown), threads, ..Options::default() };
+        let forecast = forecast::run(scenario, &options).unwrap();
+        assert!(forecast.passed(), "{forecast}");
+        assert_eq!(forecast.to_string().contains("blocks_throttled"), throttled, "{forecast}");
+    }
+}
+
+#[test]
+fn long_wires_are_not_taken_for_overload() {
+    let mut scenario = Scenario { validators: 8, rate: 10_000.0, seconds: 5.0, ..scenario("baseline.toml") };
+    scenario.profile.rtt_ms.iter_mut().flatten().for_each(|round_trip| *round_trip += 200.0);
+    let forecast = play(scenario, 1000, 1).unwrap();
+    assert!(forecast.unanswered == 0 && !forecast.to_string().contains("blocks_throttled"), "{forecast}");
+}
+
+#[test]
+fn a_leader_that_waits_for_the_last_moment_forces_a_fetch_and_still_breaks_no_slot() {
+    let forecast =
+        play(Scenario { validators: 9, seconds: 25.0, ..scenario("last-moment.toml") }, 1000, 1).unwrap();
+    let has_bitten = forecast.slot_certified_max_ms > 880 && forecast.to_string().contains("blocks_fetched");
+    assert!(forecast.passed() && has_bitten, "{forecast}");
+}
+
+#[test]
+fn a_leader_that_resigns_only_after_all_have_waited_breaks_no_slot() {
+    let forecast =
+        play(Scenario { validators: 16, seconds: 15.0, ..scenario("loiter.toml") }, 1000, 1).unwrap();
+    let has_bitten = forecast.slot_certified_max_ms > 600 && forecast.to_string().contains("timeouts");
+    assert!(forecast.passed() && has_bitten && forecast.slot_certified_max_ms <= 2000, "{forecast}");
+}
+
+#[test]
+fn an_expectation_is_judged_unless_it_is_of_a_scenario_for_real_runs_and_needs_one() {
+    let passes = |key: &str, max, forecast| {
+        let expect = [(key.to_owned(), Bounds { min: None, max: Some(max) })].into();
+        let scenario = Scenario { rate: 100.0, seconds: 2.0, expect, forecast, ..scenario("baseline.toml") };
+        play(scenario, 1000, 1).unwrap().passed()
+    };
+    assert!(passes("by_step.0.p99_ms", 1000.0, None) && !passes("by_step.0.p99_ms", 400.0, None));
+    assert!(!passes("p99_millis", 1000.0, None));
+    assert!(passes("rss_mb_max", 1.0, None) && !passes("rss_mb_max", 1.0, Some(Machines::default())));
+}
+
+#[test]
+fn a_last_slice_that_waits_for_a_height_to_come_costs_no_slot_and_no_honest_leader() {
+    for (name, validators) in
+        [("false-end.toml", 9), ("last-moment-numbers.toml", 9), ("future-numbers.toml", 10)]
+    {
+        let forecast = play(Scenario { validators, ..scenario(name) }, 1000, 1).unwrap();
+        assert!(forecast.passed() && forecast.to_string().contains("blocks_fetched"), "{name}: {forecast}");
+    }
+}
+
+#[test]
+fn liars_who_relay_two_fifths_of_the_pieces_under_a_cap_cost_neither_room_nor_a_leader() {
+    let scenario = Scenario { validators: 40, seconds: 8.0, ..scenario("mislead-capped.toml") };
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.passed() && forecast.honest_leaders_skipped_in_a_row == 0, "{forecast}");
+    assert!(!forecast.to_string().contains("blocks_throttled"), "{forecast}");
+}
+
+#[test]
+fn false_slices_for_a_whole_window_cost_the_next_leader_one_fetch_and_not_four_in_turn() {
+    let forecast = play(Scenario { validators: 9, ..scenario("rush.toml") }, 1000, 1).unwrap();
+    assert!(forecast.passed() && forecast.to_string().contains("blocks_fetched"), "{forecast}");
+    assert!(forecast.slot_certified_max_ms < 700, "{forecast}");
+}
+
+#[test]
+fn a_block_that_only_the_next_leader_is_shown_keeps_no_transfer_out_of_its_window() {
+    let [mirage, censor] = [Lie::Mirage, Lie::Censor].map(|lie| {
+        let mut scenario = Scenario { validators: 16, seconds: 40.0, ..scenario("mirage.toml") };
+        scenario.groups[0].lie = Some(lie);
+        play(scenario, 1000, 1).unwrap()
+    });
+    assert!(mirage.to_string().contains("blocks_fetched"), "{mirage}");
+    assert!(mirage.p99_ms < censor.p99_ms + 200, "{mirage}{censor}");
+}
+
+#[test]
+fn a_leader_that_starts_early_cannot_bury_the_end_of_the_block_before_its_own() {
+    // Who leads gives the liar its chance in about half of all chains. Each must pass, up to the first in which it strikes.
+    let is_struck = |seed| {
+        let scenario = Scenario { validators: 16, seconds: 15.0, seed, ..scenario("forestall.toml") };
+        let forecast = play(scenario, 1000, 1).unwrap();
+        assert!(forecast.passed() && forecast.slot_certified_max_ms < 600, "{forecast}");
+        forecast.to_string().contains("checks_abandoned")
+    };
+    assert!((1..=16).any(is_struck));
+}
+
+#[test]
+fn the_checks_of_a_skipped_window_cost_the_next_leader_nothing() {
+    let forecast =
+        play(Scenario { validators: 16, seconds: 30.0, ..scenario("bury.toml") }, 1000, 1).unwrap();
+    assert!(forecast.passed() && forecast.to_string().contains("checks_abandoned"), "{forecast}");
+}
+
+#[test]
+fn a_fault_that_it_cannot_play_is_refused() {
+    let error = play(scenario("partitions.toml"), 1000, 1).unwrap_err();
+    assert!(error.to_string().contains("use `run`"), "{error}");
+}
+
+#[test]
+fn a_partition_stops_the_chain_and_is_not_counted_against_it() {
+    let load = vec![Step { seconds: 10.0, rate: 200.0 }];
+    let forecast = play(Scenario { load, ..scenario("forecast-shared-heal.toml") }, 1000, 1).unwrap();
+    assert!(forecast.passed() && forecast.slot_decided_max_ms <= 2000, "{forecast}");
+    assert!(forecast.p99_ms > 6500, "{forecast}");
+}
+
+#[test]
+fn machines_that_are_too_slow_drop_datagrams() {
+    for (rate, drops) in [(100_000, false), (4_000, true)] {
+        let scenario =
+            Scenario { rate: 5000.0, seconds: 2.0, drain_seconds: 1.0, ..scenario("baseline.toml") };
+        let (per_machine, threads) = (Some(5), 1.try_into().ok());
+        let options =
+            Options { per_machine, machine_datagrams_per_s: Some(rate), threads, ..Options::default() };
+        let forecast = forecast::run(scenario, &options).unwrap();
+        assert_eq!(forecast.to_string().contains("Machines dropped"), drops, "{forecast}");
+    }
+}
+
+#[test]
+fn slow_disks_slow_the_chain_and_cost_no_leader_its_window() {
+    for sync_ms in [500, 900] {
+        let scenario = Scenario { validators: 10, rate: 20.0, seconds: 60.0, ..scenario("baseline.toml") };
+        let options = Options { sync_ms: Some(sync_ms), threads: 1.try_into().ok(), ..Options::default() };
+        let forecast = forecast::run(scenario, &options).unwrap();
+        assert!(forecast.unanswered == 0 && forecast.honest_leaders_skipped_in_a_row == 0, "{forecast}");
+    }
+}
+
+#[test]
+fn validators_that_saw_different_leaders_fail_still_make_blocks_final() {
+    let [discord, hiccups] = ["discord.toml", "hiccups.toml"].map(|name| {
+        let scenario = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name));
+        play(Flags { scenario, ..Flags::default() }.scenario().unwrap(), 1000, 1).unwrap()
+    });
+    assert!(discord.passed(), "{discord}");
+    // While its faults last, under 60% of the stake is well. That limit is a known miss, which `suite` shows.
+    let mut others = hiccups.expectations.iter().filter(|it| it.key != "slot_final_max_ms");
+    assert!(hiccups.violations.is_empty() && others.all(Judged::is_met), "{hiccups}");
+}
+
+#[test]
+fn the_backlog_of_a_partition_costs_no_leader_its_window() {
+    let forecast =
+        play(Scenario { validators: 16, seed: 2, ..scenario("forecast-tight-heal.toml") }, 1000, 1).unwrap();
+    assert!(forecast.passed(), "{forecast}");
+}
