@@ -1,50 +1,21 @@
 //! Does for a simulated validator's archivist what the node does for a real one, and plays the clients who ask it.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewater_archive::{self as archive, Archivist, Output, Question, Setup, Volume};
-use tidewater_chain::{BlockId, Finality, Header, Height, Transfer, ValidatorId};
-use tidewater_liars::LyingArchivist;
+use tidewater_archive::{self as archive, Output, Question, Volume};
+use tidewater_chain::{Finality, Header, Height, Transfer};
 use tidewater_scenario::seed;
 use tidewater_validator::{Event, Message};
 
-use super::Micros;
-use super::cluster::Cluster;
+use super::archiver::{Archiver, Errand};
 use super::disk::Disk;
-use super::faults::HostId;
 use super::host::Input;
 use super::oracle::Verdict;
-use super::plan::Plan;
 use super::world::{Happening, World};
-
-/// A disk's shares.
-#[derive(Default, Clone)]
-pub(super) struct Shelf {
-    pub(super) files: BTreeMap<Volume, Vec<u8>>,
-    drafts: BTreeMap<Volume, Vec<u8>>,
-    /// The files that have been spoiled, and not replaced since.
-    pub(super) spoiled: Vec<Volume>,
-}
-
-impl Shelf {
-    pub(super) fn lose_power(&mut self) {
-        self.drafts.clear();
-    }
-
-    /// Flips a bit of one file.
-    pub(super) fn spoil(&mut self, rng: &mut impl Rng) {
-        let sound = self.files.iter_mut().filter(|(volume, _)| !self.spoiled.contains(volume));
-        if let Some((&volume, file)) = sound.choose(rng) {
-            let place = rng.random_range(0..file.len());
-            file[place] ^= 1;
-            self.spoiled.push(volume);
-        }
-    }
-}
+use super::{HostId, Micros};
 
 /// A disk as an archivist sees it.
 struct View<'a> {
@@ -115,39 +86,6 @@ impl archive::Disk for View<'_> {
         self.published.push(volume);
         Ok(())
     }
-}
-
-/// One life of an archivist.
-pub(super) struct Archiver {
-    archivist: Archivist,
-    liar: Option<LyingArchivist>,
-    /// When its next turn is on the agenda.
-    turn_at: Micros,
-    /// By ticket.
-    questions: Vec<Question>,
-}
-
-impl Archiver {
-    pub(super) fn new(plan: &Plan, cluster: &Cluster, me: ValidatorId, life: u32) -> Self {
-        let seed = seed::rng(plan.seed, "archivist", u64::from(life) << 16 | u64::from(me)).random();
-        let (chain, verifier) = (cluster.chain.clone(), cluster.verifier.clone());
-        let lies = plan.lie.is_some() && plan.byzantine.contains(&me);
-        Self {
-            archivist: Archivist::new(Setup { chain, verifier, me, retained: plan.retained(me), seed }),
-            liar: lies.then(|| LyingArchivist::new(plan.seed, me)),
-            turn_at: Micros::MAX,
-            questions: Vec::new(),
-        }
-    }
-}
-
-/// Something for an archivist.
-pub(super) enum Errand {
-    /// Its turn, unless it has had an earlier one since this was planned.
-    Turn(Micros),
-    Message(ValidatorId, archive::Message),
-    Ask(Question),
-    Mend(BlockId),
 }
 
 impl World<'_> {

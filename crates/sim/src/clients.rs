@@ -6,7 +6,7 @@ use tidewater_chain::testing::BALANCE;
 use tidewater_chain::{Address, Height, Payment, Reference, Transfer};
 
 use super::cluster::{ACCOUNTS, Cluster, NEWCOMERS, RICH_ACCOUNTS, SPENDTHRIFT};
-use super::plan::pick;
+use super::pick;
 
 #[derive(Default)]
 pub(super) struct Clients {

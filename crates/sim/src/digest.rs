@@ -6,8 +6,7 @@ use foldhash::quality::FixedState;
 use tidewater_chain::Record;
 use tidewater_validator::Command;
 
-use super::Micros;
-use super::faults::HostId;
+use super::{HostId, Micros};
 
 fn hash(value: impl Hash) -> u64 {
     FixedState::with_seed(0).hash_one(value)

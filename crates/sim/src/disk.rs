@@ -18,7 +18,7 @@ use tidewater_snapshot::{Image, restore};
 use tidewater_store::retention::{self, Leaps, MAX_RECORD_BYTES, Parts};
 use tidewater_validator::{Answer, PROOFS_PER_QUERY, Query};
 
-use super::archive::Shelf;
+use super::shelf::Shelf;
 
 /// What can happen to a disk while its validator is down.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

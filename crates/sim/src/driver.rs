@@ -6,13 +6,12 @@ use rand::Rng;
 use tidewater_chain::ValidatorId;
 use tidewater_validator::{Command, Event, MAX_MESSAGE_BYTES, Message};
 
-use super::archive::Errand;
-use super::faults::HostId;
+use super::archiver::Errand;
 use super::host::Input;
 use super::oracle::{Stop, Verdict, require};
 use super::withholding::Withholding;
 use super::world::{Happening, World};
-use super::{MS, Micros, digest, meter, trace};
+use super::{HostId, MS, Micros, digest, meter, trace};
 
 /// The runs of datagrams that a paused validator's socket holds.
 const SOCKET_RUNS: usize = 300;

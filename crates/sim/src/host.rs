@@ -9,7 +9,7 @@ use tidewater_ledger::Ledger;
 use tidewater_validator::{Event, Machine, Message, Setup, Time, Validator};
 
 use super::Micros;
-use super::archive::{Archiver, Errand};
+use super::archiver::{Archiver, Errand};
 use super::cluster::Cluster;
 use super::disk::Disk;
 use super::plan::Plan;

@@ -1,10 +1,11 @@
 //! The real validator under simulated time, network and disks. `docs/simulator.md` says what it does and checks.
 //!
-//! A seed draws a `plan`. The `world` plays it, the `driver` stands in for the node, and the `oracle` watches. Nothing
-//! else goes in, so a seed replays exactly.
+//! From a seed, `draw` makes a `plan`. The `world` plays it, the `driver` stands in for the node, and the `oracle`
+//! watches. Nothing else goes in, so a seed replays exactly.
 
 mod agenda;
 mod archive;
+mod archiver;
 #[cfg(test)]
 mod attacks;
 mod clients;
@@ -12,19 +13,18 @@ mod cluster;
 mod crypto;
 mod digest;
 mod disk;
+mod draw;
 mod driver;
+mod false_witnesses;
 mod faults;
 pub mod forecast;
 mod host;
-mod join;
 mod meter;
 mod network;
 mod oracle;
 mod paths;
 mod plan;
-mod restore;
-mod schism;
-mod siege;
+mod shelf;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -44,6 +44,8 @@ use cluster::Cluster;
 use oracle::{Stop, Verdict};
 use paths::Paths;
 use plan::Plan;
+use rand::Rng;
+use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 use tidewater_chain::Window;
 use world::World;
@@ -52,6 +54,13 @@ use world::World;
 type Micros = u64;
 const MS: Micros = 1_000;
 const SECOND: Micros = 1_000 * MS;
+
+/// A machine. There is one for each validator, and one more for each twin.
+type HostId = usize;
+
+fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is something to choose")
+}
 
 /// Which seeds to run.
 #[derive(Debug, Clone, clap::Args)]

@@ -3,8 +3,7 @@
 use rand::Rng;
 use tidewater_validator::Message;
 
-use super::faults::HostId;
-use super::{MS, Micros};
+use super::{HostId, MS, Micros};
 
 /// What the network does to datagrams, beyond the time on the wire.
 #[derive(Debug, Clone, Copy, Default)]

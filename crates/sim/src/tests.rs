@@ -42,7 +42,7 @@ fn seeds_that_once_failed_pass() {
 
 #[test]
 fn seeds_with_collectors_pass_and_bypass_them() {
-    let first = plan::FIRST_SEED_WITH_COLLECTORS;
+    let first = draw::FIRST_SEED_WITH_COLLECTORS;
     let summary = play_seeds(first..first + 24, 2, false);
     assert_eq!(summary.failures, BTreeMap::new());
     assert!(summary.paths.has("collectors_bypassed"));
@@ -50,7 +50,7 @@ fn seeds_with_collectors_pass_and_bypass_them() {
 
 #[test]
 fn schisms_pass_and_certify_two_blocks_in_a_slot() {
-    let first = plan::SCHISM_SEEDS.start;
+    let first = draw::SCHISM_SEEDS.start;
     let summary = play_seeds(first..first + 48, 2, false);
     assert_eq!(summary.failures, BTreeMap::new());
     assert!(summary.paths.has("slot: certified with two blocks"));

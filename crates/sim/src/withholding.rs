@@ -10,8 +10,7 @@ use tidewater_chain::{Certificate, SLOTS_PER_WINDOW, Slot, Vote, Window};
 use tidewater_rotor::BlockReply;
 use tidewater_validator::Message;
 
-use super::faults::HostId;
-use super::plan::pick;
+use super::{HostId, pick};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Slots {

@@ -1,28 +1,28 @@
 //! One run: the clock, the agenda, and what the plan and the clients do to the hosts.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use tidewater_chain::{Batch, Transfer};
+use tidewater_chain::{Batch, Header, Slot, Transfer};
 use tidewater_scenario::seed;
 use tidewater_validator::{Command, Event, Phase};
 
 use super::agenda::Agenda;
-use super::archive::Errand;
+use super::archiver::Errand;
 use super::clients::{self, Clients};
 use super::cluster::Cluster;
 use super::disk::Mishap;
-use super::faults::{Fault, HostId};
+use super::faults::Fault;
 use super::host::{Host, Input};
 use super::network::Network;
 use super::oracle::{Oracle, Verdict, require};
 use super::plan::Plan;
-use super::schism::FalseWitnesses;
 use super::withholding::Withholding;
 use super::workers::Workers;
-use super::{MS, Micros, SECOND};
+use super::{HostId, MS, Micros, SECOND};
 
 const REVIEW_INTERVAL: Micros = 250 * MS;
 
@@ -56,7 +56,8 @@ pub(super) struct World<'a> {
     pub(super) ticks: Vec<Micros>,
     pub(super) network: Network,
     pub(super) withholding: Withholding,
-    pub(super) false_witnesses: FalseWitnesses,
+    /// In a schism, the first seal of each slot that has reached each host.
+    pub(super) first_seals: BTreeMap<(HostId, Slot), Header>,
     pub(super) workers: Workers,
     /// The most steps that an honest validator has taken in one event.
     pub(super) most_steps: u64,
@@ -93,7 +94,7 @@ impl<'a> World<'a> {
             hosts,
             rng,
             withholding: Withholding::NOTHING,
-            false_witnesses: FalseWitnesses::default(),
+            first_seals: BTreeMap::new(),
             workers: Workers::default(),
             most_steps: 0,
             oracle: Oracle::new(plan, cluster),

@@ -9,10 +9,11 @@ use tidewater_validator::{Phase, Tuning};
 use super::{blind_oracle, status};
 use crate::cluster::Cluster;
 use crate::disk::Mishap;
-use crate::faults::{Fault, HostId};
-use crate::plan::{Plan, RESTORE_SEEDS};
+use crate::draw::RESTORE_SEEDS;
+use crate::faults::Fault;
+use crate::plan::Plan;
 use crate::world::{Happening, World};
-use crate::{MS, Micros, SECOND, play_seeds};
+use crate::{HostId, MS, Micros, SECOND, play_seeds};
 
 const SEEDS: Range<u64> = 0..12;
 

@@ -3,10 +3,10 @@
 
 use super::status;
 use crate::cluster::Cluster;
-use crate::faults::{Fault, HostId};
+use crate::faults::Fault;
 use crate::plan::Plan;
 use crate::world::World;
-use crate::{MS, Micros, SECOND};
+use crate::{HostId, MS, Micros, SECOND};
 
 /// Without its 12%, the others need those who are unheard.
 const CRASHED: HostId = 3;

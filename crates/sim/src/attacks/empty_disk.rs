@@ -10,13 +10,13 @@ use tidewater_validator::{Command, Event, Message, Recipients};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::{script, status};
-use crate::SECOND;
 use crate::cluster::Cluster;
 use crate::disk::{Disk, Mishap};
-use crate::faults::{Fault, HostId};
+use crate::faults::Fault;
 use crate::host::Input;
 use crate::plan::Plan;
 use crate::world::{Happening, World};
+use crate::{HostId, SECOND};
 
 /// The liar, two that go on and two that are stalled. The forgetful come after them, and the liar's twin is last.
 const STAKES: [Stake; 5] = [19, 20, 19, 20, 20];

@@ -5,10 +5,10 @@ use tidewater_validator::Message;
 
 use super::{script, status};
 use crate::cluster::Cluster;
-use crate::faults::{Fault, HostId};
+use crate::faults::Fault;
 use crate::plan::Plan;
 use crate::world::World;
-use crate::{Micros, SECOND};
+use crate::{HostId, Micros, SECOND};
 
 const JOINER: HostId = 0;
 const RETURNS_AT: Micros = 20 * SECOND;

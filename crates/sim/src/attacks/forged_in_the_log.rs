@@ -11,11 +11,11 @@ use tidewater_validator::{Command, Event, Message, Priority, Recipients, SealedH
 use super::{script, status};
 use crate::cluster::Cluster;
 use crate::crypto::sign_payment;
-use crate::faults::{Fault, HostId};
+use crate::faults::Fault;
 use crate::host::Input;
 use crate::plan::Plan;
 use crate::world::{Happening, World};
-use crate::{MS, SECOND};
+use crate::{HostId, MS, SECOND};
 
 /// The liar, two who restart, and one who stays to bear witness.
 const STAKES: [u64; 4] = [19, 21, 21, 39];

@@ -15,12 +15,12 @@ use tidewater_validator::{Event, Message, SealedHeader};
 
 use super::{script, status};
 use crate::cluster::Cluster;
-use crate::faults::{Fault, HostId};
+use crate::faults::Fault;
 use crate::host::Input;
 use crate::network::Weather;
 use crate::plan::Plan;
 use crate::world::{Happening, World};
-use crate::{MS, Micros, SECOND};
+use crate::{HostId, MS, Micros, SECOND};
 
 /// With 19.5%, 19.5%, 22% and 39%.
 const LIARS: Range<HostId> = 0..3;

@@ -22,7 +22,7 @@ mod thin_archive;
 use tidewater_chain::Vote;
 use tidewater_validator::{Command, Event, Machine, Message, Status, Time, Validator};
 
-use super::faults::HostId;
+use super::HostId;
 use super::world::World;
 
 /// Decides what becomes of each message that a liar's honest self would send.

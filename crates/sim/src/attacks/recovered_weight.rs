@@ -6,10 +6,10 @@ use tidewater_scenario::lie::Lie;
 
 use super::{script, status, withhold};
 use crate::cluster::Cluster;
-use crate::faults::{Fault, HostId};
+use crate::faults::Fault;
 use crate::plan::Plan;
 use crate::world::World;
-use crate::{Micros, SECOND};
+use crate::{HostId, Micros, SECOND};
 
 const LIAR: HostId = 0;
 const PRESENT: [HostId; 3] = [1, 2, 3];

@@ -6,10 +6,10 @@ use tidewater_validator::{Message, Phase, Welcome};
 
 use super::{script, status, withhold};
 use crate::cluster::Cluster;
-use crate::faults::{Fault, HostId};
+use crate::faults::Fault;
 use crate::plan::Plan;
 use crate::world::World;
-use crate::{MS, Micros, SECOND};
+use crate::{HostId, MS, Micros, SECOND};
 
 const CRASHED: HostId = 1;
 const SMALL: HostId = 7;

@@ -7,10 +7,10 @@ use tidewater_validator::{Command, Event, Message, Priority, Recipients};
 
 use super::{blind_oracle, script, status, withhold};
 use crate::cluster::Cluster;
-use crate::faults::{Fault, HostId};
+use crate::faults::Fault;
 use crate::plan::Plan;
 use crate::world::World;
-use crate::{Micros, SECOND};
+use crate::{HostId, Micros, SECOND};
 
 const CRASHED: HostId = 1;
 const SMALL: [HostId; 2] = [4, 5];

@@ -3,10 +3,9 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_distr::Exp1;
-use tidewater_chain::{Height, Payment, Reference, Transfer, ValidatorId};
+use tidewater_chain::{Allocation, Height, Payment, Reference, Transfer, ValidatorId};
 use tidewater_scenario::plan::Plan;
 
-use super::stage::Stage;
 use super::{Nanos, nanos};
 use crate::crypto::sign_payment;
 
@@ -25,11 +24,11 @@ pub(super) fn shares(plan: &Plan, steady: &[ValidatorId]) -> Vec<f64> {
     shares
 }
 
-/// The Poisson arrivals at `host` through all the steps of the load, from `start`.
-pub(super) fn schedule(stage: &Stage, host: ValidatorId, start: Nanos, rng: &mut impl Rng) -> Vec<Nanos> {
+/// The Poisson arrivals of a `share` of the load, through all its steps, from `start`.
+pub(super) fn schedule(plan: &Plan, share: f64, start: Nanos, rng: &mut impl Rng) -> Vec<Nanos> {
     let (mut times, mut end_s) = (Vec::new(), 0.0);
-    for step in stage.plan.scenario.steps() {
-        let (mut at_s, rate) = (end_s, step.rate * stage.load_shares[usize::from(host)]);
+    for step in plan.scenario.steps() {
+        let (mut at_s, rate) = (end_s, step.rate * share);
         end_s += step.seconds;
         let arrivals = std::iter::repeat_with(|| {
             at_s += rng.sample::<f64, _>(Exp1) / rate;
@@ -41,18 +40,18 @@ pub(super) fn schedule(stage: &Stage, host: ValidatorId, start: Nanos, rng: &mut
 }
 
 pub(super) fn transfer(
-    stage: &Stage,
+    allocations: &[Allocation],
     (host, scheduled): (ValidatorId, Nanos),
-    height: Height,
+    expires: Height,
     rng: &mut impl Rng,
 ) -> Transfer {
-    let mut account = || stage.allocations.choose(rng).expect("there are accounts").address;
+    let mut account = || allocations.choose(rng).expect("there are accounts").address;
     sign_payment(Payment {
         sender: account(),
         receiver: account(),
         amount: 1,
         reference: Reference(((u128::from(host) + 1) << 64 | u128::from(scheduled)).to_le_bytes()),
-        expires: height + stage.plan.scenario.expiry_blocks,
+        expires,
     })
 }
 

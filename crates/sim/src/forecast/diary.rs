@@ -161,3 +161,25 @@ impl Diary {
             .any(|&at| killed.map_or(at <= start, |killed| killed < at && at + NOTICE <= start))
     }
 }
+
+/// The most bytes of repair that a validator served in one second: to one peer, and to all.
+pub(super) fn most_served(diaries: &[Diary]) -> (u64, u64) {
+    let mut to_all = BTreeMap::<_, u64>::new();
+    for (id, diary) in diaries.iter().enumerate() {
+        diary
+            .served
+            .iter()
+            .for_each(|((second, _), bytes)| *to_all.entry((id, *second)).or_default() += bytes);
+    }
+    let to_one = diaries.iter().flat_map(|diary| diary.served.values().copied());
+    (to_one.max().unwrap_or(0), to_all.into_values().max().unwrap_or(0))
+}
+
+/// What all validators counted together.
+pub(super) fn counters(diaries: &[Diary]) -> impl Iterator<Item = (&'static str, u64)> {
+    let mut counters = BTreeMap::<_, u64>::new();
+    for (counter, count) in diaries.iter().flat_map(|diary| &diary.counters) {
+        *counters.entry(*counter).or_default() += count;
+    }
+    counters.into_iter().map(|(counter, count)| (counter.name(), count))
+}

@@ -10,7 +10,7 @@ use tidewater_scenario::Step;
 use tidewater_scenario::clock::Micros;
 use tidewater_scenario::fault::Fault;
 
-use super::diary::Diary;
+use super::diary::{Diary, counters};
 use super::slots::{self, Leader, Row};
 use super::stage::Stage;
 use super::{MS, Nanos, SECOND, nanos, received};
@@ -72,7 +72,7 @@ impl Figures<'_> {
             "connected_leaders_skipped_in_a_row": slots::honest_leaders_skipped(self.rows).1,
             "received_bytes_per_transfer": bytes,
             "received_datagrams_per_transfer": datagrams,
-            "counters": super::report::counters(self.diaries).collect::<BTreeMap<_, _>>(),
+            "counters": counters(self.diaries).collect::<BTreeMap<_, _>>(),
         });
         with_latency(figures, &all)
     }

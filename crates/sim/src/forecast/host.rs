@@ -167,7 +167,8 @@ impl<'a> Host<'a> {
         if self.stage.steady.contains(&self.id) {
             self.diary.received =
                 Received::new(start..start + nanos(self.stage.plan.scenario.load_seconds()));
-            for at in clients::schedule(self.stage, self.id, start, &mut self.rng) {
+            let share = self.stage.load_shares[usize::from(self.id)];
+            for at in clients::schedule(&self.stage.plan, share, start, &mut self.rng) {
                 self.orders.add(at + self.stage.wire(self.id, self.id), at);
                 self.diary.offered.push(at);
             }
@@ -212,9 +213,11 @@ impl<'a> Host<'a> {
 
     /// Submits all that is due in one batch, as the node does.
     fn submit(&mut self, process: &mut Process, out: &mut Vec<Departure>) {
-        let height = process.machine.validator().ledger().tip().height;
+        let expires =
+            process.machine.validator().ledger().tip().height + self.stage.plan.scenario.expiry_blocks;
         self.submitted = iter::from_fn(|| self.orders.pop_by(process.core)).map(|(_, it)| it).collect();
-        let transfer = |&at: &Nanos| clients::transfer(self.stage, (self.id, at), height, &mut self.rng);
+        let transfer =
+            |&at: &Nanos| clients::transfer(&self.stage.allocations, (self.id, at), expires, &mut self.rng);
         let batch = Batch::new(&self.stage.chain.id(), self.submitted.iter().map(transfer).collect());
         self.handle(process, Event::Submit { ticket: 0, batch: Arc::new(batch) }, out);
     }

@@ -1,6 +1,5 @@
 //! What a forecast found.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::path::Path;
@@ -11,14 +10,11 @@ use tidewater_rotor::Relays;
 use tidewater_scenario::expect::{self, Judged};
 use tidewater_scenario::{files, stake};
 
-use super::diary::{Diary, Second, Thread, Traffic};
+use super::diary::{Diary, Second, Thread, Traffic, counters, most_served};
 use super::figures::{self, Figures};
-use super::slots::{self, Row, Spread};
+use super::slots::{self, LONGEST_SLOT_MS, Row, Spread};
 use super::stage::Stage;
 use super::{MS, Nanos, SECOND, nanos, received, storm};
-
-/// The promise of two seconds.
-pub(super) const LONGEST_SLOT_MS: u64 = 2_000;
 
 /// The relays that are listed, by their rank in stake.
 const RELAY_RANKS: [usize; 4] = [1, 10, 100, 1000];
@@ -198,28 +194,6 @@ fn restarts(diaries: &[Diary]) -> Option<String> {
     let (count, spread) = (restarts.len(), Spread::of(times()));
     (count > 0)
         .then(|| format!("Of {count} that started again, {} caught up, in {spread} ms.", times().count()))
-}
-
-/// The most bytes of repair that a validator served in one second: to one peer, and to all.
-pub(super) fn most_served(diaries: &[Diary]) -> (u64, u64) {
-    let mut to_all = BTreeMap::<_, u64>::new();
-    for (id, diary) in diaries.iter().enumerate() {
-        diary
-            .served
-            .iter()
-            .for_each(|((second, _), bytes)| *to_all.entry((id, *second)).or_default() += bytes);
-    }
-    let to_one = diaries.iter().flat_map(|diary| diary.served.values().copied());
-    (to_one.max().unwrap_or(0), to_all.into_values().max().unwrap_or(0))
-}
-
-/// What all validators counted together.
-pub(super) fn counters(diaries: &[Diary]) -> impl Iterator<Item = (&'static str, u64)> {
-    let mut counters = BTreeMap::<_, u64>::new();
-    for (counter, count) in diaries.iter().flat_map(|diary| &diary.counters) {
-        *counters.entry(*counter).or_default() += count;
-    }
-    counters.into_iter().map(|(counter, count)| (counter.name(), count))
 }
 
 fn counts(diaries: &[Diary]) -> Vec<String> {

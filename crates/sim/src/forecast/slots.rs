@@ -10,6 +10,9 @@ use super::diary::{Diary, Milestones};
 use super::stage::Stage;
 use super::{MS, Nanos, SECOND, uplink};
 
+/// The promise of two seconds.
+pub(super) const LONGEST_SLOT_MS: u64 = 2_000;
+
 /// The last slots of any run are undecided. One that has waited longer than is promised has stalled.
 const STALL_MS: u64 = 2_000;
 

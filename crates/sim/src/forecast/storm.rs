@@ -4,9 +4,8 @@ use anyhow::{Context, Result};
 use tidewater_chain::{MAX_BLOCK_TRANSFERS, Slot, Window};
 use tidewater_scenario::lie::Lie;
 
-use super::diary::Diary;
-use super::report::{LONGEST_SLOT_MS, most_served};
-use super::slots::{Leader, Row};
+use super::diary::{Diary, most_served};
+use super::slots::{LONGEST_SLOT_MS, Leader, Row};
 use super::stage::Stage;
 
 /// From a withheld block's closing until every honest validator holds it.

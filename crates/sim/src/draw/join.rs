@@ -6,10 +6,11 @@
 use rand::Rng;
 use tidewater_scenario::lie::Lie;
 
-use super::disk::Mishap;
-use super::faults::{self, Fault};
-use super::plan::{Plan, pick};
-use super::{MS, SECOND};
+use super::faults;
+use crate::disk::Mishap;
+use crate::faults::Fault;
+use crate::plan::Plan;
+use crate::{MS, SECOND, pick};
 
 /// In a cluster of a few large stakes, nobody may be small enough to lose its disk.
 const CASTINGS: usize = 8;

@@ -9,11 +9,12 @@ use tidewater_chain::{Stake, ValidatorId};
 use tidewater_scenario::lie::Lie;
 use tidewater_scenario::stake;
 
-use super::disk::Mishap;
-use super::faults::{self, Fault, HostId};
-use super::plan::{Plan, pick};
+use super::faults;
 use super::siege::{hosts_in, mask};
-use super::{MS, Micros, SECOND};
+use crate::disk::Mishap;
+use crate::faults::Fault;
+use crate::plan::Plan;
+use crate::{HostId, MS, Micros, SECOND, pick};
 
 /// Mostly twins, who answer on each side as if the other did not exist.
 const LIES: &[Option<Lie>] = &[None, None, None, Some(Lie::FalseWelcome), Some(Lie::Mix)];

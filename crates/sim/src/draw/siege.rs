@@ -10,11 +10,11 @@ use tidewater_chain::{Stake, ValidatorId};
 use tidewater_scenario::lie::Lie;
 use tidewater_scenario::{seed, stake};
 
-use super::disk::Mishap;
-use super::faults::{Fault, HostId};
-use super::plan::{Plan, pick};
-use super::withholding::Withholding;
-use super::{MS, Micros, SECOND};
+use crate::disk::Mishap;
+use crate::faults::Fault;
+use crate::plan::Plan;
+use crate::withholding::Withholding;
+use crate::{HostId, MS, Micros, SECOND, pick};
 
 /// What liars do besides withholding. Only the last equivocates, and late: across a partition that splits the votes, and the siege is over.
 const LIES: &[Lie] =

@@ -1,0 +1,208 @@
+//! From a seed to its plan. Most seeds have brief faults that fall at random, and the others are of a few aimed kinds.
+
+mod faults;
+mod join;
+mod restore;
+mod schism;
+mod siege;
+
+use std::ops::Range;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tidewater_chain::{DEFAULT_REPLAY_WINDOW, Stake, ValidatorId};
+use tidewater_scenario::lie::Lie;
+use tidewater_scenario::{seed, stake};
+
+use crate::cluster::POOR_BALANCE;
+use crate::faults::Fault;
+use crate::network::Weather;
+use crate::plan::{MAX_VALIDATORS, Plan};
+use crate::wall_clocks::{DAY_MS, Jump, WallClocks};
+use crate::{MS, SECOND, pick};
+
+/// Clusters this small never use the usual number of vote collectors. Some seeds, and all from here on, have so few that
+/// they do, and so few that often all of them are dead or lying.
+pub(crate) const FIRST_SEED_WITH_COLLECTORS: u64 = 1_000_000;
+
+/// One seed in twenty is a [`siege`], and all of these are.
+pub(crate) const SIEGE_SEEDS: Range<u64> = 900_000..FIRST_SEED_WITH_COLLECTORS;
+
+/// In one seed in two hundred a client piles up transfers that cannot be paid, and in all of these.
+const PILE_SEEDS: Range<u64> = 890_000..SIEGE_SEEDS.start;
+
+/// One seed in eight is a [`schism`], and all of these are.
+pub(crate) const SCHISM_SEEDS: Range<u64> = 880_000..PILE_SEEDS.start;
+
+/// One in twenty of the other seeds has a [`restore`], and all of these have.
+pub(crate) const RESTORE_SEEDS: Range<u64> = 870_000..SCHISM_SEEDS.start;
+
+/// In one seed in sixteen all disks are slow, and in all of these.
+const SLOW_DISK_SEEDS: Range<u64> = 860_000..RESTORE_SEEDS.start;
+
+/// One seed in four hundred is a crawl, and all of these are.
+const CRAWL_SEEDS: Range<u64> = 850_000..SLOW_DISK_SEEDS.start;
+
+/// In one in ten of the ordinary seeds a validator [joins](join) from a snapshot, and in all of these.
+pub(crate) const JOIN_SEEDS: Range<u64> = 800_000..810_000;
+
+impl Plan {
+    /// Each choice has a random stream of its own, so that a new one leaves the plans of most seeds as they were.
+    pub(crate) fn draw(seed: u64) -> Self {
+        let mut plan = Self::draw_ordinary(seed);
+        let rng = &mut seed::rng(seed, "siege", 0);
+        let schism_rng = &mut seed::rng(seed, "schism", 0);
+        let restore_rng = &mut seed::rng(seed, "restore", 0);
+        let join_rng = &mut seed::rng(seed, "join", 0);
+        if JOIN_SEEDS.contains(&seed) {
+            plan = join::draw(plan, join_rng);
+        } else if RESTORE_SEEDS.contains(&seed) {
+            plan = restore::draw(plan, restore_rng);
+        } else if (rng.random_ratio(1, 20) && !SCHISM_SEEDS.contains(&seed)) || SIEGE_SEEDS.contains(&seed) {
+            plan = siege::draw(plan, rng);
+        } else if schism_rng.random_ratio(1, 8) || SCHISM_SEEDS.contains(&seed) {
+            plan = schism::draw(plan, schism_rng);
+        } else if restore_rng.random_ratio(1, 20) {
+            plan = restore::draw(plan, restore_rng);
+        } else if join_rng.random_ratio(1, 10) {
+            plan = join::draw(plan, join_rng);
+        }
+        let rng = &mut seed::rng(seed, "crawl", 0);
+        if (rng.random_ratio(1, 400) && !(CRAWL_SEEDS.start..SIEGE_SEEDS.end).contains(&seed))
+            || CRAWL_SEEDS.contains(&seed)
+        {
+            plan = Self::draw_ordinary(seed).into_crawl(rng);
+        }
+        let rng = &mut seed::rng(seed, "large committee", 0);
+        if rng.random_ratio(1, 4) {
+            plan.tuning.longest_short_fan_out = 0;
+            plan.draw_collectors(rng);
+        } else if rng.random_ratio(1, 8)
+            || ((plan.is_siege || plan.is_schism || plan.has_backup()) && seed >= FIRST_SEED_WITH_COLLECTORS)
+        {
+            plan.draw_collectors(rng);
+        }
+        plan.most_spare_blocks = Some(pick(&mut seed::rng(seed, "retention", 0), &[0, 0, 3, 8]));
+        plan.commit_time = pick(&mut seed::rng(seed, "commit time", 0), &[0, 50, 250, 1_000]);
+        let rng = &mut seed::rng(seed, "slow disks", 0);
+        if rng.random_ratio(1, 16) || SLOW_DISK_SEEDS.contains(&seed) {
+            plan.sync_time = pick(rng, &[100, 300, 500, 900]) * MS;
+        }
+        let rng = &mut seed::rng(seed, "pile", 0);
+        if (rng.random_ratio(1, 200) || PILE_SEEDS.contains(&seed)) && !plan.real_signatures {
+            plan.faults.push(faults::draw_pile(&plan, rng));
+        }
+        // A pile that expired at once would cost nothing.
+        if !plan.has_pile() {
+            let windows = [4, 5, 8, 8, 16, 32, DEFAULT_REPLAY_WINDOW, DEFAULT_REPLAY_WINDOW];
+            // Snapshots come every half window.
+            let windows = if plan.is_join { &[8, 16, 16, 24][..] } else { &windows };
+            plan.replay_window = pick(&mut seed::rng(seed, "replay window", 0), windows);
+        }
+        plan.wall_clocks = draw_clocks(&plan, &mut seed::rng(seed, "wall clocks", 0));
+        plan
+    }
+
+    /// Any cluster, with brief faults that fall at random.
+    pub(crate) fn draw_ordinary(seed: u64) -> Self {
+        let rng = &mut seed::rng(seed, "plan", 0);
+        let mut plan = Self::calm(seed, draw_stakes(rng));
+        plan.relay_cap_percent = rng.random_ratio(1, 5).then_some(150);
+        plan.least_balance = pick(&mut seed::rng(seed, "least balance", 0), &[1, 4, 10, POOR_BALANCE]);
+        plan.tuning.skip_ahead = rng.random_ratio(9, 10);
+        plan.tuning.skip_on_equivocation = rng.random_ratio(2, 3);
+        plan.tuning.slice_pieces = pick(rng, &[32, 128]);
+        plan.real_signatures = rng.random_ratio(1, 1000);
+        plan.real_decoding = rng.random_ratio(1, 100);
+        plan.diameter = pick(rng, &[1, 20, 80, 150, 150]) * MS;
+        plan.transfers_per_s = pick(rng, &[0, 2, 4, 10]);
+        // A few runs outlast the longest replay window, and leave validators hundreds of blocks behind.
+        let longest = if rng.random_ratio(1, 50) { 200 } else { pick(rng, &[8, 8, 14, 14, 30]) } * SECOND;
+        plan.heal_at = rng.random_range(3 * SECOND..longest);
+        plan.cast_roles(rng);
+        plan.faults = faults::draw(&plan, rng);
+        if seed >= FIRST_SEED_WITH_COLLECTORS {
+            plan.draw_collectors(rng);
+        }
+        plan
+    }
+
+    fn into_crawl(self, rng: &mut impl Rng) -> Self {
+        let longest_delay = pick(rng, &[2, 3, 5]) * SECOND;
+        let weather = Weather { slow_links_percent: 100, longest_delay, ..Weather::default() };
+        Self {
+            faults: vec![(2 * SECOND, Fault::Weather(weather))],
+            heal_at: rng.random_range(260 * SECOND..320 * SECOND),
+            doomed: Vec::new(),
+            // These cost too much over minutes.
+            real_signatures: false,
+            real_decoding: false,
+            is_crawl: true,
+            ..self
+        }
+    }
+
+    fn draw_collectors(&mut self, rng: &mut impl Rng) {
+        self.tuning.vote_collectors = rng.random_range(1..=((self.stakes.len() as u16 - 1) / 2).max(1));
+    }
+
+    fn cast_roles(&mut self, rng: &mut impl Rng) {
+        let mut free: Vec<_> = (0..self.stakes.len() as ValidatorId).collect();
+        free.shuffle(rng);
+        if rng.random_ratio(2, 3) {
+            self.byzantine = self.take(&mut free, self.under(20));
+        }
+        if !self.byzantine.is_empty() && rng.random_ratio(7, 8) {
+            let mixes = [Lie::Mix, Lie::Mix, Lie::Equivocating, Lie::Withholding, Lie::Fork, Lie::Example44];
+            let choices = if rng.random() { &mixes } else { Lie::drawn() };
+            self.lie = Some(pick(rng, choices));
+        }
+        let mut room = self.most_absent();
+        if rng.random() {
+            self.forgetful = self.take(&mut free, pick(rng, &[room, room / 2]));
+            room -= self.stake_of(&self.forgetful);
+        }
+        if rng.random_ratio(2, 5) {
+            self.doomed = self.take(&mut free, room);
+        }
+    }
+
+    fn take(&self, free: &mut Vec<ValidatorId>, mut room: Stake) -> Vec<ValidatorId> {
+        let fits = |id: &mut ValidatorId| {
+            room.checked_sub(self.stakes[usize::from(*id)]).inspect(|&left| room = left).is_some()
+        };
+        free.extract_if(.., fits).collect()
+    }
+}
+
+/// Mostly percentages, so that sums often land exactly on a threshold.
+fn draw_stakes(rng: &mut impl Rng) -> Vec<Stake> {
+    let count = match rng.random_range(0..100) {
+        0 => rng.random_range(1..=3),
+        1 => rng.random_range(11..=MAX_VALIDATORS),
+        2..30 => rng.random_range(7..=10),
+        _ => rng.random_range(4..=6),
+    };
+    let weights: Vec<f64> = (0..count).map(|_| rng.random_range(1.0..5.0)).collect();
+    match rng.random_range(0..8) {
+        0 => vec![1; count],
+        1 => stake::zipf(1_000_000, count as u64, 1.0),
+        2..5 if count >= 4 => [vec![19, 20], stake::apportion(61, &weights[2..])].concat(),
+        _ => stake::apportion(100, &weights),
+    }
+}
+
+/// In half the seeds, a few of the clocks or all are wrong, and jump.
+fn draw_clocks(plan: &Plan, rng: &mut impl Rng) -> WallClocks {
+    let errors = [300, 5_000, DAY_MS, 365 * DAY_MS, i64::MAX];
+    let (wrong_percent, mut jumps) = (pick(rng, &[0, 0, 0, 15, 50, 100]), Vec::new());
+    for host in 0..plan.hosts().len() {
+        let count = if rng.random_ratio(wrong_percent, 100) { rng.random_range(1..=4) } else { 0 };
+        for jump in 0..count {
+            let at = if jump == 0 { 0 } else { rng.random_range(0..2 * plan.heal_at) };
+            jumps.push(Jump { at, host, ahead_ms: pick(rng, &errors) * pick(rng, &[-1, 1]) });
+        }
+    }
+    jumps.sort_by_key(|jump| jump.at);
+    WallClocks { late_launch_ms: pick(rng, &[0, 0, 3_000, DAY_MS as u64]), jumps }
+}

@@ -1,0 +1,32 @@
+//! The archive's files on a simulated disk.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use tidewater_archive::Volume;
+
+/// A disk's shares.
+#[derive(Default, Clone)]
+pub(super) struct Shelf {
+    pub(super) files: BTreeMap<Volume, Vec<u8>>,
+    pub(super) drafts: BTreeMap<Volume, Vec<u8>>,
+    /// The files that have been spoiled, and not replaced since.
+    pub(super) spoiled: Vec<Volume>,
+}
+
+impl Shelf {
+    pub(super) fn lose_power(&mut self) {
+        self.drafts.clear();
+    }
+
+    /// Flips a bit of one file.
+    pub(super) fn spoil(&mut self, rng: &mut impl Rng) {
+        let sound = self.files.iter_mut().filter(|(volume, _)| !self.spoiled.contains(volume));
+        if let Some((&volume, file)) = sound.choose(rng) {
+            let place = rng.random_range(0..file.len());
+            file[place] ^= 1;
+            self.spoiled.push(volume);
+        }
+    }
+}
