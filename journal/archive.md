@@ -21,7 +21,7 @@ a volume was held, and a validator that falls behind cannot drop on the strength
 
 | choice | why not the other |
 |---|---|
-| A volume is coded as soon as it is ripe, not as it leaves the retention | Its blocks are still in the page cache, operators who retain more hold nobody up, and stragglers have a day. The price is that the cost shows from the first minute. |
+| A volume is coded at once, not as it leaves the retention | Its blocks are still in the page cache, operators who retain more hold nobody up, and stragglers have a day. The price is that the cost shows from the first minute. |
 | Stripes of about a block | One code over a volume would make one block cost 245 MB to read. One stripe for each block would make an empty block cost 1,200 hashes. |
 | A Merkle path for each cell | A path for each datagram would be a third of it, and one for each piece as much on the disk. A cell has one sender, so a bad one still names its liar. |
 | Certificates stay whole at every validator | They differ between validators, so they cannot be coded to one root. Keeping one for each volume would save 23 GB a year of 700, but old receipts would carry up to 63 headers, and one-round certificates would be lost. |
@@ -30,6 +30,22 @@ a volume was held, and a validator that falls behind cannot drop on the strength
 | The disk is lent through a trait, not driven by events | The archivist has a thread to itself, so it may wait for the disk. That spared a state for each read, and the simulator still runs the same code. |
 
 Not built: a two-dimensional code, with which a lost share costs about its own size to remake, and not the whole history. At 40% in each direction it takes well over three times the history.
+
+## The blocks just below a snapshot
+
+A volume was first coded 32 blocks after its last, when no better certificate could come for it. Snapshots were built apart from that, and are certified within a second or two.
+So one who leapt to a fresh snapshot had no way to the blocks just below it: 13 s of waiting, and at full load 15 s of coding. That broke promise 3 in 33 seeds of 100,000.
+
+| way | |
+|---|---|
+| fetch such blocks whole from peers | The headers and the blocks prove themselves. But an old transfer is found by the index, and without it the search is 245 MB. Peers would have to look ids up for others, and a fifth of the stake say "not here". That is a second archive, for a few seconds in a validator's life. |
+| attest to a snapshot only once its volumes are coded | Every join would have 70 more blocks to fetch, and it has no time to spare. Proofs of balances would be half a minute older. |
+| say `catching_up` meanwhile | Another name for the same miss. |
+| code a volume as soon as it is complete | That leaves the 15 s. |
+| **code it as its blocks become final** | Only the index is left at the end, which is a twentieth. The wait and its constant are gone, and the work is spread evenly. **Chosen.** |
+
+It took two more changes. The snapshots' interval is rounded to whole volumes. And a better certificate may now come after the share is written, so the log's are served while it has them, and put into the share before
+the blocks go. That copies the file. Coding the volume again would have been less code, but liars who hold back a vote could then have had every volume coded twice, which is more than the coder's budget.
 
 ## What it costs
 

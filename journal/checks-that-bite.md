@@ -61,12 +61,11 @@ close most of what is left, but it adds datagrams when they are already late.
 ## What seeds still find
 
 On 01fc009, 30,000 fresh seeds from 30100000 on passed, and 1,200 sieges and 1,000 joins. The oracle then stopped taking `unavailable` for an answer, and on 520d920, 33 of the 100,000 from 40000000 on failed for that.
-Three kinds are **open**, and no check excuses them.
+Those are mended, below. Two kinds are **open**, and no check excuses them.
 
 | seeds | fail | cause | what stands in the way |
 |---|---|---|---|
 | 6217013 on 366e4aa; 20210410, 21053697 and eight more on d0c773a; 30011625 on 7bc0931 | two seconds | A fault that spared pings lasted a minute or more, so timeouts had grown, and stayed so after the heal. The first and the last were traced; in the last, all seals were lost for two minutes. The others were picked from two million for such faults and a liar, which makes about one in 200,000. | It is [the heal that is not seen](../docs/promises.md#the-fine-print). Most come within a window or two of the heal, so shrinking faster would not do. Growing only when something is seen to come late would make the rule behind all short cuts rest on one of them. |
-| 40000354, 40026342 and 31 more on 520d920 | archived answers | All 33 have a leap to a snapshot. We read one: the block lay just below the snapshot, in a volume that nobody had coded yet, for that waits 32 blocks. | Peers hold those blocks whole, and the snapshot's header names its ancestors. The one who leaps should fetch them, or not answer before their volume is coded. Neither is built. |
 | 566330 on fcc89c4 | no conflict | All lost power, and one came back on an old disk. A copy of its lost votes was still in the network, and reached a peer half a second after that peer had answered. | The copy may come later than any wait. It is within [the exact assumption](../docs/restarts.md#the-exact-assumption), but the oracle is stricter. 4a0b19e had it excuse this and a silent fifth, and ffd0585 took that back. |
 
 ## What seeds found, and what mended it
@@ -83,6 +82,7 @@ little. Each mend but the leap's has a test that aims at its cause.
 | 30005044 | live once healed | So many had leapt that under 40% had shares of the early volumes, so nobody could drop them. | [A stripe can be fetched whole](../docs/archive.md#rebuilding). |
 | 30007862, 30009552, 30009940 | live once healed | Shares were remade one volume at a time, at several round trips each. With volumes of one block that was slower than the oracle's patience. | Up to 24 small volumes are sent for ahead. |
 | 30009975 | live once healed | A validator with a slow disk is always short of room, and so never remade a share. Its peers' disks would have filled. | It remakes at an eighth of the pace. |
+| 40000354, 40026342 and 31 more on 520d920 | archived answers | A validator had leapt to a snapshot, and was asked about a block just below it, in a volume that nobody had coded yet. | [A volume is coded as its blocks become final](archive.md#the-blocks-just-below-a-snapshot). |
 
 ## Limits that scenarios still miss
 

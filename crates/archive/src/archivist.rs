@@ -57,7 +57,8 @@ enum Asker {
 struct Parts {
     library: Library,
     server: Server,
-    /// One makes shares of the volumes of which we hold blocks, oldest first. The other remakes the rest, newest first.
+    /// One makes shares of the volumes of which we hold blocks, oldest first, and then of the open one. The other remakes
+    /// the rest, newest first.
     coder: Maker,
     mender: Maker,
     feeder: Feeder,
@@ -186,17 +187,17 @@ impl Parts {
         self.feeder.feed(cx, &mut self.library);
         self.pursue_inquiries(cx);
         self.make_shares(cx)?;
-        let has_dropped = self.drop_oldest(cx);
+        let has_dropped = self.drop_oldest(cx)?;
         self.library.shelf.scrub(cx);
         self.library.sweep(cx.now);
         self.server.sweep(cx.now);
         if self.library.pump(cx) || has_dropped {
             return Ok(cx.now);
         }
-        let is_making = self.coder.volume().is_some() || !self.library.shelf.lacking().is_empty();
+        let is_making = !self.library.shelf.lacking().is_empty();
         let is_busy = is_surveying || is_making || self.library.is_busy() || cx.outlook.is_behind;
-        let scrub_at = Some(self.library.shelf.scrub_at()).filter(|&at| at > cx.now).unwrap_or(Time::MAX);
-        Ok(scrub_at.min(cx.now + if is_busy { BUSY_TICK } else { IDLE_TICK }))
+        let due = [self.library.shelf.scrub_at(), self.coder.next_at()].into_iter().filter(|&at| at > cx.now);
+        Ok(due.fold(cx.now + if is_busy { BUSY_TICK } else { IDLE_TICK }, Time::min))
     }
 
     fn pursue_inquiries(&mut self, cx: &mut Context) {
@@ -217,14 +218,14 @@ impl Parts {
     fn make_shares(&mut self, cx: &mut Context) -> io::Result<()> {
         let (oldest, whole) = (cx.terms.volume_of(self.first), cx.terms.volume_of(cx.disk.first()));
         let (lacking, taken) = (self.library.shelf.lacking(), self.mender.volume());
-        self.coder.offer(cx.now, |last| {
+        self.coder.offer(cx, Some(cx.open_volume()), |cx, last| {
             let from = last.map_or(oldest, |last| oldest.max(last + 1));
             next_held(cx, lacking, from, taken)
-        });
+        })?;
         let taken = self.coder.volume();
-        self.mender.offer(cx.now, |last| {
+        self.mender.offer(cx, None, |_, last| {
             lacking.range(..last.unwrap_or(whole).min(whole)).copied().rfind(|&volume| Some(volume) != taken)
-        });
+        })?;
         self.coder.step(cx, &mut self.library)?;
         if !cx.outlook.is_behind {
             self.send_ahead(cx);
@@ -250,13 +251,13 @@ impl Parts {
 
     /// Drops the oldest volume's blocks if they are past the retention, and 80% of the stake says that it holds its share
     /// of the very cells that we made. Says whether it did.
-    fn drop_oldest(&mut self, cx: &mut Context) -> bool {
+    fn drop_oldest(&mut self, cx: &mut Context) -> io::Result<bool> {
         let (terms, volume) = (cx.terms, cx.terms.volume_of(self.first));
         let last = *terms.heights(volume).end();
         if last.saturating_add(terms.retained) > cx.disk.tip() {
-            return false;
+            return Ok(false);
         }
-        let Some(ours) = self.library.shelf.word(cx, volume).share else { return false };
+        let Some(ours) = self.library.shelf.word(cx, volume).share else { return Ok(false) };
         let is_left_behind = self.first < cx.disk.base();
         let roll = self.library.roll(cx, volume);
         let holding = terms.committee().stake(terms.me) + roll.stake(terms, |word| word.share == Some(ours));
@@ -265,15 +266,16 @@ impl Parts {
         if terms.committee().reaches(holding, HOLDING_PERCENT)
             || (is_left_behind && terms.committee().reaches(dropped, quorum::SOME_HONEST))
         {
+            self.library.shelf.update(cx, volume)?;
             self.first = last + 1;
             cx.out.push(Output::DropBelow(self.first));
-            return true;
+            return Ok(true);
         }
         // A fault of our own memory while we coded.
         if roll.attested(terms).is_some_and(|theirs| theirs != ours) {
             self.library.shelf.condemn(cx, volume);
         }
-        false
+        Ok(false)
     }
 }
 

@@ -134,9 +134,11 @@ pub(crate) struct Catalogue {
     pub(crate) certificates: Vec<Option<Finality>>,
 }
 
+const BEST_RANK: u8 = 2;
+
 /// One round is better than two, and two than none.
 fn rank(finality: &Option<Finality>) -> u8 {
-    finality.as_ref().map_or(0, |it| if matches!(it, Finality::OneRound(_)) { 2 } else { 1 })
+    finality.as_ref().map_or(0, |it| if matches!(it, Finality::OneRound(_)) { BEST_RANK } else { 1 })
 }
 
 impl Catalogue {
@@ -149,9 +151,23 @@ impl Catalogue {
         (self.manifest.headers[place], self.certificates[place].clone())
     }
 
+    /// With any better certificates that our log has by now.
+    pub(crate) fn updated(&self, disk: &dyn Disk) -> Self {
+        let mut updated = self.clone();
+        for (held, header) in updated.certificates.iter_mut().zip(&self.manifest.headers) {
+            if rank(held) < BEST_RANK
+                && let Some((_, logged)) = disk.entry(header.height)
+                && rank(&logged) > rank(held)
+            {
+                *held = logged;
+            }
+        }
+        updated
+    }
+
     /// Whether no other copy could add to it.
     pub(crate) fn is_best(&self) -> bool {
-        self.certificates.iter().all(|it| matches!(it, Some(Finality::OneRound(_))))
+        self.certificates.iter().all(|it| rank(it) == BEST_RANK)
     }
 
     /// Takes those of a peer's certificates that are better than ours. Says no at the first that is forged.

@@ -13,7 +13,8 @@ use crate::{Code, Counter, Custody, Disk, Message, Outlook, Output};
 /// Volume `v` holds the blocks from height `v * volume_blocks + 1` on.
 pub type Volume = u64;
 
-/// How many blocks make a volume of `chain`. With a quarter of the replay window, a transfer lies in one of five.
+/// How many blocks make a volume of `chain`. With a quarter of the replay window, a transfer lies in one of five,
+/// and every snapshot is of a volume's last block.
 pub fn volume_blocks(chain: &Chain) -> Height {
     (chain.replay_window() / 4).clamp(1, MAX_VOLUME_BLOCKS)
 }
@@ -66,6 +67,11 @@ impl Context<'_> {
         let first = self.disk.first();
         let left = self.disk.left_behind().into_iter().find(|blocks| blocks.end > height);
         left.map_or(first, |blocks| blocks.start).max(height)
+    }
+
+    /// The volume that the next final block belongs to. All before it are complete.
+    pub(crate) fn open_volume(&self) -> Volume {
+        self.terms.volume_of(self.disk.tip() + 1)
     }
 
     pub(crate) fn custody(&self, volume: Volume) -> Custody {

@@ -1,6 +1,9 @@
 //! Making our share of a volume, a stripe at a time. What our log has comes from there, and the rest from peers.
 //!
 //! All cells are coded and hashed though only ours is kept, for each validator works the root out for itself.
+//!
+//! The open volume is coded as its blocks become final. So its shares are there a moment after its last block, and one
+//! who leaps to that block can answer for all before it.
 
 use std::io;
 use std::ops::Range;
@@ -8,22 +11,26 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_chain::merkle::Tree;
-use tidewater_chain::{Finality, Hash, Header};
+use tidewater_chain::{Finality, Hash, Header, Height};
 use tidewater_rotor::Time;
 
-use crate::catalogue::{Catalogue, Manifest, block_stripes, decode_transfers, read_stripe};
+use crate::catalogue::{Catalogue, Manifest, block_stripes, bytes_of, decode_transfers, read_stripe};
 use crate::context::Context;
 use crate::index::{self, Key};
 use crate::library::Library;
-use crate::policy::{PATIENCE, REQUEST_COST_BYTES, STRIPE_KEYS, time_for};
+use crate::policy::{PATIENCE, REQUEST_COST_BYTES, STRIPE_BYTES, STRIPE_KEYS, time_for};
 use crate::shelf::Label;
 use crate::{Counter, Volume};
 
 /// A share in the making.
+#[derive(Default)]
 struct Draft {
     volume: Volume,
     headers: Vec<Header>,
     certificates: Vec<Option<Finality>>,
+    /// Whether those are all of the volume's.
+    is_complete: bool,
+    /// The stripes of blocks that no later block can join.
     stripes: Vec<Range<usize>>,
     keys: Vec<Key>,
     /// For each stripe so far, the leaf of each validator's cell.
@@ -32,26 +39,31 @@ struct Draft {
 }
 
 impl Draft {
-    fn begin(cx: &mut Context, library: &mut Library, volume: Volume) -> Option<Self> {
-        let own: Option<(Vec<_>, Vec<_>)> =
-            cx.terms.heights(volume).map(|height| cx.disk.entry(height)).collect();
-        let is_from_peers = own.is_none();
-        let (headers, certificates) = own.or_else(|| {
-            let Catalogue { manifest, certificates } = Arc::unwrap_or_clone(library.catalogue(cx, volume)?);
-            Some((manifest.headers, certificates))
-        })?;
-        let (stripes, keys, leaves) = (block_stripes(&headers), Vec::new(), Vec::new());
-        Some(Self { volume, headers, certificates, stripes, keys, leaves, is_from_peers })
+    /// Takes in the headers of the volume's blocks that are final by now.
+    fn extend(&mut self, cx: &mut Context, library: &mut Library) -> Option<()> {
+        let (first, last) = cx.terms.heights(self.volume).into_inner();
+        let new = first + self.headers.len() as Height..=last.min(cx.disk.tip());
+        if let Some(own) = new.map(|height| cx.disk.entry(height)).collect::<Option<(Vec<_>, Vec<_>)>>() {
+            self.headers.extend(own.0);
+            self.certificates.extend(own.1);
+        } else {
+            let Catalogue { manifest, certificates } =
+                Arc::unwrap_or_clone(library.catalogue(cx, self.volume)?);
+            (self.headers, self.certificates, self.is_from_peers) = (manifest.headers, certificates, true);
+        }
+        self.is_complete = self.headers.last()?.height == last;
+        self.stripes = block_stripes(&self.headers);
+        self.stripes.pop_if(|it| !self.is_complete && bytes_of(&self.headers[it.clone()]) < STRIPE_BYTES);
+        Some(())
     }
 
     fn is_done(&self) -> bool {
-        self.leaves.len() == self.stripes.len() + self.keys.len().div_ceil(STRIPE_KEYS)
+        self.is_complete && self.leaves.len() == self.stripes.len() + self.keys.len().div_ceil(STRIPE_KEYS)
     }
 
     fn next_stripe(&mut self, cx: &mut Context, library: &mut Library) -> Option<Bytes> {
         let Some(places) = self.stripes.get(self.leaves.len()).cloned() else {
-            let keys = self.keys.chunks(STRIPE_KEYS).nth(self.leaves.len() - self.stripes.len())?;
-            return Some(index::encode(keys).into());
+            return self.is_complete.then(|| self.next_keys()).flatten();
         };
         let own =
             (!self.is_from_peers).then(|| read_stripe(cx.disk, &self.headers[places.clone()])).flatten();
@@ -63,11 +75,17 @@ impl Draft {
             let of_block = transfers.by_ref().take(self.headers[place].transfers as usize);
             self.keys.extend(of_block.map(|transfer| index::key(&transfer.id(&chain_id), place as u8)));
         }
-        if self.leaves.len() + 1 == self.stripes.len() {
-            self.keys.sort_unstable();
-        }
         drop(transfers);
         Some(stripe)
+    }
+
+    /// The next stripe of the index.
+    fn next_keys(&mut self) -> Option<Bytes> {
+        let coded = self.leaves.len() - self.stripes.len();
+        if coded == 0 {
+            self.keys.sort_unstable();
+        }
+        Some(index::encode(self.keys.chunks(STRIPE_KEYS).nth(coded)?).into())
     }
 
     fn into_label(self, cx: &Context) -> Label {
@@ -77,7 +95,7 @@ impl Draft {
         let (tree, leaves) = (Tree::new(&roots), of_holder(cx.terms.me));
         let first_keys = self.keys.iter().copied().step_by(STRIPE_KEYS).collect();
         let manifest = Manifest { headers: self.headers, first_keys, root: tree.root() };
-        let catalogue = Arc::new(Catalogue { manifest, certificates: self.certificates });
+        let catalogue = Arc::new(Catalogue { manifest, certificates: self.certificates }.updated(cx.disk));
         Label { catalogue, leaves, path: tree.path(cx.terms.me.into()) }
     }
 }
@@ -91,7 +109,6 @@ fn messages_to_all(cx: &Context) -> usize {
 pub(crate) struct Maker {
     /// Bytes of history a second.
     rate: u64,
-    volume: Option<Volume>,
     draft: Option<Draft>,
     /// The last volume that it took up, so that one which cannot be made holds up no other.
     last: Option<Volume>,
@@ -101,33 +118,48 @@ pub(crate) struct Maker {
 
 impl Maker {
     pub(crate) fn new(rate: u64) -> Self {
-        Self { rate, volume: None, draft: None, last: None, next_at: Time::ZERO, gives_up_at: Time::ZERO }
+        Self { rate, draft: None, last: None, next_at: Time::ZERO, gives_up_at: Time::ZERO }
     }
 
     /// The volume in hand.
     pub(crate) fn volume(&self) -> Option<Volume> {
-        self.volume
+        self.draft.as_ref().map(|draft| draft.volume)
     }
 
-    /// If it has nothing in hand, takes up the one of `candidates` that follows its last, or else the first.
-    pub(crate) fn offer(&mut self, now: Time, mut candidates: impl FnMut(Option<Volume>) -> Option<Volume>) {
-        if self.volume.is_none() && now >= self.next_at {
-            self.volume = candidates(self.last).or_else(|| candidates(None));
-            (self.last, self.gives_up_at) = (self.volume, now + PATIENCE);
+    /// When it has rested from its last stripe.
+    pub(crate) fn next_at(&self) -> Time {
+        self.next_at
+    }
+
+    /// If it has nothing in hand, or has made no headway for long, takes up the one of `candidates` that follows its last,
+    /// or else the first, or else the `open` volume. If that is the one in hand, nothing is lost.
+    pub(crate) fn offer(
+        &mut self,
+        cx: &mut Context,
+        open: Option<Volume>,
+        mut candidates: impl FnMut(&Context, Option<Volume>) -> Option<Volume>,
+    ) -> io::Result<()> {
+        if cx.now < if self.draft.is_some() { self.gives_up_at } else { self.next_at } {
+            return Ok(());
         }
+        let next = candidates(cx, self.last).or_else(|| candidates(cx, None)).or(open);
+        (self.last, self.gives_up_at) = (next, cx.now + PATIENCE);
+        if let Some(draft) = self.draft.take_if(|draft| Some(draft.volume) != next || next != open) {
+            cx.disk.discard(draft.volume)?;
+        }
+        self.draft = self.draft.take().or(next.map(|volume| Draft { volume, ..Draft::default() }));
+        Ok(())
     }
 
     /// Codes one stripe, if it is time and the stripe is here.
     pub(crate) fn step(&mut self, cx: &mut Context, library: &mut Library) -> io::Result<()> {
-        let Some(volume) = self.volume.filter(|_| cx.now >= self.next_at) else { return Ok(()) };
-        if self.draft.is_none() {
-            self.draft = Draft::begin(cx, library, volume);
+        let Some(draft) = self.draft.as_mut().filter(|_| cx.now >= self.next_at) else { return Ok(()) };
+        if !draft.is_complete {
+            draft.extend(cx, library);
         }
-        if let Some(draft) = self.draft.as_mut().filter(|draft| !draft.is_done())
-            && let Some(stripe) = draft.next_stripe(cx, library)
-        {
+        if let Some(stripe) = draft.next_stripe(cx, library) {
             let (cell, leaves) = cx.terms.code.encode(&stripe, cx.terms.me);
-            cx.disk.append(volume, &cell)?;
+            cx.disk.append(draft.volume, &cell)?;
             draft.leaves.push(leaves);
             // Remaking yields to live blocks but never stops, for peers may be unable to drop theirs without it.
             let cost =
@@ -135,13 +167,10 @@ impl Maker {
             self.rest(cx, cost);
         }
         if let Some(draft) = self.draft.take_if(|draft| draft.is_done()) {
+            cx.count(Counter::SharesMade, 1);
             cx.count(Counter::SharesRemade, usize::from(draft.is_from_peers));
-            library.shelf.put(cx, volume, &draft.into_label(cx))?;
-            self.volume = None;
+            library.shelf.put(cx, draft.volume, &draft.into_label(cx))?;
             self.rest(cx, messages_to_all(cx));
-        } else if cx.now >= self.gives_up_at {
-            (self.volume, self.draft) = (None, None);
-            cx.disk.discard(volume)?;
         }
         Ok(())
     }

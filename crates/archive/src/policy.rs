@@ -25,9 +25,6 @@ pub(crate) const HOLDING_PERCENT: u64 = 80;
 /// A day of blocks at 400 ms.
 pub const DEFAULT_RETAINED_BLOCKS: Height = 216_000;
 
-/// A volume is coded this many blocks after its last, when no better certificate can come for it.
-pub(crate) const RIPE_BLOCKS: Height = 32;
-
 /// How often the archivist looks around, with work in hand and without.
 pub(crate) const BUSY_TICK: Duration = Duration::from_millis(20);
 pub(crate) const IDLE_TICK: Duration = Duration::from_millis(200);

@@ -15,7 +15,7 @@ use tidewater_rotor::Time;
 
 use crate::catalogue::{Catalogue, Pattern};
 use crate::context::Context;
-use crate::policy::{MAX_CATALOGUE_BYTES, RIPE_BLOCKS, SCRUB_RATE, SCRUB_SPEEDUP, time_for};
+use crate::policy::{MAX_CATALOGUE_BYTES, SCRUB_RATE, SCRUB_SPEEDUP, time_for};
 use crate::{Counter, Volume, Word, volume_blocks};
 
 const CACHED_LABELS: usize = 32;
@@ -127,17 +127,36 @@ impl Shelf {
         cx.disk.publish(volume)?;
         self.cached.retain(|(cached, _)| *cached != volume);
         self.lacking.remove(&volume);
-        cx.count(Counter::SharesMade, 1);
         Ok(())
     }
 
-    /// Looks for some more of the volumes that are ripe. Says whether any are left.
+    /// Writes a share again if our log has better certificates than its label, as it may for the volume's last blocks.
+    pub(crate) fn update(&mut self, cx: &mut Context, volume: Volume) -> io::Result<()> {
+        let Some(share) = self.share(cx, volume) else { return Ok(()) };
+        let Label { catalogue, leaves, path } = &share.label;
+        let updated = Arc::new(catalogue.updated(cx.disk));
+        if updated == *catalogue {
+            return Ok(());
+        }
+        let mut offset = 0;
+        for length in catalogue.manifest.lengths() {
+            let size = cx.terms.code.cell_bytes(cx.terms.me, length);
+            let mut cell = cx.disk.read(volume, offset, size);
+            // What cannot be read is damage like any other, which the scrub finds.
+            cell.resize(size, 0);
+            cx.disk.append(volume, &cell)?;
+            offset += size as u64;
+        }
+        self.put(cx, volume, &Label { catalogue: updated, leaves: leaves.clone(), path: path.clone() })
+    }
+
+    /// Looks for some more of the volumes that are complete. Says whether any are left.
     pub(crate) fn survey(&mut self, cx: &Context) -> bool {
-        let ripe = cx.terms.volume_of(cx.disk.tip().saturating_sub(RIPE_BLOCKS.min(cx.terms.retained)) + 1);
-        let step = self.surveyed..ripe.min(self.surveyed + SURVEY_STEP);
+        let open = cx.open_volume();
+        let step = self.surveyed..open.min(self.surveyed + SURVEY_STEP);
         self.surveyed = self.surveyed.max(step.end);
         self.lacking.extend(step.filter(|&volume| cx.disk.size(volume) == 0));
-        self.surveyed < ripe
+        self.surveyed < open
     }
 
     /// Checks the next cell, if it is time. It begins anywhere, so that restarts spare no part of the shelf.

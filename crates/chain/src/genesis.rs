@@ -331,8 +331,9 @@ impl Chain {
     }
 
     /// Validators certify a snapshot at every height that is a multiple of this: half the replay window, within bounds.
+    /// It is rounded down to a whole number of the archive's volumes, which are a quarter of that window.
     pub fn snapshot_blocks(&self) -> Height {
-        (self.replay_window() / 2).clamp(*SNAPSHOT_INTERVALS.start(), *SNAPSHOT_INTERVALS.end())
+        (self.replay_window() / 4 * 2).clamp(*SNAPSHOT_INTERVALS.start(), *SNAPSHOT_INTERVALS.end())
     }
 
     /// How many blocks could hold any one transfer. See [`Parameters::replay_window`].

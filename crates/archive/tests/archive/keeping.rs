@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_archive::{Answer, Message, Parcel, Question};
-use tidewater_chain::{Hash, Height};
+use tidewater_archive::{Answer, Message, Parcel, Question, volume_blocks};
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Chain, Hash, Height};
 
 use crate::world::{WINDOW, World};
 
@@ -100,6 +101,53 @@ fn blocks_from_before_a_leap_go_once_an_honest_peer_has_dropped_them_and_not_on_
     assert_eq!(world.members[3].disk.left_behind, None, "though four fifths will never hold shares again");
 }
 
+/// Coded only once it was complete, this volume would take a second more.
+#[test]
+fn one_who_leaps_to_the_last_final_block_answers_for_all_before_it_at_once() {
+    let mut world = World::new(&STAKES, &[24_000; 4]);
+    for tip in 1..=4 {
+        world.members.iter_mut().for_each(|member| member.disk.tip = tip);
+        world.members[5].disk.tip = 0;
+        world.run_for(0.5);
+    }
+    assert!(world.members[..5].iter().all(|member| member.disk.files.contains_key(&0)));
+    world.members[5].disk.leap(0, 4);
+    world.members[5].disk.tip = 4;
+    world.members[0].lie = forge;
+    world.stop(2);
+    let body = world.block(4).body();
+    let (id, expires) = (body.ids()[7], body.transfers()[7].payment.expires);
+    world.check(5, Question::Transfer { id, expires, before: 5 }, 4);
+    world.check(5, Question::Block(3), 3);
+}
+
+#[test]
+fn every_snapshot_is_of_a_volumes_last_block() {
+    let mut genesis = TestChain::new(&STAKES).chain.genesis().clone();
+    for window in 4..=256 {
+        genesis.parameters.replay_window = window;
+        let chain = Chain::reopen(genesis.clone()).unwrap();
+        assert!(chain.snapshot_blocks().is_multiple_of(volume_blocks(&chain)), "{window}");
+    }
+}
+
+#[test]
+fn a_share_is_the_same_however_its_blocks_trickle_in_and_certificates_that_come_late_are_kept() {
+    let mut world = World::new(&STAKES, &TRANSFERS);
+    let last_tip = world.members[0].disk.tip;
+    for tip in 0..=last_tip {
+        for member in &mut world.members {
+            (member.disk.tip, member.disk.uncertified) = (tip, tip);
+        }
+        // A stall outlasts its patience.
+        world.run_for(if tip == 3 { 20.0 } else { 0.7 });
+    }
+    world.run_for(2.0);
+    for (member, whole) in world.members.iter().zip(&archived().members) {
+        assert!((0..3).all(|volume| member.disk.files[&volume] == whole.disk.files[&volume]));
+    }
+}
+
 #[test]
 fn a_full_block_takes_a_few_round_trips() {
     let mut world = archived();
@@ -188,7 +236,7 @@ fn small_volumes_are_remade_many_at_a_time() {
     let shares = std::mem::take(&mut world.members[3].disk.files);
     world.start(3);
     world.run_for(10.0);
-    assert_eq!((shares.len(), world.members[3].disk.files.len()), (100, 100));
+    assert_eq!((shares.len(), world.members[3].disk.files.len()), (104, 104));
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub(crate) struct Memory {
     pub(crate) tip: Height,
     base: Height,
     pub(crate) left_behind: Option<Range<Height>>,
+    /// The block whose own certificates have not come yet.
+    pub(crate) uncertified: Height,
     pub(crate) files: BTreeMap<Volume, Vec<u8>>,
     drafts: BTreeMap<Volume, Vec<u8>>,
 }
@@ -59,7 +61,9 @@ impl Disk for Memory {
     }
 
     fn entry(&self, height: Height) -> Option<(Header, Option<Finality>)> {
-        self.whole(height).map(|(block, finality)| (*block.header(), finality.clone()))
+        self.whole(height).map(|(block, finality)| {
+            (*block.header(), finality.clone().filter(|_| height != self.uncertified))
+        })
     }
 
     fn transfers(&self, height: Height) -> Option<Vec<Transfer>> {
@@ -137,6 +141,7 @@ impl World {
             tip,
             base: 0,
             left_behind: None,
+            uncertified: 0,
             files: BTreeMap::new(),
             drafts: BTreeMap::new(),
         };

@@ -73,6 +73,25 @@ fn a_leap_does_not_give_up_the_last_copies_of_blocks() {
     leap_over_what_two_fifths_hold(&[&[cut], &reunion(42 * SECOND)[..]].concat(), 50 * SECOND);
 }
 
+/// It comes back just as the second snapshot is certified, and is asked for the blocks right before that.
+#[test]
+fn one_who_leaps_to_a_fresh_snapshot_answers_for_the_blocks_just_below_it() {
+    for seed in 0..4 {
+        let back_at = 104 * SECOND;
+        let plan = Plan {
+            faults: vec![
+                (0, Fault::Crash { host: 0, after_commands: 0 }),
+                (back_at, Fault::Restart(0, None)),
+            ],
+            heal_at: back_at,
+            replay_window: 256,
+            ..Plan::calm(seed, vec![1, 25, 25, 25, 24])
+        };
+        let (verdict, summary) = play(&plan, false);
+        assert_eq!((verdict, summary.paths.has("snapshots_joined")), (Ok(()), true), "seed {seed}");
+    }
+}
+
 /// Nothing is dropped, so nobody asks for the share, and only the scrub can find it.
 #[test]
 fn damage_to_a_share_that_nobody_reads_is_mended() {
