@@ -30,6 +30,8 @@ pub(super) struct Cost {
     pub(super) follower_rss_mb_max: Option<f64>,
     /// The largest data folder, each as it was last seen.
     pub(super) disk_mb_max: Option<f64>,
+    /// The most that an honest validator's data folder grew for each final transfer, once a third of the load was over.
+    pub(super) disk_bytes_per_transfer_max: Option<f64>,
     /// The UDP payload that the mean honest validator received during the load, for each transfer made final in it.
     pub(super) received_bytes_per_transfer: Option<f64>,
     pub(super) received_datagrams_per_transfer: Option<f64>,
@@ -47,6 +49,8 @@ pub(super) struct Spender {
     pub(super) validator: ValidatorId,
     pub(super) seconds: f64,
     pub(super) cores: f64,
+    pub(super) rss_growth_mb: Option<f64>,
+    pub(super) disk_bytes_per_transfer: Option<f64>,
     pub(super) counters: Named,
 }
 
@@ -59,6 +63,7 @@ pub(super) struct Moment {
     pub(super) cores_mean: f64,
     pub(super) rss_mb_mean: f64,
     pub(super) rss_mb_max: f64,
+    pub(super) disk_mb_max: f64,
     /// How fast the mean validator's counters of bytes rose.
     pub(super) bytes_per_s: Named,
     /// The most repair that any one validator served.
@@ -122,6 +127,7 @@ pub(super) fn measure(
         add(&mut threads, rises(&before.thread_ms, &after.thread_ms), 0.001);
         let moment: &mut Moment = moments.entry(after.at_us.saturating_sub(load.start) / SECOND).or_default();
         (moment.samples, moment.rss_mb_max) = (moment.samples + 1.0, moment.rss_mb_max.max(after.rss_mb));
+        moment.disk_mb_max = moment.disk_mb_max.max(after.disk_mb);
         moment.cores_mean += (busy_s / seconds - moment.cores_mean) / moment.samples;
         moment.rss_mb_mean += (after.rss_mb - moment.rss_mb_mean) / moment.samples;
         let served =
@@ -129,6 +135,7 @@ pub(super) fn measure(
         moment.repair_mb_per_s_max = moment.repair_mb_per_s_max.max(served / seconds / 1e6);
         add(&mut moment.bytes_per_s, counted.filter(|(name, _)| name.contains("bytes")), 1.0 / seconds);
     }
+    note_growth(&mut spenders, &samples, load, finals);
     let by_validator: Vec<_> = spenders.into_values().collect();
     let seconds: f64 = by_validator.iter().map(|spender| spender.seconds).sum();
     let busy_s: f64 = by_validator.iter().map(|spender| spender.cores * spender.seconds).sum();
@@ -144,11 +151,11 @@ pub(super) fn measure(
     let honest = || samples.chunk_by(|a, b| a.pid == b.pid).filter(|life| plan.is_honest(life[0].validator));
     let transfers: f64 = finals.iter().map(|(_, header)| f64::from(header.transfers)).sum();
     let final_per_s = transfers * SECOND as f64 / (load.end - load.start) as f64;
+    let honest_spenders = || by_validator.iter().filter(|spender| plan.is_honest(spender.validator));
     // By rates, so that one that crashes counts for as long as it ran.
     let per_transfer = |counter| {
-        let honest = || by_validator.iter().filter(|spender| plan.is_honest(spender.validator));
-        let count: f64 = honest().map(|spender| total(&spender.counters, counter)).sum();
-        let seconds: f64 = honest().map(|spender| spender.seconds).sum();
+        let count: f64 = honest_spenders().map(|spender| total(&spender.counters, counter)).sum();
+        let seconds: f64 = honest_spenders().map(|spender| spender.seconds).sum();
         Some(count / seconds / final_per_s).filter(|each| each.is_finite())
     };
     let last_seen = samples.chunk_by(|a, b| a.validator == b.validator).filter_map(<[_]>::last);
@@ -160,7 +167,10 @@ pub(super) fn measure(
         cores_max: by_validator.iter().map(|spender| spender.cores).reduce(f64::max),
         rss_mb_max: samples.iter().map(peak_mb).reduce(f64::max),
         honest_rss_mb_max: honest().flatten().map(peak_mb).reduce(f64::max),
-        honest_rss_growth_mb: honest().filter_map(|life| growth_mb(life, load)).reduce(f64::max),
+        honest_rss_growth_mb: honest_spenders().filter_map(|it| it.rss_growth_mb).reduce(f64::max),
+        disk_bytes_per_transfer_max: honest_spenders()
+            .filter_map(|it| it.disk_bytes_per_transfer)
+            .reduce(f64::max),
         follower_cores_max: of_followers
             .chunk_by(|a, b| a.pid == b.pid)
             .filter_map(|life| cores(life, load))
@@ -180,14 +190,39 @@ fn cores(life: &[Sample], load: &Range<Micros>) -> Option<f64> {
     Some((last.cpu_ms - first.cpu_ms) * 1000.0 / (last.at_us - first.at_us) as f64)
 }
 
-/// The first third is left for buffers and caches to fill.
-fn growth_mb(life: &[Sample], load: &Range<Micros>) -> Option<f64> {
+/// At most one life of a validator has samples in both of the load's last thirds.
+fn note_growth(
+    spenders: &mut BTreeMap<ValidatorId, Spender>,
+    samples: &[Sample],
+    load: &Range<Micros>,
+    finals: &[(Micros, Header)],
+) {
+    let transfers_per_third = rise(
+        load,
+        finals.iter().scan(0.0, |sum, (at_us, header)| {
+            *sum += f64::from(header.transfers);
+            Some((*at_us, *sum))
+        }),
+    );
+    for life in samples.chunk_by(|a, b| a.pid == b.pid) {
+        let Some(spender) = spenders.get_mut(&life[0].validator) else { continue };
+        let growth = |value: fn(&Sample) -> f64| rise(load, life.iter().map(|it| (it.at_us, value(it))));
+        let disk = growth(|it| it.disk_mb * 1e6).zip(transfers_per_third).map(|(bytes, count)| bytes / count);
+        spender.rss_growth_mb = spender.rss_growth_mb.or(growth(|it| it.rss_mb));
+        spender.disk_bytes_per_transfer = spender.disk_bytes_per_transfer.or(disk);
+    }
+}
+
+/// How far the mean of some timed values rose from the load's middle third to its last. The first is left for buffers and
+/// caches to fill.
+fn rise(load: &Range<Micros>, values: impl Iterator<Item = (Micros, f64)> + Clone) -> Option<f64> {
     let third_us = (load.end - load.start) / 3;
-    let mean_mb = |from_us: Micros| {
-        let during = || life.iter().filter(|sample| (from_us..from_us + third_us).contains(&sample.at_us));
-        during().map(|sample| sample.rss_mb / during().count() as f64).reduce(|sum, part| sum + part)
+    let mean = |from_us: Micros| {
+        let during = values.clone().filter(|(at_us, _)| (from_us..from_us + third_us).contains(at_us));
+        let (count, sum) = during.fold((0.0, 0.0), |(count, sum), (_, value)| (count + 1.0, sum + value));
+        (count > 0.0).then(|| sum / count)
     };
-    Some(mean_mb(load.end - third_us)? - mean_mb(load.start + third_us)?)
+    Some(mean(load.end - third_us)? - mean(load.start + third_us)?)
 }
 
 /// By validator and time. One that did not answer is taken to have counted nothing until it next did.

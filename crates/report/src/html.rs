@@ -40,6 +40,7 @@ pub(super) fn render(
         by_second("final", |second| Some(second.receipts as f64)),
     ];
     let memory = vec![by_moment("mean", &|at| at.rss_mb_mean), by_moment("largest", &|at| at.rss_mb_max)];
+    let disk = vec![by_moment("largest", &|at| at.disk_mb_max)];
     let cores = vec![by_moment("mean", &|at| at.cores_mean)];
     let counters: BTreeSet<_> =
         report.cost.usage.iter().flat_map(|moment| moment.bytes_per_s.keys()).collect();
@@ -68,6 +69,7 @@ pub(super) fn render(
         ),
         section("Promises", "Decided by the checker from what clients sent and got back.", promises(report)),
         section("Memory", "Resident, for one validator.", over_time("MB", memory)),
+        section("Disk", "One validator's data folder.", over_time("MB", disk)),
         section("Processor", "For one validator.", over_time("cores", cores)),
         section(
             "Traffic",

@@ -1,6 +1,7 @@
 //! From a record to `report.json`, `report.html` and a verdict.
 
 mod absent;
+mod archived;
 mod blocks;
 mod chart;
 mod cost;
@@ -55,6 +56,7 @@ pub struct Report {
     expectations: Vec<Judged>,
     promises: Vec<tidewater_checker::Promise>,
     backlog: Option<Backlog>,
+    archived: Option<archived::Archived>,
     by_region: BTreeMap<String, Latency>,
     by_step: Vec<StepReport>,
     client_counts: BTreeMap<String, u64>,
@@ -121,6 +123,7 @@ impl Report {
             violations: checked.violations,
             promises: checked.promises,
             backlog: traffic.backlog(load.start, &seconds),
+            archived: archived::measure(&history.lines),
             unmet: Vec::new(),
             expectations: Vec::new(),
             by_region: regions.iter().map(|(name, waits)| ((*name).clone(), waits.into())).collect(),

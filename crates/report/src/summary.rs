@@ -132,6 +132,20 @@ impl Display for Report {
                 backlog.transfers
             )?;
         }
+        if let Some(archived) = &self.archived {
+            let cost = &self.cost;
+            let disks =
+                Vec::from_iter(cost.by_validator.iter().map(|it| figure(it.disk_bytes_per_transfer, 0)));
+            let memory = figure(cost.honest_rss_growth_mb, 1);
+            let [p50, max, full_max] =
+                [archived.p50_ms, archived.max_ms, archived.full_max_ms].map(|ms| figure(ms, 0));
+            let (blocks, full) = (archived.blocks, archived.full_blocks);
+            writeln!(
+                f,
+                "archive  {blocks} blocks, p50 {p50} ms, max {max} ms; {full} full, max {full_max} ms"
+            )?;
+            writeln!(f, "growth   memory {memory} MB at most; disks {} bytes a transfer", disks.join(", "))?;
+        }
         writeln!(f, "threads  {}", threads.join(", "))?;
         writeln!(f, "split    {} (ms, mean/slowest 1%)", stages.join(", "))?;
         f.write_str(&self.verdict())

@@ -47,6 +47,8 @@ pub struct Scenario {
     pub replay_window: u64,
     /// How many of the latest blocks each validator keeps whole.
     pub retain_blocks: u64,
+    /// Whether dropped blocks are asked for during the load, and timed.
+    pub read_archive: bool,
     /// The genesis's cap on a relay's share.
     pub relay_cap_percent: Option<u32>,
     /// Each validator's worker threads.
@@ -94,6 +96,7 @@ impl Default for Scenario {
             slot_ms: 400,
             replay_window: DEFAULT_REPLAY_WINDOW,
             retain_blocks: DEFAULT_RETAINED_BLOCKS,
+            read_archive: false,
             relay_cap_percent: None,
             workers: None,
             crash_percent: 0.0,

@@ -35,6 +35,7 @@ pub enum Happening {
     Drained,
     Audited { tip_height: Height },
     Stream { validator: ValidatorId, from_height: Height, heights: Vec<Height>, hashes: Vec<Hash> },
+    Archived { sent_us: Micros, validator: ValidatorId, height: Height, transfers: Option<u32> },
     Fault(Fault),
     Exit { validator: ValidatorId, status: String },
     Watch { validator: ValidatorId },

@@ -168,10 +168,17 @@ async fn get_patiently(context: &Context, validator: ValidatorId, path: &str) ->
     }
 }
 
-async fn fetch(context: &Context, validator: ValidatorId, height: Height) -> Result<BlockEntry> {
+pub(super) async fn fetch_block(
+    context: &Context,
+    validator: ValidatorId,
+    height: Height,
+) -> Result<FinalBlock> {
     let response = get_patiently(context, validator, &format!("/v1/blocks/{height}")).await?;
-    let (FinalBlock { proof, transfers }, _) =
-        FinalBlock::read_frame(&response.bytes().await?)?.context("cut short")?;
+    Ok(FinalBlock::read_frame(&response.bytes().await?)?.context("cut short")?.0)
+}
+
+async fn fetch(context: &Context, validator: ValidatorId, height: Height) -> Result<BlockEntry> {
+    let FinalBlock { proof, transfers } = fetch_block(context, validator, height).await?;
     let (proof, transfers) = (serde_json::to_string(&proof)?, transfers.unwrap_or_default());
     Ok(BlockEntry { at_us: now_us(), validator, height, proof, transfers })
 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::Value;
-use tidewater_chain::{Chain, Transfer, ValidatorId};
+use tidewater_chain::{Chain, Height, Transfer, ValidatorId};
 use tidewater_report::record::{Happening, Log, Purpose, Request};
 use tidewater_scenario::clock::{Micros, now_us};
 use tidewater_scenario::plan::Plan;
@@ -40,6 +40,8 @@ pub(super) struct Context {
     pub(super) restarted: Mutex<BTreeSet<ValidatorId>>,
     /// Some transfers that have receipts, both old and new.
     pub(super) remembered: Mutex<Vec<Transfer>>,
+    /// The heights of the full blocks that receipts were in.
+    pub(super) full_blocks: Mutex<BTreeSet<Height>>,
     pub(super) complaints: AtomicU64,
 }
 

@@ -3,6 +3,7 @@
 //! Signing runs ahead of the schedule on threads of its own. A few keep the pace, and do nothing slow.
 //! Others move bytes, check receipts and write the record.
 
+mod archived;
 mod audit;
 mod context;
 mod merchant;
@@ -85,6 +86,7 @@ impl Load {
             height: 0.into(),
             slot: 0.into(),
             remembered: Mutex::default(),
+            full_blocks: Mutex::default(),
             complaints: 0.into(),
             plan,
             population,
@@ -139,6 +141,9 @@ fn observers(context: &Arc<Context>) -> JoinSet<()> {
         tasks.spawn(observe::follow_planned(context.clone()));
         tasks.spawn(observe::stream_blocks(context.clone()));
         tasks.spawn(probe::probe(context.clone()));
+        if plan.scenario.read_archive {
+            tasks.spawn(archived::read(context.clone()));
+        }
         for follower in plan.followers() {
             tasks.spawn(observe::read_statements(context.clone(), follower));
         }
