@@ -57,7 +57,7 @@ enum Command {
         flags: Flags,
         #[command(flatten)]
         options: forecast::Options,
-        /// Where to leave report.json and summary.txt
+        /// Where to leave report.json, report.html and summary.txt
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
     },

@@ -94,14 +94,11 @@ fn median_voting_ms(blocks: &[Journey]) -> Option<f64> {
 
 impl Display for Spread {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let [honest, liars, early, late] = [
-            self.honest_block_held_max_ms,
-            self.liars_block_held_max_ms,
-            self.voting_early_ms,
-            self.voting_late_ms,
-        ]
-        .map(|ms| figure(ms, 0));
-        write!(f, "all held an honest block within {honest} ms, and a liar's within {liars} ms; ")?;
+        let [honest, early, late] =
+            [self.honest_block_held_max_ms, self.voting_early_ms, self.voting_late_ms]
+                .map(|ms| figure(ms, 0));
+        let liars = self.liars_block_held_max_ms.map(|ms| format!(", and a liar's within {ms:.0} ms"));
+        write!(f, "all held an honest block within {honest} ms{}; ", liars.unwrap_or_default())?;
         write!(f, "vote to final {early} ms early in the run, and {late} ms late")
     }
 }

@@ -1,5 +1,7 @@
 //! Line charts as inline SVG.
 
+use super::markup::escape;
+
 const WIDTH: f64 = 920.0;
 const HEIGHT: f64 = 260.0;
 const LEFT: f64 = 64.0;
@@ -104,8 +106,4 @@ pub(super) fn legend<'a>(names: impl Iterator<Item = &'a str>) -> String {
     let key =
         |(place, name)| format!("<span><i style='background:{}'></i>{}</span>", colour(place), escape(name));
     format!("<p class=legend>{}</p>", names.enumerate().map(key).collect::<String>())
-}
-
-pub(super) fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
 }

@@ -55,7 +55,7 @@ impl History {
     }
 
     /// The faults since the load began, for a chart. One that many hosts each did their part of is one mark.
-    pub(super) fn fault_marks(&self) -> Vec<(f64, String)> {
+    pub(super) fn fault_marks(&self) -> Vec<(f64, Fault)> {
         let mut merged: Vec<(Micros, Fault)> = Vec::new();
         for (at_us, fault) in self.faults().filter(|(at_us, _)| *at_us >= self.load.start) {
             let mut recent = merged.iter_mut().filter(|(first_us, _)| at_us < first_us + SECOND / 2);
@@ -63,7 +63,7 @@ impl History {
                 merged.push((at_us, fault.clone()));
             }
         }
-        merged.iter().map(|(at_us, fault)| (to_seconds(at_us - self.load.start), fault.to_string())).collect()
+        merged.into_iter().map(|(at_us, fault)| (to_seconds(at_us - self.load.start), fault)).collect()
     }
 
     fn find_outages(&self, id: ValidatorId) -> Vec<Range<Micros>> {

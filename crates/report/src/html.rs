@@ -2,28 +2,58 @@
 
 use std::collections::BTreeSet;
 
+use serde_json::Value;
+use tidewater_scenario::fault::Fault;
 use tidewater_scenario::plan::Plan;
 
 use super::Report;
 use super::blocks::Journey;
-use super::chart::{Chart, Series, colour, escape, legend};
+use super::chart::{Chart, Series, colour, legend};
 use super::cost::{MBIT_PER_BYTE, Moment, Spender, total};
 use super::latency::Second;
+use super::markup::{escape, folded, number, page, section, table, wait};
 use super::measure::Spans;
+use super::opening;
 use super::split::Stage;
 use super::summary::figure;
 use super::upload::repair_percent;
 
 const RUN_TIME: &str = "seconds from the start of the load";
 
-/// `faults` are seconds from the start of the load, with words for each.
-pub(super) fn render(
-    report: &Report,
+/// A forecast's page. `report` is its `report.json`, and `details` all that it prints.
+pub fn forecast_page(plan: &Plan, report: &Value, details: &str) -> String {
+    let faults: Vec<_> = plan.faults.iter().map(|timed| (timed.at_s, timed.fault.clone())).collect();
+    let regions = report["by_region"].as_object().into_iter().flatten();
+    let regions = regions.filter(|(_, it)| it["offered"] != 0).map(|(name, it)| {
+        let waits = ["p50_ms", "p99_ms", "max_ms"].map(|key| wait(it[key].as_f64()));
+        [escape(name), number(it["offered"].as_f64().unwrap_or(0.0), 0)].into_iter().chain(waits).collect()
+    });
+    let heads = ["region", "offered", "median", "99th percentile", "longest"];
+    let body = [
+        opening::render("forecast", plan, report, &faults),
+        latency(report, &marks(&faults)),
+        section(
+            "Latency by region",
+            "Of the validator that was handed the transfer.",
+            table("figures", &heads, regions),
+        ),
+        folded(
+            "Each slot, each second, and each kind of message",
+            &format!("<pre>{}</pre>", escape(details)),
+        ),
+    ];
+    page("Tidewater forecast", &body.concat())
+}
+
+/// A run's page. `json` is its `report.json`, and `faults` have their seconds from the start of the load.
+pub(super) fn run_page(
+    (report, json): (&Report, &Value),
     plan: &Plan,
     regions: &[(&String, Spans)],
-    faults: &[(f64, String)],
+    faults: &[(f64, Fault)],
 ) -> String {
-    let over_time = |y_label, series| Chart { x_label: RUN_TIME, y_label, marks: faults, series }.render();
+    let marks = &marks(faults);
+    let over_time = |y_label, series| Chart { x_label: RUN_TIME, y_label, marks, series }.render();
     let by_second = |name: &str, value: fn(&Second) -> Option<f64>| {
         series(name, report.seconds.iter().map(|second| (second.second as f64 + 0.5, value(second))))
     };
@@ -33,7 +63,6 @@ pub(super) fn render(
     let by_block = |name: &str, value: fn(&Journey) -> Option<f64>| {
         series(name, report.spread.by_block.iter().map(|block| (block.closed_s, value(block))))
     };
-    let latency = vec![by_second("p50", |second| second.p50_ms), by_second("p99", |second| second.p99_ms)];
     let flows = [
         by_second("offered", |second| Some(second.offered as f64)),
         by_second("told busy", |second| Some(second.busy as f64)),
@@ -47,11 +76,8 @@ pub(super) fn render(
     let rate =
         |name: &String| by_moment(name, &|at| at.bytes_per_s.get(name).unwrap_or(&0.0) * MBIT_PER_BYTE);
     let sections = [
-        section(
-            "Latency over time",
-            "From the scheduled send to the verified receipt. Dashed lines are faults. A gap is an infinite wait.",
-            over_time("ms", latency),
-        ),
+        opening::render("run", plan, json, faults),
+        latency(json, marks),
         section(
             "Throughput",
             "Means over two seconds.",
@@ -100,30 +126,28 @@ pub(super) fn render(
         ),
         section("Skipped leaders", "Honest ones that were running and voting.", skipped(report)),
     ];
-    let headlines = report.headlines().map(|(topic, line)| vec![topic.to_owned(), escape(&line)]);
-    let failures: String = report.failures().map(|text| format!("<li>{}", escape(&text))).collect();
-    let totals = report.cost.counters.iter().map(|(name, total)| vec![escape(name), format!("{total:.0}")]);
-    format!(
-        "<!doctype html><html lang=en><meta charset=utf-8><meta name=viewport content='width=device-width'>\
-         <title>Tidewater lab run</title><style>{}</style><h1>Tidewater lab run: <span class={}>{}</span></h1>\
-         {}<ul class=failures>{failures}</ul>{}<details><summary>Counters, over all validators</summary>{}</details></html>\n",
-        include_str!("style.css"),
-        if report.passed() { "held" } else { "violated" },
-        report.verdict(),
-        table("words", &[], headlines),
-        sections.concat(),
-        table("figures", &[], totals),
+    let totals = report.cost.counters.iter().map(|(name, total)| vec![escape(name), number(*total, 0)]);
+    let counters = folded("Counters, over all validators", &table("figures", &[], totals));
+    let printed =
+        folded("The summary that the lab printed", &format!("<pre>{}</pre>", escape(&report.to_string())));
+    page("Tidewater run", &(sections.concat() + &counters + &printed))
+}
+
+fn marks(faults: &[(f64, Fault)]) -> Vec<(f64, String)> {
+    faults.iter().map(|(at_s, fault)| (*at_s, fault.to_string())).collect()
+}
+
+fn latency(report: &Value, marks: &[(f64, String)]) -> String {
+    let line = |(name, key)| {
+        let seconds = report["seconds"].as_array().into_iter().flatten();
+        series(name, seconds.zip(0..).map(|(second, at_s)| (f64::from(at_s) + 0.5, second[key].as_f64())))
+    };
+    let series = [("median", "p50_ms"), ("99th percentile", "p99_ms")].map(line).into();
+    section(
+        "Latency over time",
+        "From the scheduled send to the receipt. Dashed lines are faults. A gap is an infinite wait.",
+        Chart { x_label: RUN_TIME, y_label: "ms", marks, series }.render(),
     )
-}
-
-fn section(title: &str, note: &str, body: String) -> String {
-    format!("<h2>{title}</h2><p>{note}</p>{body}\n")
-}
-
-fn table(class: &str, heads: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String {
-    let heads: String = heads.iter().map(|head| format!("<th>{head}")).collect();
-    let rows: String = rows.into_iter().map(|cells| format!("<tr><td>{}", cells.join("<td>"))).collect();
-    format!("<table class={class}><tr>{heads}{rows}</table>")
 }
 
 fn series(name: &str, points: impl Iterator<Item = (f64, Option<f64>)>) -> Series {
@@ -144,13 +168,13 @@ fn by_region(regions: &[(&String, Spans)]) -> String {
         series(name, percents.filter_map(|percent| Some((waits.percentile_ms(percent)?, Some(percent)))))
     };
     let row = |(name, waits): &(&String, Spans)| {
-        let times = [50.0, 90.0, 99.0, 100.0].map(|percent| figure(waits.percentile_ms(percent), 0));
-        [escape(name), waits.count().to_string()].into_iter().chain(times).collect()
+        let times = [50.0, 90.0, 99.0, 100.0].map(|percent| wait(waits.percentile_ms(percent)));
+        [escape(name), number(waits.count() as f64, 0)].into_iter().chain(times).collect()
     };
     let chart =
         Chart { x_label: "ms", y_label: "percent", marks: &[], series: regions.iter().map(curve).collect() };
-    let heads = ["region", "offered", "p50 ms", "p90 ms", "p99 ms", "max ms"];
-    chart.render() + &table("figures", &heads, regions.iter().map(row))
+    let heads = ["region", "offered", "median", "90th percentile", "99th percentile", "longest"];
+    chart.render() + &table("figures", &heads, regions.iter().filter(|(_, waits)| waits.count() > 0).map(row))
 }
 
 fn split(stages: &[Stage]) -> String {
@@ -185,6 +209,9 @@ fn promises(report: &Report) -> String {
 }
 
 fn skipped(report: &Report) -> String {
+    if report.skips.skipped_leaders.is_empty() {
+        return "<p>None was skipped.</p>".to_owned();
+    }
     let rows = report.skips.skipped_leaders.iter().map(|it| {
         let cut_off = if it.cut_off { "yes" } else { "no" };
         vec![

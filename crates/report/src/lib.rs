@@ -8,7 +8,9 @@ mod cost;
 mod history;
 mod html;
 mod latency;
+mod markup;
 pub mod measure;
+mod opening;
 pub mod record;
 mod skips;
 mod slots;
@@ -30,6 +32,7 @@ use tidewater_scenario::plan::Plan;
 use tidewater_scenario::{files, stake};
 
 use self::history::History;
+pub use self::html::forecast_page;
 use self::latency::{Backlog, Second, Traffic};
 use self::measure::{Latency, RAMP_US, SETTLE_US, Spans, slowest_per_s};
 
@@ -141,10 +144,13 @@ impl Report {
         report.expectations = expect::judge(&plan.scenario.expect, &serde_json::to_value(&report)?);
         report.unmet = expect::unmet(&report.expectations);
         files::write_json(&dir.join("report.json"), &report)?;
-        files::write(
-            &dir.join("report.html"),
-            html::render(&report, plan, &regions, &history.fault_marks()),
-        )?;
+        let page = html::run_page(
+            (&report, &serde_json::to_value(&report)?),
+            plan,
+            &regions,
+            &history.fault_marks(),
+        );
+        files::write(&dir.join("report.html"), page)?;
         Ok(report)
     }
 

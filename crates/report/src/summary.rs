@@ -14,11 +14,11 @@ pub(super) fn figure(value: Option<f64>, decimals: usize) -> String {
 
 impl Report {
     /// The main figures, a topic a line.
-    pub(super) fn headlines(&self) -> [(&'static str, String); 9] {
+    fn headlines(&self) -> [(&'static str, String); 9] {
         let (all, slots, cost) = (&self.all, &self.slots, &self.cost);
         let (ms, tenths) = (|value| figure(value, 0), |value| figure(value, 1));
         let cluster = format!(
-            "{} validators, {:.1}% crashed, {:.1}% lying, seed {}",
+            "{} validators, {:.1}% of the stake killed at some time, {:.1}% lying, seed {}",
             self.validators, self.crashed_percent, self.byzantine_percent, self.seed
         );
         let counts: String =
@@ -90,7 +90,7 @@ impl Report {
         absent.chain(violations).chain(self.unmet.iter().map(|text| format!("unmet: {text}")))
     }
 
-    pub(super) fn verdict(&self) -> String {
+    fn verdict(&self) -> String {
         let void = if self.void { ", but its times are void: the load generator ran late" } else { "" };
         match self.failures().count() {
             0 => format!("PASSED{void}"),

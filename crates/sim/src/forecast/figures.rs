@@ -59,6 +59,7 @@ impl Figures<'_> {
             "final_per_s": self.final_per_s(&load),
             "by_region": by_region,
             "by_step": self.steps(&finals),
+            "seconds": self.seconds(),
             "blocks": finals.len(),
             "largest_block": self.rows.iter().map(|row| row.transfers).max(),
             "block_interval_mean_ms": intervals.mean_ms(),
@@ -119,6 +120,14 @@ impl Figures<'_> {
             with_latency(rates, &self.waits(&span, |_| true))
         };
         self.stage.plan.scenario.steps().into_iter().map(measure).collect()
+    }
+
+    /// The waits of the transfers that were scheduled in each second of the load.
+    fn seconds(&self) -> Vec<Value> {
+        let second = |(second, from)| {
+            with_latency(json!({ "second": second }), &self.waits(&(from..from + SECOND), |_| true))
+        };
+        (0..).zip(self.load().step_by(SECOND as usize)).map(second).collect()
     }
 
     /// The blocks that became final during the load, and when each first did.

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use serde_json::{Value, json};
+use tidewater_report::forecast_page;
 use tidewater_rotor::Relays;
 use tidewater_scenario::expect::{self, Judged};
 use tidewater_scenario::{files, stake};
@@ -36,11 +37,13 @@ pub struct Forecast {
     pub violations: Vec<String>,
     /// The scenario's expectations, but for those that need a real run.
     pub expectations: Vec<Judged>,
-    /// The figures, under the keys of a run's report.
+    /// The contents of `report.json`, under the keys of a run's report.
     pub figures: Value,
     rows: Vec<Row>,
     /// The other tables and the summary.
     lines: Vec<String>,
+    /// The contents of `report.html`.
+    page: String,
 }
 
 impl Forecast {
@@ -84,7 +87,7 @@ impl Forecast {
         ];
         let violations: Vec<_> =
             broken.into_iter().flatten().chain(storm::misses(stage, &rows, diaries)).collect();
-        let figures = figures.to_json();
+        let mut figures = figures.to_json();
         let (unjudged, expectations): (Vec<_>, Vec<_>) = expect::judge(&stage.plan.scenario.expect, &figures)
             .into_iter()
             .partition(|it| stage.plan.scenario.forecast.is_none() && figures::needs_real_run(&it.key));
@@ -94,7 +97,11 @@ impl Forecast {
         lines.extend(expectations.iter().filter(|it| it.is_met()).map(|it| format!("Met: {it}.")));
         let misses = violations.iter().cloned().chain(expect::unmet(&expectations));
         lines.extend(misses.map(|miss| format!("MISSED: {miss}.")));
+        figures["violations"] = json!(violations);
+        figures["unmet"] = json!(expect::unmet(&expectations));
+        figures["expectations"] = json!(expectations);
         Self {
+            page: forecast_page(&stage.plan, &figures, &printed(&rows, &lines)),
             violations,
             expectations,
             figures,
@@ -113,24 +120,24 @@ impl Forecast {
         self.violations.is_empty() && self.expectations.iter().all(Judged::is_met)
     }
 
-    /// Leaves `report.json` in `dir`, and all that is printed as `summary.txt`.
+    /// Leaves `report.json` and `report.html` in `dir`, and all that is printed as `summary.txt`.
     pub fn write(&self, dir: &Path) -> Result<()> {
-        let mut report = self.figures.clone();
-        report["violations"] = json!(self.violations);
-        report["unmet"] = json!(expect::unmet(&self.expectations));
-        report["expectations"] = json!(self.expectations);
         files::create_dir(dir)?;
-        files::write_json(&dir.join("report.json"), &report)?;
+        files::write_json(&dir.join("report.json"), &self.figures)?;
+        files::write(&dir.join("report.html"), &self.page)?;
         files::write(&dir.join("summary.txt"), format!("{self}\n"))
     }
 }
 
 impl fmt::Display for Forecast {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{}", Row::HEADING)?;
-        self.rows.iter().try_for_each(|row| writeln!(f, "{row}"))?;
-        write!(f, "\n{}", self.lines.join("\n"))
+        f.write_str(&printed(&self.rows, &self.lines))
     }
+}
+
+fn printed(rows: &[Row], lines: &[String]) -> String {
+    let rows: String = rows.iter().map(|row| format!("{row}\n")).collect();
+    format!("{}\n{rows}\n{}", Row::HEADING, lines.join("\n"))
 }
 
 fn mbit(bytes: u64) -> f64 {
