@@ -60,7 +60,7 @@ impl Hosts {
             self.net
         );
         let errors = File::create(self.dir.path().join(format!("errors{host}"))).unwrap();
-        Lab(Lab::command(self.dir.path(), &arguments).stderr(errors).spawn().unwrap())
+        Lab::spawn(Lab::command(self.dir.path(), &arguments).stderr(errors))
     }
 
     fn read(&self, path: &str) -> String {

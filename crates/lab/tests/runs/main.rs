@@ -3,9 +3,10 @@
 mod fleet;
 
 use std::fs;
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -27,7 +28,15 @@ struct Lab(Child);
 
 impl Lab {
     fn start(dir: &Path, arguments: &str) -> Self {
-        Self(Self::command(dir, arguments).spawn().unwrap())
+        Self::spawn(&mut Self::command(dir, arguments))
+    }
+
+    /// What it prints becomes the test's own output, which shows only if the test fails. Some runs are meant to.
+    fn spawn(command: &mut Command) -> Self {
+        let mut child = command.spawn().unwrap();
+        child.stdout.take().into_iter().for_each(relay);
+        child.stderr.take().into_iter().for_each(relay);
+        Self(child)
     }
 
     fn command(dir: &Path, arguments: &str) -> Command {
@@ -35,6 +44,7 @@ impl Lab {
         let deps = std::env::current_exe().unwrap().with_file_name("");
         let mut command = Command::new(deps.with_file_name("tidewater-lab"));
         command.current_dir(dir).args(arguments.split(' ')).stdin(Stdio::null());
+        command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
 
@@ -52,6 +62,10 @@ impl Drop for Lab {
     fn drop(&mut self) {
         let _ = self.0.kill();
     }
+}
+
+fn relay(pipe: impl Read + Send + 'static) {
+    thread::spawn(|| BufReader::new(pipe).lines().map_while(Result::ok).for_each(|line| println!("{line}")));
 }
 
 fn folder(scenario: &str) -> tempfile::TempDir {
