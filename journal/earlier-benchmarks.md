@@ -80,7 +80,7 @@ In the first and last rows both fell behind, bytes and datagrams passed their ta
   There `junk` and `junk-funded` **failed**, as memory grew by 32.4 and 31.8 MB. That is a step when a validator first leads, and a smaller queue did not lessen it.
   The limit is now in `junk-long` and `junk-funded-long`, which run for 180 s and so allow a third of the leak. They grew by 14.4 and 20.8 MB, in the runs of someone who checked that change.
 - With junk that lasts to the end, and its limit of 2 s [restored](../docs/audit.md#checks-that-were-loosened-after-they-had-failed), both **miss**, in one run each on 71289d9 on a busy machine. `junk-funded` has a p99 of 2,466 ms, and `junk-funded-long` 2,496.
-  Without the time that a client gives the liar they have 1,513 and 1,525. The long one's memory grew by 32.0 MB, against 30 ([reports](../reports/junk-funded/table.md)).
+  Without the time that a client gives the liar they have 1,513 and 1,525. The long one's memory grew by 32.0 MB, against 30 (`reports/junk-funded` in commit `692cd68`).
 - The ten threads held 15,000/s, the highest steady rate tried, at a p99 of 909. They worked off the backlog at 19,093 a second, of which 14,569 is 76%.
 - On 0eea6fc, with seed 21 and eight threads each, `overspender` and `junk` passed. `junk-funded` **failed**: an honest validator's memory grew by 31.3 MB, and 30 are allowed.
 - On ef34c0b, with seed 7 on a busy machine and junk that lasts to the end, `junk-funded-long` **missed** its p99 of 2,000 with 2,742. Timed from when a client turns to an
@@ -122,7 +122,7 @@ Rented AMD EPYC virtual machines of 5 cores, in five sites with the standard pro
 is a tunnel (MTU 60,000; our datagrams fit 1,500) that takes nearly as much processor as the validators; `cores` leaves it out.
 One run each, in steps of 7 to 20 s; 100,000 accounts; relay cap 120%; at most 120 clients. Cores, memory and upload are the mean
 validator's. Commit `9b72861`; rows marked † also have `8978bd2`. See [the journal](scale-real-machines.md), which also has an
-earlier attempt, and [reports/](../reports/README.md) for each run's tuning.
+earlier attempt, and `reports/` in commit `692cd68` for each run's tuning.
 
 ![Latency, processor, memory and upload against the number of validators](../docs/scale.svg)
 

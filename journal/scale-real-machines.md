@@ -12,7 +12,7 @@ The machines' network is a tunnel that runs on their own cores. It took nearly a
 MTU was 60,000, which spares the tunnel work; our datagrams fit 1,500 regardless. Machines of one size differed in speed
 by up to a half. `relay_cap_percent` was 120. There were at most 120 clients, at home on each region's largest
 validators. Every signature was checked and every vote synced. Each figure is from one run, and a step lasted 8 to
-30 s. The reports are in [reports/](../reports/README.md).
+30 s. The reports are in `reports/` of commit `692cd68`.
 
 ## 16 validators on 8 machines of 2 cores
 
@@ -232,5 +232,5 @@ The faults and the storm were then to be repeated among 1,200 validators on 242 
 minutes to start, where we had planned on three and a half, and that used up what could be spent on them. No validator was started. With their
 set-up and release it cost 234 core-hours, and measured nothing. **So the last word from 1,200 real validators is still the failures above.**
 
-To repeat: `reports/1200-faults-again` and `reports/1200-storm-again` have the scenarios. Allow 450 core-hours, of which half may go before
+To repeat: `reports/1200-faults-again` and `reports/1200-storm-again`, in commit `692cd68`, have the scenarios. Allow 450 core-hours, of which half may go before
 the first command runs.

@@ -31,7 +31,7 @@ carried 46,176 and 38,600.
 ## On real machines
 
 15 rented machines of 4 cores, in five sites with the profile's delays, offered 48,000/s for 20 to 25 s. They are far too small for so many validators, which was the point. One run each, so a difference of a few hundred
-milliseconds in p99 is noise. The first two rows ran on one set of machines, and the others on a faster one. [The summaries](../reports/tight-machines) are kept.
+milliseconds in p99 is noise. The first two rows ran on one set of machines, and the others on a faster one. The summaries are in `reports/tight-machines` of commit `692cd68`.
 
 | validators | before (b0bfea7) | unchecked blocks (380949d) | and ["busy" for less](starved-leaders.md) (2633a73) | and checks at a lower priority (20142bb) |
 |---|---|---|---|---|
