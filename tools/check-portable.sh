@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Checks that one build uses AVX-512 where it exists, and runs on x86-64 processors without it.
+# Checks that one build uses AVX-512 where it exists, and runs on x86-64 processors without it; and that a build
+# without the compiler wrapper, as SECURITY.md describes it, has no ed25519-simd and gives the same verdicts.
 # ./test runs it with --quick. Run it in full, which takes minutes, after changing the compiler, .cargo/rustc-wrapper or
 # ed25519-simd.
 set -euo pipefail
@@ -27,3 +28,9 @@ for profile in "${profiles[@]}"; do
             cargo test --quiet -p tidewater-ed25519 --profile "$profile" --tests
     done
 done
+
+grep -q ed25519-simd <<<"$(cargo tree)" || fail "cargo tree does not show ed25519-simd, so its absence would prove nothing"
+export RUSTC_WRAPPER=
+libraries=$(cargo tree)
+! grep -q ed25519-simd <<<"$libraries" || fail "a build without the wrapper still has ed25519-simd"
+cargo test --quiet -p tidewater-ed25519 --test agreement

@@ -1,4 +1,4 @@
-//! What every node that keeps running is told: how to log, and whom not to outlive.
+//! What every node that keeps running is told: how to log, how to check signatures, and whom not to outlive.
 
 use std::io::IsTerminal;
 
@@ -20,6 +20,9 @@ pub(crate) struct Daemon {
     /// The form of the log; --json implies json
     #[arg(long, value_name = "FORMAT", env = "TIDEWATER_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
+    /// Check signatures without the young AVX-512 library, for over twice the processor time
+    #[arg(long, env = "TIDEWATER_PORTABLE_SIGNATURES")]
+    portable_signatures: bool,
     /// Die when the parent, which has this process id, dies. The devnet and the lab pass it
     #[arg(long, hide = true)]
     parent: Option<u32>,
@@ -35,6 +38,9 @@ impl Daemon {
     pub(crate) fn begin(&self, out: Output) -> Result<()> {
         if let Some(parent) = self.parent {
             die_with(parent)?;
+        }
+        if self.portable_signatures {
+            tidewater_ed25519::use_only_portable();
         }
         let filter =
             EnvFilter::try_new(&self.log).context("--log must be a level, such as info, or a filter")?;

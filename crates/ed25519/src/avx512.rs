@@ -1,10 +1,12 @@
 //! Eight signatures at a time. Each has a lane and a verdict of its own, so forgeries cost nothing extra.
 
+use std::sync::atomic::Ordering;
+
 use tidewater_ed25519_avx512::VerifyInput;
 
 use crate::signed::Signed;
 
-/// Proof that this processor has every feature that `.cargo/rustc-wrapper` turns on.
+/// Proof that this processor has every feature that `.cargo/rustc-wrapper` turns on, and that we may use them.
 pub(crate) struct Processor(());
 
 impl Processor {
@@ -13,7 +15,7 @@ impl Processor {
             && is_x86_feature_detected!("avx512bw")
             && is_x86_feature_detected!("avx512dq")
             && is_x86_feature_detected!("avx512ifma");
-        capable.then_some(Self(()))
+        (capable && !crate::PORTABLE_ONLY.load(Ordering::Relaxed)).then_some(Self(()))
     }
 
     #[expect(unsafe_code, reason = "calls code compiled for AVX-512")]

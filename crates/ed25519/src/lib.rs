@@ -21,9 +21,18 @@ mod portable;
 mod signed;
 mod signing;
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 pub use portable::{verify_all as verify_all_portable, verify_each as verify_each_portable};
 pub use signed::{Signed, verify};
 pub use signing::SigningKey;
+
+static PORTABLE_ONLY: AtomicBool = AtomicBool::new(false);
+
+/// Keeps this process from running `ed25519-simd` from now on, whatever its processor. No verdict changes.
+pub fn use_only_portable() {
+    PORTABLE_ONLY.store(true, Ordering::Relaxed);
+}
 
 /// What [`verify`] says of each signature, in order, by the fastest code that this processor can run.
 pub fn verify_each(batch: &[Signed]) -> Vec<bool> {
