@@ -107,6 +107,7 @@ A page whose design has since been *replaced* says so at its top.
 - [A node for exchanges](follower.md): whom to ask for each block, and which database
 - [The follower, attacked](follower-attacked.md): statements that skip or stand still, and a flood that starves the checkers
 - [Trying it as an operator](operator.md): a launch among strangers
+- [Shipping it](shipping.md): a package that restarts nothing, and 200 ms that a proxy added
 
 ## Scale
 

@@ -7,31 +7,14 @@ Arguments go to `schemathesis run`. For a longer search: tools/check_api.py --ma
 import os
 import subprocess
 import sys
-import time
-import urllib.request
 from pathlib import Path
 
-from scratch_devnet import devnet
+from scratch_devnet import devnet, get, wait_until_healthy
 
 # A schema cannot say which transfers are signed and funded, and a stream refuses bad lines inside a 200.
 SKIPPED_CHECKS = "positive_data_acceptance,negative_data_rejection"
 # These answers never end, and schemathesis reads each to its end.
 ENDLESS_OPERATIONS = "^(follow|follow_account|events)$"
-
-
-def get(url):
-    with urllib.request.urlopen(url, timeout=30) as answer:
-        return answer.read()
-
-
-def wait_until_healthy(api):
-    """A validator that is still catching up rightly answers 503, which would count as a server error."""
-    for _ in range(600):
-        try:
-            return get(f"{api}/health")
-        except OSError:
-            time.sleep(0.1)
-    sys.exit(f"error: {api} did not become healthy")
 
 
 def fuzz(api, folder):
@@ -45,6 +28,7 @@ def fuzz(api, folder):
 if __name__ == "__main__":
     with devnet() as started:
         nodes = [*started["apis"], started["follower"]["api"]]
+        # A validator that is still catching up rightly answers 503, which would count as a server error.
         for api in nodes:
             wait_until_healthy(api)
         fuzz(started["apis"][0], started["dir"])

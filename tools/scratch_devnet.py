@@ -13,10 +13,13 @@ import socket
 import subprocess
 import sys
 import tempfile
+import time
+import urllib.request
 from pathlib import Path
 
 VALIDATORS = 4
-TARGET = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).resolve().parent.parent / "target"))
+PROJECT = Path(__file__).resolve().parent.parent
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", PROJECT / "target")).resolve()
 PROGRAM = os.environ.get("TIDEWATER", TARGET / "debug/tidewater")
 
 
@@ -32,18 +35,43 @@ def free_ports():
             return first
 
 
+def get(url):
+    with urllib.request.urlopen(url, timeout=30) as answer:
+        return answer.read()
+
+
+def eventually(what, attempt):
+    """The first true result of `attempt`, which may meanwhile fail to connect."""
+    for _ in range(600):
+        with contextlib.suppress(OSError):
+            if result := attempt():
+                return result
+        time.sleep(0.1)
+    raise AssertionError(f"waited a minute for {what}")
+
+
+def wait_until_healthy(api):
+    eventually(f"{api} to be healthy", lambda: get(f"{api}/health"))
+
+
+@contextlib.contextmanager
+def running(command, **options):
+    with subprocess.Popen(command, **options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
 @contextlib.contextmanager
 def devnet():
     with tempfile.TemporaryDirectory(prefix="tidewater-") as folder:
         options = ["--validators", str(VALIDATORS), "--api-port", str(free_ports()), "--dir", folder]
-        with subprocess.Popen([PROGRAM, "devnet", "--json", *options], stdout=subprocess.PIPE, text=True) as process:
-            try:
-                line = process.stdout.readline()
-                if '"apis"' not in line:
-                    sys.exit(f"error: the devnet did not start: {line}")
-                yield {**json.loads(line), "dir": folder}
-            finally:
-                process.terminate()
+        with running([PROGRAM, "devnet", "--json", *options], stdout=subprocess.PIPE, text=True) as process:
+            line = process.stdout.readline()
+            if '"apis"' not in line:
+                sys.exit(f"error: the devnet did not start: {line}")
+            yield {**json.loads(line), "dir": folder}
 
 
 if __name__ == "__main__":

@@ -73,25 +73,42 @@ need_chromium() {
     if grep -qs '^ID=ubuntu' /etc/os-release; then apt_install chromium-browser; else apt_install chromium; fi
 }
 
-# Unpacked, not installed: the prometheus package would start a service. Newer releases package promtool alone.
-need_promtool() {
-    have promtool && return
-    apt_prepare promtool
-    local scratch
+# need_unpacked PROGRAM PACKAGE...: takes a program from the first of these packages that exists, and installs only its
+# libraries. To install the package itself would start a service.
+need_unpacked() {
+    have "$1" && return
+    apt_prepare "$1"
+    local scratch package libraries
     scratch=$(mktemp -d)
-    (cd "$scratch" && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; } && dpkg-deb -x ./*.deb .)
-    install -D "$scratch/usr/bin/promtool" "$test_tools/bin/promtool"
+    for package in "${@:2}"; do
+        (cd "$scratch" && apt-get download -qq "$package" 2>/dev/null) && break
+    done
+    compgen -G "$scratch/*.deb" >/dev/null || fail "install $1, then try again"
+    libraries=$(dpkg-deb --field "$scratch"/*.deb Depends | tr , '\n' | awk '$1 ~ /^lib/ && $1 !~ /^libjs/' | paste -sd,)
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get satisfy -y -qq --no-install-recommends "$libraries" >&2
+    dpkg-deb --extract "$scratch"/*.deb "$scratch"
+    install -D "$scratch"/usr/*bin/"$1" "$test_tools/bin/$1"
     rm -r "$scratch"
 }
 
-# What the checks from outside need: the TypeScript client's, and tools/check_api.py.
+# Built without optimisation, which takes three minutes of one core. This version builds with our oldest Rust.
+need_cargo_deny() {
+    have cargo-deny && return
+    (unset CARGO_TARGET_DIR && CARGO_PROFILE_DEV_DEBUG=0 cargo install --quiet --locked --debug --root "$test_tools" cargo-deny@0.19.0)
+}
+
+# What the checks from outside need: the TypeScript client's, and tools/check_*.py.
 need_test_tools() {
     test_tools=$PWD/target/test-tools
     export PATH="$test_tools/bin:$PATH"
     pip_install 'schemathesis==4.32.5'
     need_node
     need_chromium
-    need_promtool
+    need_unpacked promtool promtool prometheus
+    need_unpacked prometheus prometheus
+    need_unpacked haproxy haproxy
+    have openssl || apt_install openssl
+    if have dpkg; then have fakeroot && have dpkg-shlibdeps || apt_install fakeroot dpkg-dev; fi
     have strace || apt_install strace
 }
 

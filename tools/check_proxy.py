@@ -1,0 +1,192 @@
+#!/usr/bin/env python3
+"""Runs a real HAProxy with ops/haproxy.cfg before a devnet. Only its addresses and its certificate are changed.
+
+Each test's clients come from addresses of their own, in 127.0.0.0/8.
+"""
+
+import contextlib
+import http.client
+import json
+import os
+import re
+import socket
+import ssl
+import subprocess
+import unittest
+import warnings
+from pathlib import Path
+
+from scratch_devnet import PROGRAM, PROJECT, devnet, eventually, free_ports, get, running, wait_until_healthy
+
+# As docs/operating.md gives them. The rates are for ten seconds.
+CONNECTIONS, NEW_CONNECTIONS, REQUESTS, BLOCK_READERS = 128, 500, 2000, 16
+ADDRESSES = (f"127.0.1.{host}" for host in range(1, 255))
+
+
+def has_ipv6():
+    with contextlib.suppress(OSError), socket.create_server(("::1", 0), family=socket.AF_INET6):
+        return True
+    return False
+
+
+def setUpModule():
+    global chain, folder, validator, port, trust
+    stack = contextlib.ExitStack()
+    unittest.addModuleCleanup(stack.close)
+    chain = stack.enter_context(devnet())
+    folder, validator, port = Path(chain["dir"]), chain["apis"][0], free_ports()
+    wait_until_healthy(validator)
+
+    certify = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out trusted.pem"
+    names = "-subj /CN=proxy -addext subjectAltName=IP:127.0.0.1,IP:::1 -addext basicConstraints=CA:FALSE"
+    subprocess.run(f"{certify} {names}".split(), cwd=folder, check=True, capture_output=True)
+    (folder / "tidewater.pem").write_text((folder / "trusted.pem").read_text() + (folder / "key.pem").read_text())
+    trust = ssl.create_default_context(cafile=folder / "trusted.pem")
+
+    config = (PROJECT / "ops/haproxy.cfg").read_text()
+    for ours, here in {
+        "bind 0.0.0.0:443": f"bind 127.0.0.1:{port}",
+        "bind [::]:443": f"bind [::1]:{port}" if has_ipv6() else "#",
+        "/etc/haproxy/tidewater.pem": str(folder / "tidewater.pem"),
+        "127.0.0.1:8700": validator.removeprefix("http://"),
+    }.items():
+        assert ours in config, ours
+        config = config.replace(ours, here)
+    (folder / "haproxy.cfg").write_text(f"global\n    log /dev/null local0\n    maxconn 1000\n    nbthread 2\n{config}")
+    stack.enter_context(running(["haproxy", "-q", "-db", "-f", folder / "haproxy.cfg"]))
+    eventually("the proxy", lambda: socket.create_connection(("127.0.0.1", port)).close() is None)
+
+
+def ask(connection, path="/health"):
+    connection.request("GET", path)
+    answer = connection.getresponse()
+    answer.body = answer.read()
+    return answer
+
+
+def connections_at_the_validator():
+    return int(re.search(rb"^tidewater_http_connections (\d+)", get(f"{validator}/metrics"), re.MULTILINE)[1])
+
+
+class Proxy(unittest.TestCase):
+    def setUp(self):
+        self.address = next(ADDRESSES)
+
+    def connect(self, address=None, host="127.0.0.1", context=None):
+        source = (address or self.address, 0)
+        connection = http.client.HTTPSConnection(host, port, context=context or trust, source_address=source, timeout=30)
+        self.addCleanup(connection.close)
+        connection.connect()
+        return connection
+
+    def assert_others_are_served(self, path="/health"):
+        self.assertEqual(ask(self.connect(next(ADDRESSES)), path).status, 200)
+
+    def assert_busy(self, answer):
+        self.assertEqual((answer.status, json.loads(answer.body)["code"]), (429, "busy"))
+        self.assertIn("proxy", json.loads(answer.body)["detail"])
+        self.assertEqual((answer.headers["retry-after"], answer.headers["access-control-allow-origin"]), ("1", "*"))
+
+    def tidewater(self, *arguments):
+        trusting = os.environ | {"SSL_CERT_FILE": "trusted.pem"}
+        return {"args": [PROGRAM, *arguments], "cwd": folder, "env": trusting, "text": True}
+
+    def test_the_program_pays_over_tls_and_a_follower_follows(self):
+        proxy, follower = f"https://127.0.0.1:{port}", f"127.0.0.1:{free_ports()}"
+        follow = self.tidewater("follow", "--sources", proxy, "--data-dir", "second", "--api", follower, "--log", "error")
+        with running(follow.pop("args"), **follow):
+            bob = subprocess.check_output(**self.tidewater("address", "bob.key")).strip()
+            pay = ["transfer", "--json", "--key", "alice.key", "--to", bob, "--amount", "7", "--api", proxy]
+            paid = json.loads(subprocess.check_output(**self.tidewater(*pay)))
+            eventually("the follower", lambda: b'"final"' in get(f"http://{follower}/v1/transfers/{paid['id']}"))
+
+    def test_a_stream_answers_each_line_before_the_next_is_sent(self):
+        connection = self.connect()
+        connection.putrequest("POST", "/v1/transfers/stream")
+        connection.putheader("Transfer-Encoding", "chunked")
+        connection.endheaders()
+        wire, answers = connection.sock, map(json.loads, connection.getresponse())
+        transfer = json.dumps(chain["receipt"]["transfer"])
+        for line, kind in [("nonsense", "rejected"), (transfer, "final")] * 2:
+            wire.sendall(f"{len(line) + 1:x}\r\n{line}\n\r\n".encode())
+            news = (answer for _, answer in zip(range(100), answers) if answer["type"] not in ("heartbeat", "block"))
+            self.assertEqual(next(news, {}).get("type"), kind)
+
+    def test_old_tls_plain_http_and_http_2_are_not_spoken(self):
+        old = ssl.create_default_context(cafile=folder / "trusted.pem")
+        old.set_ciphers("ALL:@SECLEVEL=0")
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore", DeprecationWarning)
+            old.minimum_version, old.maximum_version = ssl.TLSVersion.TLSv1, ssl.TLSVersion.TLSv1_1
+        self.assertRaisesRegex(ssl.SSLError, "PROTOCOL_VERSION", self.connect, context=old)
+        self.assertRaises((OSError, http.client.HTTPException), get, f"http://127.0.0.1:{port}/health")
+        eager = ssl.create_default_context(cafile=folder / "trusted.pem")
+        eager.set_alpn_protocols(["h2", "http/1.1"])
+        self.assertEqual(self.connect(context=eager).sock.selected_alpn_protocol(), "http/1.1")
+
+    @unittest.skipUnless(has_ipv6(), "this machine has no IPv6")
+    def test_ipv6_is_served(self):
+        self.assertEqual(ask(self.connect("::1", host="::1")).status, 200)
+
+    def test_metrics_are_private_however_they_are_asked_for(self):
+        for path in ["/metrics", "/metrics?", "//metrics", "/%6detrics", "/./metrics", "https://127.0.0.1/metrics"]:
+            self.assertIn(ask(self.connect(), path).status, (403, 404), path)
+
+    def test_an_address_has_only_so_many_connections(self):
+        held = [self.connect() for _ in range(CONNECTIONS)]
+        self.assertRaises(OSError, self.connect)
+        self.assert_others_are_served()
+        held[0].close()
+        self.assertEqual(ask(eventually("a place", self.connect)).status, 200)
+
+    def test_an_address_connects_only_so_often(self):
+        def is_taken():
+            with contextlib.suppress(OSError), contextlib.closing(self.connect()):
+                return True
+            return False
+
+        taken = next((count for count in range(10 * NEW_CONNECTIONS) if not is_taken()), None)
+        self.assertIsNotNone(taken)
+        self.assertGreaterEqual(taken, NEW_CONNECTIONS)
+        self.assert_others_are_served()
+
+    def test_an_address_asks_only_so_often_over_all_its_connections(self):
+        connections = [self.connect() for _ in range(16)]
+        for served in range(0, 10 * REQUESTS, len(connections)):
+            for connection in connections:
+                connection.request("GET", "/v1/none")
+            answers = [connection.getresponse() for connection in connections]
+            for answer in answers:
+                answer.body = answer.read()
+            if refusals := [answer for answer in answers if answer.status != 404]:
+                break
+        self.assertTrue(refusals)
+        self.assert_busy(refusals[0])
+        self.assertGreaterEqual(served, REQUESTS)
+        self.assert_others_are_served()
+
+    def test_an_address_reads_only_so_many_blocks_at_once(self):
+        readers = [self.connect() for _ in range(BLOCK_READERS)]
+        for reader in readers:
+            reader.request("GET", "/v1/blocks?from=1")
+        streams = [reader.getresponse() for reader in readers]
+        self.assertEqual({stream.status for stream in streams}, {200})
+        self.assert_busy(ask(self.connect(), "/v1/blocks/1"))
+        self.assertEqual(ask(self.connect()).status, 200)
+        self.assert_others_are_served("/v1/blocks/1")
+
+    def test_each_client_has_one_connection_to_the_validator_and_shares_it_with_nobody(self):
+        """The validator's turns, seats and credit are by connection, so they are then still by client."""
+        before = eventually("earlier clients to be gone", lambda: (count := connections_at_the_validator()) < 10 and count)
+        clients = [self.connect(next(ADDRESSES)) for _ in range(40)]
+        for client in clients * 3:
+            self.assertEqual(ask(client).status, 200)
+        # The devnet's follower opens and closes a few of its own.
+        self.assertAlmostEqual(connections_at_the_validator(), before + len(clients), delta=9)
+        for client in clients:
+            client.close()
+        eventually("them to close with their clients", lambda: connections_at_the_validator() < 10)
+
+
+if __name__ == "__main__":
+    unittest.main()
