@@ -12,7 +12,7 @@ use crate::policy::flow::{LEAST_CAPACITY, REMEMBERED_SLOTS, SLOW_START_GROWTH};
 #[derive(Debug)]
 pub(super) struct SlowStart {
     limit: f64,
-    /// The last final block that we have looked at, and the sizes of the latest such.
+    /// The last final block that we have looked at, and the sizes of the latest such that paid anything.
     height: Height,
     sizes: VecDeque<u32>,
 }
@@ -20,7 +20,8 @@ pub(super) struct SlowStart {
 impl SlowStart {
     pub(super) fn new(tip: &Header) -> Self {
         let limit = MAX_BLOCK_TRANSFERS as f64;
-        let mut new = Self { limit, height: tip.height, sizes: [tip.transfers].into() };
+        let sizes = (tip.height > 0).then_some(tip.transfers).into_iter().collect();
+        let mut new = Self { limit, height: tip.height, sizes };
         new.look(tip, true);
         new
     }
@@ -28,13 +29,16 @@ impl SlowStart {
     /// To be called once a slot.
     pub(super) fn look(&mut self, tip: &Header, is_stalled: bool) {
         if std::mem::replace(&mut self.height, tip.height) != tip.height {
-            self.sizes.truncate(REMEMBERED_SLOTS - 1);
-            self.sizes.push_front(tip.transfers);
             self.limit = (self.limit * SLOW_START_GROWTH).min(MAX_BLOCK_TRANSFERS as f64);
+            // Anyone can make an empty block, and it says nothing of what the chain carries.
+            if tip.transfers > 0 {
+                self.sizes.truncate(REMEMBERED_SLOTS - 1);
+                self.sizes.push_front(tip.transfers);
+            }
         }
-        // A chain that has yet to begin has no backlog.
-        if is_stalled && tip.height > 0 {
-            self.limit = self.sizes.iter().copied().fold(LEAST_CAPACITY.into(), u32::max).into();
+        // A chain that has yet to pay anything is only being launched, and has no backlog.
+        if let Some(&largest) = self.sizes.iter().max().filter(|_| is_stalled) {
+            self.limit = largest.max(LEAST_CAPACITY.into()).into();
         }
     }
 

@@ -206,6 +206,19 @@ fn after_a_stall_blocks_grow_from_the_largest_of_the_last_few_and_after_a_restar
     assert_eq!([0, 9_000].map(|transfers| SlowStart::new(&block(1, transfers)).limit()), [250, 9_000]);
 }
 
+#[test]
+fn empty_blocks_say_nothing_of_what_a_chain_carries() {
+    let limit_in_a_stall_after = |first: u32| {
+        let mut start = SlowStart::new(&Header::GENESIS);
+        for height in 1..=30 {
+            let transfers = if height == 1 { first } else { 0 };
+            start.look(&Header { height, transfers, ..Header::GENESIS }, height == 30);
+        }
+        start.limit()
+    };
+    assert_eq!([0, 1, 8_000].map(limit_in_a_stall_after), [24_000, 250, 8_000]);
+}
+
 /// The limit after four windows in which nothing became final, though each block was notarized.
 fn limit_in_a_stretch(is_opposed: bool) -> usize {
     let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new(&Header::GENESIS));
