@@ -37,27 +37,47 @@ fn values() -> BTreeMap<String, String> {
     fields.map(|(name, value)| (name.to_owned(), value.to_owned())).chain(constants).collect()
 }
 
-fn assert_quoted_rightly<'a>(quotes: impl Iterator<Item = (&'a str, &'a str)>) {
-    let (values, quotes) = (values(), Vec::from_iter(quotes));
-    assert!(!quotes.is_empty(), "the page no longer has the form that this test reads");
-    for (name, quoted) in quotes {
+/// The section with the table, and all the rest of the page.
+fn constants_and_text() -> (&'static str, String) {
+    let (before, rest) = PAGE.split_once("\n### Constants\n").unwrap();
+    let (constants, after) = rest.split_once("\n### ").unwrap();
+    (constants, format!("{before}\n{after}"))
+}
+
+fn table() -> BTreeMap<&'static str, &'static str> {
+    let rows = constants_and_text().0.lines().filter_map(|row| row.strip_prefix("| `"));
+    rows.map(|row| {
+        let (name, rest) = row.split_once("` | ").unwrap();
+        (name, rest.split_once(" |").unwrap().0)
+    })
+    .collect()
+}
+
+#[test]
+fn the_table_of_constants_is_true() {
+    let (values, table) = (values(), table());
+    assert!(!table.is_empty(), "the page no longer has the form that this test reads");
+    for (name, quoted) in table {
         assert_eq!(values.get(name), Some(&quoted.replace([' ', ','], "")), "`{name}` in docs/protocol.md");
     }
 }
 
 #[test]
-fn the_table_of_constants_is_true() {
-    let section = PAGE.split("\n## ").find(|section| section.starts_with("Constants\n")).unwrap();
-    assert_quoted_rightly(section.lines().filter_map(|row| {
-        let (name, rest) = row.strip_prefix("| `")?.split_once("` | ").unwrap();
-        Some((name, rest.split_once(" |").unwrap().0))
-    }));
+fn the_text_names_constants_and_leaves_their_values_to_the_table() {
+    let (table, (_, text)) = (table(), constants_and_text());
+    let prose = String::from_iter(text.split("```").step_by(2));
+    for (name, after) in prose.split('`').zip(prose.split('`').skip(1)).skip(1).step_by(2) {
+        assert!(table.contains_key(name), "`{name}` is not in the table of docs/protocol.md");
+        let has_value = after.strip_prefix(" (").is_some_and(|it| it.starts_with(char::is_numeric));
+        assert!(!has_value, "docs/protocol.md gives the value of `{name}` outside its table");
+    }
+    let words = Vec::from_iter(text.split(|it: char| !it.is_alphanumeric()));
+    let duration = words.windows(2).find(|it| it[0].parse::<u64>().is_ok() && ["ms", "s"].contains(&it[1]));
+    assert_eq!(duration, None, "docs/protocol.md has a duration outside its table");
 }
 
-/// The text gives a value in brackets, after its name.
+/// No argument can be followed without these, so the text and `docs/pictures` spell them out.
 #[test]
-fn the_constants_in_the_text_are_true() {
-    assert_quoted_rightly(PAGE.match_indices("` (").map(|(at, mark)| {
-        (PAGE[..at].rsplit_once('`').unwrap().1, PAGE[at + mark.len()..].split_once(')').unwrap().0)
-    }));
+fn the_thresholds_and_the_window_are_as_drawn() {
+    assert_eq!((SOME_HONEST, SOME_ALIVE, CERTIFICATE, ONE_ROUND, SLOTS_PER_WINDOW), (20, 40, 60, 80, 4));
 }
