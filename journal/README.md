@@ -4,29 +4,62 @@ Why things are as they are. Each page takes one decision: the problem, the optio
 
 A page tells of the code as it was when the page was written, and is not kept up to date. [The documents](../docs/protocol.md) say what is so now.
 A page whose design has since been *replaced* says so at its top.
+A page called *attacked* tells of an attempt to break a design, and is listed after it. [The glossary](../docs/protocol.md#glossary) has the words.
 
-## Voting and time
+| subject | is about |
+|---|---|
+| [Agreeing](#agreeing) | how votes are cast, sent and checked |
+| [Moving blocks](#moving-blocks) | how a block gets from its leader to everyone |
+| [Load](#load) | getting transfers in, and what happens when there are too many |
+| [The machine](#the-machine) | where the processor's time and the disk's space go |
+| [Restarts](#restarts) | coming back with a good, old or empty disk |
+| [Clients and operators](#clients-and-operators) | what merchants, exchanges and operators are given |
+| [The code and its checks](#the-code-and-its-checks) | how we know that it is right |
+| [Measuring](#measuring) | how the figures were got, and the earlier ones |
+
+To read only a few, take [the witnesses](witnesses.md), [the standstill](standstill.md), [restored backups](restored-backups.md) and [1,200 real validators](twelve-hundred.md).
+
+## Agreeing
+
+### Slots, windows and time
 
 - [Two slots to a window](window-length.md): four slots to a leader, two, or one; *replaced*
 - [The slot clock](slot-clock.md): closing blocks on a cadence; 400 ms against 200
+- [A time in the header](block-time.md): steps and leaps, so that no vote hangs on a clock
+
+### Leaders that fail or lie
+
 - [Skipping dead leaders ahead of time](dead-leaders.md): voting to skip before a timeout
 - [Leaders that withhold](withholding.md): what liars who keep blocks back cost
+- [Pausing offenders](pausing.md): with and without, and two ways out that a liar found; *replaced*
+- [The clock and the flow, attacked](clock-attacked.md): five aimed liars, and what still works
+- [A certified block that nobody holds](lost-blocks.md): why a fallback vote may wait for the block
+
+### Witnesses
+
 - [Witnesses against split votes](witnesses.md): keeping a leader from halting the chain with two blocks
 - [The witnesses, attacked](witnesses-attacked.md): the same rule, checked by another
+- [How many witnesses, once fan-outs are paced](panel-size.md): why 320 are faster than 208
+
+### Votes among 1,200
+
 - [Checking 1,200 votes](vote-checking.md): verifying votes late and in sums
 - [Votes through collectors](vote-collectors.md): fewer datagrams in a large committee
 - [Fewer small messages to all](small-messages.md): 208 witnesses against 96 with a reserve, and votes that go to all only when they must
-- [How many witnesses, once fan-outs are paced](panel-size.md): why 320 are faster than 208
-- [A certified block that nobody holds](lost-blocks.md): why a fallback vote may wait for the block
-- [Blocks that only liars know to be final](unsettled-blocks.md): bounding a chain that is certified but not final
-- [Fetching a long chain that is not final](long-stretches.md): coming back to such a chain
+- [The witnesses, the collectors and the restarts, attacked](votes-attacked.md): answers that used up the pace, and what held
+
+### Stalls, and their end
+
 - [One rule for the standstill](standstill.md): three halts, the end of pausing, and how timeouts grow
 - [The two seconds after a heal](healing.md): why finality was slow after a partition; partly *replaced*
 - [The first seconds after a heal or a restart](after-a-heal.md): a slow start, a divided window, and a long way back
-- [A time in the header](block-time.md): steps and leaps, so that no vote hangs on a clock
+- [Blocks that only liars know to be final](unsettled-blocks.md): bounding a chain that is certified but not final
+- [Fetching a long chain that is not final](long-stretches.md): coming back to such a chain
 - [Ending a stretch that is not final](ending-a-stretch.md): hurrying to a fence, and who is behind
 
 ## Moving blocks
+
+### Coding and packing
 
 - [What a block's hash binds](block-hash.md): a header, and not the slices' roots
 - [Slices: the coder, the width, the rate and the relays](slices.md): the first choice of code and relays
@@ -34,52 +67,73 @@ A page whose design has since been *replaced* says so at its top.
 - [Lean pieces](lean-pieces.md): less wrapping, and a rate that the leader chooses
 - [A code that follows the loss](adaptive-code.md): spare pieces only when they are needed
 - [More pieces for a block's closing slices](closing-slices.md): extra pieces through near relays; *replaced*
+
+### A change of leader
+
+- [A new leader's first block](first-blocks.md): what real machines showed that forecasts had not
+- [A leader that does not wait for its parent](early-start.md): slices that propose, and a last one that names the parent
+- [The early start, attacked](early-start-attacked.md): three liars that did harm, and their mends
+
+### Loss and repair
+
 - [Slices that never leave the leader](lost-slices.md): echoes from relays
+- [Repair: the storm, and catching up](repair.md): fetching blocks by their hash
+- [Catching up without costing a slot](catching-up.md): a budget that yields, and fetching only the gap
+
+### Links and bans
+
+- [The transport: Noise over UDP, or QUIC datagrams](transport.md): why the links are not QUIC
+- [Pacing every fan-out](pacing.md): why half-idle machines dropped datagrams
 - [Junk in slots that have not begun, and bans that end](junk-ahead.md): why early pieces wait
 - [Telling a validator that it is banned](told-of-a-ban.md): one bit in the answer to a ping
-- [Repair: the storm, and catching up](repair.md): fetching blocks by their hash
-- [The transport: Noise over UDP, or QUIC datagrams](transport.md): why the links are not QUIC
 
 ## Load
+
+### Forwarding
 
 - [Getting a transfer to the leader](forwarding.md): aiming at the right leader, and pacing; partly *replaced*
 - [Forwarding that does not multiply](late-is-not-lost.md): fewer answers, and late is not lost
 - [What to do with a transfer that can no longer be paid](unpayable.md): why none is kept in case the funds return
-- [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines; partly *replaced*
-- [Making overload level off](levelling-off.md): seeing queues that are outside the process
-- [Catching up without costing a slot](catching-up.md): a budget that yields, and fetching only the gap
-- [Pausing offenders](pausing.md): with and without, and two ways out that a liar found; *replaced*
-- [A new leader's first block](first-blocks.md): what real machines showed that forecasts had not
-- [A leader that does not wait for its parent](early-start.md): slices that propose, and a last one that names the parent
-- [Pacing every fan-out](pacing.md): why half-idle machines dropped datagrams
-- [The witnesses, the collectors and the restarts, attacked](votes-attacked.md): answers that used up the pace, and what held
-- [The clock and the flow, attacked](clock-attacked.md): five aimed liars, and what still works
-- [The early start, attacked](early-start-attacked.md): three liars that did harm, and their mends
-- [A notarized block waits for no checks of ours](unchecked-blocks.md): going at the speed of the fastest 60%
 - [Leaders that were buried, and leaders that starved](starved-leaders.md): credit, and who is told "busy"
-- [Blocks taken unchecked, attacked](unchecked-blocks-attacked.md): a forged transfer made final by way of the log, and three ways to lose a window
-- [The flow, attacked](flow-attacked.md): what liars could do with the pace of sending, the controller and forwarding
+
+### Overload
+
 - [Blocks that the machines can carry](overload.md): the throttle; *replaced*
 - [Machines that drop bursts](shared-machines.md): several validators behind one queue; partly *replaced*
+- [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines; partly *replaced*
+- [Making overload level off](levelling-off.md): seeing queues that are outside the process
+- [The flow, attacked](flow-attacked.md): what liars could do with the pace of sending, the controller and forwarding
+- [A notarized block waits for no checks of ours](unchecked-blocks.md): going at the speed of the fastest 60%
+- [Blocks taken unchecked, attacked](unchecked-blocks-attacked.md): a forged transfer made final by way of the log, and three ways to lose a window
+
+### Floods and fairness
+
 - [Nobody spends another's share](shares.md): fairness under junk transfers
 - [Memory under floods, and in a long stall](floods.md): every queue, measured
 - [How submitted transfers reach the machine](api-intake.md): batching on the API's thread
 - [A crowd of connections](crowds.md): sharing that thread
 - [Seats that nobody can take from a merchant](seats.md): copies, and clients that read nothing
-- [The load generator](load-generator.md): measuring without hiding a stall
 
-## The processor and the disk
+## The machine
+
+### The processor
 
 - [The signature verifier](signature-verifier.md): which Ed25519, and in what batches
 - [What a full block costs](full-blocks.md): the first profile
 - [The processor, after the pieces became lean](processor.md): the latest one
-- [Benchmarks of the first design](first-benchmarks.md): sixteen validators, commit by commit
-- [Benchmarks of the second design](earlier-benchmarks.md): two slots to a window, and the first runs on many machines
+
+### The ledger and the disk
+
 - [The ledger: cache misses and pauses](ledger.md): executing on the thread that votes
 - [Dust: bounding the accounts](dust.md): the least balance
 - [The log: a short sync before each vote](log.md): what a vote waits for
 - [The id index: sorted runs](id-index.md): finding any transfer by its id
+
+### Running for years
+
 - [The coded archive](archive.md): shares of old blocks, and why they need no certificate
+- [Certified snapshots](snapshots.md): joining an old chain, and proving a balance
+- [The archive, snapshots and time, attacked](years-attacked.md): how a leap lost blocks, and what else was tried
 
 ## Restarts
 
@@ -87,8 +141,20 @@ A page whose design has since been *replaced* says so at its top.
 - [Whose answers set a fence](who-sets-the-fence.md): a fork, and its cure
 - [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word
 - [Answers after everyone has lost power](receipts-and-power-cuts.md): why no answer trails a receipt
-- [Certified snapshots](snapshots.md): joining an old chain, and proving a balance
-- [The archive, snapshots and time, attacked](years-attacked.md): how a leap lost blocks, and what else was tried
+
+## Clients and operators
+
+### Clients
+
+- [What a client checks, and what that costs](client.md): trusting no validator
+- [A second client, from the documents alone](typescript-client.md): a test of the documents
+- [A node for exchanges](follower.md): whom to ask for each block, and which database
+- [The follower, attacked](follower-attacked.md): statements that skip or stand still, and a flood that starves the checkers
+
+### Operators
+
+- [Trying it as an operator](operator.md): a launch among strangers
+- [Shipping it](shipping.md): a package that restarts nothing, and 200 ms that a proxy added
 
 ## The code and its checks
 
@@ -100,19 +166,18 @@ A page whose design has since been *replaced* says so at its top.
 - [The checker](checker.md): a judge that shares no code
 - [Fuzzing](fuzzing.md): every decoder
 
-## Clients and operators
+## Measuring
 
-- [What a client checks, and what that costs](client.md): trusting no validator
-- [A second client, from the documents alone](typescript-client.md): a test of the documents
-- [A node for exchanges](follower.md): whom to ask for each block, and which database
-- [The follower, attacked](follower-attacked.md): statements that skip or stand still, and a flood that starves the checkers
-- [Trying it as an operator](operator.md): a launch among strangers
-- [Shipping it](shipping.md): a package that restarts nothing, and 200 ms that a proxy added
+### The lab and its benchmarks
 
-## Scale
+- [The load generator](load-generator.md): measuring without hiding a stall
+- [One command on each host](one-command-on-each-host.md): running a scenario on many hosts
+- [Benchmarks of the first design](first-benchmarks.md): sixteen validators, commit by commit
+- [Benchmarks of the second design](earlier-benchmarks.md): two slots to a window, and the first runs on many machines
+
+### Large committees
 
 - [Hundreds of validators on one machine](scale-one-machine.md): what large committees cost
 - [1,200 validators, simulated](scale-simulated.md): forecasts at full size
 - [Real machines](scale-real-machines.md): up to 1,200 validators on 249 machines
 - [1,200 real validators, after the redesign](twelve-hundred.md): 41,000 a second of 48,000, and why
-- [One command on each host](one-command-on-each-host.md): running a scenario on many hosts

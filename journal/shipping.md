@@ -15,6 +15,9 @@ short enough to write by hand. It needs only `dpkg-deb`, where debhelper would h
 | a virtual machine | runs systemd too | minutes, and a gigabyte |
 | **a scratch root, under fakeroot, never as the real root** | works anywhere, and a faulty script can touch nothing | the scripts must honour `DPKG_ROOT`, and systemd is not run |
 
+We took the last. Once, by hand, we also followed the guide word for word in a virtual machine with a fresh Debian 12. The validator ran under the hardened unit and took a payment through
+Debian's own HAProxy service. It ran on through a second installation, and a purge stopped it and left its key and data. Lintian has one error, which is meant: the program keeps its functions' names.
+
 ## The proxy
 
 The validator shares its time among connections, and never looks at an address. So the proxy need not pass addresses on. It must bound the connections of each

@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Checks that each link in a Markdown file leads to a file and a heading, and that some document cites each report."""
+"""Checks that each link in a Markdown file leads to a file and a heading, that some document cites each report,
+and that the journal's index lists each of its pages.
+"""
 
 import os
 import re
@@ -8,6 +10,7 @@ from pathlib import Path
 
 PROJECT = Path(__file__).resolve().parents[1]
 REPORTS = PROJECT / "reports"
+JOURNAL = PROJECT / "journal"
 NOT_OURS = {"target", "node_modules", "out"}
 
 
@@ -39,6 +42,8 @@ def faults():
             if REPORTS not in document.parents:
                 uncited -= {target, *target.parents}
     yield from (f"no document outside reports/ links to {folder.relative_to(PROJECT)}" for folder in sorted(uncited))
+    listed = {"README.md", *re.findall(r"^- \[.*?\]\((.*?)\)", prose(JOURNAL / "README.md"), re.MULTILINE)}
+    yield from (f"journal/README.md does not list {page.name}" for page in JOURNAL.glob("*.md") if page.name not in listed)
 
 
 sys.exit("\n".join(faults()) or None)
