@@ -20,6 +20,8 @@ struct Second {
     /// Counted from the start of the load.
     second: u64,
     busy_percent: u64,
+    /// The part of that in which a virtual machine had work, but its host ran another.
+    stolen_percent: u64,
     datagrams_in: u64,
     datagrams_out: u64,
     /// By a socket's full buffer.
@@ -64,21 +66,23 @@ fn path(record: &Path, address: &str) -> PathBuf {
     record.join(INSIDE_DIR).join(format!("{address}.machine"))
 }
 
-fn between(second: u64, before: [u64; 6], now: [u64; 6]) -> Second {
-    let [ticks, idle, datagrams_in, datagrams_out, dropped_in, dropped_out] =
+fn between(second: u64, before: [u64; 7], now: [u64; 7]) -> Second {
+    let [ticks, idle, stolen, datagrams_in, datagrams_out, dropped_in, dropped_out] =
         std::array::from_fn(|place| now[place].saturating_sub(before[place]));
-    let busy_percent = 100 * ticks.saturating_sub(idle) / ticks.max(1);
-    Second { second, busy_percent, datagrams_in, datagrams_out, dropped_in, dropped_out }
+    let [busy_percent, stolen_percent] =
+        [ticks.saturating_sub(idle), stolen].map(|it| 100 * it / ticks.max(1));
+    Second { second, busy_percent, stolen_percent, datagrams_in, datagrams_out, dropped_in, dropped_out }
 }
 
 /// The counters since the machine started, in the order that [`between`] names them. See proc(5).
-fn totals() -> Option<[u64; 6]> {
+fn totals() -> Option<[u64; 7]> {
     let numbers = |line: &str| line.split_whitespace().flat_map(str::parse).collect::<Vec<u64>>();
     let [stat, snmp, devices] = ["/proc/stat", "/proc/net/snmp", "/proc/net/dev"].map(fs::read_to_string);
     let (cpu, snmp, devices) = (numbers(stat.ok()?.lines().next()?), snmp.ok()?, devices.ok()?);
     let udp = numbers(snmp.lines().rfind(|line| line.starts_with("Udp:"))?);
-    let (cpu @ [_, _, _, idle, waiting, ..], [received, _, _, sent, full_in, full_out]) =
+    let (cpu @ [_, _, _, idle, waiting, _, _, stolen], [received, _, _, sent, full_in, full_out]) =
         (cpu.first_chunk::<8>()?, udp.first_chunk()?);
     let unsent = devices.lines().filter_map(|line| numbers(line.split_once(':')?.1).get(11).copied());
-    Some([cpu.iter().sum(), idle + waiting, *received, *sent, *full_in, full_out + unsent.sum::<u64>()])
+    let dropped_out = full_out + unsent.sum::<u64>();
+    Some([cpu.iter().sum(), idle + waiting, *stolen, *received, *sent, *full_in, dropped_out])
 }
