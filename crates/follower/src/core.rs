@@ -10,31 +10,24 @@ use tidewater_chain::{Batch, BlockId, Finality, FinalityProof, Height, Record};
 use tidewater_ledger::Ledger;
 use tidewater_node::serve::{Metrics, NEAR_TIP_SLOTS, Notice, Progress};
 use tidewater_store::{Archive, Log, Opened};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 use crate::index::Index;
 use crate::outbox::Outbox;
-use crate::sources::{Errands, Proven, SourceId};
+use crate::sources::{Errands, News, Proven};
 
 pub(crate) enum Input {
-    /// The blocks after the last, in order. The sender is dropped once they are stored.
-    Blocks(Vec<Proven>, oneshot::Sender<()>),
-    /// Enough sources have been heard, and the chain is proven to have come this far.
-    Goal(Height),
-    /// The stream of transfers to a source has opened or broken.
-    Link {
-        source: SourceId,
-        is_up: bool,
-    },
-    Submit {
-        ticket: u64,
-        batch: Batch,
-    },
+    News(News),
+    Submit { ticket: u64, batch: Batch },
     Question(Box<dyn FnOnce(&Core) + Send>),
     Damaged(BlockId),
-    /// A sound copy of a block that is damaged.
-    Mended(Proven),
     Stop,
+}
+
+impl From<News> for Input {
+    fn from(news: News) -> Self {
+        Self::News(news)
+    }
 }
 
 /// Blocks are dropped so many at a time.
@@ -94,9 +87,11 @@ impl Core {
     pub(crate) fn run(mut self, mut inputs: mpsc::Receiver<Input>) -> Result<()> {
         while let Some(input) = inputs.blocking_recv() {
             match input {
-                Input::Blocks(blocks, _stored) => self.extend(blocks)?,
-                Input::Goal(height) => self.goal = Some(height),
-                Input::Link { source, is_up } => self.outbox.on_link(source, is_up, self.ledger.tip().height),
+                Input::News(News::Blocks(blocks, _stored)) => self.extend(blocks)?,
+                Input::News(News::Goal(height)) => self.goal = Some(height),
+                Input::News(News::Link { source, is_up }) => {
+                    self.outbox.on_link(source, is_up, self.ledger.tip().height)
+                }
                 Input::Submit { ticket, batch } => {
                     let verdicts = self.outbox.admit(&self.ledger, &batch);
                     self.progress.notify(Notice::Admitted { ticket, verdicts })?;
@@ -108,7 +103,7 @@ impl Core {
                         self.errands.fetch_again(height);
                     }
                 }
-                Input::Mended(block) => self.mend(block).context(CANNOT_WRITE)?,
+                Input::News(News::Mended(block)) => self.mend(block).context(CANNOT_WRITE)?,
                 Input::Stop => break,
             }
             self.outbox

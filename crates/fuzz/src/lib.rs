@@ -30,7 +30,7 @@ pub const TARGETS: [Target; 10] = [
     Target { name: "validator", run: live::run, seeds: seeds::scripts, test_runs: 200 },
     Target { name: "pieces", run: pieces::run, seeds: seeds::scripts, test_runs: 1_000 },
     Target { name: "packed", run: decoders::packed, seeds: seeds::packed, test_runs: 50_000 },
-    Target { name: "json", run: decoders::json, seeds: seeds::json, test_runs: 10_000 },
+    Target { name: "json", run: decoders::json, seeds: || seeds::json(decoders::json), test_runs: 10_000 },
     Target { name: "genesis", run: decoders::genesis, seeds: seeds::genesis, test_runs: 5_000 },
     Target { name: "frame", run: decoders::frame, seeds: seeds::frames, test_runs: 2_000 },
     Target { name: "config", run: decoders::config, seeds: seeds::configs, test_runs: 20_000 },

@@ -43,7 +43,8 @@ pub(crate) fn messages() -> Vec<Vec<u8>> {
     lines.filter_map(|line| const_hex::decode(line.split_once(' ')?.1).ok()).collect()
 }
 
-pub(crate) fn json() -> Vec<Vec<u8>> {
+/// Those that the decoder `accepts`.
+pub(crate) fn json(accepts: fn(&[u8]) -> bool) -> Vec<Vec<u8>> {
     let receipt = receipts().remove(0);
     let (proof, id) = (&receipt.block, receipt.transfer.leaf());
     let lines = [
@@ -57,7 +58,7 @@ pub(crate) fn json() -> Vec<Vec<u8>> {
         json!(Problem::from(Code::Busy)),
     ];
     let texts = objects(&vectors()).into_iter().chain(lines).map(|object| object.to_string().into_bytes());
-    texts.filter(|text| text.len() < 4096 && crate::decoders::json(text)).collect()
+    texts.filter(|text| text.len() < 4096 && accepts(text)).collect()
 }
 
 pub(crate) fn genesis() -> Vec<Vec<u8>> {

@@ -37,10 +37,10 @@ pub mod serve {
     pub use tidewater_validator::Admission;
 
     pub use crate::halt::Halt;
-    pub use crate::http::{Listener, Server, explain};
+    pub use crate::http::{Listener, Server};
     pub use crate::metrics::{Metrics, Scrape};
     pub use crate::service::{
-        Asked, Backend, Mentions, NEAR_TIP_SLOTS, Notice, Notices, PATIENCE, Progress, Service,
+        Asked, Backend, Mentions, NEAR_TIP_SLOTS, Notice, Notices, PATIENCE, Progress, Service, explain,
         report_failure,
     };
     pub use crate::verifier::RememberingVerifier;

@@ -18,7 +18,6 @@ use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::sync::{Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::http::explain;
 use crate::metrics::{Metrics, Scrape};
 use crate::verifier::RememberingVerifier;
 
@@ -337,6 +336,11 @@ fn refusal(answer: &Answer) -> Problem {
         Answer::Busy => Code::Busy.into(),
         _ => explain(Code::Unavailable, "too few peers have sent their shares of that block"),
     }
+}
+
+/// What is wrong, followed by the code's advice.
+pub fn explain(code: Code, reason: impl std::fmt::Display) -> Problem {
+    Problem::new(code, format!("{reason}; {}", code.advice()))
 }
 
 /// Logs a failed read, and has a damaged block fetched again.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewater_chain::{Evidence, SignedSlice, Slot, Verifier};
 
-use crate::code::Shape;
+use crate::reed_solomon::Shape;
 use crate::{CodedSlice, Piece, PieceRequest, PieceSet, Rebuild, Time, reed_solomon};
 
 /// The most slices in a slot.

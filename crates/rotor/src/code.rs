@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use tidewater_chain::{Hash, SignedSlice, Signer, SliceHeader, Slot, merkle};
 
+use crate::reed_solomon::{self, Shape};
 use crate::tree::{self, Tree};
-use crate::{MAX_PIECE_BYTES, Piece, reed_solomon};
+use crate::{MAX_PIECE_BYTES, Piece};
 
 /// The most pieces that rebuild a slice.
 pub const MAX_NEEDED: u8 = 128;
@@ -44,14 +45,6 @@ impl Redundancy {
     fn spare(self, needed: usize) -> usize {
         (needed * (self.percent - 100)).div_ceil(100).max(MIN_SPARE)
     }
-}
-
-/// How a slice is cut.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Shape {
-    pub(crate) needed: usize,
-    pub(crate) spare: usize,
-    pub(crate) piece_bytes: usize,
 }
 
 impl Shape {

@@ -12,7 +12,13 @@ use reed_solomon_simd::rate::{
     DecoderWork, EncoderWork, HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder,
 };
 
-use crate::code::Shape;
+/// How a slice is cut.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Shape {
+    pub(crate) needed: usize,
+    pub(crate) spare: usize,
+    pub(crate) piece_bytes: usize,
+}
 
 const LEGAL: &str = "the coder supports every legal shape";
 

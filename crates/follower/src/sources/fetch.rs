@@ -16,8 +16,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::{Proven, Source, Sources};
-use crate::core::Input;
+use super::{News, Proven, Source, Sources};
 
 /// So many blocks are fetched at once, while as many are being stored.
 const WINDOW: usize = 8;
@@ -29,7 +28,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const MAX_HEDGE_SLOTS: u32 = 4;
 
 /// Hands the core every block after those that it began with, in order.
-pub(super) async fn follow(sources: Arc<Sources>, core: mpsc::Sender<Input>) {
+pub(super) async fn follow(sources: Arc<Sources>, core: mpsc::Sender<impl From<News>>) {
     let lowest = watch::Sender::new(sources.began_at + 1);
     // They are tasks, so that they go on, and are timed fairly, while the core is busy.
     let fetches = stream::iter(sources.began_at + 1..)
@@ -38,7 +37,7 @@ pub(super) async fn follow(sources: Arc<Sources>, core: mpsc::Sender<Input>) {
     let mut runs = blocks.inspect(|_| lowest.send_modify(|height| *height += 1)).ready_chunks(WINDOW);
     while let Some(blocks) = runs.next().await {
         let (stored, storing) = oneshot::channel();
-        if core.send(Input::Blocks(blocks, stored)).await.is_err() {
+        if core.send(News::Blocks(blocks, stored).into()).await.is_err() {
             return;
         }
         let _ = storing.await;
@@ -49,10 +48,10 @@ pub(super) async fn follow(sources: Arc<Sources>, core: mpsc::Sender<Input>) {
 pub(super) async fn mend(
     sources: Arc<Sources>,
     mut damaged: mpsc::Receiver<Height>,
-    core: mpsc::Sender<Input>,
+    core: mpsc::Sender<impl From<News>>,
 ) {
     while let Some(height) = damaged.recv().await {
-        let _ = core.send(Input::Mended(alone(sources.clone(), height).await)).await;
+        let _ = core.send(News::Mended(alone(sources.clone(), height).await).into()).await;
         // Those who read it meanwhile have reported it again.
         let _ = damaged.try_recv();
     }

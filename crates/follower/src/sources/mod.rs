@@ -20,7 +20,6 @@ use tokio::sync::{mpsc, oneshot};
 
 pub(crate) use self::recall::Recall;
 use self::source::Source;
-use crate::core::Input;
 
 /// Batches of transfers that may wait for one source. Those beyond go to the next source when they are overdue.
 const MAX_UNSENT_BATCHES: usize = 1024;
@@ -32,6 +31,18 @@ pub(crate) type SourceId = usize;
 pub(crate) struct Proven {
     pub(crate) block: Arc<Block>,
     pub(crate) proof: Arc<FinalityProof>,
+}
+
+/// What the sources tell the core, among its other inputs.
+pub(crate) enum News {
+    /// The blocks after the last, in order. The sender is dropped once they are stored.
+    Blocks(Vec<Proven>, oneshot::Sender<()>),
+    /// Enough sources have been heard, and the chain is proven to have come this far.
+    Goal(Height),
+    /// The stream of transfers to a source has opened or broken.
+    Link { source: SourceId, is_up: bool },
+    /// A sound copy of a block that is damaged.
+    Mended(Proven),
 }
 
 pub(crate) struct Sources {
@@ -102,14 +113,14 @@ impl Errands {
 }
 
 /// The other end of [`Errands`], and all else that the sources' thread does.
-pub(crate) struct Work {
+pub(crate) struct Work<I> {
     sources: Arc<Sources>,
-    core: mpsc::Sender<Input>,
+    core: mpsc::Sender<I>,
     relays: Vec<mpsc::Receiver<Vec<Transfer>>>,
     damaged: mpsc::Receiver<Height>,
 }
 
-pub(crate) fn errands(sources: &Arc<Sources>, core: mpsc::Sender<Input>) -> (Errands, Work) {
+pub(crate) fn errands<I>(sources: &Arc<Sources>, core: mpsc::Sender<I>) -> (Errands, Work<I>) {
     let (senders, relays) = sources.all.iter().map(|_| mpsc::channel(MAX_UNSENT_BATCHES)).unzip();
     let (report, damaged) = mpsc::channel(1);
     (
@@ -118,7 +129,7 @@ pub(crate) fn errands(sources: &Arc<Sources>, core: mpsc::Sender<Input>) -> (Err
     )
 }
 
-impl Work {
+impl<I: From<News> + Send + 'static> Work<I> {
     /// Also answers `questions`, and runs until the sender of `stop` is dropped.
     pub(crate) fn until(self, questions: mpsc::Receiver<Recall>, stop: oneshot::Receiver<()>) -> Result<()> {
         let Self { sources, core, relays, damaged } = self;
@@ -141,10 +152,10 @@ impl Work {
 
 /// An old height has a good proof too, and a liar can be the first to answer. So the goal is set only once every source has
 /// had its chance, and half have answered.
-async fn set_goal(sources: Arc<Sources>, core: mpsc::Sender<Input>) {
+async fn set_goal(sources: Arc<Sources>, core: mpsc::Sender<impl From<News>>) {
     join_all(sources.all.iter().map(Source::tried)).await;
     while 2 * sources.all.iter().filter(|source| source.height().is_some()).count() < sources.all.len() {
         tokio::time::sleep(sources.chain().slot_time()).await;
     }
-    let _ = core.send(Input::Goal(sources.frontier().height)).await;
+    let _ = core.send(News::Goal(sources.frontier().height).into()).await;
 }

@@ -11,8 +11,7 @@ use tokio::task::consume_budget;
 use tokio::time::{sleep, timeout};
 
 use super::watch::RECONNECT_INTERVAL;
-use super::{SourceId, Sources};
-use crate::core::Input;
+use super::{News, SourceId, Sources};
 
 /// Small, for a source that reads nothing is found out only after thousands of writes.
 const TRANSFERS_PER_WRITE: usize = 32;
@@ -21,7 +20,7 @@ pub(super) async fn relay(
     sources: Arc<Sources>,
     source: SourceId,
     mut transfers: mpsc::Receiver<Vec<Transfer>>,
-    core: mpsc::Sender<Input>,
+    core: mpsc::Sender<impl From<News>>,
 ) {
     let patience = sources.timing.patience;
     loop {
@@ -30,12 +29,12 @@ pub(super) async fn relay(
         {
             // These have gone to another source since.
             while transfers.try_recv().is_ok() {}
-            let _ = core.send(Input::Link { source, is_up: true }).await;
+            let _ = core.send(News::Link { source, is_up: true }.into()).await;
             tokio::select! {
                 () = write(&submitter, &mut transfers, patience) => {}
                 () = drain(answers, patience) => {}
             }
-            let _ = core.send(Input::Link { source, is_up: false }).await;
+            let _ = core.send(News::Link { source, is_up: false }.into()).await;
         }
         sleep(RECONNECT_INTERVAL).await;
     }

@@ -7,6 +7,7 @@
 //! [`settle`]d from the archive.
 
 mod credit;
+mod holding;
 mod intake;
 mod seats;
 mod settle;

@@ -6,10 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
-
-use parking_lot::Mutex;
-use tokio::sync::Notify;
+use std::time::Instant;
 
 use super::standing::Standing;
 
@@ -22,14 +19,6 @@ const OPEN_SEATS: usize = MAX_BORROWED;
 /// Eight full blocks' worth, which is about 150 MB of receipts.
 const RESERVED_SEATS: usize = 3 * MAX_BORROWED;
 
-/// One pays for the seat that the transfer took, and the other lets a merchant's flow grow.
-const PASSES_PER_TRANSFER: usize = 2;
-/// More than a connection has unchecked, and so yet to earn anything.
-const MAX_PASSES: usize = 2048;
-
-/// While seats are short, this is how long a connection may leave an answer unread.
-const READING_PATIENCE: Duration = Duration::from_secs(1);
-
 /// The shared seats. Only the API's one thread takes them.
 #[derive(Clone, Default)]
 pub(crate) struct Seats {
@@ -38,23 +27,6 @@ pub(crate) struct Seats {
 }
 
 type Taken = Arc<AtomicUsize>;
-
-/// One connection's part in the seats.
-#[derive(Default)]
-pub(super) struct Holding {
-    counts: Mutex<Counts>,
-    /// It has left a seat, or earned a pass.
-    changed: Notify,
-}
-
-#[derive(Default)]
-struct Counts {
-    own: usize,
-    borrowed: usize,
-    passes: usize,
-    /// How many of its answers are unread, and about when the oldest was given. They are read in order.
-    unread: Option<(usize, Instant)>,
-}
 
 /// One line's room.
 pub(crate) struct Seat {
@@ -101,21 +73,6 @@ impl Seats {
     }
 }
 
-impl Holding {
-    /// One of its transfers was fit to be admitted.
-    pub(super) fn earn(&self) {
-        let mut counts = self.counts.lock();
-        counts.passes = (counts.passes + PASSES_PER_TRANSFER).min(MAX_PASSES);
-        self.changed.notify_one();
-    }
-
-    /// Whether it keeps shared seats from others by not reading its answers.
-    pub(super) fn is_hoarding(&self, now: Instant) -> bool {
-        let counts = self.counts.lock();
-        counts.borrowed > 0 && counts.unread.is_some_and(|(_, since)| now >= since + READING_PATIENCE)
-    }
-}
-
 impl Seat {
     /// From now on, only the client keeps it taken.
     pub(super) fn answered(mut self) -> Self {
@@ -152,6 +109,7 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+    use crate::desk::holding::{PASSES_PER_TRANSFER, READING_PATIENCE};
 
     /// Takes all that a connection can get, if each of its transfers is `admitted` at once or else none is.
     fn take_all(seats: &Seats, standing: &Arc<Standing>, admitted: bool) -> Vec<Seat> {

@@ -10,8 +10,7 @@ use tidewater_chain::{Block, FinalityProof, Height, Receipt, TransferId};
 use tidewater_store::{Archive, Error};
 
 use super::{Outcome, Placed, Waiter};
-use crate::http::explain;
-use crate::service::Service;
+use crate::service::{Service, explain};
 
 /// Answers transfers that, as of `height`, are either final or past their last height.
 ///

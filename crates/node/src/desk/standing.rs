@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use super::Credit;
-use super::seats::Holding;
+use super::holding::Holding;
 
 /// While checks are scarce, a connection in good standing gets this many for each that one in the worst gets.
 const LONGEST_STRIDE: u32 = 256;

@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use tidewater_api::{Code, PROBLEM_JSON, Problem};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 
-use crate::service;
+use crate::service::{self, explain};
 
 const MAX_REASON_BYTES: usize = 1024;
 
@@ -33,11 +33,6 @@ impl IntoResponse for Failure {
         let retry_after = self.0.retry_after_ms.map(|ms| [(RETRY_AFTER, ms.div_ceil(1000))]);
         (status, [(CONTENT_TYPE, PROBLEM_JSON)], retry_after, Json(self.0)).into_response()
     }
-}
-
-/// What is wrong, followed by the code's advice.
-pub fn explain(code: Code, reason: impl std::fmt::Display) -> Problem {
-    Problem::new(code, format!("{reason}; {}", code.advice()))
 }
 
 /// Rewrites the router's and the extractors' own errors, which are plain text or empty.

@@ -36,7 +36,6 @@ use utoipa_axum::routes;
 
 use self::blocks::UnsentBlocks;
 use self::failure::Reply;
-pub use self::failure::explain;
 use self::parameters::Known;
 pub use self::server::{Listener, Server};
 use self::upload::Upload;

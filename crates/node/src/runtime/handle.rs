@@ -18,9 +18,8 @@ use super::inbox::{Inbox, Input};
 use super::jobs::Jobs;
 use super::reader::Reader;
 use super::status::{check_health, describe};
-use crate::http::explain;
 use crate::metrics::{Metrics, Scrape};
-use crate::service::{Asked, Backend, PATIENCE, Progress};
+use crate::service::{Asked, Backend, PATIENCE, Progress, explain};
 use crate::verifier::RememberingVerifier;
 
 pub(crate) struct Handle {

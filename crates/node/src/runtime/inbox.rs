@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use tidewater_archive as archive;
 use tidewater_chain::ValidatorId;
 use tidewater_ledger::FairQueue;
 use tidewater_validator::{Event, Message, Priority, Time, Validator};
 
-use super::archiver::Archiver;
 use super::mailbox::Mailbox;
 use crate::metrics::Metrics;
 
@@ -59,8 +59,13 @@ impl Inbox {
         }
     }
 
-    /// Decodes and queues what the network has received.
-    pub(super) fn deliver(&self, datagrams: Vec<(ValidatorId, Bytes)>, archiver: &Archiver) {
+    /// Decodes and queues what the network has received. `to_archiver` takes the archive's messages, and says how many
+    /// found no room.
+    pub(super) fn deliver(
+        &self,
+        datagrams: Vec<(ValidatorId, Bytes)>,
+        to_archiver: impl FnOnce(Vec<(ValidatorId, archive::Message)>) -> usize,
+    ) {
         let received = datagrams.len();
         let decode = |(from, bytes)| Some((from, Message::decode(bytes)?));
         let messages: Vec<_> = datagrams.into_iter().filter_map(decode).collect();
@@ -76,7 +81,7 @@ impl Inbox {
             }
         });
         if !archived.is_empty() {
-            self.metrics.count_drops("archive", archiver.deliver(archived));
+            self.metrics.count_drops("archive", to_archiver(archived));
         }
         for (class, count) in CLASSES.iter().zip(dropped) {
             self.metrics.count_drops(class.label, count);

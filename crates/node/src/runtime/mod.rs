@@ -70,7 +70,7 @@ impl Runtime {
         let inbox = Arc::new(Inbox::new(links.peers.len(), metrics.clone()));
         let network = Network::start(links, wire, {
             let (inbox, archiver) = (inbox.clone(), archiver.clone());
-            move |datagrams| inbox.deliver(datagrams, &archiver)
+            move |datagrams| inbox.deliver(datagrams, |messages| archiver.deliver(messages))
         })?;
         if let Some(limit) = parts.datagrams_per_s {
             network.limit(limit);

@@ -4,8 +4,7 @@ use tidewater_api::{Code, Health, Phase, Problem, Stall, Status, Tally, Unanswer
 use tidewater_chain::{Chain, ValidatorId};
 use tidewater_validator as validator;
 
-use crate::http::explain;
-use crate::service::NEAR_TIP_SLOTS;
+use crate::service::{NEAR_TIP_SLOTS, explain};
 
 pub(super) fn describe(status: validator::Status, chain: &Chain, me: ValidatorId) -> Status {
     let tally = |(vote, stake)| Tally { vote, stake };
