@@ -45,9 +45,10 @@ impl Handle {
     }
 
     async fn describe(&self) -> Result<Status, Problem> {
+        // Read before the tip, or a status could say that we serve at a height from which we did not.
+        let (chain, serving) = (self.sources.chain(), self.progress.serving.load(SeqCst));
         let (tip, quiet, pending) =
             self.ask(|core| (*core.ledger.tip(), core.last_final.elapsed(), core.outbox.len())).await?;
-        let (chain, serving) = (self.sources.chain(), self.progress.serving.load(SeqCst));
         let mut status = Status {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             chain_id: chain.id(),
