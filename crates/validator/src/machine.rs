@@ -280,7 +280,7 @@ impl Validator {
             Message::Votes(_) | Message::Ready => peers.hear(cx.now, from),
             Message::Returning(slot) => peers.on_returning(cx.now, from, slot),
             Message::Ask(ask) if peers.may_inform(cx.now, from) => consensus.answer_ask(cx, from, &ask),
-            Message::Hello(hello) if lifecycle.can_answer_hellos() && peers.may_inform(cx.now, from) => {
+            Message::Hello(hello) if peers.may_inform(cx.now, from) => {
                 lifecycle.answer_hello(cx, consensus.votor(), from, &hello);
             }
             Message::Ask(_) | Message::Hello(_) | Message::Archive(_) => {}

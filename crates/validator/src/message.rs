@@ -228,7 +228,7 @@ pub struct Welcome {
     pub voted: Slot,
     /// Whether the sender's own start is behind it. Until then its disk may be old, and its claims too low.
     pub voting: bool,
-    /// A vote of the asker's that its hello did not list.
+    /// A vote of the asker's that its hello did not list. With one, the rest of the answer does not count.
     pub forgotten: Option<Reminder>,
 }
 

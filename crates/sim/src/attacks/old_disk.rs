@@ -97,34 +97,45 @@ fn one_whose_lost_votes_nobody_holds_may_vote_twice_and_the_chain_stays_whole() 
     }
 }
 
-/// The same, but validator 4 has the lost vote. If it answers, the disk is found out. If it is frozen, with a fifth of the
-/// stake, nothing tells it from one that has crashed. This is a counterexample that we keep: the oracle does not excuse it.
+/// The same, but validator 4 has the lost vote, and suffers these faults. Says whether the vote is contradicted, and whether
+/// the disk is found out.
+fn with_one_holder(faults_of_4: &[(Micros, Fault)]) -> (bool, bool) {
+    let back_at = 2 * SECOND;
+    let only_4 =
+        censor(|to, message| (to != 4 && matches!(message, Message::Votes(_))) || is_of_a_block(message));
+    let mut faults = vec![(0, only_4), (back_at, Fault::Weather(Weather::default()))];
+    faults.extend_from_slice(faults_of_4);
+    faults.extend((0..4).map(|host| (back_at, Fault::Restart(host, (host == 0).then_some(Mishap::Old)))));
+    let plan = |seed| Plan {
+        faults: faults.clone(),
+        forgetful: vec![0, 4],
+        heal_at: 6 * SECOND,
+        ..Plan::calm(seed, vec![11, 23, 23, 23, 20])
+    };
+    let plan = (0..).map(plan).find(|plan| Cluster::new(plan).chain.leader(1) == 0).unwrap();
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    while !world.oracle.paths.has("vote: notar") {
+        assert_eq!(world.run_until(world.now + MS), Ok(()));
+    }
+    assert_eq!((0..4).try_for_each(|host| world.crash(host)), Ok(()));
+    world.hosts[0].disk = Disk::new(cluster.chain.id());
+    let votes_twice = matches!(world.run_until(Micros::MAX), Err(Stop::Violation("no conflict", _)));
+    (votes_twice, world.oracle.paths.has("old_disk"))
+}
+
+/// If it answers, the disk is found out. If it is frozen, with a fifth of the stake, nothing tells it from one that has
+/// crashed. This is a counterexample that we keep: the oracle does not excuse it.
 #[test]
 fn so_may_one_whose_lost_votes_only_a_silent_fifth_holds() {
-    for is_silent in [false, true] {
-        let back_at = 2 * SECOND;
-        let only_4 =
-            censor(|to, message| (to != 4 && matches!(message, Message::Votes(_))) || is_of_a_block(message));
-        let mut faults = vec![(0, only_4), (back_at, Fault::Weather(Weather::default()))];
-        faults.extend(is_silent.then_some((back_at - 500 * MS, Fault::Pause(4, 4 * SECOND))));
-        faults.extend((0..4).map(|host| (back_at, Fault::Restart(host, (host == 0).then_some(Mishap::Old)))));
-        let plan = |seed| Plan {
-            faults: faults.clone(),
-            forgetful: vec![0],
-            heal_at: 6 * SECOND,
-            ..Plan::calm(seed, vec![11, 23, 23, 23, 20])
-        };
-        let plan = (0..).map(plan).find(|plan| Cluster::new(plan).chain.leader(1) == 0).unwrap();
-        let cluster = Cluster::new(&plan);
-        let mut world = World::new(&plan, &cluster, false);
-        while !world.oracle.paths.has("vote: notar") {
-            assert_eq!(world.run_until(world.now + MS), Ok(()));
-        }
-        assert_eq!((0..4).try_for_each(|host| world.crash(host)), Ok(()));
-        world.hosts[0].disk = Disk::new(cluster.chain.id());
-        let votes_twice = matches!(world.run_until(Micros::MAX), Err(Stop::Violation("no conflict", _)));
-        assert_eq!((votes_twice, world.oracle.paths.has("old_disk")), (is_silent, !is_silent));
-    }
+    assert_eq!(with_one_holder(&[]), (false, true));
+    assert_eq!(with_one_holder(&[(1_500 * MS, Fault::Pause(4, 4 * SECOND))]), (true, false));
+}
+
+#[test]
+fn a_holder_that_has_lost_its_own_log_shows_the_vote_all_the_same() {
+    let wiped = [Fault::Crash { host: 4, after_commands: 0 }, Fault::Restart(4, Some(Mishap::Empty))];
+    assert_eq!(with_one_holder(&wiped.map(|fault| (0, fault))), (false, true));
 }
 
 /// Validator 1 restarts. The others that answer hold under 60%, and the liar's votes keep the chain moving, so neither a fence

@@ -163,7 +163,8 @@ impl Lifecycle {
         }
     }
 
-    /// Takes an answer to our hello. It is an error if that shows a vote that we never signed.
+    /// Takes an answer to our hello. One that shows a vote counts for nothing else, for its sender may have no log. It is
+    /// an error if that shows a vote that we never signed.
     pub(crate) fn on_welcome(
         &mut self,
         cx: &mut Context,
@@ -174,14 +175,15 @@ impl Lifecycle {
         if rejoin.nonce() != it.nonce {
             return Ok(());
         }
-        rejoin.on_answer(from, it);
-        if let Some(Reminder { vote, voters }) =
-            it.forgotten.as_ref().filter(|it| rejoin.has_forgotten(&it.vote))
-        {
-            if !voters.signers.contains(cx.me) || !cx.verifier.check_votes(vote, voters) {
-                return Err(Forged);
+        match &it.forgotten {
+            None => rejoin.on_answer(from, it),
+            Some(Reminder { vote, voters }) if rejoin.has_forgotten(vote) => {
+                if !voters.signers.contains(cx.me) || !cx.verifier.check_votes(vote, voters) {
+                    return Err(Forged);
+                }
+                revoke_log(cx, rejoin);
             }
-            revoke_log(cx, rejoin);
+            Some(_) => {}
         }
         Ok(())
     }
@@ -195,12 +197,13 @@ impl Lifecycle {
         }
     }
 
-    /// One that knows it has forgotten would understate how far the chain has come, and vouch for any log.
-    pub(crate) fn can_answer_hellos(&self) -> bool {
-        self.rejoin().is_none_or(Rejoin::has_log)
-    }
-
+    /// One that knows it has forgotten would understate how far the chain has come, and vouch for any log. So it answers
+    /// only to show a vote, which proves itself.
     pub(crate) fn answer_hello(&mut self, cx: &mut Context, votor: &Votor, peer: ValidatorId, hello: &Hello) {
+        let forgotten = hello.log.and_then(|log| votor.find_vote(peer, log.from, |vote| log.lacks(vote)));
+        if forgotten.is_none() && self.rejoin().is_some_and(|rejoin| !rejoin.has_log()) {
+            return;
+        }
         let (finality, certified) = (votor.finality(), votor.highest_certified());
         let mut certificates: Vec<_> = finality.iter().flat_map(|it| it.certificates()).collect();
         let finalized = certificates.first().map_or(0, |certificate| certificate.claim.slot());
@@ -209,7 +212,6 @@ impl Lifecycle {
         // When all have restarted, nearly all have these already.
         let reached = |slot| if slot == finalized { hello.finalized } else { hello.certified };
         certificates.retain(|it| it.claim.slot() > reached(it.claim.slot()));
-        let forgotten = hello.log.and_then(|log| votor.find_vote(peer, log.from, |vote| log.lacks(vote)));
         let welcome = Welcome {
             nonce: hello.nonce,
             finalized,

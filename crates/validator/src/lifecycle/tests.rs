@@ -140,7 +140,16 @@ fn a_log_that_is_shown_to_be_old_is_revoked_durably() {
     let commands = starter.0.commands();
     assert!(commands.iter().any(|it| matches!(it, Command::Write(Record::Revocation))));
     assert!(commands.iter().any(|it| matches!(it, Command::Sync(_))));
-    assert!(!starter.1.can_answer_hellos());
+    assert_eq!(starter.answer(0, &[]), []);
+}
+
+#[test]
+fn an_answer_that_shows_a_vote_counts_for_nothing_else() {
+    let mut starter = Starter::new(Some(0));
+    starter.hear(1..=8, &starter.reminder(0));
+    assert_eq!(starter.1.phase(), Phase::CatchingUp);
+    starter.hear(1..=6, &STARTING);
+    assert_eq!(starter.1.phase(), Phase::Observing);
 }
 
 #[test]
