@@ -7,7 +7,7 @@ use tidewater_chain::{Height, quorum};
 
 use crate::context::Context;
 use crate::library::Library;
-use crate::{Custody, Output, Volume};
+use crate::{Counter, Custody, Output, Volume};
 
 /// How many blocks beyond the validator's tip are sent for, and handed over.
 const BLOCKS_AHEAD: Height = 4;
@@ -47,6 +47,7 @@ impl Feeder {
             self.fed += 1;
             let (_, finality) = catalogue.entry(self.fed);
             self.proven = if finality.is_some() { self.fed } else { self.proven };
+            cx.count(Counter::BlocksFed, 1);
             cx.out.push(Output::Block(block, finality.map(Box::new)));
         }
     }

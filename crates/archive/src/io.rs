@@ -119,6 +119,8 @@ pub enum Counter {
     SharesDamaged,
     /// Stripes decoded.
     StripesRebuilt,
+    /// Blocks handed to a validator that is behind.
+    BlocksFed,
     /// Cells and catalogues that were not what they should be.
     Forgeries,
     /// Bytes of cells and catalogues served.
@@ -129,11 +131,12 @@ pub enum Counter {
 
 impl Counter {
     /// All of them.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::SharesMade,
         Self::SharesRemade,
         Self::SharesDamaged,
         Self::StripesRebuilt,
+        Self::BlocksFed,
         Self::Forgeries,
         Self::BytesServed,
         Self::Refusals,
@@ -146,6 +149,7 @@ impl Counter {
             Self::SharesRemade => "shares_remade",
             Self::SharesDamaged => "shares_damaged",
             Self::StripesRebuilt => "stripes_rebuilt",
+            Self::BlocksFed => "blocks_fed",
             Self::Forgeries => "forgeries",
             Self::BytesServed => "bytes_served",
             Self::Refusals => "refusals",

@@ -130,6 +130,8 @@ pub struct Group {
     pub stake_zipf: Option<f64>,
     /// How they lie.
     pub lie: Option<Lie>,
+    /// Overrides the scenario's.
+    pub retain_blocks: Option<u64>,
 }
 
 /// A stretch of constant load.

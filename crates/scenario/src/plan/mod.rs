@@ -154,6 +154,7 @@ impl Plan {
         let (path, place) = (self.config_path(id), usize::from(id));
         let loopback = self.hosts[self.placement[place]].address.parse().ok().filter(Ipv4Addr::is_loopback);
         let bind = (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), self.ports[place]).into();
+        let group = self.scenario.groups.iter().find(|it| Some(&it.name) == self.role(id).group.as_ref());
         let config = Config {
             genesis: Path::new("..").join(GENESIS_FILE),
             accounts: Path::new("..").join(ACCOUNTS_FILE),
@@ -162,7 +163,7 @@ impl Plan {
             listen: Some(bind),
             api: bind,
             workers: self.scenario.workers,
-            retain_blocks: self.scenario.retain_blocks,
+            retain_blocks: group.and_then(|it| it.retain_blocks).unwrap_or(self.scenario.retain_blocks),
             api_blocks_mb_per_s: Config::default().api_blocks_mb_per_s,
             tuning: self.tuning(id)?,
         };

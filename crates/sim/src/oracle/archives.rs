@@ -52,7 +52,7 @@ impl<'a> Archives<'a> {
             Counter::SharesDamaged => paths.reach("archive: a damaged share found"),
             Counter::StripesRebuilt => paths.reach("archive: a stripe rebuilt"),
             Counter::Forgeries => paths.reach("archive: a forgery caught"),
-            Counter::BytesServed | Counter::Refusals => {}
+            Counter::BlocksFed | Counter::BytesServed | Counter::Refusals => {}
         }
     }
 
