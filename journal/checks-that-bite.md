@@ -83,6 +83,14 @@ little. Each mend but the leap's has a test that aims at its cause.
 | 30007862, 30009552, 30009940 | live once healed | Shares were remade one volume at a time, at several round trips each. With volumes of one block that was slower than the oracle's patience. | Up to 24 small volumes are sent for ahead. |
 | 30009975 | live once healed | A validator with a slow disk is always short of room, and so never remade a share. Its peers' disks would have filled. | It remakes at an eighth of the pace. |
 | 40000354, 40026342 and 31 more on 520d920 | archived answers | A validator had leapt to a snapshot, and was asked about a block just below it, in a volume that nobody had coded yet. | [A volume is coded as its blocks become final](archive.md#the-blocks-just-below-a-snapshot). |
+| 51009867 on 07256ec | no conflict | A validator came back on an old disk. Its lost vote was held only by one with an empty disk, which answered no hello, for it would vouch for anything. | That one answers if it can show a lost vote, which proves itself. An answer that shows one counts for nothing else. |
+
+## Transfers that are left lying
+
+The oracle asked only that no funded transfer be pending 90 s after the healing. One that is stuck expires before that, the sooner the smaller the replay window, and its client is then told the truth.
+With transfers that a leader left out never sent again, 18 seeds of 1,000 failed. The oracle now counts the honest blocks that pass a transfer over, and 204 fail.
+
+It first counted every such block, and sound code reached four in 3 seeds of 2,000. Those were leaders in a hurry, who close a whole window at once. Without theirs, the most in those seeds was three. Five fail.
 
 ## Limits that scenarios still miss
 

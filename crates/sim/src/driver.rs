@@ -170,7 +170,7 @@ impl World<'_> {
             Command::Admitted { ticket, verdicts } => {
                 let batch = host.process.as_ref().and_then(|process| process.submitted.get(ticket as usize));
                 let batch = batch.ok_or_else(|| Stop::Violation("answers", format!("no ticket {ticket}")))?;
-                self.oracle.on_admitted(host.id, batch, &verdicts)?;
+                self.oracle.on_admitted(self.now, host.id, batch, &verdicts)?;
             }
             other => self.oracle.on_command(self.now, host.id, &other, &host.disk)?,
         }

@@ -1,10 +1,14 @@
 //! Proofs of a balance, and joining from a snapshot.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tidewater_api::{Account, Phase};
+use tidewater_api::{Account, Code, Phase, TransferStatus};
 use tidewater_chain::testing::account_key;
 use tidewater_chain::{Address, BalanceProof, Height, Parameters};
+use tidewater_node::Hooks;
+use tidewater_validator::{Command, Event, Machine, Message, Time, Validator};
 
 use crate::harness::Cluster;
 
@@ -47,4 +51,66 @@ async fn a_validator_joins_from_a_snapshot_restarts_from_it_and_proves_balances(
         assert_eq!(proven(&cluster, 4, paid, height).await, 700);
         cluster.stop(4);
     }
+}
+
+/// A validator that can be cut off. It fetches no block until it has leapt, so that it must.
+struct Absentee {
+    validator: Validator,
+    is_cut_off: Arc<AtomicBool>,
+    must_leap: bool,
+}
+
+impl Machine for Absentee {
+    fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
+        let is_cut_off = self.is_cut_off.load(Relaxed);
+        self.must_leap |= is_cut_off;
+        let is_lost = match &event {
+            Event::Message { message: Message::Block(_), .. } | Event::Archived(..) => self.must_leap,
+            Event::Message { .. } => is_cut_off,
+            _ => false,
+        };
+        self.validator.handle(now, if is_lost { Event::Tick } else { event }, out);
+        out.retain(|command| !(is_cut_off && matches!(command, Command::Send { .. })));
+        self.must_leap &= !out.iter().any(|command| matches!(command, Command::Leap(_)));
+    }
+
+    fn deadline(&self) -> Time {
+        self.validator.deadline()
+    }
+
+    fn validator(&self) -> &Validator {
+        &self.validator
+    }
+}
+
+#[tokio::test]
+async fn a_leap_sends_waiting_clients_to_ask_again_and_then_tells_them_what_became_of_their_transfers() {
+    let mut cluster = Cluster::with(5, Parameters { replay_window: 64, ..Parameters::default() });
+    let switch = Arc::<AtomicBool>::default();
+    let is_cut_off = switch.clone();
+    let wrap =
+        |validator, _, _| Box::new(Absentee { validator, is_cut_off, must_leap: false }) as Box<dyn Machine>;
+    cluster.start_with(0, Hooks { machine: Some(Box::new(wrap)), ..Hooks::default() });
+    (1..5).for_each(|id| cluster.start(id));
+    let height = cluster.wait_for(0, |status| status.healthy && status.height > 1).await.height;
+    switch.store(true, Relaxed);
+
+    let [paid, lost] = [0, 1].map(|sender| cluster.test.transfer(sender, 100, 7, 0, height + 64));
+    let (of_paid, of_lost, receipt) =
+        tokio::join!(cluster.submit(0, &paid), cluster.submit(0, &lost), async {
+            cluster.wait_for(0, |status| status.pending == 2).await;
+            let receipt = cluster.submit(1, &paid).await;
+            cluster.wait_for(1, |status| status.height > 2 * height + 128).await;
+            switch.store(false, Relaxed);
+            receipt
+        });
+    assert_eq!((of_paid.code(), of_lost.code()), (Code::CatchingUp, Code::CatchingUp));
+
+    cluster.wait_for(0, |status| status.healthy && status.height > height + 64).await;
+    let headers = [receipt, cluster.submit(0, &paid).await].map(|reply| match reply.json() {
+        TransferStatus::Final { receipt, .. } => receipt.block.header,
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(headers[0], headers[1]);
+    assert_eq!(cluster.submit(0, &lost).await.code(), Code::Expired);
 }

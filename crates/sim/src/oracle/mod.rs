@@ -8,20 +8,20 @@ mod conduct;
 mod dates;
 mod history;
 mod memory;
+mod orders;
 mod progress;
 mod snapshots;
 mod splits;
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{
-    Address, Batch, Block, FinalityProof, Height, Recovered, Slot, Stake, TransferId, ValidatorId, Vote,
+    Address, Batch, Block, FinalityProof, Height, Recovered, Slot, Stake, ValidatorId, Vote,
 };
 use tidewater_scenario::lie::Lie;
-use tidewater_validator::{Admission, Command, Counter, Message, Note, Validator};
+use tidewater_validator::{Admission, Command, Counter, Message, Note, Time, Validator};
 
 use super::Micros;
 use super::cluster::Cluster;
@@ -34,6 +34,7 @@ use conduct::Conduct;
 use dates::Dates;
 use history::History;
 use memory::Memory;
+use orders::Orders;
 use progress::Progress;
 use snapshots::Snapshots;
 use splits::Splits;
@@ -71,8 +72,6 @@ struct Desk {
     /// The highest final block that an earlier life announced.
     announced_before: Height,
     serving: bool,
-    /// Taken in, and sure to be paid for.
-    pending: BTreeSet<TransferId>,
 }
 
 pub(super) struct Oracle<'a> {
@@ -87,6 +86,7 @@ pub(super) struct Oracle<'a> {
     memory: Memory<'a>,
     progress: Progress<'a>,
     desks: Vec<Desk>,
+    orders: Orders,
     splits: Splits,
     snapshots: Snapshots,
 }
@@ -105,6 +105,7 @@ impl<'a> Oracle<'a> {
             memory: Memory::new(plan),
             progress: Progress::new(plan, cluster.chain.clone()),
             desks: plan.stakes.iter().map(|_| Desk::default()).collect(),
+            orders: Orders::default(),
             splits: Splits::default(),
             snapshots: Snapshots::default(),
         }
@@ -148,8 +149,7 @@ impl<'a> Oracle<'a> {
         let floor = floor.map_or(0, |(height, _)| *height);
         let desk = &mut self.desks[usize::from(id)];
         let announced_before = desk.announced_before.max(desk.height);
-        *desk =
-            Desk { height: tip.height, floor, announced_before, serving: false, pending: BTreeSet::new() };
+        *desk = Desk { height: tip.height, floor, announced_before, serving: false };
         self.conduct.on_start(id, recovered.led);
         self.splits.on_start(id, self.cluster.chain.leader(1));
         self.memory.on_start(id, mishap, tip.slot, recovered, self.ballots.cast_by(id));
@@ -157,7 +157,7 @@ impl<'a> Oracle<'a> {
     }
 
     pub(super) fn on_crash(&mut self, id: ValidatorId) {
-        self.desks[usize::from(id)].pending.clear();
+        self.orders.forget(id);
         self.progress.on_crash(id);
         self.memory.on_crash(id);
     }
@@ -257,10 +257,9 @@ impl<'a> Oracle<'a> {
         match command {
             Command::Final { block, proof } => self.on_final(now, id, block, proof),
             Command::Note(Note::Expired(ids)) => ids.iter().try_for_each(|transfer| {
-                let desk = &mut self.desks[usize::from(id)];
-                desk.pending.remove(transfer);
+                self.orders.on_expired(id, transfer);
                 self.paths.reach("transfer: expired");
-                self.history.check_expired(transfer, desk.height)
+                self.history.check_expired(transfer, self.desks[usize::from(id)].height)
             }),
             Command::Note(note) => self.on_note(now, id, note, disk),
             _ => Ok(()),
@@ -270,7 +269,10 @@ impl<'a> Oracle<'a> {
     fn on_note(&mut self, now: Micros, id: ValidatorId, note: &Note, disk: &Disk) -> Verdict {
         match note {
             Note::Phase(phase) => self.progress.on_phase(now, id, *phase),
-            Note::Closed(block) => self.dates.on_closed(now, id, *block),
+            Note::Closed(block) => {
+                self.dates.on_closed(now, id, *block);
+                self.orders.on_closed(now, *block);
+            }
             Note::Serving(serving) => self.desks[usize::from(id)].serving = *serving,
             Note::Certified(certificate) => {
                 self.ballots.check_certificate(certificate)?;
@@ -315,7 +317,6 @@ impl<'a> Oracle<'a> {
             "{id} announces {header:?} at height {}",
             desk.height
         );
-        desk.pending.retain(|transfer| !block.body().ids().contains(transfer));
         let proven = proof.verify(&*self.cluster.verifier);
         require!(
             proven == Ok(block.id()),
@@ -331,7 +332,8 @@ impl<'a> Oracle<'a> {
         if is_news {
             self.dates.on_final(now, block.id(), header, &mut self.paths)?;
         }
-        self.progress.on_final(now, id, header, is_news)
+        self.progress.on_final(now, id, header, is_news)?;
+        self.orders.on_final(id, block, self.progress.steady_for(id))
     }
 
     /// The validator's ledger has just come from a snapshot.
@@ -343,8 +345,11 @@ impl<'a> Oracle<'a> {
         } else {
             "snapshot: leapt to"
         });
-        // Their clients are told to ask again.
-        (desk.height, desk.pending) = (tip.height, BTreeSet::new());
+        desk.height = tip.height;
+        // The node tells their clients to ask again, for any of them may have been paid unseen.
+        self.orders.forget(id);
+        let kept = validator.status(Time::ZERO).pending;
+        require!(kept == 0, "answers", "{id} keeps {kept} transfers pending across a leap");
         let verdict = self.history.balances_after(tip.id(&self.cluster.chain.id()), tip.height).map(drop);
         self.unless_outnumbered(verdict)?;
         self.history.check_balances(validator)?;
@@ -352,7 +357,13 @@ impl<'a> Oracle<'a> {
         self.progress.on_final(now, id, tip, false)
     }
 
-    pub(super) fn on_admitted(&mut self, id: ValidatorId, batch: &Batch, verdicts: &[Admission]) -> Verdict {
+    pub(super) fn on_admitted(
+        &mut self,
+        now: Micros,
+        id: ValidatorId,
+        batch: &Batch,
+        verdicts: &[Admission],
+    ) -> Verdict {
         require!(verdicts.len() == batch.ids().len(), "answers", "{id} gives {} verdicts", verdicts.len());
         for ((transfer_id, transfer), &verdict) in batch.iter().zip(verdicts) {
             if verdict != Admission::CatchingUp {
@@ -365,15 +376,14 @@ impl<'a> Oracle<'a> {
             {
                 continue;
             }
-            let desk = &mut self.desks[usize::from(id)];
-            self.history.check_admission(transfer_id, verdict, desk.height)?;
+            self.history.check_admission(transfer_id, verdict, self.desks[usize::from(id)].height)?;
             let is_sure = self.cluster.can_always_pay(&transfer.payment);
             if verdict == Admission::BelowLeastBalance {
                 require!(!is_sure, "answers", "{id} finds dust in {:?}", transfer.payment);
                 self.paths.reach("transfer: refused as below the least balance");
             }
             if verdict == Admission::Pending && is_sure {
-                desk.pending.insert(*transfer_id);
+                self.orders.on_taken(now, id, *transfer_id, transfer.payment.expires);
             }
         }
         Ok(())
@@ -446,10 +456,11 @@ impl<'a> Oracle<'a> {
         }
         let owed = |&(validator, disk): &(&Validator, &Disk)| {
             let id = validator.id();
-            let Desk { pending, serving, .. } = &self.desks[usize::from(id)];
+            let Desk { serving, .. } = &self.desks[usize::from(id)];
             let closed = (!serving).then(|| format!("{id} serves no client"));
-            let transfer =
-                || pending.first().map(|transfer| format!("{id} still has transfer {transfer} pending"));
+            let transfer = || {
+                self.orders.any_at(id).map(|transfer| format!("{id} still has transfer {transfer} pending"))
+            };
             closed
                 .or_else(transfer)
                 .or_else(|| snapshots::owed(validator, self.cluster.chain.snapshot_blocks()))
