@@ -76,12 +76,22 @@ impl Pool {
         self.certificates.values().flat_map(|held| held.iter()).map(|held| held.claim)
     }
 
-    /// The blocks that have the stake that `SafeToNotar` asks for, above the final one and not far beyond the ready window.
+    /// The blocks that have the stake that `SafeToNotar` asks for, in slots that may need one: above the final one, not
+    /// passed, and not far beyond the ready window.
     pub(crate) fn supported_blocks(&self, chain: &Chain) -> impl Iterator<Item = BlockId> {
         let last = self.parent_ready.highest().plus(HORIZON_WINDOWS).last();
-        self.votes.range(self.finalized.slot + 1..=last).flat_map(move |(&slot, votes)| {
+        let slots =
+            self.votes.range(self.finalized.slot + 1..=last).filter(|&(&slot, _)| !self.is_passed(slot));
+        slots.flat_map(move |(&slot, votes)| {
             votes.contenders().filter(move |&block| votes.safe_to_notar(chain.committee(slot), block))
         })
+    }
+
+    /// Whether skip certificates lead from `slot` to the next window. The chain then needs no block in it. The paper goes on
+    /// with `SafeToNotar`, one slot after another. Those rounds from all to all, and fetching and checking their blocks,
+    /// would delay the next leader's.
+    pub(crate) fn is_passed(&self, slot: Slot) -> bool {
+        (slot..=Window::of(slot).last()).all(|slot| self.proves(Claim::Skip(slot)))
     }
 
     /// The lowest slot whose votes are kept. It never falls.

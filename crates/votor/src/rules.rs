@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_chain::{BlockId, Chain, Claim, Committee, Slot, Vote, Window, quorum};
+use tidewater_chain::{BlockId, Chain, Committee, Slot, Vote, Window, quorum};
 
 use crate::pool::Pool;
 use crate::votes::{SlotVotes, is_first_round};
@@ -196,8 +196,7 @@ impl Rules {
             return;
         }
         let committee = chain.committee(slot);
-        for block in votes.contenders().filter(|&block| ours != Vote::Notar(block) && !is_passed(pool, slot))
-        {
+        for block in votes.contenders().filter(|&block| ours != Vote::Notar(block) && !pool.is_passed(slot)) {
             if votes.safe_to_notar(committee, block)
                 && self.has_certified_parent(pool, block)
                 && self.will_last(committee, votes, block)
@@ -250,10 +249,4 @@ impl Rules {
             self.actions.push(Action::Cast(vote));
         }
     }
-}
-
-/// Whether skip certificates lead from `slot` to the next window. The chain then needs no block in it. The paper goes on
-/// with `SafeToNotar`, one slot after another, and those rounds from all to all would delay the next leader's block.
-fn is_passed(pool: &Pool, slot: Slot) -> bool {
-    (slot..=Window::of(slot).last()).all(|slot| pool.proves(Claim::Skip(slot)))
 }
