@@ -176,9 +176,6 @@ impl Flow {
 
         let most_carried = self.most_carried();
         let retreat = |capacity: f64| (most_carried * RETREAT).min(capacity / GROWTH);
-        if lap.utmost_per_s.is_some() {
-            self.host_capacity = self.host_capacity.min(2.0 * most_carried);
-        }
         adjust(&mut self.host_capacity, |capacity| match lap.utmost_per_s {
             Some(per_s) => in_a_slot(per_s) * RETREAT,
             None if is_host_behind => retreat(capacity),
