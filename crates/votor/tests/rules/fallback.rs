@@ -42,6 +42,11 @@ fn safe_to_notar_is_dropped_once_skip_certificates_lead_to_the_next_window() {
         node.certify(skipped.map(Claim::Skip));
         node.hear(1..=4, Vote::Notar(block(1, 1)));
         assert_eq!(node.has_cast(Vote::NotarFallback(block(1, 1))), is_cast);
+        assert_eq!(
+            node.votor.supported_blocks().count(),
+            usize::from(is_cast),
+            "it is wanted for that vote alone"
+        );
     }
 }
 
