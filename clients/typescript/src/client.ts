@@ -3,15 +3,19 @@ import type { Chain } from "./chain.js";
 import { money, struct, u64 } from "./codec.js";
 import { isSafeAddress, type Account } from "./crypto.js";
 import { ensure, Expired, Problem, Unanswered } from "./errors.js";
-import { searchBlocks } from "./expiry.js";
-import { Validators, type Options, type Question } from "./failover.js";
+import { audit } from "./expiry.js";
+import { REFUSALS, sleep, Validators, type Options, type Question } from "./failover.js";
 import { Address, Hash, Transfer, type Block, type Receipt } from "./formats.js";
 import { Api } from "./http.js";
 import { order, verifyStatement, type Statement } from "./statement.js";
 import { verifyBalance, type ProvenBalance } from "./verify.js";
 import { verifyBlock, verifyProof, verifyReceipt, verifySlot, type SlotOutcome } from "./verify.js";
 
-const EXPIRY_BLOCKS = 150;
+const VALIDITY_BLOCKS = 150;
+/** It outlasts a silent validator and a leader who censors, and leaves half of ten seconds for skips and the proof. */
+const TILL_VALIDITY_MS = 4_800;
+/** However slow the blocks, a till's transfer meets a second leader. */
+const LEAST_TILL_BLOCKS = 8;
 const Balance = struct({ balance: money, height: u64 });
 
 function checked(position: string): string {
@@ -36,8 +40,10 @@ export class Client {
     apis: string[],
     options: Options = {},
   ) {
-    const { patienceMs = 3 * chain.genesis.parameters.slot_ms, timeoutMs = 120_000, onFailure = () => {} } = options;
-    this.#validators = new Validators(apis, { patienceMs, timeoutMs, onFailure });
+    const { slot_ms } = chain.genesis.parameters;
+    const { patienceMs = 3 * slot_ms, timeoutMs = Math.max(120_000, 2 * VALIDITY_BLOCKS * slot_ms) } = options;
+    const { till = false, onFailure = () => {} } = options;
+    this.#validators = new Validators(apis, { patienceMs, timeoutMs, till, onFailure });
   }
 
   /** A height that is proven final. It is the best of a majority's, as an old height has a good proof too. */
@@ -59,8 +65,7 @@ export class Client {
   async sign(account: Account, order: Order, signal?: AbortSignal): Promise<Transfer> {
     const { receiver, amount, reference = bytesToHex(randomBytes(16)) } = order;
     ensure(isSafeAddress(Address.read(receiver)), "UnsafeAddress", "money sent there would be lost or free to take");
-    const lifetime = Math.min(EXPIRY_BLOCKS, Math.floor((this.chain.genesis.parameters.replay_window * 3) / 4));
-    const expires = (await this.height(signal)) + lifetime;
+    const expires = (await this.height(signal)) + this.#validity();
     return this.chain.sign(account, { receiver, amount: String(amount), reference, expires });
   }
 
@@ -72,16 +77,23 @@ export class Client {
     ensure(this.chain.isSigned(transfer), "BadSignature", "the sender did not sign this payment for this chain");
 
     const id = this.chain.transferId(transfer.payment);
-    const question = async (api: Api) => {
-      try {
-        return await this.#requestReceipt(api, id, "/v1/transfers", transfer);
-      } catch (error) {
-        if (error instanceof Problem && error.code === "expired")
-          return searchBlocks(this.chain, api, transfer.payment);
+    const { till, patienceMs } = this.#validators.options;
+    const done = new AbortController();
+    const call = AbortSignal.any(signal ? [signal, done.signal] : [done.signal]);
+    let beginAudit = () => {};
+    const due = new Promise<void>((resolve) => (beginAudit = resolve));
+    // A till does not wait to be told: the validator that holds its transfer may never say.
+    if (till) void sleep(patienceMs, call).then(beginAudit);
+    const offer = (api: Api) =>
+      this.#requestReceipt(api, id, "/v1/transfers", transfer).catch((error) => {
+        if (error instanceof Problem && error.code === "expired") beginAudit();
         throw error;
-      }
-    };
-    const receipt = await this.#validators.ask(question, signal, ["pending", "busy"]);
+      });
+    // The offer's timeout ends the audit too. Its validators are its own, lest one get the next payment by a quick block.
+    const receipt = await Promise.race([
+      this.#validators.ask(offer, call, ["pending", "busy", "expired", ...(till ? REFUSALS : [])]),
+      due.then(() => audit(this.chain, this.#validators.fork(), transfer.payment, call)),
+    ]).finally(() => done.abort());
     if (!receipt) throw new Expired(id);
     return receipt;
   }
@@ -177,6 +189,12 @@ export class Client {
       if (other.height > latest.height) latest = other;
     }, signal);
     return latest;
+  }
+
+  #validity(): number {
+    const { slot_ms, replay_window } = this.chain.genesis.parameters;
+    const brief = Math.max(LEAST_TILL_BLOCKS, TILL_VALIDITY_MS / slot_ms);
+    return Math.floor(Math.min(this.#validators.options.till ? brief : VALIDITY_BLOCKS, (replay_window * 3) / 4));
   }
 
   /** One follower's pages that get anywhere. Those that do not count as silence. */

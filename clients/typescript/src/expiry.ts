@@ -1,43 +1,79 @@
+// Proves that a transfer is in none of the blocks that could hold it.
+
 import { sameBlock, type Chain } from "./chain.js";
 import { ensure, Invalid } from "./errors.js";
-import { Block, type BlockId, type Payment, type Receipt } from "./formats.js";
+import { REFUSALS, type Validators } from "./failover.js";
+import { Excerpt, Hash, type BlockId, type Header, type Payment, type Receipt } from "./formats.js";
 import type { Api } from "./http.js";
-import { checkContents, tree } from "./merkle.js";
-import { verifyProof, verifyReceipt } from "./verify.js";
+import { checkExcerpt, fingerprint, tree } from "./merkle.js";
+import { verifyBlock, verifyProof } from "./verify.js";
+
+/** Whether `block`, which you know to be final, lists the fingerprint of `id`. If not, it does not hold that transfer. */
+export function verifyExcerpt(
+  chain: Chain,
+  block: BlockId,
+  id: Hash,
+  json: unknown,
+): { listed: boolean; header: Header } {
+  const excerpt = Excerpt.read(json);
+  const { header, page } = excerpt;
+  ensure(sameBlock(chain.blockId(header), block), "BrokenChain", "the excerpt is of another block");
+  if (header.transfers === 0) return { listed: false, header };
+  const sought = fingerprint(Hash.read(id));
+  checkExcerpt(excerpt, sought);
+  return { listed: page.includes(sought), header };
+}
 
 /**
- * Reads every block that could hold the payment. Returns its receipt, or `null` if it has provably expired.
- * Only the last block's proof is checked: the others are its ancestors.
+ * Waits for the payment's last height, and then walks down the chain, reading one page of each block's register.
+ * Gives its receipt, or `null` if it has provably expired.
  */
-export async function searchBlocks(chain: Chain, api: Api, payment: Payment): Promise<Receipt | null> {
-  const id = chain.transferId(payment);
-  if (payment.expires === 0) return null;
-  const answer = await api.request(`/v1/blocks/${payment.expires}?transfers=false`);
-  const last = verifyProof(chain, answer.proof).header;
-  ensure(last.height === payment.expires, "WrongBlock", `this block is not at height ${payment.expires}`);
+export async function audit(
+  chain: Chain,
+  validators: Validators,
+  payment: Payment,
+  signal: AbortSignal,
+): Promise<Receipt | null> {
+  const [id, { expires }] = [chain.transferId(payment), payment];
+  if (expires === 0) return null;
+  const lowest = Math.max(1, expires - chain.genesis.parameters.replay_window + 1);
+  const last = await validators.ask((api) => awaitHeader(chain, api, expires), signal, REFUSALS);
 
-  let height = Math.max(1, last.height - chain.genesis.parameters.replay_window + 1);
-  let previous: BlockId | undefined;
-  for await (const line of api.stream(`/v1/blocks?from=${height}`)) {
-    const { proof, transfers } = Block.read(line);
-    const follows = proof.header.height === height && (!previous || sameBlock(proof.header.parent, previous));
-    ensure(follows, "BrokenChain", `the stream breaks at height ${height}`);
-    checkContents({ proof, transfers });
-    const index = transfers.findIndex(
-      (each) => each.payment.sender === payment.sender && chain.transferId(each.payment) === id,
-    );
-    if (index >= 0) {
-      return verifyReceipt(chain, {
-        transfer: transfers[index],
-        index,
-        path: tree(transfers, index).path,
-        block: proof,
-      });
+  // The highest block that has not been ruled out. What one validator has proven stays proven, whoever goes on.
+  let next = { height: expires, block: chain.blockId(last) };
+  const search = async (api: Api) => {
+    let { height, block } = next;
+    if (height < lowest) return null;
+    for await (const line of api.stream(`/v1/transfers/${id}/excerpts?expires=${expires}&from=${height}`)) {
+      const { listed, header } = verifyExcerpt(chain, block, id, line);
+      // A fingerprint is half an id, and a sender can make two that share one. The block has the last word.
+      const receipt = listed && (await receiptIn(chain, api, height, payment));
+      if (receipt) return receipt;
+      [height, block] = [height - 1, header.parent];
+      if (height < next.height) next = { height, block };
+      if (height < lowest) return null;
     }
-    previous = chain.blockId(proof.header);
-    if (height++ < last.height) continue;
-    ensure(sameBlock(previous, chain.blockId(last)), "BrokenChain", "the stream is not the final chain");
-    return null;
+    throw new Invalid("BrokenChain", `the excerpts end before height ${height}`);
+  };
+  return validators.ask(search, signal, REFUSALS);
+}
+
+async function awaitHeader(chain: Chain, api: Api, height: number): Promise<Header> {
+  for await (const { proof } of api.stream(`/v1/blocks?from=${height}&transfers=false`)) {
+    const { header } = verifyProof(chain, proof);
+    ensure(header.height === height, "WrongBlock", `this block is not at height ${height}`);
+    return header;
   }
   throw new Invalid("BrokenChain", `the stream ends before height ${height}`);
+}
+
+async function receiptIn(chain: Chain, api: Api, height: number, payment: Payment): Promise<Receipt | undefined> {
+  const { proof, transfers } = verifyBlock(chain, height, await api.request(`/v1/blocks/${height}`));
+  const id = chain.transferId(payment);
+  const index = transfers.findIndex(
+    (it) => it.payment.sender === payment.sender && chain.transferId(it.payment) === id,
+  );
+  return index < 0
+    ? undefined
+    : { transfer: transfers[index]!, index, path: tree(transfers, index).path, block: proof };
 }

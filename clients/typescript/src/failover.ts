@@ -8,21 +8,28 @@ export type Question<T> = (api: Api) => Promise<T>;
 export interface Options {
   /** How long a validator may be silent before the next is asked too. Three slots by default. */
   patienceMs?: number;
-  /** How long a call may take. Two minutes by default, in which a transfer normally is final or expires. */
+  /** How long a call may take. By default 300 slots and at least two minutes, in which a transfer normally is final or expires. */
   timeoutMs?: number;
+  /**
+   * For a till, where a payer waits for a yes or a no. `sign` gives a transfer about five seconds, and `submit` does not
+   * stop at a refusal: it goes on to a receipt or to `Expired`. A payment that is held up for that long must be made again.
+   */
+  till?: boolean;
   /** Hears of each failure that is passed over. An `Invalid` means that the validator lied. */
   onFailure?: (api: string, failure: Error) => void;
 }
 
 const LEAST_RETRY_MS = 250;
+/** A refusal may be a block out of date, but most stand. */
+const REFUSAL_RETRY_MS = 1_000;
 const MOST_RETRY_MS = 5_000;
 
 /** Answers that asking again at once will not change. Still, any one of them may be a lie. */
-const REFUSALS = ["insufficient_funds", "below_least_balance", "too_early", "not_found", "unknown", "undecided"];
+export const REFUSALS = ["insufficient_funds", "below_least_balance", "too_early", "not_found", "unknown", "undecided"];
 
 const hasCode = (failure: Error, codes: string[]) => failure instanceof Problem && codes.includes(failure.code);
 
-function sleep(ms: number, signal: AbortSignal): Promise<unknown> {
+export function sleep(ms: number, signal: AbortSignal): Promise<unknown> {
   const end = new Deadline(ms, signal).signal;
   return end.aborted ? Promise.resolve() : new Promise((resolve) => end.addEventListener("abort", resolve));
 }
@@ -37,6 +44,11 @@ export class Validators {
   ) {
     if (!urls.length) throw new TypeError("give the URL of at least one validator");
     this.#urls = [...new Set(urls.map((url) => new URL(url).href.replace(/\/$/, "")))];
+  }
+
+  /** The same validators, in an order that goes its own way from now on. */
+  fork(): Validators {
+    return new Validators(this.#urls, this.options);
   }
 
   /**
@@ -75,7 +87,8 @@ export class Validators {
           if (allRefuse()) return call.abort();
           patience.abort();
           const askedMs = answer instanceof Problem ? answer.retryAfterMs : 0;
-          await sleep(Math.min(Math.max(askedMs, LEAST_RETRY_MS), MOST_RETRY_MS), call.signal);
+          const leastMs = hasCode(answer, REFUSALS) ? REFUSAL_RETRY_MS : LEAST_RETRY_MS;
+          await sleep(Math.min(Math.max(askedMs, leastMs), MOST_RETRY_MS), call.signal);
         }
       };
       const giveUp = () => reject(signal?.aborted ? signal.reason : new Unanswered(failures));

@@ -57,6 +57,7 @@ export const Header = struct({
   slices: u16,
   transfers: u32,
   root: Hash,
+  register: Hash,
   time: BlockTime,
 });
 export type Header = Value<typeof Header>;
@@ -87,6 +88,9 @@ export type Receipt = Value<typeof Receipt>;
 
 export const Block = struct({ proof: FinalityProof, transfers: list(Transfer) });
 export type Block = Value<typeof Block>;
+
+export const Excerpt = struct({ header: Header, page: list(fixed(16)), index: u32, path: list(Hash) });
+export type Excerpt = Value<typeof Excerpt>;
 
 export const Manifest = struct({ header: Header, pages: u32, root: Hash });
 export type Manifest = Value<typeof Manifest>;

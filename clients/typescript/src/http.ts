@@ -28,6 +28,7 @@ export class Deadline extends AbortController {
   }
 
   renew(): void {
+    if (this.signal.aborted) return;
     clearTimeout(this.#timer);
     this.#timer = setTimeout(() => this.abort(new Error(`no answer in ${this.limitMs} ms`)), this.limitMs);
   }
@@ -81,6 +82,8 @@ export class Api {
       const isJson = response.headers.get("content-type")?.includes("json");
       if (!response.body || !isJson) throw new Error(`HTTP ${response.status} with no JSON`);
       for await (const line of lines(response.body)) {
+        // Lines that have arrived already would otherwise be read and checked after the call has ended.
+        deadline.signal.throwIfAborted();
         const json = parse(line);
         if (!response.ok) throw problem(json);
         yield json;

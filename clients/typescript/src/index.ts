@@ -3,6 +3,7 @@ export { Client, type Order } from "./client.js";
 export { Account } from "./crypto.js";
 export { Expired, Invalid, Problem, Unanswered, type Check } from "./errors.js";
 export { verifyEvidence } from "./evidence.js";
+export { verifyExcerpt } from "./expiry.js";
 export type { Options } from "./failover.js";
 export type * from "./formats.js";
 export { verifyStatement, type Statement } from "./statement.js";

@@ -2,9 +2,19 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { join } from "./codec.js";
 import { hash } from "./crypto.js";
 import { ensure } from "./errors.js";
-import { AccountPage, Transfer, type BalanceProof, type Block, type Hash, type Receipt } from "./formats.js";
+import {
+  AccountPage,
+  Transfer,
+  type BalanceProof,
+  type Block,
+  type Excerpt,
+  type Hash,
+  type Receipt,
+} from "./formats.js";
 
 const ZERO = "00".repeat(32);
+/** A page of a register begins every so many fingerprints. */
+const PAGE_STEP = 16;
 
 export const leaf = (transfer: Transfer): Hash => hash(join([Uint8Array.of(0), Transfer.bytes(transfer)]));
 const node = (left: Hash, right: Hash): Hash => hash(hexToBytes(`01${left}${right}`));
@@ -39,6 +49,17 @@ export function checkPage({ page, index, path, snapshot: { manifest } }: Balance
   const start = hash(join([Uint8Array.of(0, 0), AccountPage.bytes(page)]));
   const root = climb(start, index, manifest.pages, path);
   ensure(root === manifest.root, "WrongPage", "the path does not lead to the snapshot's root");
+}
+
+export const fingerprint = (id: Hash): string => id.slice(0, 32);
+
+/** Checks that this is the page of its header's register that would list `sought`. */
+export function checkExcerpt({ header, page, index, path }: Excerpt, sought: string): void {
+  const pages = Math.ceil(header.transfers / PAGE_STEP);
+  const root = climb(hash(hexToBytes(`00${page.join("")}`)), index, pages, path);
+  ensure(root === header.register, "WrongPage", "the path does not lead to the block's register");
+  const covers = (index === 0 || page[0]! <= sought) && (index === pages - 1 || sought <= page.at(-1)!);
+  ensure(covers, "WrongPage", "this page would not list the transfer");
 }
 
 export function checkContents({ proof: { header }, transfers }: Block): void {

@@ -31,8 +31,9 @@ function distort(lie: string, json: any): unknown {
   if (lie === "old-height" && json.phase) json.height = 1;
   if (lie === "future-height" && json.phase) json.height = 2 ** 20;
   if (lie === "skipped") json.status = "skipped";
-  if (lie.startsWith("expired-and") && json.transfers) json.transfers = [];
-  if (lie === "expired-and-rewritten" && json.transfers) Object.assign(json.proof.header, { transfers: 0, root: ZERO });
+  if (lie === "expired-and-hidden" && json.page) json.page = [];
+  if (lie === "expired-and-emptied" && json.transfers) json.transfers = [];
+  if (lie === "expired-and-rewritten" && json.page) Object.assign(json.header, { transfers: 0, register: ZERO });
   return json;
 }
 

@@ -5,6 +5,7 @@ import {
   Chain,
   Client,
   Expired,
+  Invalid,
   Unanswered,
   verifyReceipt,
   verifyStatement,
@@ -122,6 +123,16 @@ export function liveSuite({ genesis, key, apis, follower, liar }: Network, signa
         "Expired",
       );
     },
+    async "a till gets a proven yes or no, whatever the first validator says"() {
+      const till = new Client(chain, [`${liar}/no-funds`, ...apis], { till: true });
+      const unfunded = await till.sign(stranger(), { receiver: alice.address, amount: 700n });
+      const lifetimeMs = (unfunded.payment.expires - (await honest.height())) * chain.genesis.parameters.slot_ms;
+      equal(lifetimeMs <= 4_800, true, `it lasts ${lifetimeMs} ms`);
+      await fails(() => till.submit(unfunded), "Expired");
+      // This one has the usual lifetime, which a busy machine cannot use up.
+      const funded = await sign();
+      equal((await till.submit(funded)).transfer, funded);
+    },
     ...Object.fromEntries(forgeries),
     async "a liar alone yields no receipt"() {
       const client = new Client(chain, [`${liar}/invented-claim`], { timeoutMs: 500 });
@@ -134,11 +145,19 @@ export function liveSuite({ genesis, key, apis, follower, liar }: Network, signa
       const brief = await briefTransfer();
       equal((await new Client(chain, [`${liar}/expired`]).submit(brief)).transfer, brief);
       for (const [lie, check] of [
-        ["expired-and-hidden", "WrongBlock"],
+        ["expired-and-hidden", "WrongPage"],
+        ["expired-and-emptied", "WrongBlock"],
         ["expired-and-rewritten", "BrokenChain"],
-      ]) {
-        const { client, failures } = watched(`${liar}/${lie}`);
-        equal([(await client.submit(brief)).transfer, failures[0]], [brief, check], lie);
+      ] as const) {
+        equal((await watched(`${liar}/${lie}`).client.submit(brief)).transfer, brief, lie);
+        // With nobody else to ask, the call goes on until the lie is caught.
+        const caught = new AbortController();
+        const onFailure = (_: string, failure: Error) => failure instanceof Invalid && caught.abort(failure);
+        await fails(
+          () => new Client(chain, [`${liar}/${lie}`], { onFailure }).submit(brief, caught.signal),
+          check,
+          lie,
+        );
       }
 
       for (const lie of ["old-height", "future-height"]) {

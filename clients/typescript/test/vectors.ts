@@ -5,11 +5,11 @@ import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { hkdf } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex as hex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { join } from "../src/codec.js";
+import { join, u64 } from "../src/codec.js";
 import { blsVerify, edVerify, hash, VOTE_TAG } from "../src/crypto.js";
 import { Finality, Genesis, Header, Payment, SliceHeader, Transfer, UnprovenEntry, Vote } from "../src/formats.js";
 import { Account, Chain, verifyCertificate, verifyEvidence, verifyReceipt, verifySlot } from "../src/index.js";
-import { verifyBalance } from "../src/index.js";
+import { verifyBalance, verifyExcerpt, type BlockId } from "../src/index.js";
 import { leaf, tree } from "../src/merkle.js";
 import { equal, fails, type Suite } from "./expect.js";
 
@@ -25,6 +25,17 @@ function blsKeyGen(material: Uint8Array): bigint {
   const salt = sha256(utf8ToBytes("BLS-SIG-KEYGEN-SALT-"));
   const wide = hkdf(sha256, join([material, Uint8Array.of(0)]), salt, Uint8Array.of(0, 48), 48);
   return bytesToNumberBE(wide) % bls.fields.Fr.ORDER;
+}
+
+/** A certificate from all the validators of the vectors' chain, whose secrets are public. */
+export function fastFinal(chain: Chain, block: BlockId): Finality {
+  const secrets = chain.genesis.validators.map((_, id) => {
+    const seed = sha256(join([utf8ToBytes("validator"), u64.bytes(id)]));
+    return blsKeyGen(sha256(join([utf8ToBytes("tidewater/key/vote"), seed])));
+  });
+  const point = bls.shortSignatures.hash(chain.message("vote", Vote.bytes({ notar: block })), VOTE_TAG);
+  const signature = point.multiply(secrets.reduce((a, b) => bls.fields.Fr.add(a, b))).toHex(false);
+  return { one_round: { claim: { fast_final: block }, votes: { signers: "ff03", signature }, fallback_votes: null } };
 }
 
 export function vectorSuite(vectors: any): Suite {
@@ -44,7 +55,7 @@ export function vectorSuite(vectors: any): Suite {
       equal(chain.id, vectors.chain_id);
       equal(hex(UnprovenEntry.bytes(chain.entry(0))), vectors.first_entry_message);
       equal(hash(hexToBytes(vectors.accounts_file)), chain.genesis.accounts.hash);
-      equal({ slot: 0, hash: hash(chain.message("block", new Uint8Array(119))) }, vectors.genesis_block);
+      equal({ slot: 0, hash: hash(chain.message("block", new Uint8Array(151))) }, vectors.genesis_block);
       const capped = { ...genesis, parameters: { ...genesis.parameters, relay_cap_percent: 300 } };
       equal(new Chain(capped, vectors.chain_id_with_relay_cap_300).id, vectors.chain_id_with_relay_cap_300);
       await fails(() => new Chain(capped, chain.id), "BadGenesis", "another chain's id");
@@ -91,6 +102,8 @@ export function vectorSuite(vectors: any): Suite {
     slots: () => cases(vectors.slots, ({ slot, proof }) => verifySlot(chain, slot, proof).status),
     balances: () =>
       cases(vectors.balances, ({ address, proof }) => String(verifyBalance(chain, address, proof).balance)),
+    excerpts: () =>
+      cases(vectors.excerpts, ({ block, id, excerpt }) => verifyExcerpt(chain, block, id, excerpt).listed),
     evidence: () => cases(vectors.evidence, (input) => verifyEvidence(chain, input)),
 
     async "JSON that would read as one value and verify as another is refused"() {

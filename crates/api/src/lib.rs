@@ -17,7 +17,8 @@ pub use statement::{DEFAULT_PAGE_TRANSFERS, MAX_PAGE_TRANSFERS, Position, Statem
 pub use status::{Health, Phase, SourceStatus, Stall, Status, Tally, Unanswered};
 pub use stream::{HEARTBEAT_INTERVAL, Inclusion, Rejection, StreamEvent};
 pub use transfer::{
-    DEFAULT_WAIT_MS, LookUpQuery, MAX_TRANSFER_JSON_BYTES, MAX_WAIT_MS, SubmitQuery, TransferStatus,
+    DEFAULT_WAIT_MS, ExcerptsQuery, LookUpQuery, MAX_TRANSFER_JSON_BYTES, MAX_WAIT_MS, SubmitQuery,
+    TransferStatus,
 };
 
 /// The media type of a stream: one JSON value a line.

@@ -36,6 +36,16 @@ pub struct LookUpQuery {
     pub expires: Option<u64>,
 }
 
+/// The query of `GET /v1/transfers/{id}/excerpts`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ExcerptsQuery {
+    /// The transfer's own `expires`.
+    pub expires: u64,
+    /// The highest block to send, if not the one at `expires`.
+    pub from: Option<u64>,
+}
+
 /// What has become of a transfer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "status", rename_all = "snake_case")]

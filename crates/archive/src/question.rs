@@ -42,7 +42,7 @@ impl Inquiry {
                 Self::Slot { slot, volumes: 0..terms.volume_of(first - 1) + 1, wants_block: false }
             }
             Question::Transfer { id, expires, before } => {
-                let earliest = expires.saturating_sub(terms.chain.replay_window()) + 1;
+                let earliest = terms.chain.first_height_for(expires);
                 let latest = expires.min(before.saturating_sub(1));
                 let volumes =
                     (terms.volume_of(earliest)..=terms.volume_of(latest)).filter(|_| earliest <= latest);

@@ -1,10 +1,12 @@
 //! Blocks: a header that votes are cast on, and the transfers under it.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::Tree;
-use crate::{Batch, BlockTime, Domain, Hash, Height, Slot, Transfer, TransferId};
+use crate::{Batch, BlockTime, Domain, Hash, Height, Register, Slot, Transfer, TransferId};
 
 /// The most transfers that a block may hold: 3.84 MB.
 pub const MAX_BLOCK_TRANSFERS: usize = 24_000;
@@ -62,6 +64,8 @@ pub struct Header {
     pub transfers: u32,
     /// The Merkle root of those transfers.
     pub root: Hash,
+    /// The root of their [`Register`].
+    pub register: Hash,
     /// When it was made.
     pub time: BlockTime,
 }
@@ -75,6 +79,7 @@ impl Header {
         slices: 0,
         transfers: 0,
         root: Hash::ZERO,
+        register: Hash::ZERO,
         time: BlockTime::ZERO,
     };
 
@@ -139,6 +144,7 @@ pub struct Block {
     id: BlockId,
     header: Header,
     body: Body,
+    register: Arc<Register>,
 }
 
 impl Block {
@@ -156,6 +162,7 @@ impl Block {
         slices: u16,
         body: Body,
     ) -> Self {
+        let register = Arc::new(Register::new(&body.ids));
         let header = Header {
             slot,
             height: parent.height + 1,
@@ -163,15 +170,19 @@ impl Block {
             slices,
             transfers: body.transfers.len() as u32,
             root: body.tree.root(),
+            register: register.root(),
             time,
         };
-        Self { id: header.id(chain_id), header, body }
+        Self { id: header.id(chain_id), header, body, register }
     }
 
     /// Joins a header to a body, if it is that header's body.
     pub fn join(chain_id: &Hash, header: Header, body: Body) -> Option<Self> {
-        let fits = header.transfers as usize == body.transfers.len() && header.root == body.tree.root();
-        fits.then(|| Self { id: header.id(chain_id), header, body })
+        let register = Arc::new(Register::new(&body.ids));
+        let fits = header.transfers as usize == body.transfers.len()
+            && header.root == body.tree.root()
+            && header.register == register.root();
+        fits.then(|| Self { id: header.id(chain_id), header, body, register })
     }
 
     /// The block's slot and hash.
@@ -187,5 +198,10 @@ impl Block {
     /// The transfers.
     pub fn body(&self) -> &Body {
         &self.body
+    }
+
+    /// Their register, which is an eighth of their size and can outlive them.
+    pub fn register(&self) -> &Arc<Register> {
+        &self.register
     }
 }

@@ -341,6 +341,11 @@ impl Chain {
         self.genesis.parameters.replay_window
     }
 
+    /// The height of the lowest block that could hold a transfer whose last height is `expires`.
+    pub fn first_height_for(&self, expires: Height) -> Height {
+        expires.saturating_sub(self.replay_window()) + 1
+    }
+
     /// The time of a block in `slot` on `parent`, whose leader's clock reads `clock_ms`.
     pub fn time_after(&self, parent: &Header, slot: Slot, clock_ms: UnixMs) -> BlockTime {
         BlockTime::after(parent, slot, clock_ms, &self.genesis.parameters)

@@ -18,6 +18,7 @@ mod numbers;
 pub mod quorum;
 mod receipt;
 mod record;
+mod register;
 mod seal;
 mod signers;
 mod slice;
@@ -44,6 +45,7 @@ pub use keys::{AccountKey, Address, LinkKey, Signature, ValidatorKeys, VoteKey, 
 pub use numbers::{AccountNumber, AccountNumbers, MAX_NUMBERING_AGE};
 pub use receipt::{FinalityProof, ProofError, Receipt, SlotOutcome};
 pub use record::{PartId, Record, Recovered};
+pub use register::{Excerpt, Fingerprint, Register};
 pub use seal::{Panel, Seal, WITNESS_SEATS};
 pub use signers::Signers;
 pub use slice::{SignedSlice, SliceHeader};

@@ -26,8 +26,8 @@ pub enum ProofError {
     /// The Merkle path does not lead to the header's root.
     #[error("the transfer is not at that place in that block")]
     NotIncluded,
-    /// The page is not of that snapshot, or does not speak for that address.
-    #[error("the page is not the one of that snapshot that would list the account")]
+    /// The page is not of that snapshot or register, or does not speak for that address or transfer.
+    #[error("the page is not the one that would list the account or the transfer")]
     WrongPage,
     /// The block neither fills nor passes over the slot.
     #[error("the proof is about another slot")]

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::Result;
 use rayon::prelude::*;
 
-use crate::format::{Address, Hash, Header, Transfer, first_forgery, merkle_root};
+use crate::format::{Address, Hash, Header, Transfer, first_forgery, merkle_root, register_root};
 use crate::ledger::Ledger;
 use crate::record::{Answer, BlockEntry, Entries, Position, Record};
 use crate::report::{Findings, Rule};
@@ -214,6 +214,7 @@ pub(crate) fn check_block(
         header.height == height
             && header.transfers as usize == transfers.len()
             && header.root.0 == merkle_root(transfers)
+            && header.register.0 == register_root(transfers, &record.committee.chain)
     });
     if record.is_honest(validator) {
         let what =

@@ -38,6 +38,7 @@ pub struct Client {
     pub(crate) verifier: Arc<CachingVerifier>,
     pub(crate) roster: Arc<Roster>,
     pub(crate) timing: Timing,
+    pub(crate) at_till: bool,
 }
 
 impl Client {
@@ -48,12 +49,22 @@ impl Client {
             verifier: Arc::new(CachingVerifier::new(chain)),
             roster: Arc::new(Roster::new(validators)),
             timing,
+            at_till: false,
         }
     }
 
     /// The same client with other waits.
     pub fn with_timing(self, timing: Timing) -> Self {
         Self { timing, ..self }
+    }
+
+    /// The same client for a till, where a payer waits for a yes or a no.
+    ///
+    /// [`Self::sign`] gives a transfer only [`crate::TILL_VALIDITY`], and [`Self::submit`] does not stop at a refusal, which
+    /// proves nothing. It goes on to a receipt or to [`Error::Expired`]. The price is that a payment which is held up for that
+    /// long expires, and must be made again.
+    pub fn at_till(self) -> Self {
+        Self { at_till: true, ..self }
     }
 
     /// The chain.

@@ -13,7 +13,7 @@ use tidewater_api::{
     Account, BINARY, Event, EvidenceList, FinalBlock, NDJSON, Position, Problem, SlotStatus, Statement,
     Status, StreamEvent, TransferStatus,
 };
-use tidewater_chain::{Address, BalanceProof, Height, Slot, Transfer, TransferId};
+use tidewater_chain::{Address, BalanceProof, Excerpt, Height, Slot, Transfer, TransferId};
 
 use crate::transport::{self, Outgoing, Pool};
 use crate::{Fault, Frames, Lines, Submitter};
@@ -94,6 +94,17 @@ impl Endpoint {
     pub async fn transfer(&self, id: &TransferId, expires: Option<Height>) -> Result<TransferStatus, Fault> {
         let query = expires.map_or_else(String::new, |expires| format!("?expires={expires}"));
         self.get(&format!("/v1/transfers/{id}{query}")).await
+    }
+
+    /// The pages that would list a transfer, in the registers of the blocks from height `from` down.
+    pub async fn excerpts(
+        &self,
+        id: &TransferId,
+        expires: Height,
+        from: Height,
+    ) -> Result<Lines<Excerpt>, Fault> {
+        let path = format!("/v1/transfers/{id}/excerpts?expires={expires}&from={from}");
+        self.open(&path, NDJSON).await.map(Lines::new)
     }
 
     /// What has become of a slot.

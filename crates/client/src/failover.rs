@@ -1,18 +1,32 @@
 //! Asks one validator after another until one gives an answer that checks out, or asks them all.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use tidewater_api::Code;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::blocks::RETRY_PAUSE;
 use crate::reader::within;
 use crate::{Endpoint, Error, Fault, Timing};
 
 /// Each validator's address, and what went wrong there.
 pub(crate) type Faults = Vec<(String, Fault)>;
+
+/// By its place, the last thing that went wrong at each validator that has failed.
+pub(crate) type Heard = watch::Sender<BTreeMap<usize, Fault>>;
+
+/// A validator's word on how long to stay away counts up to this.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);
+
+/// A refusal may be a block out of date, but most stand.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
 /// The validators that a client may ask.
 #[derive(Debug)]
@@ -62,7 +76,7 @@ impl Roster {
                 let answer = within(timing.request, question(endpoint));
                 asked.push(async move { (place, answer.await) });
             }
-            match tokio::time::timeout(timing.patience, asked.next()).await {
+            match timeout(timing.patience, asked.next()).await {
                 Ok(Some((place, Ok(answer)))) => {
                     self.prefer(place);
                     return Ok(answer);
@@ -72,6 +86,58 @@ impl Roster {
                 Err(_slow) => {}
             }
         }
+    }
+
+    /// Like [`Self::ask`], but it never gives up. A validator that fails is asked again after a pause, whatever the others
+    /// are doing, so one that is silent holds up nobody.
+    pub(crate) async fn insist<'a, T, F: Future<Output = Result<T, Fault>>>(
+        &'a self,
+        timing: &Timing,
+        question: impl Fn(&'a Endpoint) -> F,
+        heard: &Heard,
+    ) -> T {
+        let question = &question;
+        let ask = |place: usize, pause: Option<Duration>| async move {
+            OptionFuture::from(pause.map(sleep)).await;
+            (place, within(timing.request, question(&self.endpoints[place])).await)
+        };
+        let (mut waiting, mut asked) = (self.in_turn(), FuturesUnordered::new());
+        loop {
+            let newest = waiting.next().map(|(place, _)| place);
+            asked.extend(newest.map(|place| ask(place, None)));
+            let mut patience = pin!(sleep(timing.patience));
+            loop {
+                let (place, answer) = tokio::select! {
+                    Some(answered) = asked.next() => answered,
+                    () = &mut patience => break,
+                };
+                let fault = match answer {
+                    Ok(answer) => {
+                        self.prefer(place);
+                        return answer;
+                    }
+                    Err(fault) => fault,
+                };
+                asked.push(ask(place, Some(pause_after(&fault))));
+                heard.send_modify(|heard| drop(heard.insert(place, fault)));
+                if newest == Some(place) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Whether every validator has failed.
+    pub(crate) fn all_in(&self, heard: &BTreeMap<usize, Fault>) -> bool {
+        heard.len() == self.endpoints.len()
+    }
+
+    pub(crate) fn faults(&self, heard: &Heard) -> Faults {
+        heard
+            .borrow()
+            .iter()
+            .map(|(place, fault)| (self.endpoints[*place].to_string(), fault.clone()))
+            .collect()
     }
 
     /// Puts `question` to all at once, and returns the good answers when more than half have given one, or none is
@@ -107,6 +173,14 @@ impl Roster {
         let (place, _) = self.in_turn().find(|(place, _)| answers.contains_key(place)).ok_or(faults)?;
         self.prefer(place);
         Ok(answers.into_values().collect())
+    }
+}
+
+fn pause_after(fault: &Fault) -> Duration {
+    match fault {
+        Fault::Refused { retry_after: Some(asked), .. } => (*asked).clamp(RETRY_PAUSE, MAX_RETRY_AFTER),
+        Fault::Refused { code, .. } if !code.is_transient() => REFUSAL_PAUSE,
+        _ => RETRY_PAUSE,
     }
 }
 

@@ -14,12 +14,14 @@
 //! # Ok(()) }
 //! ```
 //!
+//! Where a payer is waiting, use [`Client::at_till`]: the answer is then a proven yes or a proven no, within seconds.
+//!
 //! # What is proven, and what is trusted
 //!
 //! | answer of [`Client`] | rests on |
 //! |---|---|
 //! | a receipt, a block, a slot's outcome, evidence, [`Client::proven_balance`] | signatures, checked here |
-//! | [`Error::Expired`] | every block that could have held the transfer, fetched and checked here |
+//! | [`Error::Expired`] | a page of the register of every block that could have held the transfer, checked here |
 //! | a statement | signatures, for each transfer in it; the follower's word, that none is left out |
 //! | a height | a proof that the chain has come at least that far; the best of a majority of the validators |
 //! | [`Client::balance`], `None`, [`Error::heard`] | the word of the validators asked |
@@ -31,6 +33,7 @@ mod blocks;
 mod client;
 mod endpoint;
 mod error;
+mod expiry;
 mod failover;
 mod reader;
 mod receipts;
@@ -48,5 +51,5 @@ pub use reader::{Frames, Lines, within};
 pub use receipts::Receipts;
 pub use statements::Statements;
 pub use stream::{StreamClosed, Submitter};
-pub use submit::VALIDITY_BLOCKS;
+pub use submit::{TILL_VALIDITY, VALIDITY_BLOCKS};
 pub use verifier::CachingVerifier;

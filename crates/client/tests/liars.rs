@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use tidewater_api::{Code, FinalBlock, Inclusion, Position, Statement};
 use tidewater_chain::testing::{TestChain, account_key};
-use tidewater_chain::{Claim, Finality, FinalityProof, Hash, ProofError, Receipt, Reference, SlotOutcome};
+use tidewater_chain::{
+    Claim, Excerpt, Finality, FinalityProof, Hash, ProofError, Receipt, Reference, SlotOutcome,
+};
 use tidewater_client::{CachingVerifier, Client, Error, Fault, Receipts, Timing, VALIDITY_BLOCKS};
 
 use crate::books::Books;
@@ -91,6 +93,47 @@ async fn expiry_is_believed_only_when_proven() {
     let hider = Conduct { block: |block| block.transfers.as_mut().unwrap().truncate(2), ..liar };
     let hidden = fake::client(&[hider]).await.audit(&paid(4, 2)).await;
     assert!(matches!(only_fault(hidden), Fault::Wrong(_)));
+}
+
+#[tokio::test]
+async fn no_doctored_excerpt_makes_a_paid_transfer_expire() {
+    let lies: [(fn(&mut Excerpt), _); 3] = [
+        (|it| it.page.clear(), ProofError::WrongPage),
+        (|it| it.header.transfers = 0, ProofError::BrokenChain),
+        (|it| it.header.height = 1, ProofError::BrokenChain),
+    ];
+    for (excerpt, error) in lies {
+        let liar = Conduct { excerpt, refusal: Some(Code::Expired), ..Conduct::default() };
+        let alone = client(&[liar]).await;
+        assert_eq!(only_fault(alone.audit(&paid(1, 0)).await), Fault::Forged(error));
+        assert!(matches!(hasty(alone).at_till().submit(&paid(1, 0)).await, Err(Error::Undecided { .. })));
+    }
+    let silent = Conduct { stream_length: 0, ..Conduct::default() };
+    assert!(matches!(only_fault(client(&[silent]).await.audit(&paid(1, 0)).await), Fault::Wrong(_)));
+}
+
+#[tokio::test]
+async fn a_search_that_breaks_off_goes_on_from_where_it_was() {
+    let client = client(&[Conduct { stream_length: 2, ..Conduct::default() }]).await;
+    let unpaid = CHAIN.transfer(0, 1, 1, 0, HEIGHT);
+    assert_eq!(client.audit(&paid(1, 0)).await.ok(), receipt_of(&paid(1, 0)));
+    assert_eq!(client.audit(&unpaid).await, Err(Error::Expired(HEIGHT)));
+    assert_eq!(client.submit(&unpaid).await, Err(Error::Expired(HEIGHT)));
+}
+
+#[tokio::test]
+async fn a_till_proves_its_answer_though_nobody_says_expired() {
+    let refusing = Conduct { refusal: Some(Code::InsufficientFunds), ..Conduct::default() };
+    let paused = Conduct { paused: true, ..Conduct::default() };
+    for validators in [[refusing, refusing], [paused, refusing]] {
+        let till = client(&validators).await.at_till();
+        assert_eq!(till.submit(&CHAIN.transfer(0, 1, 1, 0, HEIGHT)).await, Err(Error::Expired(HEIGHT)));
+        assert_eq!(till.submit(&paid(3, 0)).await.ok(), receipt_of(&paid(3, 0)));
+    }
+    let till = client(&[refusing]).await.at_till();
+    let brief = till.sign(&account_key(0), account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
+    assert_eq!(brief.payment.expires, HEIGHT + 12);
+    assert!(matches!(hasty(till).submit(&brief).await, Err(Error::Undecided { .. })));
 }
 
 #[tokio::test]

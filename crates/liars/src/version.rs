@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_chain::{Batch, BlockId, Body, Header, Transfer};
+use tidewater_chain::{Batch, BlockId, Body, Header, Register, Transfer};
 use tidewater_rotor::Basis;
 use tidewater_validator::SealedHeader;
 
@@ -47,6 +47,7 @@ impl Version {
             slices: self.0.len() as u16,
             transfers: body.transfers().len() as u32,
             root: body.tree().root(),
+            register: Register::new(body.ids()).root(),
             ..like
         };
         SealedHeader::new(header.id(&chain_id), header, &*plot.signer)

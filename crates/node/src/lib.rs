@@ -20,6 +20,7 @@ mod key_file;
 mod metrics;
 mod node;
 mod operator;
+mod registers;
 mod runtime;
 mod service;
 pub mod trace;

@@ -9,7 +9,7 @@ use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Event, Health, Problem, Status};
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{
-    Address, BalanceProof, Batch, Block, BlockId, Chain, Evidence, Finality, FinalityProof, Height,
+    Address, BalanceProof, Batch, Block, BlockId, Chain, Evidence, Excerpt, Finality, FinalityProof, Height,
     TransferId,
 };
 use tidewater_store::{Archive, Error};
@@ -19,6 +19,7 @@ use tokio::sync::{Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout;
 
 use crate::metrics::{Metrics, Scrape};
+use crate::registers::Registers;
 use crate::verifier::RememberingVerifier;
 
 /// How long a client waits for the core or the disk before it is told to come back.
@@ -198,6 +199,7 @@ pub struct Service {
     pub(crate) backend: Arc<dyn Backend>,
     /// The most that it sends of whole blocks. `None` is no limit.
     pub(crate) blocks_mb_per_s: Option<NonZeroU32>,
+    pub(crate) registers: Registers,
     archive: Archive,
     block_reads: Arc<Semaphore>,
     progress: Arc<Progress>,
@@ -212,8 +214,18 @@ impl Service {
         backend: Arc<dyn Backend>,
     ) -> Self {
         let (chain, metrics) = (verifier.chain.clone(), progress.metrics.clone());
-        let block_reads = Semaphore::new(MAX_BLOCK_READS).into();
-        Self { chain, verifier, metrics, backend, blocks_mb_per_s: None, archive, block_reads, progress }
+        let (block_reads, registers) = (Semaphore::new(MAX_BLOCK_READS).into(), Registers::new(&chain));
+        Self {
+            chain,
+            verifier,
+            metrics,
+            backend,
+            blocks_mb_per_s: None,
+            registers,
+            archive,
+            block_reads,
+            progress,
+        }
     }
 
     pub(crate) fn is_caught_up(&self) -> bool {
@@ -305,6 +317,17 @@ impl Service {
     /// The final block at `height`, if the archive has it in memory.
     pub(crate) fn cached_block(&self, height: Height) -> Option<Arc<Block>> {
         self.archive.cached(height)
+    }
+
+    /// The page that lists `id`, or would, of the register of the final block at `height`.
+    pub(crate) async fn excerpt(&self, height: Height, id: TransferId) -> Result<Excerpt, Problem> {
+        if let Some(excerpt) = self.registers.excerpt(height, &id) {
+            return Ok(excerpt);
+        }
+        let block = self.read_block(height, |block, _| block).await?;
+        // After a restart, the latest blocks are read only for the first who asks.
+        self.registers.keep(&block);
+        Ok(block.register().excerpt(*block.header(), &id))
     }
 
     /// Reads a whole final block and its proof, and runs `then` on the same thread. A full block takes many

@@ -1,4 +1,4 @@
-//! The height index: a row of 128 bytes for each final block.
+//! The height index: a row of 192 bytes for each final block.
 //!
 //! It is synced only for a checkpoint. Rows above the checkpoint are written again from the log at each start.
 
@@ -16,7 +16,7 @@ use crate::folder::Label;
 use crate::seal::{seal, unseal};
 use crate::segments::Position;
 
-const ROW_BYTES: usize = 160;
+const ROW_BYTES: usize = 192;
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Row {

@@ -246,7 +246,7 @@ pub(crate) mod blocks {
     pub(crate) const UNPROVEN_BLOCKS: usize = 32;
 
     /// How many ancestors' headers follow one that was asked for: as many as fit a datagram.
-    pub(crate) const ANCESTORS_SENT: usize = 11;
+    pub(crate) const ANCESTORS_SENT: usize = 9;
 
     /// A recent block is in every peer's memory and is wanted at once. An old one must be read by each source.
     pub(crate) const SOURCES_RECENT: usize = 8;

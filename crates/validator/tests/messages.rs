@@ -111,7 +111,7 @@ fn about_blocks(test: &TestChain, block: &Block) -> Vec<(&'static str, Message)>
         ("path", answer(segment, 0)),
         ("chunk", answer(segment, 1)),
         ("busy", Message::Block(BlockReply::Busy { block: block.id(), segment: 3 })),
-        ("ancestors", Message::Block(BlockReply::Ancestors(vec![*block.header(); 11]))),
+        ("ancestors", Message::Block(BlockReply::Ancestors(vec![*block.header(); 9]))),
         ("forward", Message::Forward { number: 9, transfers: transfers[..TRANSFERS_PER_MESSAGE].to_vec() }),
         ("taken", Message::Taken { numbers: vec![3..=7, 9..=9], queue_ms: 450 }),
     ]

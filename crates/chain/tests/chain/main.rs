@@ -9,6 +9,7 @@ mod evidence;
 mod fixture;
 mod genesis;
 mod receipts;
+mod registers;
 mod schedule;
 mod time;
 mod vectors;

@@ -112,7 +112,7 @@ pub(crate) fn tamperings(value: &Value) -> Vec<Value> {
 
 #[test]
 fn no_field_of_a_receipt_can_be_changed() {
-    for (block, fields) in [(proof(0, 0, one_round), 25), (proof(0, 2, two_rounds), 50)] {
+    for (block, fields) in [(proof(0, 0, one_round), 26), (proof(0, 2, two_rounds), 53)] {
         let forgeries = tamperings(&serde_json::to_value(receipt(block, 2)).unwrap());
         assert_eq!(forgeries.len(), fields);
         for forgery in forgeries {

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tidewater_chain::*;
 
 use crate::fixture::*;
-use crate::{attacks, balances, certificates, encodings, evidence, genesis, receipts};
+use crate::{attacks, balances, certificates, encodings, evidence, genesis, receipts, registers};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
 
@@ -62,7 +62,7 @@ fn transfers() -> Value {
 }
 
 fn blocks() -> Value {
-    list(BLOCKS.iter(), |block| {
+    list(BLOCKS.iter().chain([&*registers::LONG]), |block| {
         let (header, body) = (block.header(), block.body());
         let paths = list(0..body.ids().len(), |index| json!(body.tree().path(index)));
         json!({
@@ -110,6 +110,14 @@ fn vectors() -> Vec<(&'static str, Value)> {
                 balances::cases(),
                 |(address, proof)| json!({ "address": address, "proof": proof }),
                 |balance| json!(balance.to_string()),
+            ),
+        ),
+        (
+            "excerpts",
+            table(
+                registers::cases(),
+                |(block, id, excerpt)| json!({ "block": block, "id": id, "excerpt": excerpt }),
+                plain,
             ),
         ),
         ("evidence", table(evidence::cases(), plain, plain)),

@@ -33,6 +33,7 @@ pub(crate) struct Header {
     pub slices: u16,
     pub transfers: u32,
     pub root: Hex<32>,
+    pub register: Hex<32>,
     pub time: Time,
 }
 
@@ -52,6 +53,7 @@ impl Header {
         slices: 0,
         transfers: 0,
         root: Hex(ZERO),
+        register: Hex(ZERO),
         time: Time { unix_ms: 0, leader_ms: 0, leap_ms: 0, leap_support: 0 },
     };
 
@@ -63,6 +65,7 @@ impl Header {
             &self.slices.to_le_bytes(),
             &self.transfers.to_le_bytes(),
             &self.root.0,
+            &self.register.0,
             &self.time.unix_ms.to_le_bytes(),
             &self.time.leader_ms.to_le_bytes(),
             &self.time.leap_ms.to_le_bytes(),
@@ -100,7 +103,17 @@ fn node(left: &Hash, right: &Hash) -> Hash {
 }
 
 pub(crate) fn merkle_root(transfers: &[Transfer]) -> Hash {
-    let mut level: Vec<Hash> = transfers.par_iter().with_min_len(256).map(Transfer::leaf).collect();
+    root(transfers.par_iter().with_min_len(256).map(Transfer::leaf).collect())
+}
+
+pub(crate) fn register_root(transfers: &[Transfer], chain: &Hash) -> Hash {
+    let mut ids: Vec<Hash> = transfers.par_iter().with_min_len(256).map(|it| it.id(chain)).collect();
+    ids.par_sort_unstable();
+    let page = |start: usize| Vec::from_iter(ids[start..].iter().take(17).map(|id| &id[..16])).concat();
+    root((0..ids.len()).step_by(16).map(|start| hash(&[&[0], &page(start)])).collect())
+}
+
+fn root(mut level: Vec<Hash>) -> Hash {
     while level.len() > 1 {
         let pairs = level.par_chunks(2).with_min_len(256);
         level = pairs.map(|pair| node(&pair[0], pair.get(1).unwrap_or(&ZERO))).collect();

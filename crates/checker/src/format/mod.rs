@@ -12,7 +12,7 @@ mod vectors;
 use serde::{Deserialize, Deserializer, de::Error};
 use sha2::{Digest, Sha256};
 
-pub(crate) use block::{BlockId, Header, Time, merkle_root};
+pub(crate) use block::{BlockId, Header, Time, merkle_root, register_root};
 pub(crate) use certificate::{Certificate, Claim, Finality, Proof, Signers, Vote};
 pub(crate) use committee::Committee;
 pub(crate) use evidence::Evidence;

@@ -38,7 +38,9 @@ fn ids_roots_and_leaders() {
     for case in cases(&vectors["blocks"]) {
         let header: Header = parse(&case["header"]);
         assert_eq!(header.id(&committee.chain), parse(&case["id"]));
-        assert_eq!(merkle_root(&parse::<Vec<Transfer>>(&case["transfers"])), header.root.0);
+        let transfers: Vec<Transfer> = parse(&case["transfers"]);
+        assert_eq!(merkle_root(&transfers), header.root.0);
+        assert_eq!(register_root(&transfers, &committee.chain), header.register.0);
     }
 }
 

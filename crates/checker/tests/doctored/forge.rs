@@ -21,6 +21,17 @@ fn hash(parts: &[&[u8]]) -> Hash {
     Sha256::digest(parts.concat()).into()
 }
 
+/// The levels below the root, and the root.
+fn tree(mut level: Vec<Hash>) -> (Vec<Vec<Hash>>, Hash) {
+    let mut levels = Vec::new();
+    while level.len() > 1 {
+        level.resize(level.len().next_multiple_of(2), [0; 32]);
+        let above = level.chunks(2).map(|pair| hash(&[&[1], &pair[0], &pair[1]])).collect();
+        levels.push(std::mem::replace(&mut level, above));
+    }
+    (levels, level.pop().unwrap_or_default())
+}
+
 fn vote_key(validator: usize) -> SecretKey {
     SecretKey::key_gen(&[validator as u8; 32], &[]).unwrap()
 }
@@ -146,7 +157,7 @@ impl Forge {
     }
 
     pub(crate) fn genesis_block(&self) -> Block {
-        Block { hash: hash(&[&self.message("block", &[0; 119])]), ..Block::default() }
+        Block { hash: hash(&[&self.message("block", &[0; 151])]), ..Block::default() }
     }
 
     pub(crate) fn block(&self, parent: &Block, slot: u64, transfers: Vec<Transfer>) -> Block {
@@ -161,15 +172,13 @@ impl Forge {
         slot: u64,
         transfers: Vec<Transfer>,
     ) -> Block {
-        let mut levels = Vec::new();
-        let mut level: Vec<Hash> = transfers.iter().map(|transfer| hash(&[&[0], transfer])).collect();
-        while level.len() > 1 {
-            level.resize(level.len().next_multiple_of(2), [0; 32]);
-            let above = level.chunks(2).map(|pair| hash(&[&[1], &pair[0], &pair[1]])).collect();
-            levels.push(std::mem::replace(&mut level, above));
-        }
-        let (height, count, root) =
-            (parent.height + 1, transfers.len() as u32, level.pop().unwrap_or_default());
+        let (levels, root) = tree(transfers.iter().map(|transfer| hash(&[&[0], transfer])).collect());
+        let fingerprint = |it: &Transfer| hash(&[&self.message("transfer", &it[..96])])[..16].to_vec();
+        let mut listed: Vec<_> = transfers.iter().map(fingerprint).collect();
+        listed.sort();
+        let page = |start: usize| hash(&[&[0], &listed[start..listed.len().min(start + 17)].concat()]);
+        let (_, register) = tree((0..listed.len()).step_by(16).map(page).collect());
+        let (height, count) = (parent.height + 1, transfers.len() as u32);
         let numbers = [slot, height, parent.slot].map(u64::to_le_bytes);
         let bytes = [
             numbers.as_flattened(),
@@ -177,12 +186,14 @@ impl Forge {
             &[1, 0],
             &count.to_le_bytes(),
             &root,
+            &register,
             times.map(u64::to_le_bytes).as_flattened(),
             &[0; 9],
         ]
         .concat();
         let header = json!({
             "slot": slot, "height": height, "parent": parent.id(), "slices": 1, "transfers": count, "root": hex(root),
+            "register": hex(register),
             "time": {"unix_ms": times[0], "leader_ms": times[1], "leap_ms": 0, "leap_support": 0},
         });
         Block {

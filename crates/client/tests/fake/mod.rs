@@ -13,13 +13,13 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::{FutureExt, StreamExt, stream};
 use tidewater_api::{
-    Code, EvidenceList, FinalBlock, Phase, Position, Problem, SlotStatus, Statement, StatementQuery, Status,
-    TransferStatus, write_line,
+    Code, EvidenceList, ExcerptsQuery, FinalBlock, Phase, Position, Problem, SlotStatus, Statement,
+    StatementQuery, Status, TransferStatus, write_line,
 };
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Address, Batch, Block, Claim, Evidence, Finality, FinalityProof, Header, Height, Receipt, Signer,
-    Transfer, Vote,
+    Address, Batch, Block, Claim, Evidence, Excerpt, Finality, FinalityProof, Header, Height, Receipt,
+    Signer, Transfer, TransferId, Vote,
 };
 use tidewater_client::{Client, Endpoint, Timing};
 
@@ -63,6 +63,8 @@ pub(crate) struct Conduct {
     pub(crate) block: fn(&mut FinalBlock),
     /// Alters every page of a statement.
     pub(crate) page: fn(&mut Statement),
+    /// Alters every excerpt.
+    pub(crate) excerpt: fn(&mut Excerpt),
     /// Refuses every transfer so.
     pub(crate) refusal: Option<Code>,
     /// Sends the block at this height when asked for another.
@@ -82,6 +84,7 @@ impl Default for Conduct {
             receipt: |_| {},
             block: |_| {},
             page: |_| {},
+            excerpt: |_| {},
             refusal,
             height: |height| height,
             stream_length,
@@ -106,6 +109,7 @@ impl Conduct {
         let router = Router::new()
             .route("/v1/status", get(status))
             .route("/v1/transfers", post(submit))
+            .route("/v1/transfers/{id}/excerpts", get(excerpts))
             .route("/v1/slots/{slot}", get(slot))
             .route("/v1/blocks/{height}", get(block))
             .route("/v1/blocks", get(blocks))
@@ -177,6 +181,21 @@ async fn submit(State(conduct): State<Conduct>, Json(transfer): Json<Transfer>) 
         (None, None) if transfer.payment.expires <= HEIGHT => refuse(Code::Expired),
         (None, None) => Json(TransferStatus::Pending { id }).into_response(),
     }
+}
+
+async fn excerpts(
+    State(conduct): State<Conduct>,
+    Path(id): Path<TransferId>,
+    Query(query): Query<ExcerptsQuery>,
+) -> Vec<u8> {
+    let mut lines = Vec::new();
+    for height in (1..=query.from.unwrap()).rev().take(conduct.stream_length) {
+        let (block, _) = &BLOCKS[height as usize - 1];
+        let mut excerpt = block.register().excerpt(*block.header(), &id);
+        (conduct.excerpt)(&mut excerpt);
+        write_line(&excerpt, &mut lines);
+    }
+    lines
 }
 
 /// Calls every slot skipped, which only the proof can put right.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Batch, Body, Header, Height, Slot, Transfer, UnixMs, ValidatorId, Window};
+use tidewater_chain::{Batch, Body, Header, Height, Register, Slot, Transfer, UnixMs, ValidatorId, Window};
 use tidewater_rotor::{Basis, Contents, MAX_NEEDED, Packer};
 use tidewater_scenario::lie::Lie;
 use tidewater_validator::{Job, Message, SealedHeader};
@@ -78,13 +78,15 @@ impl Rush {
         let (mut parent, mut time) = (first.parent, first.time);
         for (height, slot) in (first.height..).zip(window.slots()) {
             let (transfer, basis) = (self.0.0.pop(), Basis::On(parent));
+            let body = Body::from(&Batch::new(&chain_id, Vec::from_iter(transfer)));
             let header = Header {
                 slot,
                 parent,
                 height,
                 slices: 1,
                 transfers: transfer.is_some().into(),
-                root: Body::from(&Batch::new(&chain_id, Vec::from_iter(transfer))).tree().root(),
+                root: body.tree().root(),
+                register: Register::new(body.ids()).root(),
                 time,
             };
             parent = header.id(&chain_id);

@@ -58,7 +58,7 @@ fn locate(archive: &Archive, id: &TransferId) -> Result<Place, Error> {
 
 /// Whether a block below `first` could hold a transfer with this last height.
 fn may_lie_below(node: &Service, first: Height, expires: Height) -> bool {
-    expires.saturating_sub(node.chain.replay_window()) + 1 < first
+    node.chain.first_height_for(expires) < first
 }
 
 /// Asks the coded archive after one transfer at a time. A block that it gives answers all others in it too.

@@ -43,6 +43,7 @@ pub(super) async fn serve(node: Arc<Service>, mut notices: Notices, tickets: Tic
                     waiting.answer(&block, &proof, at);
                     // Receipts go out first.
                     yield_now().await;
+                    waiting.node.registers.keep(&block);
                     waiting.sweep();
                 }
                 Some(Notice::Dropped(verdicts)) => waiting.dismiss(verdicts),

@@ -3,6 +3,7 @@
 mod blocks;
 mod dashboard;
 mod description;
+mod excerpts;
 mod failure;
 mod floor;
 mod info;
@@ -50,6 +51,7 @@ struct Api {
     desk: Desk,
     unsent_blocks: UnsentBlocks,
     upload: Upload,
+    excerpts_upload: Upload,
     /// The answers that never change, which for a large committee take milliseconds to write.
     genesis: Bytes,
     validators: Bytes,
@@ -71,6 +73,7 @@ fn router(node: Arc<Service>, desk: Desk) -> Router {
     let (genesis, validators) = (to_json(node.chain.genesis()), to_json(&Validators::from(&*node.chain)));
     let api = Arc::new(Api {
         upload: Upload::new(node.blocks_mb_per_s),
+        excerpts_upload: Upload::new(node.blocks_mb_per_s),
         node,
         desk,
         unsent_blocks: UnsentBlocks::new(),
@@ -80,6 +83,7 @@ fn router(node: Arc<Service>, desk: Desk) -> Router {
     let of_the_chain = OpenApiRouter::new()
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::look_up))
+        .routes(routes!(excerpts::excerpts))
         .routes(routes!(stream::submit_many))
         .routes(routes!(queries::account))
         .routes(routes!(statements::statement))

@@ -1,0 +1,98 @@
+//! A block's register: its transfers' ids, in order, so that one page can show that a transfer is *not* in the block.
+//!
+//! The tree of transfers cannot show that, for it is in the order of execution.
+
+use serde::{Deserialize, Serialize};
+
+use crate::merkle::{self, Tree};
+use crate::text::hex_bytes;
+use crate::{BlockId, Hash, Header, ProofError, TransferId};
+
+/// A page begins every so many fingerprints. With fewer, a path grows by more than a page shrinks.
+const PAGE_STEP: usize = 16;
+
+hex_bytes!(
+    /// The first half of a transfer's id.
+    Fingerprint, 16, "a fingerprint"
+);
+
+impl From<&TransferId> for Fingerprint {
+    fn from(id: &TransferId) -> Self {
+        Self(*id.0.first_chunk().expect("an id has 32 bytes"))
+    }
+}
+
+/// The fingerprints of a block's transfers, rising, and the tree over their pages.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Register {
+    fingerprints: Vec<Fingerprint>,
+    tree: Tree,
+}
+
+impl Register {
+    /// The register of the block that holds these transfers.
+    pub fn new(ids: &[TransferId]) -> Self {
+        let mut fingerprints: Vec<_> = ids.iter().map(Fingerprint::from).collect();
+        // The order of the bytes, but compared in one step.
+        fingerprints.sort_unstable_by_key(|fingerprint| u128::from_be_bytes(fingerprint.0));
+        let pages = (0..ids.len().div_ceil(PAGE_STEP)).map(|index| leaf(page(&fingerprints, index)));
+        Self { tree: Tree::new(&Vec::from_iter(pages)), fingerprints }
+    }
+
+    /// What the block's header holds.
+    pub fn root(&self) -> Hash {
+        self.tree.root()
+    }
+
+    /// The page that lists `id`, or would, under the block's `header`.
+    pub fn excerpt(&self, header: Header, id: &TransferId) -> Excerpt {
+        let sought = Fingerprint::from(id);
+        let index = self.fingerprints.partition_point(|it| *it <= sought).saturating_sub(1) / PAGE_STEP;
+        let (page, path) = (page(&self.fingerprints, index).to_vec(), self.tree.path(index));
+        Excerpt { header, page, index: index as u32, path }
+    }
+}
+
+/// Each page ends with the first fingerprint of the next, so no gap lies between two pages.
+fn page(fingerprints: &[Fingerprint], index: usize) -> &[Fingerprint] {
+    &fingerprints[index * PAGE_STEP..fingerprints.len().min((index + 1) * PAGE_STEP + 1)]
+}
+
+fn leaf(page: &[Fingerprint]) -> Hash {
+    merkle::leaf(Vec::from_iter(page.iter().map(|fingerprint| fingerprint.0)).as_flattened())
+}
+
+/// One page of a block's register.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Excerpt {
+    /// The block.
+    pub header: Header,
+    /// The page. An empty block has none, and this is empty.
+    pub page: Vec<Fingerprint>,
+    /// The page's place in the register.
+    pub index: u32,
+    /// The Merkle path from its leaf to the header's `register`.
+    pub path: Vec<Hash>,
+}
+
+impl Excerpt {
+    /// Whether `block` lists the fingerprint of `id`. If not, it does not hold that transfer.
+    ///
+    /// It is for the caller to know that `block` is final. Only then is its register sure to be complete and in order.
+    pub fn lists(&self, chain_id: &Hash, block: BlockId, id: &TransferId) -> Result<bool, ProofError> {
+        if self.header.id(chain_id) != block {
+            return Err(ProofError::BrokenChain);
+        }
+        let (index, pages) = (self.index as usize, (self.header.transfers as usize).div_ceil(PAGE_STEP));
+        if pages == 0 {
+            return Ok(false);
+        }
+        let sought = Fingerprint::from(id);
+        let is_its_page = merkle::climb(leaf(&self.page), index, pages, &self.path)
+            == Some(self.header.register)
+            && (index == 0 || self.page.first().is_some_and(|first| *first <= sought))
+            && (index + 1 == pages || self.page.last().is_some_and(|last| sought <= *last));
+        is_its_page.then(|| self.page.contains(&sought)).ok_or(ProofError::WrongPage)
+    }
+}

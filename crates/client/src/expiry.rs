@@ -1,0 +1,86 @@
+//! Proving that a transfer is in none of the blocks that could hold it.
+
+use parking_lot::Mutex;
+use tidewater_chain::{BlockId, Header, Height, Receipt, Transfer, TransferId};
+
+use crate::failover::{Faults, Heard};
+use crate::{Client, Endpoint, Error, Fault, ProvenBlock, check_proof};
+
+/// A walk down the chain from a transfer's last height. Validators take turns at it, and whatever one of them has proven
+/// stays proven, so neither a broken answer nor a slow one sets it back.
+struct Search {
+    id: TransferId,
+    expires: Height,
+    /// The highest block that has not been ruled out. It is final.
+    next: Mutex<(Height, BlockId)>,
+}
+
+impl Client {
+    /// Finds the outcome of a transfer that is past its last height, trusting nobody: its receipt, or
+    /// [`Error::Expired`]. While the chain has not come that far it is [`Error::Undecided`].
+    ///
+    /// This reads one page of the register of each block that could hold the transfer: half a megabyte, if there are 256
+    /// and all are full.
+    pub async fn audit(&self, transfer: &Transfer) -> Result<Receipt, Error> {
+        let last = match transfer.payment.expires {
+            0 => Some(Header::GENESIS),
+            expires => self.proof(expires).await?.map(|proof| proof.header),
+        };
+        let id = transfer.id(&self.chain().id());
+        let search = self.search_from(id, &last.ok_or(Error::Undecided { id, faults: Faults::new() })?);
+        loop {
+            let before = *search.next.lock();
+            match self.roster.ask(&self.timing, |validator| self.search_at(validator, &search)).await {
+                Ok(found) => return found.ok_or(Error::Expired(search.expires)),
+                Err(faults) if *search.next.lock() == before => return Err(Error::Unanswered(faults)),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Like [`Self::audit`], but it waits for the last height, and for a validator that can answer. `None` is an expiry.
+    pub(crate) async fn await_audit(&self, id: TransferId, expires: Height) -> Option<Receipt> {
+        // Its own, so that a validator cannot get the next payment by being quick with a block.
+        let roster = self.roster.fork();
+        let last_header = async |validator: &Endpoint| {
+            let mut frames = validator.blocks(expires, false).await?;
+            let proof = frames.next(self.timing.request).await?.ok_or(Fault::Absent)?.proof;
+            check_proof(&proof, expires, &*self.verifier).map(|()| proof.header)
+        };
+        let last = match expires {
+            0 => Header::GENESIS,
+            _ => roster.insist(&self.timing, &last_header, &Heard::default()).await,
+        };
+        let search = self.search_from(id, &last);
+        roster.insist(&self.timing, |validator| self.search_at(validator, &search), &Heard::default()).await
+    }
+
+    fn search_from(&self, id: TransferId, last: &Header) -> Search {
+        Search { id, expires: last.height, next: Mutex::new((last.height, last.id(&self.chain().id()))) }
+    }
+
+    /// Takes `search` to its end with one validator's excerpts. `None` if no block holds the transfer.
+    async fn search_at(&self, validator: &Endpoint, search: &Search) -> Result<Option<Receipt>, Fault> {
+        let Search { id, expires, next } = search;
+        let (lowest, (mut height, mut block)) = (self.chain().first_height_for(*expires), *next.lock());
+        if height < lowest {
+            return Ok(None);
+        }
+        let mut excerpts = validator.excerpts(id, *expires, height).await?;
+        while height >= lowest {
+            let excerpt = excerpts.next().await?.ok_or(Fault::Wrong("it leaves out a block"))?;
+            // A fingerprint is half an id, and a sender can make two that share one. The block has the last word.
+            if excerpt.lists(&self.chain().id(), block, id)? {
+                let whole =
+                    ProvenBlock::check(validator.block(height, true).await?, height, &*self.verifier)?;
+                if let Some(index) = whole.block().body().ids().iter().position(|held| held == id) {
+                    return Ok(whole.receipt(index));
+                }
+            }
+            (height, block) = (height - 1, excerpt.header.parent);
+            let mut shared = next.lock();
+            *shared = (*shared).min((height, block));
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,48 @@
+//! The proof that a transfer has expired.
+
+use axum::extract::{Path, Query, State};
+use axum::response::Response;
+use futures_util::stream::unfold;
+use tidewater_api::{Code, ExcerptsQuery, NDJSON, Problem, write_line};
+use tidewater_chain::{Excerpt, Hash};
+use tokio::time::sleep;
+
+use super::failure::Reply;
+use super::{Shared, streaming};
+use crate::service::RETRY_AFTER;
+
+/// Excerpts may fill this part of what whole blocks may. Their share is their own, so that no till waits behind a follower.
+const SHARE_DIVISOR: usize = 4;
+
+/// For each block that could hold a transfer, the page of its register that would list it.
+///
+/// They come from the highest block down, so each header is the parent of the one before. If none lists the transfer, it
+/// has expired. If they break off, ask again, here or elsewhere, from the next height.
+#[utoipa::path(get, path = "/v1/transfers/{id}/excerpts", tag = "transfers",
+    params(("id" = Hash, Path), ExcerptsQuery),
+    responses((status = 200, description = "One excerpt a line", body = Excerpt, content_type = NDJSON)))]
+pub(super) async fn excerpts(
+    State(api): Shared,
+    Path(id): Path<Hash>,
+    Query(ExcerptsQuery { expires, from }): Query<ExcerptsQuery>,
+) -> Reply<Response> {
+    let (highest, tip) = (from.unwrap_or(expires).min(expires), api.node.height());
+    if highest > tip {
+        let detail = format!("this validator's final blocks end at height {tip}; a later one may yet come");
+        return Err(Problem::new(Code::NotFound, detail).into());
+    }
+    let heights = (api.node.chain.first_height_for(expires)..=highest).rev();
+    let lines = unfold((api, heights), move |(api, mut heights)| async move {
+        let (height, mut line) = (heights.next()?, Vec::new());
+        let excerpt = loop {
+            match api.node.excerpt(height, id).await {
+                Err(problem) if problem.code == Code::Busy => sleep(RETRY_AFTER).await,
+                excerpt => break excerpt.ok()?,
+            }
+        };
+        write_line(&excerpt, &mut line);
+        api.excerpts_upload.wait_to_send(line.len() * SHARE_DIVISOR).await;
+        Some((line.into(), (api, heights)))
+    });
+    Ok(streaming(NDJSON, lines))
+}

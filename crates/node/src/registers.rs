@@ -1,0 +1,56 @@
+//! The registers of the latest blocks, so that a fresh expiry is proven without reading a gigabyte from the disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_chain::{Block, Chain, Excerpt, Header, Height, Register, TransferId};
+
+/// A client has this many blocks after an expiry to ask for its proof. Later, the oldest blocks are read for it.
+const GRACE_BLOCKS: Height = 32;
+
+/// A full block's register takes 480 kB.
+pub(crate) struct Registers {
+    span: Height,
+    held: Mutex<BTreeMap<Height, (Header, Arc<Register>)>>,
+}
+
+impl Registers {
+    pub(crate) fn new(chain: &Chain) -> Self {
+        Self { span: chain.replay_window() + GRACE_BLOCKS, held: Mutex::default() }
+    }
+
+    /// Keeps the register of a final block, for as long as it is among the latest.
+    pub(crate) fn keep(&self, block: &Block) {
+        let mut held = self.held.lock();
+        held.insert(block.header().height, (*block.header(), block.register().clone()));
+        while held.len() as Height > self.span {
+            held.pop_first();
+        }
+    }
+
+    pub(crate) fn excerpt(&self, height: Height, id: &TransferId) -> Option<Excerpt> {
+        self.held.lock().get(&height).map(|(header, register)| register.excerpt(*header, id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::testing::TestChain;
+    use tidewater_chain::{Body, Hash};
+
+    use super::*;
+
+    #[test]
+    fn readers_of_old_blocks_do_not_push_out_the_latest() {
+        let chain = TestChain::new(&[1]).chain;
+        let registers = Registers::new(&chain);
+        let (oldest, tip) = (1001, 1000 + registers.span);
+        for height in (900..=tip).chain(1..900) {
+            let parent = Header { height: height - 1, ..Header::GENESIS };
+            registers.keep(&Block::seal(&chain.id(), height, &parent, 1, Body::default()));
+        }
+        let held = (1..=tip).filter(|height| registers.excerpt(*height, &Hash::ZERO).is_some());
+        assert!(held.eq(oldest..=tip));
+    }
+}
