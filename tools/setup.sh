@@ -109,6 +109,7 @@ need_test_tools() {
     need_unpacked haproxy haproxy
     have openssl || apt_install openssl
     if have dpkg; then have fakeroot && have dpkg-shlibdeps || apt_install fakeroot dpkg-dev; fi
+    have curl || apt_install curl
     have strace || apt_install strace
 }
 

@@ -1,7 +1,8 @@
 // A checked genesis, and what follows from it alone: ids, signatures and the leader schedule.
 
 import { bytesToNumberLE } from "@noble/curves/utils.js";
-import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { keyOf } from "./address.js";
 import { join, u64 } from "./codec.js";
 import { blsVerify, edVerify, hash, POSSESSION_TAG, readVoteKey, type Account, type VoteKey } from "./crypto.js";
 import { ensure } from "./errors.js";
@@ -86,7 +87,7 @@ export class Chain {
   }
 
   isSigned({ payment, signature }: Transfer): boolean {
-    return edVerify(signature, this.#paymentMessage(payment), payment.sender);
+    return edVerify(signature, this.#paymentMessage(payment), bytesToHex(keyOf(payment.sender)));
   }
 
   blockId(header: Header): BlockId {

@@ -24,6 +24,7 @@ function checked(position: string): string {
 }
 
 export interface Order {
+  /** An address, `tide1…`. A mistyped one is refused. */
   receiver: string;
   amount: bigint;
   /** 16 bytes in hex, such as an invoice's UUID without its dashes. Random by default. */

@@ -2,6 +2,7 @@ import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { addressOf, keyOf } from "./address.js";
 
 export const VOTE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -35,7 +36,7 @@ export function edVerify(signature: string, message: Uint8Array, key: string): b
 
 /** Whether exactly one secret can spend from this address: it is a point, and not one of small order. */
 export function isSafeAddress(address: string): boolean {
-  return attempt(() => !ed25519.Point.fromBytes(hexToBytes(address), true).isSmallOrder()) ?? false;
+  return attempt(() => !ed25519.Point.fromBytes(keyOf(address), true).isSmallOrder()) ?? false;
 }
 
 /** An account's secret. It never shows in a log or in JSON. */
@@ -46,7 +47,7 @@ export class Account {
   /** Takes a 32-byte seed, or the text of a key file. */
   constructor(seed: Uint8Array | string) {
     this.#seed = typeof seed === "string" ? hexToBytes(seed.trim()) : Uint8Array.from(seed);
-    this.address = bytesToHex(ed25519.getPublicKey(this.#seed));
+    this.address = addressOf(ed25519.getPublicKey(this.#seed));
   }
 
   sign(message: Uint8Array): string {

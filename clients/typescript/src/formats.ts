@@ -1,13 +1,13 @@
 // The types of docs/formats.md. Each name is both a codec and the type of its values.
 
+import { Address } from "./address.js";
 import { bool, bytes, choice, closed, fixed, list, money, option, pair, string, struct } from "./codec.js";
 import { u8, u16, u32, u64, type Value } from "./codec.js";
 
 export const Hash = fixed(32);
 export type Hash = Value<typeof Hash>;
 
-export const Address = fixed(32);
-export type Address = Value<typeof Address>;
+export { Address };
 
 const entryFields = { name: string, address: string, vote_key: fixed(96), slice_key: fixed(32), link_key: fixed(32) };
 

@@ -1,3 +1,4 @@
+export { addressOf, keyOf } from "./address.js";
 export { Chain } from "./chain.js";
 export { Client, type Order } from "./client.js";
 export { Account } from "./crypto.js";

@@ -3,7 +3,7 @@
 import type { Chain } from "./chain.js";
 import { bool, list, string, struct } from "./codec.js";
 import { ensure } from "./errors.js";
-import { Receipt } from "./formats.js";
+import { Address, Receipt } from "./formats.js";
 import { verifyReceipt } from "./verify.js";
 
 const Page = struct({ transfers: list(Receipt), next: string, more: bool });
@@ -26,11 +26,11 @@ export function order(position: string): bigint {
 
 /** Checks that no transfer is false, another account's, or outside `from` to `next`. It cannot see one left out. */
 export function verifyStatement(chain: Chain, address: string, from: string, json: unknown): Statement {
-  const page = Page.read(json);
+  const [account, page] = [Address.read(address), Page.read(json)];
   let least = order(from);
   for (const receipt of page.transfers) {
     const { sender, receiver } = verifyReceipt(chain, receipt).transfer.payment;
-    ensure(sender === address || receiver === address, "WrongTransfer", "a transfer is another account's");
+    ensure(sender === account || receiver === account, "WrongTransfer", "a transfer is another account's");
     const place = order(`${receipt.block.header.height}.${receipt.index}`);
     ensure(place >= least, "WrongTransfer", "a transfer is repeated, or out of order");
     least = place + 1n;

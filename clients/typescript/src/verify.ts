@@ -1,6 +1,6 @@
 // Offline checks. Each takes untrusted JSON, and returns a checked copy or throws `Invalid`. Use the copy.
 
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { sameBlock, type Chain } from "./chain.js";
 import { blsVerify, hash, VOTE_TAG } from "./crypto.js";
 import { ensure } from "./errors.js";
@@ -112,9 +112,14 @@ export function verifyBalance(chain: Chain, address: string, json: unknown): Pro
   const [wanted, proof] = [Address.read(address), BalanceProof.read(json)];
   const { accounts, next } = proof.page;
   checkPage(proof);
-  // Hex of one length and case sorts as its bytes do.
-  const fromFirst = proof.index === 0 || (accounts.length > 0 && accounts[0]!.address <= wanted);
-  ensure(fromFirst && (next === null || wanted < next), "WrongPage", "this page does not speak for the address");
+  // Hex sorts as its bytes do. Addresses do not.
+  const rank = (address: Address) => bytesToHex(Address.bytes(address));
+  const fromFirst = proof.index === 0 || (accounts.length > 0 && rank(accounts[0]!.address) <= rank(wanted));
+  ensure(
+    fromFirst && (next === null || rank(wanted) < rank(next)),
+    "WrongPage",
+    "this page does not speak for the address",
+  );
 
   const { manifest, attested } = proof.snapshot;
   const signers = signersOf(chain, attested);

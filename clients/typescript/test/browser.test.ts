@@ -8,7 +8,8 @@ import type { JSHandle } from "playwright-core";
 import type { Suite } from "./expect.js";
 import { newPage, PACKAGE, readVectors, serve, startDevnet, TIMEOUT } from "./harness.js";
 
-const PAGE = `<!doctype html><script type="importmap">{"imports": {"@noble/": "/node_modules/@noble/"}}</script>`;
+const IMPORTS = { "@noble/": "/node_modules/@noble/", "@scure/base": "/node_modules/@scure/base/index.js" };
+const PAGE = `<!doctype html><script type="importmap">${JSON.stringify({ imports: IMPORTS })}</script>`;
 
 const files: RequestListener = async (request, response) => {
   const { pathname } = new URL(request.url!, "http://localhost");

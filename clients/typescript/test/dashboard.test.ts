@@ -38,6 +38,9 @@ test("the dashboard", TIMEOUT, async (context) => {
       await lookUp(page, id, /Final transfer.*Amount100From/);
       await page.click(`#answer a:text("${receipt.transfer.payment.receiver}")`);
       await see(page, "#answer", "Balance1,000,000,100");
+      const { receiver } = receipt.transfer.payment;
+      await lookUp(page, receiver.slice(0, -1) + (receiver.endsWith("q") ? "p" : "q"), "This address has a typo");
+      await lookUp(page, "00".repeat(32), "give its address, which begins with tide1");
       await lookUp(page, `${block.proof.header.height}`, block.proof.header.root);
       await lookUp(page, "slot 999999", "not decided yet");
       await lookUp(page, "999999", "no such thing");

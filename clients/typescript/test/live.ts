@@ -2,6 +2,7 @@
 
 import {
   Account,
+  addressOf,
   Chain,
   Client,
   Expired,
@@ -110,7 +111,8 @@ export function liveSuite({ genesis, key, apis, follower, liar }: Network, signa
     },
     async "bad payments are refused"() {
       const transfer = await sign();
-      await fails(() => sign("00".repeat(32)), "UnsafeAddress");
+      await fails(() => sign(addressOf(new Uint8Array(32))), "UnsafeAddress");
+      await fails(() => sign(alice.address.replace(/.$/, (last) => (last === "q" ? "p" : "q"))), "Malformed");
       await fails(() => honest.submit({ ...transfer, payment: { ...transfer.payment, amount: "8" } }), "BadSignature");
       const unfunded = await honest.sign(stranger(), { receiver: alice.address, amount: 1n });
       const error = await fails(() => honest.submit(unfunded), "Unanswered");

@@ -9,7 +9,7 @@ import { join, u64 } from "../src/codec.js";
 import { blsVerify, edVerify, hash, VOTE_TAG } from "../src/crypto.js";
 import { Finality, Genesis, Header, Payment, SliceHeader, Transfer, UnprovenEntry, Vote } from "../src/formats.js";
 import { Account, Chain, verifyCertificate, verifyEvidence, verifyReceipt, verifySlot } from "../src/index.js";
-import { verifyBalance, verifyExcerpt, type BlockId } from "../src/index.js";
+import { addressOf, keyOf, verifyBalance, verifyExcerpt, type BlockId } from "../src/index.js";
 import { leaf, tree } from "../src/merkle.js";
 import { equal, fails, type Suite } from "./expect.js";
 
@@ -47,8 +47,18 @@ export function vectorSuite(vectors: any): Suite {
         sha256(join([utf8ToBytes(`tidewater/key/${role}`), hexToBytes(keys.validator_seed)]));
       equal(new Account(keys.account_seed).address, keys.address);
       equal(bls.G2.Point.BASE.multiply(blsKeyGen(secret("vote"))).toHex(), keys.vote_key);
-      equal(new Account(secret("slice")).address, keys.slice_key);
+      equal(hex(keyOf(new Account(secret("slice")).address)), keys.slice_key);
       equal(hex(secret("link")), keys.link_secret);
+    },
+    async addresses() {
+      const { payment } = vectors.transfers[0].transfer;
+      for (const { name, valid, text, key, words } of vectors.addresses) {
+        if (valid) equal([hex(keyOf(text)), addressOf(hexToBytes(key))], [key, text.toLowerCase()], name);
+        else {
+          const sign = () => chain.sign(new Account(keys.account_seed), { ...payment, receiver: text });
+          equal(((await fails(sign, "Malformed", name)) as Error).message, `Malformed: ${words}, in receiver`, name);
+        }
+      }
     },
     async genesis() {
       equal(hex(Genesis.bytes(chain.genesis)), vectors.genesis_bytes);
@@ -125,7 +135,10 @@ export function vectorSuite(vectors: any): Suite {
       for (const json of [...changes.map(paying), { ...receipt, index: receipt.index + 2 ** 32 }, null]) {
         await fails(() => verifyReceipt(chain, json), "Malformed", JSON.stringify(json).slice(0, 80));
       }
-      const shouted = paying({ receiver: `0x${payment.receiver.toUpperCase()}` });
+      const shouted = paying({
+        receiver: payment.receiver.toUpperCase(),
+        reference: `0x${payment.reference.toUpperCase()}`,
+      });
       equal(verifyReceipt(chain, { ...shouted, unsigned: true }), receipt);
     },
   };

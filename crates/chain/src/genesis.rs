@@ -12,7 +12,7 @@ use sha2::{Digest, Sha256};
 use crate::keys::{POSSESSION_SUITE, parse_point};
 use crate::{
     Address, BlockId, BlockTime, Committee, Domain, Hash, Header, Height, LATEST_TIME_MS, LinkKey,
-    MAX_VALIDATORS, Slot, Stake, UnixMs, ValidatorId, ValidatorKeys, VoteKey, VoteSignature,
+    MAX_VALIDATORS, SliceKey, Slot, Stake, UnixMs, ValidatorId, ValidatorKeys, VoteKey, VoteSignature,
 };
 
 /// No genesis may let more accounts than this hold money at once.
@@ -101,7 +101,7 @@ pub struct Entry {
     /// Checks its votes.
     pub vote_key: VoteKey,
     /// Checks its slices.
-    pub slice_key: Address,
+    pub slice_key: SliceKey,
     /// Authenticates its links.
     pub link_key: LinkKey,
     /// The vote key's signature over the fields above. It proves possession, without which one validator could

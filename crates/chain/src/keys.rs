@@ -4,15 +4,15 @@ use blst::min_sig as bls;
 use tidewater_ed25519::SigningKey;
 
 use crate::text::hex_bytes;
-use crate::{Domain, Hash, Payment, Transfer};
+use crate::{Address, Domain, Hash, Payment, Transfer};
 
 /// The IETF ciphersuite for signatures in G1 with proofs of possession.
 pub(crate) const VOTE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 pub(crate) const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 hex_bytes!(
-    /// An Ed25519 public key: an account, or the key that signs a leader's slices.
-    Address, 32, "an address"
+    /// An Ed25519 public key, which signs a leader's slices.
+    SliceKey, 32, "a slice key"
 );
 hex_bytes!(
     /// An Ed25519 signature, judged by the rules of ZIP-215.
@@ -82,8 +82,8 @@ impl ValidatorKeys {
     }
 
     /// The public key that checks this validator's slices.
-    pub fn slice_key(&self) -> Address {
-        Address(self.slice.public_key())
+    pub fn slice_key(&self) -> SliceKey {
+        SliceKey(self.slice.public_key())
     }
 
     /// The X25519 secret for this validator's links.

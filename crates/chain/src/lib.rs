@@ -1,8 +1,9 @@
 //! What every part of Tidewater shares: transfers, blocks, votes, certificates, receipts and the committee.
 //!
 //! Bytes that are hashed, signed, sent or stored are [Borsh](https://borsh.io): fields in order, integers
-//! little-endian. What clients see is JSON, with bytes in hex. `docs/formats.md` spells out both.
+//! little-endian. What clients see is JSON, with addresses in bech32m and other bytes in hex. `docs/formats.md` spells out both.
 
+mod address;
 mod bad_votes;
 mod block;
 mod certificate;
@@ -30,6 +31,7 @@ mod time;
 mod transfer;
 mod vote;
 
+pub use address::{Address, BadAddress};
 pub use block::{Block, BlockId, Body, Header, MAX_BLOCK_TRANSFERS, MAX_SLOTS_OF_TRANSFERS, takes_transfers};
 pub use certificate::{Aggregate, Certificate, Claim, Finality};
 pub use committee::{Committee, MAX_VALIDATORS, Stake, ValidatorId};
@@ -41,7 +43,7 @@ pub use genesis::{
     Parameters, REPLAY_WINDOWS,
 };
 pub use hash::{Domain, Hash};
-pub use keys::{AccountKey, Address, LinkKey, Signature, ValidatorKeys, VoteKey, VoteSignature};
+pub use keys::{AccountKey, LinkKey, Signature, SliceKey, ValidatorKeys, VoteKey, VoteSignature};
 pub use numbers::{AccountNumber, AccountNumbers, MAX_NUMBERING_AGE};
 pub use receipt::{FinalityProof, ProofError, Receipt, SlotOutcome};
 pub use record::{PartId, Record, Recovered};

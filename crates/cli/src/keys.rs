@@ -102,7 +102,8 @@ pub(crate) fn account_key(path: &Path) -> Result<AccountKey> {
 pub(crate) fn parse_receiver(text: &str) -> Result<Address> {
     let address: Address = text.parse()?;
     let point = CompressedEdwardsY(address.0).decompress();
-    let point = point.context("no key has this address, so the money would be lost; check it for a typo")?;
+    let point =
+        point.context("no key has this address, so the money would be lost; ask the receiver for its own")?;
     ensure!(!point.is_small_order(), "anyone can spend from this address; ask the receiver for its own");
     Ok(address)
 }

@@ -9,6 +9,7 @@ mod genesis;
 mod keys;
 mod output;
 mod query;
+mod sign;
 mod signals;
 mod status;
 mod transfer;
@@ -55,6 +56,7 @@ struct Cli {
 enum Command {
     Devnet(devnet::Devnet),
     Transfer(transfer::Pay),
+    Sign(sign::Sign),
     Submit(transfer::Submit),
     Balance(query::Balance),
     Statement(query::ListTransfers),
@@ -94,6 +96,7 @@ impl Command {
         match self {
             Self::Devnet(command) => block_on(command.run(out)),
             Self::Transfer(command) => block_on(command.run(out)),
+            Self::Sign(command) => command.run(),
             Self::Submit(command) => block_on(command.run(out)).map_err(Unfinished::unless_expired),
             Self::Balance(command) => block_on(command.run(out)),
             Self::Statement(command) => block_on(command.run(out)),

@@ -2,18 +2,18 @@
 //! the risk of paying twice.
 
 use std::fs;
-use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_api::Code;
-use tidewater_chain::{Address, Chain, Receipt, Reference, Transfer, TransferId};
+use tidewater_chain::{Chain, Receipt, Transfer, TransferId};
 use tidewater_client::{Client, Error, Timing};
 
 use crate::connection::Connection;
 use crate::output::{Output, program, quote, spinner};
+use crate::sign::Order;
 use crate::signals::interruption;
 use crate::{files, keys, verify};
 
@@ -25,27 +25,17 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(250);
     after_help = "Example:\n  tidewater transfer --key alice.key --to $(tidewater address bob.key) --amount 250"
 )]
 pub(crate) struct Pay {
-    /// The sender's key file
-    #[arg(long, value_name = "FILE", env = "TIDEWATER_KEY")]
-    key: PathBuf,
-    /// The receiver
-    #[arg(long, value_name = "ADDRESS", value_parser = keys::parse_receiver)]
-    to: Address,
-    /// How much, in the smallest unit
-    #[arg(long, value_parser = parse_amount)]
-    amount: NonZeroU64,
-    /// Your own label, such as an invoice's UUID, as 32 hex digits [default: random]
-    #[arg(long, value_name = "HEX", value_parser = |text: &str| text.replace('-', "").parse::<Reference>())]
-    reference: Option<Reference>,
+    #[command(flatten)]
+    order: Order,
     #[command(flatten)]
     delivery: Delivery,
 }
 
 impl Pay {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let (key, client) = (keys::account_key(&self.key)?, self.delivery.client()?);
-        let reference = self.reference.unwrap_or_else(|| Reference(rand::random()));
-        let sign = async || client.sign(&key, self.to, self.amount.get(), reference).await;
+        let (key, client) = (keys::account_key(&self.order.key)?, self.delivery.client()?);
+        let reference = self.order.reference();
+        let sign = async || client.sign(&key, self.order.to, self.order.amount.get(), reference).await;
         let transfer = once_caught_up(out, self.delivery.patience(client.chain()), sign).await?;
         let receipt = self.delivery.receipt_path(&client, &transfer)?;
         let pending = receipt.with_extension("pending.json");
@@ -107,6 +97,9 @@ struct Delivery {
     /// How long to wait for a validator to catch up, and then for an outcome [default: long enough for the transfer to expire]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
+    /// For a payer who is waiting: a new transfer expires in about 5 s, and a refusal is seen through to a proven yes or no
+    #[arg(long)]
+    till: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -115,7 +108,7 @@ impl Delivery {
     fn client(&self) -> Result<Client> {
         let client = self.connection.client()?;
         let timing = Timing { submit: self.patience(client.chain()), ..Timing::of(client.chain()) };
-        Ok(client.with_timing(timing))
+        Ok(if self.till { client.at_till() } else { client }.with_timing(timing))
     }
 
     fn patience(&self, chain: &Chain) -> Duration {
@@ -179,9 +172,10 @@ impl Delivery {
         let api: Vec<_> = self.connection.api.endpoints.iter().map(ToString::to_string).collect();
         let [saved, receipt, genesis] = [saved, receipt, &self.connection.genesis.path].map(quote);
         format!(
-            "{} submit {saved} --receipt {receipt} --genesis {genesis} --api {}",
+            "{} submit {saved} --receipt {receipt} --genesis {genesis} --api {}{}",
             program(),
-            api.join(",")
+            api.join(","),
+            if self.till { " --till" } else { "" }
         )
     }
 }
@@ -189,11 +183,11 @@ impl Delivery {
 /// What would help if a refusal is true. It is never to sign again, for the refusal may be false.
 fn remedy(error: &Error) -> String {
     if error.heard(Code::InsufficientFunds) {
-        "\nIf the money is really lacking, fund the sender, or try again in a minute to prove an expiry."
+        "\nIf the money is really lacking, fund the sender, or try again with --till, which waits to prove an expiry."
             .to_owned()
     } else if error.heard(Code::BelowLeastBalance) {
         "\nEach party must be left with nothing, or with at least the genesis's `least_balance`. If one would not be, \
-         try again in a minute to prove an expiry."
+         try again with --till, which waits to prove an expiry."
             .to_owned()
     } else if error.heard(Code::TooEarly) {
         "\nValidators take a transfer once its `expires` is at most the genesis's `replay_window` above their height."
@@ -217,10 +211,6 @@ impl Unfinished {
             _ => Self(format!("{error:#}")).into(),
         }
     }
-}
-
-fn parse_amount(text: &str) -> Result<NonZeroU64> {
-    text.parse().context("expected a whole number from 1 to 2^64 - 1")
 }
 
 pub(crate) fn default_receipt_path(id: &TransferId) -> PathBuf {

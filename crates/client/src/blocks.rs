@@ -1,19 +1,15 @@
 //! Whole blocks, and the stream of them that has no gaps.
 
 use std::pin::pin;
-use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use tidewater_api::FinalBlock;
 use tidewater_chain::{Batch, Block, Body, FinalityProof, Height, Receipt, Verifier};
 
-use crate::failover::Roster;
+use crate::failover::{RETRY_PAUSE, Roster};
 use crate::reader::within;
 use crate::{Client, Endpoint, Error, Fault, Frames};
-
-/// The pause after every validator has failed.
-pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// A source may trail another validator by this many blocks. Honest validators differ by one or two.
 const MAX_LAG_BLOCKS: Height = 3;

@@ -12,7 +12,6 @@ use tidewater_api::Code;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::blocks::RETRY_PAUSE;
 use crate::reader::within;
 use crate::{Endpoint, Error, Fault, Timing};
 
@@ -21,6 +20,9 @@ pub(crate) type Faults = Vec<(String, Fault)>;
 
 /// By its place, the last thing that went wrong at each validator that has failed.
 pub(crate) type Heard = watch::Sender<BTreeMap<usize, Fault>>;
+
+/// The least pause before a validator that has failed is asked again.
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// A validator's word on how long to stay away counts up to this.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);

@@ -5,7 +5,7 @@ use futures_util::stream::{self, BoxStream};
 use tidewater_api::{Position, Statement};
 use tidewater_chain::Address;
 
-use crate::blocks::RETRY_PAUSE;
+use crate::failover::RETRY_PAUSE;
 use crate::reader::within;
 use crate::{Client, Endpoint, Error, Fault, Lines};
 

@@ -1,5 +1,6 @@
 //! What the chain's types must accept and refuse. The tables of cases also make up `docs/vectors.json`.
 
+mod addresses;
 mod arbitrary;
 mod attacks;
 mod balances;

@@ -100,6 +100,10 @@ pub(crate) fn tamperings(value: &Value) -> Vec<Value> {
     match value {
         Value::Number(number) => vec![(number.as_u64().unwrap() ^ 1).into()],
         Value::Bool(flag) => vec![(!flag).into()],
+        // An address that is changed so fails its checksum, before any proof is looked at.
+        Value::String(text) if text.starts_with("tide1") => {
+            vec![edited(&text.parse::<Address>().unwrap(), |address| address.0[31] ^= 1).to_string().into()]
+        }
         Value::String(text) => {
             let digit = if text.ends_with('1') { '3' } else { '1' };
             vec![format!("{}{digit}", &text[..text.len().saturating_sub(1)]).into()]

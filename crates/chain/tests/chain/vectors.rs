@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tidewater_chain::*;
 
 use crate::fixture::*;
-use crate::{attacks, balances, certificates, encodings, evidence, genesis, receipts, registers};
+use crate::{addresses, attacks, balances, certificates, encodings, evidence, genesis, receipts, registers};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
 
@@ -51,6 +51,13 @@ fn keys() -> Value {
     })
 }
 
+fn addresses() -> Value {
+    list(addresses::cases(), |(name, text, verdict)| match verdict {
+        Ok(address) => json!({ "name": name, "valid": true, "text": text, "key": hex(address.0) }),
+        Err(error) => json!({ "name": name, "valid": false, "text": text, "words": error.to_string() }),
+    })
+}
+
 fn transfers() -> Value {
     list(encodings::signature_cases(), |(name, transfer, valid)| {
         json!({
@@ -83,6 +90,7 @@ fn vectors() -> Vec<(&'static str, Value)> {
     let broken = |(name, genesis, _)| json!({ "name": name, "genesis": genesis });
     vec![
         ("keys", keys()),
+        ("addresses", addresses()),
         ("genesis", json!(genesis)),
         ("genesis_bytes", json!(bytes(genesis))),
         ("chain_id", json!(chain().id())),

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 use super::{Case, parse_hash};
-use crate::format::{Address, BalanceProof, Hash, Hex, Proof};
+use crate::format::{Account, Address, BalanceProof, Hash, Proof};
 use crate::record::{Answer, Balance, Receipt, Request, SlotStatus, Statement};
 use crate::report::Rule;
 use crate::witness::Source;
@@ -113,11 +113,11 @@ fn check_statement(case: &Case, request: &Request, page: &Statement) {
 fn check_balance(case: &Case, request: &Request, answer: &Balance) {
     let Balance { address, balance, height } = answer;
     let replayed = case.chain.balance(*height, address.0);
-    let about = request.subject("/v1/accounts/").and_then(parse_hash) == Some(address.0);
+    let about = request.subject("/v1/accounts/").and_then(Account::parse) == Some(*address);
     let right = replayed.map_or(!case.chain.never_reached(*height), |amount| amount == balance.0);
     case.findings.require(Rule::Balances, about && right, || {
         let truth = replayed.map_or("has no such height".into(), |amount| format!("gives {amount}"));
-        format!("{request}, said that {address:?} held {} at height {height}; the replay {truth}", balance.0)
+        format!("{request}, said that {address} held {} at height {height}; the replay {truth}", balance.0)
     });
 }
 
@@ -134,9 +134,11 @@ fn check_balance_proof(case: &Case, request: &Request, asked: Address, proof: &B
         chain.headers.get(height as usize).map_or(!chain.never_reached(height), |it| it == proof.header());
     let is_wrong =
         |&address: &Address| chain.balance(height, address).is_some_and(|it| it != proof.balance(address));
-    let wrong = proof.listed().chain([asked]).find(is_wrong).map(Hex);
+    let wrong = proof.listed().chain([asked]).find(is_wrong).map(Account);
     case.findings.require(Rule::Balances, is_final && wrong.is_none(), || match wrong {
-        Some(address) => format!("{request}, proved a false balance of {address:?} at height {height}"),
+        Some(address) => {
+            format!("{request}, proved a false balance of {address} at height {height}")
+        }
         None => format!("{request}, proved a snapshot of a block that is not the chain's at height {height}"),
     });
 }

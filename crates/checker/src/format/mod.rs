@@ -9,6 +9,7 @@ mod transfer;
 #[cfg(test)]
 mod vectors;
 
+use bech32::{Bech32m, Hrp};
 use serde::{Deserialize, Deserializer, de::Error};
 use sha2::{Digest, Sha256};
 
@@ -33,6 +34,31 @@ impl<const N: usize> std::fmt::Debug for Hex<N> {
 
 fn fixed_hex<'de, D: Deserializer<'de>, const N: usize>(input: D) -> Result<[u8; N], D::Error> {
     const_hex::decode_to_array(String::deserialize(input)?).map_err(D::Error::custom)
+}
+
+/// An address, written in JSON as bech32m.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Account(pub Address);
+
+impl Account {
+    pub(crate) fn parse(text: &str) -> Option<Account> {
+        let account = Account(bech32::decode(text).ok()?.1.try_into().ok()?);
+        // That settles the prefix, the kind of checksum and the spare bits.
+        account.to_string().eq_ignore_ascii_case(text).then_some(account)
+    }
+}
+
+impl std::fmt::Display for Account {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        bech32::encode_to_fmt::<Bech32m, _>(f, Hrp::parse_unchecked("tide"), &self.0).or(Err(std::fmt::Error))
+    }
+}
+
+impl<'de> Deserialize<'de> for Account {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(input)?;
+        Account::parse(&text).ok_or_else(|| D::Error::custom(format!("{text:?} is not an address")))
+    }
 }
 
 /// An amount, written in JSON as a decimal string.

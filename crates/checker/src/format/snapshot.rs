@@ -5,7 +5,7 @@ use serde::Deserialize;
 
 use super::block::climb;
 use super::certificate::Aggregate;
-use super::{Address, Committee, Header, Hex, Money, hash, message};
+use super::{Account, Address, Committee, Header, Hex, Money, hash, message};
 
 #[derive(Deserialize)]
 pub(crate) struct BalanceProof {
@@ -18,12 +18,12 @@ pub(crate) struct BalanceProof {
 #[derive(Deserialize)]
 struct Page {
     accounts: Vec<Listing>,
-    next: Option<Hex<32>>,
+    next: Option<Account>,
 }
 
 #[derive(Deserialize)]
 struct Listing {
-    address: Hex<32>,
+    address: Account,
     number: u32,
     balance: Money,
 }

@@ -4,7 +4,7 @@ use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 use rayon::prelude::*;
 use serde::{Deserialize, Deserializer};
 
-use super::{Hash, Hex, Money, ed25519_holds, hash, message};
+use super::{Account, Hash, Hex, Money, ed25519_holds, hash, message};
 
 pub(crate) type Address = [u8; 32];
 
@@ -74,8 +74,8 @@ impl<'de> Deserialize<'de> for Transfer {
         #[derive(Deserialize)]
         #[serde(deny_unknown_fields)]
         struct Payment {
-            sender: Hex<32>,
-            receiver: Hex<32>,
+            sender: Account,
+            receiver: Account,
             amount: Money,
             reference: Hex<16>,
             expires: u64,

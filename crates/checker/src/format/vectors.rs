@@ -45,6 +45,14 @@ fn ids_roots_and_leaders() {
 }
 
 #[test]
+fn addresses() {
+    for case in cases(&load().0["addresses"]) {
+        let key = Account::parse(case["text"].as_str().unwrap()).map(|account| Hex(account.0));
+        assert_eq!(key, parse(&case["key"]), "{}", case["name"]);
+    }
+}
+
+#[test]
 fn transfers() {
     let (vectors, committee) = load();
     for case in cases(&vectors["transfers"]) {
@@ -59,7 +67,7 @@ fn transfers() {
 fn balances() {
     let (vectors, committee) = load();
     judge(&vectors["balances"], |input| {
-        parse::<BalanceProof>(&input["proof"]).verify(parse::<Hex<32>>(&input["address"]).0, &committee)
+        parse::<BalanceProof>(&input["proof"]).verify(parse::<Account>(&input["address"]).0, &committee)
     });
 }
 

@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::format::{Address, BalanceProof, Evidence, Hex, Money, Proof, Transfer, Vote};
+use crate::format::{Account, Address, BalanceProof, Evidence, Hex, Money, Proof, Transfer, Vote};
 
 pub(crate) enum Answer {
     /// No answer came.
@@ -57,7 +57,7 @@ pub(crate) struct Tally {
 
 #[derive(Deserialize)]
 pub(crate) struct Balance {
-    pub address: Hex<32>,
+    pub address: Account,
     pub balance: Money,
     pub height: u64,
 }
@@ -98,7 +98,7 @@ impl Statement {
         };
         let from = path.split(['?', '&']).find_map(|parameter| parameter.strip_prefix("from="));
         Ok(Statement {
-            address: Hex::deserialize(Value::from(address))?.0,
+            address: Account::deserialize(Value::from(address))?.0,
             from: position(from.unwrap_or("0"))?,
             transfers: Deserialize::deserialize(&body["transfers"])?,
             next: position(Deserialize::deserialize(&body["next"])?)?,
@@ -128,7 +128,7 @@ impl Answer {
                 Answer::Statement(Statement::read(address, path, body)?)
             }
             ["v1", "accounts", address, "proof"] => {
-                let address: Hex<32> = Deserialize::deserialize(Value::from(address))?;
+                let address: Account = Deserialize::deserialize(Value::from(address))?;
                 Answer::BalanceProof(address.0, Deserialize::deserialize(body)?)
             }
             ["v1", "slots", _] => Answer::Slot(Deserialize::deserialize(body)?),

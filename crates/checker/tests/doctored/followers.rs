@@ -4,7 +4,7 @@ use const_hex::encode as hex;
 use serde_json::{Value, json};
 
 use crate::breaks;
-use crate::forge::{VALIDATORS, address, transfer_json};
+use crate::forge::{VALIDATORS, address, transfer_json, written};
 use crate::run::Run;
 
 const FOLLOWER: usize = VALIDATORS;
@@ -20,7 +20,12 @@ fn statement(run: &mut Run, places: &[(usize, usize)], next: &str) {
     };
     let page =
         json!({"transfers": places.iter().map(receipt).collect::<Vec<Value>>(), "next": next, "more": true});
-    run.ask(9_000, FOLLOWER, &format!("/v1/accounts/{}/transfers?from=2.1&limit=3", hex(address(1))), page);
+    run.ask(
+        9_000,
+        FOLLOWER,
+        &format!("/v1/accounts/{}/transfers?from=2.1&limit=3", written(&address(1))),
+        page,
+    );
 }
 
 #[test]

@@ -52,10 +52,15 @@ pub(crate) fn address(account: u8) -> Hash {
     VerificationKeyBytes::from(&key(account)).into()
 }
 
+/// An address as the API writes it.
+pub(crate) fn written(address: &[u8]) -> String {
+    bech32::encode::<bech32::Bech32m>(bech32::Hrp::parse_unchecked("tide"), address).unwrap()
+}
+
 pub(crate) fn transfer_json(transfer: &Transfer) -> Value {
     let number = |at: usize| u64::from_le_bytes(transfer[at..at + 8].try_into().unwrap());
     let payment = json!({
-        "sender": hex(&transfer[..32]), "receiver": hex(&transfer[32..64]), "amount": number(64).to_string(),
+        "sender": written(&transfer[..32]), "receiver": written(&transfer[32..64]), "amount": number(64).to_string(),
         "reference": hex(&transfer[72..88]), "expires": number(88),
     });
     json!({"payment": payment, "signature": hex(&transfer[96..])})
@@ -226,7 +231,7 @@ impl Forge {
         let attested =
             json!({"signers": hex([bits]), "signature": sum(&self.message("attestation", &digest), signers)});
         let accounts =
-            [json!({"address": hex(address(account)), "number": 0, "balance": balance.to_string()})];
+            [json!({"address": written(&address(account)), "number": 0, "balance": balance.to_string()})];
         json!({
             "page": {"accounts": accounts, "next": null}, "index": 0, "path": [],
             "snapshot": {"manifest": {"header": block.header, "pages": 1, "root": hex(root)}, "attested": attested},

@@ -294,7 +294,7 @@ fn snapshots_that_prove_another_balance_or_nothing() {
             run.ask(
                 9_000,
                 validator,
-                &format!("/v1/accounts/{}/proof", const_hex::encode(forge::address(1))),
+                &format!("/v1/accounts/{}/proof", forge::written(&forge::address(1))),
                 proof,
             );
         }

@@ -7,7 +7,9 @@ use const_hex::encode as hex;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::forge::{Block, FUNDS, Forge, Hash, LIAR, Transfer, VALIDATORS, address, stake, transfer_json};
+use crate::forge::{
+    Block, FUNDS, Forge, Hash, LIAR, Transfer, VALIDATORS, address, stake, transfer_json, written,
+};
 
 pub(crate) const HEIGHTS: u64 = 40;
 pub(crate) const END_MS: u64 = 16_100;
@@ -101,7 +103,7 @@ impl Run {
 
     /// Account 1's balance at `height`, which is right when `error` is 0.
     pub(crate) fn balance(&mut self, at_ms: u64, validator: usize, height: u64, error: u64) {
-        let account = hex(address(1));
+        let account = written(&address(1));
         let body = json!({"address": account, "balance": (FUNDS + 3 * height + error).to_string(), "height": height});
         self.ask(at_ms, validator, &format!("/v1/accounts/{account}"), body);
     }

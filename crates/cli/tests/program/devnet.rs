@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{AccountKey, Payment, Reference};
+use tidewater_chain::{AccountKey, Address, Payment, Reference};
 
 use crate::common::{Folder, eventually, free_ports, signal};
 
@@ -136,9 +136,11 @@ fn bad_transfers_and_tampered_receipts_are_explained() {
         folder.unfinished(&pay(&dust), &["below_least_balance", "must be left with nothing"]);
     }
     folder.fails(&pay(&format!("--to {bob} --amount 0")), &["from 1"]);
-    folder.fails(&pay("--to bob --amount 1"), &["64 hex digits"]);
-    folder.fails(&pay(&format!("--to {:0<64} --amount 1", "00")), &["anyone can spend"]);
-    folder.fails(&pay(&format!("--to {:0<64} --amount 1", "02")), &["would be lost"]);
+    folder.fails(&pay("--to bob --amount 1"), &["begins with tide1"]);
+    for (first, words) in [(0, "anyone can spend"), (2, "would be lost")] {
+        let address = Address(std::array::from_fn(|at| if at == 0 { first } else { 0 }));
+        folder.fails(&pay(&format!("--to {address} --amount 1")), &[words]);
+    }
     folder.fails(&pay(&format!("--to {bob} --amount 1 --receipt first-receipt.json")), &["nothing was sent"]);
 
     let key = AccountKey::from_seed(&tidewater_node::read_seed(&folder.path("alice.key")).unwrap());

@@ -136,7 +136,7 @@ fn a_bad_launch_is_explained() {
     folder.fails(&format!("{ASSEMBLE} --least-balance 2 ana.json=1"), &["below the least balance of 2"]);
     folder.fails(&format!("{ASSEMBLE} --least-balance 0 ana.json=1"), &["at least 1"]);
     let balances = folder.read("balances.csv");
-    let spendable_by_all = format!("{},5", "00".repeat(32));
+    let spendable_by_all = format!("{},5", tidewater_chain::Address([0; 32]));
     for (text, word) in [
         (spendable_by_all, "anyone can spend"),
         (balances.repeat(2), "twice"),

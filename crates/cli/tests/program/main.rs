@@ -6,4 +6,5 @@ mod follower;
 mod launch;
 mod liar;
 mod library;
+mod merchant;
 mod tls;

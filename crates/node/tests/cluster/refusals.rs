@@ -51,7 +51,8 @@ async fn every_route_refuses_a_query_parameter_that_it_does_not_know() {
     let description: Value = cluster.get(0, "/openapi.json").await.json();
     let hex = "00".repeat(32);
     for (route, operations) in description["paths"].as_object().unwrap() {
-        let path = route.replace("{address}", &hex).replace("{id}", &hex);
+        let path =
+            route.replace("{address}", &tidewater_chain::Address([0; 32]).to_string()).replace("{id}", &hex);
         let path = path.replace("{height}", "1").replace("{slot}", "1");
         for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
             // `height` names a part of one route's path, which does not make it a query parameter.

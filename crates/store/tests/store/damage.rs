@@ -73,8 +73,8 @@ fn an_old_block_or_row_that_is_damaged_is_named_and_can_be_replaced() {
     let world = World::new(300, 2);
     world.checkpoint_at(300);
     flip(&world.segment(), world.place_of(5) + 70);
-    flip(&world.path("heights"), 9 * 160 + 3);
-    flip(&world.path("heights"), 10 * 160 + 3);
+    flip(&world.path("heights"), 9 * 192 + 3);
+    flip(&world.path("heights"), 10 * 192 + 3);
     let mut store = world.open();
     assert_eq!((store.archive.height(), store.recovered.fence), (300, Some(0)));
     for (asked, named) in [(5, 5), (9, 10), (9, 9)] {

@@ -18,7 +18,7 @@ fn an_unreadable_page_outside_the_log_costs_nothing() {
         (world.path("label"), 0),
         (world.path("label"), PAGE_BYTES),
         (world.path("synced"), 0),
-        (world.path("heights"), 40 * 160),
+        (world.path("heights"), 40 * 192),
         (world.path("heights"), 0),
     ];
     for (file, offset) in places {
@@ -62,7 +62,7 @@ fn old_blocks_and_rows_that_are_unreadable_are_named_and_can_be_replaced() {
             append(&mut store, &world.copy_of(block.slot / 2));
         }
     }
-    assert!([10, 25, 51].iter().all(|&height| replaced.contains(&world.block(height).id())));
+    assert!([10, 21, 42].iter().all(|&height| replaced.contains(&world.block(height).id())));
     drop(store);
     world.check(&world.open(), 340);
 }

@@ -35,11 +35,9 @@ async function findSlot(slot) {
   return table(`Slot ${slot} was skipped`, { "Passed over by": link(`block ${height}`) });
 }
 
-/** An id and an address look alike, so this asks for both. */
-async function findTransferOrAccount(hex) {
+async function findTransfer(hex) {
   const orArchived = (error) => (error.code === "expiry_needed" ? { status: "archived" } : Promise.reject(error));
-  const transfer = get(`v1/transfers/${hex}`).catch(orArchived);
-  const [{ status, receipt }, account] = await Promise.all([transfer, get(`v1/accounts/${hex}`)]);
+  const { status, receipt } = await get(`v1/transfers/${hex}`).catch(orArchived);
   if (status === "pending") return table("Pending transfer", { Id: hex });
   if (status === "final") {
     const { sender, receiver, amount, reference } = receipt.transfer.payment;
@@ -54,18 +52,27 @@ async function findTransferOrAccount(hex) {
       Receipt: link("JSON", `v1/transfers/${hex}`),
     });
   }
-  const found = table("Account", { Address: hex, Balance: money(account.balance), "At height": number(account.height) });
   const doubt =
     status === "archived"
-      ? "If this is a transfer's id, it is in no recent block here. To look among older ones, run tidewater receipt with --expires."
-      : "If this is a transfer's id, it is in no final block here. It may be pending elsewhere, or have expired.";
-  return account.balance === "0" ? [...found, ...say(doubt)] : found;
+      ? "This transfer is in no recent block here. To look among older ones, run tidewater receipt with --expires."
+      : "This transfer is in no final block here. It may be pending elsewhere, or have expired.";
+  return say(`${doubt} If you meant an account, give its address, which begins with tide1.`);
+}
+
+/** The validator checks the checksum. */
+async function findAccount(text) {
+  const orMistyped = (error) => (error.code === "malformed" ? null : Promise.reject(error));
+  const account = await get(`v1/accounts/${encodeURIComponent(text)}`).catch(orMistyped);
+  if (!account) return say("This address has a typo. Copy it again, and do not guess.");
+  const { address, balance, height } = account;
+  return table("Account", { Address: address, Balance: money(balance), "At height": number(height) });
 }
 
 async function find(query) {
-  if (/^[0-9a-f]{64}$/.test(query)) return findTransferOrAccount(query);
+  if (/^[0-9a-f]{64}$/.test(query)) return findTransfer(query);
+  if (query.startsWith("tide")) return findAccount(query);
   const [, kind, digits] = query.replaceAll(",", "").match(/^(slot|block|height)? *(\d{1,15})$/) ?? [];
-  if (!digits) return say("Give a block's height, “slot” and a number, or the 64 hex digits of a transfer's id or an address.");
+  if (!digits) return say("Give a block's height, “slot” and a number, the 64 hex digits of a transfer's id, or an address (tide1…).");
   return kind === "slot" ? findSlot(digits) : block((await get(`v1/blocks/${digits}?transfers=false`)).proof);
 }
 

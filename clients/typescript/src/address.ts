@@ -1,0 +1,42 @@
+// An account's address: its public key in bech32m. Money sent to a mistyped key is gone for good, so no form without a
+// checksum is ever read.
+
+import { bech32m } from "@scure/base";
+import { string, type Codec } from "./codec.js";
+import { ensure } from "./errors.js";
+
+const PREFIX = "tide";
+const CHARACTERS = 63;
+
+/** The address of an Ed25519 public key. */
+export function addressOf(key: Uint8Array): Address {
+  ensure(key.length === 32, "Malformed", "a public key has 32 bytes");
+  return bech32m.encode(PREFIX, bech32m.toWords(key));
+}
+
+/** The public key of an address. If it is mistyped, this throws `Invalid`, in words for whoever typed it. */
+export function keyOf(address: string): Uint8Array {
+  const rule = (holds: unknown, detail: string) => ensure(holds, "Malformed", detail);
+  const isHex = /^(0x)?[0-9a-fA-F]{64}$/.test(address);
+  rule(!isHex, "this is hex, which has no checksum to catch a typo; ask for the address that begins with tide1");
+  rule(/^tide1/i.test(address), "this is not an address, which begins with tide1");
+  rule(
+    address.length === CHARACTERS,
+    "this address is too long or too short: it must have 63 characters; copy it again",
+  );
+  // The library lowers the case first, which turns a few letters from outside ASCII into plain ones.
+  const decoded = /^\w*$/.test(address) ? bech32m.decodeUnsafe(address) : undefined;
+  const key = decoded && decoded.prefix === PREFIX ? bech32m.fromWordsUnsafe(decoded.words) : undefined;
+  ensure(key, "Malformed", "this address has a typo; copy it again, and do not guess");
+  return key;
+}
+
+export type Address = string;
+export const Address: Codec<Address> = {
+  read(json) {
+    const address = string.read(json);
+    keyOf(address);
+    return address.toLowerCase();
+  },
+  bytes: keyOf,
+};

@@ -1,0 +1,59 @@
+//! No slip of the hand gives another address.
+
+use bech32::{Bech32, Bech32m, ByteIterExt, Fe32, Fe32IterExt, Hrp};
+use proptest::prelude::*;
+use tidewater_chain::BadAddress::{Hex, Length, Prefix, Typo};
+use tidewater_chain::testing::account_key;
+use tidewater_chain::{Address, BadAddress};
+
+/// A name, a text, and what it must be read as.
+pub(crate) fn cases() -> Vec<(&'static str, String, Result<Address, BadAddress>)> {
+    let address = account_key(0).address();
+    let (text, hex, tide) = (address.to_string(), const_hex::encode(address.0), Hrp::parse("tide").unwrap());
+    let under = |prefix, key: &[u8]| bech32::encode::<Bech32m>(Hrp::parse(prefix).unwrap(), key).unwrap();
+    let replaced = |at: usize, by: &str| format!("{}{by}{}", &text[..at], &text[at + 1..]);
+    let mut padded: Vec<_> = address.0.into_iter().bytes_to_fes().collect();
+    padded[51] += Fe32::P;
+    let with_a_k = (0..).map(|n| account_key(n).address().to_string()).find(|it| it.contains('k')).unwrap();
+    vec![
+        ("an address", text.clone(), Ok(address)),
+        ("in capitals, as in a QR code", text.to_uppercase(), Ok(address)),
+        ("the key of zeros", under("tide", &[0; 32]), Ok(Address([0; 32]))),
+        ("one wrong character", replaced(20, if &text[20..21] == "q" { "p" } else { "q" }), Err(Typo)),
+        ("a letter that bech32m lacks", replaced(20, "o"), Err(Typo)),
+        ("a Kelvin sign for a K", with_a_k.to_uppercase().replacen('K', "\u{212a}", 1), Err(Typo)),
+        ("mixed case", replaced(0, "T"), Err(Typo)),
+        ("the older checksum, bech32", bech32::encode::<Bech32>(tide, &address.0).unwrap(), Err(Typo)),
+        ("spare bits set", padded.into_iter().with_checksum::<Bech32m>(&tide).chars().collect(), Err(Typo)),
+        ("a longer prefix", under("tide1x", &[0; 31]), Err(Typo)),
+        ("a character left out", replaced(20, ""), Err(Length)),
+        ("a space at the end", format!("{text} "), Err(Length)),
+        ("a shorter key", under("tide", &address.0[..31]), Err(Length)),
+        ("another prefix", under("time", &address.0), Err(Prefix)),
+        ("nothing", String::new(), Err(Prefix)),
+        ("the key in hex", hex.clone(), Err(Hex)),
+        ("the same after 0x", format!("0x{hex}"), Err(Hex)),
+    ]
+}
+
+#[test]
+fn each_text_gets_its_verdict_also_in_json() {
+    for (name, text, verdict) in cases() {
+        assert_eq!(text.parse(), verdict, "{name}");
+        assert_eq!(serde_json::from_value(text.into()).ok(), verdict.ok(), "{name}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn up_to_four_wrong_characters_never_give_another_address(
+        key: [u8; 32],
+        slips in prop::collection::vec((0..63usize, "[0-9a-z]"), 1..=4),
+    ) {
+        let text = Address(key).to_string();
+        let mut typed = text.clone();
+        slips.iter().for_each(|(at, letter)| typed.replace_range(*at..=*at, letter));
+        prop_assert_eq!(text.parse(), Ok(Address(key)));
+        prop_assert_eq!(typed.parse::<Address>().is_ok(), typed == text);
+    }
+}
