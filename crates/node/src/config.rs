@@ -1,5 +1,6 @@
 //! The validator's config file.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
@@ -50,6 +51,8 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// Where to listen for other validators. `None` is every interface, on the port that genesis gives.
     pub listen: Option<SocketAddr>,
+    /// The `host:port` of each validator that is not where the genesis says, by its name there.
+    pub moved: BTreeMap<String, String>,
     /// Where to serve HTTP.
     pub api: SocketAddr,
     /// The most that the API sends of whole blocks, to all clients and followers together.
@@ -70,6 +73,7 @@ impl Default for Config {
             key: "validator.key".into(),
             data_dir: "data".into(),
             listen: None,
+            moved: BTreeMap::new(),
             api: (Ipv4Addr::LOCALHOST, 8700).into(),
             api_blocks_mb_per_s: DEFAULT_BLOCKS_MB_PER_S,
             workers: None,
@@ -121,6 +125,10 @@ impl Config {
             [&self.genesis, &self.accounts, &self.key, &self.data_dir].map(|path| quote(path));
         let listen =
             self.listen.map_or("# listen = \"0.0.0.0:8600\"".into(), |at| format!("listen = \"{at}\""));
+        let moved = match self.moved.is_empty() {
+            true => "# moved = { ana = \"ana.example:8600\" }".into(),
+            false => format!("moved = {}", toml::Value::from(self.moved.clone())),
+        };
         let workers = self.workers.map_or("# workers = 4".into(), |count| format!("workers = {count}"));
         let Self { api, api_blocks_mb_per_s, retain_blocks, .. } = self;
         let tuning = render_tuning(&self.tuning);
@@ -139,6 +147,9 @@ data_dir = {data_dir}
 
 # Where other validators reach this one, over UDP. By default: every interface, on the port given in genesis.
 {listen}
+
+# Validators that are no longer at the address in the genesis, by name. Each must still prove its key there.
+{moved}
 
 # Where clients reach it, over HTTP. To serve other machines, put a proxy with TLS in front or use "0.0.0.0:8700".
 api = "{api}"
@@ -176,7 +187,8 @@ mod tests {
     #[test]
     fn a_rendered_config_reads_back_the_same() {
         let listen = Some("[::1]:9000".parse().unwrap());
-        let full = Config { key: "a \"b\"/c".into(), listen, workers: Some(3), ..Config::default() };
+        let moved = [("são paulo".into(), "[::1]:1".into())].into();
+        let full = Config { key: "a \"b\"/c".into(), listen, moved, workers: Some(3), ..Config::default() };
         for config in [Config::default(), full] {
             assert_eq!(format!("{:?}", Config::parse(&config.render()).unwrap()), format!("{config:?}"));
         }

@@ -1,10 +1,11 @@
 //! Which chain this is, who we are on it, and where the others are.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tidewater_chain::{Chain, Entry, Genesis, GenesisError, ValidatorId, ValidatorKeys};
 use tidewater_net::Peer;
 
@@ -14,6 +15,7 @@ pub(crate) struct Identity {
     pub(crate) chain: Arc<Chain>,
     pub(crate) me: ValidatorId,
     pub(crate) keys: ValidatorKeys,
+    moved: BTreeMap<String, String>,
 }
 
 impl Identity {
@@ -29,12 +31,20 @@ impl Identity {
                 "no validator in {genesis} has the key in {key}; use the key that your entry was made with"
             )
         })?;
-        Ok(Self { chain: Arc::new(chain), me, keys })
+        let is_listed = |name: &String| chain.genesis().validators.iter().any(|it| it.entry.name == *name);
+        if let Some(name) = config.moved.keys().find(|name| !is_listed(name)) {
+            bail!("no validator in {genesis} is named {name:?}; correct `moved` in the config");
+        }
+        Ok(Self { chain: Arc::new(chain), me, keys, moved: config.moved.clone() })
+    }
+
+    fn address_of<'a>(&'a self, entry: &'a Entry) -> &'a str {
+        self.moved.get(&entry.name).unwrap_or(&entry.address)
     }
 
     /// Every interface, on the port of our own entry.
     pub(crate) fn default_listen(&self) -> Result<SocketAddr> {
-        let address = &self.chain.genesis().validators[usize::from(self.me)].entry.address;
+        let address = self.address_of(&self.chain.genesis().validators[usize::from(self.me)].entry);
         let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
         let port =
             port.with_context(|| format!("our address {address:?} has no port; set `listen` in the config"))?;
@@ -48,7 +58,10 @@ impl Identity {
 
     pub(crate) fn links(&self, listen: SocketAddr) -> tidewater_net::Config {
         let entries = self.chain.genesis().validators.iter().map(|member| &member.entry);
-        let peers = entries.map(|entry| Peer { key: entry.link_key.0, address: resolve(entry, listen) });
+        let peers = entries.map(|entry| Peer {
+            key: entry.link_key.0,
+            address: resolve(&entry.name, self.address_of(entry), listen),
+        });
         let (secret, prologue) = (self.keys.link_secret(), self.chain.id().0);
         tidewater_net::Config { me: self.me, secret, prologue, peers: peers.collect() }
     }
@@ -65,10 +78,9 @@ fn open_chain(json: &[u8], config: &Config) -> Result<Chain, GenesisError> {
 }
 
 /// Another validator's broken name must not keep ours from starting: it gets port 0, to which nothing is sent.
-fn resolve(entry: &Entry, listen: SocketAddr) -> SocketAddr {
-    let found = entry.address.to_socket_addrs().into_iter().flatten();
+fn resolve(validator: &str, address: &str, listen: SocketAddr) -> SocketAddr {
+    let found = address.to_socket_addrs().into_iter().flatten();
     found.min_by_key(|address| address.is_ipv4() != listen.is_ipv4()).unwrap_or_else(|| {
-        let (validator, address) = (&entry.name, &entry.address);
         tracing::warn!(validator, address, "cannot resolve this address; restart when it resolves again");
         SocketAddr::new(listen.ip(), 0)
     })

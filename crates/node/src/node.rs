@@ -64,7 +64,7 @@ impl Node {
             wire = wrap(wire);
         }
 
-        let Identity { chain, me, keys } = identity;
+        let Identity { chain, me, keys, .. } = identity;
         let Opened { log, archive, ledger, recovered } =
             tidewater_store::open(&config.data_dir, chain.clone(), &config.accounts, rand::random())?;
         if recovered.fence.is_none() {

@@ -36,8 +36,8 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
     let scratch = tempfile::Builder::new().prefix("scratch-").tempdir_in(scratch);
     let scratch = scratch.context("cannot make a folder for the validators' data")?;
     let free = FreePorts::claim(scenario.validators as usize + usize::from(scenario.followers))?;
-    let plan =
-        Arc::new(Plan::new(scenario, vec![Host::local()], free.ports.clone(), scratch.path().to_owned())?);
+    let plan = Plan::new(scenario, vec![Host::local()], free.ports.clone(), scratch.path().to_owned())?;
+    let plan = Arc::new(Plan { genesis_ports: FreePorts::usual(free.ports.len()), ..plan });
     eprintln!("making keys for {} validators and {} accounts", plan.roles.len(), plan.scenario.accounts);
     plan.write(None, &scratch.path().join("data"))?;
     record::describe(&plan, out)?;

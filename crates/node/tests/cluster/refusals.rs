@@ -143,6 +143,7 @@ fn a_bad_set_up_says_what_to_do() {
     let cases = [
         (Config { api: cluster.node(0).api_address(), ..free.clone() }, "change `api`"),
         (Config { listen: running.listen, ..free.clone() }, "change `listen`"),
+        (Config { moved: [("nobody".into(), "a:1".into())].into(), ..free.clone() }, "correct `moved`"),
         (Config { key: stranger, ..free.clone() }, "use the key that"),
         (Config { genesis: free.accounts.clone(), ..free.clone() }, "not a genesis file"),
         (Config { data_dir: running.data_dir.clone(), ..free.clone() }, "in use"),

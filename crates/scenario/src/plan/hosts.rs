@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::seq::SliceRandom;
@@ -16,6 +17,10 @@ use crate::{seed, stake};
 /// How many validators a client knows in its own region, and in each other one.
 const KNOWN_NEAR: usize = 4;
 const KNOWN_FAR: usize = 2;
+
+/// Where a run on this machine looks for ports, and how many it claims at a time.
+const PORTS: Range<u16> = 20_480..32_768;
+const PORT_BLOCK: u16 = 64;
 
 /// A machine.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -154,22 +159,29 @@ pub struct FreePorts {
 
 impl FreePorts {
     /// Searches in blocks, whose first port is held as a claim. The search is below the ports that the kernel hands
-    /// to outgoing connections, so a restarted validator finds its own still free. It always begins at one place, for
-    /// addresses go into the chain's id: on an idle machine a seed always gives the same leaders.
+    /// to outgoing connections, so a restarted validator finds its own still free.
     pub fn claim(count: usize) -> Result<Self> {
-        const BLOCK: u16 = 64;
         let listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
         let free =
             |port: &u16| listen(*port).is_ok() && UdpSocket::bind((Ipv4Addr::LOCALHOST, *port)).is_ok();
         let (mut ports, mut claims) = (Vec::new(), Vec::new());
-        for first in (20_480..32_768).step_by(BLOCK.into()) {
+        for first in PORTS.step_by(PORT_BLOCK.into()) {
             let Ok(claim) = listen(first) else { continue };
             claims.push(claim);
-            ports.extend((first + 1..first + BLOCK).filter(free).take(count - ports.len()));
+            ports.extend((first + 1..first + PORT_BLOCK).filter(free).take(count - ports.len()));
             if ports.len() == count {
                 return Ok(Self { ports, _claims: claims });
             }
         }
-        bail!("there are not {count} free ports from 20480 to 32767; stop some other runs")
+        bail!(
+            "there are not {count} free ports from {} to {}; stop some other runs",
+            PORTS.start,
+            PORTS.end - 1
+        )
+    }
+
+    /// What [`Self::claim`] finds on an idle machine. A genesis that names these follows from the seed alone.
+    pub fn usual(count: usize) -> Vec<u16> {
+        PORTS.filter(|port| !port.is_multiple_of(PORT_BLOCK)).take(count).collect()
     }
 }

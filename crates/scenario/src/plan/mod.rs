@@ -52,6 +52,8 @@ pub struct Plan {
     pub placement: Vec<usize>,
     /// Each validator's port, for UDP and HTTP alike, and then each follower's.
     pub ports: Vec<u16>,
+    /// Each validator's port as the genesis names it. The chain's id, and so who leads, follows from these.
+    pub genesis_ports: Vec<u16>,
     /// The clients.
     pub merchants: Vec<Merchant>,
     /// The faults, in order of time.
@@ -75,6 +77,7 @@ impl Plan {
             scenario,
             hosts,
             roles,
+            genesis_ports: ports.clone(),
             ports,
             dir,
         };
@@ -135,8 +138,12 @@ impl Plan {
     fn member(&self, id: ValidatorId) -> Member {
         let keys = ValidatorKeys::from_seed(&self.secret(id));
         let link_key = LinkKey(tidewater_net::link_public_key(&keys.link_secret()));
-        let name = format!("{}-{id}", self.scenario.profile.regions[self.role(id).region]);
-        Member { stake: self.role(id).stake, entry: Entry::new(&keys, name, self.address(id), link_key) }
+        let entry = Entry::new(&keys, self.name(id), self.address_among(&self.genesis_ports, id), link_key);
+        Member { stake: self.role(id).stake, entry }
+    }
+
+    fn name(&self, id: ValidatorId) -> String {
+        format!("{}-{id}", self.scenario.profile.regions[self.role(id).region])
     }
 
     fn secret(&self, id: ValidatorId) -> [u8; 32] {
@@ -155,12 +162,15 @@ impl Plan {
         let loopback = self.hosts[self.placement[place]].address.parse().ok().filter(Ipv4Addr::is_loopback);
         let bind = (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), self.ports[place]).into();
         let group = self.scenario.groups.iter().find(|it| Some(&it.name) == self.role(id).group.as_ref());
+        let has_moved =
+            |id: &ValidatorId| self.ports[usize::from(*id)] != self.genesis_ports[usize::from(*id)];
         let config = Config {
             genesis: Path::new("..").join(GENESIS_FILE),
             accounts: Path::new("..").join(ACCOUNTS_FILE),
             key: format!("{id}.key").into(),
             data_dir: data.join(id.to_string()),
             listen: Some(bind),
+            moved: self.ids().filter(has_moved).map(|id| (self.name(id), self.address(id))).collect(),
             api: bind,
             workers: self.scenario.workers,
             retain_blocks: group.and_then(|it| it.retain_blocks).unwrap_or(self.scenario.retain_blocks),
@@ -233,8 +243,12 @@ impl Plan {
 
     /// A validator's or a follower's `host:port`.
     pub fn address(&self, id: ValidatorId) -> String {
+        self.address_among(&self.ports, id)
+    }
+
+    fn address_among(&self, ports: &[u16], id: ValidatorId) -> String {
         let place = usize::from(id);
-        format!("{}:{}", self.hosts[*self.placement.get(place).unwrap_or(&0)].address, self.ports[place])
+        format!("{}:{}", self.hosts[*self.placement.get(place).unwrap_or(&0)].address, ports[place])
     }
 
     /// The place in `hosts` of the host with this address.
