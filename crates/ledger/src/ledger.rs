@@ -206,10 +206,14 @@ impl Ledger {
         self.states.keys().rev().copied().chain([self.tip_id])
     }
 
+    /// The height of `block`, if the ledger [contains](Self::contains) it.
+    pub fn height_of(&self, block: BlockId) -> Option<Height> {
+        Some(if block == self.tip_id { self.tip.height } else { self.states.get(&block)?.height })
+    }
+
     /// Begins a child of `parent`, if the ledger [contains](Self::contains) it.
     pub fn begin(&self, parent: BlockId) -> Option<Draft> {
-        let state = self.states.get(&parent);
-        let height = if parent == self.tip_id { self.tip.height } else { state?.height } + 1;
+        let (state, height) = (self.states.get(&parent), self.height_of(parent)? + 1);
         let ancestors = std::iter::successors(state, |state| self.states.get(&state.parent));
         let ancestors = ancestors.filter(|state| !state.spent.is_empty()).cloned().collect();
         Some(Draft { changes: Changes::new(parent, height, &self.keys), ancestors })

@@ -38,8 +38,6 @@ pub(crate) struct Timing {
     pub(crate) standstill: Duration,
     /// How long without a new certificate is a stall: longer than any slot may take.
     pub(crate) stall: Duration,
-    /// How long with nothing final before leaders hurry towards a fence. Two lying leaders in a row do not last so long.
-    pub(crate) hurry_after: Duration,
     /// How long with nothing final before timeouts grow. Liars hardly ever lead for so long on end.
     pub(crate) timeouts_grow_after: Duration,
 
@@ -97,7 +95,6 @@ impl Timing {
             start_patience: ms * 600,
             standstill: ms * 1_100,
             stall: ms * 2_200,
-            hurry_after: slot * 11,
             timeouts_grow_after: slot * 25,
             silence,
             word_after_vote: ms * 450,
@@ -335,6 +332,9 @@ pub(crate) mod leader {
 
     /// Traces follow the transfers whose id's first byte is below this.
     pub(crate) const SAMPLED_OF_256: u8 = 4;
+
+    /// With so many blocks that are not final, leaders hurry towards a fence. Two lying leaders in a row do not make so many.
+    pub(crate) const HURRY_AFTER_BLOCKS: u64 = 11;
 
     /// The most slices sent while the parent is not ready.
     pub(crate) const MAX_OPTIMISTIC_SLICES: u8 = 48;

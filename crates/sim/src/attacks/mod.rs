@@ -17,6 +17,7 @@ mod recovered_weight;
 mod relapse;
 mod second_absence;
 mod second_word;
+mod spent_heights;
 mod thin_archive;
 
 use tidewater_chain::Vote;

@@ -140,9 +140,10 @@ impl Flow {
         usize::from(limit.max(LEAST_CAPACITY)).min(cx.tuning.block_transfers)
     }
 
-    /// What a forwarder expects the limit to be: the others mostly find what we do.
+    /// What a forwarder expects blocks to hold: the others mostly find what we do. A stall and its slow start do not count,
+    /// or clients would be turned away for a lack of room that ends seconds after it.
     pub(crate) fn expected_limit(&self, cx: &Context) -> usize {
-        self.block_limit(cx).min(self.capacity().into())
+        usize::from(self.capacity().min(self.reports.followed().capacity)).min(cx.tuning.block_transfers)
     }
 
     /// Enough pieces that as large a share of them may be late as when none is lost.

@@ -190,6 +190,7 @@ fn while_nothing_becomes_final_the_limit_halves_in_each_slot() {
     };
     let waits = [SLOT * 6, SLOT, SLOT, SLOT * 1_000];
     assert_eq!(waits.map(limit_after), [24_000, 12_000, 6_000, LEAST_CAPACITY.into()]);
+    assert_eq!(flow.expected_limit(&bench.cx), 24_000, "clients are not turned away for it");
 }
 
 #[test]

@@ -9,7 +9,7 @@ mod intake;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_chain::{Block, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window};
+use tidewater_chain::{Block, BlockId, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window};
 use tidewater_ledger::Forwarded;
 use tidewater_rotor::{CodedSlice, Piece, Redundancy, Relays};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
@@ -21,7 +21,7 @@ use self::intake::Intake;
 use crate::blocks::OwnSlice;
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::policy::leader::SAMPLED_OF_256;
+use crate::policy::leader::{HURRY_AFTER_BLOCKS, SAMPLED_OF_256};
 use crate::view::View;
 use crate::{Counter, Job, Message, Note, Time, Tuning};
 
@@ -161,7 +161,7 @@ impl Leader {
         if !matches!(builder.footing(), Footing::Ready(_)) {
             builder.stand_on(footing(view, Window::of(builder.slot())));
         }
-        if is_in_the_way(cx, view, builder.slot()) {
+        if is_in_the_way(cx, view, builder.slot(), builder.footing().block()) {
             builder.close_by(cx.now);
         }
         // The final chain may have passed its parent by.
@@ -286,9 +286,13 @@ fn may_lead(view: View, from: Slot, slot: Slot) -> bool {
 
 /// Whether finality waits for a later slot than `slot`, which should therefore not wait for the cadence. That is the next
 /// leader's first, if the votes are divided, or the fence of a validator that may be all that is lacking.
-fn is_in_the_way(cx: &Context, view: View, slot: Slot) -> bool {
+///
+/// Each hurried block takes a height from the life of every transfer that waits. So only blocks that have not become final,
+/// up to `parent`, show that someone is lacking. A stall without blocks does not, however long it was.
+fn is_in_the_way(cx: &Context, view: View, slot: Slot, parent: BlockId) -> bool {
+    let hurry_from = view.ledger().tip().height + HURRY_AFTER_BLOCKS;
     view.consensus.is_divided(cx, slot)
-        || (view.consensus.progress().since_final(cx.now) >= cx.timing.hurry_after
+        || (view.ledger().height_of(parent) >= Some(hurry_from)
             && view.peers.presence().is_anyone_fenced_beyond(cx.now, slot))
 }
 

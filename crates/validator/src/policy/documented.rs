@@ -14,7 +14,7 @@ use super::blocks::{BEHIND_SLOTS, UNPROVEN_BLOCKS};
 use super::consensus::{ANNOUNCED_WINDOWS, CERTIFICATE_COPIES, GAPS_ASKED, GOSSIP_PEERS, TIMEOUT_GROWTH};
 use super::finality::ONE_ROUND_ASKS;
 use super::flow::{FOLLOWED_PERCENT, LEAST_CAPACITY};
-use super::leader::HEAVY_EVERY;
+use super::leader::{HEAVY_EVERY, HURRY_AFTER_BLOCKS};
 use super::peers::BAN_TERM;
 use crate::Tuning;
 
@@ -30,7 +30,7 @@ fn values() -> BTreeMap<String, String> {
         SOME_HONEST SOME_ALIVE CERTIFICATE ONE_ROUND SLOTS_PER_WINDOW SKIP_AHEAD_WINDOWS WITNESS_SEATS
         MAX_BLOCK_TRANSFERS DEFAULT_REPLAY_WINDOW MAX_SLOTS_OF_TRANSFERS HEAVY_EVERY GOSSIP_PEERS
         GAPS_ASKED ONE_ROUND_ASKS UNPROVEN_BLOCKS BEHIND_SLOTS BAN_TERM FOLLOWED_PERCENT LEAST_CAPACITY
-        ANNOUNCED_WINDOWS CERTIFICATE_COPIES TIMEOUT_GROWTH
+        ANNOUNCED_WINDOWS CERTIFICATE_COPIES TIMEOUT_GROWTH HURRY_AFTER_BLOCKS
     );
     let printed = format!("{:#?}\n{:#?}", Timing::new(Duration::from_millis(400)), Tuning::default());
     let fields = printed.lines().filter_map(|line| line.trim().strip_suffix(',')?.split_once(": "));
