@@ -25,7 +25,8 @@ def setUpModule():
     stack = contextlib.ExitStack()
     unittest.addModuleCleanup(stack.close)
     chain = stack.enter_context(devnet())
-    nodes = [chain["apis"][0], chain["follower"]["api"]]
+    # All of them, for any one may have answered the devnet's first transfer.
+    nodes = [*chain["apis"], chain["follower"]["api"]]
     for node in nodes:
         wait_until_healthy(node)
 

@@ -8,10 +8,10 @@ import contextlib
 import http.client
 import json
 import os
-import re
 import socket
 import ssl
 import subprocess
+import sys
 import unittest
 import warnings
 from pathlib import Path
@@ -21,6 +21,8 @@ from scratch_devnet import PROGRAM, PROJECT, devnet, eventually, free_ports, get
 # As docs/operating.md gives them. The rates are for ten seconds.
 CONNECTIONS, NEW_CONNECTIONS, REQUESTS, BLOCK_READERS = 128, 500, 2000, 16
 ADDRESSES = (f"127.0.1.{host}" for host in range(1, 255))
+# The proxy's own address, by which its connections to the validator are told from the devnet's.
+BEHIND = "127.0.2.1"
 
 
 def has_ipv6():
@@ -48,7 +50,7 @@ def setUpModule():
         "bind 0.0.0.0:443": f"bind 127.0.0.1:{port}",
         "bind [::]:443": f"bind [::1]:{port}" if has_ipv6() else "#",
         "/etc/haproxy/tidewater.pem": str(folder / "tidewater.pem"),
-        "127.0.0.1:8700": validator.removeprefix("http://"),
+        "127.0.0.1:8700": f"{validator.removeprefix('http://')} source {BEHIND}",
     }.items():
         assert ours in config, ours
         config = config.replace(ours, here)
@@ -64,8 +66,12 @@ def ask(connection, path="/health"):
     return answer
 
 
-def connections_at_the_validator():
-    return int(re.search(rb"^tidewater_http_connections (\d+)", get(f"{validator}/metrics"), re.MULTILINE)[1])
+def connections_behind():
+    """The source ports of the connections that the proxy has open to the validator."""
+    source = f"{int.from_bytes(socket.inet_aton(BEHIND), sys.byteorder):08X}:"
+    target, established = f":{int(validator.rsplit(':')[-1]):04X}", "01"
+    sockets = [line.split()[1:4] for line in Path("/proc/net/tcp").read_text().splitlines()]
+    return {ours for ours, theirs, state in sockets if ours.startswith(source) and theirs.endswith(target) and state == established}
 
 
 class Proxy(unittest.TestCase):
@@ -177,15 +183,15 @@ class Proxy(unittest.TestCase):
 
     def test_each_client_has_one_connection_to_the_validator_and_shares_it_with_nobody(self):
         """The validator's turns, seats and credit are by connection, so they are then still by client."""
-        before = eventually("earlier clients to be gone", lambda: (count := connections_at_the_validator()) < 10 and count)
-        clients = [self.connect(next(ADDRESSES)) for _ in range(40)]
-        for client in clients * 3:
-            self.assertEqual(ask(client).status, 200)
-        # The devnet's follower opens and closes a few of its own.
-        self.assertAlmostEqual(connections_at_the_validator(), before + len(clients), delta=9)
+        eventually("earlier clients to be gone", lambda: not connections_behind())
+        clients, seen = [self.connect(next(ADDRESSES)) for _ in range(40)], set()
+        for _ in range(3):
+            self.assertEqual({ask(client).status for client in clients}, {200})
+            seen |= connections_behind()
+        self.assertEqual(len(seen), len(clients))
         for client in clients:
             client.close()
-        eventually("them to close with their clients", lambda: connections_at_the_validator() < 10)
+        eventually("them to close with their clients", lambda: not connections_behind())
 
 
 if __name__ == "__main__":
