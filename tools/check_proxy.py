@@ -178,7 +178,9 @@ class Proxy(unittest.TestCase):
         streams = [reader.getresponse() for reader in readers]
         self.assertEqual({stream.status for stream in streams}, {200})
         self.assert_busy(ask(self.connect(), "/v1/blocks/1"))
-        self.assertEqual(ask(self.connect()).status, 200)
+        self.assertEqual(ask(self.connect(), "/v1/blocks/1?transfers=false").status, 200)
+        for disguise in ["?transfers=false&transfers=true", "?x=;transfers=false", "?transfers=false;", "#?transfers=false"]:
+            self.assertIn(ask(self.connect(), f"/v1/blocks/1{disguise}").status, (400, 429), disguise)
         self.assert_others_are_served("/v1/blocks/1")
 
     def test_each_client_has_one_connection_to_the_validator_and_shares_it_with_nobody(self):
