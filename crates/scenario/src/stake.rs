@@ -10,7 +10,7 @@ use crate::profile::{Profile, Region};
 pub const TOTAL_STAKE: Stake = 1_000_000;
 
 /// That percentage of [`TOTAL_STAKE`].
-pub fn of_percent(percent: f64) -> Stake {
+pub(crate) fn of_percent(percent: f64) -> Stake {
     (percent * TOTAL_STAKE as f64 / 100.0).round() as Stake
 }
 
@@ -63,7 +63,7 @@ pub fn spread(profile: &Profile, count: u64, stake: Stake) -> Vec<(Region, Stake
 }
 
 /// The `candidates` whose stake comes as close to `limit` as is possible without passing it. `rng` breaks ties.
-pub fn closest(
+pub(crate) fn closest(
     mut candidates: Vec<(ValidatorId, Stake)>,
     limit: Stake,
     rng: &mut impl Rng,

@@ -48,12 +48,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 use tidewater_chain::Window;
+use tidewater_scenario::clock::{MS, Micros, SECOND};
 use world::World;
-
-/// True time, or a length of it.
-type Micros = u64;
-const MS: Micros = 1_000;
-const SECOND: Micros = 1_000 * MS;
 
 /// A machine. There is one for each validator, and one more for each twin.
 type HostId = usize;

@@ -73,7 +73,7 @@ impl Cluster {
     }
 
     /// Creates the validators' logs and starts them, as at a chain's launch.
-    pub fn launch(&mut self) -> Result<()> {
+    pub(crate) fn launch(&mut self) -> Result<()> {
         let chain = self.plan.chain()?;
         let validators = self.members.par_iter().filter(|(id, _)| self.plan.ids().contains(id));
         validators.try_for_each(|(_, member)| tidewater_store::init(&member.data, &chain))?;
@@ -86,7 +86,7 @@ impl Cluster {
     }
 
     /// Starts the validators again after a power cut, on whatever data they have.
-    pub fn relaunch(&mut self) -> Result<()> {
+    pub(crate) fn relaunch(&mut self) -> Result<()> {
         let has_data = self.members.values().any(|member| member.data.exists());
         self.restart(self.ids(), if has_data { Disk::Intact } else { Disk::Empty })
     }
@@ -123,7 +123,7 @@ impl Cluster {
     }
 
     /// Records the validators that have ended unasked, and says where to look for the reasons.
-    pub fn reap(&mut self) -> Result<Vec<PathBuf>> {
+    pub(crate) fn reap(&mut self) -> Result<Vec<PathBuf>> {
         let mut ended = Vec::new();
         for (&validator, member) in &mut self.members {
             if let Some(status) = member.process.as_mut().map(Child::try_wait).transpose()?.flatten() {
@@ -256,7 +256,7 @@ impl Drop for Cluster {
 }
 
 /// Where the `tidewater` program is: beside this one.
-pub fn shipped_program() -> Result<PathBuf> {
+pub(crate) fn shipped_program() -> Result<PathBuf> {
     let path = std::env::current_exe()?.with_file_name("tidewater");
     ensure!(path.exists(), "there is no {}; `cargo build --workspace` makes it", path.display());
     Ok(path)
