@@ -8,7 +8,7 @@ use tidewater_chain::{Hash, SliceHeader, Slot, ValidatorId, Vote, Window};
 use tidewater_rotor::{MAX_NEEDED, Piece};
 use tidewater_validator::Message;
 
-use super::{Scene, Tactic, slot_of};
+use super::{Scene, Tactic};
 
 /// By then the pieces have left, and nobody has given up on the window.
 const RESIGNS_AFTER: Duration = Duration::from_millis(300);
@@ -50,12 +50,6 @@ impl Tactic for Clog {
     }
 
     fn on_send(&mut self, scene: &mut Scene, _: &[ValidatorId], message: Message) -> Option<Message> {
-        match message {
-            Message::Votes(mut votes) => {
-                votes.retain(|it| !scene.leads(it.vote.slot()));
-                Some(Message::Votes(votes))
-            }
-            _ => slot_of(&message).is_none_or(|slot| !scene.leads(slot)).then_some(message),
-        }
+        scene.without_own_slots(message)
     }
 }

@@ -11,7 +11,7 @@ use tidewater_scenario::lie::Lie;
 use tidewater_validator::{Job, Message};
 
 use super::tail::Tail;
-use super::{Scene, Tactic, piece_of, slot_of};
+use super::{Scene, Tactic, piece_of};
 use crate::post::Post;
 use crate::slices::Slice;
 
@@ -122,12 +122,6 @@ impl Tactic for Loiter {
     }
 
     fn on_send(&mut self, scene: &mut Scene, _: &[ValidatorId], message: Message) -> Option<Message> {
-        match message {
-            Message::Votes(mut votes) => {
-                votes.retain(|it| !scene.leads(it.vote.slot()));
-                Some(Message::Votes(votes))
-            }
-            _ => slot_of(&message).is_none_or(|slot| !scene.leads(slot)).then_some(message),
-        }
+        scene.without_own_slots(message)
     }
 }

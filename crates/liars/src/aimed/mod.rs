@@ -56,6 +56,17 @@ struct Scene {
 }
 
 impl Scene {
+    /// What is left of `message` for a liar that keeps silent about the slots that it leads.
+    fn without_own_slots(&self, message: Message) -> Option<Message> {
+        match message {
+            Message::Votes(mut votes) => {
+                votes.retain(|it| !self.leads(it.vote.slot()));
+                Some(Message::Votes(votes))
+            }
+            _ => slot_of(&message).is_none_or(|slot| !self.leads(slot)).then_some(message),
+        }
+    }
+
     fn leads(&self, slot: Slot) -> bool {
         self.plot.chain().leader(slot) == self.plot.me
     }
