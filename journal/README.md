@@ -166,6 +166,7 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 - [Sieges and slow events](sieges-and-slow-events.md): what the seeds had missed
 - [The checker](checker.md): a judge that shares no code
 - [Fuzzing](fuzzing.md): every decoder
+- [The lab's crates](lab-crates.md): imports that run one way, and the check that keeps them so
 
 ## Measuring
 
