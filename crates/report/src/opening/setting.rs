@@ -108,11 +108,10 @@ fn describe(plan: &Plan, fault: &Fault) -> String {
             )
         }
         Fault::Heal => "the network healed".to_owned(),
+        Fault::Slow { us_per_transfer: 0, .. } => "all ran at full speed again".to_owned(),
         Fault::Slow { validators, us_per_transfer } => {
-            format!(
-                "the checks of {} were set to take an extra {us_per_transfer} µs a transfer",
-                who(plan, validators)
-            )
+            let us = number((*us_per_transfer).into(), 0);
+            format!("{} slowed down by {us} µs for each transfer checked", who(plan, validators))
         }
     }
 }
