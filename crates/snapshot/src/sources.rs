@@ -11,7 +11,7 @@ use tidewater_rotor::Time;
 
 use crate::message::GROUP;
 
-/// How many peers are asked at a time. Each has 1.5 MB/s to spare for us even at full load.
+/// How many peers are asked at a time. Each has 2 MB/s to spare for us even at full load.
 const SEATS: usize = 32;
 
 /// In fragments. The most fills a round trip of 300 ms at 5 MB/s.
@@ -22,6 +22,8 @@ const MOST_WINDOW: u32 = 32 * GROUP;
 struct Source {
     window: u32,
     under_way: u32,
+    /// Until it first fails us, its window doubles with each round trip. After that it grows by a quarter.
+    has_failed: bool,
     /// When it took its seat, or last answered a request well.
     useful_at: Time,
     /// Of those with equal room, the one with the lowest is asked.
@@ -46,7 +48,13 @@ impl Sources {
         if self.seats.len() < SEATS {
             for peer in draw(SEATS - self.seats.len()) {
                 self.turns += 1;
-                let source = Source { window: LEAST_WINDOW, under_way: 0, useful_at: now, turn: self.turns };
+                let source = Source {
+                    window: LEAST_WINDOW,
+                    under_way: 0,
+                    has_failed: false,
+                    useful_at: now,
+                    turn: self.turns,
+                };
                 self.seats.entry(peer).or_insert(source);
             }
         }
@@ -68,11 +76,14 @@ impl Sources {
     /// A request is over. A few lost datagrams say nothing against a peer.
     pub(crate) fn settle(&mut self, now: Time, peer: ValidatorId, asked: u32, lacking: u32) {
         let Some(source) = self.seats.get_mut(&peer) else { return };
+        // What is beyond the window left before that was last halved, and says nothing new.
+        let is_within = source.under_way <= source.window;
         source.under_way = source.under_way.saturating_sub(asked);
         if lacking * 4 <= asked {
-            (source.window, source.useful_at) = (MOST_WINDOW.min(source.window + asked.div_ceil(4)), now);
-        } else {
-            source.window = LEAST_WINDOW.max(source.window / 2);
+            let earned = if source.has_failed { asked.div_ceil(4) } else { asked };
+            (source.window, source.useful_at) = (MOST_WINDOW.min(source.window + earned), now);
+        } else if is_within {
+            (source.window, source.has_failed) = (LEAST_WINDOW.max(source.window / 2), true);
         }
     }
 }

@@ -456,7 +456,8 @@ pub(crate) mod flow {
     /// catching up it gives each the pace of a full chain.
     pub(crate) const CATCH_UP_ONE_IN: usize = 16;
 
-    /// While they want more and round trips differ by under half of [`UNEVEN`], their part grows by this factor in each slot.
+    /// While they ask for over half of it and round trips differ by under half of [`UNEVEN`], their part grows by up to this
+    /// factor in each slot.
     pub(crate) const CATCH_UP_GROWTH: f64 = 1.25;
 
     /// Two round trips to one peer that differ by this much have not both found the way clear.

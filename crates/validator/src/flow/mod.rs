@@ -37,8 +37,8 @@ struct Signs {
     is_link_behind: bool,
     /// A certificate has been overdue.
     is_chain_late: bool,
-    /// One who is catching up has been refused.
-    is_catch_up_short: bool,
+    /// How long the whole budget for repair would take over what those who are catching up have asked for.
+    catch_up_demand: Duration,
 }
 
 #[derive(Debug)]
@@ -102,9 +102,9 @@ impl Flow {
         self.signs.is_link_behind |= waited >= cx.timing.patience;
     }
 
-    /// To be called on every tick, with whether one who is catching up has been refused since the last.
-    pub(crate) fn tick(&mut self, cx: &mut Context, view: View, is_catch_up_short: bool) {
-        self.signs.is_catch_up_short |= is_catch_up_short;
+    /// To be called on every tick, with what those who are catching up have asked for since the last.
+    pub(crate) fn tick(&mut self, cx: &mut Context, view: View, catch_up_demand: Duration) {
+        self.signs.catch_up_demand += catch_up_demand;
         let progress = view.consensus.progress();
         self.signs.is_chain_late |= progress.is_overdue(cx.now);
         let window = std::mem::replace(&mut self.window, view.votor().ready_window());
@@ -202,8 +202,10 @@ impl Flow {
             usual / 2.0
         } else if !self.is_loaded() {
             (share * 2.0).min(1.0)
-        } else if signs.is_catch_up_short && unevenness < UNEVEN / 2 {
-            (share * CATCH_UP_GROWTH).min(1.0)
+        } else if unevenness < UNEVEN / 2 {
+            // One who is refused asks for less. So the share stays ahead of the demand, or neither would grow.
+            let ample = 2.0 * signs.catch_up_demand.div_duration_f64(cx.timing.slot);
+            ample.min(share * CATCH_UP_GROWTH).clamp(usual, 1.0)
         } else {
             usual
         };

@@ -15,7 +15,7 @@ const SLOT: Duration = Duration::from_millis(400);
 fn followed(reporters: ValidatorId, report: Report) -> (usize, Redundancy) {
     let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new(&Header::GENESIS));
     (1..=reporters).for_each(|from| flow.on_report(Time::ZERO, from, report));
-    flow.tick(&mut bench.cx, view!(bench), false);
+    flow.tick(&mut bench.cx, view!(bench), Duration::ZERO);
     (flow.block_limit(&bench.cx), flow.redundancy())
 }
 
@@ -81,11 +81,11 @@ fn one_leader_cannot_feign_a_loss() {
 #[test]
 fn only_one_who_is_not_well_reports() {
     let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new(&Header::GENESIS));
-    flow.tick(&mut bench.cx, view!(bench), false);
+    flow.tick(&mut bench.cx, view!(bench), Duration::ZERO);
     assert_eq!(bench.sent(), []);
     bench.cx.effects.backlog().on_begun(Time::ZERO, None, 1);
     bench.wait(SLOT);
-    flow.tick(&mut bench.cx, view!(bench), false);
+    flow.tick(&mut bench.cx, view!(bench), Duration::ZERO);
     assert_eq!(bench.sent(), [Message::Report(Report { capacity: 12_000, lost_percent: 0 })]);
 }
 
@@ -115,7 +115,7 @@ impl Loaded {
             }
             bench.cx.effects.backlog().on_begun(bench.cx.now, None, 16_000);
             bench.cx.effects.backlog().on_done(None);
-            flow.signs.is_catch_up_short = is_short;
+            flow.signs.catch_up_demand = if is_short { SLOT } else { Duration::ZERO };
             flow.look(&mut bench.cx).capacity
         };
         (0..slots).map(|_| look()).min().unwrap()
@@ -181,11 +181,23 @@ fn those_who_catch_up_get_more_until_there_are_queues_and_yield_before_blocks_do
 }
 
 #[test]
+fn the_share_of_those_who_catch_up_stays_at_twice_what_they_ask_for() {
+    let mut loaded = Loaded::new(0);
+    loaded.play(14, true, |_, _| 100);
+    let share_after = |demand| {
+        loaded.1.signs.catch_up_demand = demand;
+        loaded.1.look(&mut loaded.0.cx);
+        loaded.1.catch_up_share()
+    };
+    assert_eq!([SLOT / 4, SLOT / 4, SLOT, Duration::ZERO].map(share_after), [0.5, 0.5, 0.625, 1.0 / 16.0]);
+}
+
+#[test]
 fn while_nothing_becomes_final_the_limit_halves_in_each_slot() {
     let (mut bench, mut flow) = (Bench::new(&[1; 20]), Flow::new(&Header::GENESIS));
     let limit_after = |wait| {
         bench.wait(wait);
-        flow.tick(&mut bench.cx, view!(bench), false);
+        flow.tick(&mut bench.cx, view!(bench), Duration::ZERO);
         flow.block_limit(&bench.cx)
     };
     let waits = [SLOT * 6, SLOT, SLOT, SLOT * 1_000];
@@ -230,7 +242,7 @@ fn limit_in_a_stretch(is_opposed: bool) -> usize {
         }
         bench.wait(SLOT);
         bench.certify(Claim::Notar(block.id()));
-        flow.tick(&mut bench.cx, view!(bench), false);
+        flow.tick(&mut bench.cx, view!(bench), Duration::ZERO);
     }
     flow.block_limit(&bench.cx)
 }

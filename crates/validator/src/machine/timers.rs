@@ -137,7 +137,8 @@ impl Validator {
     }
 
     fn control_flow(&mut self) {
-        self.flow.tick(&mut self.cx, view!(self), self.repair.take_shortage());
+        let demand = self.repair.take_demand(&self.cx);
+        self.flow.tick(&mut self.cx, view!(self), demand);
         self.repair.tick(self.cx.now, self.flow.catch_up_share());
     }
 

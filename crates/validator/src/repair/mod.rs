@@ -7,6 +7,7 @@ mod library;
 
 use std::iter::successors;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_chain::{Block, Header, Height, ValidatorId};
 use tidewater_rotor::{BlockReply, BlockRequest, Budget, PieceRequest};
@@ -23,24 +24,24 @@ use crate::{Answer, Command, Counter, Message, Query, Recipients, Time};
 pub(crate) struct Repair {
     library: Library,
     budget: Budget,
-    /// As large as `budget`, but each byte counts `1 / catch_up_share` times.
+    /// As large as `budget`, but each byte counts `1 / catch_up_share` times. One who is alone may have all of it.
     catch_up: Budget,
     catch_up_share: f64,
-    /// Whether that has refused a request since we were last asked.
-    is_short: bool,
+    /// What they have asked for since [`Self::take_demand`], whether or not they got it.
+    asked_bytes: usize,
 }
 
 impl Repair {
     pub(crate) fn new(cx: &Context) -> Self {
         let [to_one, to_all] = [cx.tuning.repair_peer_mb_per_s, cx.tuning.repair_total_mb_per_s];
         let bytes = |mb: u32| u64::from(mb) * 1_000_000;
-        let budget = Budget::new(cx.committee().size(), bytes(to_one), bytes(to_all));
+        let budget = |to_one| Budget::new(cx.committee().size(), bytes(to_one), bytes(to_all));
         Self {
             library: Library::default(),
-            catch_up: budget.clone(),
-            budget,
+            budget: budget(to_one),
+            catch_up: budget(to_all),
             catch_up_share: 1.0,
-            is_short: false,
+            asked_bytes: 0,
         }
     }
 
@@ -54,9 +55,11 @@ impl Repair {
         self.catch_up_share = catch_up_share;
     }
 
-    /// Whether one who is catching up has been refused since the last call.
-    pub(crate) fn take_shortage(&mut self) -> bool {
-        std::mem::take(&mut self.is_short)
+    /// How long the whole budget would take over what those who are catching up have asked for since the last call.
+    pub(crate) fn take_demand(&mut self, cx: &Context) -> Duration {
+        let micros =
+            std::mem::take(&mut self.asked_bytes) as u64 / u64::from(cx.tuning.repair_total_mb_per_s.max(1));
+        Duration::from_micros(micros)
     }
 
     pub(crate) fn serve_pieces(
@@ -152,7 +155,7 @@ impl Repair {
     fn may_catch_up_by(&mut self, cx: &mut Context, peer: ValidatorId, bytes: usize) -> bool {
         let cost = (bytes as f64 / self.catch_up_share) as usize;
         let allowed = cost == 0 || self.catch_up.spend(cx.now, peer, cost);
-        self.is_short |= !allowed;
+        self.asked_bytes += bytes;
         cx.effects.count(Counter::RepairsRefused, usize::from(!allowed));
         allowed
     }

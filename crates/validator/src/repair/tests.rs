@@ -84,8 +84,9 @@ fn old_blocks_are_served_within_their_share_and_leave_the_rest_for_the_latest() 
         let request = BlockRequest::Segment { block: block.id(), segment: 0, chunks: u32::MAX };
         (0..50).take_while(|_| server.ask(1, request).is_none()).count()
     };
-    assert_eq!([served(old), served(latest)], [5, 50]);
-    assert_eq!([server.1.take_shortage(), server.1.take_shortage()], [true, false]);
+    assert_eq!([served(old), served(latest)], [7, 50]);
+    let demands = [(); 2].map(|()| server.1.take_demand(&server.0.cx).is_zero());
+    assert_eq!(demands, [false, true]);
 }
 
 #[test]
