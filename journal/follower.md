@@ -77,6 +77,16 @@ carried under a tenth of the load and missed the two seconds, and the generator 
 Four were planted, and the tests missed one: an index without senders. In the tests' chain, the account was paid in every block in which it paid, so those blocks were read anyway.
 The checker caught it in a real run. The chain now has blocks of each kind, and the tests catch it too.
 
+## In the simulator
+
+| option | |
+|---|---|
+| Run the sources' tasks on a paused tokio clock | It would cover the racing of sources too. But their selects draw lots of their own, their hashing is on other threads, and a seed must replay. Not built. |
+| Write the sources again as a state machine | 600 lines that decide only whom to ask, and so only speed. Not built. |
+| **Take out what decides the promises** | The ledger, the order of sync and receipt, the pending transfers and the rule for serving became `Replica`. The last had been split between two threads. |
+
+Four planted bugs were each caught within 80 seeds: in 79, 20, 8 and 6 of them. A follower in one seed of four made 200 seeds 7% dearer, in one run on a busy machine. It found no bug in the follower.
+
 ## Keeping less
 
 A follower that drops blocks fetches them again from its sources. A block proves itself, but a transfer's absence does not: showing it takes a whole replay window of blocks, up to a

@@ -47,8 +47,9 @@ impl Handle {
     async fn describe(&self) -> Result<Status, Problem> {
         // Read before the tip, or a status could say that we serve at a height from which we did not.
         let (chain, serving) = (self.sources.chain(), self.progress.serving.load(SeqCst));
-        let (tip, quiet, pending) =
-            self.ask(|core| (*core.ledger.tip(), core.last_final.elapsed(), core.outbox.len())).await?;
+        let (tip, quiet, pending) = self
+            .ask(|core| (*core.replica.ledger().tip(), core.last_final.elapsed(), core.replica.pending()))
+            .await?;
         let mut status = Status {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             chain_id: chain.id(),
@@ -105,10 +106,10 @@ impl Backend for Handle {
     }
 
     fn account(&self, address: Address) -> Asked<'_, Account> {
-        Box::pin(self.ask(move |Core { ledger, .. }| Account {
+        Box::pin(self.ask(move |Core { replica, .. }| Account {
             address,
-            balance: ledger.balance(&address),
-            height: ledger.tip().height,
+            balance: replica.ledger().balance(&address),
+            height: replica.ledger().tip().height,
         }))
     }
 
@@ -125,7 +126,7 @@ impl Backend for Handle {
     }
 
     fn is_pending(&self, id: TransferId) -> Asked<'_, bool> {
-        Box::pin(self.ask(move |core| core.outbox.holds(&id)))
+        Box::pin(self.ask(move |core| core.replica.holds(&id)))
     }
 
     fn mentions(&self, address: Address, from: Height, most: usize) -> Asked<'_, Mentions> {

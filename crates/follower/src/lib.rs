@@ -8,13 +8,17 @@
 //! ```
 //!
 //! The `sources` thread talks to validators through their public API, and lets nothing by that it has not checked. The
-//! `core` thread owns the ledger and the log. The HTTP server is the validator's own, from `tidewater-node`.
+//! `core` thread owns the log and the [`Replica`], which has the ledger and does no I/O.
+//! The HTTP server is the validator's own, from `tidewater-node`.
 
 mod core;
 mod follower;
 mod handle;
 mod index;
 mod outbox;
+mod replica;
 mod sources;
 
 pub use follower::{Config, Follower, run};
+pub use outbox::SourceId;
+pub use replica::{Outlet, Proven, Replica};

@@ -11,7 +11,8 @@ use tidewater_chain::{Address, Batch, Block, Height, Transfer, TransferId};
 use tidewater_ledger::Ledger;
 use tidewater_node::serve::Admission;
 
-use crate::sources::SourceId;
+/// A source's place in the config.
+pub type SourceId = usize;
 
 /// More than a second of full blocks.
 const MAX_PENDING: usize = 65_536;

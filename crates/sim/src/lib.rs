@@ -17,6 +17,8 @@ mod draw;
 mod driver;
 mod false_witnesses;
 mod faults;
+mod follower;
+mod following;
 pub mod forecast;
 mod host;
 mod meter;
@@ -25,6 +27,7 @@ mod oracle;
 mod paths;
 mod plan;
 mod shelf;
+mod source;
 #[cfg(test)]
 mod tests;
 mod trace;

@@ -28,6 +28,7 @@ impl Paths {
             (!plan.doomed.is_empty(), "plan: some stay down"),
             (plan.is_schism, "plan: a schism"),
             (plan.is_join, "plan: a join"),
+            (!plan.sources.is_empty(), "plan: a follower"),
             (plan.sync_time > 0, "plan: slow disks"),
             (plan.commit_time > 0, "plan: final blocks take time"),
             (!plan.wall_clocks.jumps.is_empty(), "plan: wrong wall clocks"),

@@ -11,6 +11,7 @@ use tidewater_scenario::seed;
 use tidewater_validator::Tuning;
 
 use super::faults::Fault;
+use super::source::Source;
 use super::wall_clocks::WallClocks;
 use super::{MS, Micros, SECOND};
 
@@ -49,6 +50,9 @@ pub(super) struct Plan {
     /// Those that stop for good at some point.
     pub(super) doomed: Vec<ValidatorId>,
 
+    /// Those whom the follower follows. With none, there is no follower.
+    pub(super) sources: Vec<Source>,
+
     pub(super) faults: Vec<(Micros, Fault)>,
     pub(super) heal_at: Micros,
     pub(super) is_siege: bool,
@@ -81,6 +85,7 @@ impl Plan {
             lie: None,
             forgetful: Vec::new(),
             doomed: Vec::new(),
+            sources: Vec::new(),
             faults: Vec::new(),
             heal_at: 2 * SECOND,
             is_siege: false,

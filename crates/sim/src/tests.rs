@@ -304,3 +304,13 @@ fn assert_finality_goes_on(plan: &Plan, seconds: [u64; 3]) {
     });
     assert!(heights[0] + 4 < heights[1] && heights[1] + 4 < heights[2], "seed {}: {heights:?}", plan.seed);
 }
+
+#[test]
+fn followers_pass_among_lying_sources_and_power_cuts() {
+    let first = draw::FOLLOWER_SEEDS.start;
+    let summary = play_seeds(first..first + 24, 2, false);
+    assert_eq!(summary.failures, BTreeMap::new());
+    for path in ["a false block refused", "cut off in the middle of its blocks", "a last transfer paid"] {
+        assert!(summary.paths.has(&format!("follower: {path}")), "{path}");
+    }
+}

@@ -16,6 +16,7 @@ use super::clients::{self, Clients};
 use super::cluster::Cluster;
 use super::disk::Mishap;
 use super::faults::Fault;
+use super::follower::Follower;
 use super::host::{Host, Input};
 use super::network::Network;
 use super::oracle::{Oracle, Verdict, require};
@@ -39,6 +40,7 @@ pub(super) enum Happening {
     Wake(HostId),
     Heal,
     Client,
+    Follower,
     Review,
 }
 
@@ -64,7 +66,8 @@ pub(super) struct World<'a> {
     pub(super) oracle: Oracle<'a>,
     /// Kept to save an allocation for each event.
     pub(super) commands: Vec<Command>,
-    clients: Clients,
+    pub(super) clients: Clients,
+    pub(super) follower: Option<Follower>,
 }
 
 impl<'a> World<'a> {
@@ -82,6 +85,8 @@ impl<'a> World<'a> {
         agenda.add(plan.heal_at, Happening::Heal);
         agenda.add(SECOND, Happening::Client);
         agenda.add(0, Happening::Review);
+        let follower = (!plan.sources.is_empty()).then(|| Follower::new(plan, cluster));
+        follower.iter().for_each(|_| agenda.add(0, Happening::Follower));
         Self {
             plan,
             cluster,
@@ -100,6 +105,7 @@ impl<'a> World<'a> {
             oracle: Oracle::new(plan, cluster),
             commands: Vec::new(),
             clients: Clients::default(),
+            follower,
         }
     }
 
@@ -151,6 +157,7 @@ impl<'a> World<'a> {
                 self.agenda.add(self.now + gap, Happening::Client);
             }
             Happening::Client => {}
+            Happening::Follower => self.follow()?,
             Happening::Review => return self.review(),
         }
         Ok(false)
@@ -158,6 +165,11 @@ impl<'a> World<'a> {
 
     fn review(&mut self) -> Verdict<bool> {
         self.agenda.add(self.now + REVIEW_INTERVAL, Happening::Review);
+        let is_closing = self.follower.as_ref().is_some_and(|follower| follower.closing.is_some());
+        Ok((is_closing || self.review_validators()?) && self.review_follower()?)
+    }
+
+    fn review_validators(&mut self) -> Verdict<bool> {
         // A client reads the chain, and so comes upon any damage.
         for host in 0..self.hosts.len() {
             if let Some(&block) = self.hosts[host].disk.rotten.first() {
@@ -211,7 +223,7 @@ impl<'a> World<'a> {
         self.hand_in(host, transfers)
     }
 
-    fn hand_in(&mut self, host: HostId, transfers: Vec<Transfer>) -> Verdict {
+    pub(super) fn hand_in(&mut self, host: HostId, transfers: Vec<Transfer>) -> Verdict {
         let batch = Arc::new(Batch::new(&self.cluster.chain.id(), transfers));
         self.oracle.on_issued(&batch);
         let Some(process) = &mut self.hosts[host].process else { return Ok(()) };

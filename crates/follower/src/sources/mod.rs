@@ -9,36 +9,30 @@ mod relay;
 mod source;
 mod watch;
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::StreamExt;
 use tidewater_api::SourceStatus;
-use tidewater_chain::{Block, Chain, FinalityProof, Header, Height, Transfer, Verifier};
+use tidewater_chain::{Chain, Header, Height, Transfer, Verifier};
 use tidewater_client::{CachingVerifier, Endpoint, Timing};
 use tokio::sync::{mpsc, oneshot};
 
 pub(crate) use self::recall::Recall;
 use self::source::Source;
+use crate::outbox::SourceId;
+use crate::replica::Proven;
 
 /// Batches of transfers that may wait for one source. Those beyond go to the next source when they are overdue.
 const MAX_UNSENT_BATCHES: usize = 1024;
-
-/// A source's place in the config.
-pub(crate) type SourceId = usize;
-
-/// A block that has been checked: it is final, and these are all its transfers.
-pub(crate) struct Proven {
-    pub(crate) block: Arc<Block>,
-    pub(crate) proof: Arc<FinalityProof>,
-}
 
 /// What the sources tell the core, among its other inputs.
 pub(crate) enum News {
     /// The blocks after the last, in order. The sender is dropped once they are stored.
     Blocks(Vec<Proven>, oneshot::Sender<()>),
-    /// Enough sources have been heard, and the chain is proven to have come this far.
-    Goal(Height),
+    /// A source has come to a height that is proven to exist, or else is out of contact.
+    Contact { source: SourceId, height: Option<Height> },
     /// The stream of transfers to a source has opened or broken.
     Link { source: SourceId, is_up: bool },
     /// A sound copy of a block that is damaged.
@@ -90,16 +84,11 @@ impl Sources {
 pub(crate) struct Errands {
     relays: Vec<mpsc::Sender<Vec<Transfer>>>,
     damaged: mpsc::Sender<Height>,
-    sources: Arc<Sources>,
 }
 
 impl Errands {
     pub(crate) fn source_count(&self) -> usize {
         self.relays.len()
-    }
-
-    pub(crate) fn frontier(&self) -> Height {
-        self.sources.frontier().height
     }
 
     pub(crate) fn pass_on(&self, source: SourceId, transfers: Vec<Transfer>) {
@@ -123,10 +112,7 @@ pub(crate) struct Work<I> {
 pub(crate) fn errands<I>(sources: &Arc<Sources>, core: mpsc::Sender<I>) -> (Errands, Work<I>) {
     let (senders, relays) = sources.all.iter().map(|_| mpsc::channel(MAX_UNSENT_BATCHES)).unzip();
     let (report, damaged) = mpsc::channel(1);
-    (
-        Errands { relays: senders, damaged: report, sources: sources.clone() },
-        Work { sources: sources.clone(), core, relays, damaged },
-    )
+    (Errands { relays: senders, damaged: report }, Work { sources: sources.clone(), core, relays, damaged })
 }
 
 impl<I: From<News> + Send + 'static> Work<I> {
@@ -138,10 +124,10 @@ impl<I: From<News> + Send + 'static> Work<I> {
             // Each is a task, so that a source which floods us gets only its share of the thread.
             for (id, transfers) in relays.into_iter().enumerate() {
                 tokio::spawn(watch::watch(sources.clone(), id));
+                tokio::spawn(report(sources.clone(), id, core.clone()));
                 tokio::spawn(relay::relay(sources.clone(), id, transfers, core.clone()));
             }
             tokio::spawn(recall::serve(sources.clone(), questions));
-            tokio::spawn(set_goal(sources.clone(), core.clone()));
             tokio::spawn(fetch::mend(sources.clone(), damaged, core.clone()));
             tokio::spawn(fetch::follow(sources, core));
             let _ = stop.await;
@@ -150,12 +136,10 @@ impl<I: From<News> + Send + 'static> Work<I> {
     }
 }
 
-/// An old height has a good proof too, and a liar can be the first to answer. So the goal is set only once every source has
-/// had its chance, and half have answered.
-async fn set_goal(sources: Arc<Sources>, core: mpsc::Sender<impl From<News>>) {
-    join_all(sources.all.iter().map(Source::tried)).await;
-    while 2 * sources.all.iter().filter(|source| source.height().is_some()).count() < sources.all.len() {
-        tokio::time::sleep(sources.chain().slot_time()).await;
+/// While the core is busy only the latest contact waits for it, so that watching the source never does.
+async fn report(sources: Arc<Sources>, source: SourceId, core: mpsc::Sender<impl From<News>>) {
+    let mut heights = pin!(sources.all[source].heights());
+    while let Some(height) = heights.next().await {
+        let _ = core.send(News::Contact { source, height }.into()).await;
     }
-    let _ = core.send(News::Goal(sources.frontier().height).into()).await;
 }

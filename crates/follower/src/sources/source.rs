@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use futures_util::stream::{self, Stream};
 use parking_lot::Mutex;
 use tidewater_api::SourceStatus;
 use tidewater_chain::Height;
@@ -78,9 +79,15 @@ impl Source {
         record.fault = Some(fault);
     }
 
-    /// Waits until it has answered or failed for the first time.
-    pub(super) async fn tried(&self) {
-        let _ = self.contact.subscribe().wait_for(|contact| *contact != Contact::Untried).await;
+    /// Its [`Self::height`], once it has answered or failed for the first time, and then whenever that may have changed.
+    pub(super) fn heights(&self) -> impl Stream<Item = Option<Height>> {
+        let mut contact = self.contact.subscribe();
+        if *contact.borrow() != Contact::Untried {
+            contact.mark_changed();
+        }
+        stream::unfold(contact, move |mut contact| async move {
+            contact.changed().await.ok().map(|()| (self.height(), contact))
+        })
     }
 
     /// Waits until it has the block at `height`, or contact is lost. Says which.

@@ -18,6 +18,7 @@ use crate::cluster::POOR_BALANCE;
 use crate::faults::Fault;
 use crate::network::Weather;
 use crate::plan::{MAX_VALIDATORS, Plan};
+use crate::source::{Source, Trick};
 use crate::wall_clocks::{DAY_MS, Jump, WallClocks};
 use crate::{MS, SECOND, pick};
 
@@ -45,6 +46,9 @@ const CRAWL_SEEDS: Range<u64> = 850_000..SLOW_DISK_SEEDS.start;
 
 /// In one in ten of the ordinary seeds a validator [joins](join) from a snapshot, and in all of these.
 pub(crate) const JOIN_SEEDS: Range<u64> = 800_000..810_000;
+
+/// One seed in four has a follower, and all of these have.
+pub(crate) const FOLLOWER_SEEDS: Range<u64> = JOIN_SEEDS.end..820_000;
 
 impl Plan {
     /// Each choice has a random stream of its own, so that a new one leaves the plans of most seeds as they were.
@@ -100,6 +104,10 @@ impl Plan {
             plan.replay_window = pick(&mut seed::rng(seed, "replay window", 0), windows);
         }
         plan.wall_clocks = draw_clocks(&plan, &mut seed::rng(seed, "wall clocks", 0));
+        let rng = &mut seed::rng(seed, "sources", 0);
+        if rng.random_ratio(1, 4) || FOLLOWER_SEEDS.contains(&seed) {
+            plan.sources = draw_sources(&plan, rng);
+        }
         plan
     }
 
@@ -190,6 +198,19 @@ fn draw_stakes(rng: &mut impl Rng) -> Vec<Stake> {
         2..5 if count >= 4 => [vec![19, 20], stake::apportion(61, &weights[2..])].concat(),
         _ => stake::apportion(100, &weights),
     }
+}
+
+/// A follower is safe whatever its sources do, so any number of them may lie, with or without stake.
+fn draw_sources(plan: &Plan, rng: &mut impl Rng) -> Vec<Source> {
+    let mut hosts = Vec::from_iter(0..plan.stakes.len());
+    hosts.shuffle(rng);
+    hosts.truncate(rng.random_range(1..=6));
+    let lying_percent = pick(rng, &[0, 25, 25, 50, 90]);
+    let source = |host| {
+        let lies = plan.byzantine.contains(&(host as ValidatorId)) || rng.random_ratio(lying_percent, 100);
+        Source { host, trick: lies.then(|| pick(rng, &Trick::ALL)) }
+    };
+    hosts.into_iter().map(source).collect()
 }
 
 /// In half the seeds, a few of the clocks or all are wrong, and jump.

@@ -1,11 +1,13 @@
 //! The one final chain, replayed in a ledger of our own: promises 1, 2, 3, 6 and 7, and the answers to clients.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::Arc;
 
 use tidewater_chain::{
     Address, Batch, Block, BlockId, Height, MAX_NUMBERING_AGE, Transfer, TransferId, ValidatorId,
 };
+use tidewater_ledger::Ledger;
 use tidewater_validator::{Admission, Validator};
 
 use super::{Stop, Verdict, require};
@@ -108,7 +110,7 @@ impl History {
         Ok(())
     }
 
-    fn is_paid_by(&self, id: &TransferId, height: Height) -> bool {
+    pub(super) fn is_paid_by(&self, id: &TransferId, height: Height) -> bool {
         self.paid_at.get(id).is_some_and(|&at| at <= height)
     }
 
@@ -159,8 +161,7 @@ impl History {
         Ok(())
     }
 
-    pub(super) fn check_balances(&self, validator: &Validator) -> Verdict {
-        let (id, ledger) = (validator.id(), validator.ledger());
+    pub(super) fn check_balances(&self, id: impl Display, ledger: &Ledger) -> Verdict {
         let balances = &self.chain[ledger.tip().height as usize].1;
         let (counted, funded) = (ledger.account_count(), balances.values().filter(|&&it| it > 0).count());
         require!(counted == funded, "money", "{id} counts {counted} accounts, and {funded} hold money");

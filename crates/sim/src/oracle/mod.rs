@@ -6,6 +6,7 @@ mod archives;
 mod ballots;
 mod conduct;
 mod dates;
+mod follower;
 mod history;
 mod memory;
 mod orders;
@@ -32,6 +33,8 @@ use archives::Archives;
 use ballots::Ballots;
 use conduct::Conduct;
 use dates::Dates;
+use follower::FollowerDesk;
+pub(super) use follower::FollowerOracle;
 use history::History;
 use memory::Memory;
 use orders::Orders;
@@ -80,6 +83,7 @@ pub(super) struct Oracle<'a> {
     pub(super) paths: Paths,
     pub(super) archives: Archives<'a>,
     history: History,
+    proofs: Vec<Vec<FinalityProof>>,
     dates: Dates<'a>,
     ballots: Ballots<'a>,
     conduct: Conduct,
@@ -87,6 +91,7 @@ pub(super) struct Oracle<'a> {
     progress: Progress<'a>,
     desks: Vec<Desk>,
     orders: Orders,
+    follower: FollowerDesk,
     splits: Splits,
     snapshots: Snapshots,
 }
@@ -99,6 +104,7 @@ impl<'a> Oracle<'a> {
             paths: Paths::of(plan),
             archives: Archives::new(plan, cluster),
             history: History::new(cluster),
+            proofs: Vec::new(),
             dates: Dates::new(plan, &cluster.chain.genesis().parameters),
             ballots: Ballots::new(plan),
             conduct: Conduct::new(cluster.chain.clone(), plan.stakes.len()),
@@ -106,6 +112,7 @@ impl<'a> Oracle<'a> {
             progress: Progress::new(plan, cluster.chain.clone()),
             desks: plan.stakes.iter().map(|_| Desk::default()).collect(),
             orders: Orders::default(),
+            follower: FollowerDesk::default(),
             splits: Splits::default(),
             snapshots: Snapshots::default(),
         }
@@ -118,6 +125,21 @@ impl<'a> Oracle<'a> {
     /// The final chain, from height 1.
     pub(super) fn blocks(&self) -> &[Arc<Block>] {
         self.history.blocks()
+    }
+
+    /// Every proof that honest validators have given of each block, from height 1.
+    pub(super) fn proofs(&self) -> &[Vec<FinalityProof>] {
+        &self.proofs
+    }
+
+    /// What watches the follower.
+    pub(super) fn of_follower(&mut self) -> FollowerOracle<'_> {
+        FollowerOracle {
+            desk: &mut self.follower,
+            history: &self.history,
+            cluster: self.cluster,
+            paths: &mut self.paths,
+        }
     }
 
     pub(super) fn balance(&self, address: &Address) -> u64 {
@@ -329,6 +351,9 @@ impl<'a> Oracle<'a> {
         let is_news = header.height > self.history.height();
         let verdict = self.history.on_final(block, &mut self.paths);
         self.unless_outnumbered(verdict)?;
+        self.proofs.resize(self.history.height() as usize, Vec::new());
+        let proofs = &mut self.proofs[header.height as usize - 1];
+        proofs.extend((!proofs.contains(proof)).then(|| proof.clone()));
         if is_news {
             self.dates.on_final(now, block.id(), header, &mut self.paths)?;
         }
@@ -352,7 +377,7 @@ impl<'a> Oracle<'a> {
         require!(kept == 0, "answers", "{id} keeps {kept} transfers pending across a leap");
         let verdict = self.history.balances_after(tip.id(&self.cluster.chain.id()), tip.height).map(drop);
         self.unless_outnumbered(verdict)?;
-        self.history.check_balances(validator)?;
+        self.history.check_balances(id, validator.ledger())?;
         self.history.check_replay_window(validator)?;
         self.progress.on_final(now, id, tip, false)
     }
@@ -450,7 +475,7 @@ impl<'a> Oracle<'a> {
         idle_liars: Stake,
     ) -> Verdict<bool> {
         for (validator, _) in running {
-            self.history.check_balances(validator)?;
+            self.history.check_balances(validator.id(), validator.ledger())?;
             self.snapshots.check_proofs(validator, &self.history, &*self.cluster.verifier)?;
             self.progress.check_bounded(validator)?;
         }
