@@ -92,6 +92,14 @@ With transfers that a leader left out never sent again, 18 seeds of 1,000 failed
 
 It first counted every such block, and sound code reached four in 3 seeds of 2,000. Those were leaders in a hurry, who close a whole window at once. Without theirs, the most in those seeds was three. Five fail.
 
+Six of the next 14,000 seeds then failed, for three causes that had been there all along. Each kept a merchant waiting for seconds on a healthy chain, and each now has a test.
+
+| seeds, on 4c0781e | cause | mend |
+|---|---|---|
+| 53000345, 53009410, 53013925 | A forwarder that got no answer doubled its wait without bound. After an outage it was silent for as long again, while the same validator led. | The wait stops at `standstill`. |
+| 53001746, 53012940 | A validator had voted to skip a leader's windows and the others had not. It sent its transfers past that leader, while it finalized its blocks. | A notarized block overrules our skip vote. |
+| 53012425 | A leader had two windows in a row. What it had left out of the first was sent again for the second, and dropped as a repeat. | It forgets what it has taken when it closes a window. |
+
 ## Limits that scenarios still miss
 
 Each cause was tried against a control, in one run each. No limit was moved.

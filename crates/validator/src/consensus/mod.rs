@@ -363,9 +363,10 @@ impl Consensus {
         outlook!(self).is_divided(cx, slot)
     }
 
-    /// Whether we expect no more blocks from the leader of `window`.
+    /// Whether we expect no more blocks from the leader of `window`. Our own votes tell nothing once they are overruled.
     pub(crate) fn is_given_up(&self, window: Window) -> bool {
-        self.is_doubtful(window.last())
+        self.votor().is_skip_certified(window.last())
+            || (self.is_doubtful(window.last()) && !window.slots().any(|it| outlook!(self).is_overruled(it)))
     }
 
     /// The first window after `window` from which we expect blocks.

@@ -163,7 +163,9 @@ impl Courier {
         while let Some(oldest) = line.unanswered.first_entry() {
             let expected_at = oldest.get().expected_at;
             if expected_at + self.timing.jitter > line.answered_up_to {
-                let wait = self.timing.jitter * 2_u32.saturating_pow(line.tries);
+                // Or after an outage we would be silent for as long again.
+                let wait =
+                    (self.timing.jitter * 2_u32.saturating_pow(line.tries)).min(self.timing.standstill);
                 if now < expected_at.max(line.silent_since + self.answer_wait) + wait {
                     break;
                 }

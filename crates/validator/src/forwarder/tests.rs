@@ -100,6 +100,33 @@ fn silence_is_met_with_one_datagram_at_growing_intervals_and_its_answer_shows_wh
 }
 
 #[test]
+fn after_a_long_silence_the_leader_is_still_tried_every_second_or_so() {
+    let mut sender = Sender::new();
+    sender.admit(&[(1, 9)]);
+    (0..600).for_each(|_| drop(sender.sent_after(100)));
+    assert_eq!(Vec::from_iter((0..25).flat_map(|_| sender.sent_after(100))).len(), 2);
+}
+
+#[test]
+fn a_leader_that_we_had_given_up_gets_transfers_again_once_the_others_notarize_its_blocks() {
+    for claim in [Claim::Notar, Claim::FastFinal] {
+        let mut sender = Sender::new();
+        let [first, next] = [1, 2].map(|window| sender.0.cx.leader(Window(window)));
+        sender.0.consensus.vote_from(1);
+        while !sender.0.consensus.is_given_up(Window(1)) {
+            sender.0.wait(Duration::from_millis(20));
+            let Bench { consensus, cx, peers, .. } = &mut sender.0;
+            consensus.watch_leaders(cx, peers, 1, |_, _| Default::default());
+        }
+        sender.admit(&[(1, 9)]);
+        assert_eq!(sender.sent_after(0), [(next, 1)]);
+        let block = sender.0.empty_blocks(1)[0].id();
+        sender.0.certify(claim(block));
+        assert_eq!(sender.sent_after(300), [(first, 2)]);
+    }
+}
+
+#[test]
 fn a_leader_with_a_queue_is_left_alone_until_it_will_soon_need_more() {
     let mut sender = Sender::new();
     let leader = sender.0.cx.leader(Window(1));

@@ -50,8 +50,7 @@ impl Intake {
     /// succeed in another, and what is left over when none is near is being sent to other leaders. Once a tick.
     pub(super) fn expect(&mut self, window: Option<Window>) {
         if std::mem::replace(&mut self.window, window) != window {
-            self.taken.clear();
-            self.taken.shrink_to_fit();
+            self.forget_taken();
         }
         if window.is_none() {
             let unchecked = self.take_unchecked(DISCARDS_PER_TICK).len();
@@ -59,6 +58,12 @@ impl Intake {
             // A flood would otherwise keep its room with everyone who has ever led.
             self.queue.shrink();
         }
+    }
+
+    /// From now on, what comes again is no repeat.
+    pub(super) fn forget_taken(&mut self) {
+        self.taken.clear();
+        self.taken.shrink_to_fit();
     }
 
     /// Whether a window of ours is near.

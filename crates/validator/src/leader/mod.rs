@@ -188,7 +188,10 @@ impl Leader {
         cx.effects.note(Note::Closed(block.id()));
         cx.effects.count(Counter::BlockBytes, block.body().ids().len() * TRANSFER_BYTES);
         let next = (builder.slot() + 1, Footing::Ready(block.id()));
-        if !Window::starts_at(next.0) {
+        if Window::starts_at(next.0) {
+            // What we have left out now goes to the next leader, and we may be that too.
+            self.intake.forget_taken();
+        } else {
             self.builder =
                 Some(self.begin_block(cx, peers, next, builder.next_close(cx.now), limit).following(cx.now));
         }

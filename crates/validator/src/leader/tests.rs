@@ -140,3 +140,15 @@ fn a_moment_of_catching_up_does_not_cost_the_block_that_we_have_begun() {
     );
     assert_eq!(first.next_block(Some(1)).map(|block| block.id().slot), Some(1));
 }
+
+#[test]
+fn what_is_sent_again_when_our_window_has_closed_is_not_dropped_as_a_repeat() {
+    let mut first = First::new(0);
+    let unfunded = first.0.test.transfer(0, 1, BALANCE + 1, 0, 9);
+    let is_checked = |First(bench, ours): &mut First| {
+        ours.on_forward(&bench.cx, (bench.cx.me + 1) % 5, 1, vec![unfunded]);
+        ours.intake.poll_job(bench.cx.now + Duration::from_secs(1), MAX_BLOCK_TRANSFERS).is_some()
+    };
+    let checked = [(); 4].map(|()| first.next_block(Some(1)).is_some() && is_checked(&mut first));
+    assert_eq!(checked, [true, false, false, true]);
+}
