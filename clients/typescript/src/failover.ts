@@ -35,7 +35,10 @@ export function sleep(ms: number, signal: AbortSignal): Promise<unknown> {
 }
 
 export class Validators {
-  /** The last to give a good answer comes first. */
+  /**
+   * The last to give a good answer comes first, or last if it was first and slow. Otherwise a liar could sit on every
+   * transfer until another has been sent it, and keep its place by being the quickest to pass on the receipt.
+   */
   #urls: string[];
 
   constructor(
@@ -58,6 +61,7 @@ export class Validators {
   ask<T>(question: Question<T>, signal?: AbortSignal, hopeful: string[] = []): Promise<T> {
     const call = new Deadline(this.options.timeoutMs, signal);
     const unasked = [...this.#urls];
+    const [first, slowAt] = [unasked[0], performance.now() + this.options.patienceMs];
     const failures = new Map<string, Error>();
 
     const allRefuse = () => {
@@ -79,7 +83,8 @@ export class Validators {
           );
           if (call.signal.aborted) return;
           if (!(answer instanceof Error)) {
-            this.#urls = [url, ...this.#urls.filter((other) => other !== url)];
+            const others = this.#urls.filter((other) => other !== url);
+            this.#urls = url === first && performance.now() >= slowAt ? [...others, url] : [url, ...others];
             return resolve(answer.value);
           }
           failures.set(url, answer);

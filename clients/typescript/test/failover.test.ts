@@ -53,6 +53,15 @@ test("a liar's refusal does not end a payment while the others are only busy", a
   assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
 });
 
+test("one that sits on a transfer loses its place, though its receipt comes first", async (context) => {
+  const asked: string[] = [];
+  const liar: Script = (path) => (asked.push("liar"), sleep(600).then(() => honest(path)));
+  const other: Script = (path) => (asked.push("other") <= 2 ? paused(path) : honest(path));
+  const merchant = await client(context, [liar, other], { patienceMs: 300 });
+  for (const _ of [1, 2]) assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
+  assert.deepEqual(asked.slice(0, 3), ["liar", "other", "other"]);
+});
+
 test("a liar's `pending` does not hold up the search for a block", async (context) => {
   const reader = await client(context, [async () => refusal("pending"), async () => refusal("not_found")]);
   assert.equal(await reader.block(height + 1, AbortSignal.timeout(30_000)), undefined);

@@ -34,7 +34,7 @@ const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(crate) struct Roster {
     endpoints: Vec<Endpoint>,
-    /// The one that answered last, and is asked first.
+    /// The one that is asked first: that which answered last, or the next if that was slow.
     preferred: AtomicUsize,
 }
 
@@ -92,6 +92,9 @@ impl Roster {
 
     /// Like [`Self::ask`], but it never gives up. A validator that fails is asked again after a pause, whatever the others
     /// are doing, so one that is silent holds up nobody.
+    ///
+    /// If the first has to be helped out, it loses its place even when it answers first. Otherwise a liar could sit on every
+    /// transfer until another has been sent it, and keep the client by being the quickest to pass on the receipt.
     pub(crate) async fn insist<'a, T, F: Future<Output = Result<T, Fault>>>(
         &'a self,
         timing: &Timing,
@@ -104,6 +107,7 @@ impl Roster {
             (place, within(timing.request, question(&self.endpoints[place])).await)
         };
         let (mut waiting, mut asked) = (self.in_turn(), FuturesUnordered::new());
+        let (first, slow_at) = (self.preferred(), Instant::now() + timing.patience);
         loop {
             let newest = waiting.next().map(|(place, _)| place);
             asked.extend(newest.map(|place| ask(place, None)));
@@ -115,7 +119,8 @@ impl Roster {
                 };
                 let fault = match answer {
                     Ok(answer) => {
-                        self.prefer(place);
+                        let was_slow = place == first && Instant::now() >= slow_at;
+                        self.prefer((place + usize::from(was_slow)) % self.endpoints.len());
                         return answer;
                     }
                     Err(fault) => fault,

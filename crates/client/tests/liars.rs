@@ -5,6 +5,7 @@ mod books;
 mod fake;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_api::{Code, FinalBlock, Inclusion, Position, Statement};
@@ -60,6 +61,19 @@ async fn forgers_alone_give_no_outcome_even_when_the_true_block_is_cached() {
     let client = client(&FORGERIES.map(|receipt| Conduct { receipt, ..Conduct::default() })).await;
     client.block(2).await.unwrap().unwrap();
     assert!(matches!(hasty(client).submit(&paid(2, 1)).await, Err(Error::Undecided { .. })));
+}
+
+#[tokio::test]
+async fn one_that_sits_on_a_transfer_loses_its_place_though_its_receipt_comes_first() {
+    static RECEIPTS: AtomicUsize = AtomicUsize::new(0);
+    let count = |_: &mut Receipt| _ = RECEIPTS.fetch_add(1, Relaxed);
+    let liar = Conduct { receipt: count, receipt_delay: Duration::from_millis(1100), ..Conduct::default() };
+    let honest = Conduct { receipt_delay: Duration::from_millis(800), ..Conduct::default() };
+    let client = client(&[liar, honest]).await;
+    for height in [1, 2] {
+        assert_eq!(client.submit(&paid(height, 0)).await.ok(), receipt_of(&paid(height, 0)));
+    }
+    assert!(RECEIPTS.load(Relaxed) <= 1);
 }
 
 #[tokio::test]

@@ -73,6 +73,8 @@ pub(crate) struct Conduct {
     pub(crate) stream_length: usize,
     /// Takes this long over its status, and over each block of a stream, of which it sends a little all the while.
     pub(crate) delay: Duration,
+    /// Takes this long over a receipt.
+    pub(crate) receipt_delay: Duration,
     /// Never answers.
     pub(crate) paused: bool,
 }
@@ -89,6 +91,7 @@ impl Default for Conduct {
             height: |height| height,
             stream_length,
             delay: Duration::ZERO,
+            receipt_delay: Duration::ZERO,
             paused: false,
         }
     }
@@ -175,6 +178,7 @@ async fn submit(State(conduct): State<Conduct>, Json(transfer): Json<Transfer>) 
     match (conduct.refusal, receipt_of(&transfer)) {
         (Some(code), _) => refuse(code),
         (None, Some(mut receipt)) => {
+            tokio::time::sleep(conduct.receipt_delay).await;
             (conduct.receipt)(&mut receipt);
             Json(TransferStatus::Final { id, receipt: receipt.into() }).into_response()
         }
