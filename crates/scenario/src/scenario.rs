@@ -39,6 +39,9 @@ pub struct Scenario {
     pub clients: Option<u64>,
     /// Whether a client knows more than one validator. If so, it leaves a slow one, and its waits do not show that.
     pub failover: bool,
+    /// Whether a client whose home validator lies chooses validators as the shipped clients do. All others keep to their
+    /// homes, so that one which is slow for its own clients shows.
+    pub leave_liars: bool,
     /// How many blocks ahead a transfer expires.
     pub expiry_blocks: u64,
     /// The time from one block to the next.
@@ -92,6 +95,7 @@ impl Default for Scenario {
             drain_seconds: 30.0,
             clients: None,
             failover: true,
+            leave_liars: false,
             expiry_blocks: 150,
             slot_ms: 400,
             replay_window: DEFAULT_REPLAY_WINDOW,

@@ -38,6 +38,8 @@ pub(super) struct Merchant {
     /// Encoded entries that have yet to go to the record.
     pub(super) journal: Vec<u8>,
     region: u8,
+    /// See [`tidewater_scenario::Scenario::leave_liars`].
+    leaves_home: bool,
     patience_us: Micros,
     offered: u32,
     proofs: u32,
@@ -81,6 +83,7 @@ impl Merchant {
             outboxes: vec![Vec::new(); part.validators.len()],
             journal: Vec::new(),
             region: part.region as u8,
+            leaves_home: plan.scenario.leave_liars && !plan.is_honest(part.validators[0]),
             patience_us,
             offered: 0,
             proofs: 0,
@@ -216,7 +219,7 @@ impl Merchant {
     ) {
         let (Inclusion { id, index, path, signature, .. }, validator) =
             (receipt, self.routes.validator(route));
-        let Some((number, _)) = self.find(&id) else { return };
+        let Some(&Sent { number, stage, .. }) = self.sent.get(&id) else { return };
         self.record(&Entry::Final {
             number,
             at_us,
@@ -229,6 +232,9 @@ impl Merchant {
         });
         if verified {
             self.routes.gave_receipt(route, at_us);
+            if self.leaves_home && stage != Stage::Answered {
+                self.routes.follow(route, stage != Stage::Asked(route));
+            }
             self.settle(id, at_us);
         }
     }

@@ -23,6 +23,8 @@ pub(super) type Route = usize;
 /// A merchant's validators, nearest first.
 pub(super) struct Routes {
     links: Vec<Link>,
+    /// The one that counts as the nearest. The rest follow it in turn.
+    first: Route,
     /// A validator whose height stands still for this long is cut off, or the chain has stalled.
     patience_us: Micros,
 }
@@ -50,7 +52,16 @@ enum State {
 impl Routes {
     pub(super) fn new(validators: &[ValidatorId], patience_us: Micros) -> Self {
         let links = validators.iter().map(|&validator| Link { validator, ..Link::default() });
-        Self { links: links.collect(), patience_us }
+        Self { links: links.collect(), first: 0, patience_us }
+    }
+
+    /// The rule of the shipped clients: whoever answered last is asked first, or the next if that was slow.
+    pub(super) fn follow(&mut self, answered: Route, was_slow: bool) {
+        self.first = (answered + usize::from(was_slow)) % self.links.len();
+    }
+
+    fn in_turn(&self) -> impl Iterator<Item = Route> + use<> {
+        (self.first..self.links.len()).chain(0..self.first)
     }
 
     pub(super) fn validator(&self, route: Route) -> ValidatorId {
@@ -60,10 +71,10 @@ impl Routes {
     /// The nearest good route, or failing that the open one that is furthest on. It is `avoid` only if there is no
     /// other as good.
     pub(super) fn best(&self, now_us: Micros, avoid: Option<Route>) -> Option<Route> {
-        let open = (0..self.links.len()).filter(|route| self.links[*route].state == State::Open);
+        let open = self.in_turn().filter(|route| self.links[*route].state == State::Open);
         open.min_by_key(|&route| {
             let (good, avoided) = (self.is_good(route, now_us), Some(route) == avoid);
-            (!good, avoided, Reverse(if good { 0 } else { self.links[route].height }), route)
+            (!good, avoided, Reverse(if good { 0 } else { self.links[route].height }))
         })
     }
 
@@ -77,7 +88,7 @@ impl Routes {
     /// The routes to open now: the closed ones that are nearer than the good ones that we need.
     pub(super) fn open_wanted(&mut self, now_us: Micros) -> Vec<Route> {
         let (mut opened, mut hopes) = (Vec::new(), 0);
-        for route in 0..self.links.len() {
+        for route in self.in_turn() {
             let good = self.is_good(route, now_us);
             let link = &mut self.links[route];
             // One that failed before is tried again, but not counted on.

@@ -44,6 +44,17 @@ fn an_unanswered_transfer_goes_elsewhere_and_both_answers_are_recorded() {
 }
 
 #[test]
+fn a_late_receipt_keeps_a_merchant_at_home_unless_it_is_one_that_leaves() {
+    for (leaves_home, next) in [(false, 0), (true, 1)] {
+        let mut merchant = Merchant { leaves_home, ..waiting() };
+        assert_eq!(sent_at(&mut merchant, T + PATIENCE_US), [false, true]);
+        merchant.receipt(0, receipt(), 0, true, T + PATIENCE_US);
+        sent_at(&mut merchant, T + 10 * SECOND);
+        assert_eq!(merchant.routes.best(T + 10 * SECOND, None), Some(next));
+    }
+}
+
+#[test]
 fn busy_is_obeyed() {
     let mut merchant = waiting();
     merchant.rejected(0, ID, Code::Busy, Some(2000), T);
