@@ -6,7 +6,8 @@ import { keyOf } from "./address.js";
 import { join, u64 } from "./codec.js";
 import { blsVerify, edVerify, hash, POSSESSION_TAG, readVoteKey, type Account, type VoteKey } from "./crypto.js";
 import { ensure } from "./errors.js";
-import { Genesis, Hash, Header, Payment, UnprovenEntry, type BlockId, type Entry, type Transfer } from "./formats.js";
+import { Genesis, Hash, Header, Payment, Protocol, UnprovenEntry } from "./formats.js";
+import type { BlockId, Entry, Transfer } from "./formats.js";
 
 const SLOTS_PER_WINDOW = 4;
 
@@ -28,6 +29,8 @@ export class Chain {
    * With `checkedId`, the id of a genesis that has passed before, the JSON may come from anywhere and no pairing is due.
    */
   constructor(json: unknown, checkedId?: string) {
+    // Another version may have other fields, so it is named before they are refused.
+    Protocol.read((json as { protocol?: unknown } | null)?.protocol);
     this.genesis = Genesis.read(json);
     this.id = hash(message("genesis", "00".repeat(32), Genesis.bytes(this.genesis)));
     this.totalStake = this.genesis.validators.reduce((sum, { stake }) => sum + BigInt(stake), 0n);

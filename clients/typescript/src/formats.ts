@@ -2,7 +2,8 @@
 
 import { Address } from "./address.js";
 import { bool, bytes, choice, closed, fixed, list, money, option, pair, string, struct } from "./codec.js";
-import { u8, u16, u32, u64, type Value } from "./codec.js";
+import { u8, u16, u32, u64, type Codec, type Value } from "./codec.js";
+import { ensure } from "./errors.js";
 
 export const Hash = fixed(32);
 export type Hash = Value<typeof Hash>;
@@ -17,7 +18,18 @@ export const UnprovenEntry = struct(entryFields);
 export const Entry = closed({ ...entryFields, proof: fixed(96) });
 export type Entry = Value<typeof Entry>;
 
+/** The version of the chain's rules and formats. It adds no bytes: the zeros before them in a chain's id stand for 1. */
+export const Protocol: Codec<1> = {
+  read(json) {
+    const version = u16.read(json === undefined ? 1 : json);
+    ensure(version === 1, "BadGenesis", `the genesis is of protocol version ${version}, and this client knows only 1`);
+    return 1;
+  },
+  bytes: () => new Uint8Array(),
+};
+
 export const Genesis = closed({
+  protocol: Protocol,
   name: string,
   parameters: closed({
     slot_ms: u32,

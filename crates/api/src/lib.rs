@@ -14,7 +14,9 @@ pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES
 pub use problem::{Code, Problem};
 pub use query::{Account, Event, EvidenceList, SlotStatus, ValidatorInfo, Validators};
 pub use statement::{DEFAULT_PAGE_TRANSFERS, MAX_PAGE_TRANSFERS, Position, Statement, StatementQuery};
-pub use status::{Health, Phase, SourceStatus, Stall, Status, Tally, Unanswered};
+pub use status::{
+    Cause, Health, LinkVersion, Links, Phase, SourceStatus, Stall, Status, Tally, Unanswered, Unreachable,
+};
 pub use stream::{HEARTBEAT_INTERVAL, Inclusion, Rejection, StreamEvent};
 pub use transfer::{
     DEFAULT_WAIT_MS, ExcerptsQuery, LookUpQuery, MAX_TRANSFER_JSON_BYTES, MAX_WAIT_MS, SubmitQuery,

@@ -73,9 +73,71 @@ pub struct Status {
     pub stall: Option<Stall>,
     /// Whose answers are lacking, if it has restarted, can vote only from its log, and cannot yet trust that.
     pub unanswered: Option<Unanswered>,
+    /// How its links with the other validators stand. A follower has none.
+    #[serde(default)]
+    pub links: Option<Links>,
     /// Whom a follower follows. A validator has none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sources: Vec<SourceStatus>,
+}
+
+/// How a validator's links with the others stand.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Links {
+    /// The oldest version of the link protocol that it speaks.
+    pub oldest_version: u16,
+    /// The newest.
+    pub newest_version: u16,
+    /// The versions that its working links use.
+    pub versions: Vec<LinkVersion>,
+    /// Where its peers reach it, if a fifth of the stake agrees on that, or its config says.
+    pub addresses: Vec<String>,
+    /// Those that have not answered for 3 s, by cause.
+    pub unreachable: Vec<Unreachable>,
+}
+
+/// The links that use one version of the link protocol.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LinkVersion {
+    /// The version.
+    pub version: u16,
+    /// How many peers those links lead to.
+    pub validators: u16,
+    /// Their stake.
+    pub stake: u64,
+}
+
+/// Validators that cannot be reached, for one cause.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unreachable {
+    /// The cause. It rests on what comes from their addresses, which nobody has signed.
+    pub cause: Cause,
+    /// The cause in words, as it holds for the first of them.
+    pub detail: String,
+    /// The validators, largest first.
+    pub validators: Vec<u16>,
+    /// Where the first was last known to be.
+    pub address: Option<String>,
+}
+
+/// Why a validator cannot be reached.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// Its name does not resolve.
+    NoAddress,
+    /// This machine has no route to its address, or no address of that family.
+    NoRoute,
+    /// Nothing comes back.
+    NoAnswer,
+    /// A validator of another chain answers.
+    WrongGenesis,
+    /// Another validator of this chain answers.
+    WrongKey,
+    /// The two share no version of the link protocol.
+    WrongVersion,
+    /// It keeps its link with another copy of this validator.
+    Rival,
 }
 
 /// What a follower has seen of one of its sources since it started.

@@ -15,6 +15,9 @@ use crate::{
     MAX_VALIDATORS, SliceKey, Slot, Stake, UnixMs, ValidatorId, ValidatorKeys, VoteKey, VoteSignature,
 };
 
+/// The version of the chain's rules and formats that this build knows. Links have versions of their own.
+pub const PROTOCOL: u16 = 1;
+
 /// No genesis may let more accounts than this hold money at once.
 pub const MAX_ACCOUNTS: u64 = 1 << 31;
 
@@ -34,6 +37,11 @@ const SNAPSHOT_INTERVALS: RangeInclusive<Height> = 4..=128;
 #[serde(deny_unknown_fields)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Genesis {
+    /// The version of the chain's rules and formats. It is 1 if it is left out. It comes before the bytes in
+    /// [`Self::chain_id`], for it says how to read them.
+    #[borsh(skip)]
+    #[serde(default = "first_protocol")]
+    pub protocol: u16,
     /// A name for people.
     pub name: String,
     /// The settings that all validators must share.
@@ -42,6 +50,10 @@ pub struct Genesis {
     pub validators: Vec<Member>,
     /// Commits to the opening balances, which are in a file of their own that only validators need.
     pub accounts: Accounts,
+}
+
+fn first_protocol() -> u16 {
+    1
 }
 
 /// The settings that all validators must share.
@@ -182,6 +194,11 @@ pub enum GenesisError {
     /// Not the JSON of a genesis.
     #[error("this is not a genesis file ({0}); get a fresh copy from whoever launched the chain")]
     Syntax(#[from] serde_json::Error),
+    /// Of another version.
+    #[error(
+        "this genesis is of protocol version {0}, and this program knows only version {PROTOCOL}; get one that is made for this chain"
+    )]
+    Protocol(u16),
     /// Too few or too many validators.
     #[error("a genesis must list from 1 to {MAX_VALIDATORS} validators, and this one lists {0}")]
     Size(usize),
@@ -218,9 +235,24 @@ pub enum GenesisError {
 }
 
 impl Genesis {
+    /// Parses a genesis file. Its version is read first, for another version may have other fields.
+    pub fn from_json(json: &[u8]) -> Result<Self, GenesisError> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            #[serde(default = "first_protocol")]
+            protocol: u16,
+        }
+        match serde_json::from_slice(json)? {
+            Versioned { protocol: PROTOCOL } => Ok(serde_json::from_slice(json)?),
+            Versioned { protocol } => Err(GenesisError::Protocol(protocol)),
+        }
+    }
+
     /// The chain's id, which every signature binds.
     pub fn chain_id(&self) -> Hash {
-        Domain::Genesis.hash(&Hash::ZERO, self)
+        let mut version = Hash::ZERO;
+        version.0[..2].copy_from_slice(&self.protocol.wrapping_sub(1).to_le_bytes());
+        Domain::Genesis.hash(&version, self)
     }
 
     /// How many accounts can hold money at once, or `None` if the least balance is zero.
@@ -229,6 +261,9 @@ impl Genesis {
     }
 
     fn check_shape(&self) -> Result<(), GenesisError> {
+        if self.protocol != PROTOCOL {
+            return Err(GenesisError::Protocol(self.protocol));
+        }
         if !(1..=MAX_VALIDATORS).contains(&self.validators.len()) {
             return Err(GenesisError::Size(self.validators.len()));
         }
@@ -274,7 +309,7 @@ pub struct Chain {
 impl Chain {
     /// Parses and checks a genesis file.
     pub fn from_json(json: &[u8]) -> Result<Self, GenesisError> {
-        Self::new(serde_json::from_slice(json)?)
+        Self::new(Genesis::from_json(json)?)
     }
 
     /// Checks `genesis`, with every proof of possession: about a millisecond a validator.

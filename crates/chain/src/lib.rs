@@ -40,7 +40,7 @@ pub use delivery::{MAX_MESSAGE_BYTES, Priority, Recipients};
 pub use evidence::Evidence;
 pub use genesis::{
     Accounts, Allocation, Chain, DEFAULT_REPLAY_WINDOW, Entry, Genesis, GenesisError, MAX_ACCOUNTS, Member,
-    Parameters, REPLAY_WINDOWS,
+    PROTOCOL, Parameters, REPLAY_WINDOWS,
 };
 pub use hash::{Domain, Hash};
 pub use keys::{AccountKey, LinkKey, Signature, SliceKey, ValidatorKeys, VoteKey, VoteSignature};

@@ -35,6 +35,7 @@ impl TestChain {
             }
         };
         let genesis = Genesis {
+            protocol: crate::PROTOCOL,
             name: "test".to_owned(),
             parameters: Parameters::default(),
             validators: (0..).zip(stakes).map(member).collect(),

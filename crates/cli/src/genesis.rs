@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewater_chain::{Accounts, Allocation, Chain, Entry, Genesis, Member, Parameters, Stake};
+use tidewater_chain::{Accounts, Allocation, Chain, Entry, Genesis, Member, PROTOCOL, Parameters, Stake};
 
 use crate::output::{Output, progress, spinner};
 use crate::{files, keys};
@@ -120,7 +120,7 @@ pub(crate) fn write(
     ensure!(!path.exists(), "{} exists already; choose another folder", path.display());
     let _spinner = spinner("Checking and writing the genesis");
     let accounts = Accounts::of(allocations.iter().copied())?;
-    let chain = Chain::new(Genesis { name, parameters, validators, accounts })?;
+    let chain = Chain::new(Genesis { protocol: PROTOCOL, name, parameters, validators, accounts })?;
     let mut bytes = Vec::new();
     allocations.iter().try_for_each(|allocation| borsh::to_writer(&mut bytes, allocation))?;
     files::create(&path.with_file_name(ACCOUNTS_FILE), &bytes)?;

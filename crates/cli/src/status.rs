@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
-use tidewater_api::{Phase, SourceStatus, Stall, Status, Tally, Unanswered, Validators};
+use tidewater_api::{
+    Cause, LinkVersion, Links, Phase, SourceStatus, Stall, Status, Tally, Unanswered, Unreachable, Validators,
+};
 use tidewater_chain::{Stake, Vote};
 use tidewater_client::Fault;
 
@@ -29,15 +31,22 @@ impl ShowStatus {
     pub(crate) async fn run(self, out: Output) -> Result<ExitCode> {
         let validator = &self.api.endpoints[0];
         let answer = tokio::time::timeout(TIMEOUT, validator.status()).await.unwrap_or(Err(Fault::TimedOut));
+        let committee: Option<Validators> = match answer {
+            Ok(_) => {
+                tokio::time::timeout(TIMEOUT, validator.get("/v1/validators")).await.ok().and_then(Result::ok)
+            }
+            Err(_) => None,
+        };
         let (healthy, findings) = match &answer {
-            Ok(status) => (is_healthy(status), findings(status)),
+            Ok(status) => {
+                (is_healthy(status), [findings(status), unreachable(status, committee.as_ref())].concat())
+            }
             Err(fault) => (false, vec![format!("{validator} {fault}.")]),
         };
         let mut lines = vec![if healthy { "Healthy." } else { "NOT healthy." }.to_owned()];
         lines.extend(findings.iter().cloned());
         if let Ok(status) = &answer {
-            let committee = tokio::time::timeout(TIMEOUT, validator.get("/v1/validators")).await;
-            lines.push(details(status, committee.ok().and_then(Result::ok).as_ref()));
+            lines.push(details(status, committee.as_ref()));
         }
         out.show(
             &lines.join("\n"),
@@ -122,6 +131,53 @@ fn findings(status: &Status) -> Vec<String> {
     findings
 }
 
+/// Whom it cannot reach, why, and what to do about it.
+fn unreachable(status: &Status, committee: Option<&Validators>) -> Vec<String> {
+    let explain = |Unreachable { cause, detail, validators, address }: &Unreachable| {
+        let advice = match cause {
+            Cause::NoAddress => {
+                "Check this machine's name server, or give the address under `moved` in the config."
+            }
+            Cause::NoRoute => "Give this machine both IPv4 and IPv6, and leave `listen` out of the config.",
+            Cause::NoAnswer => {
+                "It is down, or a firewall or a NAT is in the way. If none answers, check this one's UDP port."
+            }
+            Cause::WrongGenesis => "Compare chain ids with the other operators.",
+            Cause::WrongKey => "Check that machine's key file and port, and `moved` in this one's config.",
+            Cause::WrongVersion => "Upgrade whichever is older, or widen its `link_versions`.",
+            Cause::Rival => "One key must run on one machine: stop one of the two.",
+        };
+        // The validator may be a stranger's, so its words are escaped for the terminal.
+        let [detail, address] = [Some(detail), address.as_ref()]
+            .map(|words| words.map_or("no address".into(), |it| it.escape_debug().to_string()));
+        match (names(validators, status, committee), validators.len()) {
+            (name, 1) => format!("It cannot reach {name} at {address}: {detail}. {advice}"),
+            (names, _) => format!("It cannot reach {names}. The first is at {address}: {detail}. {advice}"),
+        }
+    };
+    status.links.iter().flat_map(|links| &links.unreachable).map(explain).collect()
+}
+
+fn describe_links(links: &Links, status: &Status) -> [String; 2] {
+    let Links { oldest_version, newest_version, versions, addresses, .. } = links;
+    let in_use = versions.iter().map(|&LinkVersion { version, stake, .. }| {
+        format!("{version} with {}% of the stake", percent(stake, status))
+    });
+    [
+        format!(
+            "  address    {}",
+            list(
+                addresses.iter().map(|it| it.escape_debug().to_string()),
+                "its peers have not agreed on one"
+            )
+        ),
+        format!(
+            "  links      speaks versions {oldest_version} to {newest_version}; uses {}",
+            list(in_use, "none")
+        ),
+    ]
+}
+
 fn findings_of_follower(status: &Status) -> Vec<String> {
     let Status { serving, healthy, slot, finalized_slot, .. } = *status;
     let state = match (serving && healthy, finalized_slot > slot) {
@@ -190,6 +246,7 @@ fn details(status: &Status, committee: Option<&Validators>) -> String {
         lines.push(format!("  hears      votes from {}% of the stake", heard_percent(status)));
         lines.push(format!("  silent     {}", names(&status.silent, status, committee)));
     }
+    lines.extend(status.links.iter().flat_map(|links| describe_links(links, status)));
     lines.extend(status.sources.iter().map(|SourceStatus { url, height, blocks, .. }| {
         let height = height.map_or("not heard".to_owned(), |height| format!("height {height}"));
         format!("  source     {url:?}: {height}, has given {blocks} blocks")

@@ -71,6 +71,7 @@ impl Handle {
             pending: pending as u64,
             stall: None,
             unanswered: None,
+            links: None,
             sources: self.sources.describe(),
         };
         status.healthy = self.check_health(&status).is_ok();

@@ -2,16 +2,35 @@
 //! tampers with real datagrams. Whatever is delivered must have been sealed by the other side, and is delivered once.
 
 use std::collections::HashSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidewater_net::{Config, Endpoint, MAX_DATAGRAM_BYTES, Outbox, Peer, link_public_key};
+use tidewater_net::{
+    Config, Endpoint, MAX_DATAGRAM_BYTES, Outbox, Outgoing, Peer, Versions, link_public_key,
+};
 
 use crate::script::Script;
 
+/// The first two are the endpoints' own.
+fn address(place: usize) -> SocketAddr {
+    ([127, 0, 0, 1], 1 + place as u16).into()
+}
+
 fn endpoint(me: u16) -> Endpoint {
     let secret = |id: u16| [id as u8 + 1; 32];
-    let peer = |id| Peer { key: link_public_key(&secret(id)), address: ([127, 0, 0, 1], 1).into() };
-    let config = Config { me, secret: secret(me), prologue: [7; 32], peers: [0, 1].map(peer).into() };
+    let peer = |id| Peer {
+        key: link_public_key(&secret(id)),
+        stake: 1,
+        addresses: vec![address(id.into())],
+        is_pinned: false,
+    };
+    let config = Config {
+        me,
+        secret: secret(me),
+        prologue: [7; 32],
+        versions: Versions::BUILT,
+        peers: [0, 1].map(peer).into(),
+    };
     Endpoint::new(config).expect("the keys match")
 }
 
@@ -23,7 +42,8 @@ pub fn run(bytes: &[u8]) -> bool {
     for step in (0..256u32).take(bytes.len()) {
         let side = script.below(2);
         let mut arriving = None;
-        match script.below(16) {
+        let choice = script.below(16);
+        match choice {
             0 if script.below(4) == 0 => endpoints[side] = endpoint(side as u16),
             0..=2 => {
                 now += Duration::from_millis(script.byte().into()) * 8;
@@ -31,25 +51,34 @@ pub fn run(bytes: &[u8]) -> bool {
             }
             3..=4 => {
                 let (message, mut datagram) = ([&step.to_le_bytes(), script.bytes(4)].concat(), Vec::new());
-                if endpoints[side].seal(1 - side as u16, &message, &mut datagram).is_ok() {
+                let peer = 1 - side as u16;
+                if let Ok(to) = endpoints[side].seal(peer, &message, &mut datagram) {
                     undelivered.insert((side as u16, message));
-                    wire.push((1 - side as u16, datagram));
+                    wire.push(Outgoing { peer, to, datagram });
                 }
             }
             5 => {
                 let most = if script.below(8) == 0 { MAX_DATAGRAM_BYTES } else { 8 };
                 arriving = Some((side as u16, script.bytes(most).to_vec()));
             }
-            choice @ 6..=9 => {
+            6..=9 => {
                 // Number 9 reflects a datagram to its sender.
-                arriving =
-                    script.recent(&wire, 256).map(|(to, it)| (to ^ u16::from(choice == 9), it.clone()));
+                arriving = script
+                    .recent(&wire, 256)
+                    .map(|it| (it.peer ^ u16::from(choice == 9), it.datagram.clone()));
                 arriving.iter_mut().for_each(|(_, datagram)| script.tamper(datagram));
             }
-            _ => (arriving, next) = (wire.get(next).cloned(), wire.len().min(next + 1)),
+            _ => {
+                (arriving, next) =
+                    (wire.get(next).map(|it| (it.peer, it.datagram.clone())), wire.len().min(next + 1))
+            }
         }
         let Some((to, datagram)) = arriving else { continue };
-        if let Ok(Some((from, message))) = endpoints[usize::from(to)].receive(now, &datagram, &mut wire) {
+        // Some come from a forged address.
+        let source = address(if choice.is_multiple_of(3) { 2 + side } else { usize::from(1 - to) });
+        if let Ok(Some((from, message))) =
+            endpoints[usize::from(to)].receive(now, source, &datagram, &mut wire)
+        {
             assert!(from != to && undelivered.remove(&(from, message.to_vec())), "forged or replayed");
             delivered = true;
         }

@@ -72,7 +72,7 @@ enum Command {
     Fleet(fleet::Options),
     /// One validator of a plan, with the lab's hooks
     #[command(hide = true)]
-    Validator { plan: PathBuf, id: u16, inside: PathBuf },
+    Validator { plan: PathBuf, id: u16, inside: PathBuf, starts: usize },
 }
 
 /// Whether all went well.
@@ -91,7 +91,9 @@ fn execute(command: Command) -> Result<bool> {
         Command::Suite(options) => return suite::run(&options),
         Command::Check { dir } => return check(&dir),
         Command::Fleet(options) => return fleet::take_part(&options),
-        Command::Validator { plan, id, inside } => cluster::run_validator(&plan, id, &inside)?,
+        Command::Validator { plan, id, inside, starts } => {
+            cluster::run_validator(&plan, id, &inside, starts)?
+        }
     }
     Ok(true)
 }

@@ -3,7 +3,9 @@
 use std::{io, net::SocketAddr};
 
 use curve25519_dalek::MontgomeryPoint;
-use tidewater_chain::MAX_VALIDATORS;
+use tidewater_chain::{MAX_VALIDATORS, Stake};
+
+use crate::Versions;
 
 /// The X25519 public key that goes into genesis for this secret.
 pub fn link_public_key(secret: &[u8; 32]) -> [u8; 32] {
@@ -11,12 +13,16 @@ pub fn link_public_key(secret: &[u8; 32]) -> [u8; 32] {
 }
 
 /// A validator, as genesis describes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
     /// Its X25519 link key.
     pub key: [u8; 32],
-    /// Where everything for it is sent, wherever its own datagrams come from.
-    pub address: SocketAddr,
+    /// What its word on our own address weighs.
+    pub stake: Stake,
+    /// Where to look for it, best first. A name may resolve to several addresses, or to none.
+    pub addresses: Vec<SocketAddr>,
+    /// Whether our operator gave those. A peer's are then left only if they do not answer, and our own is what we tell peers.
+    pub is_pinned: bool,
 }
 
 /// What one validator needs to reach the others. Not `Debug`, so that the secret stays out of logs.
@@ -28,6 +34,8 @@ pub struct Config {
     pub secret: [u8; 32],
     /// The chain's id. Validators that disagree on it never link.
     pub prologue: [u8; 32],
+    /// The protocol versions to speak.
+    pub versions: Versions,
     /// Every validator, ourselves included.
     pub peers: Vec<Peer>,
 }
@@ -38,6 +46,9 @@ impl Config {
         let problem = match self.peers.get(usize::from(me)) {
             _ if count > MAX_VALIDATORS => {
                 format!("genesis lists {count} validators; the limit is {MAX_VALIDATORS}")
+            }
+            _ if !self.versions.are_built() => {
+                format!("this build speaks link protocol {}, and not {}", Versions::BUILT, self.versions)
             }
             None => format!("there is no validator {me}: genesis lists only {count}"),
             Some(peer) if peer.key != link_public_key(&self.secret) => {

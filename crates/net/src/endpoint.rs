@@ -1,40 +1,83 @@
 //! All of one validator's links, free of sockets and clocks: datagrams and the time go in, datagrams
 //! come out. Tests and fuzzers drive this directly.
 
-use std::{io, time::Duration};
+use std::{collections::BTreeMap, io, net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use rand::distr::{Distribution, weighted::WeightedIndex};
+use tidewater_chain::Stake;
 
 use crate::{
-    Config, DropReason, MAX_MESSAGE_BYTES,
-    link::{Link, Step},
-    packet::parse_prefix,
+    Cause, Config, DropReason, MAX_MESSAGE_BYTES, Trouble, Versions,
+    handshake::Hello,
+    link::{Link, Received, Step},
+    mirror::Mirror,
+    packet::{Kind, OVERHEAD_BYTES, parse_prefix},
+    timers::Budget,
+    trouble::Refusal,
 };
 
-/// How often retry timers are looked at, while any link has one.
+/// How often retry timers are looked at, while any link has one, and how often links are looked at for silence.
 const TICK: Duration = Duration::from_millis(25);
+const SETTLED_TICK: Duration = Duration::from_secs(1);
 /// New hellos are made a few at a time, so that votes for peers already linked get out in between.
 const HELLOS_PER_POLL: usize = 16;
 const HELLO_PAUSE: Duration = Duration::from_millis(1);
+/// How many validators are drawn, at most, to find one that can pass on an introduction.
+const GO_BETWEEN_DRAWS: usize = 16;
 
-/// Handshake datagrams to send, each with the index of the peer that it is for.
-pub type Outbox = Vec<(u16, Vec<u8>)>;
+/// A datagram that opens, checks or refuses a link.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outgoing {
+    /// Whom it is for. For a stranger, that is our own index.
+    pub peer: u16,
+    /// Where it goes.
+    pub to: SocketAddr,
+    /// Its bytes.
+    pub datagram: Vec<u8>,
+}
 
-/// One validator's end of every link. Each link has its own lock, so sending and receiving run in parallel.
+/// Datagrams to send.
+pub type Outbox = Vec<Outgoing>;
+
+/// How the links stand.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Survey {
+    /// The protocol versions that we speak.
+    pub spoken: Versions,
+    /// Where our peers reach us, if enough of them agree.
+    pub own_addresses: Vec<SocketAddr>,
+    /// For each protocol version, the peers whose links use it and are not in trouble.
+    pub versions: BTreeMap<u16, Vec<u16>>,
+    /// The peers that cannot be reached.
+    pub troubles: Vec<Trouble>,
+}
+
+/// One validator's end of every link. Each link has its own lock, so sending and receiving run in parallel, and nobody holds two.
 /// `now` is the time since the endpoint was made.
 pub struct Endpoint {
     config: Config,
     links: Vec<Mutex<Link>>,
+    mirror: Mutex<Mirror>,
+    by_stake: WeightedIndex<Stake>,
+    refusals: Mutex<Budget>,
+    searches: Mutex<Budget>,
 }
 
 impl Endpoint {
     /// Fails if the configuration contradicts itself.
     pub fn new(config: Config) -> io::Result<Self> {
         config.check()?;
-        let links =
-            (0..config.peers.len() as u16).map(|peer| Mutex::new(Link::new(config.me, peer))).collect();
-        Ok(Self { config, links })
+        Ok(Self {
+            links: (0..config.peers.len() as u16).map(|peer| Mutex::new(Link::new(&config, peer))).collect(),
+            mirror: Mutex::new(Mirror::new(&config)),
+            by_stake: WeightedIndex::new(config.peers.iter().map(|peer| peer.stake))
+                .map_err(io::Error::other)?,
+            refusals: Mutex::new(Budget::of_refusals()),
+            searches: Mutex::new(Budget::of_searches()),
+            config,
+        })
     }
 
     /// Takes any bytes at all. Returns the sender and the message, if the datagram carried one.
@@ -42,52 +85,147 @@ impl Endpoint {
     pub fn receive(
         &self,
         now: Duration,
+        source: SocketAddr,
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<Option<(u16, Bytes)>, DropReason> {
         let (kind, from) = parse_prefix(datagram).ok_or(DropReason::Malformed)?;
-        let mut step = Step { config: &self.config, now, send: &mut |answer| outbox.push((from, answer)) };
-        let message = self.link(from)?.receive(&mut step, kind, datagram)?;
-        Ok(message.map(|message| (from, message)))
+        let mut step = self.step(now, outbox);
+        let received = self.link(from).and_then(|mut link| link.receive(&mut step, source, kind, datagram));
+        match received
+            .inspect_err(|&reason| self.refuse(&mut step, source, (kind, from), datagram, reason))?
+        {
+            Received::Nothing => {}
+            Received::Message(message) => return Ok(Some((from, message))),
+            Received::Reply(introduction) => self.introduce(&mut step, from, &introduction),
+            Received::Errand(peer, datagram) => {
+                let to = self.link(peer)?.introductions_address().ok_or(DropReason::NoSession)?;
+                outbox.push(Outgoing { peer, to, datagram });
+            }
+        }
+        Ok(None)
     }
 
-    /// Appends to `out` the datagram that carries `message` to a peer.
-    pub fn seal(&self, to: u16, message: &[u8], out: &mut Vec<u8>) -> Result<(), DropReason> {
+    /// Appends to `out` the datagram that carries `message` to a peer, and says where to send it.
+    pub fn seal(&self, to: u16, message: &[u8], out: &mut Vec<u8>) -> Result<SocketAddr, DropReason> {
         if message.len() > MAX_MESSAGE_BYTES {
             return Err(DropReason::TooLong);
         }
         self.link(to)?.seal(message, out)
     }
 
-    /// Opens links and retries. Returns how long to wait before the next call: `None` once all are settled.
-    pub fn poll(&self, now: Duration, outbox: &mut Outbox) -> Option<Duration> {
-        let (mut hellos, mut settled) = (0, true);
-        // Each validator begins with its successor, so that a common start does not converge on validator 0.
-        let me = self.config.me;
-        for peer in (me + 1..self.links.len() as u16).chain(0..me) {
-            let mut link = self.links[usize::from(peer)].lock();
-            let mut step = Step { config: &self.config, now, send: &mut |due| outbox.push((peer, due)) };
+    /// Opens links, retries, and searches for lost peers. Returns how long to wait before the next call.
+    pub fn poll(&self, now: Duration, outbox: &mut Outbox) -> Duration {
+        let (mut hellos, mut settled, mut step) = (0, true, self.step(now, outbox));
+        for (peer, mut link) in self.each_link() {
             hellos += usize::from(link.poll(&mut step));
             settled &= link.is_settled();
+            if link.is_search_due(now) && self.searches.lock().try_spend(now) {
+                let introduction = link.search(&mut step);
+                drop(link);
+                self.introduce(&mut step, peer, &introduction);
+            }
             if hellos == HELLOS_PER_POLL {
-                return Some(HELLO_PAUSE);
+                return HELLO_PAUSE;
             }
         }
-        (!settled).then_some(TICK)
+        if settled { SETTLED_TICK } else { TICK }
+    }
+
+    /// Replaces what a peer's name resolves to. These addresses are tried once its present one is lost.
+    pub fn publish(&self, peer: u16, addresses: Vec<SocketAddr>) {
+        if let Ok(mut link) = self.link(peer) {
+            link.route.publish(addresses);
+        }
+    }
+
+    /// Notes that the operating system would not send to `address`.
+    pub fn on_no_route(&self, now: Duration, peer: u16, address: SocketAddr) {
+        if let Some(mut link) = self.link(peer).ok().filter(|link| link.route.is_at(address)) {
+            link.route.blame(now, Cause::NoRoute);
+        }
+    }
+
+    /// Where the peers are.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.each_link().filter_map(|(_, link)| link.route.address()).collect()
+    }
+
+    /// How the links stand.
+    pub fn survey(&self, now: Duration) -> Survey {
+        let own_addresses = self.mirror.lock().claims().into_iter().flatten().collect();
+        let mut survey = Survey {
+            spoken: self.config.versions,
+            own_addresses,
+            versions: BTreeMap::new(),
+            troubles: Vec::new(),
+        };
+        for (peer, link) in self.each_link() {
+            if let Some(cause) = link.route.trouble(now) {
+                survey.troubles.push(Trouble { peer, address: link.route.address(), cause });
+            } else if let Some(version) = link.version() {
+                survey.versions.entry(version).or_default().push(peer);
+            }
+        }
+        survey
     }
 
     /// How many peers we hold a session with. It does not say that they are alive.
     pub fn peers_linked(&self) -> usize {
-        self.links.iter().filter(|link| link.lock().is_linked()).count()
+        self.each_link().filter(|(_, link)| link.version().is_some()).count()
     }
 
     /// How many handshakes have been completed, in either role.
     pub fn handshakes(&self) -> u64 {
-        self.links.iter().map(|link| link.lock().handshakes()).sum()
+        self.each_link().map(|(_, link)| link.handshakes()).sum()
     }
 
     pub(crate) fn config(&self) -> &Config {
         &self.config
+    }
+
+    /// Tells the sender of a hello that we cannot take who we are. So too for a session that we do not hold, unless our
+    /// own hellos go there.
+    fn refuse(
+        &self,
+        step: &mut Step,
+        to: SocketAddr,
+        prefix: (Kind, u16),
+        refused: &[u8],
+        reason: DropReason,
+    ) {
+        use DropReason::{Forged, UnknownPeer, UnknownSession, WrongVersion};
+        let ((kind, from), me) = (prefix, self.config.me);
+        let taken_for = match (kind, reason) {
+            (Kind::Hello, Forged | UnknownPeer | WrongVersion) => Hello::recipient(refused),
+            (_, UnknownSession) if refused.len() >= OVERHEAD_BYTES => {
+                self.link(from).is_ok_and(|link| !link.route.is_at(to)).then_some(me)
+            }
+            _ => None,
+        };
+        if let Some(taken_for) = taken_for.filter(|_| self.refusals.lock().try_spend(step.now)) {
+            let datagram = Refusal::datagram(&self.config, taken_for, refused);
+            step.outbox.push(Outgoing { peer: if reason == UnknownPeer { me } else { from }, to, datagram });
+        }
+    }
+
+    /// The go-between is drawn by stake, so it is most likely honest. One that is not can only lose the introduction.
+    fn introduce(&self, step: &mut Step, to: u16, introduction: &[u8]) {
+        let drawn = (0..GO_BETWEEN_DRAWS).map(|_| self.by_stake.sample(&mut rand::rng()) as u16);
+        let mut links = drawn.filter(|&peer| peer != to).filter_map(|peer| self.link(peer).ok());
+        links.any(|mut link| link.entrust(step, to, introduction));
+    }
+
+    fn step<'a>(&'a self, now: Duration, outbox: &'a mut Outbox) -> Step<'a> {
+        Step { config: &self.config, mirror: &self.mirror, now, outbox }
+    }
+
+    /// Each validator begins with its successor, so that a common start does not converge on validator 0.
+    fn each_link(&self) -> impl Iterator<Item = (u16, MutexGuard<'_, Link>)> {
+        let me = self.config.me;
+        (me + 1..self.links.len() as u16)
+            .chain(0..me)
+            .map(|peer| (peer, self.links[usize::from(peer)].lock()))
     }
 
     fn link(&self, peer: u16) -> Result<MutexGuard<'_, Link>, DropReason> {

@@ -3,12 +3,13 @@
 //! A handshake costs a third of a millisecond of curve arithmetic. So each handshake datagram ends in a
 //! stamp: a keyed hash that only the two validators can make. A stranger costs us one short hash.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::MontgomeryPoint;
 use snow::{Builder, HandshakeState};
 
 use crate::{
-    Config, DropReason,
-    packet::{Kind, PREFIX_BYTES},
+    Config, DropReason, Versions,
+    packet::{Kind, PREFIX_BYTES, decode, encode},
     session::Session,
 };
 
@@ -21,10 +22,33 @@ pub(crate) type NoiseMessage = [u8; 48];
 /// What a responder asks to have echoed, as proof that a hello is new.
 pub(crate) type Nonce = [u8; 16];
 
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hello {
+    pub(crate) noise: NoiseMessage,
+    pub(crate) echo: Nonce,
+    /// Whom it is for, so that even a validator of another chain can say which hello it refuses.
+    pub(crate) to: u16,
+    pub(crate) versions: Versions,
+}
+
+impl Hello {
+    /// Whom a datagram is for, if it has the shape of a hello.
+    pub(crate) fn recipient(datagram: &[u8]) -> Option<u16> {
+        let (hello, _): (Self, [u8; STAMP_BYTES]) = decode(datagram.get(PREFIX_BYTES..)?).ok()?;
+        Some(hello.to)
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Welcome {
+    pub(crate) noise: NoiseMessage,
+    pub(crate) versions: Versions,
+}
+
 /// Ourselves and one peer.
 pub(crate) struct Pair {
     me: u16,
-    peer: u16,
+    pub(crate) peer: u16,
     /// Derived at first use, so that starting does not wait for a multiplication per peer.
     stamp_key: Option<[u8; 32]>,
 }
@@ -57,40 +81,47 @@ impl Pair {
         &self,
         config: &Config,
         hello: &NoiseMessage,
+        version: u16,
     ) -> Option<(Box<Session>, NoiseMessage)> {
         let mut state = self.noise(config).ok()?.build_responder().ok()?;
         state.read_message(hello, &mut []).ok()?;
         let welcome = write(&mut state)?;
-        Some((Session::new(self.me, state)?, welcome))
+        Some((Session::new(self.me, state, version)?, welcome))
     }
 
     pub(crate) fn finish(
         &self,
         mut initiation: Box<Initiation>,
         welcome: &NoiseMessage,
+        version: u16,
     ) -> Option<Box<Session>> {
         initiation.state.read_message(welcome, &mut []).ok()?;
-        Session::new(self.me, initiation.state)
+        Session::new(self.me, initiation.state, version)
     }
 
     /// A whole handshake datagram. `answers` is the hello that it answers, if any: stamped, but not sent.
-    pub(crate) fn stamp(&mut self, config: &Config, kind: Kind, body: &[u8], answers: &[u8]) -> Vec<u8> {
-        let mut datagram = [&kind.prefix(self.me), body].concat();
+    pub(crate) fn stamp(
+        &mut self,
+        config: &Config,
+        kind: Kind,
+        body: &impl BorshSerialize,
+        answers: &[u8],
+    ) -> Vec<u8> {
+        let mut datagram = [&kind.prefix(self.me)[..], &encode(body)].concat();
         let stamp = self.hash(config, self.peer, &datagram, answers);
         datagram.extend_from_slice(&stamp);
         datagram
     }
 
     /// The body of a handshake datagram, if the peer stamped it for us.
-    pub(crate) fn unstamp<const BODY_BYTES: usize>(
+    pub(crate) fn unstamp<T: BorshDeserialize>(
         &mut self,
         config: &Config,
         datagram: &[u8],
         answers: &[u8],
-    ) -> Result<[u8; BODY_BYTES], DropReason> {
+    ) -> Result<T, DropReason> {
         let (stamped, stamp) = datagram.split_last_chunk::<STAMP_BYTES>().ok_or(DropReason::Malformed)?;
-        let body = stamped.get(PREFIX_BYTES..).and_then(|body| body.try_into().ok());
-        let body = body.ok_or(DropReason::Malformed)?;
+        let body = decode(stamped.get(PREFIX_BYTES..).ok_or(DropReason::Malformed)?)?;
         let expected = self.hash(config, self.me, stamped, answers);
         constant_time_eq::constant_time_eq_16(stamp, &expected).then_some(body).ok_or(DropReason::Forged)
     }

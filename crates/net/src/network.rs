@@ -2,6 +2,7 @@
 
 use std::{
     io, mem,
+    net::SocketAddr,
     num::NonZeroU32,
     sync::{
         Arc,
@@ -12,11 +13,13 @@ use std::{
 };
 
 use bytes::Bytes;
+use nix::errno::Errno;
 use parking_lot::{Condvar, Mutex};
 
 use crate::moderator::Moderator;
 use crate::{
-    Config, DropReason, Endpoint, MAX_MESSAGE_BYTES, Outbox, Priority, Recipients, Stats, Traffic, Wire,
+    Config, DropReason, Endpoint, MAX_MESSAGE_BYTES, Outbox, Outgoing, Priority, Recipients, Stats, Survey,
+    Traffic, Wire,
     packet::{OVERHEAD_BYTES, parse_prefix},
     queue::{Run, SendQueue},
 };
@@ -28,6 +31,9 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(1);
 
 /// Strangers can cause the warning of a rival session, so they must not fill the log with it.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// How often the wire is told where the peers are.
+const PREFER_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A validator's links to all the others. Dropping it stops its threads, and discards what is queued.
 pub struct Network {
@@ -115,6 +121,16 @@ impl Network {
         stats
     }
 
+    /// How the links stand. This visits every link too.
+    pub fn survey(&self) -> Survey {
+        self.shared.endpoint.survey(self.shared.started.elapsed())
+    }
+
+    /// Replaces what a peer's name resolves to. These addresses are tried once its present one is lost.
+    pub fn publish(&self, peer: u16, addresses: Vec<SocketAddr>) {
+        self.shared.endpoint.publish(peer, addresses);
+    }
+
     fn spawn(&mut self, name: &str, work: impl FnOnce(&Shared) + Send + 'static) -> io::Result<()> {
         let shared = self.shared.clone();
         self.threads.push(thread::Builder::new().name(name.into()).spawn(move || work(&shared))?);
@@ -143,10 +159,10 @@ impl Shared {
         let mut moderator = Moderator::new(self.endpoint.config().peers.len());
         while !self.stopping.load(Ordering::Relaxed) {
             let (mut now, mut datagrams, mut bytes) = (None, 0, 0);
-            let outcome = self.wire.receive(&mut |datagram| {
+            let outcome = self.wire.receive(&mut |source, datagram| {
                 (datagrams, bytes) = (datagrams + 1, bytes + datagram.len());
                 let now = *now.get_or_insert_with(|| self.started.elapsed());
-                match self.endpoint.receive(now, datagram, &mut outbox) {
+                match self.endpoint.receive(now, source, datagram, &mut outbox) {
                     Ok(message) => batch.extend(message),
                     Err(reason) => {
                         self.count_drops(reason, 1);
@@ -176,15 +192,19 @@ impl Shared {
 
     fn send_until_stopped(&self) {
         let (mut buffer, mut outbox) = (Vec::new(), Outbox::new());
+        let mut prefer_at = Duration::ZERO;
         while let Some(task) = self.next_task() {
             match task {
                 Task::Send(run) if run.to == self.endpoint.config().me => {}
                 Task::Send(run) => self.send_run(&run, &mut buffer),
                 Task::Poll => {
-                    let wait = self.endpoint.poll(self.started.elapsed(), &mut outbox);
+                    let now = self.started.elapsed();
+                    let wait = self.endpoint.poll(now, &mut outbox);
                     self.send_handshakes(&mut outbox);
-                    if let Some(wait) = wait {
-                        self.poll_within(wait);
+                    self.poll_within(wait);
+                    if now >= prefer_at {
+                        prefer_at = now + PREFER_INTERVAL;
+                        self.wire.prefer(self.endpoint.addresses());
                     }
                 }
             }
@@ -222,39 +242,56 @@ impl Shared {
     fn send_run(&self, run: &Run, buffer: &mut Vec<u8>) {
         let messages = run.messages();
         buffer.clear();
-        if let Err(reason) =
-            messages.iter().try_for_each(|message| self.endpoint.seal(run.to, message, buffer))
-        {
-            return self.count_drops(reason, messages.len());
+        let sealed = messages
+            .iter()
+            .try_fold(None, |_, message| self.endpoint.seal(run.to, message, buffer).map(Some));
+        match sealed {
+            Ok(None) => {}
+            Ok(Some(address)) => {
+                let segment_bytes = messages[0].len() + OVERHEAD_BYTES;
+                self.transmit(run.to, address, buffer, segment_bytes, |it| {
+                    &mut it.sent[run.priority as usize]
+                });
+            }
+            Err(reason) => self.count_drops(reason, messages.len()),
         }
-        let segment_bytes = messages[0].len() + OVERHEAD_BYTES;
-        self.transmit(run.to, buffer, segment_bytes, |stats| &mut stats.sent[run.priority as usize]);
     }
 
     fn send_handshakes(&self, outbox: &mut Outbox) {
-        for (peer, datagram) in outbox.drain(..) {
-            self.transmit(peer, &datagram, datagram.len(), |stats| &mut stats.sent_handshake);
+        for Outgoing { peer, to, datagram } in outbox.drain(..) {
+            self.transmit(peer, to, &datagram, datagram.len(), |stats| &mut stats.sent_handshake);
         }
     }
 
     fn transmit(
         &self,
         to: u16,
+        address: SocketAddr,
         run: &[u8],
         segment_bytes: usize,
         tally: impl Fn(&mut Stats) -> &mut Traffic,
     ) {
-        let address = self.endpoint.config().peers[usize::from(to)].address;
         let datagrams = run.len().div_ceil(segment_bytes);
         match self.wire.send(to, address, run, segment_bytes) {
             Ok(()) => tally(&mut self.stats.lock()).add(datagrams, run.len()),
-            Err(_) => self.count_drops(DropReason::SocketError, datagrams),
+            Err(error) => {
+                self.count_drops(DropReason::SocketError, datagrams);
+                if means_no_route(&error) {
+                    self.endpoint.on_no_route(self.started.elapsed(), to, address);
+                }
+            }
         }
     }
 
     fn count_drops(&self, reason: DropReason, datagrams: usize) {
         self.stats.lock().count_drops(reason, datagrams);
     }
+}
+
+fn means_no_route(error: &io::Error) -> bool {
+    use Errno::{EADDRNOTAVAIL, EAFNOSUPPORT, EHOSTUNREACH, EINVAL, ENETUNREACH};
+    let errno = error.raw_os_error().map(Errno::from_raw);
+    matches!(errno, Some(EADDRNOTAVAIL | EAFNOSUPPORT | EHOSTUNREACH | EINVAL | ENETUNREACH))
 }
 
 fn warn_of_rival(datagram: &[u8]) {

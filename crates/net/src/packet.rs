@@ -1,9 +1,14 @@
 //! What all datagrams share: a kind, then the index of the validator that claims to have sent it.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::MAX_MESSAGE_BYTES;
+
+use crate::DropReason;
 
 /// The longest UDP payload.
 pub const MAX_DATAGRAM_BYTES: usize = MAX_MESSAGE_BYTES + OVERHEAD_BYTES;
+// It fits an MTU of 1,500 with the headers of IPv6 and UDP.
+const _: () = assert!(40 + 8 + MAX_DATAGRAM_BYTES <= 1500);
 
 pub(crate) const PREFIX_BYTES: usize = 3;
 /// The prefix, a session id and a counter.
@@ -25,6 +30,12 @@ pub(crate) enum Kind {
     Ack = 5,
     /// A message.
     Data = 6,
+    /// "I cannot take that hello", or "I do not hold that session".
+    Refusal = 7,
+    /// "Pass this introduction on."
+    Errand = 8,
+    /// Where a validator is, for one that cannot reach it.
+    Introduction = 9,
 }
 
 impl Kind {
@@ -34,11 +45,19 @@ impl Kind {
     }
 }
 
+pub(crate) fn encode(body: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(body).expect("writing to memory cannot fail")
+}
+
+pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T, DropReason> {
+    borsh::from_slice(body).map_err(|_| DropReason::Malformed)
+}
+
 /// The kind and the claimed sender. Nothing is authenticated yet.
 pub(crate) fn parse_prefix(datagram: &[u8]) -> Option<(Kind, u16)> {
     use Kind::*;
     let &[kind, low, high] = datagram.first_chunk()?;
-    let kind =
-        [Hello, Welcome, Challenge, Probe, Ack, Data].into_iter().find(|known| *known as u8 == kind)?;
+    let kind = *[Hello, Welcome, Challenge, Probe, Ack, Data, Refusal, Errand, Introduction]
+        .get(usize::from(kind).checked_sub(1)?)?;
     (datagram.len() <= MAX_DATAGRAM_BYTES).then_some((kind, u16::from_le_bytes([low, high])))
 }

@@ -12,6 +12,8 @@ pub(crate) struct Session {
     /// The same at both ends. A stranger who cannot see the traffic cannot even make us try a decryption.
     id: [u8; 4],
     me: u16,
+    /// The protocol version that the two ends agreed on.
+    pub(crate) version: u16,
     keys: StatelessTransportState,
     next_counter: u64,
     window: ReplayWindow,
@@ -24,10 +26,10 @@ pub(crate) struct Opened<'a> {
 }
 
 impl Session {
-    pub(crate) fn new(me: u16, finished: HandshakeState) -> Option<Box<Self>> {
+    pub(crate) fn new(me: u16, finished: HandshakeState, version: u16) -> Option<Box<Self>> {
         let id = *finished.get_handshake_hash().first_chunk()?;
         let keys = finished.into_stateless_transport_mode().ok()?;
-        Some(Box::new(Self { id, me, keys, next_counter: 0, window: ReplayWindow::new() }))
+        Some(Box::new(Self { id, me, version, keys, next_counter: 0, window: ReplayWindow::new() }))
     }
 
     pub(crate) fn next_counter(&self) -> u64 {
@@ -50,6 +52,12 @@ impl Session {
             .write_message_with_additional_data(self.next_counter, header, body, sealed)
             .expect("the body is short, and a 64-bit counter outlasts the machine");
         self.next_counter += 1;
+    }
+
+    pub(crate) fn sealed(&mut self, kind: Kind, body: &[u8]) -> Vec<u8> {
+        let mut datagram = Vec::new();
+        self.seal(kind, body, &mut datagram);
+        datagram
     }
 
     pub(crate) fn open<'a>(&mut self, datagram: &[u8], out: &'a mut [u8]) -> Result<Opened<'a>, DropReason> {

@@ -9,7 +9,11 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::SockRef;
+
+use crate::family::{canonical, socket_for};
+#[cfg(target_os = "linux")]
+use crate::steering::steer;
 
 const MAX_LOUD: usize = 16;
 pub(crate) const MAX_SIDINGS: usize = MAX_LOUD + 1;
@@ -26,7 +30,7 @@ const FLOOD_DATAGRAMS: usize = 10_000;
 #[derive(Default)]
 pub(crate) struct Sidings {
     /// The validators' addresses.
-    pub(crate) known: Vec<SocketAddr>,
+    known: Vec<SocketAddr>,
     strangers: Option<UdpSocket>,
     /// Each with the time of its last full turn.
     loud: Vec<(UdpSocket, Instant)>,
@@ -38,6 +42,14 @@ pub(crate) struct Sidings {
 impl Sidings {
     pub(crate) fn sockets(&self) -> impl Iterator<Item = &UdpSocket> {
         self.loud.iter().map(|(socket, _)| socket).chain(&self.strangers)
+    }
+
+    /// Takes the validators' present addresses. Until the kernel has them, one that has moved is read with the strangers.
+    pub(crate) fn prefer(&mut self, main: &UdpSocket, known: Vec<SocketAddr>) {
+        if self.strangers.is_some() && known != self.known {
+            let _ = steer(main, &known);
+        }
+        self.known = known;
     }
 
     pub(crate) fn on_main_emptied(&mut self) {
@@ -56,7 +68,7 @@ impl Sidings {
         if self.sockets().next().is_none() {
             self.strangers = open_for_strangers(main, &self.known).ok();
         }
-        let is_new = |from| self.sockets().all(|socket| socket.peer_addr().ok() != Some(from));
+        let is_new = |from| self.sockets().all(|socket| socket.peer_addr().ok().map(canonical) != Some(from));
         let loud = self.backlog.iter().filter(|&(&from, &sent)| sent >= FLOOD_DATAGRAMS / 8 && is_new(from));
         let sockets =
             loud.take(MAX_LOUD - self.loud.len()).filter_map(|(&from, _)| open_for(main, from).ok());
@@ -66,9 +78,11 @@ impl Sidings {
     }
 
     /// Gives each siding its turn.
-    pub(crate) fn receive(&mut self, buffer: &mut [u8], each: &mut dyn FnMut(&[u8])) {
+    pub(crate) fn receive(&mut self, buffer: &mut [u8], each: &mut dyn FnMut(SocketAddr, &[u8])) {
         let mut fills_turn = |socket: &UdpSocket| {
-            (0..TURN_DATAGRAMS).all(|_| socket.recv(buffer).map(|bytes| each(&buffer[..bytes])).is_ok())
+            (0..TURN_DATAGRAMS).all(|_| {
+                socket.recv_from(buffer).map(|(bytes, from)| each(canonical(from), &buffer[..bytes])).is_ok()
+            })
         };
         if let Some(socket) = &self.strangers {
             fills_turn(socket);
@@ -86,7 +100,7 @@ fn open(main: &UdpSocket) -> io::Result<UdpSocket> {
     let address = main.local_addr()?;
     // The main socket was bound without this, as a second validator's would be, which therefore still fails.
     SockRef::from(main).set_reuse_port(true)?;
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    let socket = socket_for(address)?;
     socket.set_reuse_port(true)?;
     socket.set_nonblocking(true)?;
     socket.set_recv_buffer_size(SIDING_BUFFER_BYTES)?;
@@ -100,18 +114,17 @@ fn open_for(main: &UdpSocket, from: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket)
 }
 
-#[cfg(target_os = "linux")]
 fn open_for_strangers(main: &UdpSocket, known: &[SocketAddr]) -> io::Result<UdpSocket> {
-    if known.is_empty() || !known.iter().all(SocketAddr::is_ipv4) {
+    if known.is_empty() {
         return Err(io::ErrorKind::Unsupported.into());
     }
     let socket = open(main)?;
-    crate::steering::steer(main, known)?;
+    steer(main, known)?;
     Ok(socket)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn open_for_strangers(_: &UdpSocket, _: &[SocketAddr]) -> io::Result<UdpSocket> {
+fn steer(_: &UdpSocket, _: &[SocketAddr]) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
@@ -121,9 +134,23 @@ mod tests {
 
     #[test]
     fn a_flooder_and_strangers_are_moved_aside_and_still_heard() {
-        let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
-        let [main, flooder, peer] = [(); 3].map(|()| bind());
+        move_aside("127.0.0.1:0", "127.0.0.1:0");
+    }
+
+    #[test]
+    fn so_they_are_in_either_family_on_a_socket_of_both() {
+        if UdpSocket::bind("[::1]:0").is_err() {
+            return eprintln!("skipped: this machine has no IPv6");
+        }
+        move_aside("[::]:0", "127.0.0.1:0");
+        move_aside("[::]:0", "[::1]:0");
+    }
+
+    fn move_aside(ours: &str, theirs: &str) {
+        let bind = || UdpSocket::bind(theirs).unwrap();
+        let (main, flooder, peer) = (UdpSocket::bind(ours).unwrap(), bind(), bind());
         let [address, flooders, peers] = [&main, &flooder, &peer].map(|socket| socket.local_addr().unwrap());
+        let address = SocketAddr::new(peers.ip(), address.port());
         let mut known: Vec<_> = (1..1200).map(|port| SocketAddr::from(([192, 0, 2, 1], port))).collect();
         known.insert(600, peers);
         known.push(flooders);
@@ -143,8 +170,13 @@ mod tests {
         for _ in 0..8 {
             assert_eq!((main.recv(&mut buffer).unwrap(), buffer[0]), (1, b'p'));
         }
-        sidings.receive(&mut buffer, &mut |datagram| aside.extend_from_slice(datagram));
+        sidings.receive(&mut buffer, &mut |_, datagram| aside.extend_from_slice(datagram));
         aside.sort_unstable();
         assert_eq!(aside, b"fssssssss");
+
+        let moved = bind();
+        sidings.prefer(&main, vec![moved.local_addr().unwrap()]);
+        moved.send_to(b"m", address).unwrap();
+        assert_eq!((main.recv(&mut buffer).unwrap(), buffer[0]), (1, b'm'));
     }
 }

@@ -20,8 +20,12 @@ pub enum DropReason {
     Replayed,
     /// Received an answer while no hello of ours was waiting.
     Unsolicited,
-    /// Received from a peer that shakes hands too often.
+    /// Received from a peer that shakes hands, or sends errands, too often.
     HandshakeLimit,
+    /// Received from a peer with which we share no protocol version, or of a kind that the link's version lacks.
+    WrongVersion,
+    /// Received on a new session from another address than the peer's, which may yet answer.
+    Elsewhere,
     /// Not sent: longer than [`crate::MAX_MESSAGE_BYTES`].
     TooLong,
     /// Not sent: its priority's queue was full.
@@ -34,7 +38,7 @@ pub enum DropReason {
 
 impl DropReason {
     /// Every reason, with its name as a metric's label.
-    const LABELS: [(Self, &'static str); 12] = [
+    const LABELS: [(Self, &'static str); 14] = [
         (Self::Malformed, "malformed"),
         (Self::UnknownPeer, "unknown_peer"),
         (Self::UnknownSession, "unknown_session"),
@@ -43,6 +47,8 @@ impl DropReason {
         (Self::Replayed, "replayed"),
         (Self::Unsolicited, "unsolicited"),
         (Self::HandshakeLimit, "handshake_limit"),
+        (Self::WrongVersion, "wrong_version"),
+        (Self::Elsewhere, "elsewhere"),
         (Self::TooLong, "too_long"),
         (Self::QueueFull, "queue_full"),
         (Self::NoSession, "no_session"),

@@ -4,14 +4,19 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 
 use nix::libc::{
-    BPF_ABS, BPF_ALU, BPF_H, BPF_JA, BPF_JEQ, BPF_JMP, BPF_LD, BPF_MISC, BPF_MUL, BPF_RET, BPF_TAX, BPF_W,
-    BPF_X, BPF_XOR, SKF_NET_OFF, sock_filter, sock_fprog,
+    BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_JA, BPF_JEQ, BPF_JMP, BPF_LD, BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH,
+    BPF_TAX, BPF_W, BPF_X, BPF_XOR, SKF_NET_OFF, sock_filter, sock_fprog,
 };
 use nix::sys::socket::{setsockopt, sockopt};
 
-/// Where the source is, from the start of an IPv4 header without options. A datagram with options is a stranger's.
-const SOURCE_ADDRESS: i32 = 12;
-const SOURCE_PORT: i32 = 20;
+/// Where the source is, from the start of an IP header without options or extensions. A datagram with those is a stranger's.
+const IPV4_SOURCE: Source = Source { address_words: &[12], port: 20 };
+const IPV6_SOURCE: Source = Source { address_words: &[8, 12, 16, 20], port: 40 };
+
+struct Source {
+    address_words: &'static [i32],
+    port: i32,
+}
 
 /// Spreads a port over 32 bits, so that it and the address make one key.
 const SPREAD: u32 = 0x9e37_79b1;
@@ -23,17 +28,18 @@ const KEYS_PER_RUN: usize = 255;
 const FIRST_SOCKET: u32 = 0;
 const SECOND_SOCKET: u32 = 1;
 
-/// From now on `first` gets only what comes from the IPv4 addresses among `known`.
+/// From now on `first` gets only what comes from the addresses among `known`.
 pub(crate) fn steer(first: &UdpSocket, known: &[SocketAddr]) -> io::Result<()> {
-    let step = |code: u32, k| sock_filter { code: code as u16, jt: 0, jf: 0, k };
+    let (ipv4, ipv6) = (load_key(IPV4_SOURCE), load_key(IPV6_SOURCE));
     let mut program = vec![
-        step(BPF_LD | BPF_H | BPF_ABS, (SKF_NET_OFF + SOURCE_PORT) as u32),
-        step(BPF_ALU | BPF_MUL, SPREAD),
-        step(BPF_MISC | BPF_TAX, 0),
-        step(BPF_LD | BPF_W | BPF_ABS, (SKF_NET_OFF + SOURCE_ADDRESS) as u32),
-        step(BPF_ALU | BPF_XOR | BPF_X, 0),
+        step(BPF_LD | BPF_B | BPF_ABS, SKF_NET_OFF as u32),
+        step(BPF_ALU | BPF_RSH, 4),
+        sock_filter { jt: ipv4.len() as u8 + 1, ..step(BPF_JMP | BPF_JEQ, 6) },
     ];
-    let keys: Vec<_> = known.iter().filter_map(key).collect();
+    program.extend(ipv4);
+    program.push(step(BPF_JMP | BPF_JA, ipv6.len() as u32));
+    program.extend(ipv6);
+    let keys: Vec<_> = known.iter().map(key).collect();
     for run in keys.chunks(KEYS_PER_RUN) {
         let matches = run.iter().zip((1..=run.len() as u8).rev());
         program.extend(matches.map(|(&key, jt)| sock_filter { jt, ..step(BPF_JMP | BPF_JEQ, key) }));
@@ -44,7 +50,31 @@ pub(crate) fn steer(first: &UdpSocket, known: &[SocketAddr]) -> io::Result<()> {
     Ok(setsockopt(first, sockopt::AttachReusePortCbpf, &program)?)
 }
 
-fn key(address: &SocketAddr) -> Option<u32> {
-    let SocketAddr::V4(address) = address else { return None };
-    Some(address.ip().to_bits() ^ u32::from(address.port()).wrapping_mul(SPREAD))
+fn step(code: u32, k: u32) -> sock_filter {
+    sock_filter { code: code as u16, jt: 0, jf: 0, k }
+}
+
+/// The steps that work out [`key`] for a datagram's source.
+fn load_key(source: Source) -> Vec<sock_filter> {
+    let mut steps = vec![step(BPF_LD | BPF_H | BPF_ABS, (SKF_NET_OFF + source.port) as u32)];
+    for word in source.address_words {
+        steps.extend([
+            step(BPF_ALU | BPF_MUL, SPREAD),
+            step(BPF_MISC | BPF_TAX, 0),
+            step(BPF_LD | BPF_W | BPF_ABS, (SKF_NET_OFF + word) as u32),
+            step(BPF_ALU | BPF_XOR | BPF_X, 0),
+        ]);
+    }
+    steps
+}
+
+fn key(address: &SocketAddr) -> u32 {
+    let fold = |octets: &[u8]| {
+        let words = octets.as_chunks().0.iter().map(|&word| u32::from_be_bytes(word));
+        words.fold(u32::from(address.port()), |key, word| key.wrapping_mul(SPREAD) ^ word)
+    };
+    match address {
+        SocketAddr::V4(address) => fold(&address.ip().octets()),
+        SocketAddr::V6(address) => fold(&address.ip().octets()),
+    }
 }

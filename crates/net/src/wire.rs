@@ -3,7 +3,7 @@
 use std::{
     array::from_fn,
     io::{self, IoSliceMut, PipeReader, PipeWriter},
-    net::{SocketAddr, UdpSocket},
+    net::{IpAddr, SocketAddr, UdpSocket},
     os::fd::AsFd,
 };
 
@@ -15,6 +15,7 @@ use nix::{
 use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 
+use crate::family::{canonical, socket_for};
 use crate::sidings::{MAX_SIDINGS, Sidings};
 
 /// Holds a whole block's pieces, should the receiving thread be kept off its core for a slot.
@@ -34,8 +35,11 @@ pub trait Wire: Send + Sync {
     /// Both of the network's threads call this, so it must not block for long.
     fn send(&self, peer: u16, address: SocketAddr, run: &[u8], segment_bytes: usize) -> io::Result<()>;
 
-    /// Waits for datagrams, and hands a bounded batch of them to `each`, one by one. It may hand over none.
-    fn receive(&self, each: &mut dyn FnMut(&[u8])) -> io::Result<()>;
+    /// Waits for datagrams, and hands a bounded batch of them to `each`, one by one with their sources. It may hand over none.
+    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &[u8])) -> io::Result<()>;
+
+    /// Names the validators' addresses, so that in a flood their datagrams can be kept apart from strangers'.
+    fn prefer(&self, addresses: Vec<SocketAddr>);
 
     /// Makes `receive` stop waiting, now and from now on.
     fn close(&self);
@@ -44,7 +48,10 @@ pub trait Wire: Send + Sync {
 /// A UDP socket, with segmentation offload and batched receives where the kernel has them.
 pub struct UdpWire {
     socket: UdpSocket,
+    is_ipv6: bool,
     state: UdpSocketState,
+    /// Addresses that the receiving thread has yet to tell its sidings of.
+    preferred: Mutex<Option<Vec<SocketAddr>>>,
     /// The receiving thread's buffers, and its other sockets.
     receiving: Mutex<([Vec<u8>; BATCH], Sidings)>,
     /// Becomes readable when `open` is dropped.
@@ -53,20 +60,16 @@ pub struct UdpWire {
 }
 
 impl UdpWire {
-    /// Binds the socket, and makes its buffers as large as we need or are allowed.
+    /// Binds the socket, and makes its buffers as large as we need or are allowed. On `[::]` it speaks IPv4 too.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)
+        let socket = bind_both_families(address)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot bind UDP {address}: {error}")))?;
         enlarge_buffers(&socket);
         let state = UdpSocketState::new((&socket).into())?;
         let (closed, open) = io::pipe()?;
         let receiving = Mutex::new((from_fn(|_| vec![0; MAX_RUN_BYTES]), Sidings::default()));
-        Ok(Self { socket, state, receiving, closed, open: Mutex::new(Some(open)) })
-    }
-
-    /// Names the validators' addresses, so that in a flood their datagrams can be kept apart from strangers'.
-    pub fn prefer(&self, addresses: Vec<SocketAddr>) {
-        self.receiving.lock().1.known = addresses;
+        let (is_ipv6, preferred) = (address.is_ipv6(), Mutex::default());
+        Ok(Self { socket, is_ipv6, state, preferred, receiving, closed, open: Mutex::new(Some(open)) })
     }
 
     /// The address that was bound, with the port filled in.
@@ -85,8 +88,17 @@ impl UdpWire {
         contents: &[u8],
         segment_size: Option<usize>,
     ) -> io::Result<()> {
+        let destination = match destination.ip() {
+            IpAddr::V4(ip) if self.is_ipv6 => (ip.to_ipv6_mapped(), destination.port()).into(),
+            _ => destination,
+        };
         let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-        let attempt = || self.state.try_send((&self.socket).into(), &transmit);
+        // `try_send` takes some errors to mean that the kernel cannot segment, and stops asking for good. A liar could cause
+        // those by naming a bad address, but only lone datagrams go to such a one.
+        let attempt = || match segment_size {
+            Some(_) => self.state.try_send((&self.socket).into(), &transmit),
+            None => self.socket.send_to(contents, destination).map(drop),
+        };
         match attempt() {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 self.wait([&self.socket], PollFlags::POLLOUT, SEND_PATIENCE_MS.into())?;
@@ -129,8 +141,11 @@ impl Wire for UdpWire {
         run.chunks(segment_bytes).try_for_each(|datagram| self.transmit(address, datagram, None))
     }
 
-    fn receive(&self, each: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &[u8])) -> io::Result<()> {
         let (buffers, sidings) = &mut *self.receiving.lock();
+        if let Some(known) = self.preferred.lock().take() {
+            sidings.prefer(&self.socket, known);
+        }
         self.wait(sidings.sockets().chain([&self.socket]), PollFlags::POLLIN, PollTimeout::NONE)?;
         let mut slices = buffers.each_mut().map(|buffer| IoSliceMut::new(buffer));
         let mut metas = [RecvMeta::default(); BATCH];
@@ -140,10 +155,11 @@ impl Wire for UdpWire {
         };
         for (run, meta) in slices.iter().zip(&metas).take(count) {
             let datagrams = run[..meta.len].chunks(meta.stride.max(1));
+            let source = canonical(meta.addr);
             if count == BATCH {
-                sidings.on_backlog(&self.socket, meta.addr, datagrams.len().max(1));
+                sidings.on_backlog(&self.socket, source, datagrams.len().max(1));
             }
-            datagrams.for_each(&mut *each);
+            datagrams.for_each(|datagram| each(source, datagram));
         }
         if count < BATCH {
             sidings.on_main_emptied();
@@ -152,9 +168,19 @@ impl Wire for UdpWire {
         Ok(())
     }
 
+    fn prefer(&self, addresses: Vec<SocketAddr>) {
+        *self.preferred.lock() = Some(addresses);
+    }
+
     fn close(&self) {
         self.open.lock().take();
     }
+}
+
+fn bind_both_families(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = socket_for(address)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
 }
 
 /// Best effort: small buffers cost loss in bursts, never a wrong answer.

@@ -2,7 +2,10 @@
 
 mod common;
 
-use std::time::Duration;
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    time::Duration,
+};
 
 use proptest::{prelude::*, sample::Index};
 use tidewater_net::{Config, DropReason, Endpoint, MAX_DATAGRAM_BYTES, MAX_MESSAGE_BYTES, Outbox};
@@ -13,17 +16,24 @@ const B: u16 = 1;
 const C: u16 = 2;
 const HELLO: u8 = 1;
 const WELCOME: u8 = 2;
+const REFUSAL: u8 = 7;
+const ERRAND: u8 = 8;
+/// Addresses play no part here: `roaming.rs` has those tests.
+const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
+
+/// Datagrams, each with whom it is for.
+type Post = Vec<(u16, Vec<u8>)>;
 
 fn config(me: u16) -> Config {
-    common::config(me.into(), &[([127, 0, 0, 1], 1).into(); 3])
+    common::config(me.into(), &[ADDRESS; 3])
 }
 
 struct World {
     endpoints: [Endpoint; 2],
     now: Duration,
-    in_flight: Outbox,
+    in_flight: Post,
     /// Everything that was ever sent to A or B.
-    recording: Outbox,
+    recording: Post,
 }
 
 impl World {
@@ -44,8 +54,13 @@ impl World {
         self.poll(who);
     }
 
-    fn post(&mut self, mut outbox: Outbox) {
-        outbox.retain(|(to, _)| *to != C);
+    fn post_outbox(&mut self, outbox: Outbox) {
+        self.post(outbox.into_iter().map(|it| (it.peer, it.datagram)).collect());
+    }
+
+    fn post(&mut self, mut outbox: Post) {
+        // With only one go-between to be had, every errand is for C.
+        outbox.retain(|(to, datagram)| *to != C && datagram.first() != Some(&ERRAND));
         self.recording.extend_from_slice(&outbox);
         self.in_flight.extend(outbox);
     }
@@ -53,7 +68,7 @@ impl World {
     fn poll(&mut self, who: u16) {
         let mut outbox = Outbox::new();
         self.endpoints[usize::from(who)].poll(self.now, &mut outbox);
-        self.post(outbox);
+        self.post_outbox(outbox);
     }
 
     fn wait_ms(&mut self, ms: u64) {
@@ -64,8 +79,8 @@ impl World {
 
     fn receive(&mut self, to: u16, datagram: &[u8]) -> Result<Option<(u16, Vec<u8>)>, DropReason> {
         let mut outbox = Outbox::new();
-        let outcome = self.endpoints[usize::from(to)].receive(self.now, datagram, &mut outbox);
-        self.post(outbox);
+        let outcome = self.endpoints[usize::from(to)].receive(self.now, ADDRESS, datagram, &mut outbox);
+        self.post_outbox(outbox);
         outcome.map(|message| message.map(|(from, bytes)| (from, bytes.to_vec())))
     }
 
@@ -102,7 +117,7 @@ impl World {
     }
 
     /// A linked pair, and the hellos of four of B's lives.
-    fn with_old_hellos() -> (Self, Outbox) {
+    fn with_old_hellos() -> (Self, Post) {
         let mut world = Self::linked();
         for _ in 0..4 {
             world.wait_ms(10_000);
@@ -119,7 +134,7 @@ impl World {
 fn datagrams_have_the_documented_shapes() {
     let world = World::linked();
     let shapes: Vec<_> = world.recording.iter().map(|(_, bytes)| (bytes[0], bytes[1], bytes.len())).collect();
-    assert_eq!(shapes, [(1, 0, 83), (2, 1, 67), (4, 0, 31), (5, 1, 39), (4, 1, 31), (5, 0, 39)]);
+    assert_eq!(shapes, [(1, 0, 89), (2, 1, 71), (4, 0, 56), (5, 1, 71), (4, 1, 63), (5, 0, 71)]);
     let longest = world.seal(B, &[0; MAX_MESSAGE_BYTES]);
     assert_eq!((&longest[..3], &longest[7..15]), (&[6, 1, 0][..], &2u64.to_le_bytes()[..]));
     assert_eq!((longest.len(), MAX_DATAGRAM_BYTES), (1451, 1451));
@@ -148,6 +163,7 @@ fn a_flipped_bit_is_refused_and_does_not_censor_the_original() {
             altered[bit / 8] ^= 1 << (bit % 8);
             assert!(world.receive(to, &altered).is_err(), "bit {bit} of kind {}", datagram[0]);
         }
+        world.in_flight.retain(|(_, answer)| answer[0] != REFUSAL);
         assert!(world.receive(to, &datagram).is_ok());
     }
     assert!(world.works());
@@ -166,7 +182,7 @@ fn a_reflected_datagram_is_refused_whoever_it_claims_to_be_from() {
 }
 
 #[test]
-fn a_wrong_key_or_chain_gets_no_answer() {
+fn a_wrong_key_or_chain_gets_only_a_refusal() {
     let mut impostor = Config { secret: common::secret(C.into()), ..config(B) };
     assert!(Endpoint::new(impostor.clone()).is_err());
     impostor.peers.swap(B.into(), C.into());
@@ -178,7 +194,10 @@ fn a_wrong_key_or_chain_gets_no_answer() {
         for (to, hello) in std::mem::take(&mut world.in_flight) {
             assert_eq!(world.receive(to, &hello), Err(DropReason::Forged));
         }
-        assert!(world.in_flight.is_empty());
+        let answers = Vec::from_iter(world.in_flight.iter().map(|(_, answer)| (answer[0], answer.len())));
+        assert_eq!(answers, [(REFUSAL, 31); 2]);
+        world.hop();
+        assert!(world.in_flight.is_empty() && world.endpoints.iter().all(|it| it.peers_linked() == 0));
     }
 }
 

@@ -3,14 +3,14 @@
 mod common;
 
 use std::{
-    net::{SocketAddr, UdpSocket},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
     sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use tidewater_net::{DropReason, MAX_MESSAGE_BYTES, Network, Priority, Recipients, UdpWire};
+use tidewater_net::{Cause, DropReason, MAX_MESSAGE_BYTES, Network, Priority, Recipients, UdpWire};
 
 /// Only a broken network waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -83,6 +83,59 @@ fn a_restarted_validator_links_again_unaided() {
             nodes[from].network.send(Recipients::One(to as u16), Priority::Urgent, vec!["vote".into()]);
             nodes[to].inbox.try_recv() == Ok((from as u16, "vote".into()))
         });
+    }
+}
+
+#[test]
+fn two_that_move_at_once_to_another_family_are_found_with_no_restart_of_the_others() {
+    if lacks_ipv6() {
+        return;
+    }
+    let both = || UdpWire::bind("[::]:0".parse().unwrap()).unwrap();
+    let wires = [(); 4].map(|()| both());
+    let port = |wire: &UdpWire| wire.local_addr().unwrap().port();
+    let mut addresses = wires.each_ref().map(|wire| SocketAddr::from((Ipv6Addr::LOCALHOST, port(wire))));
+    addresses[..2].iter_mut().for_each(|address| address.set_ip(Ipv4Addr::LOCALHOST.into()));
+    let mut nodes = Vec::from_iter((0..).zip(wires).map(|(me, wire)| Node::start(me, wire, &addresses)));
+    all_talk(&nodes);
+    // Validator 0 was at an address of IPv4, and can now reach only 2 and 3. They tell it of 1's address of IPv6.
+    let new_wires = [UdpWire::bind("[::1]:0".parse().unwrap()).unwrap(), both()];
+    (0..).zip(new_wires).for_each(|(me, wire)| nodes[me] = Node::start(me, wire, &addresses));
+    all_talk(&nodes);
+}
+
+#[test]
+fn a_peer_of_a_family_that_we_lack_is_named() {
+    if lacks_ipv6() {
+        return;
+    }
+    let wires = ["127.0.0.1:0", "[::1]:0"].map(|address| UdpWire::bind(address.parse().unwrap()).unwrap());
+    let addresses = wires.each_ref().map(|wire| wire.local_addr().unwrap());
+    let nodes = Vec::from_iter((0..).zip(wires).map(|(me, wire)| Node::start(me, wire, &addresses)));
+    for node in &nodes {
+        wait_until(|| !node.network.survey().troubles.is_empty());
+        assert_eq!(node.network.survey().troubles[0].cause, Cause::NoRoute);
+    }
+}
+
+fn lacks_ipv6() -> bool {
+    UdpSocket::bind("[::1]:0").inspect_err(|_| eprintln!("skipped: this machine has no IPv6")).is_err()
+}
+
+/// Waits until a run of the longest messages has gone from everyone to everyone.
+fn all_talk(nodes: &[Node]) {
+    nodes.iter().for_each(|node| node.inbox.try_iter().for_each(drop));
+    for (from, sender) in (0..).zip(nodes) {
+        for (to, receiver) in (0..).zip(nodes).filter(|(to, _)| *to != from) {
+            wait_until(|| {
+                sender.network.send(
+                    Recipients::One(to),
+                    Priority::Live,
+                    vec![vec![0; MAX_MESSAGE_BYTES].into(); 4],
+                );
+                receiver.inbox.try_iter().any(|(sender, _)| sender == from)
+            });
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use tidewater_archive::DEFAULT_RETAINED_BLOCKS;
 use tidewater_chain::Height;
+use tidewater_net::Versions;
 use tidewater_validator::Tuning;
 
 const DEFAULT_WORKERS: usize = 4;
@@ -53,6 +54,8 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     /// The `host:port` of each validator that is not where the genesis says, by its name there.
     pub moved: BTreeMap<String, String>,
+    /// The oldest and the newest version of the link protocol to speak. `None` is all that this build can.
+    pub link_versions: Option<[u16; 2]>,
     /// Where to serve HTTP.
     pub api: SocketAddr,
     /// The most that the API sends of whole blocks, to all clients and followers together.
@@ -74,6 +77,7 @@ impl Default for Config {
             data_dir: "data".into(),
             listen: None,
             moved: BTreeMap::new(),
+            link_versions: None,
             api: (Ipv4Addr::LOCALHOST, 8700).into(),
             api_blocks_mb_per_s: DEFAULT_BLOCKS_MB_PER_S,
             workers: None,
@@ -109,7 +113,16 @@ impl Config {
             (1..=MAX_WORKERS).contains(&config.worker_count()),
             "workers must be from 1 to {MAX_WORKERS}"
         );
+        let built = Versions::BUILT;
+        ensure!(
+            config.link_versions().are_built(),
+            "link_versions must be within this build's {built}, oldest first"
+        );
         Ok(config)
+    }
+
+    pub(crate) fn link_versions(&self) -> Versions {
+        self.link_versions.map_or(Versions::BUILT, |[oldest, newest]| Versions { oldest, newest })
     }
 
     /// How many threads check blocks on this machine.
@@ -123,12 +136,14 @@ impl Config {
         let quote = |path: &Path| toml::Value::from(path.to_string_lossy().as_ref());
         let [genesis, accounts, key, data_dir] =
             [&self.genesis, &self.accounts, &self.key, &self.data_dir].map(|path| quote(path));
-        let listen =
-            self.listen.map_or("# listen = \"0.0.0.0:8600\"".into(), |at| format!("listen = \"{at}\""));
+        let listen = self.listen.map_or("# listen = \"[::]:8600\"".into(), |at| format!("listen = \"{at}\""));
         let moved = match self.moved.is_empty() {
             true => "# moved = { ana = \"ana.example:8600\" }".into(),
             false => format!("moved = {}", toml::Value::from(self.moved.clone())),
         };
+        let Versions { oldest, newest } = self.link_versions();
+        let link_versions =
+            format!("{}link_versions = [{oldest}, {newest}]", self.link_versions.map_or("# ", |_| ""));
         let workers = self.workers.map_or("# workers = 4".into(), |count| format!("workers = {count}"));
         let Self { api, api_blocks_mb_per_s, retain_blocks, .. } = self;
         let tuning = render_tuning(&self.tuning);
@@ -145,13 +160,17 @@ key = {key}
 # The log and the final chain. Every vote is synced here before it is sent, so use a fast local disk.
 data_dir = {data_dir}
 
-# Where other validators reach this one, over UDP. By default: every interface, on the port given in genesis.
+# Where other validators reach this one, over UDP. By default: every interface, IPv4 and IPv6, on the port given in genesis.
 {listen}
 
 # Validators that are no longer at the address in the genesis, by name. Each must still prove its key there.
+# Most are found without this. If this one has given up its address, name its new one here too.
 {moved}
 
-# Where clients reach it, over HTTP. To serve other machines, put a proxy with TLS in front or use "0.0.0.0:8700".
+# The oldest and the newest version of the link protocol to speak. By default: all that this build can.
+{link_versions}
+
+# Where clients reach it, over HTTP. To serve other machines, put a proxy with TLS in front or use "[::]:8700".
 api = "{api}"
 
 # The most that the API sends of whole blocks, to everyone together, so that they leave the line to votes and pieces.
@@ -188,7 +207,14 @@ mod tests {
     fn a_rendered_config_reads_back_the_same() {
         let listen = Some("[::1]:9000".parse().unwrap());
         let moved = [("são paulo".into(), "[::1]:1".into())].into();
-        let full = Config { key: "a \"b\"/c".into(), listen, moved, workers: Some(3), ..Config::default() };
+        let full = Config {
+            key: "a \"b\"/c".into(),
+            listen,
+            moved,
+            link_versions: Some([2, 2]),
+            workers: Some(3),
+            ..Config::default()
+        };
         for config in [Config::default(), full] {
             assert_eq!(format!("{:?}", Config::parse(&config.render()).unwrap()), format!("{config:?}"));
         }
@@ -205,8 +231,12 @@ mod tests {
 
     #[test]
     fn mistakes_are_named() {
-        for (text, named) in [("wrokers = 2", "wrokers"), ("workers = 0", "workers"), ("api = \"x\"", "api")]
-        {
+        for (text, named) in [
+            ("wrokers = 2", "wrokers"),
+            ("workers = 0", "workers"),
+            ("api = \"x\"", "api"),
+            ("link_versions = [2, 9]", "versions 1 to 2"),
+        ] {
             assert!(Config::parse(text).unwrap_err().to_string().contains(named), "{text}");
         }
     }

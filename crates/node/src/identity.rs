@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use tidewater_chain::{Chain, Entry, Genesis, GenesisError, ValidatorId, ValidatorKeys};
-use tidewater_net::Peer;
+use tidewater_chain::{Chain, Entry, Genesis, GenesisError, Member, ValidatorId, ValidatorKeys};
+use tidewater_net::{Peer, Versions};
 
+use crate::names::Names;
 use crate::{Config, read_seed};
 
 pub(crate) struct Identity {
@@ -42,46 +43,47 @@ impl Identity {
         self.moved.get(&entry.name).unwrap_or(&entry.address)
     }
 
-    /// Every interface, on the port of our own entry.
+    /// Every interface of both families, or of IPv4 on a machine without IPv6, on the port of our own entry.
     pub(crate) fn default_listen(&self) -> Result<SocketAddr> {
         let address = self.address_of(&self.chain.genesis().validators[usize::from(self.me)].entry);
         let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
         let port =
             port.with_context(|| format!("our address {address:?} has no port; set `listen` in the config"))?;
-        let any: IpAddr = if address.starts_with('[') {
-            Ipv6Addr::UNSPECIFIED.into()
-        } else {
-            Ipv4Addr::UNSPECIFIED.into()
+        let any: IpAddr = match UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)) {
+            Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
+            Err(_) => Ipv4Addr::UNSPECIFIED.into(),
         };
         Ok((any, port).into())
     }
 
-    pub(crate) fn links(&self, listen: SocketAddr) -> tidewater_net::Config {
-        let entries = self.chain.genesis().validators.iter().map(|member| &member.entry);
-        let peers = entries.map(|entry| Peer {
-            key: entry.link_key.0,
-            address: resolve(&entry.name, self.address_of(entry), listen),
-        });
+    /// Where the validators are said to be. IPv4 is tried first, unless we listen or are listed at an address of IPv6.
+    pub(crate) fn names(&self, listen: SocketAddr) -> Names {
+        let members = self.chain.genesis().validators.iter();
+        let hosts: Vec<_> = members.map(|member| self.address_of(&member.entry).to_owned()).collect();
+        let prefers_ipv6 = listen.is_ipv6()
+            && (!listen.ip().is_unspecified() || hosts[usize::from(self.me)].starts_with('['));
+        Names { hosts, prefers_ipv6 }
+    }
+
+    pub(crate) fn links(&self, names: &Names, versions: Versions) -> tidewater_net::Config {
+        let peers =
+            self.chain.genesis().validators.iter().enumerate().map(|(id, Member { stake, entry })| Peer {
+                key: entry.link_key.0,
+                stake: *stake,
+                addresses: names.resolve(id),
+                is_pinned: self.moved.contains_key(&entry.name),
+            });
         let (secret, prologue) = (self.keys.link_secret(), self.chain.id().0);
-        tidewater_net::Config { me: self.me, secret, prologue, peers: peers.collect() }
+        tidewater_net::Config { me: self.me, secret, prologue, versions, peers: peers.collect() }
     }
 }
 
 /// A data folder exists only for a genesis that has passed, so a restart skips a millisecond a validator.
 fn open_chain(json: &[u8], config: &Config) -> Result<Chain, GenesisError> {
-    let genesis: Genesis = serde_json::from_slice(json)?;
+    let genesis = Genesis::from_json(json)?;
     if tidewater_store::chain_id(&config.data_dir) == Some(genesis.chain_id()) {
         Chain::reopen(genesis)
     } else {
         Chain::new(genesis)
     }
-}
-
-/// Another validator's broken name must not keep ours from starting: it gets port 0, to which nothing is sent.
-fn resolve(validator: &str, address: &str, listen: SocketAddr) -> SocketAddr {
-    let found = address.to_socket_addrs().into_iter().flatten();
-    found.min_by_key(|address| address.is_ipv4() != listen.is_ipv4()).unwrap_or_else(|| {
-        tracing::warn!(validator, address, "cannot resolve this address; restart when it resolves again");
-        SocketAddr::new(listen.ip(), 0)
-    })
 }

@@ -18,6 +18,7 @@ mod http;
 mod identity;
 mod key_file;
 mod metrics;
+mod names;
 mod node;
 mod operator;
 mod registers;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tidewater_archive::check_retention;
 use tidewater_chain::{KeySigner, Signer};
-use tidewater_net::{Peer, RECEIVE_BUFFER_BYTES, UdpWire, Wire};
+use tidewater_net::{RECEIVE_BUFFER_BYTES, UdpWire, Wire};
 use tidewater_store::Opened;
 use tidewater_validator::{Machine, Setup, Tuning, Validator};
 
@@ -29,7 +29,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<()> {
     node.stop()
 }
 
-fn bind_wire(listen: SocketAddr, peers: &[Peer]) -> Result<UdpWire> {
+fn bind_wire(listen: SocketAddr) -> Result<UdpWire> {
     let wire = UdpWire::bind(listen).context(
         "cannot listen for other validators; stop whatever uses the port, or change `listen` in the config",
     )?;
@@ -39,7 +39,6 @@ fn bind_wire(listen: SocketAddr, peers: &[Peer]) -> Result<UdpWire> {
             "the UDP buffer is small, so bursts will be lost; run `sysctl net.core.rmem_max={RECEIVE_BUFFER_BYTES}`"
         );
     }
-    wire.prefer(peers.iter().map(|peer| peer.address).collect());
     Ok(wire)
 }
 
@@ -58,8 +57,9 @@ impl Node {
         check_retention(identity.chain.replay_window(), config.retain_blocks).map_err(anyhow::Error::msg)?;
         let listen = config.listen.map_or_else(|| identity.default_listen(), Ok)?;
         let listener = Listener::bind(config.api)?;
-        let links = identity.links(listen);
-        let mut wire: Arc<dyn Wire> = Arc::new(bind_wire(listen, &links.peers)?);
+        let names = identity.names(listen);
+        let links = identity.links(&names, config.link_versions());
+        let mut wire: Arc<dyn Wire> = Arc::new(bind_wire(listen)?);
         if let Some(wrap) = hooks.wire {
             wire = wrap(wire);
         }
@@ -102,6 +102,7 @@ impl Node {
             archive,
             wire,
             links,
+            names,
             datagrams_per_s,
             workers,
             notes,

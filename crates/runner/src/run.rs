@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use tidewater_api::Links;
 use tidewater_report::Report;
 use tidewater_report::record;
 use tidewater_scenario::Scenario;
@@ -25,6 +26,7 @@ const TEND_INTERVAL: Duration = Duration::from_millis(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const LAUNCH_PATIENCE_US: Micros = 120 * SECOND;
 const LAUNCH_PATIENCE_PER_VALIDATOR_US: Micros = SECOND / 2;
+const LINKS_PATIENCE_US: Micros = 30 * SECOND;
 const POLLS_AT_ONCE: usize = 16;
 
 /// Runs `scenario` on this machine, and leaves the record and the report in `out`. The validators' data goes under
@@ -65,6 +67,9 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
     })?;
     outcome(offering)?;
     floods.into_iter().try_for_each(outcome)?;
+    if plan.scenario.groups.iter().any(|group| !group.lives.is_empty()) {
+        check_links(plan.clone())?;
+    }
     drop(cluster);
     files::remove(&scratch.path().join("data"))?;
     eprintln!("checking the record");
@@ -126,6 +131,29 @@ pub(crate) fn last_lines(log: &Path) -> String {
     let text = files::read_text(log).unwrap_or_default();
     let lines: Vec<_> = text.lines().collect();
     lines[lines.len().saturating_sub(5)..].join("\n")
+}
+
+/// A chain lives with a few links down, so its figures do not show that those who have moved or been upgraded have all of theirs.
+fn check_links(plan: Arc<Plan>) -> Result<()> {
+    let (api, runtime) =
+        (Api::new(plan.clone())?, tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+    let deadline_us = now_us() + LINKS_PATIENCE_US;
+    let is_whole = |links: &Links| {
+        let newest = links.versions.iter().find(|it| it.version == links.newest_version);
+        newest.is_some_and(|it| usize::from(it.validators) + 1 == plan.roles.len())
+    };
+    for id in plan.ids() {
+        let links = || runtime.block_on(api.status(id)).and_then(|status| status.links);
+        while !links().as_ref().is_some_and(is_whole) {
+            ensure!(
+                now_us() < deadline_us,
+                "validator {id} does not end with a link to every other, in its newest version: {:?}",
+                links()
+            );
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+    Ok(())
 }
 
 /// Waits until all validators of the plan say that they vote and serve, and all followers that they serve.

@@ -15,4 +15,4 @@ mod scenario;
 pub mod seed;
 pub mod stake;
 
-pub use scenario::{Flags, Group, Machines, Scenario, Step};
+pub use scenario::{Flags, Group, Life, Machines, Scenario, Step};

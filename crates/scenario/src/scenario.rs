@@ -136,6 +136,23 @@ pub struct Group {
     pub lie: Option<Lie>,
     /// Overrides the scenario's.
     pub retain_blocks: Option<u64>,
+    /// How each is set up on its first start, its second, and so on. The last holds from then on.
+    #[serde(default)]
+    pub lives: Vec<Life>,
+}
+
+/// How a validator is set up for one start, in a run of real processes on one machine.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Life {
+    /// The oldest and the newest version of the link protocol that it speaks.
+    pub link_versions: Option<[u16; 2]>,
+    /// Whether it is at an address that it has never had, and of which nobody is told.
+    pub moved: bool,
+    /// Whether it is behind a NAT.
+    pub nat: bool,
+    /// How often that NAT takes another port.
+    pub rebind_s: Option<f64>,
 }
 
 /// A stretch of constant load.

@@ -40,6 +40,7 @@ impl Cluster {
         allocations.extend(plan.has_pile().then(|| TEMPLATE.allocations[SPENDTHRIFT]));
         let members = TEMPLATE.chain.genesis().validators.iter().zip(&plan.stakes);
         let genesis = Genesis {
+            protocol: tidewater_chain::PROTOCOL,
             name: format!("sim-{}", plan.seed),
             parameters: Parameters {
                 relay_cap_percent: plan.relay_cap_percent,

@@ -15,6 +15,7 @@ pub(crate) fn broken() -> Vec<(&'static str, Genesis, &'static str)> {
     let identity = VoteKey(edited(&[0; 96], |bytes| bytes[0] = 0xc0));
     let (shared, unsigned) = ("\"v1\" shares a key", "\"v1\" is not signed");
     vec![
+        ("another version", with(|g| g.protocol = 2), "of protocol version 2"),
         ("no validators", with(|g| g.validators.clear()), "lists 0"),
         ("no stake", with(|g| g.validators[0].stake = 0), "needs some stake"),
         ("a total of 2^53", with(|g| g.validators[0].stake = (1 << 53) - 25), "below 2^53"),
@@ -88,4 +89,13 @@ fn the_supply_must_fit_a_balance() {
     };
     assert_eq!(of([u64::MAX - 1, 1]).unwrap().supply, u64::MAX);
     assert!(matches!(of([u64::MAX, 1]), Err(GenesisError::Supply)));
+}
+
+#[test]
+fn a_later_version_is_named_whatever_its_fields_and_none_means_the_first() {
+    let error = Chain::from_json(br#"{"epochs": [], "protocol": 7}"#).unwrap_err().to_string();
+    assert!(error.contains("of protocol version 7"), "{error}");
+    let mut json = serde_json::to_value(chain().genesis()).unwrap();
+    assert_eq!(json.as_object_mut().unwrap().remove("protocol").unwrap(), 1);
+    assert_eq!(Chain::from_json(json.to_string().as_bytes()).unwrap().id(), chain().id());
 }

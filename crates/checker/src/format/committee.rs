@@ -13,6 +13,7 @@ const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 #[derive(Deserialize)]
 struct Genesis {
+    protocol: Option<u16>,
     name: String,
     parameters: Parameters,
     validators: Vec<Member>,
@@ -112,6 +113,7 @@ pub(crate) struct Committee {
 impl Committee {
     pub(crate) fn from_genesis(json: &[u8]) -> Result<Committee> {
         let genesis: Genesis = serde_json::from_slice(json)?;
+        ensure!(genesis.protocol.unwrap_or(1) == 1, "the genesis is not of protocol version 1");
         let members = &genesis.validators;
         let total_stake = members.iter().fold(0, |sum: u64, member| sum.saturating_add(member.stake));
         ensure!((1..1 << 53).contains(&total_stake), "the total stake is out of range");

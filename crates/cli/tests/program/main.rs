@@ -6,5 +6,6 @@ mod follower;
 mod launch;
 mod liar;
 mod library;
+mod links;
 mod merchant;
 mod tls;

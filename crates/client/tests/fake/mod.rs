@@ -169,6 +169,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         pending: 0,
         stall: None,
         unanswered: None,
+        links: None,
         sources: Vec::new(),
     })
 }

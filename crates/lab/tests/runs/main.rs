@@ -114,6 +114,24 @@ fn a_run_feels_its_wires_survives_a_kill_and_fails_an_impossible_expectation() {
     assert!(!has_scratch(&dir.path().join("out")));
 }
 
+/// The one that ends with version 2 alone could not have spoken to anyone at the start, and the run checks every link at its end.
+#[test]
+fn validators_cross_a_version_and_move_one_by_one_under_load() {
+    let moves = ["", "moved = true", "nat = true", "nat = true", "", "link_versions = [2, 2]"];
+    let mut scenario = "validators = 6\naccounts = 100\nrate = 100\nseconds = 32\nslot_ms = 100\n".to_owned();
+    for (id, life) in moves.into_iter().enumerate() {
+        let (at_s, stake) = (1 + 5 * id, if id < 2 { 18 } else { 16 });
+        scenario += &format!(
+            "[[group]]\nname = 'g{id}'\ncount = 1\nstake_percent = {stake}\nlives = [{{ link_versions = [1, 1] }}, {{ {life} }}]\n\
+             [[fault]]\nat_s = {at_s}\naction = 'restart'\nvalidators.group = 'g{id}'\n"
+        );
+    }
+    let dir = folder(&scenario);
+    // A status of 1 is a limit that was missed, and 2 a link that is not whole.
+    assert!(matches!(Lab::start(dir.path(), "run --scenario scenario.toml --out out").status(), Some(0 | 1)));
+    sound_report(&dir.path().join("out"));
+}
+
 #[test]
 fn an_interrupted_run_leaves_no_data() {
     let dir = folder("validators = 1\naccounts = 10\nrate = 1\nseconds = 600");

@@ -59,12 +59,14 @@ impl Spoke {
                 || self.state.recv((&self.socket).into(), &mut [IoSliceMut::new(&mut buffer)], &mut meta);
             self.socket.async_io(Interest::READABLE, receive).await?;
             for datagram in buffer[..meta[0].len].chunks(meta[0].stride) {
-                if let Ok(Some((_, message))) = self.endpoint.receive(Duration::ZERO, datagram, &mut outbox) {
+                if let Ok(Some((_, message))) =
+                    self.endpoint.receive(Duration::ZERO, self.hub, datagram, &mut outbox)
+                {
                     record_latency(&message);
                 }
             }
-            for (_, answer) in outbox.drain(..) {
-                self.socket.send_to(&answer, self.hub).await?;
+            for answer in outbox.drain(..) {
+                self.socket.send_to(&answer.datagram, self.hub).await?;
             }
         }
     }

@@ -16,6 +16,7 @@ use tidewater_validator::{
 use super::disk::Task;
 use super::handle::Handle;
 use super::inbox::Input;
+use super::links::Complaints;
 use super::vitals::{CHECK_INTERVAL, Vitals};
 use crate::hooks::WatchNotes;
 use crate::metrics::Stages;
@@ -56,6 +57,7 @@ impl Core {
     pub(super) fn run(mut self) -> Result<()> {
         let mut turn = Vec::new();
         let mut vitals = Vitals::new(self.shared.chain.committee(0).total());
+        let mut complaints = Complaints::default();
         let mut check_at = Time::ZERO + CHECK_INTERVAL;
         let mut look_at = Time::ZERO;
         loop {
@@ -83,6 +85,7 @@ impl Core {
             let now = self.now();
             if now >= check_at {
                 vitals.check(now, &self.machine.validator().status(now));
+                complaints.check(now, self.shared.links(), &self.shared.chain);
                 // The allocator gives back what has lain unused only when it is next busy, which may be with the next flood.
                 mimalloc::collect(false);
                 check_at = now + CHECK_INTERVAL;

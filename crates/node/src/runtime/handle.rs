@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use tidewater_api::{Account, Code, Health, Problem, Status};
+use tidewater_api::{Account, Code, Health, Links, Problem, Status};
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Chain, TransferId, ValidatorId};
 use tidewater_net::Network;
@@ -43,6 +43,10 @@ impl Handle {
         self.inbox.report(Event::Confirm);
     }
 
+    pub(super) fn links(&self) -> Links {
+        super::links::describe(self.network.survey(), &self.chain)
+    }
+
     /// Runs `question`, which must be quick, on the core thread.
     pub(crate) async fn ask<T: Send + 'static>(
         &self,
@@ -77,7 +81,9 @@ impl Backend for Handle {
     }
 
     fn status(&self) -> Asked<'_, Status> {
-        Box::pin(async { Ok(describe(self.ask(Validator::status).await?, &self.chain, self.me)) })
+        Box::pin(async {
+            Ok(describe(self.ask(Validator::status).await?, self.links(), &self.chain, self.me))
+        })
     }
 
     fn health(&self) -> Asked<'_, Health> {
@@ -97,6 +103,12 @@ impl Backend for Handle {
                 now.voting(&status);
             }
             now.network(&self.network.stats());
+            let unreachable = self.network.survey().troubles.len() as f64;
+            now.gauge(
+                "net_peers_unreachable",
+                "Validators whose addresses have not answered for 3 s",
+                unreachable,
+            );
             now.gauge("total_stake", "All the stake", self.chain.committee(0).total() as f64);
             now.gauge("disk_backlog_bytes", "What waits to be written", self.disk.backlog_bytes() as f64);
             now.gauge("job_backlog", "Checks that are waiting or running", self.jobs.backlog() as f64);

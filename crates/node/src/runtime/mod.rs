@@ -6,13 +6,14 @@ mod disk;
 mod handle;
 mod inbox;
 mod jobs;
+mod links;
 mod mailbox;
 mod reader;
 mod status;
 mod vitals;
 
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use anyhow::Result;
@@ -33,6 +34,7 @@ use self::reader::Reader;
 use crate::halt::Halt;
 use crate::hooks::{WatchJobs, WatchNotes, WrapArchive};
 use crate::metrics::Metrics;
+use crate::names::Names;
 use crate::service::{Notices, Progress, Service};
 use crate::verifier::RememberingVerifier;
 
@@ -45,6 +47,7 @@ pub(crate) struct Parts {
     pub(crate) archive: Archive,
     pub(crate) wire: Arc<dyn Wire>,
     pub(crate) links: tidewater_net::Config,
+    pub(crate) names: Names,
     pub(crate) datagrams_per_s: Option<NonZeroU32>,
     pub(crate) workers: usize,
     pub(crate) notes: Option<WatchNotes>,
@@ -57,6 +60,8 @@ pub(crate) struct Parts {
 pub(crate) struct Runtime {
     handle: Arc<Handle>,
     threads: Vec<JoinHandle<()>>,
+    /// Dropping it stops the thread that resolves names.
+    resolving: Option<mpsc::Sender<()>>,
 }
 
 impl Runtime {
@@ -94,7 +99,12 @@ impl Runtime {
         });
 
         let core = Core::new(machine, handle.clone(), notes);
-        let mut runtime = Self { handle, threads: Vec::new() };
+        let (resolving, stop) = mpsc::channel();
+        let mut runtime = Self { handle, threads: Vec::new(), resolving: Some(resolving) };
+        runtime.spawn(halt, "names", move |it| {
+            parts.names.serve(&it.network, &stop);
+            Ok(())
+        })?;
         runtime
             .spawn(halt, "disk", |it| it.disk.serve(log, &it.inbox, &it.progress.archived, &it.metrics))?;
         runtime.spawn(halt, "reader", |it| it.reader.serve(it))?;
@@ -142,6 +152,7 @@ impl Runtime {
 impl Drop for Runtime {
     fn drop(&mut self) {
         let Handle { inbox, disk, jobs, reader, archiver, .. } = &*self.handle;
+        self.resolving = None;
         inbox.close();
         archiver.close();
         jobs.close();

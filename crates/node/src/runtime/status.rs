@@ -1,12 +1,12 @@
 //! The machine's status, as the API gives it.
 
-use tidewater_api::{Code, Health, Phase, Problem, Stall, Status, Tally, Unanswered};
+use tidewater_api::{Code, Health, Links, Phase, Problem, Stall, Status, Tally, Unanswered};
 use tidewater_chain::{Chain, ValidatorId};
 use tidewater_validator as validator;
 
 use crate::service::{NEAR_TIP_SLOTS, explain};
 
-pub(super) fn describe(status: validator::Status, chain: &Chain, me: ValidatorId) -> Status {
+pub(super) fn describe(status: validator::Status, links: Links, chain: &Chain, me: ValidatorId) -> Status {
     let tally = |(vote, stake)| Tally { vote, stake };
     Status {
         version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -36,6 +36,7 @@ pub(super) fn describe(status: validator::Status, chain: &Chain, me: ValidatorId
             answered_stake: it.answered_stake,
             confirmed: it.is_confirmed,
         }),
+        links: Some(links),
         sources: Vec::new(),
     }
 }

@@ -1,8 +1,10 @@
 //! The inside of a validator that lies, or whose links are shaped: the real node, with the lab's hooks.
 
 use std::io::stdin;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{process, thread};
 
 use anyhow::{Result, ensure};
@@ -16,25 +18,35 @@ use tidewater_scenario::flood::Flood;
 use tidewater_scenario::lie::Lie;
 use tidewater_scenario::plan::Plan;
 
+use super::nat::Nat;
 use super::shaping::Shaper;
 use crate::flood::{Flooder, Junk, Stuffer};
 
-/// Runs validator `id` of the plan in `plan_dir`. Faults of its links and workers arrive as lines on its standard input, and it
+/// Runs validator `id` of the plan in `plan_dir`, which has started `starts` times before. Faults of its links and workers arrive as lines on its standard input, and it
 /// ends when that does.
-pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path) -> Result<()> {
+pub fn run_validator(plan_dir: &Path, id: ValidatorId, inside: &Path, starts: usize) -> Result<()> {
     // A paused process would not notice the end of its input.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     rustix::thread::set_name(c"tidewater-lab")?;
     tracing_subscriber::fmt().with_ansi(false).init();
     let plan = Plan::open(plan_dir)?;
     ensure!(plan.ids().contains(&id), "the plan has no validator {id}");
-    let config = Config::load(plan.config_path(id))?;
+    let life = plan.life(id, starts);
+    let mut config = Config { link_versions: life.link_versions, ..Config::load(plan.config_path(id))? };
+    let elsewhere = IpAddr::from([127, 1, starts as u8, 1]);
+    if life.moved || life.nat {
+        config.listen.iter_mut().for_each(|listen| listen.set_ip(elsewhere));
+        // It must not announce the address that it has left.
+        config.moved.retain(|_, address| *address != plan.address(id));
+    }
+    let nat =
+        life.nat.then(|| Nat::start(elsewhere, life.rebind_s.map(Duration::from_secs_f64))).transpose()?;
     let shaper = Shaper::new(&plan, id);
     let notes = tidewater_node::trace::writer(&trace::path(inside, id))?;
     let mut hooks = Hooks { notes: Some(notes), ..Hooks::default() };
     if plan.is_shaped() {
         let shaper = shaper.clone();
-        hooks.wire = Some(Box::new(move |socket| shaper.wrap(socket)));
+        hooks.wire = Some(Box::new(move |socket| shaper.wrap(nat.map_or(socket, |nat| nat))));
     }
     let brake = Arc::new(Brake::default());
     if plan.faults.iter().any(|timed| matches!(timed.fault, Fault::Slow { .. })) {

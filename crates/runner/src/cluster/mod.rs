@@ -2,6 +2,7 @@
 
 mod child;
 mod disk;
+mod nat;
 mod operator;
 mod shaping;
 mod usage;
@@ -44,6 +45,7 @@ struct Member {
     data: PathBuf,
     process: Option<Child>,
     paused: bool,
+    starts: usize,
 }
 
 impl Cluster {
@@ -53,13 +55,13 @@ impl Cluster {
         files::create_dir(&inside)?;
         let member = |id| {
             let data = Config::load(plan.config_path(id))?.data_dir;
-            Ok((id, Member { data, process: None, paused: false }))
+            Ok((id, Member { data, process: None, paused: false, starts: 0 }))
         };
         let mut members: BTreeMap<_, _> =
             plan.validators_on(host).into_iter().map(member).collect::<Result<_>>()?;
         for id in plan.followers() {
             let data = members[&0].data.with_file_name(id.to_string());
-            members.insert(id, Member { data, process: None, paused: false });
+            members.insert(id, Member { data, process: None, paused: false, starts: 0 });
         }
         Ok(Self {
             members,
@@ -148,6 +150,7 @@ impl Cluster {
         self.conditions.iter().for_each(|fault| tell(&mut process, fault));
         self.sampler.follow(id, Some((process.id(), self.members[&id].data.clone())));
         self.member(id).process = Some(process);
+        self.member(id).starts += 1;
         Ok(())
     }
 
@@ -161,6 +164,7 @@ impl Cluster {
             let mut command = Command::new("/proc/self/exe");
             command.arg0("tidewater-lab");
             command.arg("validator").arg(&self.plan.dir).arg(id.to_string()).arg(&self.inside);
+            command.arg(self.members[&id].starts.to_string());
             return Ok(command);
         }
         let mut command = Command::new(shipped_program()?);

@@ -195,8 +195,12 @@ impl Wire for Shaped {
         Ok(())
     }
 
-    fn receive(&self, each: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &[u8])) -> io::Result<()> {
         self.socket.receive(each)
+    }
+
+    fn prefer(&self, addresses: Vec<SocketAddr>) {
+        self.socket.prefer(addresses);
     }
 
     fn close(&self) {

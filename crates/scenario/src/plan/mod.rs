@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tidewater_chain::{
-    Accounts, Chain, Entry, Genesis, LinkKey, Member, Parameters, Stake, ValidatorId, ValidatorKeys,
+    Accounts, Chain, Entry, Genesis, LinkKey, Member, PROTOCOL, Parameters, Stake, ValidatorId, ValidatorKeys,
 };
 use tidewater_node::Config;
 use tidewater_validator::Tuning;
@@ -24,7 +24,7 @@ pub use self::cast::Role;
 pub use self::hosts::{FreePorts, Host, Merchant};
 use crate::fault::Timed;
 use crate::profile::Region;
-use crate::scenario::Scenario;
+use crate::scenario::{Group, Life, Scenario};
 use crate::{files, seed};
 
 /// The genesis file, in a plan's folder and in a record.
@@ -121,6 +121,7 @@ impl Plan {
     pub fn new_chain(&self, accounts: Accounts) -> Result<Chain> {
         let Scenario { seed, slot_ms, replay_window, relay_cap_percent, .. } = self.scenario;
         Ok(Chain::reopen(Genesis {
+            protocol: PROTOCOL,
             name: format!("lab-{seed}"),
             parameters: Parameters {
                 slot_ms,
@@ -161,7 +162,6 @@ impl Plan {
         let (path, place) = (self.config_path(id), usize::from(id));
         let loopback = self.hosts[self.placement[place]].address.parse().ok().filter(Ipv4Addr::is_loopback);
         let bind = (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), self.ports[place]).into();
-        let group = self.scenario.groups.iter().find(|it| Some(&it.name) == self.role(id).group.as_ref());
         let has_moved =
             |id: &ValidatorId| self.ports[usize::from(*id)] != self.genesis_ports[usize::from(*id)];
         let config = Config {
@@ -171,9 +171,13 @@ impl Plan {
             data_dir: data.join(id.to_string()),
             listen: Some(bind),
             moved: self.ids().filter(has_moved).map(|id| (self.name(id), self.address(id))).collect(),
+            link_versions: None,
             api: bind,
             workers: self.scenario.workers,
-            retain_blocks: group.and_then(|it| it.retain_blocks).unwrap_or(self.scenario.retain_blocks),
+            retain_blocks: self
+                .group(id)
+                .and_then(|it| it.retain_blocks)
+                .unwrap_or(self.scenario.retain_blocks),
             api_blocks_mb_per_s: Config::default().api_blocks_mb_per_s,
             tuning: self.tuning(id)?,
         };
@@ -229,6 +233,15 @@ impl Plan {
     /// A validator's part.
     pub fn role(&self, id: ValidatorId) -> &Role {
         &self.roles[usize::from(id)]
+    }
+
+    /// How a validator is set up when it has started `starts` times before.
+    pub fn life(&self, id: ValidatorId, starts: usize) -> Life {
+        self.group(id).and_then(|it| it.lives.get(starts).or(it.lives.last())).copied().unwrap_or_default()
+    }
+
+    fn group(&self, id: ValidatorId) -> Option<&Group> {
+        self.scenario.groups.iter().find(|it| Some(&it.name) == self.role(id).group.as_ref())
     }
 
     /// Whether a validator is honest. Every follower is.

@@ -1,0 +1,197 @@
+//! Where one peer's messages go, and when that changes.
+//!
+//! Anyone can forge a source address, and a validator can lie about its own. Two rules make that harmless.
+//!
+//! 1. Messages go only to an address that has *answered*: a probe that went there came back in an ack, with its ticket.
+//!    Any other address gets hellos and probes. The published one is trusted for a moment, so that a start waits for nothing.
+//! 2. An address is kept for as long as it answers, unless the peer itself names another. So nobody draws a link away
+//!    by outrunning its datagrams, or by starting a copy of the peer.
+
+use std::{mem, net::SocketAddr, ops::Range, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Cause, Peer, mirror::Claims, packet::encode};
+
+/// An address is *lost* once it has been asked for this long, and has not answered.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How long we send to an address and hear nothing from it, before we ask. It is drawn, so that not all are asked at once.
+const SILENCE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(4);
+/// How long an address goes unanswered before the operator is told.
+const TROUBLE_AFTER: Duration = Duration::from_secs(3);
+/// How long a cause is remembered: for two of the rarest hellos.
+const CAUSE_LIFETIME: Duration = Duration::from_secs(45);
+
+/// Names the address that a probe was sent to. Only one who gets the probe can know the rest.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ticket {
+    address: SocketAddr,
+    proof: [u8; 8],
+}
+
+pub(crate) struct Route {
+    address: Option<SocketAddr>,
+    published: Vec<SocketAddr>,
+    is_pinned: bool,
+    standing: Standing,
+    /// Since when `address` has been asked in vain.
+    asked_at: Option<Duration>,
+    /// Makes the tickets. It is drawn afresh for each round of asking, so that an old answer proves nothing.
+    secret: [u8; 32],
+    /// The last source of the peer's datagrams that was not `address`, and whether one has come since we probed there.
+    stray: Option<SocketAddr>,
+    is_stray_due: bool,
+    /// Whether we have sent since we last heard from `address`, and when that will have been too long.
+    has_sent: bool,
+    silent_at: Option<Duration>,
+    cause: Option<(Cause, Duration)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Trusted,
+    Distrusted,
+    Proven,
+}
+
+impl Route {
+    pub(crate) fn new(peer: &Peer) -> Self {
+        Self {
+            address: peer.addresses.first().copied(),
+            published: peer.addresses.clone(),
+            is_pinned: peer.is_pinned,
+            standing: Standing::Trusted,
+            asked_at: None,
+            secret: rand::random(),
+            stray: None,
+            is_stray_due: false,
+            has_sent: false,
+            silent_at: None,
+            cause: None,
+        }
+    }
+
+    pub(crate) fn address(&self) -> Option<SocketAddr> {
+        self.address
+    }
+
+    pub(crate) fn is_at(&self, source: SocketAddr) -> bool {
+        self.address == Some(source)
+    }
+
+    pub(crate) fn is_asking(&self) -> bool {
+        self.asked_at.is_some()
+    }
+
+    pub(crate) fn is_lost(&self, now: Duration) -> bool {
+        self.is_unanswered_for(PATIENCE, now)
+    }
+
+    pub(crate) fn publish(&mut self, addresses: Vec<SocketAddr>) {
+        self.published = addresses;
+    }
+
+    /// Where a message goes, if anywhere.
+    pub(crate) fn depart(&mut self) -> Option<SocketAddr> {
+        self.has_sent = true;
+        self.address.filter(|_| self.standing != Standing::Distrusted)
+    }
+
+    /// Takes the source of a datagram that is authentic and fresh. Returns whether it is a stray that we had not seen.
+    pub(crate) fn arrive(&mut self, source: SocketAddr) -> bool {
+        if self.is_at(source) {
+            (self.has_sent, self.silent_at) = (false, None);
+            return false;
+        }
+        self.is_stray_due = true;
+        self.stray.replace(source) != Some(source)
+    }
+
+    /// Lets time pass. Returns whether the address has been silent for so long that it should be asked.
+    pub(crate) fn poll(&mut self, now: Duration) -> bool {
+        if self.standing == Standing::Trusted && self.is_lost(now) {
+            self.standing = Standing::Distrusted;
+        }
+        self.has_sent
+            && now >= *self.silent_at.get_or_insert_with(|| now + rand::random_range(SILENCE))
+            && !self.is_asking()
+    }
+
+    /// Whom to send a probe or a hello now: the address and, once it is lost, wherever else the peer may be.
+    pub(crate) fn ask(&mut self, now: Duration) -> Vec<SocketAddr> {
+        if !self.is_asking() {
+            (self.asked_at, self.secret) = (Some(now), rand::random());
+        }
+        let mut addresses = Vec::from_iter(self.address);
+        if self.is_lost(now) {
+            let stray = self.stray.filter(|_| mem::take(&mut self.is_stray_due));
+            addresses.extend(self.published.iter().copied().chain(stray));
+            addresses.sort_unstable();
+            addresses.dedup();
+        }
+        addresses
+    }
+
+    pub(crate) fn ticket(&self, address: SocketAddr) -> Ticket {
+        let mut proof = [0; 8];
+        blake3::Hasher::new_keyed(&self.secret).update(&encode(&address)).finalize_xof().fill(&mut proof);
+        Ticket { address, proof }
+    }
+
+    /// Whether `ticket` came back from the present address.
+    pub(crate) fn is_proven_by(&self, ticket: Ticket) -> bool {
+        self.address.is_some_and(|address| ticket == self.ticket(address))
+    }
+
+    /// Whether the peer names addresses as its own, and not this one.
+    pub(crate) fn is_disowned_by(&self, claims: Claims) -> bool {
+        !self.is_pinned && claims != Claims::default() && !claims.contains(&self.address)
+    }
+
+    /// Takes an ack's ticket, and the addresses that the peer says are its own.
+    pub(crate) fn on_answer(&mut self, now: Duration, ticket: Ticket, claims: Claims) -> Answer {
+        let is_disowned = self.is_disowned_by(claims);
+        let answer = if self.is_proven_by(ticket) {
+            // Once a round, or two that disagree could probe each other without end.
+            Answer::Stayed {
+                instead: if is_disowned && self.is_asking() { claims } else { Claims::default() },
+            }
+        } else if ticket == self.ticket(ticket.address)
+            && (self.is_lost(now) || is_disowned && claims.contains(&Some(ticket.address)))
+        {
+            self.stray = None;
+            Answer::Moved
+        } else {
+            return Answer::Ignored;
+        };
+        (self.address, self.standing) = (Some(ticket.address), Standing::Proven);
+        (self.asked_at, self.cause) = (None, None);
+        self.arrive(ticket.address);
+        answer
+    }
+
+    pub(crate) fn blame(&mut self, now: Duration, cause: Cause) {
+        self.cause = Some((cause, now));
+    }
+
+    pub(crate) fn trouble(&self, now: Duration) -> Option<Cause> {
+        let known = self.cause.filter(|(_, at)| now < *at + CAUSE_LIFETIME).map(|(cause, _)| cause);
+        let has_address = self.address.is_some() || !self.published.is_empty();
+        let otherwise = if has_address { Cause::NoAnswer } else { Cause::NoAddress };
+        self.is_unanswered_for(TROUBLE_AFTER, now).then_some(known.unwrap_or(otherwise))
+    }
+
+    fn is_unanswered_for(&self, time: Duration, now: Duration) -> bool {
+        self.asked_at.is_some_and(|asked_at| now >= asked_at + time)
+    }
+}
+
+/// What an ack has done to a route.
+pub(crate) enum Answer {
+    Ignored,
+    /// The address answers, but those in `instead` should be probed.
+    Stayed {
+        instead: Claims,
+    },
+    Moved,
+}

@@ -1,0 +1,45 @@
+//! Which versions of the protocol a validator speaks on its links.
+//!
+//! 1. The messages of `tidewater_validator::Message`, on links that follow a peer to another address.
+//! 2. Introductions, by which two validators find each other through a third.
+//!
+//! The hello, the welcome and the refusal are the same in every version, so any two builds can at least tell that they differ.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The first version with introductions.
+pub(crate) const INTRODUCTIONS: u16 = 2;
+
+/// A range of versions. A link uses the newest that both its ends speak.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Versions {
+    /// The first.
+    pub oldest: u16,
+    /// The last.
+    pub newest: u16,
+}
+
+impl Versions {
+    /// All that this build can speak.
+    pub const BUILT: Self = Self { oldest: 1, newest: 2 };
+
+    /// Whether this is some of [`Self::BUILT`], and nothing else.
+    pub fn are_built(self) -> bool {
+        [Self::BUILT.oldest, self.oldest, self.newest, Self::BUILT.newest].is_sorted()
+    }
+
+    pub(crate) fn agree(self, other: Self) -> Option<u16> {
+        Some(self.newest.min(other.newest)).filter(|&newest| newest >= self.oldest.max(other.oldest))
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self { oldest, newest } if oldest == newest => write!(f, "version {oldest}"),
+            Self { oldest, newest } => write!(f, "versions {oldest} to {newest}"),
+        }
+    }
+}
