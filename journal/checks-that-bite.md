@@ -84,6 +84,7 @@ little. Each mend but the leap's has a test that aims at its cause.
 | 30009975 | live once healed | A validator with a slow disk is always short of room, and so never remade a share. Its peers' disks would have filled. | It remakes at an eighth of the pace. |
 | 40000354, 40026342 and 31 more on 520d920 | archived answers | A validator had leapt to a snapshot, and was asked about a block just below it, in a volume that nobody had coded yet. | [A volume is coded as its blocks become final](archive.md#the-blocks-just-below-a-snapshot). |
 | 51009867 on 07256ec | no conflict | A validator came back on an old disk. Its lost vote was held only by one with an empty disk, which answered no hello, for it would vouch for anything. | That one answers if it can show a lost vote, which proves itself. An answer that shows one counts for nothing else. |
+| 53022476 on 4c0781e | two seconds | Only a liar had a slot's certificate, and all had the next slot's. Those who came back went straight on to the later window, and never voted in that slot. The windows that followed had been half skipped, so nothing final covered it for 2 s. | A slot that has been passed times out like any other, as in the white paper. |
 
 ## Transfers that are left lying
 

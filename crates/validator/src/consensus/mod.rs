@@ -12,7 +12,7 @@ use tidewater_chain::{
     Block, BlockId, Certificate, Finality, Record, Recovered, SignedVote, Slot, ValidatorId, Verified, Vote,
     Window, quorum,
 };
-use tidewater_votor::{Checked, SKIP_AHEAD_WINDOWS, Votor};
+use tidewater_votor::{Checked, SKIP_AHEAD_WINDOWS, SLOTS_KEPT_BELOW_READY, Votor};
 
 use self::collectors::Collectors;
 use self::heartbeat::Heartbeat;
@@ -272,6 +272,12 @@ impl Consensus {
                 self.votor.on_timeout(slot);
             }
         }
+        // A later certificate can take us past a slot whose own only liars have. It then needs our vote.
+        let passed = open_from.max(window.first().saturating_sub(SLOTS_KEPT_BELOW_READY))..window.first();
+        let is_gap = |&slot: &Slot| !self.votor.is_certified(slot) && self.votor.first_vote(slot).is_none();
+        if let Some(gap) = self.pacemaker.expired_gap(cx.now, passed.into_iter().find(is_gap)) {
+            self.votor.on_timeout(gap);
+        }
         // Only as far as the next leader that is present: those after it have time to come back.
         let live = self.next_live_window(cx, peers, window);
         for ahead in (1..=SKIP_AHEAD_WINDOWS).map(|count| window.plus(count)) {
@@ -330,7 +336,7 @@ impl Consensus {
         &self.progress
     }
 
-    /// The slot that the chain is waiting for. One before the ready window may never get a certificate, and needs none.
+    /// The slot that the chain is waiting for. It does not wait for one before the ready window.
     pub(crate) fn first_uncertified(&self) -> Slot {
         let from = self.votor.ready_window().first().max(self.votor.finalized().slot + 1);
         (from..).find(|&slot| !self.votor.is_certified(slot)).expect("only so many slots are certified")

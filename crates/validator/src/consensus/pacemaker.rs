@@ -26,6 +26,8 @@ pub(super) struct Pacemaker {
     window_since: Time,
     /// The first slot that has no certificate, and since when. It is ahead of ours if the chain has gone on without us.
     head: (Slot, Time),
+    /// The first slot before our window that has neither a certificate nor our vote, and since when that is the first.
+    gap: Option<(Slot, Time)>,
 }
 
 impl Pacemaker {
@@ -41,6 +43,7 @@ impl Pacemaker {
             slot_since: zero,
             window_since: zero,
             head: (0, zero),
+            gap: None,
         }
     }
 
@@ -84,6 +87,12 @@ impl Pacemaker {
             _ => has_passed(latest_slice.map_or(Time::ZERO, |(at, _)| at).max(self.slot_since), quiet),
         };
         has_passed(due, late) || has_gone_quiet
+    }
+
+    /// Takes the first such `gap`, and gives it back once its certificate would have come by asking, if anyone had it.
+    pub(super) fn expired_gap(&mut self, now: Time, gap: Option<Slot>) -> Option<Slot> {
+        self.gap = gap.map(|slot| self.gap.filter(|&(known, _)| known == slot).unwrap_or((slot, now)));
+        self.gap.filter(|&(_, since)| now >= since + self.timing.overdue).map(|(slot, _)| slot)
     }
 
     pub(super) fn on_timeout(&mut self, since_final: Duration) {

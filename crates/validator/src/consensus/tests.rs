@@ -4,6 +4,7 @@ use tidewater_chain::{Claim, Signer, Vote};
 
 use super::*;
 use crate::Command;
+use crate::policy::Timing;
 use crate::testing::Bench;
 
 const VALIDATORS: usize = 10;
@@ -233,4 +234,25 @@ fn one_who_resumes_from_its_log_skips_the_windows_in_which_it_is_no_witness() {
         [1, 2, 3].map(|window| bench.consensus.is_given_up(Window(window)))
     });
     assert_eq!(given_up, [[false; 3], [true, true, false]]);
+}
+
+#[test]
+fn a_slot_that_the_chain_has_passed_times_out_if_its_certificate_does_not_come() {
+    for is_found in [false, true] {
+        let mut bench = Bench::new(&[1; VALIDATORS]);
+        let blocks = bench.empty_blocks(4);
+        bench.consensus.vote_from(1);
+        [0, 1, 3].into_iter().for_each(|place| bench.certify(Claim::Notar(blocks[place].id())));
+        let vote_after = |bench: &mut Bench, wait| {
+            bench.wait(wait);
+            bench.consensus.watch_leaders(&mut bench.cx, &bench.peers, 1, |_, _| Arriving::default());
+            bench.consensus.votor().first_vote(3)
+        };
+        let Timing { slot, patience, .. } = bench.cx.timing;
+        assert_eq!([Duration::ZERO, slot].map(|wait| vote_after(&mut bench, wait)), [None; 2]);
+        if is_found {
+            bench.certify(Claim::Notar(blocks[2].id()));
+        }
+        assert_eq!(vote_after(&mut bench, patience), (!is_found).then_some(Vote::Skip(3)));
+    }
 }
