@@ -100,6 +100,8 @@ Six of the next 14,000 seeds then failed, for three causes that had been there a
 | 53000345, 53009410, 53013925 | A forwarder that got no answer doubled its wait without bound. After an outage it was silent for as long again, while the same validator led. | The wait stops at `standstill`. |
 | 53001746, 53012940 | A validator had voted to skip a leader's windows and the others had not. It sent its transfers past that leader, while it finalized its blocks. | A notarized block overrules our skip vote. |
 | 53012425 | A leader had two windows in a row. What it had left out of the first was sent again for the second, and dropped as a repeat. | It forgets what it has taken when it closes a window. |
+| 54013034, 54014054, after those mends | The datagram that should have broken a silence did not leave, for the credit was overdrawn. | It needs no credit. |
+| 54011889, likewise | An overruled validator had put its transfers into its own block, two windows ahead, and waited for that. | A block beyond the window that we send for does not count. |
 
 ## Limits that scenarios still miss
 

@@ -37,11 +37,14 @@ struct Line {
     /// When we last had an answer or tried for one, and how many tries there have been since an answer.
     silent_since: Time,
     tries: u32,
+    /// The datagram of the last try has yet to leave. It needs no credit, for that may be overdrawn.
+    owes_try: bool,
 }
 
 impl Line {
     fn credit_left(&self) -> usize {
-        (self.given + self.earned).min(MAX_BLOCK_TRANSFERS).saturating_sub(self.in_flight)
+        let left = (self.given + self.earned).min(MAX_BLOCK_TRANSFERS).saturating_sub(self.in_flight);
+        left.max(self.owes_try.into())
     }
 }
 
@@ -128,6 +131,7 @@ impl Courier {
     /// Numbers a datagram whose answer the wires would bring at `back_at`.
     pub(super) fn track(&mut self, ids: Vec<TransferId>, back_at: Time) -> u32 {
         self.line.in_flight += ids.len();
+        self.line.owes_try = false;
         self.next_number = self.next_number.wrapping_add(1);
         self.line
             .unanswered
@@ -169,7 +173,7 @@ impl Courier {
                 if now < expected_at.max(line.silent_since + self.answer_wait) + wait {
                     break;
                 }
-                (line.silent_since, line.tries) = (now, line.tries + 1);
+                (line.silent_since, line.tries, line.owes_try) = (now, line.tries + 1, true);
             }
             lost.extend(oldest.remove().ids);
         }

@@ -168,8 +168,10 @@ impl Forwarder {
     pub(crate) fn review(&mut self, cx: &mut Context, view: View) {
         let target = target(cx, view);
         let (mut standing, mut over) = (BTreeMap::new(), BTreeMap::new());
+        // A block that was begun beyond a window that we had given up too soon is not worth waiting for.
         let may_stand = |slot| {
-            *standing.entry(slot).or_insert_with(|| slot > cx.tip_slot && !view.consensus.is_doubtful(slot))
+            let is_near = (cx.tip_slot + 1..=target.last()).contains(&slot);
+            is_near && *standing.entry(slot).or_insert_with(|| !view.consensus.is_doubtful(slot))
         };
         // That the chain has gone on is not enough: if its blocks are late in reaching us, all would seem left out.
         let is_over = |window: Window| {

@@ -102,9 +102,12 @@ fn silence_is_met_with_one_datagram_at_growing_intervals_and_its_answer_shows_wh
 #[test]
 fn after_a_long_silence_the_leader_is_still_tried_every_second_or_so() {
     let mut sender = Sender::new();
-    sender.admit(&[(1, 9)]);
-    (0..600).for_each(|_| drop(sender.sent_after(100)));
-    assert_eq!(Vec::from_iter((0..25).flat_map(|_| sender.sent_after(100))).len(), 2);
+    // Small datagrams use up the credit, and full ones then overdraw it.
+    for amount in 1..=100 {
+        sender.admit(&[(amount, 9)]);
+        sender.sent_after(if amount < 10 { 2 } else { 100 });
+    }
+    assert_eq!(Vec::from_iter((0..120).flat_map(|_| sender.sent_after(100))).len(), 10);
 }
 
 #[test]
@@ -120,6 +123,7 @@ fn a_leader_that_we_had_given_up_gets_transfers_again_once_the_others_notarize_i
         }
         sender.admit(&[(1, 9)]);
         assert_eq!(sender.sent_after(0), [(next, 1)]);
+        sender.1.on_seen(5, &[sender.0.test.transfer(0, 1, 1, 0, 9).id(&sender.0.cx.chain.id())]);
         let block = sender.0.empty_blocks(1)[0].id();
         sender.0.certify(claim(block));
         assert_eq!(sender.sent_after(300), [(first, 2)]);
