@@ -39,6 +39,11 @@ In simulated time (`crates/net/tests/roaming.rs`): six endpoints, 25 ms each way
 
 One endpoint among 1,200, in the same way: a start is 3,597 datagrams, as before. If no peer ever sends it a message, it probes about 270 a second. With 240 peers down as well, it sends about 550.
 
+The hot path gained a comparison of addresses and a flag. `examples/full_load`, with 1,199 peers on real sockets, took 3.2 to 3.6 µs a message, against 3.3 to 3.5 before,
+in three alternating runs on a busy machine. Linking took 0.43 to 0.49 s, against 0.39 to 0.46, and a peer takes 0.5 KiB more.
+
+Nine rules were each taken out in turn. Seven failed a test. Two did not, for they stop only a peer that writes its own acks, and now have tests in `route.rs`.
+
 `scenarios/moves.toml`, with twelve real validators, emulated delays and a NAT in the lab's process, on a busy machine: all 375,301 transfers became final, no honest slot was skipped, and the slowest was final in 501 ms.
 The p99 was 1,560 ms, for a sixth of the stake lost its links for over a second every 20 s, and its clients waited.
 

@@ -195,3 +195,44 @@ pub(crate) enum Answer {
     },
     Moved,
 }
+
+/// These play a peer that writes its own acks, which no honest endpoint can be made to do.
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(place: u8) -> SocketAddr {
+        ([192, 0, 2, place], 1).into()
+    }
+
+    fn asked(is_pinned: bool) -> Route {
+        let mut route = Route::new(&Peer { key: [0; 32], stake: 1, addresses: vec![at(1)], is_pinned });
+        route.ask(Duration::ZERO);
+        route
+    }
+
+    #[test]
+    fn a_lost_address_gives_way_only_to_a_ticket_of_this_round_for_that_very_address() {
+        let mut route = asked(false);
+        let stale = route.ticket(at(2));
+        route.on_answer(Duration::ZERO, route.ticket(at(1)), Claims::default());
+        route.ask(Duration::ZERO);
+        for ticket in [stale, Ticket { address: at(2), ..route.ticket(at(3)) }] {
+            route.on_answer(PATIENCE, ticket, [Some(at(2)), None]);
+            assert!(route.is_at(at(1)));
+        }
+        route.on_answer(PATIENCE, route.ticket(at(2)), Claims::default());
+        assert!(route.is_at(at(2)));
+    }
+
+    #[test]
+    fn an_address_that_is_not_lost_gives_way_only_to_one_that_the_peer_names_instead() {
+        let moves = |is_pinned, claims: [Option<u8>; 2]| {
+            let mut route = asked(is_pinned);
+            route.on_answer(PATIENCE / 2, route.ticket(at(2)), claims.map(|claim| claim.map(at)));
+            route.is_at(at(2))
+        };
+        assert!(moves(false, [Some(2), None]) && !moves(true, [Some(2), None]));
+        assert!([[None, None], [Some(3), None], [Some(2), Some(1)]].into_iter().all(|it| !moves(false, it)));
+    }
+}
