@@ -77,10 +77,28 @@ against about 0.8 s around them. All ten validators hash at once there, on one m
 The snapshot came at 18 MB/s from seven honest peers, which is about the least share of their budgets that those who catch up are given. A larger
 committee has more peers to ask. In `join.toml`, with 200,000 accounts, a joiner leaps after 2 s and votes at its fence, after 13 s.
 
+## Why joining was slow
+
+On a quiet machine `bench-join` then took 60.6 s. Nearly all of that is bytes over a rate: 541 MB of snapshot, and 7.7 MB for each second since it was taken. Three things held the rate down.
+
+| | now |
+|---|---|
+| A peer's share for catching up grew only in a slot in which it had refused, and fell to the least in any other. But one who is refused asks for less, so the two kept each other down. | It stays at twice the demand while no queue shows. |
+| One peer could have only three quarters of that share, though nobody else wanted any. | It may have all. What a peer serves in all is as it was. |
+| A source's window grew by a quarter in a round trip, from 45 kB, and every refusal of a burst halved it again. | It doubles until the first failure, and a burst counts once. |
+
+With 8 validators, 4 million accounts and 16,000 transfers a second, the joiner voted after 21.1 s before and 15.7 s after, once each on a busy machine. The fence alone takes 13 s. A run between those two was void, for the
+machine was so starved that the chain fell behind: the peers gave half their usual share, and it took 41.5 s. `forecast-shared-return`, in which 30 come back at once, had the same p99 before and after, and they caught up in 13.9 and 13.0 s at the median.
+
+Two other ways were weighed, and not built. Leaving out the addresses that the genesis lists helps only a young chain. And a joiner could keep the slices that come while it fetches, but that takes up to 500 MB, and it may have to check their signatures.
+
+## For a follower
+
+A follower has only HTTP. There a request is dear and a megabyte is cheap, so it asks for 512 pages with one path, and not for the tree's tiers. Against four real validators on loopback it had two million accounts in 1.7 s, in one run.
+
 ## What is left
 
-- The margin is thin at 10 million accounts. Most of the bytes are addresses, which a joiner often has already in the genesis's accounts file.
+- In a small committee whose network shows queues, the share stays at its least, about 25 MB/s from all together. At ten million accounts and the worst age of a snapshot, that works out at 50 to 60 s.
 - The hashing sorts afresh and reads every address from memory at random. The last snapshot's order could be merged with the new accounts instead.
 - Snapshots are in memory only. After a restart of all there is none until the next, and one who is far behind meanwhile takes the archive's way.
-- A follower cannot start from a snapshot, for the API serves no pages.
 - The simulator's accounts fit one page, and its trees have two tiers. Only the crate's tests and real runs have more.

@@ -35,6 +35,9 @@ pub(crate) struct Follow {
     /// Keep only so many of the latest blocks, and fetch older ones when asked for them [default: keep all]
     #[arg(long, value_name = "N")]
     retain_blocks: Option<u64>,
+    /// In a new folder, begin at the latest certified snapshot. Statements then list only what comes after it
+    #[arg(long)]
+    from_snapshot: bool,
     /// Where to serve HTTP
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8700")]
     api: SocketAddr,
@@ -44,10 +47,18 @@ pub(crate) struct Follow {
 
 impl Follow {
     pub(crate) fn run(self, out: Output) -> Result<()> {
-        let Self { sources, genesis, accounts, data_dir, retain_blocks, api, daemon } = self;
+        let Self { sources, genesis, accounts, data_dir, retain_blocks, from_snapshot, api, daemon } = self;
         daemon.begin(out)?;
         let accounts = accounts.unwrap_or_else(|| genesis.path.with_file_name(ACCOUNTS_FILE));
         let chain = files::read_chain(&genesis.path)?.into();
-        tidewater_follower::run(Config { chain, accounts, data_dir, retain_blocks, api, sources })
+        tidewater_follower::run(Config {
+            chain,
+            accounts,
+            data_dir,
+            retain_blocks,
+            from_snapshot,
+            api,
+            sources,
+        })
     }
 }

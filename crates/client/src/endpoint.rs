@@ -13,7 +13,9 @@ use tidewater_api::{
     Account, BINARY, Event, EvidenceList, FinalBlock, NDJSON, Position, Problem, SlotStatus, Statement,
     Status, StreamEvent, TransferStatus,
 };
-use tidewater_chain::{Address, BalanceProof, Excerpt, Height, Slot, Transfer, TransferId};
+use tidewater_chain::{
+    Address, BalanceProof, Excerpt, Height, Slot, SnapshotCertificate, Transfer, TransferId,
+};
 
 use crate::transport::{self, Outgoing, Pool};
 use crate::{Fault, Frames, Lines, Submitter};
@@ -88,6 +90,16 @@ impl Endpoint {
     /// The proof of an account's balance in the latest snapshot.
     pub async fn balance_proof(&self, address: &Address) -> Result<BalanceProof, Fault> {
         self.get(&format!("/v1/accounts/{address}/proof")).await
+    }
+
+    /// The certificate of the latest snapshot that the validator can serve.
+    pub async fn snapshot(&self) -> Result<SnapshotCertificate, Fault> {
+        self.get("/v1/snapshots/latest").await
+    }
+
+    /// The bytes of one bundle of the snapshot at `height`.
+    pub async fn bundle(&self, height: Height, index: u32) -> Result<Bytes, Fault> {
+        collect(self.open(&format!("/v1/snapshots/{height}/{index}"), BINARY).await?).await
     }
 
     /// What has become of a transfer.

@@ -52,6 +52,7 @@ fn follow(dir: &Path, sources: &str) -> Result<()> {
         chain: Chain::from_json(&fs::read(dir.join("genesis.json"))?)?.into(),
         accounts: dir.join("accounts.bin"),
         data_dir: dir.join("data"),
+        from_snapshot: false,
         retain_blocks: None,
         api: API.parse()?,
         sources: sources.split(',').map(str::parse).collect::<Result<_, _>>()?,

@@ -6,12 +6,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewater_chain::{Chain, Height};
 use tidewater_client::{Client, Endpoint};
 use tidewater_node::serve::{Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service};
+use tidewater_store::Opened;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use crate::bootstrap;
 use crate::core::{Core, History, Input};
 use crate::handle::{BALANCE_PROOFS_AT_ONCE, Handle};
 use crate::index::Index;
@@ -33,6 +35,8 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// How many of the latest blocks stay on this disk. `None` is all. Older ones are fetched when they are asked for.
     pub retain_blocks: Option<Height>,
+    /// Whether to begin at the latest certified snapshot, and not at the genesis, if the folder holds no chain yet.
+    pub from_snapshot: bool,
     /// Where to serve HTTP.
     pub api: SocketAddr,
     /// The APIs of the validators to follow, the nearest first. Other followers will do too.
@@ -55,8 +59,9 @@ pub struct Follower {
 }
 
 impl Follower {
-    /// Opens the port and the data folder, and starts the threads.
-    pub fn start(Config { chain, accounts, data_dir, retain_blocks, api, sources }: Config) -> Result<Self> {
+    /// Opens the port and the data folder, fetches a snapshot if it is to, and starts the threads.
+    pub fn start(config: Config) -> Result<Self> {
+        let Config { chain, accounts, data_dir, retain_blocks, from_snapshot, api, sources } = config;
         let distinct: HashSet<_> = sources.iter().map(Endpoint::to_string).collect();
         ensure!(!sources.is_empty(), "there is nobody to follow; name the APIs of several validators");
         ensure!(distinct.len() == sources.len(), "a source is named twice; name each once");
@@ -66,14 +71,17 @@ impl Follower {
             "a follower needs two replay windows of blocks, to refuse replays and to know what has expired; retain at least {least}"
         );
         let listener = Listener::bind(api)?;
-        let store = tidewater_store::open(&data_dir, chain.clone(), &accounts, rand::random())?;
+        let mut store = tidewater_store::open(&data_dir, chain.clone(), &accounts, rand::random())?;
         ensure!(
             store.recovered.fence.is_none(),
             "{} is a validator's data folder; give the follower one of its own",
             data_dir.display()
         );
+        if from_snapshot && store.ledger.tip().height == 0 {
+            leap(&mut store, &chain, &sources)?;
+        }
         let (archive, height) = (store.archive.clone(), store.ledger.tip().height);
-        let index = Arc::new(Index::open(data_dir.join("statements"))?);
+        let index = Arc::new(Index::open(data_dir.join("statements"), archive.leaps().base)?);
 
         let (metrics, (inbox, inputs)) = (Arc::<Metrics>::default(), mpsc::channel(MAX_INPUTS));
         let (progress, notices) = Progress::new(height, metrics.clone());
@@ -122,6 +130,16 @@ impl Follower {
         drop(self.threads);
         self.halt.outcome()
     }
+}
+
+/// A crash leaves the folder at the snapshot, or as it was.
+fn leap(store: &mut Opened, chain: &Chain, sources: &[Endpoint]) -> Result<()> {
+    // Its connections would end with its runtime, so it shares none. And the caller may be within a runtime itself.
+    let sources = sources.iter().map(|it| it.to_string().parse()).collect::<Result<Vec<_>, _>>()?;
+    let fetched =
+        std::thread::scope(|scope| scope.spawn(|| bootstrap::latest_ledger(chain, &sources)).join());
+    store.ledger = fetched.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+    store.log.leap(store.ledger.snapshot(), None).context("cannot write the snapshot")
 }
 
 struct Threads {

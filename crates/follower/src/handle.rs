@@ -132,6 +132,14 @@ impl Backend for Handle {
 
     fn mentions(&self, address: Address, from: Height, most: usize) -> Asked<'_, Mentions> {
         Box::pin(async move {
+            if let base @ 1.. = self.index.base
+                && from <= base
+            {
+                let first = base + 1;
+                let detail =
+                    format!("this follower began at a snapshot; ask from={first} or later, or ask another");
+                return Err(Problem::new(Code::NotFound, detail));
+            }
             // The index is moments behind the receipts. If it is being made again, the answer says how far it has come.
             let (tip, index) = (self.progress.height(), self.index.clone());
             let _ = timeout(self.sources.chain().slot_time(), index.reached(tip)).await;

@@ -80,8 +80,8 @@ struct Keys {
 }
 
 impl Keys {
-    /// Also says up to which height they are complete.
-    fn open(dir: &PathBuf) -> fjall::Result<(Self, Height)> {
+    /// Also says up to which height they are complete, from the block after `base`.
+    fn open(dir: &PathBuf, base: Height) -> fjall::Result<(Self, Height)> {
         let database = Database::builder(dir).worker_threads(2).max_journaling_size(JOURNAL_BYTES).open()?;
         // Filters serve only the search for one whole key.
         let options = || {
@@ -95,7 +95,7 @@ impl Keys {
             keys.keyspace.last_key_value().map(|it| it.key()).transpose()?.map_or(0, |key| height_of(&key));
         // A damaged journal loses blocks, and a later journal may still have the next.
         let era = last / ERA_BLOCKS;
-        let mut complete = (era.saturating_sub(ERAS_CHECKED) * ERA_BLOCKS).saturating_sub(1);
+        let mut complete = (era.saturating_sub(ERAS_CHECKED) * ERA_BLOCKS).saturating_sub(1).max(base);
         for height in keys.heights(Fact::Indexed, complete + 1..=(era + 1) * ERA_BLOCKS - 1) {
             complete += Height::from(height? == complete + 1);
         }
@@ -142,6 +142,8 @@ impl Keys {
 
 pub(crate) struct Index {
     dir: PathBuf,
+    /// The height of the snapshot that the follower began at, or 0. Nothing up to it is indexed.
+    pub(crate) base: Height,
     /// `None` while it is being replaced.
     keys: RwLock<Option<Keys>>,
     /// Every block up to this one is in the keys. It falls only while they are locked.
@@ -151,15 +153,16 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    pub(crate) fn open(dir: PathBuf) -> Result<Self> {
+    pub(crate) fn open(dir: PathBuf, base: Height) -> Result<Self> {
         let index = Self {
             dir,
+            base,
             keys: RwLock::default(),
-            height: watch::Sender::new(0),
+            height: watch::Sender::new(base),
             is_damaged: false.into(),
             search_turns: Semaphore::new(LONG_SEARCHES_AT_ONCE).into(),
         };
-        match Keys::open(&index.dir) {
+        match Keys::open(&index.dir, base) {
             Ok((keys, height)) => {
                 *index.keys.write() = Some(keys);
                 index.height.send_replace(height);
@@ -252,14 +255,14 @@ impl Index {
         tracing::warn!("the index of statements is damaged, and is being made again");
         let mut keys = self.keys.write();
         *keys = None;
-        self.height.send_replace(0);
+        self.height.send_replace(self.base);
         // A crash in the middle of removing it must not leave a part that passes for the whole.
         let doomed = self.dir.with_extension("damaged");
         let _ = fs::remove_dir_all(&doomed);
         fs::rename(&self.dir, &doomed)
             .and_then(|()| fs::remove_dir_all(&doomed))
             .with_context(|| self.advice())?;
-        *keys = Some(Keys::open(&self.dir).with_context(|| self.advice())?.0);
+        *keys = Some(Keys::open(&self.dir, self.base).with_context(|| self.advice())?.0);
         Ok(())
     }
 
@@ -306,7 +309,7 @@ mod tests {
     #[test]
     fn a_search_crosses_eras_and_says_how_far_it_has_looked() {
         let dir = tempfile::tempdir().unwrap();
-        let index = Index::open(dir.path().join("index")).unwrap();
+        let index = Index::open(dir.path().join("index"), 0).unwrap();
         add(&index, 1..=9500);
         let find = |heights, most| index.find(&account_key(1).address(), heights, most).unwrap();
         assert_eq!(find(3001..=20_000, 2), Mentions { heights: vec![4000, 5000], through: 5000 });
@@ -317,7 +320,7 @@ mod tests {
     #[test]
     fn searches_for_clients_who_have_left_hold_up_no_other_read() {
         let dir = tempfile::tempdir().unwrap();
-        let index = Arc::new(Index::open(dir.path().join("index")).unwrap());
+        let index = Arc::new(Index::open(dir.path().join("index"), 0).unwrap());
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.max_blocking_threads(4).enable_all().build().unwrap();
         // No search ends while this is held.
@@ -333,7 +336,7 @@ mod tests {
     #[test]
     fn a_start_goes_back_to_the_first_block_that_is_missing() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || Index::open(dir.path().join("index")).unwrap();
+        let open = || Index::open(dir.path().join("index"), 0).unwrap();
         add(&open(), (1..=9000).filter(|&height| height != ERA_BLOCKS));
         assert_eq!(open().height(), ERA_BLOCKS - 1);
         add(&open(), ERA_BLOCKS..=ERA_BLOCKS);

@@ -11,6 +11,7 @@
 //! `core` thread owns the log and the [`Replica`], which has the ledger and does no I/O.
 //! The HTTP server is the validator's own, from `tidewater-node`.
 
+mod bootstrap;
 mod core;
 mod follower;
 mod handle;

@@ -88,6 +88,13 @@ pub fn frame(bytes: &[u8]) -> bool {
     true
 }
 
+/// Some pages of a snapshot. Only the true ones may open.
+pub fn bundle(bytes: &[u8]) -> bool {
+    let is_open = tidewater_snapshot::Bundle::open(bytes, &crate::seeds::IMAGE.manifest(), 0).is_some();
+    assert!(!is_open || crate::seeds::bundles() == [bytes]);
+    borsh::from_slice::<tidewater_snapshot::Bundle>(bytes).is_ok()
+}
+
 /// A validator's config file.
 pub fn config(bytes: &[u8]) -> bool {
     let Ok(Ok(config)) = str::from_utf8(bytes).map(Config::parse) else { return false };

@@ -24,7 +24,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 11] = [
     Target { name: "links", run: links::run, seeds: seeds::scripts, test_runs: 500 },
     Target { name: "message", run: decoders::message, seeds: seeds::messages, test_runs: 100_000 },
     Target { name: "validator", run: live::run, seeds: seeds::scripts, test_runs: 200 },
@@ -33,6 +33,7 @@ pub const TARGETS: [Target; 10] = [
     Target { name: "json", run: decoders::json, seeds: || seeds::json(decoders::json), test_runs: 10_000 },
     Target { name: "genesis", run: decoders::genesis, seeds: seeds::genesis, test_runs: 5_000 },
     Target { name: "frame", run: decoders::frame, seeds: seeds::frames, test_runs: 2_000 },
+    Target { name: "bundle", run: decoders::bundle, seeds: seeds::bundles, test_runs: 20_000 },
     Target { name: "config", run: decoders::config, seeds: seeds::configs, test_runs: 20_000 },
     Target { name: "store", run: decoders::store, seeds: seeds::store, test_runs: 50_000 },
 ];

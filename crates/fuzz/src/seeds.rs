@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -9,8 +10,10 @@ use serde_json::{Value, json};
 use tidewater_api::{Code, FinalBlock, Problem};
 use tidewater_chain::testing::{TestChain, TestNumbering};
 use tidewater_chain::{Header, Receipt, Transfer};
+use tidewater_ledger::Ledger;
 use tidewater_node::Config;
 use tidewater_rotor::Packer;
+use tidewater_snapshot::{Bundle, Image};
 
 pub(crate) const NUMBERING: TestNumbering = TestNumbering { height: 1000, accounts: 1 << 24 };
 
@@ -65,6 +68,16 @@ pub(crate) fn genesis() -> Vec<Vec<u8>> {
     let mut steep = TestChain::new(&[1 << 52, 1]).chain.genesis().clone();
     steep.parameters.relay_cap_percent = Some(100);
     [vectors()["genesis"].take(), json!(steep)].map(|genesis| genesis.to_string().into_bytes()).into()
+}
+
+/// The snapshot of a chain's opening balances.
+pub(crate) static IMAGE: LazyLock<Image> = LazyLock::new(|| {
+    let test = TestChain::new(&[1]);
+    Image::new(Ledger::genesis(&test.chain, test.allocations, 0).expect("they are the chain's").snapshot())
+});
+
+pub(crate) fn bundles() -> Vec<Vec<u8>> {
+    Bundle::of(&IMAGE, 0).iter().map(Bundle::encode).collect()
 }
 
 pub(crate) fn frames() -> Vec<Vec<u8>> {

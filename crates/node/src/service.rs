@@ -12,6 +12,7 @@ use tidewater_chain::{
     Address, BalanceProof, Batch, Block, BlockId, Chain, Evidence, Excerpt, Finality, FinalityProof, Height,
     TransferId,
 };
+use tidewater_snapshot::Certified;
 use tidewater_store::{Archive, Error};
 use tidewater_validator::Admission;
 use tokio::sync::mpsc::{self, error::TrySendError};
@@ -49,6 +50,11 @@ pub trait Backend: Send + Sync {
 
     /// Proves an account's balance in the latest certified snapshot, if it can.
     fn balance_proof(&self, address: Address) -> Asked<'_, Option<BalanceProof>>;
+
+    /// The certified snapshots that it keeps, the latest first.
+    fn snapshots(&self) -> Asked<'_, Vec<Certified>> {
+        Box::pin(async { Ok(Vec::new()) })
+    }
 
     /// Whether it is still passing this transfer on.
     fn is_pending(&self, id: TransferId) -> Asked<'_, bool>;

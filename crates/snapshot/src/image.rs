@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use tidewater_chain::merkle::{self, Tree};
 use tidewater_chain::{
-    AccountNumber, AccountPage, Address, BalanceProof, Height, Listing, Manifest, Page, SnapshotCertificate,
+    AccountNumber, AccountPage, Address, BalanceProof, Hash, Height, Listing, Manifest, Page,
+    SnapshotCertificate,
 };
 use tidewater_ledger::{Frozen, Snapshot};
 
@@ -63,6 +64,11 @@ impl Image {
     /// The pages from `first` on.
     pub fn pages(&self, first: u32) -> impl Iterator<Item = Page> {
         (first as usize..).map_while(|index| self.page(index))
+    }
+
+    /// The path from a page to the root.
+    pub(crate) fn path(&self, page: u32) -> Vec<Hash> {
+        self.tree.path(page as usize)
     }
 
     /// Those of the requested fragments that exist.

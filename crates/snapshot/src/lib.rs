@@ -2,8 +2,9 @@
 //!
 //! An [`Image`] is the ledger at one height, as pages under a Merkle root. A [`Tally`] gathers attestations of that root
 //! until they make a certificate. With only the certificate, a [`Download`] fetches the pages from peers who may lie, and
-//! [`restore`] makes a ledger of them.
+//! [`restore`] makes a ledger of them. A follower fetches them in [`Bundle`]s instead.
 
+mod bundle;
 mod download;
 mod image;
 mod message;
@@ -12,6 +13,7 @@ mod sources;
 mod tally;
 mod work;
 
+pub use bundle::Bundle;
 pub use download::{Download, Lie};
 pub use image::{Certified, Image};
 pub use message::{Attestation, Fragment, Message, Request};

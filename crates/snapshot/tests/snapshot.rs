@@ -13,7 +13,7 @@ use tidewater_chain::{
 };
 use tidewater_ledger::Ledger;
 use tidewater_rotor::Time;
-use tidewater_snapshot::{Attestation, Certified, Download, Image, Lie, Message, Tally, restore};
+use tidewater_snapshot::{Attestation, Bundle, Certified, Download, Image, Lie, Message, Tally, restore};
 
 static TEST: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(&[1; 5]));
 
@@ -189,5 +189,27 @@ fn no_request_is_too_wild_to_answer() {
     for (tier, group) in [(0, u32::MAX), (0, 1 << 26), (1, 1), (3, 0), (u8::MAX, 0)] {
         let request = tidewater_snapshot::Request { height: 30, tier, group, places: u32::MAX };
         assert_eq!(image.answer(request), []);
+    }
+}
+
+#[test]
+fn bundles_hold_every_page_and_open_only_in_their_own_place() {
+    for (blocks, tries, count) in [(0, 0, 1), (40, 2_000, 3)] {
+        let image = World::new(0).image_after(blocks, tries);
+        let manifest = image.manifest();
+        let bundles = Vec::from_iter((0..).map_while(|index| Bundle::of(&image, index)));
+        assert!(bundles.len() >= count && bundles.len() == Bundle::count(&manifest) as usize);
+        let open = |bundle: &Bundle, index| Bundle::open(&bundle.encode(), &manifest, index);
+        let opened = bundles.iter().zip(0..).flat_map(|(bundle, index)| open(bundle, index).unwrap());
+        assert_eq!(Vec::from_iter(opened), pages(&image));
+        for (bundle, index) in bundles.iter().zip(0..) {
+            let (mut short, mut altered) = (bundle.clone(), bundle.clone());
+            short.pages.pop();
+            altered.pages[0][1] ^= 1;
+            assert_eq!(
+                [open(&short, index), open(&altered, index), open(bundle, index + 1)],
+                [None, None, None]
+            );
+        }
     }
 }

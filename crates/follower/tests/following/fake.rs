@@ -20,6 +20,8 @@ use tidewater_chain::{
     Manifest, Page, Signer, SnapshotCertificate, Transfer, TransferId, Verifier, merkle,
 };
 use tidewater_client::{Endpoint, ProvenBlock};
+use tidewater_ledger::Ledger;
+use tidewater_snapshot::{Bundle, Image};
 use tokio::sync::watch;
 
 pub(crate) struct World {
@@ -67,19 +69,34 @@ impl World {
 
     /// Proves that nobody held anything at `height`.
     fn balance_proof(&self, height: Height) -> Option<BalanceProof> {
-        let (chain, page) = (&self.test.chain, AccountPage { accounts: Vec::new(), next: None });
+        let page = AccountPage { accounts: Vec::new(), next: None };
         let root = merkle::leaf(&Page::Accounts(page.clone()).encode());
         let manifest = Manifest { header: self.block(height)?.proof.header, pages: 1, root };
-        let voters = [0, 1, 2, 3];
-        let signature =
-            chain.sum(&voters.map(|it| self.test.signer(it).attest(&manifest.digest(&chain.id()))))?;
-        let attested = Aggregate { signers: voters.into_iter().collect(), signature };
         Some(BalanceProof {
             page,
             index: 0,
             path: Vec::new(),
-            snapshot: SnapshotCertificate { manifest, attested },
+            snapshot: self.certify(manifest, &[0, 1, 2, 3])?,
         })
+    }
+
+    fn certify(&self, manifest: Manifest, voters: &[u16]) -> Option<SnapshotCertificate> {
+        let chain = &self.test.chain;
+        let attest = |&voter| self.test.signer(voter).attest(&manifest.digest(&chain.id()));
+        let signature = chain.sum(&Vec::from_iter(voters.iter().map(attest)))?;
+        Some(SnapshotCertificate {
+            manifest,
+            attested: Aggregate { signers: voters.iter().copied().collect(), signature },
+        })
+    }
+
+    fn image(&self, height: Height) -> Option<Image> {
+        let chain = &*self.test.chain;
+        let mut ledger = Ledger::genesis(chain, self.test.allocations.clone(), 0).ok()?;
+        for height in 1..=height {
+            ledger.finalize(ProvenBlock::check(self.block(height)?, height, chain).ok()?.block()).ok()?;
+        }
+        Some(Image::new(ledger.snapshot()))
     }
 
     pub(crate) async fn serve(self: &Arc<Self>, conduct: Conduct) -> Endpoint {
@@ -90,6 +107,8 @@ impl World {
             .route("/v1/blocks/{height}", get(block))
             .route("/v1/blocks", get(proofs))
             .route("/v1/accounts/{address}/proof", get(balance))
+            .route("/v1/snapshots/latest", get(snapshot))
+            .route("/v1/snapshots/{height}/{index}", get(bundle))
             .route("/v1/slots/{slot}", get(slot))
             .route("/v1/transfers/{id}", get(look_up))
             .route("/v1/transfers/stream", post(submit));
@@ -204,6 +223,25 @@ async fn balance(State(source): State<Source>) -> Result<Json<BalanceProof>, Sta
         _ => {}
     }
     source.world.balance_proof(source.height()).map(Json).ok_or(StatusCode::NOT_FOUND)
+}
+
+/// An inventing source offers a later one, which too few have attested to.
+async fn snapshot(State(source): State<Source>) -> Result<Json<SnapshotCertificate>, StatusCode> {
+    let (world, height) = (&source.world, source.height());
+    let manifest = world.image(height.min(world.height())).ok_or(StatusCode::NOT_FOUND)?.manifest();
+    let voters: &[_] = if height > world.height() { &[0, 1] } else { &[0, 1, 2, 3] };
+    let manifest = Manifest { header: Header { height, ..manifest.header }, ..manifest };
+    world.certify(manifest, voters).map(Json).ok_or(StatusCode::NOT_FOUND)
+}
+
+/// A source that alters blocks gives the pages of the snapshot before.
+async fn bundle(
+    State(source): State<Source>,
+    Path((height, index)): Path<(Height, u32)>,
+) -> Result<Vec<u8>, StatusCode> {
+    let height = height - Height::from(matches!(source.conduct, Conduct::Altering(_)));
+    let image = source.world.image(height).filter(|_| height <= source.height());
+    image.and_then(|image| Some(Bundle::of(&image, index)?.encode())).ok_or(StatusCode::NOT_FOUND)
 }
 
 /// No slot is skipped, so a block's slot is its height.

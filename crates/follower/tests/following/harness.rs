@@ -17,6 +17,7 @@ pub(crate) struct Stage {
     pub(crate) world: Arc<World>,
     pub(crate) follower: Option<Follower>,
     pub(crate) retain_blocks: Option<Height>,
+    pub(crate) from_snapshot: bool,
     dir: TempDir,
 }
 
@@ -46,6 +47,7 @@ impl Stage {
             world: World::new(test),
             follower: None,
             retain_blocks: None,
+            from_snapshot: false,
             dir: tempfile::tempdir().unwrap(),
         };
         let accounts = stage
@@ -93,6 +95,7 @@ impl Stage {
             accounts: self.path("accounts.bin"),
             data_dir: self.path("data"),
             retain_blocks: self.retain_blocks,
+            from_snapshot: self.from_snapshot,
             api,
             sources,
         };

@@ -7,3 +7,4 @@ mod harness;
 mod lies;
 mod retention;
 mod serving;
+mod snapshots;

@@ -35,7 +35,7 @@ impl UnsentBlocks {
         self.0.clone().try_acquire_many_owned(RESERVED_BYTES).ok()
     }
 
-    async fn reserve(&self) -> Result<OwnedSemaphorePermit, Code> {
+    pub(super) async fn reserve(&self) -> Result<OwnedSemaphorePermit, Code> {
         let room = timeout(PATIENCE, self.0.clone().acquire_many_owned(RESERVED_BYTES)).await;
         room.ok().and_then(Result::ok).ok_or(Code::Busy)
     }

@@ -11,6 +11,7 @@ mod lines;
 mod parameters;
 mod queries;
 mod server;
+mod snapshots;
 mod statements;
 mod stream;
 mod transfers;
@@ -89,6 +90,8 @@ fn router(node: Arc<Service>, desk: Desk) -> Router {
         .routes(routes!(statements::statement))
         .routes(routes!(statements::follow_account))
         .routes(routes!(queries::balance_proof))
+        .routes(routes!(snapshots::latest_snapshot))
+        .routes(routes!(snapshots::bundle))
         .routes(routes!(queries::slot))
         .routes(routes!(queries::evidence))
         .routes(routes!(blocks::block))

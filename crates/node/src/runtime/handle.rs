@@ -7,6 +7,7 @@ use tidewater_api::{Account, Code, Health, Links, Problem, Status};
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Chain, TransferId, ValidatorId};
 use tidewater_net::Network;
+use tidewater_snapshot::Certified;
 use tidewater_store::Archive;
 use tidewater_validator::{Event, Time, Validator};
 use tokio::sync::oneshot;
@@ -74,6 +75,10 @@ impl Backend for Handle {
 
     fn balance_proof(&self, address: Address) -> Asked<'_, Option<BalanceProof>> {
         Box::pin(self.ask(move |validator, _| Some(validator.snapshots().first()?.prove(&address))))
+    }
+
+    fn snapshots(&self) -> Asked<'_, Vec<Certified>> {
+        Box::pin(self.ask(|validator, _| validator.snapshots().to_vec()))
     }
 
     fn is_pending(&self, id: TransferId) -> Asked<'_, bool> {

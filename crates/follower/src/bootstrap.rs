@@ -1,0 +1,90 @@
+//! Gets a ledger from the sources' latest certified snapshot, for a follower that has no use for the history.
+//!
+//! Each source takes the next bundle that is missing as soon as it has delivered one. So those that are slow or false hold few.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use tidewater_chain::{Chain, Manifest};
+use tidewater_client::{Endpoint, Fault, Timing, within};
+use tidewater_ledger::Ledger;
+use tidewater_snapshot::{Bundle, restore};
+use tokio::time::{sleep, timeout};
+
+/// From each source. They fill a round trip of 200 ms at 14 MB/s.
+const BUNDLES_AT_ONCE: usize = 4;
+const BUNDLE_PATIENCE: Duration = Duration::from_secs(10);
+/// The pause before a source that has failed is asked again.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Honest validators keep a snapshot for less. Liars could serve theirs for ever, and as slowly as they liked.
+const INTERVALS_PER_ATTEMPT: u32 = 3;
+
+/// Does not give up until it has one.
+pub(crate) fn latest_ledger(chain: &Chain, sources: &[Endpoint]) -> Result<Ledger> {
+    let limit = chain.slot_time() * chain.snapshot_blocks() as u32 * INTERVALS_PER_ATTEMPT;
+    let attempts = async {
+        loop {
+            let Some(manifest) = latest(chain, sources).await else {
+                tracing::warn!("no source has a certified snapshot yet; only validators have them");
+                sleep(limit / 10).await;
+                continue;
+            };
+            tracing::info!(height = manifest.header.height, pages = manifest.pages, "fetching a snapshot");
+            match timeout(limit.max(2 * BUNDLE_PATIENCE), download(sources, &manifest)).await {
+                Ok(pages) => return (manifest, pages),
+                Err(_) => {
+                    tracing::warn!("the snapshot did not come while validators kept it; trying the latest")
+                }
+            }
+        }
+    };
+    let (manifest, pages) =
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(attempts);
+    restore(chain, &manifest, pages, rand::random()).context(
+        "the snapshot is certified, but is no ledger, so most of the stake has broken the rules; report it",
+    )
+}
+
+/// An old snapshot has a good certificate too, so every source gets its chance.
+async fn latest(chain: &Chain, sources: &[Endpoint]) -> Option<Manifest> {
+    let offers =
+        join_all(sources.iter().map(|source| within(Timing::of(chain).request, source.snapshot()))).await;
+    let certified = offers.into_iter().flatten().filter(|certificate| certificate.verify(chain).is_ok());
+    certified.map(|certificate| certificate.manifest).max_by_key(|manifest| manifest.header.height)
+}
+
+async fn download(sources: &[Endpoint], manifest: &Manifest) -> Vec<Vec<u8>> {
+    let count = Bundle::count(manifest);
+    let (missing, here) = (RefCell::new(Vec::from_iter(0..count)), RefCell::new(Vec::new()));
+    let work = async |source: &Endpoint| {
+        while here.borrow().len() < count as usize {
+            let next = missing.borrow_mut().pop();
+            let Some(index) = next else {
+                sleep(RETRY_PAUSE / 10).await;
+                continue;
+            };
+            match fetch(source, manifest, index).await {
+                Ok(pages) => here.borrow_mut().push((index, pages)),
+                Err(fault) => {
+                    tracing::debug!(%source, "this source {fault}");
+                    missing.borrow_mut().push(index);
+                    // For long enough that another takes the bundle.
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    };
+    FuturesUnordered::from_iter((0..BUNDLES_AT_ONCE).flat_map(|_| sources).map(work)).next().await;
+    let mut bundles = here.take();
+    bundles.sort_unstable_by_key(|(index, _)| *index);
+    bundles.into_iter().flat_map(|(_, pages)| pages).collect()
+}
+
+async fn fetch(source: &Endpoint, manifest: &Manifest, index: u32) -> Result<Vec<Vec<u8>>, Fault> {
+    let bytes = within(BUNDLE_PATIENCE, source.bundle(manifest.header.height, index)).await?;
+    Bundle::open(&bytes, manifest, index).ok_or(Fault::Wrong("these are not the snapshot's pages"))
+}

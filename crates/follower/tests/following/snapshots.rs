@@ -1,0 +1,47 @@
+//! A follower that begins at a snapshot.
+
+use tidewater_api::{Code, Position};
+
+use crate::fake::Conduct;
+use crate::harness::{Stage, eventually, shop};
+
+/// Starting blocks until the snapshot is here, so the sources need another thread.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn it_begins_at_the_latest_true_snapshot_and_lists_only_what_follows() {
+    let (mut stage, mut whole) = (Stage::new(20), Stage::new(28));
+    stage.from_snapshot = true;
+    let liars = [Conduct::Altering(|_, _| {}), Conduct::Inventing, Conduct::Stale(8), Conduct::Dead];
+    stage.follow(&[&liars[..], &[Conduct::Honest]].concat()).await;
+    let before = stage.truth().len();
+    stage.grow(4);
+    stage.caught_up().await;
+    stage.stop();
+    // Neither the next start nor a new index goes back for the history, or on to a later snapshot.
+    stage.grow(4);
+    std::fs::remove_dir_all(stage.path("data/statements")).unwrap();
+    stage.follow(&[Conduct::Lacking(21)]).await;
+    whole.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    whole.caught_up().await;
+
+    let (client, endpoint) = (stage.client(), stage.endpoint());
+    assert_eq!(client.balance(&shop()).await.unwrap(), whole.client().balance(&shop()).await.unwrap());
+    let page =
+        async || client.statement(&shop(), Position::start_of(21)).await.ok().filter(|page| !page.more);
+    let listed = eventually("all is indexed", page).await.transfers;
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| it.transfer)), stage.truth()[before..]);
+    let refusal = endpoint.statement(&shop(), Position::start_of(20)).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(Code::NotFound));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_transfer_from_before_the_snapshot_gets_its_old_receipt() {
+    let mut stage = Stage::new(20);
+    stage.from_snapshot = true;
+    stage.follow(&[Conduct::Honest]).await;
+    let paid = *stage.truth().last().unwrap();
+    stage.grow(1);
+    stage.caught_up().await;
+    assert_eq!(stage.client().submit(&paid).await.unwrap().block.header.height, 20);
+    assert!(stage.world.forwarded.lock().is_empty());
+}
