@@ -1,6 +1,7 @@
 //! What a run is asked to do: a scenario file, with the command line's flags on top.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -25,6 +26,8 @@ pub struct Scenario {
     pub validators: u64,
     /// How many followers there are. They have the numbers after the validators'.
     pub followers: u16,
+    /// How many cores each follower is confined to.
+    pub follower_cores: Option<NonZeroUsize>,
     /// How many accounts the load draws from.
     pub accounts: u64,
     /// Whether each of the load's transfers opens its receiver's account.
@@ -88,6 +91,7 @@ impl Default for Scenario {
             seed: 1,
             validators: 16,
             followers: 0,
+            follower_cores: None,
             accounts: 100_000,
             new_receivers: false,
             rate: 1000.0,

@@ -9,6 +9,7 @@ mod usage;
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tidewater_chain::ValidatorId;
 use tidewater_node::Config;
 use tidewater_report::record::{Happening, INSIDE_DIR, Log, host_log, trace};
@@ -146,7 +148,9 @@ impl Cluster {
         let mut command = self.command(id)?;
         // In a group of its own, a Ctrl-C reaches it only through us, and is not mistaken for a crash.
         command.stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output).process_group(0);
-        let mut process = command.spawn().with_context(|| format!("cannot start validator {id}"))?;
+        let cores = self.plan.scenario.follower_cores.filter(|_| self.plan.followers().contains(&id));
+        let mut process =
+            spawn_on(&mut command, cores).with_context(|| format!("cannot start validator {id}"))?;
         self.conditions.iter().for_each(|fault| tell(&mut process, fault));
         self.sampler.follow(id, Some((process.id(), self.members[&id].data.clone())));
         self.member(id).process = Some(process);
@@ -268,6 +272,21 @@ pub(crate) fn shipped_program() -> Result<PathBuf> {
 
 fn output_path(inside: &Path, id: ValidatorId) -> PathBuf {
     inside.join(format!("{id}.log"))
+}
+
+/// Confines the process to the last so many `cores`. It inherits that from this thread, and so sizes its pools by them too.
+fn spawn_on(command: &mut Command, cores: Option<NonZeroUsize>) -> std::io::Result<Child> {
+    let Some(cores) = cores else { return command.spawn() };
+    let (all, mut few) = (sched_getaffinity(None)?, CpuSet::new());
+    (0..CpuSet::MAX_CPU)
+        .rev()
+        .filter(|&core| all.is_set(core))
+        .take(cores.get())
+        .for_each(|core| few.set(core));
+    sched_setaffinity(None, &few)?;
+    let process = command.spawn();
+    sched_setaffinity(None, &all)?;
+    process
 }
 
 /// A validator that has just died cannot be told, and `reap` will report it.
