@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use tidewater_api::{Account, Code, Phase, TransferStatus};
 use tidewater_chain::testing::account_key;
-use tidewater_chain::{Address, BalanceProof, Height, Parameters};
+use tidewater_chain::{Address, BalanceProof, Height, Parameters, SnapshotCertificate};
 use tidewater_node::Hooks;
+use tidewater_snapshot::{Bundle, restore};
 use tidewater_validator::{Command, Event, Machine, Message, Time, Validator};
 
 use crate::harness::Cluster;
@@ -113,4 +114,27 @@ async fn a_leap_sends_waiting_clients_to_ask_again_and_then_tells_them_what_beca
     });
     assert_eq!(headers[0], headers[1]);
     assert_eq!(cluster.submit(0, &lost).await.code(), Code::Expired);
+}
+
+#[tokio::test]
+async fn a_snapshot_comes_over_http_and_makes_the_same_ledger() {
+    let mut cluster = Cluster::with(4, Parameters { replay_window: 32, ..Parameters::default() });
+    (0..4).for_each(|id| cluster.start(id));
+    let (address, chain) = (account_key(0).address(), cluster.test.chain.clone());
+    let balance = proven(&cluster, 0, address, 1).await;
+    // On a slow machine, a snapshot may be gone before its pages are asked for.
+    let (manifest, bundle) = loop {
+        let certificate = cluster.get(0, "/v1/snapshots/latest").await.json::<SnapshotCertificate>();
+        certificate.verify(&*chain).unwrap();
+        let path = |index| format!("/v1/snapshots/{}/{index}", certificate.height());
+        assert_eq!(cluster.get(0, &path(1)).await.0.status(), 404);
+        let reply = cluster.get(0, &path(0)).await.0;
+        if reply.status().is_success()
+            || cluster.get(0, "/v1/snapshots/latest").await.json::<SnapshotCertificate>() == certificate
+        {
+            break (certificate.manifest, reply.into_body());
+        }
+    };
+    let pages = Bundle::open(&bundle, &manifest, 0).unwrap();
+    assert_eq!(restore(&chain, &manifest, pages, 0).unwrap().balance(&address), balance);
 }
