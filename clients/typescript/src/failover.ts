@@ -84,7 +84,8 @@ export class Validators {
           if (call.signal.aborted) return;
           if (!(answer instanceof Error)) {
             const others = this.#urls.filter((other) => other !== url);
-            this.#urls = url === first && performance.now() >= slowAt ? [...others, url] : [url, ...others];
+            if (url !== first) this.#urls = [url, ...others];
+            else if (performance.now() >= slowAt) this.#urls = [...others, url];
             return resolve(answer.value);
           }
           failures.set(url, answer);

@@ -1,6 +1,7 @@
 // One liar beside honest validators. All are scripted, on the chain of the vectors.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Chain, Client, Unanswered, type Options } from "../src/index.js";
@@ -60,6 +61,21 @@ test("one that sits on a transfer loses its place, though its receipt comes firs
   const merchant = await client(context, [liar, other], { patienceMs: 300 });
   for (const _ of [1, 2]) assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
   assert.deepEqual(asked.slice(0, 3), ["liar", "other", "other"]);
+});
+
+test("and a prompt receipt does not win it back", async (context) => {
+  const [asked, slowAnswered] = [[] as string[], new AbortController()];
+  const liar: Script = async (path) => {
+    await (asked.push("liar") === 1 ? sleep(1500) : once(slowAnswered.signal, "abort"));
+    return honest(path);
+  };
+  const other: Script = (path) => (asked.push("other"), slowAnswered.signal.aborted ? honest(path) : paused(path));
+  const merchant = await client(context, [liar, other], { patienceMs: 1000 });
+  const pay = () => merchant.submit(receipt.transfer);
+  await Promise.all([pay().then(() => slowAnswered.abort()), sleep(1200).then(pay)]);
+  asked.length = 1;
+  await pay();
+  assert.equal(asked[1], "other");
 });
 
 test("a liar's `pending` does not hold up the search for a block", async (context) => {

@@ -94,7 +94,8 @@ impl Roster {
     /// are doing, so one that is silent holds up nobody.
     ///
     /// If the first has to be helped out, it loses its place even when it answers first. Otherwise a liar could sit on every
-    /// transfer until another has been sent it, and keep the client by being the quickest to pass on the receipt.
+    /// transfer until another has been sent it, and keep the client by being the quickest to pass on the receipt. Nor does
+    /// a prompt answer win back the place that was lost while it was on its way.
     pub(crate) async fn insist<'a, T, F: Future<Output = Result<T, Fault>>>(
         &'a self,
         timing: &Timing,
@@ -119,8 +120,11 @@ impl Roster {
                 };
                 let fault = match answer {
                     Ok(answer) => {
-                        let was_slow = place == first && Instant::now() >= slow_at;
-                        self.prefer((place + usize::from(was_slow)) % self.endpoints.len());
+                        if place != first {
+                            self.prefer(place);
+                        } else if Instant::now() >= slow_at {
+                            self.prefer((first + 1) % self.endpoints.len());
+                        }
                         return answer;
                     }
                     Err(fault) => fault,

@@ -219,7 +219,7 @@ impl Merchant {
     ) {
         let (Inclusion { id, index, path, signature, .. }, validator) =
             (receipt, self.routes.validator(route));
-        let Some(&Sent { number, stage, .. }) = self.sent.get(&id) else { return };
+        let Some(&Sent { number, stage, attempts, .. }) = self.sent.get(&id) else { return };
         self.record(&Entry::Final {
             number,
             at_us,
@@ -232,7 +232,7 @@ impl Merchant {
         });
         if verified {
             self.routes.gave_receipt(route, at_us);
-            if self.leaves_home && stage != Stage::Answered {
+            if self.leaves_home && attempts > 1 && stage != Stage::Answered {
                 self.routes.follow(route, stage != Stage::Asked(route));
             }
             self.settle(id, at_us);

@@ -55,7 +55,8 @@ impl Routes {
         Self { links: links.collect(), first: 0, patience_us }
     }
 
-    /// The rule of the shipped clients: whoever answered last is asked first, or the next if that was slow.
+    /// The shipped clients' rule, for a transfer that had to be sent again: whoever answered is asked first from now on, or
+    /// the next if that is the one which was slow.
     pub(super) fn follow(&mut self, answered: Route, was_slow: bool) {
         self.first = (answered + usize::from(was_slow)) % self.links.len();
     }
