@@ -113,6 +113,7 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 
 - [Nobody spends another's share](shares.md): fairness under junk transfers
 - [Memory under floods, and in a long stall](floods.md): every queue, measured
+- [Five misses that looked like one](starved-merchants.md): heights spent on nothing, a liar that keeps a client, and why the schedule stays
 - [How submitted transfers reach the machine](api-intake.md): batching on the API's thread
 - [A crowd of connections](crowds.md): sharing that thread
 - [Seats that nobody can take from a merchant](seats.md): copies, and clients that read nothing

@@ -105,7 +105,7 @@ Six of the next 14,000 seeds then failed, for three causes that had been there a
 
 ## Limits that scenarios still miss
 
-Each cause was tried against a control, in one run each. No limit was moved.
+Each cause was tried against a control, in one run each. No limit was moved. The last three were [taken up later](starved-merchants.md).
 
 | scenario | p99 and its limit, ms | cause | control |
 |---|---|---|---|
