@@ -1,6 +1,7 @@
 //! All of one validator's links, free of sockets and clocks: datagrams and the time go in, datagrams
 //! come out. Tests and fuzzers drive this directly.
 
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::{collections::BTreeMap, io, net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
@@ -63,6 +64,9 @@ pub struct Endpoint {
     by_stake: WeightedIndex<Stake>,
     refusals: Mutex<Budget>,
     searches: Mutex<Budget>,
+    /// Links are polled from the one after this on, so that the lost take turns at the searches. It is at first our own index,
+    /// so that a common start does not converge on validator 0.
+    last_sought: AtomicU16,
 }
 
 impl Endpoint {
@@ -76,6 +80,7 @@ impl Endpoint {
                 .map_err(io::Error::other)?,
             refusals: Mutex::new(Budget::of_refusals()),
             searches: Mutex::new(Budget::of_searches()),
+            last_sought: config.me.into(),
             config,
         })
     }
@@ -117,10 +122,11 @@ impl Endpoint {
     /// Opens links, retries, and searches for lost peers. Returns how long to wait before the next call.
     pub fn poll(&self, now: Duration, outbox: &mut Outbox) -> Duration {
         let (mut hellos, mut settled, mut step) = (0, true, self.step(now, outbox));
-        for (peer, mut link) in self.each_link() {
+        for (peer, mut link) in self.each_link_after(self.last_sought.load(Relaxed)) {
             hellos += usize::from(link.poll(&mut step));
             settled &= link.is_settled();
             if link.is_search_due(now) && self.searches.lock().try_spend(now) {
+                self.last_sought.store(peer, Relaxed);
                 let introduction = link.search(&mut step);
                 drop(link);
                 self.introduce(&mut step, peer, &introduction);
@@ -144,6 +150,11 @@ impl Endpoint {
         if let Some(mut link) = self.link(peer).ok().filter(|link| link.route.is_at(address)) {
             link.route.blame(now, Cause::NoRoute);
         }
+    }
+
+    /// Whether `peer` has shown that there is a machine at `address`.
+    pub(crate) fn is_alive(&self, now: Duration, peer: u16, address: SocketAddr) -> bool {
+        self.link(peer).is_ok_and(|link| link.route.is_alive(now, address))
     }
 
     /// Where the peers are.
@@ -220,12 +231,13 @@ impl Endpoint {
         Step { config: &self.config, mirror: &self.mirror, now, outbox }
     }
 
-    /// Each validator begins with its successor, so that a common start does not converge on validator 0.
     fn each_link(&self) -> impl Iterator<Item = (u16, MutexGuard<'_, Link>)> {
-        let me = self.config.me;
-        (me + 1..self.links.len() as u16)
-            .chain(0..me)
-            .map(|peer| (peer, self.links[usize::from(peer)].lock()))
+        self.each_link_after(self.config.me)
+    }
+
+    fn each_link_after(&self, last: u16) -> impl Iterator<Item = (u16, MutexGuard<'_, Link>)> {
+        let peers = (last + 1..self.links.len() as u16).chain(0..=last);
+        peers.filter_map(|peer| Some((peer, self.link(peer).ok()?)))
     }
 
     fn link(&self, peer: u16) -> Result<MutexGuard<'_, Link>, DropReason> {

@@ -14,6 +14,7 @@ mod handshake;
 mod link;
 mod mirror;
 mod moderator;
+mod neighbours;
 mod network;
 mod packet;
 mod queue;

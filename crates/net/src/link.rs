@@ -235,17 +235,19 @@ impl Link {
         kind: Kind,
         datagram: &[u8],
     ) -> Result<Received, DropReason> {
-        match kind {
-            Kind::Hello => self.on_hello(step, source, datagram)?,
-            Kind::Welcome => self.on_welcome(step, source, datagram)?,
-            Kind::Challenge => self.on_challenge(step, source, datagram)?,
-            Kind::Refusal => self.on_refusal(step, datagram)?,
+        let nothing = |()| Received::Nothing;
+        let received = match kind {
+            // The peer itself need not have sent these.
+            Kind::Refusal => return self.on_refusal(step, datagram).map(nothing),
             Kind::Introduction => return self.on_introduction(step, datagram),
+            Kind::Hello => self.on_hello(step, source, datagram).map(nothing),
+            Kind::Welcome => self.on_welcome(step, source, datagram).map(nothing),
+            Kind::Challenge => self.on_challenge(step, source, datagram).map(nothing),
             Kind::Probe | Kind::Ack | Kind::Data | Kind::Errand => {
-                return self.on_sealed(step, source, kind, datagram);
+                self.on_sealed(step, source, kind, datagram)
             }
-        }
-        Ok(Received::Nothing)
+        };
+        received.inspect(|_| self.route.hear(step.now, source))
     }
 
     fn on_hello(&mut self, step: &mut Step, source: SocketAddr, datagram: &[u8]) -> Result<(), DropReason> {
@@ -370,16 +372,25 @@ impl Link {
         let mut scratch = [0; MAX_DATAGRAM_BYTES];
         let (version, opened) = (session.version, session.open(datagram, &mut scratch)?);
         let ack: Option<Ack> = (kind == Kind::Ack).then(|| decode(opened.body)).transpose()?;
+        let probe: Option<Probe> = (kind == Kind::Probe).then(|| decode(opened.body)).transpose()?;
+        let report = probe.as_ref().or(ack.as_ref().map(|ack| &ack.answer)).map(|it| it.yours);
+        // Nothing repeats a report, so one that is late must not be the last word.
+        let report = report.filter(|_| session.is_latest_report(opened.counter));
         let is_offered = self.offer.as_ref().is_some_and(|offer| offer.session.is_named_by(datagram));
         let is_proven = ack.as_ref().is_some_and(|ack| self.route.is_proven_by(ack.answer.ticket));
-        if is_offered && !(is_proven || self.route.is_at(source) || self.route.is_lost(step.now)) {
+        // While the address answers, any other source may be a copy of the peer. Once it is lost, that is all that we have.
+        let is_heeded = self.route.is_at(source) || self.route.is_lost(step.now);
+        if is_offered && !(is_proven || is_heeded) {
             return Err(self.on_offer_from_elsewhere(step, kind));
         }
-        if kind == Kind::Probe {
-            self.on_probe(step, source, datagram, opened.counter, decode(opened.body)?);
-        }
         let on_current = self.current.as_ref().is_some_and(|session| session.is_named_by(datagram));
-        if on_current || is_offered {
+        if let Some(ours) = report.filter(|_| on_current || is_offered) {
+            self.reflect(step, ours);
+        }
+        if let Some(probe) = probe {
+            self.on_probe(step, source, datagram, opened.counter, probe);
+        }
+        if on_current || is_offered || self.route.is_lost(step.now) {
             self.on_source(step, source);
         }
         if let Some(offer) = self.offer.take_if(|_| is_offered) {
@@ -391,9 +402,7 @@ impl Link {
             (Kind::Errand, _) if version < INTRODUCTIONS => return Err(DropReason::WrongVersion),
             (Kind::Errand, _) => return self.on_errand(step, opened.body),
             (_, Some(ack)) if on_current => self.on_ack(step, ack),
-            (Kind::Probe, _) if !on_current && !is_offered && self.route.is_at(source) => {
-                self.reconcile(step)
-            }
+            (Kind::Probe, _) if !on_current && !is_offered && is_heeded => self.reconcile(step),
             _ => {}
         }
         Ok(Received::Nothing)
@@ -440,7 +449,6 @@ impl Link {
     }
 
     fn on_probe(&mut self, step: &mut Step, source: SocketAddr, datagram: &[u8], counter: u64, probe: Probe) {
-        self.reflect(step, probe.yours);
         if self.route.is_disowned_by(probe.mine) && self.is_settled() && self.may_probe(step) {
             self.begin_probing(step);
         }
@@ -450,8 +458,7 @@ impl Link {
         }
     }
 
-    fn on_ack(&mut self, step: &mut Step, Ack { counter, answer: Probe { ticket, yours, mine } }: Ack) {
-        self.reflect(step, yours);
+    fn on_ack(&mut self, step: &mut Step, Ack { counter, answer: Probe { ticket, mine, .. } }: Ack) {
         self.doubt.take_if(|doubt| doubt.first_counter <= counter);
         let was_lost = self.route.is_lost(step.now);
         let answer = self.route.on_answer(step.now, ticket, mine);

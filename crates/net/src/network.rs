@@ -272,6 +272,9 @@ impl Shared {
         tally: impl Fn(&mut Stats) -> &mut Traffic,
     ) {
         let datagrams = run.len().div_ceil(segment_bytes);
+        if !self.endpoint.is_alive(self.started.elapsed(), to, address) && self.wire.would_clog(address) {
+            return self.count_drops(DropReason::SilentNeighbour, datagrams);
+        }
         match self.wire.send(to, address, run, segment_bytes) {
             Ok(()) => tally(&mut self.stats.lock()).add(datagrams, run.len()),
             Err(error) => {

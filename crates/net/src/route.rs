@@ -7,7 +7,12 @@
 //! 2. An address is kept for as long as it answers, unless the peer itself names another. So nobody draws a link away
 //!    by outrunning its datagrams, or by starting a copy of the peer.
 
-use std::{mem, net::SocketAddr, ops::Range, time::Duration};
+use std::{
+    mem,
+    net::{IpAddr, SocketAddr},
+    ops::Range,
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -44,6 +49,8 @@ pub(crate) struct Route {
     /// Whether we have sent since we last heard from `address`, and when that will have been too long.
     has_sent: bool,
     silent_at: Option<Duration>,
+    /// The machine from which the peer last spoke, and when.
+    heard: Option<(IpAddr, Duration)>,
     cause: Option<(Cause, Duration)>,
 }
 
@@ -67,6 +74,7 @@ impl Route {
             is_stray_due: false,
             has_sent: false,
             silent_at: None,
+            heard: None,
             cause: None,
         }
     }
@@ -105,6 +113,17 @@ impl Route {
         }
         self.is_stray_due = true;
         self.stray.replace(source) != Some(source)
+    }
+
+    /// Takes the source of a datagram that is authentic, though it may be a replay.
+    pub(crate) fn hear(&mut self, now: Duration, source: SocketAddr) {
+        self.heard = Some((source.ip(), now));
+    }
+
+    /// Whether there is known to be a machine at `address`: it answers, or the peer has just spoken from there.
+    pub(crate) fn is_alive(&self, now: Duration, address: SocketAddr) -> bool {
+        (self.is_at(address) && self.standing == Standing::Proven && !self.is_lost(now))
+            || self.heard.is_some_and(|(machine, at)| machine == address.ip() && now < at + PATIENCE)
     }
 
     /// Lets time pass. Returns whether the address has been silent for so long that it should be asked.

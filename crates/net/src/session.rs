@@ -17,6 +17,8 @@ pub(crate) struct Session {
     keys: StatelessTransportState,
     next_counter: u64,
     window: ReplayWindow,
+    /// The highest counter among the peer's probes and acks.
+    last_report: u64,
 }
 
 /// An authenticated datagram, seen for the first time.
@@ -29,7 +31,15 @@ impl Session {
     pub(crate) fn new(me: u16, finished: HandshakeState, version: u16) -> Option<Box<Self>> {
         let id = *finished.get_handshake_hash().first_chunk()?;
         let keys = finished.into_stateless_transport_mode().ok()?;
-        Some(Box::new(Self { id, me, version, keys, next_counter: 0, window: ReplayWindow::new() }))
+        Some(Box::new(Self {
+            id,
+            me,
+            version,
+            keys,
+            next_counter: 0,
+            window: ReplayWindow::new(),
+            last_report: 0,
+        }))
     }
 
     pub(crate) fn next_counter(&self) -> u64 {
@@ -38,6 +48,12 @@ impl Session {
 
     pub(crate) fn is_named_by(&self, datagram: &[u8]) -> bool {
         datagram.get(PREFIX_BYTES..).is_some_and(|rest| rest.starts_with(&self.id))
+    }
+
+    /// Takes the counter of a probe or an ack, and says whether no later one has overtaken it.
+    pub(crate) fn is_latest_report(&mut self, counter: u64) -> bool {
+        self.last_report = self.last_report.max(counter);
+        self.last_report == counter
     }
 
     /// Appends one datagram to `out`. The body is at most `MAX_MESSAGE_BYTES`.

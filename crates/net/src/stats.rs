@@ -32,13 +32,15 @@ pub enum DropReason {
     QueueFull,
     /// Not sent: the link is not up.
     NoSession,
+    /// Not sent: it was for an address on our own network that does not answer, and the send buffer is half full.
+    SilentNeighbour,
     /// The operating system refused a send or a receive.
     SocketError,
 }
 
 impl DropReason {
     /// Every reason, with its name as a metric's label.
-    const LABELS: [(Self, &'static str); 14] = [
+    const LABELS: [(Self, &'static str); 15] = [
         (Self::Malformed, "malformed"),
         (Self::UnknownPeer, "unknown_peer"),
         (Self::UnknownSession, "unknown_session"),
@@ -52,6 +54,7 @@ impl DropReason {
         (Self::TooLong, "too_long"),
         (Self::QueueFull, "queue_full"),
         (Self::NoSession, "no_session"),
+        (Self::SilentNeighbour, "silent_neighbour"),
         (Self::SocketError, "socket_error"),
     ];
 }

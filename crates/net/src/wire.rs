@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 
 use crate::family::{canonical, socket_for};
+use crate::neighbours::Neighbours;
 use crate::sidings::{MAX_SIDINGS, Sidings};
 
 /// Holds a whole block's pieces, should the receiving thread be kept off its core for a slot.
@@ -41,6 +42,9 @@ pub trait Wire: Send + Sync {
     /// Names the validators' addresses, so that in a flood their datagrams can be kept apart from strangers'.
     fn prefer(&self, addresses: Vec<SocketAddr>);
 
+    /// Whether a datagram for `address` would take room that is short, should nobody be there.
+    fn would_clog(&self, address: SocketAddr) -> bool;
+
     /// Makes `receive` stop waiting, now and from now on.
     fn close(&self);
 }
@@ -52,6 +56,7 @@ pub struct UdpWire {
     state: UdpSocketState,
     /// Addresses that the receiving thread has yet to tell its sidings of.
     preferred: Mutex<Option<Vec<SocketAddr>>>,
+    neighbours: Mutex<Neighbours>,
     /// The receiving thread's buffers, and its other sockets.
     receiving: Mutex<([Vec<u8>; BATCH], Sidings)>,
     /// Becomes readable when `open` is dropped.
@@ -68,8 +73,9 @@ impl UdpWire {
         let state = UdpSocketState::new((&socket).into())?;
         let (closed, open) = io::pipe()?;
         let receiving = Mutex::new((from_fn(|_| vec![0; MAX_RUN_BYTES]), Sidings::default()));
-        let (is_ipv6, preferred) = (address.is_ipv6(), Mutex::default());
-        Ok(Self { socket, is_ipv6, state, preferred, receiving, closed, open: Mutex::new(Some(open)) })
+        let (is_ipv6, open, (preferred, neighbours)) =
+            (address.is_ipv6(), Mutex::new(Some(open)), Default::default());
+        Ok(Self { socket, is_ipv6, state, preferred, neighbours, receiving, closed, open })
     }
 
     /// The address that was bound, with the port filled in.
@@ -170,6 +176,13 @@ impl Wire for UdpWire {
 
     fn prefer(&self, addresses: Vec<SocketAddr>) {
         *self.preferred.lock() = Some(addresses);
+    }
+
+    /// A socket is writable until half of its buffer is taken.
+    fn would_clog(&self, address: SocketAddr) -> bool {
+        let is_neighbour = self.neighbours.lock().include(address.ip());
+        is_neighbour
+            && poll(&mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLOUT)], PollTimeout::ZERO) == Ok(0)
     }
 
     fn close(&self) {

@@ -6,6 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
     net::SocketAddr,
+    sync::mpsc,
     time::Duration,
 };
 
@@ -18,8 +19,10 @@ const ALL: [usize; SIZE] = [0, 1, 2, 3, 4, 5];
 const A: usize = 0;
 const B: usize = 1;
 const LIAR: usize = 5;
+const HELLO: u8 = 1;
 const WELCOME: u8 = 2;
 const CHALLENGE: u8 = 3;
+const PROBE: u8 = 4;
 const ACK: u8 = 5;
 const DATA: u8 = 6;
 const ERRAND: u8 = 8;
@@ -244,6 +247,40 @@ fn what_lost_peers_last_said_of_our_address_does_not_outvote_the_rest() {
     world.mends_within_ms(6000);
     world.rebind(A, elsewhere(1));
     world.mends_within_ms(12_000);
+}
+
+#[test]
+fn one_who_moves_in_the_midst_of_a_handshake_is_followed_on_the_session_before() {
+    let mut world = World::empty();
+    [A, B].into_iter().for_each(|id| world.start(config(id), published(id), Gate::Open));
+    world.mends_within_ms(1000);
+    let handshakes = world.host(B).endpoint.handshakes();
+    world.attacker = Box::new(|packets| {
+        packets.retain(|it| it.datagram[0] == if it.from == published(B) { HELLO } else { WELCOME });
+    });
+    while world.host(B).endpoint.handshakes() == handshakes {
+        world.step();
+    }
+    world.in_flight.clear();
+    world.rebind(A, elsewhere(1));
+    world.attacker = Box::new(|_| {});
+    world.mends_within_ms(2000);
+}
+
+#[test]
+fn a_probe_that_comes_late_does_not_make_a_validator_forget_its_address() {
+    let (mut world, (hold, held)) = (World::linked(), mpsc::channel());
+    let mut late = BTreeSet::new();
+    world.attacker = Box::new(move |packets| {
+        let is_first =
+            |it: &mut Packet| it.to == elsewhere(1) && it.datagram[0] == PROBE && late.insert(it.from);
+        packets.extract_if(.., is_first).for_each(|packet| hold.send(packet).unwrap());
+    });
+    world.rebind(A, elsewhere(1));
+    world.run_ms(3000);
+    world.in_flight.extend(held.try_iter());
+    world.mends_within_ms(0);
+    assert_eq!(world.host(A).endpoint.survey(Duration::ZERO).own_addresses, [elsewhere(1)]);
 }
 
 #[test]
@@ -531,4 +568,39 @@ fn among_twelve_hundred_the_lost_cost_about_a_datagram_a_second_each() {
     assert_eq!(sent[0], 3 * (PEERS - 1), "a hello, a probe and an ack");
     // Those who are up send no message either, which is the worst case: each is probed every 4 or 5 s.
     assert!(sent[40..].iter().sum::<u16>() / 20 < 600 && sent[1..].iter().all(|&second| second < 2200));
+}
+
+/// Each liar acks only after its address is lost, so it is sought again and again. They all come before the one who is down.
+#[test]
+fn liars_who_are_always_being_sought_do_not_keep_another_from_it() {
+    const PEERS: u16 = 240;
+    const DOWN: u16 = PEERS - 1;
+    let address = |id: u16| SocketAddr::from(([10, 0, 0, 1], 1 + id));
+    let genesis = common::config(0, &Vec::from_iter((0..PEERS).map(address)));
+    let spoke = |me: u16| Endpoint::new(Config { me, secret: common::secret(me.into()), ..genesis.clone() });
+    let hellos_to_the_lost = |liars: u16| {
+        let endpoints = Vec::from_iter((0..PEERS).map(|me| spoke(me).unwrap()));
+        let (mut hellos, mut outbox, mut held) = (0, Outbox::new(), Vec::new());
+        for now in (0..1600).map(|step| STEP * step) {
+            while endpoints[0].poll(now, &mut outbox) < STEP {}
+            (1..PEERS).for_each(|peer| _ = endpoints[0].seal(peer, b"vote", &mut Vec::new()));
+            for Outgoing { peer, datagram, .. } in mem::take(&mut outbox) {
+                if peer == DOWN && now.as_secs() >= 10 {
+                    hellos += usize::from(datagram[0] == HELLO);
+                    continue;
+                }
+                let mut answers = Outbox::new();
+                _ = endpoints[usize::from(peer)].receive(now, address(0), &datagram, &mut answers);
+                let is_late = peer <= liars && now.as_secs() >= 2;
+                let late = Duration::from_millis(if is_late { 1500 + 5 * u64::from(peer) } else { 0 });
+                held.extend(answers.into_iter().filter(|it| it.peer == 0).map(|it| (now + late, peer, it)));
+            }
+            for (_, peer, answer) in held.extract_if(.., |(due, ..)| *due <= now) {
+                _ = endpoints[0].receive(now, address(peer), &answer.datagram, &mut outbox);
+            }
+        }
+        hellos
+    };
+    let hellos = [0, 200].map(hellos_to_the_lost);
+    assert!(hellos.iter().all(|&hellos| hellos >= 4), "{hellos:?}");
 }

@@ -64,6 +64,10 @@ impl Wire for Nat {
         self.mapping().outside.prefer(addresses);
     }
 
+    fn would_clog(&self, address: SocketAddr) -> bool {
+        self.mapping().outside.would_clog(address)
+    }
+
     fn close(&self) {
         self.mapping().outside.close();
     }

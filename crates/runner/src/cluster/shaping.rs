@@ -199,6 +199,10 @@ impl Wire for Shaped {
         self.socket.receive(each)
     }
 
+    fn would_clog(&self, address: SocketAddr) -> bool {
+        self.socket.would_clog(address)
+    }
+
     fn prefer(&self, addresses: Vec<SocketAddr>) {
         self.socket.prefer(addresses);
     }
