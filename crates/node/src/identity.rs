@@ -62,17 +62,18 @@ impl Identity {
         let hosts: Vec<_> = members.map(|member| self.address_of(&member.entry).to_owned()).collect();
         let prefers_ipv6 = listen.is_ipv6()
             && (!listen.ip().is_unspecified() || hosts[usize::from(self.me)].starts_with('['));
-        Names { hosts, prefers_ipv6 }
+        Names::new(hosts, prefers_ipv6)
     }
 
-    pub(crate) fn links(&self, names: &Names, versions: Versions) -> tidewater_net::Config {
-        let peers =
-            self.chain.genesis().validators.iter().enumerate().map(|(id, Member { stake, entry })| Peer {
-                key: entry.link_key.0,
-                stake: *stake,
-                addresses: names.resolve(id),
-                is_pinned: self.moved.contains_key(&entry.name),
-            });
+    pub(crate) fn links(&self, names: &mut Names, versions: Versions) -> tidewater_net::Config {
+        let mut found = names.resolve_all();
+        let peers = (0..).zip(&self.chain.genesis().validators).map(|(id, Member { stake, entry })| {
+            let is_pinned = self.moved.contains_key(&entry.name);
+            // What we announce as our own address is fixed at the start, so that name is waited for.
+            let awaited = || (is_pinned && id == self.me).then(|| names.resolve(id));
+            let addresses = found.remove(&id).or_else(awaited).unwrap_or_default();
+            Peer { key: entry.link_key.0, stake: *stake, addresses, is_pinned }
+        });
         let (secret, prologue) = (self.keys.link_secret(), self.chain.id().0);
         tidewater_net::Config { me: self.me, secret, prologue, versions, peers: peers.collect() }
     }

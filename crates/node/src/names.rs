@@ -1,41 +1,97 @@
 //! Turns the validators' `host:port`s into addresses: all at a start, and again for those that cannot be reached.
+//!
+//! A name is its owner's to serve, and a liar's server may never answer. The system's resolver then waits ten seconds or more,
+//! and cannot be stopped. So each lookup has a thread of its own, which nothing waits for.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, TryRecvError};
-use std::time::Duration;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
+use tidewater_chain::ValidatorId;
 use tidewater_net::{Network, canonical};
 
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(15);
+/// How long a start waits for its last lookup. A later answer is taken when it comes.
+const START_PATIENCE: Duration = Duration::from_secs(1);
+/// Between two lookups, so that a thousand do not overrun the name server.
+const LOOKUP_GAP: Duration = Duration::from_millis(1);
+/// How often answers are looked for.
+const TICK: Duration = Duration::from_millis(100);
 
 pub(crate) struct Names {
     /// Each validator's `host:port`.
-    pub(crate) hosts: Vec<String>,
+    hosts: Vec<String>,
     /// Which family to try first.
-    pub(crate) prefers_ipv6: bool,
+    prefers_ipv6: bool,
+    resolver: fn(&str) -> Vec<SocketAddr>,
+    lookups: BTreeMap<ValidatorId, JoinHandle<Vec<SocketAddr>>>,
 }
 
 impl Names {
-    /// One address of each family, at most. Another validator's broken name must not keep ours from starting.
-    pub(crate) fn resolve(&self, validator: usize) -> Vec<SocketAddr> {
-        let found = self.hosts[validator].to_socket_addrs().into_iter().flatten().map(canonical);
-        let mut addresses: Vec<_> = found.filter(is_usable).collect();
-        addresses.sort_by_key(|address| address.is_ipv6() != self.prefers_ipv6);
-        addresses.dedup_by_key(|address| address.is_ipv6());
-        addresses
+    pub(crate) fn new(hosts: Vec<String>, prefers_ipv6: bool) -> Self {
+        let resolver = |host: &str| host.to_socket_addrs().into_iter().flatten().collect();
+        Self { hosts, prefers_ipv6, resolver, lookups: BTreeMap::new() }
+    }
+
+    /// One validator's addresses, however long that takes.
+    pub(crate) fn resolve(&self, validator: ValidatorId) -> Vec<SocketAddr> {
+        self.choose((self.resolver)(&self.hosts[usize::from(validator)]))
+    }
+
+    /// The addresses of all whose names resolve in time.
+    pub(crate) fn resolve_all(&mut self) -> BTreeMap<ValidatorId, Vec<SocketAddr>> {
+        let (named, numbered): (Vec<_>, _) =
+            (0..self.hosts.len() as ValidatorId).partition(|&id| self.is_named(id));
+        named.into_iter().for_each(|id| self.look_up(id));
+        let began = Instant::now();
+        while began.elapsed() < START_PATIENCE && !self.lookups.values().all(JoinHandle::is_finished) {
+            thread::sleep(LOOKUP_GAP);
+        }
+        self.take_answers().into_iter().chain(numbered.into_iter().map(|id| (id, self.resolve(id)))).collect()
     }
 
     /// Runs until the sender of `stop` is dropped.
-    pub(crate) fn serve(&self, network: &Network, stop: &Receiver<()>) {
-        while stop.recv_timeout(RESOLVE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            let peers = network.survey().troubles.into_iter().map(|trouble| trouble.peer);
-            for peer in peers.take_while(|_| stop.try_recv() == Err(TryRecvError::Empty)) {
-                // While the name servers are down, what they last said is the best that we have.
-                if let addresses @ [_, ..] = &self.resolve(peer.into())[..] {
-                    network.publish(peer, addresses.to_vec());
-                }
+    pub(crate) fn serve(mut self, network: &Network, stop: &Receiver<()>) {
+        let mut surveyed_at = Instant::now();
+        while stop.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
+            self.take_answers().into_iter().for_each(|(peer, addresses)| network.publish(peer, addresses));
+            if surveyed_at.elapsed() >= RESOLVE_INTERVAL {
+                surveyed_at = Instant::now();
+                network.survey().troubles.into_iter().for_each(|trouble| self.look_up(trouble.peer));
             }
         }
+    }
+
+    fn is_named(&self, validator: ValidatorId) -> bool {
+        self.hosts[usize::from(validator)].parse::<SocketAddr>().is_err()
+    }
+
+    /// If there is no thread to be had, the peer stays unreachable, and is looked up again for that.
+    fn look_up(&mut self, validator: ValidatorId) {
+        if self.is_named(validator) && !self.lookups.contains_key(&validator) {
+            let (host, resolver) = (self.hosts[usize::from(validator)].clone(), self.resolver);
+            let lookup = thread::Builder::new().name("lookup".into()).spawn(move || resolver(&host));
+            self.lookups.extend(lookup.map(|lookup| (validator, lookup)));
+            thread::sleep(LOOKUP_GAP);
+        }
+    }
+
+    /// A lookup that has failed gives none: while the name servers are down, what they last said is the best that we have.
+    fn take_answers(&mut self) -> Vec<(ValidatorId, Vec<SocketAddr>)> {
+        let finished = Vec::from_iter(self.lookups.extract_if(.., |_, lookup| lookup.is_finished()));
+        let answers =
+            finished.into_iter().map(|(id, lookup)| (id, self.choose(lookup.join().unwrap_or_default())));
+        answers.filter(|(_, addresses)| !addresses.is_empty()).collect()
+    }
+
+    /// One address of each family, at most.
+    fn choose(&self, found: Vec<SocketAddr>) -> Vec<SocketAddr> {
+        let mut addresses: Vec<_> = found.into_iter().map(canonical).filter(is_usable).collect();
+        addresses.sort_by_key(|address| address.is_ipv6() != self.prefers_ipv6);
+        addresses.dedup_by_key(|address| address.is_ipv6());
+        addresses
     }
 }
 
@@ -43,4 +99,35 @@ impl Names {
 fn is_usable(address: &SocketAddr) -> bool {
     let is_link_local = matches!(address, SocketAddr::V6(it) if it.ip().is_unicast_link_local());
     address.port() != 0 && !address.ip().is_multicast() && !is_link_local
+}
+
+#[cfg(test)]
+mod tests {
+    use parking_lot::RwLock;
+
+    use super::*;
+
+    #[test]
+    fn names_that_do_not_resolve_hold_up_neither_a_start_nor_the_others() {
+        static SILENCE: RwLock<()> = RwLock::new(());
+        let resolver = |host: &str| {
+            let _waited = (host == "liar:1").then(|| SILENCE.read());
+            vec![([192, 0, 2, 1], 1).into()]
+        };
+        let hosts = [vec!["liar:1"; 100], vec!["honest:1", "192.0.2.1:1"]].concat();
+        let mut names =
+            Names { resolver, ..Names::new(hosts.into_iter().map(String::from).collect(), false) };
+        let silence = SILENCE.write();
+        let mut found = names.resolve_all();
+        let mut await_answers = |count| {
+            while found.len() < count {
+                found.extend(names.take_answers());
+                thread::sleep(TICK);
+            }
+            Vec::from_iter(found.keys().copied())
+        };
+        assert_eq!(await_answers(2), [100, 101]);
+        drop(silence);
+        await_answers(102);
+    }
 }

@@ -57,8 +57,8 @@ impl Node {
         check_retention(identity.chain.replay_window(), config.retain_blocks).map_err(anyhow::Error::msg)?;
         let listen = config.listen.map_or_else(|| identity.default_listen(), Ok)?;
         let listener = Listener::bind(config.api)?;
-        let names = identity.names(listen);
-        let links = identity.links(&names, config.link_versions());
+        let mut names = identity.names(listen);
+        let links = identity.links(&mut names, config.link_versions());
         let mut wire: Arc<dyn Wire> = Arc::new(bind_wire(listen)?);
         if let Some(wrap) = hooks.wire {
             wire = wrap(wire);
