@@ -22,3 +22,13 @@ The genesis's version stands where a chain's id had 32 zero bytes, less one. So 
 Version 2 adds introductions, so there is a real difference to cross. A validator held to version 1 neither sends nor takes them.
 
 A validator of another chain shares no secret with us, so its refusal cannot be authenticated. It echoes the hello, which keeps out those who cannot see our traffic, and it is believed only for words.
+
+## What ran
+
+`scenarios/upgrade.toml`: twelve real validators with emulated delays, at 3,000 transfers a second, on a busy machine. All begin held to version 1. A sixth of the stake restarts every 17 s, speaking 1 and 2,
+and then a third gives up version 1. It is one build throughout, with `link_versions` set anew for each start. All 420,242 transfers became final, with a p99 of 611 ms. No honest slot was skipped,
+the slowest was final in 575 ms, the checker found nothing, and every link ended in version 2. `./test` runs the same with six.
+
+An earlier run failed, with one slot of 2.7 s. The lab called its times void: all twelve validators, the load generator and the sampler stood still for the same two seconds, on a machine with a load of about 60.
+
+As a control, one validator of six went straight from version 1 to version 2. The run failed for its missing links, and both ends logged the cause.
