@@ -69,8 +69,8 @@ ten million accounts, and 200 blocks for each row. Its two sources were stand-in
 
 400 blocks are less than an era, so the index was cheaper than it will be. By the table above it settles near half a core, which puts the whole at about one. That sum is an estimate.
 
-**Not measured:** full blocks from real validators. `scenarios/bench-follower.toml` was tried twice, at low priority, while other work held the load average above 100. The validators
-carried under a tenth of the load and missed the two seconds, and the generator ran late, so both runs are void.
+**From real validators.** In `scenarios/bench-follower.toml` the follower is confined to two cores, and one merchant of four knows nobody else. At 60,000 transfers a second for a minute it took 0.99 cores and 553 MB, and every
+transfer was paid. That was one run of the debug build, with AVX-512, at a load average near 25. Two earlier runs were void, for other work held that above 100.
 
 ## Planted bugs
 
