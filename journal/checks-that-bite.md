@@ -61,11 +61,12 @@ close most of what is left, but it adds datagrams when they are already late.
 ## What seeds still find
 
 On 01fc009, 30,000 fresh seeds from 30100000 on passed, and 1,200 sieges and 1,000 joins. The oracle then stopped taking `unavailable` for an answer, and on 520d920, 33 of the 100,000 from 40000000 on failed for that.
-Those are mended, below. Two kinds are **open**, and no check excuses them.
+Those are mended, below. Three kinds are **open**, and no check excuses them.
 
 | seeds | fail | cause | what stands in the way |
 |---|---|---|---|
 | 6217013 on 366e4aa; 20210410, 21053697 and eight more on d0c773a; 30011625 on 7bc0931 | two seconds | A fault that spared pings lasted a minute or more, so timeouts had grown, and stayed so after the heal. The first and the last were traced; in the last, all seals were lost for two minutes. The others were picked from two million for such faults and a liar, which makes about one in 200,000. | It is [the heal that is not seen](../docs/promises.md#the-fine-print). Most come within a window or two of the heal, so shrinking faster would not do. Growing only when something is seen to come late would make the rule behind all short cuts rest on one of them. |
+| 54016029, just before 7585194 | honest leaders | With syncs of 900 ms, a witness that had been cut off had to sync its skip votes before it could speak in the next window. The leader timed out a millisecond before the others voted, and left its last block open. | It is of [the known miss on such disks](../docs/promises.md#the-fine-print), but beyond what the oracle allows for that. A leader that built on after its own skip vote would also do so under overload. |
 | 566330 on fcc89c4 | no conflict | All lost power, and one came back on an old disk. A copy of its lost votes was still in the network, and reached a peer half a second after that peer had answered. | The copy may come later than any wait. It is within [the exact assumption](../docs/restarts.md#the-exact-assumption), but the oracle is stricter. 4a0b19e had it excuse this and a silent fifth, and ffd0585 took that back. |
 
 ## What seeds found, and what mended it
@@ -98,7 +99,7 @@ Six of the next 14,000 seeds then failed, for three causes that had been there a
 | seeds, on 4c0781e | cause | mend |
 |---|---|---|
 | 53000345, 53009410, 53013925 | A forwarder that got no answer doubled its wait without bound. After an outage it was silent for as long again, while the same validator led. | The wait stops at `standstill`. |
-| 53001746, 53012940 | A validator had voted to skip a leader's windows and the others had not. It sent its transfers past that leader, while it finalized its blocks. | A notarized block overrules our skip vote. |
+| 53001746, 53012940 | A validator had voted to skip a leader's windows and the others had not. It sent its transfers past that leader, while it finalized its blocks. | A certified block overrules our skip vote. At first only a notarized one did, and 55022351 and 55024524 failed on b54e964. |
 | 53012425 | A leader had two windows in a row. What it had left out of the first was sent again for the second, and dropped as a repeat. | It forgets what it has taken when it closes a window. |
 | 54013034, 54014054, after those mends | The datagram that should have broken a silence did not leave, for the credit was overdrawn. | It needs no credit. |
 | 54011889, likewise | An overruled validator had put its transfers into its own block, two windows ahead, and waited for that. | A block beyond the window that we send for does not count. |

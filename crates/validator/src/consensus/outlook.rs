@@ -42,13 +42,11 @@ impl Outlook<'_> {
         self.votor.first_vote(slot) == Some(Vote::Skip(slot)) || self.votor.is_skip_certified(slot)
     }
 
-    /// Whether we have voted to skip `slot`, and the others have notarized a block there.
+    /// Whether we have voted to skip `slot`, and only a block is certified there.
     pub(super) fn is_overruled(self, slot: Slot) -> bool {
         self.votor.first_vote(slot) == Some(Vote::Skip(slot))
-            && self
-                .votor
-                .certificates(slot)
-                .any(|it| matches!(it.claim, Claim::Notar(_) | Claim::FastFinal(_)))
+            && self.votor.is_certified(slot)
+            && !self.votor.is_skip_certified(slot)
     }
 
     pub(super) fn has_voted_skip(self, voter: ValidatorId, slot: Slot) -> bool {

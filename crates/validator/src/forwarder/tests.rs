@@ -111,8 +111,8 @@ fn after_a_long_silence_the_leader_is_still_tried_every_second_or_so() {
 }
 
 #[test]
-fn a_leader_that_we_had_given_up_gets_transfers_again_once_the_others_notarize_its_blocks() {
-    for claim in [Claim::Notar, Claim::FastFinal] {
+fn a_leader_that_we_had_given_up_gets_transfers_again_once_the_others_certify_its_blocks() {
+    for claim in [Claim::Notar, Claim::NotarFallback, Claim::FastFinal] {
         let mut sender = Sender::new();
         let [first, next] = [1, 2].map(|window| sender.0.cx.leader(Window(window)));
         sender.0.consensus.vote_from(1);
