@@ -218,7 +218,9 @@ impl Parts {
     fn make_shares(&mut self, cx: &mut Context) -> io::Result<()> {
         let (oldest, whole) = (cx.terms.volume_of(self.first), cx.terms.volume_of(cx.disk.first()));
         let (lacking, taken) = (self.library.shelf.lacking(), self.mender.volume());
-        self.coder.offer(cx, Some(cx.open_volume()), |cx, last| {
+        // A log can be cut back below a share. That is left alone, for an update would write into the same draft.
+        let open = Some(cx.open_volume()).filter(|&volume| cx.disk.size(volume) == 0);
+        self.coder.offer(cx, open, |cx, last| {
             let from = last.map_or(oldest, |last| oldest.max(last + 1));
             next_held(cx, lacking, from, taken)
         })?;

@@ -148,6 +148,25 @@ fn a_share_is_the_same_however_its_blocks_trickle_in_and_certificates_that_come_
     }
 }
 
+/// Its log is cut back into a volume whose share it has. That share is then written again, with a certificate that it lacked.
+#[test]
+fn a_log_that_is_cut_back_spoils_no_share() {
+    let [mut world, mut whole] = [(); 2].map(|()| World::new(&STAKES, &[24_000; 4]));
+    let last_tip = world.members[3].disk.tip;
+    for (tip, uncertified, seconds) in [(4, 4, 2.0), (3, 0, 0.3), (last_tip, 0, 2.0)] {
+        (world.members[3].disk.tip, world.members[3].disk.uncertified) = (tip, uncertified);
+        if tip == 3 {
+            world.start(3);
+        }
+        world.run_for(seconds);
+    }
+    whole.run_for(2.0);
+    assert!(
+        world.members[3].disk.first == 5
+            && world.members[3].disk.files[&0] == whole.members[3].disk.files[&0]
+    );
+}
+
 #[test]
 fn a_full_block_takes_a_few_round_trips() {
     let mut world = archived();
