@@ -104,6 +104,8 @@ Six of the next 14,000 seeds then failed, for three causes that had been there a
 | 54013034, 54014054, after those mends | The datagram that should have broken a silence did not leave, for the credit was overdrawn. | It needs no credit. |
 | 54011889, likewise | An overruled validator had put its transfers into its own block, two windows ahead, and waited for that. | A block beyond the window that we send for does not count. |
 
+Seed 55043445 was the check's own mistake. A leader had filled its block, some of that failed and was left out, and so the block seemed to have had room. The check now counts what was proposed, and the planted bug then failed 223.
+
 ## Limits that scenarios still miss
 
 Each cause was tried against a control, in one run each. No limit was moved. The last three were [taken up later](starved-merchants.md).

@@ -131,6 +131,9 @@ impl World<'_> {
         match command {
             Command::Send { to, messages, .. } => self.send(index, to.as_slice(), messages)?,
             Command::Run(job) => {
+                if host.honest {
+                    self.oracle.on_job(&job);
+                }
                 let outcome = self.workers.run(job, &*self.cluster.verifier, self.plan.real_decoding)?;
                 self.answer(index, Event::Done(outcome));
             }

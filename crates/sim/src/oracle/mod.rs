@@ -21,8 +21,9 @@ use tidewater_archive::{Answer, Question};
 use tidewater_chain::{
     Address, Batch, Block, FinalityProof, Height, Recovered, Slot, Stake, ValidatorId, Vote,
 };
+use tidewater_rotor::Contents;
 use tidewater_scenario::lie::Lie;
-use tidewater_validator::{Admission, Command, Counter, Message, Note, Time, Validator};
+use tidewater_validator::{Admission, Command, Counter, Job, Message, Note, Time, Validator};
 
 use super::Micros;
 use super::cluster::Cluster;
@@ -229,6 +230,12 @@ impl<'a> Oracle<'a> {
         // No witnesses can stop a fifth of the stake.
         let is_outnumbered = self.memory.suspect_stake() > self.plan.under(20);
         if is_outnumbered { Ok(()) } else { self.splits.check_begun_by(vote.slot(), self.plan.heal_at) }
+    }
+
+    pub(super) fn on_job(&mut self, job: &Job) {
+        if let Job::Encode { slot, payload, .. } = job {
+            self.orders.on_proposed(*slot, Contents::parse(payload).map_or(0, |it| it.packed.count()));
+        }
     }
 
     pub(super) fn on_false_word(&mut self, now: Micros, slot: Slot) {

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_chain::{Block, BlockId, Height, TransferId, ValidatorId};
+use tidewater_chain::{Block, BlockId, Height, Slot, TransferId, ValidatorId};
 
 use super::{Verdict, require};
 use crate::{MS, Micros, SECOND};
@@ -20,7 +20,7 @@ const MOST_BLOCKS_MISSED: u32 = 4;
 const UNHURRIED: Micros = 200 * MS;
 
 /// No limit on blocks is lower than this.
-const SURE_ROOM: u32 = 250;
+const SURE_ROOM: usize = 250;
 
 struct Order {
     taken_at: Micros,
@@ -33,6 +33,8 @@ pub(super) struct Orders {
     pending: BTreeMap<ValidatorId, BTreeMap<TransferId, Order>>,
     /// When honest leaders closed their blocks.
     closed_at: BTreeMap<BlockId, Micros>,
+    /// How many transfers they proposed in each slot. Those that fail take room, though the block leaves them out.
+    proposed: BTreeMap<Slot, usize>,
 }
 
 impl Orders {
@@ -54,6 +56,10 @@ impl Orders {
         self.pending.remove(&id);
     }
 
+    pub(super) fn on_proposed(&mut self, slot: Slot, transfers: usize) {
+        *self.proposed.entry(slot).or_default() += transfers;
+    }
+
     pub(super) fn on_closed(&mut self, now: Micros, block: BlockId) {
         self.closed_at.insert(block, now);
     }
@@ -66,7 +72,7 @@ impl Orders {
         }
         let closed_at = |block| self.closed_at.get(&block).copied();
         let had_room = |&(opened_at, closed_at): &(Micros, Micros)| {
-            closed_at >= opened_at + UNHURRIED && header.transfers < SURE_ROOM
+            closed_at >= opened_at + UNHURRIED && self.proposed[&header.slot] < SURE_ROOM
         };
         let Some((_, closed_at)) = closed_at(header.parent).zip(closed_at(block.id())).filter(had_room)
         else {
