@@ -152,6 +152,8 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 
 - [What a client checks, and what that costs](client.md): trusting no validator
 - [A second client, from the documents alone](typescript-client.md): a test of the documents
+- [A proven no within ten seconds](till.md): a short proof that a transfer is absent, and the till
+- [Addresses with a checksum](addresses.md): one form everywhere, JSON included
 - [A node for exchanges](follower.md): whom to ask for each block, and which database
 - [The follower, attacked](follower-attacked.md): statements that skip or stand still, and a flood that starves the checkers
 

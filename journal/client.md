@@ -1,5 +1,7 @@
 # What a client checks, and what that costs
 
+The check of an expiry, which read whole blocks, has since been *replaced*: see [the till](till.md).
+
 ## The problem
 
 The time that matters ends at a *verified* receipt, and a busy client gets 60,000 a second. The validator that it

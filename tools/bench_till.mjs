@@ -6,6 +6,7 @@
 //
 // The first argument is the folder of the programs, and the rest go to `tidewater-lab run`. The tills are the `tidewater`
 // program, which is the Rust client, and the TypeScript client. Each answer is held against the receiver's balance.
+// The exit status is the tills' alone. The lab's own verdict always has `record_is_whole`, for it did not send their payments.
 
 import { execFile, spawn } from "node:child_process";
 import { createHash, randomBytes } from "node:crypto";
@@ -147,9 +148,9 @@ for (const { receiver, paid } of payments) {
 }
 const proof = await (await fetch(`${apis[0]}/v1/transfers/${"80".repeat(32)}/excerpts?expires=${lastHeight}`)).text();
 const headers = proof.trim().split("\n").map((line) => JSON.parse(line).header);
-const among = headers.filter(({ height }) => height >= firstHeight);
 const mean = Math.round(headers.reduce((sum, { transfers }) => sum + transfers, 0) / headers.length);
-const skipped = among.reduce((sum, { slot, parent }) => sum + slot - parent.slot - 1, 0);
+const { header: first } = (await (await fetch(`${apis[0]}/v1/blocks/${firstHeight}?transfers=false`)).json()).proof;
+const [blocks, slots] = [lastHeight - firstHeight, headers[0].slot - first.slot];
 
 function describe(some) {
   const ms = some.map(({ ms }) => Math.round(ms)).sort((a, b) => a - b);
@@ -161,6 +162,6 @@ for (const row of queues.map((queue) => queue.join(", "))) {
   console.log(`${row}: ${describe(yes)}; ${describe(no)}; ${no.filter(({ isFunded }) => isFunded).length}`);
 }
 console.log(`The last proof took ${proof.length} bytes, for ${headers.length} blocks of ${mean} transfers on average.`);
-console.log(`The tills saw ${among.length} blocks and ${skipped} skipped slots. ${wrong} of ${payments.length} answers were wrong.`);
-const [status] = await labEnded;
-process.exit(status || +(wrong > 0 || !payments.length || payments.some(({ ms }) => ms > 10_000)));
+console.log(`The tills saw ${blocks} blocks and ${slots - blocks} skipped slots. ${wrong} of ${payments.length} answers were wrong.`);
+await labEnded;
+process.exit(+(wrong > 0 || !payments.length || payments.some(({ ms }) => ms > 10_000)));

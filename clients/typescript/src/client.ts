@@ -56,9 +56,11 @@ export class Client {
       if (height <= this.#provenHeight) return;
       this.#provenHeight = Math.max(this.#provenHeight, verifyProof(this.chain, proof).header.height);
     };
-    // Waits for one to be up, and then hears the others.
-    await this.#validators.ask(learn, signal);
-    await this.#validators.survey(learn, signal);
+    if (!(await this.#validators.survey(learn, signal))) {
+      // Waits for one to be up, and then hears the others.
+      await this.#validators.ask(learn, signal);
+      await this.#validators.survey(learn, signal);
+    }
     return this.#provenHeight;
   }
 

@@ -107,10 +107,11 @@ export class Validators {
   /**
    * Asks all at once, until more than half have answered or none is left. A liar can always be the quickest, so a few
    * answers never end the wait. Exactly half end it after `patienceMs`, for one validator of two may be paused.
+   * The first in turn of those who answered is asked first from now on. Says whether any did.
    */
-  async survey(question: Question<void>, signal?: AbortSignal): Promise<void> {
+  async survey(question: Question<void>, signal?: AbortSignal): Promise<boolean> {
     const call = new Deadline(Math.min(this.options.timeoutMs, MOST_SILENCE_MS), signal);
-    let answers = 0;
+    const answered = new Set<string>();
     const hear = async (url: string) => {
       try {
         await question(new Api(url, call.signal));
@@ -118,11 +119,14 @@ export class Validators {
         if (!call.signal.aborted) this.options.onFailure(url, error as Error);
         return;
       }
-      const lead = 2 * ++answers - this.#urls.length;
+      const lead = 2 * answered.add(url).size - this.#urls.length;
       if (lead > 0) call.abort();
       if (lead === 0) void sleep(this.options.patienceMs, call.signal).then(() => call.abort());
     };
     await Promise.all(this.#urls.map(hear)).finally(() => call.abort());
     signal?.throwIfAborted();
+    const first = this.#urls.find((url) => answered.has(url));
+    if (first) this.#urls = [first, ...this.#urls.filter((other) => other !== first)];
+    return answered.size > 0;
   }
 }

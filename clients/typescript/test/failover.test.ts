@@ -37,6 +37,12 @@ test("an old height loses to honest ones, however much sooner it comes", async (
   assert.equal(await (await client(context, [paused, honest], hasty)).height(), height);
 });
 
+test("a validator that is silent when the height is asked is not waited for, then or to pay", async (context) => {
+  const merchant = await client(context, [paused, honest, honest], { patienceMs: 600_000 });
+  assert.equal(await merchant.height(), height);
+  assert.deepEqual(await merchant.submit(receipt.transfer, AbortSignal.timeout(10_000)), receipt);
+});
+
 test("a false balance is passed over for one that is proven", async (context) => {
   const named = (name: string) => vectors.balances.find((it: any) => it.name === name);
   const [good, forged] = [named("an account"), named("another balance")];

@@ -1,4 +1,4 @@
-//! What a receipt from a full block costs a client.
+//! What a receipt from a full block costs a client, and what its register and its addresses cost anyone.
 
 use std::sync::Arc;
 
@@ -6,7 +6,8 @@ use divan::{Bencher, black_box};
 use tidewater_api::{Inclusion, StreamEvent};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Batch, Block, Chain, Claim, Finality, FinalityProof, Header, MAX_BLOCK_TRANSFERS, Receipt,
+    Address, Batch, Block, Chain, Claim, Finality, FinalityProof, Hash, Header, MAX_BLOCK_TRANSFERS, Receipt,
+    Register,
 };
 use tidewater_client::{CachingVerifier, Receipts};
 
@@ -57,4 +58,22 @@ fn check_receipt_cached(bencher: Bencher) {
     let verifier = CachingVerifier::new(chain);
     receipt.verify(&verifier).unwrap();
     bencher.bench(|| black_box(&receipt).verify(&verifier).unwrap());
+}
+
+#[divan::bench]
+fn make_register(bencher: Bencher) {
+    let ids: Vec<_> = (0..MAX_BLOCK_TRANSFERS).map(|n| Hash::of(&[&n.to_le_bytes()])).collect();
+    bencher.bench(|| Register::new(black_box(&ids)));
+}
+
+#[divan::bench]
+fn read_address(bencher: Bencher) {
+    let text = Address(Hash::of(&[]).0).to_string();
+    bencher.bench(|| black_box(&text).parse::<Address>().unwrap());
+}
+
+#[divan::bench]
+fn write_address(bencher: Bencher) {
+    let address = Address(Hash::of(&[]).0);
+    bencher.bench(|| black_box(&address).to_string());
 }

@@ -79,6 +79,9 @@ fn a_till_gets_a_proven_yes_or_no_though_its_first_validator_is_paused() {
         !expired
     };
     assert!(!pay(9_999_999_999));
+    let follower = ready["follower"]["api"].as_str().unwrap();
+    folder.write("late.json", folder.ok(&format!("sign --key alice.key --to {bob} --amount 1 --expires 5")));
+    folder.fails(&format!("submit late.json --till --api {follower}"), &["will never take effect"]);
     // On a busy machine a good payment can expire too. Then it was not paid.
     assert!((0..10).any(|_| pay(7)));
     assert_eq!(folder.json(&format!("balance {bob} --api {api}"))["balance"], "1000000107");

@@ -1,7 +1,7 @@
 //! What clients get once blocks have been dropped.
 
 use tidewater_api::{Code, FinalBlock, SlotStatus, TransferStatus};
-use tidewater_chain::{Parameters, Receipt};
+use tidewater_chain::{Excerpt, Parameters, Receipt};
 use tidewater_node::{Hooks, Node};
 
 use crate::harness::{Cluster, Reply};
@@ -69,6 +69,38 @@ async fn dropped_blocks_and_their_receipts_come_back_from_two_of_five() {
     cluster.stop(0);
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     assert_eq!(cluster.submit(1, &paid).await.code(), Code::Unavailable);
+}
+
+#[tokio::test]
+async fn excerpts_of_dropped_blocks_tell_a_paid_transfer_from_an_expired_one() {
+    let mut cluster = cluster(3);
+    (0..3).for_each(|id| cluster.start(id));
+    let expires = cluster.wait_for(0, |status| status.healthy && status.height > 1).await.height + WINDOW - 1;
+    let [paid, unsent] = [1, 2].map(|amount| cluster.test.transfer(0, 100, amount, 0, expires));
+    let paid_at = receipt(&cluster.submit(0, &paid).await).block.header.height;
+    wait_until_dropped(&cluster, 1, expires).await;
+    // It then has no register in memory either.
+    cluster.stop(1);
+    cluster.start(1);
+    cluster.wait_for(1, |status| status.serving).await;
+
+    let chain = &*cluster.test.chain;
+    let last: FinalBlock = cluster.get(0, &format!("/v1/blocks/{expires}")).await.json();
+    for (transfer, expected) in [(paid, vec![paid_at]), (unsent, Vec::new())] {
+        let (id, mut block, mut listed) =
+            (transfer.id(&chain.id()), last.proof.verify(chain).unwrap(), Vec::new());
+        let mut from = expires;
+        while from > expires - WINDOW {
+            let path = format!("/v1/transfers/{id}/excerpts?expires={expires}&from={from}");
+            for excerpt in cluster.get(1, &path).await.lines::<Excerpt>() {
+                listed.extend(excerpt.lists(&chain.id(), block, &id).unwrap().then_some(from));
+                (from, block) = (from - 1, excerpt.header.parent);
+            }
+        }
+        assert_eq!((from, listed), (expires - WINDOW, expected));
+    }
+    let ahead = format!("/v1/transfers/{}/excerpts?expires={}", paid.id(&chain.id()), u64::MAX);
+    assert_eq!(cluster.get(1, &ahead).await.code(), Code::NotFound);
 }
 
 #[test]
