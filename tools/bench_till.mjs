@@ -37,11 +37,11 @@ await new Promise((resolve) => {
 });
 
 const readJson = (name) => JSON.parse(readFileSync(join(out, name), "utf8"));
-const { seed, settings } = readJson("run.json");
+const { seed, settings, apis: addresses } = readJson("run.json");
 const chain = new Chain(readJson("genesis.json"));
 const lastStart = Date.now() + 1000 * settings.seconds - MARGIN_MS;
 // The last three are in no group of the scenario, so they are honest and stay up.
-const apis = chain.genesis.validators.map(({ entry }) => `http://${entry.address}`).slice(-3);
+const apis = addresses.slice(-3).map((address) => `http://${address}`);
 
 async function listen(server) {
   await once(server.listen(0, "127.0.0.1").unref(), "listening");

@@ -50,6 +50,7 @@ pub fn describe(plan: &Plan, dir: &Path) -> Result<()> {
         "regions": profile.regions,
         "validators": validators.collect::<Vec<_>>(),
         "followers": plan.scenario.followers,
+        "apis": Vec::from_iter(plan.ids().map(|id| plan.address(id))),
         "loss_percent": profile.loss_percent,
         "settings": plan.scenario,
     });
