@@ -178,6 +178,7 @@ class Proxy(unittest.TestCase):
         streams = [reader.getresponse() for reader in readers]
         self.assertEqual({stream.status for stream in streams}, {200})
         self.assert_busy(ask(self.connect(), "/v1/blocks/1"))
+        self.assert_busy(ask(self.connect(), "/v1/snapshots/1/0"))
         self.assertEqual(ask(self.connect(), "/v1/blocks/1?transfers=false").status, 200)
         for disguise in ["?transfers=false&transfers=true", "?x=;transfers=false", "?transfers=false;", "#?transfers=false"]:
             self.assertIn(ask(self.connect(), f"/v1/blocks/1{disguise}").status, (400, 429), disguise)
