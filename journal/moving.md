@@ -44,8 +44,8 @@ in three alternating runs on a busy machine. Linking took 0.43 to 0.49 s, agains
 
 Nine rules were each taken out in turn. Seven failed a test. Two did not, for they stop only a peer that writes its own acks, and now have tests in `route.rs`.
 
-`scenarios/moves.toml`, with twelve real validators, emulated delays and a NAT in the lab's process, on a busy machine: all 375,301 transfers became final, no honest slot was skipped, and the slowest was final in 501 ms.
-The p99 was 1,560 ms, for a sixth of the stake lost its links for over a second every 20 s, and its clients waited.
+`scenarios/moves.toml`, with twelve real validators, emulated delays and a NAT in the lab's process, on a busy machine: all 375,301 transfers became final, no honest slot was skipped, and the slowest was final in 494 ms.
+The p99 was 886 ms, and 1,560 in an earlier run, for a sixth of the stake lost its links for over a second every 20 s, and its clients waited.
 
 Once by hand, seven real validators in network namespaces with an MTU of 1,500: four with both families, one with IPv6 alone, and two behind the kernel's own NAT (nftables `masquerade`).
 All linked but the pairs with no family in common, which said so. Then one NAT and one public validator changed address at once, with no restart, and 12 s later all those links were up.
