@@ -90,6 +90,9 @@ On a quiet machine `bench-join` then took 60.6 s. Nearly all of that is bytes ov
 With 8 validators, 4 million accounts and 16,000 transfers a second, the joiner voted after 21.1 s before and 15.7 s after, once each on a busy machine. The fence alone takes 13 s. A run between those two was void, for the
 machine was so starved that the chain fell behind: the peers gave half their usual share, and it took 41.5 s. `forecast-shared-return`, in which 30 come back at once, had the same p99 before and after, and they caught up in 13.9 and 13.0 s at the median.
 
+`bench-join` itself was run once more, in the debug build at a load average near 50, and was void too: the chain carried 29,000 of the 48,000 a second, and was behind from long before the restart. The joiner voted after **93 s**: 4 s to start,
+48 s to fetch and restore, and 36 s for 210 blocks. Catching up gives way on an overloaded chain, so there the aim is not met.
+
 Two other ways were weighed, and not built. Leaving out the addresses that the genesis lists helps only a young chain. And a joiner could keep the slices that come while it fetches, but that takes up to 500 MB, and it may have to check their signatures.
 
 ## For a follower
