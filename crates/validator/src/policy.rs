@@ -411,6 +411,9 @@ pub(crate) mod forwarder {
 
     /// The last quarter of the room is for senders with fewer pending transfers than this.
     pub(crate) const LIGHT_SENDER: usize = 4;
+
+    /// What a sender has pending beyond the smallest block's worth is a pile, which takes turns with all else.
+    pub(crate) const PILE: usize = crate::policy::flow::LEAST_CAPACITY as usize;
 }
 
 pub(crate) mod flow {

@@ -5,11 +5,13 @@
 //! later one has been answered. Silence is met with a single datagram, at growing intervals, whose answer tells all.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::from_fn;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewater_chain::{MAX_BLOCK_TRANSFERS, TransferId, ValidatorId};
 
+use super::unsent::Unsent;
 use crate::Time;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::policy::Timing;
@@ -51,7 +53,7 @@ impl Line {
 #[derive(Debug)]
 pub(super) struct Courier {
     timing: Timing,
-    unsent: VecDeque<TransferId>,
+    unsent: Unsent,
     /// When each of the latest new transfers came, as far as a block would hold them.
     arrivals: VecDeque<Time>,
     /// The longest that a leader holds back its answer.
@@ -66,7 +68,7 @@ impl Courier {
     pub(super) fn new(validators: usize, timing: Timing, first_number: u32) -> Self {
         Self {
             timing,
-            unsent: VecDeque::new(),
+            unsent: Unsent::default(),
             arrivals: VecDeque::new(),
             answer_wait: GAP_PER_FORWARDER * validators as u32,
             gap_until: Time::ZERO,
@@ -75,15 +77,14 @@ impl Courier {
         }
     }
 
-    pub(super) fn push_new(&mut self, now: Time, id: TransferId) {
+    pub(super) fn push_new(&mut self, now: Time, id: TransferId, is_piled: bool) {
         self.arrivals.truncate(MAX_BLOCK_TRANSFERS - 1);
         self.arrivals.push_front(now);
-        self.unsent.push_back(id);
+        self.unsent.push_new(id, is_piled);
     }
 
-    /// These have waited longest, so they go first.
-    pub(super) fn push_old(&mut self, ids: Vec<TransferId>) {
-        ids.into_iter().rev().for_each(|id| self.unsent.push_front(id));
+    pub(super) fn push_old(&mut self, ids: Vec<TransferId>, is_piled: impl Fn(&TransferId) -> bool) {
+        self.unsent.push_old(ids, is_piled);
     }
 
     pub(super) fn unsent(&self) -> usize {
@@ -108,14 +109,13 @@ impl Courier {
     pub(super) fn deadline(&self) -> Option<Time> {
         let Line { leader, paused_until, .. } = self.line;
         let due = if self.unsent.len() >= TRANSFERS_PER_MESSAGE { Time::ZERO } else { self.gap_until };
-        let blocked = self.unsent.is_empty() || (leader.is_some() && self.line.credit_left() == 0);
+        let blocked = self.unsent.len() == 0 || (leader.is_some() && self.line.credit_left() == 0);
         (!blocked).then(|| due.max(paused_until))
     }
 
     /// Takes from the front those that need no sending after all. They use no credit, so it must not pace them.
     pub(super) fn take_needless(&mut self, is_needless: impl Fn(&TransferId) -> bool) -> Vec<TransferId> {
-        let count = self.unsent.iter().take(MAX_AT_ONCE).take_while(|id| is_needless(id)).count();
-        self.unsent.drain(..count).collect()
+        from_fn(|| self.unsent.pop_if(&is_needless)).take(MAX_AT_ONCE).collect()
     }
 
     /// As many as may be sent now.
@@ -125,7 +125,8 @@ impl Courier {
         self.gap_until = now + self.answer_wait.min(self.timing.tick);
         // Credit may be overdrawn to fill a datagram, or each answer would set off one as empty as the last.
         let left = self.line.credit_left();
-        self.unsent.drain(..ripe.min(left.next_multiple_of(TRANSFERS_PER_MESSAGE)).min(MAX_AT_ONCE)).collect()
+        let count = ripe.min(left.next_multiple_of(TRANSFERS_PER_MESSAGE)).min(MAX_AT_ONCE);
+        from_fn(|| self.unsent.pop_if(|_| true)).take(count).collect()
     }
 
     /// Numbers a datagram whose answer the wires would bring at `back_at`.

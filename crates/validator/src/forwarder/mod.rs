@@ -2,6 +2,7 @@
 
 mod courier;
 mod outbox;
+mod unsent;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -71,7 +72,7 @@ impl Forwarder {
                 Admission::Busy { retry_after: cx.timing.slot }
             } else {
                 self.outbox.insert(*id, *transfer, height);
-                self.courier.push_new(cx.now, *id);
+                self.courier.push_new(cx.now, *id, self.outbox.is_piled(id));
                 Admission::Pending
             }
         };
@@ -159,7 +160,7 @@ impl Forwarder {
         lost.retain(|id| !self.outbox.is_seen(id));
         let lost = self.outbox.recall(lost);
         cx.effects.count(Counter::ForwardsLost, lost.len());
-        self.courier.push_old(lost);
+        self.courier.push_old(lost, |id| self.outbox.is_piled(id));
         self.review(cx, view);
     }
 
@@ -188,7 +189,7 @@ impl Forwarder {
         let missing = self.outbox.missing(may_stand, missed);
         let dropped = self.outbox.drop_unpayable(view.ledger(), &missing);
         cx.effects.count(Counter::Reforwarded, missing.len() - dropped.len());
-        self.courier.push_old(self.outbox.recall(missing));
+        self.courier.push_old(self.outbox.recall(missing), |id| self.outbox.is_piled(id));
         let expired = self.outbox.review(view.ledger());
         if !expired.is_empty() {
             cx.effects.note(Note::Expired(expired));

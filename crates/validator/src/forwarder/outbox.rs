@@ -17,7 +17,7 @@ use tidewater_ledger::{Ledger, Rejection};
 
 use crate::Time;
 use crate::policy::forwarder::{
-    EQUAL_BLOCKS, LIGHT_SENDER, MAX_PENDING, REVIEWED_AT_ONCE, THROUGHPUT_BLOCKS, USUAL_BLOCKS,
+    EQUAL_BLOCKS, LIGHT_SENDER, MAX_PENDING, PILE, REVIEWED_AT_ONCE, THROUGHPUT_BLOCKS, USUAL_BLOCKS,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -108,6 +108,16 @@ impl Outbox {
         self.pending.get(id).is_some_and(|pending| pending.transfer.payment.expires > height)
     }
 
+    /// Whether the transfer's sender has a pile here.
+    pub(super) fn is_piled(&self, id: &TransferId) -> bool {
+        self.pending.get(id).is_some_and(|pending| self.count_of(&pending.transfer.payment.sender) > PILE)
+    }
+
+    /// How many transfers the sender has here, but for the unpayable.
+    fn count_of(&self, sender: &Address) -> usize {
+        self.tally.senders.get(sender).map_or(0, |&(count, _)| count)
+    }
+
     /// What the sender's transfers add up to, but for the unpayable.
     pub(super) fn promised_by(&self, sender: &Address) -> u128 {
         self.tally.senders.get(sender).map_or(0, |&(_, amount)| amount)
@@ -118,7 +128,7 @@ impl Outbox {
     ///
     /// Under congestion only the unsent count. If those on their way did, a slow way would leave leaders with too little.
     pub(super) fn has_room(&self, now: Time, sender: &Address, unsent: usize, equal_share: usize) -> bool {
-        let is_light = || self.tally.senders.get(sender).is_none_or(|&(count, _)| count < LIGHT_SENDER);
+        let is_light = || self.count_of(sender) < LIGHT_SENDER;
         let fits = |held: usize, room: usize| held < room * 3 / 4 || (held < room && is_light());
         let small_room = self.usual_per_block() * USUAL_BLOCKS + equal_share * EQUAL_BLOCKS;
         self.pending.len() < MAX_PENDING

@@ -5,6 +5,7 @@ use tidewater_chain::{Claim, DEFAULT_REPLAY_WINDOW, MAX_BLOCK_TRANSFERS, Payment
 
 use super::*;
 use crate::Command;
+use crate::policy::forwarder::PILE;
 use crate::testing::Bench;
 use crate::view::view;
 
@@ -159,6 +160,17 @@ fn a_new_load_goes_out_at_once_but_a_backlog_must_earn_its_credit() {
     assert_eq!(sender.sent_after(0).len(), 100);
     Window(1).slots().for_each(|slot| sender.0.certify(Claim::Skip(slot)));
     assert_eq!(sender.sent_after(1_000).len(), 1);
+}
+
+#[test]
+fn a_transfer_does_not_wait_behind_another_senders_pile() {
+    let mut sender = Sender::new();
+    sender.admit(&Vec::from_iter((1..=1_000).map(|amount| (amount, 9))));
+    let Sender(bench, ours) = &mut sender;
+    let batch = Batch::new(&bench.cx.chain.id(), vec![bench.test.transfer(1, 0, 1, 0, 9)]);
+    assert_eq!(ours.admit(&bench.cx, bench.blocks.ledger(), 1_000, &batch), [Admission::Pending]);
+    let order = std::iter::repeat_with(|| ours.courier.take_needless(|_| true)).take(1_000).flatten();
+    assert_eq!(Vec::from_iter(order).iter().position(|id| *id == batch.ids()[0]), Some(2 * PILE));
 }
 
 #[test]
