@@ -85,6 +85,7 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 - [The transport: Noise over UDP, or QUIC datagrams](transport.md): why the links are not QUIC
 - [Validators that move, or sit behind NAT](moving.md): following a peer without letting anyone steer its traffic
 - [Protocol versions](versions.md): why there are two numbers, and what a rolling upgrade cost
+- [Links that move, and the latest rules, attacked](links-attacked.md): dead neighbours, silent name servers, and five more
 - [Pacing every fan-out](pacing.md): why half-idle machines dropped datagrams
 - [Junk in slots that have not begun, and bans that end](junk-ahead.md): why early pieces wait
 - [Telling a validator that it is banned](told-of-a-ban.md): one bit in the answer to a ping
