@@ -61,7 +61,7 @@ close most of what is left, but it adds datagrams when they are already late.
 ## What seeds still find
 
 On 01fc009, 30,000 fresh seeds from 30100000 on passed, and 1,200 sieges and 1,000 joins. The oracle then stopped taking `unavailable` for an answer, and on 520d920, 33 of the 100,000 from 40000000 on failed for that.
-Those are mended, below. Three kinds are **open**, and no check excuses them.
+Those are mended, below. With that and the later mends, up to 3810cb9, the 45,000 fresh seeds from 56000000 on passed. Three kinds are **open**, and no check excuses them.
 
 | seeds | fail | cause | what stands in the way |
 |---|---|---|---|
