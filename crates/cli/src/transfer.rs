@@ -33,20 +33,32 @@ pub(crate) struct Pay {
 
 impl Pay {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
+        self.delivery.refuse_second_attempt()?;
+        // Another run may have begun meanwhile.
+        let signed = self.sign_and_save(out).await;
+        let (client, transfer, pending) =
+            signed.or_else(|error| self.delivery.refuse_second_attempt().and(Err(error)))?;
+        self.delivery.deliver(out, &client, &transfer, &pending).await.map_err(Unfinished::unless_expired)
+    }
+
+    async fn sign_and_save(&self, out: Output) -> Result<(Client, Transfer, PathBuf)> {
         let (key, client) = (keys::account_key(&self.order.key)?, self.delivery.client()?);
         let reference = self.order.reference();
         let sign = async || client.sign(&key, self.order.to, self.order.amount.get(), reference).await;
         let transfer = once_caught_up(out, self.delivery.patience(client.chain()), sign).await?;
-        let receipt = self.delivery.receipt_path(&client, &transfer)?;
-        let pending = receipt.with_extension("pending.json");
-        if pending.exists() {
-            let resume = self.delivery.resume_command(&pending, &receipt);
-            bail!(Unfinished(format!(
-                "an earlier transfer is unfinished, so nothing was sent; finish it with: {resume}"
-            )));
-        }
+        let receipt = self.delivery.receipt_path(&client, &transfer);
+        self.delivery.refuse_used(&receipt)?;
+        let pending = pending_path(&receipt);
         files::create_json(&pending, &transfer)?;
-        self.delivery.deliver(out, &client, &transfer, &pending).await.map_err(Unfinished::unless_expired)
+        Ok((client, transfer, pending))
+    }
+}
+
+/// Where a transfer waits for its `receipt`. No two receipts share one, or a payment could be finished with another's transfer.
+fn pending_path(receipt: &Path) -> PathBuf {
+    match receipt.extension().is_some_and(|it| it == "json") {
+        true => receipt.with_extension("pending.json"),
+        false => receipt.with_added_extension("pending"),
     }
 }
 
@@ -115,20 +127,33 @@ impl Delivery {
         self.timeout.map_or(Timing::of(chain).submit, |seconds| Duration::from_secs(seconds.into()))
     }
 
-    fn receipt_path(&self, client: &Client, transfer: &Transfer) -> Result<PathBuf> {
-        let path =
-            self.receipt.clone().unwrap_or_else(|| default_receipt_path(&transfer.id(&client.chain().id())));
+    fn receipt_path(&self, client: &Client, transfer: &Transfer) -> PathBuf {
+        self.receipt.clone().unwrap_or_else(|| default_receipt_path(&transfer.id(&client.chain().id())))
+    }
+
+    /// A script that runs a command again must not hear that it is safe to sign another, whatever goes wrong this time.
+    fn refuse_second_attempt(&self) -> Result<()> {
+        self.receipt.as_ref().map_or(Ok(()), |receipt| self.refuse_used(receipt))
+    }
+
+    /// The files of a receipt's name are all that is known of an earlier attempt.
+    fn refuse_used(&self, receipt: &Path) -> Result<()> {
+        refuse_to_replace(receipt)?;
+        let pending = pending_path(receipt);
         ensure!(
-            !path.exists(),
-            "{} exists, so nothing was sent; name a new file with --receipt",
-            path.display()
+            !pending.exists(),
+            Unfinished(format!(
+                "an earlier transfer is unfinished, so nothing was sent; finish it with: {}",
+                self.resume_command(&pending, receipt)
+            ))
         );
-        Ok(path)
+        Ok(())
     }
 
     /// Sees through `transfer`, which is saved in the file `saved`.
     async fn deliver(&self, out: Output, client: &Client, transfer: &Transfer, saved: &Path) -> Result<()> {
-        let path = self.receipt_path(client, transfer)?;
+        let path = self.receipt_path(client, transfer);
+        refuse_to_replace(&path)?;
         let (spinner, started) = (spinner("Waiting for the receipt"), Instant::now());
         let outcome = tokio::select! {
             // Whoever took an interruption for a cancellation would pay again.
@@ -148,7 +173,7 @@ impl Delivery {
             })?;
         }
         let settled = matches!(outcome, Ok(_) | Err(Error::Expired(_)));
-        if settled && saved == path.with_extension("pending.json") {
+        if settled && saved == pending_path(&path) {
             // A file left behind is harmless: its transfer cannot take effect again.
             let _ = fs::remove_file(saved);
         }
@@ -178,6 +203,15 @@ impl Delivery {
             if self.till { " --till" } else { "" }
         )
     }
+}
+
+fn refuse_to_replace(receipt: &Path) -> Result<()> {
+    let advice = "it may be this payment's receipt, so look at it before you name a new file with --receipt";
+    ensure!(
+        !receipt.exists(),
+        Unfinished(format!("{} exists, so nothing was sent; {advice}", receipt.display()))
+    );
+    Ok(())
 }
 
 /// What would help if a refusal is true. It is never to sign again, for the refusal may be false.

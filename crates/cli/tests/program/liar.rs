@@ -89,3 +89,34 @@ fn a_saved_transfer_may_have_left_before_so_no_mishap_settles_it() {
     folder.unfinished("submit signed.json --genesis missing.json", &["cannot read"]);
     folder.unfinished("submit signed.json --receipt other.json", &["exists"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_second_attempt_never_says_that_it_is_safe_to_sign_another() {
+    let (folder, api) = merchant_and_liar(422, json!(Problem::from(Code::InsufficientFunds))).await;
+    let pay = format!("transfer --key shop.key --to {} --amount 1", folder.ok("address shop.key"));
+    let down = "--api 127.0.0.1:1";
+    folder.fails(&format!("{pay} --receipt paid.json {down}"), &["nothing was sent"]);
+
+    folder.unfinished(&format!("{pay} --receipt paid.json {api}"), &["may still take effect"]);
+    for mishap in [down, "--genesis missing.json"] {
+        folder.unfinished(&format!("{pay} --receipt paid.json {mishap}"), &["submit paid.pending.json"]);
+    }
+    // As a power cut leaves a receipt that was being saved.
+    folder.write("torn.json", "");
+    folder.unfinished(&format!("{pay} --receipt torn.json {api}"), &["torn.json exists"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn no_payment_is_finished_with_anothers_transfer() {
+    let (folder, api) = merchant_and_liar(422, json!(Problem::from(Code::InsufficientFunds))).await;
+    let pay = format!("transfer --key shop.key --to {} --amount 1 {api}", folder.ok("address shop.key"));
+    for (receipt, pending) in [
+        ("payout.json", "payout.pending.json"),
+        ("payout", "payout.pending"),
+        ("payout.1", "payout.1.pending"),
+        ("payout.2", "payout.2.pending"),
+    ] {
+        let resume = format!("submit {pending} --receipt {receipt} ");
+        folder.unfinished(&format!("{pay} --receipt {receipt}"), &["may still take effect", &resume]);
+    }
+}
