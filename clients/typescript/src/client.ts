@@ -49,18 +49,7 @@ export class Client {
 
   /** A height that is proven final. It is the best of a majority's, as an old height has a good proof too. */
   async height(signal?: AbortSignal): Promise<number> {
-    const learn = async (api: Api) => {
-      const height = u64.read((await api.request("/v1/status")).height);
-      if (height <= this.#provenHeight) return;
-      const { proof } = await api.request(`/v1/blocks/${height}?transfers=false`);
-      if (height <= this.#provenHeight) return;
-      this.#provenHeight = Math.max(this.#provenHeight, verifyProof(this.chain, proof).header.height);
-    };
-    if (!(await this.#validators.survey(learn, signal))) {
-      // Waits for one to be up, and then hears the others.
-      await this.#validators.ask(learn, signal);
-      await this.#validators.survey(learn, signal);
-    }
+    await this.#heights(signal);
     return this.#provenHeight;
   }
 
@@ -68,7 +57,8 @@ export class Client {
   async sign(account: Account, order: Order, signal?: AbortSignal): Promise<Transfer> {
     const { receiver, amount, reference = bytesToHex(randomBytes(16)) } = order;
     ensure(isSafeAddress(Address.read(receiver)), "UnsafeAddress", "money sent there would be lost or free to take");
-    const expires = (await this.height(signal)) + this.#validity();
+    const heights = await this.#heights(signal);
+    const expires = Math.max(...heights.map(({ height, came }) => height + this.#validity(performance.now() - came)));
     return this.chain.sign(account, { receiver, amount: String(amount), reference, expires });
   }
 
@@ -135,10 +125,11 @@ export class Client {
   /** One validator's word, **with no proof**. Credit deposits from receipts or blocks. */
   async balance(address: string, signal?: AbortSignal): Promise<{ balance: bigint; height: number }> {
     const path = `/v1/accounts/${Address.read(address)}`;
-    const { balance, height } = await this.#validators.ask(
-      async (api) => Balance.read(await api.request(path)),
-      signal,
-    );
+    const question = async (api: Api) => {
+      if ((await api.request("/v1/status")).chain_id !== this.chain.id) throw new Error("it serves another chain");
+      return Balance.read(await api.request(path));
+    };
+    const { balance, height } = await this.#validators.ask(question, signal);
     return { balance: BigInt(balance), height };
   }
 
@@ -194,10 +185,33 @@ export class Client {
     return latest;
   }
 
-  #validity(): number {
+  /** The best height that was proven as each of a majority answered, or of all that did, and when that was. */
+  async #heights(signal?: AbortSignal): Promise<{ height: number; came: number }[]> {
+    const heights: { height: number; came: number }[] = [];
+    const learn = async (api: Api) => {
+      const status = await api.request("/v1/status");
+      if (status.serving === false) throw new Problem("catching_up");
+      const height = u64.read(status.height);
+      const answer = height > this.#provenHeight && (await api.request(`/v1/blocks/${height}?transfers=false`));
+      if (answer && height > this.#provenHeight)
+        this.#provenHeight = Math.max(this.#provenHeight, verifyProof(this.chain, answer.proof).header.height);
+      heights.push({ height: this.#provenHeight, came: performance.now() });
+    };
+    if (!(await this.#validators.survey(learn, signal))) {
+      // Waits for one to be up, and then hears the others.
+      await this.#validators.ask(learn, signal);
+      await this.#validators.survey(learn, signal);
+    }
+    return heights;
+  }
+
+  /** How far above a height of this age a transfer expires. Every validity allows for one silent validator already. */
+  #validity(ageMs: number): number {
     const { slot_ms, replay_window } = this.chain.genesis.parameters;
     const brief = Math.max(LEAST_TILL_BLOCKS, TILL_VALIDITY_MS / slot_ms);
-    return Math.floor(Math.min(this.#validators.options.till ? brief : VALIDITY_BLOCKS, (replay_window * 3) / 4));
+    const { till, patienceMs } = this.#validators.options;
+    const missed = Math.max(0, ageMs - patienceMs) / slot_ms;
+    return Math.floor(Math.min((till ? brief : VALIDITY_BLOCKS) + missed, (replay_window * 3) / 4));
   }
 
   /** One follower's pages that get anywhere. Those that do not count as silence. */

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Chain, Client, Unanswered, type Options } from "../src/index.js";
+import { Account, Chain, Client, Unanswered, type Options } from "../src/index.js";
 import { readVectors, serve } from "./harness.js";
 
 /** Gives the HTTP status and the body of the answer to a path. */
@@ -35,6 +35,28 @@ test("an old height loses to honest ones, however much sooner it comes", async (
   const hasty = { patienceMs: 50 };
   assert.equal(await (await client(context, [stale, slow, slow, slow], hasty)).height(), height);
   assert.equal(await (await client(context, [paused, honest], hasty)).height(), height);
+});
+
+test("one that is catching up makes no majority with a liar", async (context) => {
+  const stale: Script = async () => [200, { height: 0 }];
+  const restoring: Script = async () => [200, { height: 0, serving: false }];
+  const slow: Script = (path) => sleep(150).then(() => honest(path));
+  assert.equal(await (await client(context, [stale, restoring, slow])).height(), height);
+});
+
+test("the wait for a majority does not use up a till's transfer", async (context) => {
+  const till = await client(context, [honest, paused, paused], { till: true, patienceMs: 1000, timeoutMs: 5000 });
+  const order = { receiver: receipt.transfer.payment.receiver, amount: 1n };
+  const { expires } = (await till.sign(new Account(vectors.keys.account_seed), order)).payment;
+  assert.ok(expires > height + 12 && expires < height + 150, `${expires - height} blocks`);
+});
+
+test("a balance on another chain is passed over", async (context) => {
+  const holding = (chain_id: string, balance: string): Script => {
+    return async () => [200, { chain_id, height, balance }];
+  };
+  const reader = await client(context, [holding("00".repeat(32), "9"), holding(vectors.chain_id, "1")]);
+  assert.equal((await reader.balance(receipt.transfer.payment.receiver)).balance, 1n);
 });
 
 test("a validator that is silent when the height is asked is not waited for, then or to pay", async (context) => {

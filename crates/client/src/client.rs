@@ -1,7 +1,7 @@
 //! Questions about the chain, with checked answers.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_api::{Account, Code, SlotStatus, Status, TransferStatus};
 use tidewater_chain::{
@@ -75,8 +75,13 @@ impl Client {
     /// A height that the chain is proven to have reached. An old height has a good proof too, so this asks every
     /// validator, and takes the best of a majority.
     pub async fn height(&self) -> Result<Height, Error> {
-        let heights = self.roster.survey(&self.timing, |validator| self.height_from(validator)).await;
-        Ok(heights.map_err(Error::Unanswered)?.into_iter().fold(0, Height::max))
+        Ok(self.heights().await?.into_iter().map(|(height, _)| height).fold(0, Height::max))
+    }
+
+    /// The proven heights of a majority, or of all that answer, each with when it came.
+    pub(crate) async fn heights(&self) -> Result<Vec<(Height, Instant)>, Error> {
+        let question = async |validator| Ok((self.height_from(validator).await?, Instant::now()));
+        self.roster.survey(&self.timing, &question).await.map_err(Error::Unanswered)
     }
 
     /// An account's balance, as it is now, on one validator's word. To know that you were paid, use a receipt or

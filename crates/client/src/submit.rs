@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use crate::failover::Heard;
 use crate::{Client, Endpoint, Error, Fault};
 
-/// The most blocks that [`Client::sign`] gives a transfer: a minute, at 400 ms.
+/// How many blocks [`Client::sign`] gives a transfer: a minute, at 400 ms.
 pub const VALIDITY_BLOCKS: u64 = 150;
 
 /// How long it gives one [at a till](Client::at_till): 12 blocks, at 400 ms. That outlasts a silent validator and a leader
@@ -26,7 +26,7 @@ impl Client {
     /// less, so that a validator that is a little behind takes it too. [At a till](Self::at_till) it expires sooner.
     ///
     /// "Now" is a proven height. A validator that could inflate it would get a transfer that looks refused today
-    /// and takes effect some day.
+    /// and takes effect some day. If silent validators have kept that height waiting, the blocks of that wait are added.
     pub async fn sign(
         &self,
         key: &AccountKey,
@@ -34,17 +34,22 @@ impl Client {
         amount: u64,
         reference: Reference,
     ) -> Result<Transfer, Error> {
-        let expires = self.height().await? + self.validity();
+        let heights = self.heights().await?.into_iter();
+        let expires =
+            heights.map(|(height, came)| height + self.validity(came.elapsed())).fold(0, Height::max);
         Ok(key.sign(
             &self.chain().id(),
             Payment { sender: key.address(), receiver, amount, reference, expires },
         ))
     }
 
-    fn validity(&self) -> Height {
-        let brief = (TILL_VALIDITY.as_millis() / self.chain().slot_time().as_millis()) as Height;
-        let wanted = if self.at_till { brief.max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
-        wanted.min(self.chain().replay_window() * 3 / 4)
+    /// How far above a height of this `age` a transfer expires. Every validity allows for one silent validator already.
+    fn validity(&self, age: Duration) -> Height {
+        let blocks_in = |time: Duration| (time.as_millis() / self.chain().slot_time().as_millis()) as Height;
+        let wanted =
+            if self.at_till { blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
+        (wanted + blocks_in(age.saturating_sub(self.timing.patience)))
+            .min(self.chain().replay_window() * 3 / 4)
     }
 
     /// Submits `transfer` and waits for its receipt, turning to other validators as needed. It is safe to call this

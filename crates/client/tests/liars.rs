@@ -151,6 +151,17 @@ async fn a_till_proves_its_answer_though_nobody_says_expired() {
 }
 
 #[tokio::test]
+async fn the_wait_for_a_majority_does_not_use_up_a_tills_transfer() {
+    let paused = Conduct { paused: true, ..Conduct::default() };
+    let till = client(&[Conduct::default(), paused, paused]).await.at_till();
+    let (patience, request) = (Duration::from_secs(1), Duration::from_secs(5));
+    let till = till.with_timing(Timing { patience, request, submit: request });
+    let signed = till.sign(&account_key(0), account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
+    // Ten blocks pass after the patience has, less the time that the one answer took.
+    assert!((HEIGHT + 13..HEIGHT + VALIDITY_BLOCKS).contains(&signed.payment.expires), "{signed:?}");
+}
+
+#[tokio::test]
 async fn a_transfer_expires_by_a_proven_height() {
     let client =
         client(&[Conduct { height: |height| height + 1000, ..Conduct::default() }, Conduct::default()]).await;
