@@ -1,8 +1,10 @@
 //! Gets a ledger from the sources' latest certified snapshot, for a follower that has no use for the history.
 //!
-//! Each source takes the next bundle that is missing as soon as it has delivered one. So those that are slow or false hold few.
+//! Each source takes the next bundle that is missing as soon as it has delivered one. A bundle is missing until it is here, whoever has
+//! been asked for it, so a source that is slow or false can hold none back.
 
 use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -58,30 +60,28 @@ async fn latest(chain: &Chain, sources: &[Endpoint]) -> Option<Manifest> {
 }
 
 async fn download(sources: &[Endpoint], manifest: &Manifest) -> Vec<Vec<u8>> {
-    let count = Bundle::count(manifest);
-    let (missing, here) = (RefCell::new(Vec::from_iter(0..count)), RefCell::new(Vec::new()));
+    let missing = RefCell::new(VecDeque::from_iter(0..Bundle::count(manifest)));
+    let here = RefCell::new(BTreeMap::new());
+    let longest_unasked = || {
+        let mut missing = missing.borrow_mut();
+        missing.pop_front().inspect(|&index| missing.push_back(index))
+    };
     let work = async |source: &Endpoint| {
-        while here.borrow().len() < count as usize {
-            let next = missing.borrow_mut().pop();
-            let Some(index) = next else {
-                sleep(RETRY_PAUSE / 10).await;
-                continue;
-            };
+        while let Some(index) = longest_unasked() {
             match fetch(source, manifest, index).await {
-                Ok(pages) => here.borrow_mut().push((index, pages)),
+                Ok(pages) => {
+                    here.borrow_mut().insert(index, pages);
+                    missing.borrow_mut().retain(|&other| other != index);
+                }
                 Err(fault) => {
                     tracing::debug!(%source, "this source {fault}");
-                    missing.borrow_mut().push(index);
-                    // For long enough that another takes the bundle.
                     sleep(RETRY_PAUSE).await;
                 }
             }
         }
     };
     FuturesUnordered::from_iter((0..BUNDLES_AT_ONCE).flat_map(|_| sources).map(work)).next().await;
-    let mut bundles = here.take();
-    bundles.sort_unstable_by_key(|(index, _)| *index);
-    bundles.into_iter().flat_map(|(_, pages)| pages).collect()
+    here.take().into_values().flatten().collect()
 }
 
 async fn fetch(source: &Endpoint, manifest: &Manifest, index: u32) -> Result<Vec<Vec<u8>>, Fault> {

@@ -102,6 +102,13 @@ impl Keys {
         Ok((keys, complete))
     }
 
+    /// Damage can take the chain back to the genesis, or on to another snapshot. Keys from before then would have a gap
+    /// that is too old for a start to see.
+    fn begin_after(&self, base: Height) -> fjall::Result<bool> {
+        let first = self.keyspace.first_key_value().map(|it| it.key()).transpose()?;
+        Ok(first.is_none_or(|key| *key == Fact::Indexed.key(base + 1)))
+    }
+
     /// The database would make a write wait for its threads too, but for ever if a full disk stops them meanwhile.
     fn wait_for_room(&self) -> fjall::Result<()> {
         while self.keyspace.l0_table_count() >= MAX_UNMERGED_TABLES
@@ -162,11 +169,13 @@ impl Index {
             is_damaged: false.into(),
             search_turns: Semaphore::new(LONG_SEARCHES_AT_ONCE).into(),
         };
-        match Keys::open(&index.dir, base) {
-            Ok((keys, height)) => {
+        let opened = Keys::open(&index.dir, base);
+        match opened.and_then(|(keys, height)| Ok(keys.begin_after(base)?.then_some((keys, height)))) {
+            Ok(Some((keys, height))) => {
                 *index.keys.write() = Some(keys);
                 index.height.send_replace(height);
             }
+            Ok(None) => index.start_afresh()?,
             Err(error) if is_damage(&error) => index.start_afresh()?,
             Err(error) => return Err(error).with_context(|| index.advice()),
         }
@@ -252,7 +261,7 @@ impl Index {
     }
 
     fn start_afresh(&self) -> Result<()> {
-        tracing::warn!("the index of statements is damaged, and is being made again");
+        tracing::warn!("the index of statements is damaged or does not fit the log, and is being made again");
         let mut keys = self.keys.write();
         *keys = None;
         self.height.send_replace(self.base);
@@ -331,6 +340,23 @@ mod tests {
             }
             tokio::time::timeout(Duration::from_secs(30), spawn_blocking(|| ())).await.unwrap().unwrap();
         });
+    }
+
+    /// As when damage has taken the chain back to the genesis, or on to another snapshot and then back.
+    #[test]
+    fn keys_that_began_at_another_height_hide_no_deposit() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = |base| Index::open(dir.path().join("index"), base).unwrap();
+        let (base, tip) = (1500, (ERAS_CHECKED + 3) * ERA_BLOCKS);
+        let deposits = |index: &Index| {
+            add(index, index.height() + 1..=tip);
+            index.find(&account_key(1).address(), index.base + 1..=tip, 2).unwrap().heights
+        };
+        assert_eq!(deposits(&open(base)), [2000, 3000]);
+        assert_eq!(open(base).height(), tip);
+        assert_eq!(deposits(&open(0)), [1000, 2000]);
+        assert_eq!(open(tip + 9).height(), tip + 9);
+        assert_eq!(open(0).height(), 0);
     }
 
     #[test]

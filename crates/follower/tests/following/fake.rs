@@ -130,7 +130,7 @@ pub(crate) enum Conduct {
     Dead,
     /// Takes connections, and says nothing.
     Frozen,
-    /// Announces every block truly, and then sends only the first bytes of it.
+    /// Announces every block and snapshot truly, and then sends only the first bytes of a block, and no bundle.
     Stalling,
     /// Announces every block truly, and then alters it.
     Altering(fn(&World, &mut FinalBlock)),
@@ -239,6 +239,9 @@ async fn bundle(
     State(source): State<Source>,
     Path((height, index)): Path<(Height, u32)>,
 ) -> Result<Vec<u8>, StatusCode> {
+    if let Conduct::Stalling = source.conduct {
+        std::future::pending::<()>().await;
+    }
     let height = height - Height::from(matches!(source.conduct, Conduct::Altering(_)));
     let image = source.world.image(height).filter(|_| height <= source.height());
     image.and_then(|image| Some(Bundle::of(&image, index)?.encode())).ok_or(StatusCode::NOT_FOUND)

@@ -1,5 +1,7 @@
 //! A follower that begins at a snapshot.
 
+use std::time::{Duration, Instant};
+
 use tidewater_api::{Code, Position};
 
 use crate::fake::Conduct;
@@ -44,4 +46,30 @@ async fn a_transfer_from_before_the_snapshot_gets_its_old_receipt() {
     stage.caught_up().await;
     assert_eq!(stage.client().submit(&paid).await.unwrap().block.header.height, 20);
     assert!(stage.world.forwarded.lock().is_empty());
+}
+
+/// The checkpoint is the only record of the snapshot, so the chain begins again at the genesis. The index outlives it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_index_that_began_at_a_snapshot_does_not_pass_for_the_whole_history() {
+    let mut stage = Stage::new(20);
+    stage.from_snapshot = true;
+    stage.follow(&[Conduct::Honest]).await;
+    stage.grow(4);
+    stage.caught_up().await;
+    stage.stop();
+    for checkpoint in std::fs::read_dir(stage.path("data/checkpoints")).unwrap() {
+        std::fs::write(checkpoint.unwrap().path(), "damaged").unwrap();
+    }
+    stage.from_snapshot = false;
+    stage.follow(&[Conduct::Honest]).await;
+    stage.assert_true().await;
+}
+
+/// If each had its ten seconds in turn, no validator would keep the snapshot for long enough.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn sources_that_sit_on_a_bundle_do_not_hold_it_back() {
+    let (mut stage, began) = (Stage::new(20), Instant::now());
+    stage.from_snapshot = true;
+    stage.follow(&[&[Conduct::Stalling; 6][..], &[Conduct::Honest]].concat()).await;
+    assert!(began.elapsed() < Duration::from_secs(30));
 }
