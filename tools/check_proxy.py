@@ -8,6 +8,7 @@ import contextlib
 import http.client
 import json
 import os
+import signal
 import socket
 import ssl
 import subprocess
@@ -19,7 +20,7 @@ from pathlib import Path
 from scratch_devnet import PROGRAM, PROJECT, devnet, eventually, free_ports, get, running, wait_until_healthy
 
 # As docs/operating.md gives them. The rates are for ten seconds.
-CONNECTIONS, NEW_CONNECTIONS, REQUESTS, BLOCK_READERS = 128, 500, 2000, 16
+CONNECTIONS, NEW_CONNECTIONS, REQUESTS, BLOCK_READERS, EXCERPT_READERS = 128, 500, 2000, 16, 8
 ADDRESSES = (f"127.0.1.{host}" for host in range(1, 255))
 # The proxy's own address, by which its connections to the validator are told from the devnet's.
 BEHIND = "127.0.2.1"
@@ -183,6 +184,22 @@ class Proxy(unittest.TestCase):
         for disguise in ["?transfers=false&transfers=true", "?x=;transfers=false", "?transfers=false;", "#?transfers=false"]:
             self.assertIn(ask(self.connect(), f"/v1/blocks/1{disguise}").status, (400, 429), disguise)
         self.assert_others_are_served("/v1/blocks/1")
+
+    def test_an_address_reads_only_so_many_proofs_of_expiry_at_once(self):
+        path = f"/v1/transfers/{'00' * 32}/excerpts?expires=1"
+        eventually("earlier clients to be gone", lambda: not connections_behind())
+        readers, late = [self.connect() for _ in range(EXCERPT_READERS)], self.connect()
+        os.kill(chain["pids"][0], signal.SIGSTOP)
+        try:
+            for reader in readers:
+                reader.request("GET", path)
+            eventually("them to be passed on", lambda: len(connections_behind()) == len(readers))
+            self.assert_busy(ask(late, path))
+            readers += [self.connect(next(ADDRESSES))]
+            readers[-1].request("GET", path)
+        finally:
+            os.kill(chain["pids"][0], signal.SIGCONT)
+        self.assertEqual({reader.getresponse().status for reader in readers}, {200})
 
     def test_each_client_has_one_connection_to_the_validator_and_shares_it_with_nobody(self):
         """The validator's turns, seats and credit are by connection, so they are then still by client."""

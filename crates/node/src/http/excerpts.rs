@@ -11,9 +11,6 @@ use super::failure::Reply;
 use super::{Shared, streaming};
 use crate::service::RETRY_AFTER;
 
-/// Excerpts may fill this part of what whole blocks may. Their share is their own, so that no till waits behind a follower.
-const SHARE_DIVISOR: usize = 4;
-
 /// For each block that could hold a transfer, the page of its register that would list it.
 ///
 /// They come from the highest block down, so each header is the parent of the one before. If none lists the transfer, it
@@ -41,7 +38,7 @@ pub(super) async fn excerpts(
             }
         };
         write_line(&excerpt, &mut line);
-        api.excerpts_upload.wait_to_send(line.len() * SHARE_DIVISOR).await;
+        api.excerpts_upload.wait_to_send(line.len()).await;
         Some((line.into(), (api, heights)))
     });
     Ok(streaming(NDJSON, lines))

@@ -7,8 +7,8 @@ use axum::response::{IntoResponse, Response};
 use tidewater_api::{Health, Status, Validators};
 use tidewater_chain::Genesis;
 
+use super::Shared;
 use super::failure::Reply;
-use super::{Shared, json};
 
 /// Whether to send clients here.
 ///
@@ -42,12 +42,12 @@ pub(super) async fn metrics(State(api): Shared) -> Response {
 #[utoipa::path(get, path = "/v1/genesis", tag = "chain",
     responses((status = 200, description = "The genesis", body = Genesis)))]
 pub(super) async fn genesis(State(api): Shared) -> Response {
-    json(&api.genesis)
+    api.document(&api.genesis).await
 }
 
 /// The validators and their stake.
 #[utoipa::path(get, path = "/v1/validators", tag = "chain",
     responses((status = 200, description = "The committee", body = Validators)))]
 pub(super) async fn validators(State(api): Shared) -> Response {
-    json(&api.validators)
+    api.document(&api.validators).await
 }

@@ -52,10 +52,21 @@ struct Api {
     desk: Desk,
     unsent_blocks: UnsentBlocks,
     upload: Upload,
+    /// Their own, so that no till waits behind a follower.
     excerpts_upload: Upload,
+    documents_upload: Upload,
     /// The answers that never change, which for a large committee take milliseconds to write.
     genesis: Bytes,
     validators: Bytes,
+}
+
+impl Api {
+    /// Sends an answer that never changes. That takes no work, so nothing else would keep it from filling the line: the
+    /// genesis of 1,200 validators has 0.8 MB.
+    async fn document(&self, text: &Bytes) -> Response {
+        self.documents_upload.wait_to_send(text.len()).await;
+        json(text)
+    }
 }
 
 type Shared = State<Arc<Api>>;
@@ -74,7 +85,8 @@ fn router(node: Arc<Service>, desk: Desk) -> Router {
     let (genesis, validators) = (to_json(node.chain.genesis()), to_json(&Validators::from(&*node.chain)));
     let api = Arc::new(Api {
         upload: Upload::new(node.blocks_mb_per_s),
-        excerpts_upload: Upload::new(node.blocks_mb_per_s),
+        excerpts_upload: Upload::quarter(node.blocks_mb_per_s),
+        documents_upload: Upload::quarter(node.blocks_mb_per_s),
         node,
         desk,
         unsent_blocks: UnsentBlocks::new(),
@@ -115,7 +127,7 @@ fn router(node: Arc<Service>, desk: Desk) -> Router {
     let description = Bytes::from(description::to_json(&description));
     router
         .merge(dashboard::routes())
-        .route("/openapi.json", get(async move || json(&description)))
+        .route("/openapi.json", get(async move |State(api): Shared| api.document(&description).await))
         .route_layer(middleware::from_fn_with_state(known, parameters::refuse_unknown))
         .layer(DefaultBodyLimit::max(MAX_TRANSFER_JSON_BYTES))
         .layer(middleware::map_response(failure::make_uniform))

@@ -1,4 +1,4 @@
-//! Keeps whole blocks to their share of the line.
+//! Keeps large answers to their share of the line.
 //!
 //! A request of a hundred bytes brings megabytes, and anyone may ask. Unchecked, a few dozen followers would fill the line on
 //! which a validator votes.
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until};
 const BURST: Duration = Duration::from_millis(250);
 
 pub(super) struct Upload {
-    mb_per_s: Option<NonZeroU32>,
+    bytes_per_ms: Option<u32>,
     /// When all that has left is paid for. Those who wait for the lock get it in turn.
     paid_until: Mutex<Instant>,
 }
@@ -21,18 +21,27 @@ pub(super) struct Upload {
 impl Upload {
     /// `None` is no limit.
     pub(super) fn new(mb_per_s: Option<NonZeroU32>) -> Self {
-        Self { mb_per_s, paid_until: Instant::now().into() }
+        Self::of(mb_per_s, 1000)
+    }
+
+    /// A quarter of what whole blocks may take, and besides it, for answers that must not wait behind those.
+    pub(super) fn quarter(mb_per_s: Option<NonZeroU32>) -> Self {
+        Self::of(mb_per_s, 250)
+    }
+
+    fn of(mb_per_s: Option<NonZeroU32>, thousandths: u32) -> Self {
+        let bytes_per_ms = mb_per_s.map(|it| it.get().saturating_mul(thousandths));
+        Self { bytes_per_ms, paid_until: Instant::now().into() }
     }
 
     /// A client that leaves while it waits is not paid for, so requests alone cannot use up the share.
     pub(super) async fn wait_to_send(&self, bytes: usize) {
-        let Some(mb_per_s) = self.mb_per_s else { return };
+        let Some(bytes_per_ms) = self.bytes_per_ms else { return };
         let mut paid_until = self.paid_until.lock().await;
         if *paid_until > Instant::now() + BURST {
             sleep_until(*paid_until - BURST).await;
         }
-        *paid_until =
-            (*paid_until).max(Instant::now()) + Duration::from_micros(bytes as u64) / mb_per_s.get();
+        *paid_until = (*paid_until).max(Instant::now()) + Duration::from_millis(bytes as u64) / bytes_per_ms;
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -57,4 +57,19 @@ async fn copies_of_a_pending_transfer_shut_out_no_other() {
 
     let transfer = serde_json::to_vec(&cluster.transfer(0, 1, 1).await).unwrap();
     assert_eq!(cluster.send(0, "POST", "/v1/transfers?wait_ms=0", transfer).await.0.status(), 202);
+}
+
+#[tokio::test]
+async fn answers_that_never_change_keep_to_a_share_of_the_line() {
+    let mut cluster = Cluster::new(60);
+    cluster.configs[0].api_blocks_mb_per_s = 1.try_into().unwrap();
+    cluster.start(0);
+    for path in ["/v1/genesis", "/v1/validators", "/openapi.json"] {
+        let (began, mut bytes) = (Instant::now(), 0);
+        while bytes < 400_000 {
+            bytes += cluster.get(0, path).await.0.body().len();
+        }
+        // The share is 250 kB a second. A quarter of a second's worth, and the last answer, leave unpaid for.
+        assert!(began.elapsed() > Duration::from_secs(1), "{path}");
+    }
 }
