@@ -141,7 +141,10 @@ fn bad_transfers_and_tampered_receipts_are_explained() {
         let address = Address(std::array::from_fn(|at| if at == 0 { first } else { 0 }));
         folder.fails(&pay(&format!("--to {address} --amount 1")), &[words]);
     }
-    folder.fails(&pay(&format!("--to {bob} --amount 1 --receipt first-receipt.json")), &["nothing was sent"]);
+    folder.unfinished(
+        &pay(&format!("--to {bob} --amount 1 --receipt first-receipt.json")),
+        &["nothing was sent"],
+    );
 
     let key = AccountKey::from_seed(&tidewater_node::read_seed(&folder.path("alice.key")).unwrap());
     let sign = |expires| {
