@@ -40,6 +40,8 @@ export class Validators {
    * transfer until another has been sent it, and keep its place by being the quickest to pass on the receipt.
    */
   #urls: string[];
+  /** Whether none has answered yet, so that their order is only the caller's. */
+  #areUntried = true;
 
   constructor(
     urls: string[],
@@ -86,6 +88,7 @@ export class Validators {
             const others = this.#urls.filter((other) => other !== url);
             if (url !== first) this.#urls = [url, ...others];
             else if (performance.now() >= slowAt) this.#urls = [...others, url];
+            this.#areUntried = false;
             return resolve(answer.value);
           }
           failures.set(url, answer);
@@ -107,7 +110,8 @@ export class Validators {
   /**
    * Asks all at once, until more than half have answered or none is left. A liar can always be the quickest, so a few
    * answers never end the wait. Exactly half end it after `patienceMs`, for one validator of two may be paused.
-   * The first in turn of those who answered is asked first from now on. Says whether any did.
+   * Says whether any answered. A new client goes on with one that did. After that a survey moves nobody, or a liar
+   * that had lost its place would win it back with a quick answer that costs it nothing.
    */
   async survey(question: Question<void>, signal?: AbortSignal): Promise<boolean> {
     const call = new Deadline(Math.min(this.options.timeoutMs, MOST_SILENCE_MS), signal);
@@ -126,7 +130,8 @@ export class Validators {
     await Promise.all(this.#urls.map(hear)).finally(() => call.abort());
     signal?.throwIfAborted();
     const first = this.#urls.find((url) => answered.has(url));
-    if (first) this.#urls = [first, ...this.#urls.filter((other) => other !== first)];
+    if (first && this.#areUntried) this.#urls = [first, ...this.#urls.filter((other) => other !== first)];
+    this.#areUntried &&= !first;
     return answered.size > 0;
   }
 }

@@ -106,6 +106,19 @@ test("and a prompt receipt does not win it back", async (context) => {
   assert.equal(asked[1], "other");
 });
 
+test("nor does a quick height", async (context) => {
+  let transfers = 0;
+  const liar: Script = (path) => (path === "/v1/transfers" ? (transfers++, paused(path)) : honest(path));
+  const busy: Script = async (path) => (path === "/v1/transfers" ? refusal("busy") : honest(path));
+  const far: Script = (path) => (path === "/v1/status" ? paused(path) : honest(path));
+  const merchant = await client(context, [liar, busy, far], { patienceMs: 2000 });
+  for (const _ of [1, 2, 3]) {
+    assert.equal(await merchant.height(), height);
+    assert.deepEqual(await merchant.submit(receipt.transfer), receipt);
+  }
+  assert.equal(transfers, 1);
+});
+
 test("a liar's `pending` does not hold up the search for a block", async (context) => {
   const reader = await client(context, [async () => refusal("pending"), async () => refusal("not_found")]);
   assert.equal(await reader.block(height + 1, AbortSignal.timeout(30_000)), undefined);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -36,16 +36,22 @@ pub(crate) struct Roster {
     endpoints: Vec<Endpoint>,
     /// The one that is asked first: that which answered last, or the next if that was slow.
     preferred: AtomicUsize,
+    /// Whether that is still only the first on the list.
+    is_untried: AtomicBool,
 }
 
 impl Roster {
     pub(crate) fn new(endpoints: Vec<Endpoint>) -> Self {
-        Self { endpoints, preferred: AtomicUsize::new(0) }
+        Self { endpoints, preferred: AtomicUsize::new(0), is_untried: true.into() }
     }
 
     /// The same validators, with a preference that goes its own way from now on.
     pub(crate) fn fork(&self) -> Self {
-        Self { endpoints: self.endpoints.clone(), preferred: self.preferred().into() }
+        Self {
+            endpoints: self.endpoints.clone(),
+            preferred: self.preferred().into(),
+            is_untried: false.into(),
+        }
     }
 
     pub(crate) fn preferred(&self) -> usize {
@@ -61,6 +67,7 @@ impl Roster {
 
     pub(crate) fn prefer(&self, place: usize) {
         self.preferred.store(place, Ordering::Relaxed);
+        self.is_untried.store(false, Ordering::Relaxed);
     }
 
     /// Puts `question` to each validator at most once, and returns the first good answer.
@@ -156,6 +163,9 @@ impl Roster {
     ///
     /// A liar can always be the quickest, so a few answers never end the wait. Exactly half end it after
     /// [`Timing::patience`], for one validator of two may be paused.
+    ///
+    /// A new client goes on with one that answered. After that a survey moves nobody, or a liar that had lost its place would
+    /// win it back with a quick answer that costs it nothing.
     pub(crate) async fn survey<'a, T, F: Future<Output = Result<T, Fault>>>(
         &'a self,
         timing: &Timing,
@@ -182,7 +192,9 @@ impl Roster {
             }
         }
         let (place, _) = self.in_turn().find(|(place, _)| answers.contains_key(place)).ok_or(faults)?;
-        self.prefer(place);
+        if self.is_untried.load(Ordering::Relaxed) {
+            self.prefer(place);
+        }
         Ok(answers.into_values().collect())
     }
 }

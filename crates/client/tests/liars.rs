@@ -77,6 +77,23 @@ async fn one_that_sits_on_a_transfer_loses_its_place_though_its_receipt_comes_fi
 }
 
 #[tokio::test]
+async fn a_quick_height_does_not_win_back_a_place() {
+    static TRANSFERS: AtomicUsize = AtomicUsize::new(0);
+    let spoil = |receipt: &mut Receipt| receipt.index += 1 + TRANSFERS.fetch_add(1, Relaxed) as u32;
+    let liar = Conduct { receipt: spoil, ..Conduct::default() };
+    let busy = Conduct { refusal: Some(Code::Busy), ..Conduct::default() };
+    let far = Conduct { delay: Duration::from_millis(500), ..Conduct::default() };
+    let client = client(&[liar, busy, far]).await;
+    let pay = async || {
+        assert_eq!(client.height().await, Ok(HEIGHT));
+        assert_eq!(client.submit(&paid(1, 0)).await.ok(), receipt_of(&paid(1, 0)));
+        TRANSFERS.load(Relaxed)
+    };
+    let (first, _) = (pay().await, pay().await);
+    assert_eq!(pay().await, first);
+}
+
+#[tokio::test]
 async fn a_paused_busy_or_refusing_validator_costs_only_time() {
     let refusing = |code| Conduct { refusal: Some(code), ..Conduct::default() };
     let paused = Conduct { paused: true, ..Conduct::default() };
