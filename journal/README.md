@@ -157,6 +157,7 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 - [Addresses with a checksum](addresses.md): one form everywhere, JSON included
 - [A node for exchanges](follower.md): whom to ask for each block, and which database
 - [The follower, attacked](follower-attacked.md): statements that skip or stand still, and a flood that starves the checkers
+- [The till, the program and the API, attacked](merchants-attacked.md): second attempts, an index that forgot its start, and a height that grew old
 
 ### Operators
 

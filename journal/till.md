@@ -49,5 +49,5 @@ wait to be told `expired`: after three slots it opens a stream that waits for th
 
 - The first try at full blocks had the delays of five continents, a withholding leader and 61,000/s, on a machine with a load of 55. Blocks held 6,400, the generator ran late, and the window had not filled before the load ended. No till paid, and the script passed. It now fails for that.
 - An earlier run of `bench-till-liars` (seed 3; 829 answers, none wrong, the slowest after 7,903 ms) showed a TypeScript till paying 1.2 s twice for a silent first validator: for the height, and to submit. It now asks all for the height at once, and
-  goes on with one that answered. Its median yes there fell from 2,023 to 721 ms.
+  goes on with one that answered. Its median yes there fell from 2,023 to 721 ms. [Only a new client does so now](merchants-attacked.md).
 - No run has had full blocks on a quiet machine, and the register's cost has not been compared end to end with the code before it.
