@@ -112,7 +112,7 @@ pub(super) fn measure(
         read_samples(dir)?.into_iter().partition(|sample| plan.ids().contains(&sample.validator));
     let (mut spenders, mut moments, mut threads) = (BTreeMap::new(), BTreeMap::new(), Named::new());
     let during = |pair: &&[Sample]| {
-        pair[0].pid == pair[1].pid && load.contains(&pair[0].at_us.midpoint(pair[1].at_us))
+        is_one_life(&pair[0], &pair[1]) && load.contains(&pair[0].at_us.midpoint(pair[1].at_us))
     };
     for pair in samples.windows(2).filter(|pair| pair[0].validator == pair[1].validator).filter(during) {
         let (before, after) = (&pair[0], &pair[1]);
@@ -148,7 +148,7 @@ pub(super) fn measure(
         Moment { second, ..moment }
     };
     let peak_mb = |sample: &Sample| sample.rss_mb.max(sample.peak_rss_mb);
-    let honest = || samples.chunk_by(|a, b| a.pid == b.pid).filter(|life| plan.is_honest(life[0].validator));
+    let honest = || samples.chunk_by(is_one_life).filter(|life| plan.is_honest(life[0].validator));
     let transfers: f64 = finals.iter().map(|(_, header)| f64::from(header.transfers)).sum();
     let final_per_s = transfers * SECOND as f64 / (load.end - load.start) as f64;
     let honest_spenders = || by_validator.iter().filter(|spender| plan.is_honest(spender.validator));
@@ -172,7 +172,7 @@ pub(super) fn measure(
             .filter_map(|it| it.disk_bytes_per_transfer)
             .reduce(f64::max),
         follower_cores_max: of_followers
-            .chunk_by(|a, b| a.pid == b.pid)
+            .chunk_by(is_one_life)
             .filter_map(|life| cores(life, load))
             .reduce(f64::max),
         follower_rss_mb_max: of_followers.iter().map(peak_mb).reduce(f64::max),
@@ -181,6 +181,11 @@ pub(super) fn measure(
         by_validator,
         usage: moments.into_iter().map(finish).collect(),
     })
+}
+
+/// Processes on different hosts often have the same id.
+fn is_one_life(a: &Sample, b: &Sample) -> bool {
+    (a.validator, a.pid) == (b.validator, b.pid)
 }
 
 /// The mean over as much of one process's life as fell within the load.
@@ -204,7 +209,7 @@ fn note_growth(
             Some((*at_us, *sum))
         }),
     );
-    for life in samples.chunk_by(|a, b| a.pid == b.pid) {
+    for life in samples.chunk_by(is_one_life) {
         let Some(spender) = spenders.get_mut(&life[0].validator) else { continue };
         let growth = |value: fn(&Sample) -> f64| rise(load, life.iter().map(|it| (it.at_us, value(it))));
         let disk = growth(|it| it.disk_mb * 1e6).zip(transfers_per_third).map(|(bytes, count)| bytes / count);
@@ -234,7 +239,7 @@ fn read_samples(dir: &Path) -> Result<Vec<Sample>> {
     samples.sort_by_key(|sample| (sample.validator, sample.at_us));
     for place in 0..samples.len() {
         if samples[place].counters.is_none() {
-            let before = samples[..place].last().filter(|before| before.pid == samples[place].pid);
+            let before = samples[..place].last().filter(|before| is_one_life(before, &samples[place]));
             samples[place].counters =
                 Some(before.and_then(|before| before.counters.clone()).unwrap_or_default());
         }
