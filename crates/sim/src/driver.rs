@@ -138,6 +138,7 @@ impl World<'_> {
                 self.answer(index, Event::Done(outcome));
             }
             // A check that is under way still has its outcome.
+            Command::Urge(_) => {}
             Command::Cancel(_) if self.rng.random() => {}
             Command::Cancel(source) => self.agenda.call_off(|happening| {
                 let Happening::Input(host, _, Input::Event(event)) = happening else { return false };

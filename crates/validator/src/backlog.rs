@@ -1,6 +1,7 @@
 //! How far behind our own workers are, and how fast they work while they are.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use crate::policy::Timing;
 use crate::policy::flow::RESTLESS_LAPS;
@@ -59,9 +60,11 @@ impl Backlog {
         self.waiting.retain(|it| it.1 != Some(source));
     }
 
-    /// Whether the chain has lately gone on without our checks. If not, it may be waiting for them.
-    pub(crate) fn is_being_spared(&self) -> bool {
-        self.lap.was_spared || self.was_spared_last_lap
+    /// The source whose jobs have waited longest, if that is `so_long`, and the chain has not lately gone on without our checks.
+    pub(crate) fn overdue(&self, now: Time, so_long: Duration) -> Option<Source> {
+        let is_being_spared = self.lap.was_spared || self.was_spared_last_lap;
+        let (begun, source) = self.waiting.iter().find_map(|&(begun, source, _)| Some((begun, source?)))?;
+        (!is_being_spared && now >= begun + so_long).then_some(source)
     }
 
     /// Those that have jobs waiting.

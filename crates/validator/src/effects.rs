@@ -74,8 +74,13 @@ impl Effects {
 
     /// Has the signatures in `batch` checked, and says how many outcomes that will have.
     pub(crate) fn check_signatures(&mut self, source: Source, batch: &Arc<Batch>) -> usize {
-        let gives_way = self.backlog.is_being_spared();
-        Signatures::of(source, batch, gives_way).map(|part| self.run(Job::Signatures(part))).count()
+        Signatures::of(source, batch).map(|part| self.run(Job::Signatures(part))).count()
+    }
+
+    /// Checks give way to all else, so that a leader's core thread never waits for them. Those that have waited `so_long`
+    /// stop doing that, unless others are making them for us, or a flood could starve a vote that is needed.
+    pub(crate) fn urge_checks(&mut self, so_long: Duration) {
+        self.commands.extend(self.backlog.overdue(self.now, so_long).map(Command::Urge));
     }
 
     /// A notarization has made the checks of `source` needless.

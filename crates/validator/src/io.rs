@@ -78,6 +78,8 @@ pub enum Command {
     Run(Job),
     /// The signatures of this source need no more checking. The outcomes of its jobs may still come, or never.
     Cancel(Source),
+    /// The chain may be waiting for the jobs of this source. Those that have not begun move to [`crate::Lane::Workers`].
+    Urge(Source),
     /// Append to the log.
     Write(Record),
     /// Make all earlier writes durable. The numbers rise, and an answer covers all lower ones.

@@ -22,7 +22,7 @@ pub enum Lane {
     Snapshots,
     /// What must be done before a block can be filled or voted for, and the search for liars when many lie at once.
     Workers,
-    /// What can wait for the processor: old certificates, and signatures while others are checking them for us.
+    /// What can wait for the processor: old certificates, and the signatures of blocks until they are [urged](crate::Command::Urge).
     Background,
 }
 
@@ -40,20 +40,17 @@ pub enum Source {
 pub struct Signatures {
     /// Where they come from.
     pub source: Source,
-    /// Others have lately been checking blocks for us, so these can wait for the processor.
-    gives_way: bool,
     batch: Arc<Batch>,
     range: Range<usize>,
 }
 
 impl Signatures {
     /// All of `batch`, in parts that threads can share.
-    pub(crate) fn of(source: Source, batch: &Arc<Batch>, gives_way: bool) -> impl Iterator<Item = Self> {
+    pub(crate) fn of(source: Source, batch: &Arc<Batch>) -> impl Iterator<Item = Self> {
         let count = batch.ids().len();
         let range = move |start: usize| start..count.min(start + CHECKED_AT_ONCE);
         (0..count).step_by(CHECKED_AT_ONCE).map(move |at| Self {
             source,
-            gives_way,
             batch: batch.clone(),
             range: range(at),
         })
@@ -140,7 +137,6 @@ impl Job {
             Self::Votes(check) if !check.is_search() => Lane::Votes,
             Self::Encode { .. } => Lane::Slices,
             Self::Votes(_) | Self::Rebuild(_) | Self::Hash(..) | Self::Forwarded(_) => Lane::Workers,
-            Self::Signatures(it) if !it.gives_way => Lane::Workers,
             Self::Signatures(_) | Self::Finality(..) => Lane::Background,
             Self::Snapshot(_) => Lane::Snapshots,
         }
@@ -255,9 +251,9 @@ impl JobQueue {
         self.waiting.pop_first().map(|(_, job)| job)
     }
 
-    /// Carries out a [`crate::Command::Cancel`], and says how many jobs that has spared.
-    pub fn cancel(&mut self, source: Source) -> usize {
-        self.waiting.extract_if(.., |_, job| job.source() == Some(source)).count()
+    /// Takes out the jobs of `source`, for a [`crate::Command::Cancel`] or a [`crate::Command::Urge`].
+    pub fn take(&mut self, source: Source) -> Vec<Job> {
+        self.waiting.extract_if(.., |_, job| job.source() == Some(source)).map(|(_, job)| job).collect()
     }
 }
 
@@ -284,7 +280,7 @@ mod tests {
 
     fn signatures(source: Source, transfers: Vec<Transfer>) -> Vec<Job> {
         let batch = Arc::new(Batch::new(&tidewater_chain::Hash::ZERO, transfers));
-        Signatures::of(source, &batch, false).map(Job::Signatures).collect()
+        Signatures::of(source, &batch).map(Job::Signatures).collect()
     }
 
     #[test]
@@ -309,7 +305,7 @@ mod tests {
         let (transfer, mut queue) = (TestChain::new(&[1; 4]).transfer(0, 1, 1, 0, 9), JobQueue::default());
         let jobs = [5, 3, 4].into_iter().flat_map(|slot| signatures(Source::Slices(slot), vec![transfer]));
         jobs.chain([Job::Hash(5, 1, Vec::new())]).for_each(|job| queue.push(job));
-        assert_eq!(queue.cancel(Source::Slices(3)), 1);
+        assert_eq!(queue.take(Source::Slices(3)).len(), 1);
         let order = Vec::from_iter(std::iter::from_fn(|| queue.pop()).map(|job| job.source()));
         assert_eq!(order, [None, Some(Source::Slices(4)), Some(Source::Slices(5))]);
     }

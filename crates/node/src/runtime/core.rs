@@ -121,6 +121,7 @@ impl Core {
             }
             Command::Run(job) => self.shared.jobs.run(job),
             Command::Cancel(source) => self.shared.jobs.cancel(source),
+            Command::Urge(source) => self.shared.jobs.urge(source),
             Command::Write(record) => self.write(record),
             Command::Sync(number) => self.disk_tasks.push(Task::Sync(number)),
             Command::Load(query) => {

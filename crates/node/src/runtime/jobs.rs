@@ -33,9 +33,12 @@ impl Jobs {
     }
 
     pub(super) fn cancel(&self, source: Source) {
-        for pool in [&self.others, &self.background] {
-            pool.backlog.fetch_sub(pool.queue.put(|queue| queue.cancel(source)), Relaxed);
-        }
+        self.others.take(source);
+        self.background.take(source);
+    }
+
+    pub(super) fn urge(&self, source: Source) {
+        self.background.take(source).into_iter().for_each(|job| self.others.push(job));
     }
 
     /// How many are waiting or running.
@@ -63,6 +66,12 @@ impl Pool {
     fn push(&self, job: Job) {
         self.backlog.fetch_add(1, Relaxed);
         self.queue.put(|queue| queue.push(job));
+    }
+
+    fn take(&self, source: Source) -> Vec<Job> {
+        let jobs = self.queue.put(|queue| queue.take(source));
+        self.backlog.fetch_sub(jobs.len(), Relaxed);
+        jobs
     }
 
     pub(super) fn serve(

@@ -115,7 +115,7 @@ impl Runtime {
             let [for_worker, for_checker] = [watch.clone(), watch.clone()];
             runtime.spawn(halt, "worker", |it| it.jobs.others.serve(&*it.verifier, &it.inbox, for_worker))?;
             runtime.spawn(halt, "checker", |it| {
-                // A busy machine should drop checks that others will make, and not pieces, votes or its own blocks.
+                // A busy machine should put off checks, which others can make too, and not pieces, votes or its own blocks.
                 jobs::give_way();
                 it.jobs.background.serve(&*it.verifier, &it.inbox, for_checker)
             })?;

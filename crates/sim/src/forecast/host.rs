@@ -286,7 +286,9 @@ impl<'a> Host<'a> {
                     self.work(process, now);
                 }
             },
-            Command::Cancel(source) => drop(process.jobs.cancel(source)),
+            Command::Cancel(source) => drop(process.jobs.take(source)),
+            // Here no thread takes the processor from another.
+            Command::Urge(_) => {}
             Command::Write(record) => self.write(process, record),
             Command::Sync(number) => {
                 // One that has not yet begun covers this one too.

@@ -105,6 +105,7 @@ impl Flow {
     /// To be called on every tick, with what those who are catching up have asked for since the last.
     pub(crate) fn tick(&mut self, cx: &mut Context, view: View, catch_up_demand: Duration) {
         self.signs.catch_up_demand += catch_up_demand;
+        cx.effects.urge_checks(cx.timing.behind);
         let progress = view.consensus.progress();
         self.signs.is_chain_late |= progress.is_overdue(cx.now);
         let window = std::mem::replace(&mut self.window, view.votor().ready_window());

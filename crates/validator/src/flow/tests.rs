@@ -253,15 +253,18 @@ fn while_nothing_is_final_blocks_shrink_if_anyone_at_all_finds_them_late() {
 }
 
 #[test]
-fn our_checks_give_way_only_while_others_are_making_them_for_us() {
+fn checks_give_way_until_they_are_overdue_and_nobody_is_making_them_for_us() {
     let (mut bench, mut flow) = (Bench::new(&[1; 4]), Flow::new(&Header::GENESIS));
     let batch = Arc::new(Batch::new(&bench.cx.chain.id(), vec![bench.test.transfer(0, 1, 1, 0, 9)]));
-    let lanes = [false, true, false, false].map(|is_spared| {
-        flow.look(&mut bench.cx);
+    bench.cx.effects.check_signatures(Source::Slices(2), &batch);
+    assert!(matches!(&bench.commands()[..], [Command::Run(job)] if job.lane() == Lane::Background));
+    let urged = [(SLOT / 8, false), (SLOT / 8, false), (SLOT, true), (SLOT, false), (SLOT, false)];
+    let urged = urged.map(|(wait, is_spared)| {
+        bench.wait(wait);
+        bench.cx.effects.begin(bench.cx.now);
         is_spared.then(|| bench.cx.effects.spare_checks(Source::Slices(1)));
-        bench.cx.effects.check_signatures(Source::Slices(2), &batch);
-        let Some(Command::Run(job)) = bench.commands().pop() else { panic!("a check is a job") };
-        job.lane()
+        flow.tick(&mut bench.cx, view!(bench), Default::default());
+        bench.commands().iter().any(|it| matches!(it, Command::Urge(Source::Slices(2))))
     });
-    assert_eq!(lanes, [Lane::Workers, Lane::Background, Lane::Background, Lane::Workers]);
+    assert_eq!(urged, [false, true, false, false, true]);
 }

@@ -27,7 +27,7 @@ pub(super) struct Intake {
     window: Option<Window>,
     waiting_since: Time,
     jobs: usize,
-    /// The workers have something more urgent to do.
+    /// The workers have something more urgent to do, or have checked enough.
     is_yielding: bool,
 }
 
@@ -97,6 +97,11 @@ impl Intake {
     pub(super) fn ahead_of(&self, forwarder: ValidatorId) -> usize {
         let own = self.held[usize::from(forwarder)];
         self.held.iter().map(|&held| held.min(own)).sum::<u32>() as usize
+    }
+
+    /// How many are ready for a block.
+    pub(super) fn checked(&self) -> usize {
+        self.queue.len()
     }
 
     pub(super) fn set_yielding(&mut self, is_yielding: bool) {

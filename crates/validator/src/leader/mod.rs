@@ -95,11 +95,13 @@ impl Leader {
     }
 
     /// While a block of ours is open these go before the checks of its parent, which others can do for us. At other times,
-    /// and if that parent is overdue and may need our vote, only idle workers are used.
+    /// and if that parent is overdue and may need our vote, only idle workers are used. Once a block's worth is checked
+    /// the rest waits, for it may well be left to the next leader.
     pub(crate) fn check_forwarded(&mut self, cx: &mut Context, block_limit: usize) {
         let is_urgent = self.builder.as_ref().is_some_and(|builder| !builder.is_held_up(cx.now));
         loop {
-            self.intake.set_yielding(!is_urgent && !cx.effects.backlog().is_empty());
+            let has_enough = self.intake.checked() >= block_limit;
+            self.intake.set_yielding(has_enough || (!is_urgent && !cx.effects.backlog().is_empty()));
             let Some(transfers) = self.intake.poll_job(cx.now, block_limit) else { return };
             cx.effects.run(Job::Forwarded(transfers));
         }
