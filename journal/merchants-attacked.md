@@ -11,11 +11,11 @@ Each has a test now.
 
 | what happened | control | why | the mend |
 |---|---|---|---|
-| `transfer --receipt F`, run again, gave status 1, "safe to sign another": after the first run had paid, and after it had left a live transfer if the validators were now down. A script that believed it **paid twice**. | With the validators up, a live transfer gave 3. | The files of an earlier attempt were looked for only after signing, and only one of the two counted. | Both are looked for first, and again after any failure. |
+| `transfer --receipt F`, run again, gave status 1, "safe to sign another": after the first run had paid, and after it had left a live transfer if the validators were now down. A script that believed it would **pay twice**. | With the validators up, a live transfer gave 3. | The files of an earlier attempt were looked for only after signing, and only one of the two counted. | Both are looked for first, and again after any failure. |
 | With `payout.1` unfinished, `--receipt payout.2` printed a command that would file the first payment as the second: **a false yes**. | Names that end in `.json`. | Both used `payout.pending.json`. | No two names share a pending file. |
 | A follower **left deposits out of a statement**, and said nothing. It had begun at a snapshot, indexed seven hours, and gone back to the genesis, as it does when its checkpoints are damaged. | After four blocks, all was listed. | The index did not know where it had begun, and a start looks for gaps only in the last seven hours. | An index whose first block is not the log's is made again. |
 | With one validator of three down and one silent, a till's good payment **expired before it was sent**, after 9 s. | With only the silent one, it was paid in 0.4 s. | The one true height waited 9.6 s for a majority, and the transfer lived for 4.8 s from that height. | The blocks of that wait are added. It was then paid. |
-| A liar that had lost its place got three transfers of three, in both clients. | Without asking for the height between them, one. | Asking all for the height put the first that answered in front, and a liar is always quick at that. The honest one was only the farthest. | Only a new client goes by that. |
+| A liar that had lost its place got three transfers of three, in both clients. | A test that asks for no height between payments passed. | Asking all for the height put the first that answered in front, and a liar is always quick at that. The honest one was only the farthest. | Only a new client goes by that. |
 | The TypeScript client signed by height 0, and took another chain's balance. | The Rust client checks both. | A validator with an empty disk made a majority with one liar. | It checks them too. |
 | Each source that sat on a bundle cost a start from a snapshot 10 s: 30 s with three. Validators keep one for under two minutes. | 0.07 s with none. | A bundle was asked of one source at a time. | A bundle stays in the queue until it is here. That also removed the polling. |
 | Four connections drew 262 MB/s of `/openapi.json`, where whole blocks are held to 32. The genesis of 1,200 has 0.8 MB, so the proxy's 200 requests a second would be 1.2 Gbit/s from one address. | | Answers that never change cost no work, and had no share of the line. | They have one. |
