@@ -34,6 +34,23 @@ A fault that spares pings ends unseen, and a lying leader looks like a slow one.
 slowly and only when nothing at all is final. A reset on prompt pings alone never grows under such a fault, which was the ten minutes. A reset when pings *turn* prompt is for liars to trigger, by coming
 and going. Hence one stretch for each state of the pings.
 
+## A heal that pings do not show
+
+Seed 77200648 lost all seals for 110 s. After the heal two blocks were final at once, and their lying leader then kept the third for over 2 s, for timeouts shrank by only 5% a window.
+From a hundredfold that is eighty windows. Two more signs of a heal now reset the stretch for prompt pings.
+
+| sign | why liars cannot halt the chain by it |
+|---|---|
+| A block that we voted for is final within the plain timeout. | Each reset costs a final block. It is not the first final block that resets, as on 25def5c: with slow disks or wires none is that quick. |
+| A validator returns that had answered and then [left](votes-attacked.md#stake-that-leaves-late-is-not-seen-to-return). | It counts once for each key in a standstill, so a key resets them at most twice, where it was once. |
+
+What is left is a liar who leads between the heal and the first such block. If a fault delays only what leaders send, the rule must wait long for a leader, and a liar can imitate one
+exactly. So a rule can only choose which to give up. We thought through these, and built none:
+
+- **Growing only after many minutes while pings are prompt** turns one long slot after an outage into minutes more of outage.
+- **Stretching only every other window,** or only for a leader whose slices keep coming, leaves the liar those windows, or a trickle of slices.
+- **Growing only while no block is notarized** fails where each leader is late for just one validator who is needed.
+
 ## The rule alone
 
 The mends were taken out with the planted bugs `parent-unwanted` and `word-waits-for-sync`. The disks are forecasts of 10 validators on five continents, at 20/s for 1,300 s, one run each.

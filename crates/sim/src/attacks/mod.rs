@@ -19,12 +19,14 @@ mod second_absence;
 mod second_word;
 mod spent_heights;
 mod thin_archive;
+mod unseen_heal;
 
-use tidewater_chain::Vote;
+use tidewater_chain::{ValidatorId, Vote};
 use tidewater_validator::{Command, Event, Machine, Message, Status, Time, Validator};
 
-use super::HostId;
+use super::cluster::Cluster;
 use super::world::World;
+use super::{HostId, Micros, SECOND};
 
 /// Decides what becomes of each message that a liar's honest self would send.
 type Filter = Box<dyn FnMut(Time, &Validator, Message) -> Option<Message> + Send>;
@@ -90,4 +92,17 @@ fn blind_oracle(world: &mut World) {
 fn status(world: &World, host: HostId) -> Status {
     let host = &world.hosts[host];
     host.validator().expect("the host is running").status(host.clock(world.now))
+}
+
+/// Runs for half a minute, and gives the longest that `observer` stays in one window of `leader`'s.
+fn longest_window(world: &mut World, cluster: &Cluster, leader: ValidatorId, observer: HostId) -> Micros {
+    let (start, step) = (world.now, SECOND / 10);
+    let windows = Vec::from_iter((1..=300).map(|steps| {
+        while world.now < start + steps * step {
+            assert_eq!(world.run_until(start + steps * step), Ok(()));
+        }
+        status(world, observer).window
+    }));
+    let led = windows.chunk_by(|a, b| a == b).filter(|it| cluster.chain.leader(it[0].first()) == leader);
+    led.map(|it| it.len() as Micros * step).max().unwrap_or(0)
 }

@@ -1,11 +1,11 @@
 //! While over a fifth of the stake is away, a liar keeps the chain moving and never final, and wastes its own windows, so
-//! that timeouts grow. They go back when a validator answers that has not since they began to grow (`docs/promises.md`).
+//! that timeouts grow. They must go back when the stake that was lacking returns, whenever it left.
 
 use tidewater_chain::Vote;
 use tidewater_scenario::lie::Lie;
 use tidewater_validator::{Command, Event, Message, Priority, Recipients};
 
-use super::{blind_oracle, script, status, withhold};
+use super::{blind_oracle, longest_window, script, withhold};
 use crate::cluster::Cluster;
 use crate::faults::Fault;
 use crate::plan::Plan;
@@ -52,14 +52,7 @@ fn longest_wait(seed: u64, away: [HostId; 2]) -> Micros {
     script(&mut world, 0, Box::new(send_no_block), Box::new(echo_skips));
     assert_eq!(world.run_until(RETURNS_AT), Ok(()));
     blind_oracle(&mut world);
-    let windows = Vec::from_iter((1..=300).map(|tenths| {
-        while world.now < RETURNS_AT + tenths * SECOND / 10 {
-            assert_eq!(world.run_until(RETURNS_AT + tenths * SECOND / 10), Ok(()));
-        }
-        status(&world, 2).window
-    }));
-    let of_liar = windows.chunk_by(|a, b| a == b).filter(|it| cluster.chain.leader(it[0].first()) == 0);
-    of_liar.map(|it| it.len() as Micros * SECOND / 10).max().unwrap_or(0)
+    longest_window(&mut world, &cluster, 0, 2)
 }
 
 #[test]
@@ -69,7 +62,6 @@ fn stake_that_was_away_all_along_shortens_the_timeouts_when_it_returns() {
 }
 
 #[test]
-#[ignore = "it fails: a known miss of promise 4, which docs/promises.md lists"]
 fn and_so_does_stake_that_left_after_they_began_to_grow() {
     let waits = Vec::from_iter((0..4).map(|seed| longest_wait(seed, SMALL)));
     assert!(waits.iter().all(|&wait| wait <= 2 * SECOND), "{waits:?}");

@@ -191,6 +191,11 @@ impl Consensus {
     pub(crate) fn on_finalized(&mut self, now: Time) {
         self.progress.on_finalized(now);
         self.pacemaker.on_finalized();
+        // Without our vote it may only seem swift, because we are behind.
+        let block = self.votor.finalized();
+        if self.votor.first_vote(block.slot) == Some(Vote::Notar(block)) {
+            self.pacemaker.time_finality(now, block.slot);
+        }
     }
 
     pub(crate) fn poll(&mut self, cx: &mut Context) -> Option<Output> {
@@ -227,6 +232,8 @@ impl Consensus {
 impl Consensus {
     /// While stretched timeouts keep a slot waiting, finds out whether the network has healed.
     pub(crate) fn probe_network(&mut self, cx: &mut Context, peers: &mut Peers) {
+        let is_heard = |id| id == cx.me || peers.presence().is_heard_within(cx.now, id, cx.timing.stall);
+        self.pacemaker.note_absences(|id| !is_heard(id));
         if self.is_waiting_longer(cx.now) {
             peers.probe(cx);
             let (committee, mut prompt) = (cx.committee(), peers.presence().prompt(cx.now));

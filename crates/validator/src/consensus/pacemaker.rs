@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Signers, Slot, Window};
+use tidewater_chain::{Signers, Slot, ValidatorId, Window};
 
 use super::stretch::Stretch;
 use crate::Time;
@@ -77,10 +77,9 @@ impl Pacemaker {
     fn is_past_deadline(&self, now: Time, latest_slice: Option<(Time, bool)>, stretch: f64) -> bool {
         let Timing { slot: block_time, late, quiet, .. } = self.timing;
         let has_passed = |since: Time, wait: Duration| now >= since + wait.mul_f64(stretch) + self.spread;
-        let blocks = (self.slot - Window::of(self.slot).first() + 1) as u32;
         // A leader cannot bank time by rushing, nor by keeping an earlier block from us until the last moment.
         let began = if self.head.0 >= self.slot { self.slot_since.min(self.head.1) } else { self.slot_since };
-        let due = (self.window_since + block_time * blocks).min(began + block_time);
+        let due = (self.window_since + block_time * place_in_window(self.slot)).min(began + block_time);
         // One that has stopped is given up on sooner.
         let has_gone_quiet = match latest_slice {
             Some((_, true)) => false,
@@ -106,6 +105,15 @@ impl Pacemaker {
         self.saw_final = true;
     }
 
+    /// The block of `slot`, which we voted for, has become final. It is timed from its window's start, for on a slow
+    /// network too the later blocks follow the first at once.
+    pub(super) fn time_finality(&mut self, now: Time, slot: Slot) {
+        let due = self.window_since + self.timing.slot * place_in_window(slot);
+        if Window::of(slot) == Window::of(self.slot) && now < due + self.timing.late {
+            self.stretch.on_swift_finality();
+        }
+    }
+
     pub(super) fn is_stretched(&self) -> bool {
         self.stretch.is_on()
     }
@@ -114,6 +122,16 @@ impl Pacemaker {
     pub(super) fn on_probe(&mut self, prompt: Option<Signers>) {
         self.stretch.on_probe(prompt);
     }
+
+    /// See [`Stretch::note_absences`].
+    pub(super) fn note_absences(&mut self, has_left: impl Fn(ValidatorId) -> bool) {
+        self.stretch.note_absences(has_left);
+    }
+}
+
+/// 1 for a window's first slot.
+fn place_in_window(slot: Slot) -> u32 {
+    (slot - Window::of(slot).first() + 1) as u32
 }
 
 #[cfg(test)]
@@ -134,6 +152,23 @@ mod tests {
     #[test]
     fn neither_slices_nor_a_late_parent_put_the_deadline_off() {
         assert_eq!([0, 800].map(gives_up_at_ms), [880, 880]);
+    }
+
+    #[test]
+    fn a_block_that_is_final_within_the_plain_timeout_resets_them_if_pings_are_prompt() {
+        for (is_prompt, slot, final_ms, resets) in [
+            (true, Window(2).first(), 870, true),
+            (true, Window(2).first(), 890, false),
+            (true, Window(1).last(), 100, false),
+            (false, Window(2).first(), 100, false),
+        ] {
+            let mut pacemaker = Pacemaker::new(Timing::new(Duration::from_millis(400)), Duration::ZERO);
+            pacemaker.on_probe(is_prompt.then(|| (0..4).collect()));
+            (0..15).for_each(|_| pacemaker.on_timeout(Duration::MAX));
+            pacemaker.wait_for(Time::from_millis(60_000), Window(2).first(), Window(2).first());
+            pacemaker.time_finality(Time::from_millis(60_000 + final_ms), slot);
+            assert_eq!(!pacemaker.is_stretched(), resets);
+        }
     }
 
     #[test]

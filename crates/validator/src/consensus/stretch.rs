@@ -1,10 +1,10 @@
 //! By how much timeouts are stretched (white paper 3.4), for a chain that is slower than they allow, whatever the reason.
 //!
-//! A heal must shorten them at once, and pings are all that show one. But liars answer pings as they please, and some
-//! faults spare them. So there are two stretches, for while pings are prompt and for while they are not. Every timeout of
-//! a standstill adds to the one that was in force, so no coming and going keeps both short.
+//! A heal must shorten them at once, and until a block is final, pings are all that show one. But liars answer pings as they
+//! please, and some faults spare them. So there are two stretches, for while pings are prompt and for while they are not.
+//! Every timeout of a standstill adds to the one that was in force, so no coming and going keeps both short.
 
-use tidewater_chain::Signers;
+use tidewater_chain::{Signers, ValidatorId};
 
 use crate::policy::consensus::{MAX_STRETCH_STEPS, TIMEOUT_GROWTH};
 
@@ -14,8 +14,10 @@ pub(super) struct Stretch {
     is_prompt: bool,
     steps_if_prompt: u8,
     steps_if_slow: u8,
-    /// All who have been among those enough, since timeouts began to grow.
+    /// All who have been among those enough, since timeouts began to grow or they first left.
     answered: Signers,
+    /// Those who have left after they had answered.
+    left: Signers,
 }
 
 impl Stretch {
@@ -38,9 +40,7 @@ impl Stretch {
     pub(super) fn shrink(&mut self) {
         self.steps_if_prompt = self.steps_if_prompt.saturating_sub(1);
         self.steps_if_slow = if self.is_prompt { 0 } else { self.steps_if_slow.saturating_sub(1) };
-        if !self.is_on() {
-            *self = Self::default();
-        }
+        self.forget_if_off();
     }
 
     /// Takes those who answer promptly, if they are enough. One who is new among them may be all that was lacking.
@@ -48,6 +48,25 @@ impl Stretch {
         self.is_prompt = prompt.is_some();
         if prompt.iter().flat_map(Signers::iter).filter(|&it| self.answered.insert(it)).count() > 0 {
             self.steps_if_prompt = 0;
+        }
+    }
+
+    /// One who `has_left` will be new when it returns. That is so only once for each, for a liar can leave at will.
+    pub(super) fn note_absences(&mut self, has_left: impl Fn(ValidatorId) -> bool) {
+        let leavers = Vec::from_iter(self.answered.iter().filter(|&it| has_left(it) && self.left.insert(it)));
+        leavers.into_iter().for_each(|it| self.answered.remove(it));
+    }
+
+    /// A block has become final sooner than a plain timeout would have given up on it. So slices, words, syncs and votes are
+    /// all prompt, and a fault that spared pings is over. Liars cannot halt the chain by this, for it costs a final block.
+    pub(super) fn on_swift_finality(&mut self) {
+        self.steps_if_prompt = 0;
+        self.forget_if_off();
+    }
+
+    fn forget_if_off(&mut self) {
+        if !self.is_on() {
+            *self = Self::default();
         }
     }
 }
@@ -84,6 +103,19 @@ mod tests {
             stretch.on_probe(Some((0..4).collect()));
             assert_eq!(stretch.factor_after(0), 1.0);
         }
+    }
+
+    #[test]
+    fn so_does_one_that_has_answered_before_but_only_on_its_first_return() {
+        let mut stretch = Stretch::default();
+        time_out(&mut stretch, 1, Some(0..4));
+        let is_reset = [(); 3].map(|()| {
+            stretch.note_absences(|it| it == 3);
+            time_out(&mut stretch, 20, Some(0..3));
+            stretch.on_probe(Some((0..4).collect()));
+            stretch.factor_after(0) == 1.0
+        });
+        assert_eq!(is_reset, [true, false, false]);
     }
 
     #[test]
