@@ -233,14 +233,16 @@ impl Witnesses {
     }
 }
 
-/// The last window that we may bear witness in: the first, from the ready one on, in which we have yet to vote.
+/// The last window that we may bear witness in: the first, from the ready one on, whose end still awaits our vote.
 ///
 /// Our last vote in a window is synced before it leaves. So when the votes make the next window ready, their voters' logs
-/// already reach that far, and however slow the disks are, no word waits for one.
+/// already reach that far, and however slow the disks are, no word waits for one. A window that others have skipped
+/// ahead without us awaits nothing, and its certificate is in our log too.
 fn reach(votor: &Votor) -> Window {
     let ready = votor.ready_window();
-    let is_voted = |&ahead: &u64| votor.first_vote(ready.plus(ahead).last()).is_some();
-    ready.plus((0..=SKIP_AHEAD_WINDOWS).take_while(is_voted).count() as u64)
+    let ends = (0..=SKIP_AHEAD_WINDOWS).map(|ahead| ready.plus(ahead).last());
+    let is_done = |&slot: &Slot| votor.first_vote(slot).is_some() || votor.is_skip_certified(slot);
+    ready.plus(ends.take_while(is_done).count() as u64)
 }
 
 /// Whether the seals of `slot` are heard and kept. Both ends only ever move on, so a slot that we have forgotten never

@@ -123,6 +123,26 @@ fn once_we_have_voted_through_a_window_we_speak_in_the_next_and_a_restart_sits_t
     }
 }
 
+/// Otherwise our words would wait for a sync, just when one certificate has made their window ready.
+#[test]
+fn a_window_that_others_have_skipped_ahead_does_not_bound_our_reach() {
+    for (has_restarted, words) in [(false, 1), (true, 0)] {
+        let mut voter = Voter::new();
+        voter.0.consensus.vote_from(1);
+        let mut parent = voter.0.test.chain.genesis_block();
+        for block in voter.0.empty_blocks(Window(1).last()) {
+            voter.0.consensus.on_block(block.id(), std::mem::replace(&mut parent, block.id()));
+        }
+        Window(2).slots().for_each(|slot| voter.0.certify(Claim::Skip(slot)));
+        voter.1.begin_at(1);
+        if has_restarted {
+            voter.1.on_resumed(voter.0.consensus.votor());
+        }
+        voter.hear(Header { slot: Window(3).first(), ..A }, [1]);
+        assert_eq!(voter.witnessed().len(), words);
+    }
+}
+
 #[test]
 fn we_speak_in_the_window_after_all_that_we_have_skipped_ahead_so_a_fence_costs_one_more() {
     let next = Window(2).plus(SKIP_AHEAD_WINDOWS);
