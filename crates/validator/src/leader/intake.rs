@@ -66,9 +66,9 @@ impl Intake {
         self.taken.shrink_to_fit();
     }
 
-    /// Whether a window of ours is near.
-    pub(super) fn is_expecting(&self) -> bool {
-        self.window.is_some()
+    /// The window of ours that we take transfers for.
+    pub(super) fn window(&self) -> Option<Window> {
+        self.window
     }
 
     /// Takes transfers whose signatures are yet to be checked, and says whether it did.

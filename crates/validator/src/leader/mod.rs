@@ -63,12 +63,16 @@ impl Leader {
             .min()
     }
 
-    /// Takes transfers only while a window of ours is near. To be called on every tick.
+    /// Takes transfers only once a window of ours is near. To be called on every tick.
     pub(crate) fn expect_transfers(&mut self, cx: &Context, view: View) {
         let current = view.votor().ready_window();
         let next = view.next_live_window(cx, current);
         let near = [current, next, view.next_live_window(cx, next)];
-        let ours = near.into_iter().find(|&window| cx.leader(window) == cx.me);
+        // Leaders before us may turn out not to be absent. Forwarders who still think so count on us for what we have taken.
+        let promised = self.intake.window().filter(|&window| window > current);
+        // What comes once we have given a window up is meant for a later one.
+        let is_ours = |&window: &Window| cx.leader(window) == cx.me && !view.consensus.is_given_up(window);
+        let ours = near.into_iter().chain(promised).find(is_ours);
         self.intake.expect(ours);
         if ours.is_none() {
             self.answers = Answers::default();
@@ -153,7 +157,7 @@ impl Leader {
         (limit, redundancy): (usize, Redundancy),
     ) -> Option<OwnSlice> {
         self.due = None;
-        if self.builder.is_none() && !self.intake.is_expecting() {
+        if self.builder.is_none() && self.intake.window().is_none() {
             return None;
         }
         // A moment of catching up must not cost the block that we have begun, for we could not begin it again.

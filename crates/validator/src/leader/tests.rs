@@ -152,3 +152,41 @@ fn what_is_sent_again_when_our_window_has_closed_is_not_dropped_as_a_repeat() {
     let checked = [(); 4].map(|()| first.next_block(Some(1)).is_some() && is_checked(&mut first));
     assert_eq!(checked, [true, false, false, true]);
 }
+
+#[test]
+fn what_we_have_taken_for_a_window_is_kept_when_absent_leaders_before_it_return() {
+    let test = TestChain::new(&[1; 20]);
+    let leads = |window| test.chain.leader(Window(window).first());
+    let far = (4..).find(|&it| (1..=3).all(|back| leads(it) != leads(it - back))).unwrap();
+    let (me, absent) = (leads(far), leads(far - 1));
+    let mut bench = Bench::of(test, me);
+    let mut ours = Leader::new(&bench.cx, Relays::new(bench.cx.committee(), None), 0, 0);
+    (1..Window(far - 3).first()).for_each(|slot| bench.certify(Claim::Skip(slot)));
+    let mut hear_all_but = |bench: &mut Bench, silent: Option<ValidatorId>| {
+        for _ in 0..100 {
+            bench.wait(bench.cx.timing.tick);
+            (0..20).filter(|&it| Some(it) != silent).for_each(|it| bench.peers.hear(bench.cx.now, it));
+            bench.peers.survey(&mut bench.cx);
+            ours.expect_transfers(&bench.cx, view!(bench));
+        }
+        ours.on_forward(&bench.cx, absent, 1, vec![bench.test.transfer(0, 1, 1, 0, 10)]);
+        ours.intake.ahead_of(absent)
+    };
+    assert_eq!([None, Some(absent), None].map(|silent| hear_all_but(&mut bench, silent)), [0, 1, 1]);
+}
+
+#[test]
+fn nothing_is_taken_for_a_window_that_we_have_given_up() {
+    let test = TestChain::new(&[1; 20]);
+    let leads = |window| test.chain.leader(Window(window).first());
+    let ours = (1..).find(|&it| (1..=2).all(|ahead| leads(it) != leads(it + ahead))).unwrap();
+    let me = leads(ours);
+    let mut bench = Bench::of(test, me);
+    let mut leader = Leader::new(&bench.cx, Relays::new(bench.cx.committee(), None), 0, 0);
+    let expected = [1..Window(ours).first(), Window(ours).last()..Window(ours).last() + 1].map(|skipped| {
+        skipped.for_each(|slot| bench.certify(Claim::Skip(slot)));
+        leader.expect_transfers(&bench.cx, view!(bench));
+        leader.intake.window()
+    });
+    assert_eq!(expected, [Some(Window(ours)), None]);
+}
