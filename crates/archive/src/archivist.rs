@@ -14,8 +14,8 @@ use crate::feeder::Feeder;
 use crate::library::Library;
 use crate::maker::Maker;
 use crate::policy::{
-    BUSY_TICK, CALLS_AHEAD, CODING_RATE, HOLDING_PERCENT, IDLE_TICK, MAX_QUESTIONS, MOST_VOLUMES_AHEAD,
-    PATIENCE, REMAKING_RATE, STRIPE_BYTES,
+    BUSY_TICK, CODING_RATE, HOLDING_PERCENT, IDLE_TICK, MAX_QUESTIONS, MOST_VOLUMES_AHEAD, PATIENCE,
+    REMAKING_RATE, STRIPE_BYTES,
 };
 use crate::question::Inquiry;
 use crate::server::Server;
@@ -240,7 +240,7 @@ impl Parts {
     /// bytes, so one at a time they could be remade more slowly than the chain makes them.
     fn send_ahead(&mut self, cx: &mut Context) {
         let Some(current) = self.mender.volume() else { return };
-        let count = (CALLS_AHEAD / cx.terms.committee().size()).min(MOST_VOLUMES_AHEAD);
+        let count = cx.terms.volumes_ahead();
         for volume in Vec::from_iter(self.library.shelf.lacking().range(..current).rev().copied().take(count))
         {
             let length =

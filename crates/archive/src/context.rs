@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{Chain, Committee, Height, ValidatorId, Verifier};
 use tidewater_rotor::Time;
 
-use crate::policy::{MAX_VOLUME_BLOCKS, SWAMPED_COST};
+use crate::policy::{CALLS_AHEAD, MAX_VOLUME_BLOCKS, MOST_VOLUMES_AHEAD, SWAMPED_COST};
 use crate::{Code, Counter, Custody, Disk, Message, Outlook, Output};
 
 /// Volume `v` holds the blocks from height `v * volume_blocks + 1` on.
@@ -35,6 +35,11 @@ impl Terms {
 
     pub(crate) fn peers(&self) -> impl Iterator<Item = ValidatorId> {
         self.committee().ids().filter(|&id| id != self.me)
+    }
+
+    /// How many volumes may be sent for beyond the one in hand.
+    pub(crate) fn volumes_ahead(&self) -> usize {
+        (CALLS_AHEAD / self.committee().size()).min(MOST_VOLUMES_AHEAD)
     }
 
     /// The volume of a block above the genesis.

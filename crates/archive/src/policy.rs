@@ -39,7 +39,7 @@ pub(crate) const REST: Duration = Duration::from_millis(150);
 /// A question that is this old is given up, and a share that has made no headway for this long waits for its next turn.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
 pub(crate) const MAX_QUESTIONS: usize = 8;
-/// While a share is remade, so many of the next volumes are sent for, but only as many as make so many calls of their rolls.
+/// While a share is remade or a long proof is put together, so many of the next volumes are sent for, but only as many as make so many calls of their rolls.
 pub(crate) const MOST_VOLUMES_AHEAD: usize = 24;
 pub(crate) const CALLS_AHEAD: usize = 600;
 

@@ -128,9 +128,16 @@ fn prove(
 ) -> Option<FinalityProof> {
     loop {
         let next = height + headers.len() as Height;
-        let own = cx.disk.entry(next);
-        let (header, finality) =
-            own.or_else(|| Some(library.catalogue(cx, cx.terms.volume_of(next))?.entry(next)))?;
+        let (own, volume) = (cx.disk.entry(next), cx.terms.volume_of(next));
+        let Some((header, finality)) = own.or_else(|| Some(library.catalogue(cx, volume)?.entry(next)))
+        else {
+            // One certificate can settle many volumes, and each takes round trips. So it sends for as many again.
+            let passed = (volume - cx.terms.volume_of(height)).min(cx.terms.volumes_ahead() as Volume);
+            for ahead in volume + 1..cx.terms.volume_of(cx.disk.first()).min(volume + 1 + passed) {
+                library.catalogue(cx, ahead);
+            }
+            return None;
+        };
         headers.push(header);
         if let Some(finality) = finality {
             return Some(FinalityProof {

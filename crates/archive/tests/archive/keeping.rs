@@ -121,6 +121,16 @@ fn one_who_leaps_to_the_last_final_block_answers_for_all_before_it_at_once() {
     world.check(5, Question::Block(3), 3);
 }
 
+/// A volume at a time, this would take half a minute.
+#[test]
+fn and_for_the_first_block_of_a_long_stretch_that_one_certificate_settled() {
+    let mut world = World::certified_at(&STAKES, &[0; 300], |height| height >= 300);
+    world.members[5].disk.leap(0, 316);
+    world.members[5].outlook.is_behind = true;
+    world.run_for(4.0);
+    world.check(5, Question::Block(1), 1);
+}
+
 #[test]
 fn every_snapshot_is_of_a_volumes_last_block() {
     let mut genesis = TestChain::new(&STAKES).chain.genesis().clone();

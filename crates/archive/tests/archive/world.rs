@@ -122,6 +122,15 @@ impl World {
     /// All hold a chain whose blocks have so many `transfers`, and then a retention's worth of empty ones. Every third
     /// block is final through its child.
     pub(crate) fn new(stakes: &[Stake], transfers: &[u64]) -> Self {
+        Self::certified_at(stakes, transfers, |height| height % 3 > 0)
+    }
+
+    /// The same, but those blocks are final through a descendant that have no `own_certificates`.
+    pub(crate) fn certified_at(
+        stakes: &[Stake],
+        transfers: &[u64],
+        own_certificates: fn(Height) -> bool,
+    ) -> Self {
         let mut test = TestChain::new(stakes);
         let mut genesis = test.chain.genesis().clone();
         genesis.parameters.replay_window = WINDOW;
@@ -132,7 +141,7 @@ impl World {
             let body = Body::from(&Batch::new(&test.chain.id(), transfers));
             let block = Block::seal(&test.chain.id(), 2 * height, &parent, 1, body);
             parent = *block.header();
-            chain.push((block.clone().into(), (height % 3 > 0).then(|| certify(&test, block.id()))));
+            chain.push((block.clone().into(), own_certificates(height).then(|| certify(&test, block.id()))));
         }
         let (tip, chain) = (parent.height, Arc::new(chain));
         let disk = Memory {
