@@ -61,13 +61,13 @@ close most of what is left, but it adds datagrams when they are already late.
 ## What seeds still find
 
 On 01fc009, 30,000 fresh seeds from 30100000 on passed, and 1,200 sieges and 1,000 joins. The oracle then stopped taking `unavailable` for an answer, and on 520d920, 33 of the 100,000 from 40000000 on failed for that.
-Those are mended, below. With that and the later mends, up to 3810cb9, the 45,000 fresh seeds from 56000000 on passed. Three kinds are **open**, and no check excuses them.
+Those are mended, below. With that and the later mends, up to 3810cb9, the 45,000 fresh seeds from 56000000 on passed. Of the next 30,000, four failed, and two of those are mended. Three kinds are **open**, and no check excuses them.
 
 | seeds | fail | cause | what stands in the way |
 |---|---|---|---|
-| 6217013 on 366e4aa; 20210410, 21053697 and eight more on d0c773a; 30011625 on 7bc0931 | two seconds | A fault that spared pings lasted a minute or more, so timeouts had grown, and stayed so after the heal. The first and the last were traced; in the last, all seals were lost for two minutes. The others were picked from two million for such faults and a liar, which makes about one in 200,000. | It is [the heal that is not seen](../docs/promises.md#the-fine-print). Most come within a window or two of the heal, so shrinking faster would not do. Growing only when something is seen to come late would make the rule behind all short cuts rest on one of them. |
-| 54016029, just before 7585194 | honest leaders | With syncs of 900 ms, a witness that had been cut off had to sync its skip votes before it could speak in the next window. The leader timed out a millisecond before the others voted, and left its last block open. | It is of [the known miss on such disks](../docs/promises.md#the-fine-print), but beyond what the oracle allows for that. A leader that built on after its own skip vote would also do so under overload. |
-| 566330 on fcc89c4 | no conflict | All lost power, and one came back on an old disk. A copy of its lost votes was still in the network, and reached a peer half a second after that peer had answered. | The copy may come later than any wait. It is within [the exact assumption](../docs/restarts.md#the-exact-assumption), but the oracle is stricter. 4a0b19e had it excuse this and a silent fifth, and ffd0585 took that back. |
+| 6217013 on 366e4aa; 20210410, 21053697 and eight more on d0c773a; 30011625 on 7bc0931 | two seconds | A fault that spared pings lasted a minute or more, so timeouts had grown, and a liar led just after the heal. That was about one seed in 200,000. A block that is final on time now resets them, which mended 77200648. How many are left has not been measured. | It is [the heal that is not seen](standstill.md#a-heal-that-pings-do-not-show): before that block, the liar looks like a slow leader. |
+| 61001950 on 7d778ba | transfers move | After two minutes of skipped slots, blocks must be [empty until one is final](../docs/protocol.md#a-chain-that-is-certified-but-not-final). With syncs of 900 ms and a divided window, that took six blocks. The oracle counts them as having had room. | The bound is in slots, for any number of blocks can share a height. Nothing has been changed in the oracle. |
+| 566330 on fcc89c4; 61101937 just after 7d778ba | no conflict | One came back on an old disk within a second or so. A copy of its lost votes was still in the network, and reached a peer after that peer had answered. | The copy may come later than any wait. A peer could refuse it by closing the earlier life's session, but [a link](../docs/links.md#sessions) cannot tell that from the second session of a crossed handshake. It is within [the exact assumption](../docs/restarts.md#the-exact-assumption), but the oracle is stricter. 4a0b19e had it excuse this and a silent fifth, and ffd0585 took that back. |
 
 ## What seeds found, and what mended it
 
@@ -86,6 +86,8 @@ little. Each mend but the leap's has a test that aims at its cause.
 | 40000354, 40026342 and 31 more on 520d920 | archived answers | A validator had leapt to a snapshot, and was asked about a block just below it, in a volume that nobody had coded yet. | [A volume is coded as its blocks become final](archive.md#the-blocks-just-below-a-snapshot). |
 | 51009867 on 07256ec | no conflict | A validator came back on an old disk. Its lost vote was held only by one with an empty disk, which answered no hello, for it would vouch for anything. | That one answers if it can show a lost vote, which proves itself. An answer that shows one counts for nothing else. |
 | 53022476 on 4c0781e | two seconds | Only a liar had a slot's certificate, and all had the next slot's. Those who came back went straight on to the later window, and never voted in that slot. The windows that followed had been half skipped, so nothing final covered it for 2 s. | A slot that has been passed times out like any other, as in the white paper. |
+| 54016029 on 7d778ba | honest leaders | Others had skipped a window ahead while two witnesses were cut off. Their reach ended there, for they had not voted in it, and so their words in the next waited for a sync of 900 ms. | The reach passes a window whose end has a skip certificate. |
+| 61105529 just after 7d778ba | archived answers | One certificate had settled 300 blocks, and a validator had leapt over them. Its proof of an early one fetched 200 catalogues, one after another. | It sends ahead for as many as it has passed. |
 
 ## Transfers that are left lying
 
@@ -103,6 +105,7 @@ Six of the next 14,000 seeds then failed, for three causes that had been there a
 | 53012425 | A leader had two windows in a row. What it had left out of the first was sent again for the second, and dropped as a repeat. | It forgets what it has taken when it closes a window. |
 | 54013034, 54014054, after those mends | The datagram that should have broken a silence did not leave, for the credit was overdrawn. | It needs no credit. |
 | 54011889, likewise | An overruled validator had put its transfers into its own block, two windows ahead, and waited for that. | A block beyond the window that we send for does not count. |
+| 61003812, on 7d778ba | A leader took transfers after it had given its window up. They were meant for its next, beyond three that seemed dead. When those leaders no longer seemed absent it threw the transfers away, and the forwarder went on waiting. | It takes nothing for a window that it has given up, and keeps what it has taken for one that is still to come. |
 
 Seed 55043445 was the check's own mistake. A leader had filled its block, some of that failed and was left out, and so the block seemed to have had room. The check now counts what was proposed, and the planted bug then failed 223.
 
