@@ -106,9 +106,10 @@ fn with_one_holder(faults_of_4: &[(Micros, Fault)]) -> (bool, bool) {
     let mut faults = vec![(0, only_4), (back_at, Fault::Weather(Weather::default()))];
     faults.extend_from_slice(faults_of_4);
     faults.extend((0..4).map(|host| (back_at, Fault::Restart(host, (host == 0).then_some(Mishap::Old)))));
+    let is_wiped = faults_of_4.iter().any(|(_, fault)| matches!(fault, Fault::Restart(_, Some(_))));
     let plan = |seed| Plan {
         faults: faults.clone(),
-        forgetful: vec![0, 4],
+        forgetful: if is_wiped { vec![0, 4] } else { vec![0] },
         heal_at: 6 * SECOND,
         ..Plan::calm(seed, vec![11, 23, 23, 23, 20])
     };
