@@ -80,3 +80,15 @@ We weighed a schedule that gives nobody two windows in a row. These are 400,000 
 | ten keys | 3.0 | 20% |
 
 It would pass this scenario, and stop no liar who makes ten keys. It also takes turns from large validators. So the schedule stays, and so do the limit and **the miss**. Only shorter windows would help, and [we went back from those](standstill.md#no-pauses-and-four-slots).
+
+## A block's worth of junk, checked ahead
+
+From `8fa0be6` a leader stopped checking forwarded transfers once a block's worth was checked. A liar's funded junk is always that much, so every honest transfer waited a block longer, or for the next leader.
+Now the limit spares forwarders who have so few at the leader that all their turns come within one block. So at most two blocks' worth is checked ahead, and one when all forwarders bring too much.
+
+| p99 in ms, less the time spent with the liar; 2,000 allowed | before the limit | with it | sparing those |
+|---|---|---|---|
+| `junk-funded` | not run | **2,239** | 1,493 |
+| `junk-funded-loyal` | 1,534 | **2,279** | 1,492 |
+
+Each is one real run on a busy machine. No test in `./test` saw it, and one now aims at it.

@@ -63,6 +63,13 @@ impl<T> FairQueue<T> {
         Some((from, item))
     }
 
+    /// As [`Self::pop`], but peers that are not `chosen` miss their turns.
+    pub fn pop_among(&mut self, chosen: impl Fn(ValidatorId) -> bool) -> Option<(ValidatorId, T)> {
+        let passed_over = self.turns.iter().position(|&peer| chosen(peer))?;
+        self.turns.rotate_left(passed_over);
+        self.pop()
+    }
+
     /// How many items it holds.
     pub fn len(&self) -> usize {
         self.len

@@ -137,8 +137,8 @@ impl World<'_> {
                 let outcome = self.workers.run(job, &*self.cluster.verifier, self.plan.real_decoding)?;
                 self.answer(index, Event::Done(outcome));
             }
-            // A check that is under way still has its outcome.
             Command::Urge(_) => {}
+            // A check that is under way still has its outcome.
             Command::Cancel(_) if self.rng.random() => {}
             Command::Cancel(source) => self.agenda.call_off(|happening| {
                 let Happening::Input(host, _, Input::Event(event)) = happening else { return false };

@@ -4,7 +4,6 @@
 //! transfer. So whatever one sends, funded or not, it spends only its own share, and what the others leave unused.
 
 use std::collections::HashSet;
-use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use tidewater_chain::{Hash, MAX_BLOCK_TRANSFERS, Transfer, ValidatorId, Window};
@@ -26,9 +25,19 @@ pub(super) struct Intake {
     taken: HashSet<(ValidatorId, Hash), FixedState>,
     window: Option<Window>,
     waiting_since: Time,
+    /// When the first transfer came that [`Checking::Light`] has not looked at.
+    unseen_since: Option<Time>,
     jobs: usize,
-    /// The workers have something more urgent to do, or have checked enough.
-    is_yielding: bool,
+    checking: Checking,
+}
+
+/// Whose transfers go to the workers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Checking {
+    All,
+    /// Only those of forwarders who have so few here that all have their turns within one block.
+    Light,
+    Nobody,
 }
 
 impl Intake {
@@ -41,8 +50,9 @@ impl Intake {
             taken: HashSet::with_hasher(FixedState::with_seed(seed)),
             window: None,
             waiting_since: Time::ZERO,
+            unseen_since: None,
             jobs: 0,
-            is_yielding: false,
+            checking: Checking::All,
         }
     }
 
@@ -53,7 +63,7 @@ impl Intake {
             self.forget_taken();
         }
         if window.is_none() {
-            let unchecked = self.take_unchecked(DISCARDS_PER_TICK).len();
+            let unchecked = self.take_unchecked(DISCARDS_PER_TICK, u32::MAX).len();
             std::iter::from_fn(|| self.pop()).take(DISCARDS_PER_TICK - unchecked).for_each(drop);
             // A flood would otherwise keep its room with everyone who has ever led.
             self.queue.shrink();
@@ -79,6 +89,7 @@ impl Intake {
         if self.unchecked.is_empty() {
             self.waiting_since = now;
         }
+        self.unseen_since.get_or_insert(now);
         if self.taken.len() >= MAX_REMEMBERED {
             self.taken.clear();
         }
@@ -95,8 +106,20 @@ impl Intake {
 
     /// How many transfers have their turns before the next one from `forwarder` would.
     pub(super) fn ahead_of(&self, forwarder: ValidatorId) -> usize {
-        let own = self.held[usize::from(forwarder)];
-        self.held.iter().map(|&held| held.min(own)).sum::<u32>() as usize
+        self.served_in(self.held[usize::from(forwarder)])
+    }
+
+    /// How many transfers have their turns while each forwarder gets so many.
+    fn served_in(&self, turns: u32) -> usize {
+        self.held.iter().map(|&held| held.min(turns)).sum::<u32>() as usize
+    }
+
+    /// The most that any forwarder has here who will be served in full within `transfers`.
+    fn most_served_within(&self, transfers: usize) -> u32 {
+        let mut held = Vec::from_iter(self.held.iter().copied().filter(|&held| held > 0));
+        held.sort_unstable();
+        held.truncate(held.partition_point(|&own| self.served_in(own) <= transfers));
+        held.pop().unwrap_or(0)
     }
 
     /// How many are ready for a block.
@@ -104,28 +127,39 @@ impl Intake {
         self.queue.len()
     }
 
-    pub(super) fn set_yielding(&mut self, is_yielding: bool) {
-        self.is_yielding = is_yielding;
+    pub(super) fn set_checking(&mut self, checking: Checking) {
+        self.checking = checking;
     }
 
     /// When the next job can start, if there is one.
     pub(super) fn deadline(&self) -> Option<Time> {
-        let wait = if self.unchecked.len() >= *JOB_TRANSFERS.start() { Duration::ZERO } else { JOB_WAIT };
-        let is_wanted = self.window.is_some() && !self.unchecked.is_empty() && !self.is_yielding;
-        (is_wanted && self.jobs < MAX_JOBS).then_some(self.waiting_since + wait)
+        let due = match self.checking {
+            Checking::All if self.unchecked.len() >= *JOB_TRANSFERS.start() => self.waiting_since,
+            Checking::All => self.waiting_since + JOB_WAIT,
+            Checking::Light => self.unseen_since? + JOB_WAIT,
+            Checking::Nobody => return None,
+        };
+        (self.window.is_some() && !self.unchecked.is_empty() && self.jobs < MAX_JOBS).then_some(due)
     }
 
     pub(super) fn poll_job(&mut self, now: Time, block_limit: usize) -> Option<Vec<(ValidatorId, Transfer)>> {
         self.deadline().filter(|&due| now >= due)?;
-        self.jobs += 1;
         // Small jobs keep a slice from waiting behind them; a backlog needs large ones, which spend less time in queues.
         let size = (self.unchecked.len() / MAX_JOBS).clamp(*JOB_TRANSFERS.end(), BACKLOG_JOB_TRANSFERS);
         // Where blocks are small the workers are slow, and a block must not wait long behind a job.
-        Some(self.take_unchecked((size * block_limit / MAX_BLOCK_TRANSFERS).max(*JOB_TRANSFERS.start())))
+        let size = (size * block_limit / MAX_BLOCK_TRANSFERS).max(*JOB_TRANSFERS.start());
+        let is_light = self.checking == Checking::Light;
+        let job =
+            self.take_unchecked(size, if is_light { self.most_served_within(block_limit) } else { u32::MAX });
+        self.unseen_since.take_if(|_| job.len() < size);
+        self.jobs += usize::from(!job.is_empty());
+        (!job.is_empty()).then_some(job)
     }
 
-    fn take_unchecked(&mut self, most: usize) -> Vec<(ValidatorId, Transfer)> {
-        let taken: Vec<_> = std::iter::from_fn(|| self.unchecked.pop()).take(most).collect();
+    /// Passes over the forwarders who have more than `most_held` here.
+    fn take_unchecked(&mut self, most: usize, most_held: u32) -> Vec<(ValidatorId, Transfer)> {
+        let is_chosen = |from| self.held[usize::from(from)] <= most_held;
+        let taken: Vec<_> = std::iter::from_fn(|| self.unchecked.pop_among(is_chosen)).take(most).collect();
         taken.iter().for_each(|&(from, _)| self.held[usize::from(from)] -= 1);
         taken
     }

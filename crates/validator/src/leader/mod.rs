@@ -17,7 +17,7 @@ use tidewater_votor::SKIP_AHEAD_WINDOWS;
 use self::answers::Answers;
 use self::builder::{Builder, Cut, Footing};
 use self::dealer::Dealer;
-use self::intake::Intake;
+use self::intake::{Checking, Intake};
 use crate::blocks::OwnSlice;
 use crate::context::Context;
 use crate::peers::Peers;
@@ -100,12 +100,18 @@ impl Leader {
 
     /// While a block of ours is open these go before the checks of its parent, which others can do for us. At other times,
     /// and if that parent is overdue and may need our vote, only idle workers are used. Once a block's worth is checked
-    /// the rest waits, for it may well be left to the next leader.
+    /// the rest waits, for it may well be left to the next leader. But that worth may be one liar's junk, so it holds up
+    /// nobody whose turns would come within it.
     pub(crate) fn check_forwarded(&mut self, cx: &mut Context, block_limit: usize) {
         let is_urgent = self.builder.as_ref().is_some_and(|builder| !builder.is_held_up(cx.now));
         loop {
-            let has_enough = self.intake.checked() >= block_limit;
-            self.intake.set_yielding(has_enough || (!is_urgent && !cx.effects.backlog().is_empty()));
+            self.intake.set_checking(if !is_urgent && !cx.effects.backlog().is_empty() {
+                Checking::Nobody
+            } else if self.intake.checked() >= block_limit {
+                Checking::Light
+            } else {
+                Checking::All
+            });
             let Some(transfers) = self.intake.poll_job(cx.now, block_limit) else { return };
             cx.effects.run(Job::Forwarded(transfers));
         }

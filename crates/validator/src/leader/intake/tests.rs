@@ -49,6 +49,20 @@ fn a_transfer_is_checked_and_tried_at_once_though_a_liar_has_put_a_copy_behind_i
 }
 
 #[test]
+fn a_block_of_checked_junk_holds_up_only_the_rest_of_the_junk() {
+    let mut intake = next_leader();
+    forward(&mut intake, LIAR, 0..TURN);
+    while intake.checked() < MAX_BLOCK_TRANSFERS {
+        check(&mut intake).unwrap();
+    }
+    intake.set_checking(Checking::Light);
+    assert_eq!((check(&mut intake), intake.deadline()), (None, None));
+    forward(&mut intake, HONEST, 0..2_000);
+    let checked = std::iter::from_fn(|| check(&mut intake)).flatten().map(|(from, _)| from);
+    assert_eq!(Vec::from_iter(checked), [HONEST; 2_000]);
+}
+
+#[test]
 fn only_those_who_would_wait_long_hear_of_congestion() {
     let mut intake = next_leader();
     forward(&mut intake, LIAR, 0..TURN);
