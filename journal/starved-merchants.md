@@ -61,7 +61,7 @@ We had thought that the liar's merchant kept coming back. It never left. The lia
 The price is that a slow chain moves a client down its list, perhaps to a far validator. List near ones.
 
 The lab's merchants go on using a slow home, so that a validator which starves its own clients shows. With a liar for a home, no validator's code could pass the scenario: 7% of the load began 1.5 s late.
-So in the two scenarios of funded junk, the liar's own merchant now follows the shipped rule. No other merchant or scenario changed. The p99 of `junk-funded` went from 2,763 to 1,534 ms.
+So in the two scenarios of funded junk, the liar's own merchant now follows the shipped rule. No other merchant or scenario changed, and `junk-funded-loyal` keeps the old workload. The p99 of `junk-funded` went from 2,763 to 1,534 ms.
 In `junk-funded-long` that merchant went once round its list, and met the liar again: its own p99 was 2,530, and that of all 1,532.
 
 `empty-forwards` is unchanged, and passed twice, with 777 and 788. It had missed on another machine, where the liar's flood held up what it forwarded for its own merchant. That can happen again.
@@ -84,7 +84,7 @@ It would pass this scenario, and stop no liar who makes ten keys. It also takes 
 ## A block's worth of junk, checked ahead
 
 From `8fa0be6` a leader stopped checking forwarded transfers once a block's worth was checked. A liar's funded junk is always that much, so every honest transfer waited a block longer, or for the next leader.
-Now the limit spares forwarders who have so few at the leader that all their turns come within one block. So at most two blocks' worth is checked ahead, and one when all forwarders bring too much.
+Now the limit spares forwarders who have so few at the leader that all their turns come within one block. So at most about two blocks' worth is checked ahead, and one when all forwarders bring too much.
 
 | p99 in ms, less the time spent with the liar; 2,000 allowed | before the limit | with it | sparing those |
 |---|---|---|---|
