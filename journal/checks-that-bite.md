@@ -88,6 +88,7 @@ little. Each mend but the leap's has a test that aims at its cause.
 | 53022476 on 4c0781e | two seconds | Only a liar had a slot's certificate, and all had the next slot's. Those who came back went straight on to the later window, and never voted in that slot. The windows that followed had been half skipped, so nothing final covered it for 2 s. | A slot that has been passed times out like any other, as in the white paper. |
 | 54016029 on 7d778ba | honest leaders | Others had skipped a window ahead while two witnesses were cut off. Their reach ended there, for they had not voted in it, and so their words in the next waited for a sync of 900 ms. | The reach passes a window whose end has a skip certificate. |
 | 61105529 just after 7d778ba | archived answers | One certificate had settled 300 blocks, and a validator had leapt over them. Its proof of an early one fetched 200 catalogues, one after another. | It sends ahead for as many as it has passed. |
+| 61325468 on 065d729 | honest leaders | A window's seals were lost just before the heal, while timeouts were long. Each went round again only when its own slot had stalled, and the last came too late. | The seals of the rest of the window go round with the first. |
 
 ## Transfers that are left lying
 

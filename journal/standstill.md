@@ -61,7 +61,7 @@ The mends were taken out with the planted bugs `parent-unwanted` and `word-waits
 | syncs of 900 ms: final blocks, and honest leaders' windows with a skipped slot | 8, on 25def5c | 694, and 317 | 1,928, and none |
 | syncs of 500 ms: the same | | 1,452, and 363 | 2,603, and none |
 
-So the rule keeps the chain alive, and no more: timeouts stop growing as soon as a block is final every ten seconds. On `discord` the slowest outcome now takes 1.1 s. On `hiccups` p99 is 1.2 s
+On 065d729, with the two further resets, the rule alone made 664 and 1,436 blocks. So it keeps the chain alive, and no more: timeouts stop growing as soon as a block is final every ten seconds. On `discord` the slowest outcome now takes 1.1 s. On `hiccups` p99 is 1.2 s
 once the faults are over. While they last, under 60% of the stake is well, and the slowest outcome took 6.4, 7.7 and 14.3 s on three successive commits. **The last misses that scenario's limit of 10 s.** On two later ones it was 5.6 and 10.4 s.
 
 In `forecast-shared-heal`, 1,200 validators had a slowest outcome of 659 ms after the heal. Their machines dropped 1.3 million datagrams in the run. The votes in play still go to all every 260 ms

@@ -217,11 +217,9 @@ impl Witnesses {
     }
 
     /// A partition can keep each side from the other's witnesses. The stall would then have no evidence, so the seals of
-    /// a stalled slot go round.
+    /// a stalled slot go round. So do those of the rest of its window, or each that was lost would cost a stall of its own.
     pub(crate) fn on_stalled(&self, cx: &mut Context, peers: &Peers, slot: Slot) {
-        if let Some(sealed) = self.slots.get(&slot) {
-            sealed.show(cx, peers);
-        }
+        self.slots.range(slot..=Window::of(slot).last()).for_each(|(_, sealed)| sealed.show(cx, peers));
     }
 
     /// Forgets the slots that can no longer get a notar vote. To be called on every tick, and when the tip moves.

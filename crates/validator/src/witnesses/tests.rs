@@ -188,3 +188,13 @@ fn a_second_seal_stops_a_vote_that_was_only_waiting() {
     voter.hear(B, [9]);
     assert!(!voter.may_vote_after(10_000));
 }
+
+#[test]
+fn in_a_stall_the_seals_of_the_rest_of_the_window_go_round() {
+    let mut voter = Voter::new();
+    (1..=Window(2).first()).for_each(|slot| voter.hear(Header { slot, ..A }, [1]));
+    let Voter(mut bench, ours) = voter;
+    ours.on_stalled(&mut bench.cx, &bench.peers, 2);
+    let slot = |message| if let Message::Seal(seal) = message { Some(seal.header.slot) } else { None };
+    assert!(bench.sent().into_iter().filter_map(slot).eq(2..=Window(1).last()));
+}
