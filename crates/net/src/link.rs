@@ -144,7 +144,7 @@ impl Link {
             answered: None,
             challenge: rand::random(),
             is_welcomed: false,
-            retry: Retry::at(Duration::ZERO),
+            retry: Retry::at(Duration::ZERO, config.peers.len()),
             search: Retry::slow(),
             budget: Budget::of_handshakes(),
             favours: Sieve::new(),
@@ -283,7 +283,7 @@ impl Link {
         }
         let (session, welcome) = self.pair.respond(step.config, hello, version).ok_or(DropReason::Forged)?;
         if self.answered.is_none() && self.initiation.is_none() && self.current.is_none() {
-            self.retry = Retry::at(step.now + COURTESY);
+            self.retry = Retry::at(step.now + COURTESY, step.config.peers.len());
         }
         self.offer = Some(Offer { session, welcome, made_at: step.now });
         self.answered = Some(*hello);
@@ -509,7 +509,7 @@ impl Link {
     }
 
     fn begin_probing(&mut self, step: &mut Step) {
-        (self.probed_at, self.retry) = (step.now, Retry::at(step.now));
+        (self.probed_at, self.retry) = (step.now, Retry::at(step.now, step.config.peers.len()));
         self.retry.tried(step.now);
         self.call(step, false);
     }

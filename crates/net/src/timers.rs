@@ -6,6 +6,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// The longest gap between tries while there is traffic for the link.
 const HURRIED_BACKOFF: Duration = Duration::from_millis(150);
+/// In a large committee both grow to this for each validator. All may be trying one that is slow, and it all of them, which must
+/// not be what keeps it slow. So it gets, and makes, about 500 tries a second.
+const BACKOFF_PER_VALIDATOR: Duration = Duration::from_millis(2);
 
 /// The first and the longest gap between searches for a lost peer.
 const FIRST_SLOW_BACKOFF: Duration = Duration::from_millis(500);
@@ -20,15 +23,19 @@ pub(crate) struct Retry {
     last_try: Duration,
     backoff: Duration,
     max_backoff: Duration,
+    hurried_backoff: Duration,
 }
 
 impl Retry {
-    pub(crate) fn at(due: Duration) -> Self {
-        Self { due, last_try: due, backoff: FIRST_BACKOFF, max_backoff: MAX_BACKOFF }
+    pub(crate) fn at(due: Duration, validators: usize) -> Self {
+        let [max_backoff, hurried_backoff] =
+            [MAX_BACKOFF, HURRIED_BACKOFF].map(|it| it.max(BACKOFF_PER_VALIDATOR * validators as u32));
+        Self { due, last_try: due, backoff: FIRST_BACKOFF, max_backoff, hurried_backoff }
     }
 
+    /// For searches, which have a [budget](Budget::of_searches) between them.
     pub(crate) fn slow() -> Self {
-        Self { backoff: FIRST_SLOW_BACKOFF, max_backoff: MAX_SLOW_BACKOFF, ..Self::at(Duration::ZERO) }
+        Self { backoff: FIRST_SLOW_BACKOFF, max_backoff: MAX_SLOW_BACKOFF, ..Self::at(Duration::ZERO, 0) }
     }
 
     pub(crate) fn is_due(&self, now: Duration) -> bool {
@@ -42,7 +49,7 @@ impl Retry {
     }
 
     pub(crate) fn hurry(&mut self) {
-        self.due = self.due.min(self.last_try + HURRIED_BACKOFF);
+        self.due = self.due.min(self.last_try + self.hurried_backoff);
     }
 }
 

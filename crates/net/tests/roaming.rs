@@ -570,6 +570,22 @@ fn among_twelve_hundred_the_lost_cost_about_a_datagram_a_second_each() {
     assert!(sent[40..].iter().sum::<u16>() / 20 < 600 && sent[1..].iter().all(|&second| second < 2200));
 }
 
+/// All its peers try it as often as it tries each of them. A machine that cannot keep up with that never links again.
+#[test]
+fn one_of_twelve_hundred_who_has_messages_for_all_and_no_answer_tries_few_in_a_second() {
+    const PEERS: u16 = 1200;
+    let addresses = Vec::from_iter((0..PEERS).map(|id| SocketAddr::from(([10, 0, 0, 1], 1 + id))));
+    let (endpoint, mut outbox) = (Endpoint::new(common::config(0, &addresses)).unwrap(), Outbox::new());
+    let mut sent = [0; 30];
+    for now in (0..1200).map(|step| STEP * step) {
+        (1..PEERS).for_each(|peer| _ = endpoint.seal(peer, b"vote", &mut Vec::new()));
+        while endpoint.poll(now, &mut outbox) < STEP {}
+        sent[now.as_secs() as usize] += mem::take(&mut outbox).len();
+    }
+    assert!(sent[0] >= 3 * usize::from(PEERS - 1), "a lost hello is still made good at once: {sent:?}");
+    assert!((400..700).contains(&(sent[10..].iter().sum::<usize>() / 20)), "{sent:?}");
+}
+
 /// Each liar acks only after its address is lost, so it is sought again and again. They all come before the one who is down.
 #[test]
 fn liars_who_are_always_being_sought_do_not_keep_another_from_it() {
