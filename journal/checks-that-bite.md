@@ -62,13 +62,14 @@ close most of what is left, but it adds datagrams when they are already late.
 
 On 01fc009, 30,000 fresh seeds from 30100000 on passed, and 1,200 sieges and 1,000 joins. The oracle then stopped taking `unavailable` for an answer, and on 520d920, 33 of the 100,000 from 40000000 on failed for that.
 Those are mended, below. With that and the later mends, up to 3810cb9, the 45,000 fresh seeds from 56000000 on passed. Of the next 65,000, on four builds, five failed, and three of those are mended.
-On f6109c4, the first 23,713 from 61400000 on passed, and the next failed. So **100,000 in a row have not passed**. Four kinds are **open**, and no check excuses them.
+On f6109c4, two of the 75,000 from 61400000 on failed, and the longest run that passed was 49,809. So **100,000 in a row have not passed**. Five kinds are **open**, and no check excuses them.
 
 | seeds | fail | cause | what stands in the way |
 |---|---|---|---|
 | 6217013 on 366e4aa; 20210410, 21053697 and eight more on d0c773a; 30011625 on 7bc0931 | two seconds | A fault that spared pings lasted a minute or more, so timeouts had grown, and a liar led just after the heal. That was about one seed in 200,000. A block that is final on time now resets them, which mended 77200648. How many are left has not been measured. | It is [the heal that is not seen](standstill.md#a-heal-that-pings-do-not-show): before that block, the liar looks like a slow leader. |
 | 61001950 on 7d778ba | transfers move | After two minutes of skipped slots, blocks must be [empty until one is final](../docs/protocol.md#a-chain-that-is-certified-but-not-final). With syncs of 900 ms and a divided window, that took six blocks. The oracle counts them as having had room. | The bound is in slots, for any number of blocks can share a height. Nothing has been changed in the oracle. |
 | 61423713 on f6109c4 | archived answers | One certificate had settled 460 volumes, and a validator that had leapt over them was asked for eight proofs at once. Each got through about 20 catalogues a second, and was given up after 8 s. | Sending ahead was not enough here. A volume had one block; with the usual 64, that is a stretch of over an hour with nothing final. The answer comes once the validator has remade its shares. |
+| 61473523 on f6109c4 | honest leaders | A leader had begun its block early, and its first two slices were lost just before the heal. Two seconds later the voters still lacked them, and skipped it. | It is not traced further: why neither repair nor dealing again brought them is not known. |
 | 566330 on fcc89c4; 61101937 just after 7d778ba | no conflict | One came back on an old disk within a second or so. A copy of its lost votes was still in the network, and reached a peer after that peer had answered. | The copy may come later than any wait. A peer could refuse it by closing the earlier life's session, but [a link](../docs/links.md#sessions) cannot tell that from the second session of a crossed handshake. It is within [the exact assumption](../docs/restarts.md#the-exact-assumption), but the oracle is stricter. 4a0b19e had it excuse this and a silent fifth, and ffd0585 took that back. |
 
 ## What seeds found, and what mended it
