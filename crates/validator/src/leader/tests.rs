@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_chain::testing::{BALANCE, TestChain};
-use tidewater_chain::{Claim, MAX_BLOCK_TRANSFERS, Vote};
+use tidewater_chain::{Claim, Hash, MAX_BLOCK_TRANSFERS, Vote};
 
 use super::*;
 use crate::testing::Bench;
@@ -128,6 +128,24 @@ fn before_our_turn_we_check_only_on_idle_workers_and_say_how_long_our_queue_is()
     assert!(bench.cx.effects.backlog().is_empty());
     ours.check_forwarded(&mut bench.cx, 1);
     assert!(!bench.cx.effects.backlog().is_empty());
+}
+
+#[test]
+fn with_a_block_of_junk_checked_we_still_check_what_another_forwards() {
+    let First(mut bench, mut ours) = First::new(0);
+    let [liar, honest] = [1, 2].map(|step| (bench.cx.me + step) % 5);
+    ours.expect_transfers(&bench.cx, view!(bench));
+    for amount in 1..=2 {
+        let transfer = bench.test.transfer(0, 1, amount, 0, 10);
+        ours.intake.push(Forwarded { forwarder: liar, id: transfer.id(&Hash::ZERO), transfer });
+    }
+    let checked = [liar, honest].map(|from| {
+        ours.on_forward(&bench.cx, from, 1, vec![bench.test.transfer(1, 2, 1, 0, 10)]);
+        bench.wait(Duration::from_secs(1));
+        ours.check_forwarded(&mut bench.cx, 2);
+        !bench.cx.effects.backlog().is_empty()
+    });
+    assert_eq!(checked, [false, true]);
 }
 
 #[test]
