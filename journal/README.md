@@ -106,6 +106,7 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 - [Flow control from validators' own queues](flow-control.md): how large a block may be, and fixed deadlines; partly *replaced*
 - [Making overload level off](levelling-off.md): seeing queues that are outside the process
 - [One skipped window must not cost the next](skips-that-spread.md): checks that nobody needed, and a way to check less that we did not take
+- [A leader's core thread must not wait for checks](starved-cores.md): why blocks were half empty on busy machines
 - [The flow, attacked](flow-attacked.md): what liars could do with the pace of sending, the controller and forwarding
 - [A notarized block waits for no checks of ours](unchecked-blocks.md): going at the speed of the fastest 60%
 - [Blocks taken unchecked, attacked](unchecked-blocks-attacked.md): a forged transfer made final by way of the log, and three ways to lose a window
