@@ -75,6 +75,9 @@ To try the mend, we started 1,200 on 70 machines, 17 to each, on `3fde481` and w
 While a slot has waited 1.1 s, each validator sends its votes to all every 260 ms, in up to two datagrams. The two that we looked at sent 3,000 to 18,000 datagrams a second, mostly over 8,000, where a validator at full load sends 6,500.
 Their machines dropped over a third, so certificates were late, and so it went on. Five to a machine would be 40,000 to 90,000 a second, which is also more than such machines send without loss. So a partition among 1,200 on them may not heal in time.
 
+[`forecast-crowded-stall`](../scenarios/forecast-crowded-stall.toml) shows a mild form in 20 s: 400 validators, ten to a machine that sends 16,000 datagrams a second. With no partition no slot takes 2 s. After one, an outcome takes 4,422 ms,
+against 830 on machines that send 60,000. That chain does recover.
+
 **This is not mended.** That pace is what ends a stall within two seconds of a heal, and what tells peers that we are not silent. Sending to a share of the peers each time, and to all once a peer is heard from again, may keep both.
 
 ### What we did wrong
