@@ -104,15 +104,21 @@ fn after_resuming_from_the_log_we_sit_out_the_ready_window() {
     assert_eq!(voter.witnessed(), []);
 }
 
+/// One who has voted for a block in each slot of the first window.
+fn voter_of_the_first_window() -> Voter {
+    let mut voter = Voter::new();
+    voter.0.consensus.vote_from(1);
+    let mut parent = voter.0.test.chain.genesis_block();
+    for block in voter.0.empty_blocks(Window(1).last()) {
+        voter.0.consensus.on_block(block.id(), std::mem::replace(&mut parent, block.id()));
+    }
+    voter
+}
+
 #[test]
 fn once_we_have_voted_through_a_window_we_speak_in_the_next_and_a_restart_sits_that_out() {
     for (has_restarted, words) in [(false, 1), (true, 0)] {
-        let mut voter = Voter::new();
-        voter.0.consensus.vote_from(1);
-        let mut parent = voter.0.test.chain.genesis_block();
-        for block in voter.0.empty_blocks(Window(1).last()) {
-            voter.0.consensus.on_block(block.id(), std::mem::replace(&mut parent, block.id()));
-        }
+        let mut voter = voter_of_the_first_window();
         voter.0.certify(Claim::Skip(1));
         voter.1.begin_at(1);
         if has_restarted {
@@ -127,12 +133,7 @@ fn once_we_have_voted_through_a_window_we_speak_in_the_next_and_a_restart_sits_t
 #[test]
 fn a_window_that_others_have_skipped_ahead_does_not_bound_our_reach() {
     for (has_restarted, words) in [(false, 1), (true, 0)] {
-        let mut voter = Voter::new();
-        voter.0.consensus.vote_from(1);
-        let mut parent = voter.0.test.chain.genesis_block();
-        for block in voter.0.empty_blocks(Window(1).last()) {
-            voter.0.consensus.on_block(block.id(), std::mem::replace(&mut parent, block.id()));
-        }
+        let mut voter = voter_of_the_first_window();
         Window(2).slots().for_each(|slot| voter.0.certify(Claim::Skip(slot)));
         voter.1.begin_at(1);
         if has_restarted {
