@@ -16,6 +16,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 | [Clients and operators](#clients-and-operators) | what merchants, exchanges and operators are given |
 | [The code and its checks](#the-code-and-its-checks) | how we know that it is right |
 | [Measuring](#measuring) | how the figures were got, and the earlier ones |
+| [The bugs](#the-bugs) | each bug that was found in `136a673`: how it showed, its cause, its fix and what that cost |
 
 To read only a few, take [the witnesses](witnesses.md), [the standstill](standstill.md), [restored backups](restored-backups.md) and [1,200 real validators](twelve-hundred.md).
 
@@ -191,3 +192,8 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 - [1,200 validators, simulated](scale-simulated.md): forecasts at full size
 - [Real machines](scale-real-machines.md): up to 1,200 validators on 249 machines
 - [1,200 real validators, after the redesign](twelve-hundred.md): 41,000 a second of 48,000, and why
+
+## The bugs
+
+They are numbered by their harm, worst first. Those that are still open are among [the known issues](../README.md#known-issues).
+
