@@ -197,3 +197,4 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 
 They are numbered by their harm, worst first. Those that are still open are among [the known issues](../README.md#known-issues).
 
+- [18. A broken log killed or hung a node](bug-18-broken-log.md): a thread for each stream, behind a queue that drops lines

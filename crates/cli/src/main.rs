@@ -1,6 +1,7 @@
 //! The `tidewater` program.
 
 mod connection;
+mod console;
 mod daemon;
 mod devnet;
 mod files;
@@ -85,10 +86,12 @@ enum Command {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     let out = Output { json: cli.json };
-    cli.command.run(out).unwrap_or_else(|error| {
+    let status = cli.command.run(out).unwrap_or_else(|error| {
         out.error(&error);
         if error.is::<Unfinished>() { ExitCode::from(3) } else { ExitCode::FAILURE }
-    })
+    });
+    console::finish();
+    status
 }
 
 impl Command {

@@ -1,12 +1,14 @@
 //! Results for people or for programs. Results go to stdout; progress and errors go to stderr.
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
+
+use crate::console::{STDERR, STDOUT};
 
 /// How results are printed.
 #[derive(Debug, Clone, Copy)]
@@ -51,7 +53,7 @@ pub(crate) fn escaped(error: impl Into<anyhow::Error>) -> anyhow::Error {
 
 /// Prints a line. A reader that has had enough, such as `head`, is no error.
 pub(crate) fn print(text: &str) -> Result<()> {
-    match writeln!(io::stdout(), "{text}") {
+    match STDOUT.say(text) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         written => written.context("cannot write to standard output"),
     }
@@ -59,7 +61,7 @@ pub(crate) fn print(text: &str) -> Result<()> {
 
 /// Tells whoever is watching. Unlike `eprintln!`, it survives a closed stderr.
 pub(crate) fn note(text: &str) {
-    let _ = writeln!(io::stderr(), "{text}");
+    let _ = STDERR.say(text);
 }
 
 /// A bar for `steps` of work, which shows only on a terminal and clears itself.
@@ -73,6 +75,13 @@ pub(crate) fn spinner(message: &'static str) -> ProgressBar {
 }
 
 fn styled(bar: ProgressBar, template: &str, message: &'static str) -> ProgressBar {
+    // A bar draws on the terminal by itself, and so would wait for one that is stopped.
+    if STDERR.is_detached() {
+        if io::stderr().is_terminal() {
+            note(&format!("{message}..."));
+        }
+        return ProgressBar::hidden();
+    }
     let style = ProgressStyle::with_template(template).expect("the templates are constants");
     let bar = bar.with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);
     bar.enable_steady_tick(Duration::from_millis(100));

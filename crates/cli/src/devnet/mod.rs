@@ -19,7 +19,8 @@ use tidewater_node::{Config, Confirmation};
 
 use self::children::{Children, obituary};
 use self::folder::Folder;
-use crate::output::{Output, note, program, progress, quote};
+use crate::console;
+use crate::output::{Output, note, program, quote, spinner};
 use crate::signals::interruption;
 
 /// How long the validators have to become healthy.
@@ -53,6 +54,7 @@ pub(crate) struct Devnet {
 
 impl Devnet {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
+        console::detach()?;
         // Listening first means that a signal cannot leave the folder half made.
         let interrupted = interruption()?;
         let folder = Folder::lock(self.dir, self.api_port)?;
@@ -124,11 +126,10 @@ fn confirm_disks(folder: &Folder, count: u16) -> Result<()> {
 }
 
 async fn wait_until_healthy(nodes: &[Endpoint]) {
-    let bar = progress("Starting", nodes.len() as u64);
+    let _spinner = spinner("Starting");
     for node in nodes {
         while !node.status().await.is_ok_and(|status| status.healthy && status.height > 0) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        bar.inc(1);
     }
 }
