@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Makes sure of a C compiler and a recent enough Rust, and installs only what is missing.
-# Sourced by ./run and ./test, from the root of the project.
+# Sourced by ./run, ./test and promises/run, from the root of the project.
 
 have() { command -v "$1" >/dev/null; }
 
@@ -111,6 +111,22 @@ need_test_tools() {
     if have dpkg; then have fakeroot && have dpkg-shlibdeps || apt_install fakeroot dpkg-dev; fi
     have curl || apt_install curl
     have strace || apt_install strace
+}
+
+# What promises/run needs.
+need_promise_tools() {
+    test_tools=$PWD/target/test-tools
+    export PATH="$test_tools/bin:$PATH:/usr/sbin:/sbin"
+    need_node
+    python3 -c 'import cryptography' 2>/dev/null || pip_install cryptography
+    need_unpacked nft nftables
+    need_unpacked haproxy haproxy
+    have tc && have ip || apt_install iproute2
+    have zstd || apt_install zstd
+    have ps || apt_install procps
+    have openssl || apt_install openssl
+    hash -r
+    unshare --map-root-user --net --mount true || fail "each run needs namespaces of its own; allow user namespaces, or run this as root"
 }
 
 rust_version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
