@@ -197,4 +197,6 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 
 They are numbered by their harm, worst first. Those that are still open are among [the known issues](../README.md#known-issues).
 
+- [4. Reads that failed for a moment destroyed a sound log](bug-04-failed-reads.md): a failed read is not zeros, and destroys nothing
+- [10. Losing `heights` cost every checkpoint](bug-10-lost-heights.md): lost rows are made again from the log
 - [18. A broken log killed or hung a node](bug-18-broken-log.md): a thread for each stream, behind a queue that drops lines

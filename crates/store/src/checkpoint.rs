@@ -1,5 +1,6 @@
 //! Checkpoints: the balances at one height, and all else that a restart needs from the log before it.
 
+use std::fs::File;
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,9 +9,10 @@ use tidewater_ledger::{RecentNumbers, Snapshot, SpentBlock};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{Context, Result};
-use crate::files::{self, PacedFile, list, remove};
+use crate::files::{PacedFile, list, remove};
 use crate::folder::{CHECKPOINTS, Folder};
 use crate::live::Live;
+use crate::reads::{AllRead, Reads};
 use crate::seal::{encode, unseal};
 use crate::segments::Position;
 use crate::task::Closing;
@@ -32,11 +34,12 @@ pub(crate) struct Checkpoint {
 pub(crate) struct Checkpoints {
     dir: PathBuf,
     salt: u64,
+    reads: Reads,
 }
 
 impl Checkpoints {
     pub(crate) fn of(folder: &Folder) -> Self {
-        Self { dir: folder.dir.join(CHECKPOINTS), salt: folder.label.salt }
+        Self { dir: folder.dir.join(CHECKPOINTS), salt: folder.label.salt, reads: folder.reads.clone() }
     }
 
     fn path(&self, height: Height) -> PathBuf {
@@ -48,13 +51,19 @@ impl Checkpoints {
         Ok(heights.into_iter().rev().collect())
     }
 
-    /// The checkpoint, or `None` if it is damaged.
+    /// The checkpoint, or `None` if it is damaged or cannot be read.
     pub(crate) fn read(&self, height: Height) -> Result<Option<Checkpoint>> {
         let path = self.path(height);
-        Ok(unseal(self.salt ^ height, &files::read(&path).context("read", &path)?))
+        let whole = File::open(&path).and_then(|it| self.reads.read(&it, 0, it.metadata()?.len() as usize));
+        Ok(whole.context("read", &path)?.if_read().and_then(|bytes| unseal(self.salt ^ height, &bytes)))
     }
 
-    pub(crate) fn remove(&self, height: Height) -> Result<()> {
+    /// Removes one from which no start can succeed.
+    pub(crate) fn discard(&self, height: Height, _: AllRead) -> Result<()> {
+        self.remove(height)
+    }
+
+    fn remove(&self, height: Height) -> Result<()> {
         remove(&self.path(height))
     }
 

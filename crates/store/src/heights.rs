@@ -1,9 +1,10 @@
 //! The height index: a row of 192 bytes for each final block.
 //!
-//! It is synced only for a checkpoint. Rows above the checkpoint are written again from the log at each start.
+//! It is synced only for a checkpoint. Rows above the checkpoint are written again from the log at each start, and others
+//! when they are found to be lost.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -11,8 +12,9 @@ use tidewater_chain::{BlockId, Header, Height};
 
 use crate::entry::Entry;
 use crate::error::{Context, Result};
-use crate::files::{open_or_create, read_up_to, release_start, write_at};
-use crate::folder::Label;
+use crate::files::{open_or_create, release_start, write_over};
+use crate::folder::{Folder, Label};
+use crate::reads::Reads;
 use crate::seal::{seal, unseal};
 use crate::segments::Position;
 
@@ -31,21 +33,22 @@ pub(crate) struct Heights {
     file: File,
     path: PathBuf,
     label: Label,
+    reads: Reads,
     writing: Mutex<()>,
 }
 
 impl Heights {
-    pub(crate) fn open(dir: &Path, label: Label) -> Result<Self> {
-        let path = dir.join("heights");
-        Ok(Self { file: open_or_create(&path)?, path, label, writing: Mutex::new(()) })
+    pub(crate) fn open(folder: &Folder) -> Result<Self> {
+        let (path, label, reads) = (folder.dir.join("heights"), folder.label, folder.reads.clone());
+        Ok(Self { file: open_or_create(&path)?, path, label, reads, writing: Mutex::new(()) })
     }
 
-    /// The row, or `None` if it is damaged.
+    /// The row, or `None` if it is damaged or cannot be read.
     pub(crate) fn row(&self, height: Height) -> Result<Option<Row>> {
         let read = || {
-            let bytes =
-                read_up_to(&self.file, height * ROW_BYTES as u64, ROW_BYTES).context("read", &self.path)?;
-            Ok(unseal(self.label.salt ^ height, &bytes))
+            let row = self.reads.read(&self.file, height * ROW_BYTES as u64, ROW_BYTES);
+            let bytes = row.context("read", &self.path)?.if_read();
+            Ok(bytes.and_then(|bytes| unseal(self.label.salt ^ height, &bytes)))
         };
         // A read can meet a write half way. Only the second try locks, so slow readers do not hold up the log.
         read()?.map_or_else(
@@ -120,7 +123,7 @@ impl Heights {
         let height = row.header.height;
         let bytes = seal(self.label.salt ^ height, row, ROW_BYTES);
         let _writing = self.writing.lock();
-        write_at(&self.file, height * ROW_BYTES as u64, &bytes).context("write", &self.path)
+        write_over(&self.file, height * ROW_BYTES as u64, &bytes).context("write", &self.path)
     }
 
     pub(crate) fn sync(&self) -> Result<()> {

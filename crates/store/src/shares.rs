@@ -7,14 +7,15 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 
 use crate::error::{Context, Result};
-use crate::files::{PacedFile, read_up_to, sync_path};
+use crate::files::{PacedFile, if_present, sync_path};
 use crate::folder::{Folder, SHARES};
+use crate::reads::read_once;
 use crate::task::Closing;
 
 /// A year has over a million volumes.
 const FILES_PER_FOLDER: u64 = 4096;
 
-/// Reads and writes the files. A file that cannot be read is taken to be empty.
+/// Reads and writes the files.
 pub struct Shares {
     dir: PathBuf,
     drafts: BTreeMap<u64, PacedFile>,
@@ -33,14 +34,16 @@ impl Shares {
         self.folder(volume).join(format!("{volume:09}"))
     }
 
-    /// The size of a volume's file, or 0.
-    pub fn size(&self, volume: u64) -> u64 {
-        self.path(volume).metadata().map_or(0, |it| it.len())
+    /// The size of a volume's file, or 0 if there is none.
+    pub fn size(&self, volume: u64) -> Result<u64> {
+        let path = self.path(volume);
+        Ok(if_present(path.metadata()).context("read", &path)?.map_or(0, |it| it.len()))
     }
 
     /// So many bytes of a volume's file, or fewer if it ends first.
-    pub fn read(&self, volume: u64, offset: u64, length: usize) -> Vec<u8> {
-        File::open(self.path(volume)).and_then(|file| read_up_to(&file, offset, length)).unwrap_or_default()
+    pub fn read(&self, volume: u64, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let path = self.path(volume);
+        File::open(&path).and_then(|file| read_once(&file, offset, length)?.or_fail()).context("read", &path)
     }
 
     /// Adds to the draft of a volume's file. The caller sets the pace.

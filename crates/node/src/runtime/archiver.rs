@@ -197,11 +197,11 @@ impl archive::Disk for Disk<'_> {
     }
 
     fn size(&self, volume: Volume) -> u64 {
-        self.shares.size(volume)
+        self.found(self.shares.size(volume).map(Some)).unwrap_or(0)
     }
 
     fn read(&self, volume: Volume, offset: u64, length: usize) -> Vec<u8> {
-        self.shares.read(volume, offset, length)
+        self.found(self.shares.read(volume, offset, length).map(Some)).unwrap_or_default()
     }
 
     fn append(&mut self, volume: Volume, bytes: &[u8]) -> io::Result<()> {

@@ -120,7 +120,7 @@ impl IdIndex {
             if name.span.first > covered && name.span.last <= tip {
                 runs.push(Arc::new(Run::open(&dir, reader.frames.salt, name)?));
                 covered = name.span.last;
-            } else {
+            } else if reader.frames.segments.reads.all_read().is_some() {
                 remove(&name.path(&dir))?;
             }
         }

@@ -10,7 +10,8 @@ use tidewater_chain::Height;
 
 use super::Key;
 use crate::error::{Context, Error, Result};
-use crate::files::{PacedFile, read_up_to, remove};
+use crate::files::{PacedFile, remove};
+use crate::reads::read_once;
 use crate::seal::{checksum, encode, seal, unseal};
 use crate::task::Closing;
 
@@ -59,7 +60,7 @@ fn page_seed(salt: u64, span: Span, page: u64) -> u64 {
     checksum(salt, &encode(&(span, page)))
 }
 
-/// Reading a page that is damaged gives [`Error::Reindexing`].
+/// Reading a page that is damaged, or cannot be read, gives [`Error::Reindexing`].
 pub(crate) struct Run {
     pub(crate) name: Name,
     file: File,
@@ -78,8 +79,8 @@ impl Run {
     }
 
     pub(crate) fn page(&self, page: u64) -> Result<Page> {
-        let bytes =
-            read_up_to(&self.file, page * PAGE_BYTES as u64, PAGE_BYTES).context("read", &self.path)?;
+        let reading = read_once(&self.file, page * PAGE_BYTES as u64, PAGE_BYTES);
+        let bytes = reading.context("read", &self.path)?.if_read().ok_or(Error::Reindexing)?;
         unseal(page_seed(self.salt, self.name.span, page), &bytes).ok_or(Error::Reindexing)
     }
 

@@ -73,8 +73,8 @@ fn an_old_block_or_row_that_is_damaged_is_named_and_can_be_replaced() {
     let world = World::new(300, 2);
     world.checkpoint_at(300);
     flip(&world.segment(), world.place_of(5) + 70);
-    flip(&world.path("heights"), 9 * 192 + 3);
-    flip(&world.path("heights"), 10 * 192 + 3);
+    world.damage_row(9);
+    world.damage_row(10);
     let mut store = world.open();
     assert_eq!((store.archive.height(), store.recovered.fence), (300, Some(0)));
     for (asked, named) in [(5, 5), (9, 10), (9, 9)] {
@@ -89,6 +89,25 @@ fn an_old_block_or_row_that_is_damaged_is_named_and_can_be_replaced() {
     world.check(&store, 300);
     assert_eq!(store.archive.finality(5).unwrap(), Some(world.finality(5)));
     assert_eq!(store.archive.proof(9).unwrap().unwrap().finality, world.finality(11));
+}
+
+#[test]
+fn a_page_of_rows_that_is_lost_while_it_runs_is_made_again_with_its_later_certificates() {
+    let world = World::new(60, 1);
+    let mut store = world.open();
+    world.advance(&mut store, 41);
+    append(&mut store, &[Record::Final { block: world.block(42).clone(), finality: None }]);
+    store.ledger.finalize(world.block(42)).unwrap();
+    world.advance(&mut store, 50);
+    append(&mut store, &[Record::Upgrade { height: 42, finality: world.finality(42) }]);
+    world.advance(&mut store, 60);
+    let mut rows = fs::read(world.path("heights")).unwrap();
+    rows[4096..8192].fill(0);
+    fs::write(world.path("heights"), rows).unwrap();
+    for height in [25, 21, 42] {
+        assert_eq!(store.archive.finality(height).unwrap(), Some(world.finality(height)));
+    }
+    world.check(&store, 60);
 }
 
 #[test]

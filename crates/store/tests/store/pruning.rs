@@ -72,6 +72,19 @@ fn the_oldest_checkpoint_still_has_its_blocks() {
 }
 
 #[test]
+fn the_height_index_is_made_again_from_a_log_that_has_been_pruned() {
+    let world = with_small_files(1200);
+    advance_dropping(&world, &mut world.open(), 1200, 600);
+    let checkpoints = world.files_in("checkpoints");
+    fs::remove_file(world.path("heights")).unwrap();
+    let store = world.open();
+    assert_eq!((store.archive.height(), store.recovered.fence), (1200, Some(0)));
+    assert_eq!(world.files_in("checkpoints"), checkpoints);
+    check_from(&world, &store, 600, 1200);
+    assert_eq!(store.archive.finality(700).unwrap(), Some(world.finality(700)));
+}
+
+#[test]
 fn a_block_that_was_written_long_before_its_turn_is_kept() {
     let world = with_small_files(1300);
     let mut store = world.open();

@@ -10,14 +10,16 @@ use tempfile::TempDir;
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::*;
 use tidewater_ledger::Ledger;
-use tidewater_store::{Archive, Error, Limits, Opened};
+use tidewater_store::{Archive, Error, Limits, Opened, Owner};
 
 /// Small enough that a test sees many runs and merges.
-const LIMITS: Limits = Limits { checkpoint_transfers: 2048, recent_ids: 1024, segment_bytes: 1 << 28 };
+const LIMITS: Limits =
+    Limits { checkpoint_transfers: 2048, recent_ids: 1024, segment_bytes: 1 << 28, patience: Duration::ZERO };
 
 pub(crate) struct World {
     pub(crate) test: TestChain,
     pub(crate) limits: Limits,
+    pub(crate) owner: Option<Owner>,
     root: TempDir,
     /// The block at height `h` is `blocks[h - 1]`, in slot `2 * h`.
     blocks: Vec<Arc<Block>>,
@@ -27,7 +29,7 @@ impl World {
     /// An initialised folder, and `height` blocks of `transfers` each that are not yet in it.
     pub(crate) fn new(height: Height, transfers: u64) -> Self {
         let (test, root) = (TestChain::new(&[1, 1]), tempfile::tempdir().unwrap());
-        let mut world = Self { test, limits: LIMITS, root, blocks: Vec::new() };
+        let mut world = Self { test, limits: LIMITS, owner: None, root, blocks: Vec::new() };
         let accounts =
             world.test.allocations.iter().flat_map(|allocation| borsh::to_vec(allocation).unwrap());
         fs::write(world.accounts(), accounts.collect::<Vec<_>>()).unwrap();
@@ -80,7 +82,8 @@ impl World {
     }
 
     pub(crate) fn try_open(&self) -> Result<Opened, Error> {
-        tidewater_store::open_with(self.path(""), self.test.chain.clone(), &self.accounts(), 1, self.limits)
+        let (owner, chain) = (self.owner.as_ref(), self.test.chain.clone());
+        tidewater_store::open_as(owner, self.path(""), chain, &self.accounts(), 1, self.limits)
     }
 
     pub(crate) fn open(&self) -> Opened {
@@ -144,6 +147,13 @@ impl World {
     pub(crate) fn place_of(&self, height: Height) -> usize {
         let wanted = self.block(height).body().transfers()[0].to_bytes();
         fs::read(self.segment()).unwrap().windows(wanted.len()).position(|bytes| bytes == wanted).unwrap()
+    }
+
+    /// Flips a bit in a block's row, and in the entry of the log from which that could be made again.
+    pub(crate) fn damage_row(&self, height: Height) {
+        let (header, log) = (borsh::to_vec(&self.header(height)).unwrap(), fs::read(self.segment()).unwrap());
+        flip(&self.segment(), log.windows(header.len()).rposition(|bytes| bytes == header).unwrap());
+        flip(&self.path("heights"), height as usize * 192 + 3);
     }
 
     /// Checks that the ledger is exactly what the blocks up to its tip make it.
@@ -227,6 +237,20 @@ pub(crate) struct Backup(Vec<(PathBuf, Vec<u8>)>);
 impl Backup {
     pub(crate) fn of(world: &World, names: &[&str]) -> Self {
         Self(names.iter().map(|name| (world.path(name), fs::read(world.path(name)).unwrap())).collect())
+    }
+
+    /// Of the anchor, and all in the folder but the index of ids and the shares.
+    pub(crate) fn of_all(world: &World) -> Self {
+        let files = ["", "log", "checkpoints"].into_iter().flat_map(|name| world.files_in(name));
+        let files = files.chain(world.owner.iter().map(|owner| owner.anchor.clone()));
+        Self(files.filter(|it| it.is_file()).map(|path| (path.clone(), fs::read(path).unwrap())).collect())
+    }
+
+    /// Also removes all else from the folder.
+    pub(crate) fn restore_alone(&self, world: &World) {
+        fs::remove_dir_all(world.path("")).unwrap();
+        self.0.iter().try_for_each(|(path, _)| fs::create_dir_all(path.parent().unwrap())).unwrap();
+        self.restore();
     }
 
     pub(crate) fn restore(&self) {

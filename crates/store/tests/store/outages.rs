@@ -1,0 +1,181 @@
+//! A disk that is away for a moment fails reads as a bad sector does. Whatever a start then does, the next finds everything.
+
+use std::fs;
+use std::ops::Range;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tidewater_chain::{Record, Recovered};
+use tidewater_store::Owner;
+
+use crate::bad_sectors::{PAGE_BYTES, during_outage, heal, spoil};
+use crate::world::{Backup, World, append, flip};
+
+const TIP: u64 = 5;
+
+/// A folder as a power cut leaves it: `synced` is behind, and the tail is torn. The log does not reach back to the genesis.
+/// Also gives what a start on a sound disk finds.
+fn after_a_power_cut(anchor: Option<&TempDir>) -> (World, Backup, Recovered) {
+    let (mut world, other) = (World::new(TIP + 1, 3), World::new(1, 3));
+    world.limits.segment_bytes = PAGE_BYTES as u64;
+    world.owner = anchor.map(|dir| Owner { validator: 0, anchor: dir.path().join("anchor") });
+    append(&mut world.open(), &[Record::Trust]);
+    let mut source = other.open();
+    other.advance(&mut source, 1);
+    world.open().log.leap(source.ledger.snapshot(), None).unwrap();
+    world.checkpoint_at(2);
+    world.advance(&mut world.open(), 3);
+    let watermark = Backup::of(&world, &["synced"]);
+    let mut store = world.open();
+    world.advance(&mut store, TIP);
+    append(&mut store, &[Record::Vote(world.vote(TIP + 1))]);
+    store.log.sync().unwrap();
+    append(&mut store, &world.copy_of(TIP + 1)[..1]);
+    drop(store);
+    watermark.restore();
+    let last = fs::File::options().write(true).open(world.files_in("log").pop().unwrap()).unwrap();
+    last.set_len(last.metadata().unwrap().len() - 1).unwrap();
+
+    let backup = Backup::of_all(&world);
+    let expected = world.open().recovered;
+    assert_eq!(expected.is_anchored, anchor.is_some());
+    assert!(expected.fence.is_some() && expected.votes.contains(&world.vote(TIP + 1)));
+    (world, backup, expected)
+}
+
+/// A start that may fail, or do without. If it vouches, it has every vote. It writes something, as a validator would.
+fn start_unwell(world: &World, expected: &Recovered) {
+    let Ok(mut store) = world.try_open() else { return };
+    assert!(store.recovered.fence.is_none() || store.recovered.votes.ends_with(&expected.votes));
+    let _may_fail = store.log.append(&Record::Leading(expected.led)).and_then(|()| store.log.sync());
+}
+
+fn assert_nothing_is_lost(world: &World, expected: &Recovered, case: &str) {
+    assert_eq!(world.files_in("checkpoints").len(), 2, "{case}");
+    let store = world.open();
+    // A start that could not compare the log with its anchor has gone on without it. And no log has a row for a leap.
+    let (is_anchored, upgradable) = (expected.is_anchored, expected.upgradable.clone());
+    let recovered = Recovered { is_anchored, upgradable, ..store.recovered };
+    assert_eq!((store.archive.height(), &recovered), (TIP, expected), "{case}");
+    for height in 2..=TIP {
+        assert_eq!(store.archive.block(height).unwrap().as_ref(), Some(world.block(height)), "{case}");
+    }
+}
+
+fn memory() -> TempDir {
+    tempfile::tempdir_in("/dev/shm").unwrap()
+}
+
+fn at_each_call(anchor: Option<&TempDir>, failing: impl Fn(usize) -> Range<usize>) {
+    let (world, backup, expected) = after_a_power_cut(anchor);
+    for call in 0.. {
+        backup.restore_alone(&world);
+        if !during_outage(&world.path(""), failing(call), || start_unwell(&world, &expected)) {
+            return assert!(call > 100, "the store's calls pass the test by");
+        }
+        assert_nothing_is_lost(&world, &expected, &format!("call {call}"));
+    }
+}
+
+#[test]
+fn a_start_in_which_any_one_call_fails_loses_nothing() {
+    at_each_call(Some(&memory()), |call| call..call + 1);
+}
+
+#[test]
+fn a_start_in_which_all_calls_fail_from_any_on_loses_nothing() {
+    at_each_call(Some(&memory()), |call| call..usize::MAX);
+}
+
+#[test]
+fn nor_does_one_without_an_anchor() {
+    at_each_call(None, |call| call..usize::MAX);
+}
+
+/// Files open, for their names are in memory, but none of these can be read.
+#[test]
+fn a_start_that_cannot_read_some_of_the_files_loses_nothing() {
+    let anchor = memory();
+    let (world, backup, expected) = after_a_power_cut(Some(&anchor));
+    backup.restore_alone(&world);
+    let single = ["label", "synced", "heights"].map(|name| world.path(name)).to_vec();
+    let all = [single, world.files_in("log"), world.files_in("checkpoints")].concat();
+    for chosen in 1..1 << all.len() {
+        backup.restore_alone(&world);
+        let files = Vec::from_iter((0..all.len()).filter(|bit| chosen >> bit & 1 == 1).map(|bit| &all[bit]));
+        files.iter().for_each(|file| [0, PAGE_BYTES].into_iter().for_each(|page| spoil(file, page)));
+        (0..2).for_each(|_| start_unwell(&world, &expected));
+        heal(&world.path(""));
+        assert_nothing_is_lost(&world, &expected, &format!("{files:?}"));
+    }
+}
+
+#[test]
+fn a_start_waits_for_a_disk_that_soon_comes_back_and_keeps_its_anchor() {
+    let anchor = memory();
+    let (mut world, backup, expected) = after_a_power_cut(Some(&anchor));
+    world.limits.patience = Duration::from_secs(600);
+    let mut succeeded = 0;
+    for call in (0..200).step_by(3) {
+        backup.restore_alone(&world);
+        during_outage(&world.path(""), call..call + 2, || {
+            if let Ok(store) = world.try_open() {
+                assert_eq!(store.recovered, expected, "call {call}");
+                succeeded += 1;
+            }
+        });
+    }
+    assert!(succeeded > 10);
+}
+
+#[test]
+fn a_sector_that_is_bad_for_good_in_a_torn_tail_costs_only_the_fence() {
+    let (world, backup, _) = after_a_power_cut(None);
+    backup.restore_alone(&world);
+    spoil(&world.files_in("log").pop().unwrap(), 0);
+    let mut store = world.open();
+    assert_eq!(store.recovered.fence, None);
+    append(&mut store, &[Record::Fence(40)]);
+    world.advance(&mut store, TIP + 1);
+    drop(store);
+    let store = world.open();
+    assert_eq!((store.archive.height(), store.recovered.fence), (TIP + 1, Some(40)));
+}
+
+#[test]
+fn a_tail_that_was_left_unjudged_still_shows_damage_to_what_was_synced() {
+    let (world, backup, expected) = after_a_power_cut(None);
+    backup.restore_alone(&world);
+    let vote = borsh::to_vec(&world.vote(TIP + 1)).unwrap();
+    let find = |file| Some((fs::read(&file).unwrap().windows(vote.len()).position(|it| it == vote)?, file));
+    let (place, file) = world.files_in("log").into_iter().find_map(find).unwrap();
+    spoil(&file, place);
+    start_unwell(&world, &expected);
+    heal(&world.path(""));
+    flip(&file, place);
+    assert_eq!(world.open().recovered.fence, None);
+}
+
+/// Going on would mean writing over what may be sound, and nothing else could take its place.
+mod known_issues {
+    use super::*;
+
+    fn starts_with_bad(name: &str) {
+        let (world, backup, _) = after_a_power_cut(None);
+        backup.restore_alone(&world);
+        [0, PAGE_BYTES].into_iter().for_each(|page| spoil(&world.path(name), page));
+        world.try_open().expect("it needs the operator");
+    }
+
+    #[test]
+    #[should_panic(expected = "it needs the operator")]
+    fn a_label_of_which_neither_copy_can_ever_be_read_needs_no_operator() {
+        starts_with_bad("label");
+    }
+
+    #[test]
+    #[should_panic(expected = "it needs the operator")]
+    fn nor_does_a_watermark_beside_a_torn_tail() {
+        starts_with_bad("synced");
+    }
+}

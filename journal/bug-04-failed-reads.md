@@ -1,0 +1,23 @@
+# 4. Reads that failed for a moment destroyed a sound log
+
+**How it showed.** Four validators started after a power cut while their reads failed for 3 s, and then again on disks that were well. All were healthy, and a transfer that
+had a receipt was unknown: the chain had forked. With other files failing, they had lost their whole logs, or their checkpoints.
+
+**Cause.** The store gave zeros for a page that it could not read, so that a bad sector would be damage like any other. A start then took the zeros for a torn tail and cut it off,
+for a lost label and replaced it, or for a damaged checkpoint and removed it. A write into such a page also put zeros in the rest of it.
+
+**The fix.** A read gives bytes or a failure, never zeros ([`reads.rs`](../crates/store/src/reads.rs)). To cut the log or discard a checkpoint takes a value, `AllRead`, that
+exists only while no read has failed. A start first waits for the disk. If that is not enough, it does without the pages, leaves the tail for a later start to judge, and lets the log go on beyond it.
+So a sector that is bad for good still heals. [storage.md](../docs/storage.md#reads-that-fail) has each case.
+
+**Tests.** The store's tests `outages` fail each call of a start in turn, alone and with all that follow, with an anchor and without, and every set of files. The next start must have every vote,
+block and checkpoint, and the fence. The planted bug is `unread-is-torn`.
+
+**What it cost.**
+
+- A start that meets a bad sector takes up to 10 s longer. If it cannot judge the tail, the log skips 4 MiB, with a new kind of frame.
+- A bad sector in the page that is being written stops the validator until it is restarted. It used to be written over.
+- If the log's end cannot be read for over 10 s, the log is no longer anchored. Where that stops the chain, the operators must confirm, as after a reboot.
+- Two kinds of sector that is bad for good now need the operator: under both copies of the label, and under `synced` beside a torn tail. Their tests are expected to fail.
+- Indexes that the log can make again, which are `heights` and the runs of ids, are still replaced when they cannot be read.
+- A validator that can read none of its checkpoints, and is then given a snapshot by its peers, gives up its own old blocks as after any loss of them.
