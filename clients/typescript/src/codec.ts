@@ -87,11 +87,17 @@ export function bytes(mostBytes: number): Codec<string> {
   return { read: (json) => readHex(json, 0, mostBytes), bytes: (value) => counted(hexToBytes(value)) };
 }
 
-export function list<T>(item: Codec<T>): Codec<T[]> {
+/** A list whose items are left for later, for a stranger's may be too many to read in one go. */
+export function items(json: unknown): unknown[] {
+  ensure(Array.isArray(json), "Malformed", "expected an array");
+  return json;
+}
+
+export function list<T>(item: Codec<T>, most = Infinity): Codec<T[]> {
   return {
     read(json) {
-      ensure(Array.isArray(json), "Malformed", "expected an array");
-      return json.map((each) => item.read(each));
+      ensure(items(json).length <= most, "Malformed", `expected at most ${most} items`);
+      return items(json).map((each) => item.read(each));
     },
     bytes: (items) => join([u32.bytes(items.length), ...items.map((each) => item.bytes(each))]),
   };
@@ -114,7 +120,7 @@ export function option<T>(item: Codec<T>): Codec<T | null> {
   };
 }
 
-function readObject(json: unknown): Record<string, unknown> {
+export function readObject(json: unknown): Record<string, unknown> {
   ensure(typeof json === "object" && json !== null && !Array.isArray(json), "Malformed", "expected an object");
   return json as Record<string, unknown>;
 }

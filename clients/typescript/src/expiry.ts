@@ -5,8 +5,9 @@ import { ensure, Invalid } from "./errors.js";
 import { REFUSALS, type Validators } from "./failover.js";
 import { Excerpt, Hash, type BlockId, type Header, type Payment, type Receipt } from "./formats.js";
 import type { Api } from "./http.js";
-import { checkExcerpt, fingerprint, tree } from "./merkle.js";
-import { verifyBlock, verifyProof } from "./verify.js";
+import { checkExcerpt, fingerprint, growTree } from "./merkle.js";
+import { inTurns } from "./steps.js";
+import { checkBlock, checkProof } from "./verify.js";
 
 /** Whether `block`, which you know to be final, lists the fingerprint of `id`. If not, it does not hold that transfer. */
 export function verifyExcerpt(
@@ -60,7 +61,7 @@ export async function audit(
 
 async function awaitHeader(chain: Chain, api: Api, height: number): Promise<Header> {
   for await (const { proof } of api.stream(`/v1/blocks?from=${height}&transfers=false`)) {
-    const { header } = verifyProof(chain, proof);
+    const { header } = await inTurns(checkProof(chain, proof), api.signal);
     ensure(header.height === height, "WrongBlock", `this block is not at height ${height}`);
     return header;
   }
@@ -68,12 +69,13 @@ async function awaitHeader(chain: Chain, api: Api, height: number): Promise<Head
 }
 
 async function receiptIn(chain: Chain, api: Api, height: number, payment: Payment): Promise<Receipt | undefined> {
-  const { proof, transfers } = verifyBlock(chain, height, await api.request(`/v1/blocks/${height}`));
+  const answer = await api.request(`/v1/blocks/${height}`);
+  const { proof, transfers } = await inTurns(checkBlock(chain, height, answer), api.signal);
   const id = chain.transferId(payment);
   const index = transfers.findIndex(
     (it) => it.payment.sender === payment.sender && chain.transferId(it.payment) === id,
   );
-  return index < 0
-    ? undefined
-    : { transfer: transfers[index]!, index, path: tree(transfers, index).path, block: proof };
+  if (index < 0) return undefined;
+  const { path } = await inTurns(growTree(transfers, index), api.signal);
+  return { transfer: transfers[index]!, index, path, block: proof };
 }

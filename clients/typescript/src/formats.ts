@@ -10,6 +10,10 @@ export type Hash = Value<typeof Hash>;
 
 export { Address };
 
+/** No Merkle path and no page has more items. A longer one is refused unread. */
+const SHORT = 64;
+const Path = list(Hash, SHORT);
+
 const entryFields = { name: string, address: string, vote_key: fixed(96), slice_key: fixed(32), link_key: fixed(32) };
 
 /** What a proof of possession signs. */
@@ -95,13 +99,13 @@ export type Finality = Value<typeof Finality>;
 export const FinalityProof = struct({ header: Header, descendants: list(Header), finality: Finality });
 export type FinalityProof = Value<typeof FinalityProof>;
 
-export const Receipt = struct({ transfer: Transfer, index: u32, path: list(Hash), block: FinalityProof });
+export const Receipt = struct({ transfer: Transfer, index: u32, path: Path, block: FinalityProof });
 export type Receipt = Value<typeof Receipt>;
 
 export const Block = struct({ proof: FinalityProof, transfers: list(Transfer) });
 export type Block = Value<typeof Block>;
 
-export const Excerpt = struct({ header: Header, page: list(fixed(16)), index: u32, path: list(Hash) });
+export const Excerpt = struct({ header: Header, page: list(fixed(16), SHORT), index: u32, path: Path });
 export type Excerpt = Value<typeof Excerpt>;
 
 export const Manifest = struct({ header: Header, pages: u32, root: Hash });
@@ -111,12 +115,12 @@ export const SnapshotCertificate = struct({ manifest: Manifest, attested: Aggreg
 export type SnapshotCertificate = Value<typeof SnapshotCertificate>;
 
 export const AccountPage = struct({
-  accounts: list(struct({ address: Address, number: u32, balance: money })),
+  accounts: list(struct({ address: Address, number: u32, balance: money }), SHORT),
   next: option(Address),
 });
 export type AccountPage = Value<typeof AccountPage>;
 
-export const BalanceProof = struct({ page: AccountPage, index: u32, path: list(Hash), snapshot: SnapshotCertificate });
+export const BalanceProof = struct({ page: AccountPage, index: u32, path: Path, snapshot: SnapshotCertificate });
 export type BalanceProof = Value<typeof BalanceProof>;
 
 export const SliceHeader = struct({

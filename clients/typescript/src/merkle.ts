@@ -2,15 +2,8 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { join } from "./codec.js";
 import { hash } from "./crypto.js";
 import { ensure } from "./errors.js";
-import {
-  AccountPage,
-  Transfer,
-  type BalanceProof,
-  type Block,
-  type Excerpt,
-  type Hash,
-  type Receipt,
-} from "./formats.js";
+import { AccountPage, Transfer, type BalanceProof, type Excerpt, type Hash, type Receipt } from "./formats.js";
+import type { Steps } from "./steps.js";
 
 const ZERO = "00".repeat(32);
 /** A page of a register begins every so many fingerprints. */
@@ -20,13 +13,15 @@ export const leaf = (transfer: Transfer): Hash => hash(join([Uint8Array.of(0), T
 const node = (left: Hash, right: Hash): Hash => hash(hexToBytes(`01${left}${right}`));
 
 /** The root of `transfers`, and the path of the one at `index`. */
-export function tree(transfers: Transfer[], index = 0): { root: Hash; path: Hash[] } {
+export function* growTree(transfers: Transfer[], index = 0): Steps<{ root: Hash; path: Hash[] }> {
   const path: Hash[] = [];
-  let level = transfers.map(leaf);
+  let level: Hash[] = [];
+  for (const transfer of transfers) yield void level.push(leaf(transfer));
   for (; level.length > 1; index >>= 1) {
     const below = level.length % 2 ? [...level, ZERO] : level;
     path.push(below[index ^ 1]!);
-    level = Array.from({ length: below.length / 2 }, (_, place) => node(below[2 * place]!, below[2 * place + 1]!));
+    level = [];
+    for (let place = 0; place < below.length; place += 2) yield void level.push(node(below[place]!, below[place + 1]!));
   }
   return { root: level[0] ?? ZERO, path };
 }
@@ -60,9 +55,4 @@ export function checkExcerpt({ header, page, index, path }: Excerpt, sought: str
   ensure(root === header.register, "WrongPage", "the path does not lead to the block's register");
   const covers = (index === 0 || page[0]! <= sought) && (index === pages - 1 || sought <= page.at(-1)!);
   ensure(covers, "WrongPage", "this page would not list the transfer");
-}
-
-export function checkContents({ proof: { header }, transfers }: Block): void {
-  const match = transfers.length === header.transfers && tree(transfers).root === header.root;
-  ensure(match, "WrongBlock", "these are not the header's transfers");
 }

@@ -1,12 +1,13 @@
 // An account's transfers, as a follower lists them.
 
 import type { Chain } from "./chain.js";
-import { bool, list, string, struct } from "./codec.js";
+import { bool, items, readObject, string, struct } from "./codec.js";
 import { ensure } from "./errors.js";
-import { Address, Receipt } from "./formats.js";
-import { verifyReceipt } from "./verify.js";
+import { Address, type Receipt } from "./formats.js";
+import { atOnce, type Steps } from "./steps.js";
+import { checkReceipt } from "./verify.js";
 
-const Page = struct({ transfers: list(Receipt), next: string, more: bool });
+const PageEnd = struct({ next: string, more: bool });
 
 export interface Statement {
   /** Transfers to and from the account, in the chain's order. Each one's time is in its block's header. */
@@ -24,17 +25,26 @@ export function order(position: string): bigint {
   return (BigInt(height) << 32n) + BigInt(index);
 }
 
-/** Checks that no transfer is false, another account's, or outside `from` to `next`. It cannot see one left out. */
-export function verifyStatement(chain: Chain, address: string, from: string, json: unknown): Statement {
-  const [account, page] = [Address.read(address), Page.read(json)];
+/** How many blocks a page that was asked for at `from` has left behind. */
+export const blocksPassed = (from: string, { next }: Statement): bigint => (order(next) >> 32n) - (order(from) >> 32n);
+
+export function* checkStatement(chain: Chain, address: string, from: string, json: unknown): Steps<Statement> {
+  const [account, end, transfers] = [Address.read(address), PageEnd.read(json), [] as Receipt[]];
   let least = order(from);
-  for (const receipt of page.transfers) {
-    const { sender, receiver } = verifyReceipt(chain, receipt).transfer.payment;
+  for (const unread of items(readObject(json).transfers)) {
+    const receipt = yield* checkReceipt(chain, unread);
+    const { sender, receiver } = receipt.transfer.payment;
     ensure(sender === account || receiver === account, "WrongTransfer", "a transfer is another account's");
     const place = order(`${receipt.block.header.height}.${receipt.index}`);
     ensure(place >= least, "WrongTransfer", "a transfer is repeated, or out of order");
     least = place + 1n;
+    transfers.push(receipt);
+    yield;
   }
-  ensure(order(page.next) >= least, "Malformed", "the next page would repeat this one");
-  return page;
+  ensure(order(end.next) >= least, "Malformed", "the next page would repeat this one");
+  return { transfers, ...end };
 }
+
+/** Checks that no transfer is false, another account's, or outside `from` to `next`. It cannot see one left out. */
+export const verifyStatement = (chain: Chain, address: string, from: string, json: unknown): Statement =>
+  atOnce(checkStatement(chain, address, from, json));

@@ -2,11 +2,13 @@
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { sameBlock, type Chain } from "./chain.js";
+import { items, readObject } from "./codec.js";
 import { blsVerify, hash, VOTE_TAG } from "./crypto.js";
 import { ensure } from "./errors.js";
-import { Address, BalanceProof, Block, Certificate, FinalityProof, Hash, Manifest, Receipt, Vote } from "./formats.js";
-import type { Aggregate, BlockId, Claim, Finality } from "./formats.js";
-import { checkContents, checkInclusion, checkPage } from "./merkle.js";
+import { Address, BalanceProof, Certificate, FinalityProof, Hash, Header, Manifest, Receipt } from "./formats.js";
+import { Transfer, Vote, type Aggregate, type Block, type BlockId, type Claim, type Finality } from "./formats.js";
+import { checkInclusion, checkPage, growTree } from "./merkle.js";
+import { atOnce, type Steps } from "./steps.js";
 
 function requirements(claim: Claim): { percent: bigint; vote: Vote; fallback?: Vote } {
   if ("fast_final" in claim) return { percent: 80n, vote: { notar: claim.fast_final } };
@@ -61,49 +63,74 @@ function claimedFinal(finality: Finality): { block: BlockId; certificates: Certi
   return { block: first.notar, certificates: [notarization, finalization] };
 }
 
-/** Proves that the block `header` is final. */
-export function verifyProof(chain: Chain, json: unknown): FinalityProof {
-  const proof = FinalityProof.read(json);
+/** Reads all of a proof but its descendants. */
+const outline = (json: unknown) => FinalityProof.read({ ...readObject(json), descendants: [] });
+
+/** From the certificates backwards, so that nothing is read or hashed beyond the first thing that is false. */
+export function* checkProof(chain: Chain, json: unknown): Steps<FinalityProof> {
+  const [proof, unread] = [outline(json), items(readObject(json).descendants)];
   const { block, certificates } = claimedFinal(proof.finality);
-  let reached = chain.blockId(proof.header);
-  for (const header of proof.descendants) {
-    ensure(sameBlock(header.parent, reached), "BrokenChain", "a descendant has another parent");
-    reached = chain.blockId(header);
-  }
-  ensure(sameBlock(reached, block), "BrokenChain", "the certificates are for another block");
+  const headerAt = (place: number, id: BlockId) => {
+    const header = place < 0 ? proof.header : Header.read(unread[place]);
+    ensure(sameBlock(chain.blockId(header), id), "BrokenChain", "the headers do not lead to the certified block");
+    return header;
+  };
+  let header = headerAt(unread.length - 1, block);
   for (const certificate of certificates) verifyCertificate(chain, certificate);
+  for (let place = unread.length - 1; place >= 0; place--) {
+    proof.descendants.push(header);
+    header = headerAt(place - 1, header.parent);
+    yield;
+  }
+  proof.descendants.reverse();
   return proof;
 }
 
-/** Proves that a transfer is final. Without `awaitedId`, it is up to you to see that it is the right one. */
-export function verifyReceipt(chain: Chain, json: unknown, awaitedId?: string): Receipt {
-  const receipt = Receipt.read(json);
+/** Proves that the block `header` is final. */
+export const verifyProof = (chain: Chain, json: unknown): FinalityProof => atOnce(checkProof(chain, json));
+
+export function* checkReceipt(chain: Chain, json: unknown, awaitedId?: string): Steps<Receipt> {
+  const fields = readObject(json);
+  const receipt = Receipt.read({ ...fields, block: outline(fields.block) });
   const id = chain.transferId(receipt.transfer.payment);
   ensure(id === Hash.read(awaitedId ?? id), "WrongTransfer", `this receipt is for transfer ${id}`);
   checkInclusion(receipt);
-  verifyProof(chain, receipt.block);
-  return receipt;
+  return { ...receipt, block: yield* checkProof(chain, fields.block) };
+}
+
+/** Proves that a transfer is final. Without `awaitedId`, it is up to you to see that it is the right one. */
+export const verifyReceipt = (chain: Chain, json: unknown, awaitedId?: string): Receipt =>
+  atOnce(checkReceipt(chain, json, awaitedId));
+
+export function* checkBlock(chain: Chain, height: number, json: unknown): Steps<Block> {
+  const fields = readObject(json);
+  ensure(outline(fields.proof).header.height === height, "WrongBlock", `this block is not at height ${height}`);
+  const [proof, unread] = [yield* checkProof(chain, fields.proof), items(fields.transfers)];
+  const rule = (holds: boolean) => ensure(holds, "WrongBlock", "these are not the header's transfers");
+  rule(unread.length === proof.header.transfers);
+  const transfers: Transfer[] = [];
+  for (const transfer of unread) yield void transfers.push(Transfer.read(transfer));
+  rule((yield* growTree(transfers)).root === proof.header.root);
+  return { proof, transfers };
 }
 
 /** Proves that these are all the transfers of the final block at `height`. */
-export function verifyBlock(chain: Chain, height: number, json: unknown): Block {
-  const block = Block.read(json);
-  ensure(block.proof.header.height === height, "WrongBlock", `this block is not at height ${height}`);
-  checkContents(block);
-  verifyProof(chain, block.proof);
-  return block;
-}
+export const verifyBlock = (chain: Chain, height: number, json: unknown): Block =>
+  atOnce(checkBlock(chain, height, json));
 
 export type SlotOutcome = { status: "final" | "skipped"; proof: FinalityProof };
 
-/** Works out a slot's irrevocable outcome from a proof. */
-export function verifySlot(chain: Chain, slot: number, json: unknown): SlotOutcome {
-  const proof = verifyProof(chain, json);
+export function* checkSlot(chain: Chain, slot: number, json: unknown): Steps<SlotOutcome> {
+  const proof = yield* checkProof(chain, json);
   const { header } = proof;
   if (slot === header.slot) return { status: "final", proof };
   ensure(header.parent.slot < slot && slot < header.slot, "WrongSlot", `this proof does not decide slot ${slot}`);
   return { status: "skipped", proof };
 }
+
+/** Works out a slot's irrevocable outcome from a proof. */
+export const verifySlot = (chain: Chain, slot: number, json: unknown): SlotOutcome =>
+  atOnce(checkSlot(chain, slot, json));
 
 export type ProvenBalance = { balance: bigint; height: number; proof: BalanceProof };
 

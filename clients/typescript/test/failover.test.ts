@@ -138,6 +138,16 @@ test("a statement never moves past what its follower can prove", async (context)
   }
 });
 
+test("pages that promise more, and get nowhere or crawl, are no answer", async (context) => {
+  for (const step of [0, 1]) {
+    const idler: Script = async (path) => {
+      const [, index] = /from=1\.(\d+)/.exec(path) ?? [];
+      return index ? [200, { transfers: [], next: `1.${Number(index) + step}`, more: true }] : honest(path);
+    };
+    assert.deepEqual(await (await client(context, [idler, follower])).statement(shop, "1.0"), deposit);
+  }
+});
+
 test("a stream of pages that get nowhere is left for another follower's", async (context) => {
   const stuck = await serve(context, async (request, response) => {
     response.writeHead(200, { "content-type": "application/json" });

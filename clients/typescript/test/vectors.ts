@@ -10,7 +10,8 @@ import { blsVerify, edVerify, hash, VOTE_TAG } from "../src/crypto.js";
 import { Finality, Genesis, Header, Payment, SliceHeader, Transfer, UnprovenEntry, Vote } from "../src/formats.js";
 import { Account, Chain, verifyCertificate, verifyEvidence, verifyReceipt, verifySlot } from "../src/index.js";
 import { addressOf, keyOf, verifyBalance, verifyExcerpt, type BlockId } from "../src/index.js";
-import { leaf, tree } from "../src/merkle.js";
+import { growTree, leaf } from "../src/merkle.js";
+import { atOnce } from "../src/steps.js";
 import { equal, fails, type Suite } from "./expect.js";
 
 async function cases(list: any[], verify: (input: any) => unknown): Promise<void> {
@@ -87,9 +88,12 @@ export function vectorSuite(vectors: any): Suite {
     },
     blocks() {
       for (const { header, bytes, id, transfers, paths } of vectors.blocks) {
-        equal([hex(Header.bytes(header)), chain.blockId(header), tree(transfers).root], [bytes, id, header.root]);
         equal(
-          transfers.map((_: unknown, index: number) => tree(transfers, index).path),
+          [hex(Header.bytes(header)), chain.blockId(header), atOnce(growTree(transfers)).root],
+          [bytes, id, header.root],
+        );
+        equal(
+          transfers.map((_: unknown, index: number) => atOnce(growTree(transfers, index)).path),
           paths,
         );
       }

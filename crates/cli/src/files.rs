@@ -1,7 +1,7 @@
 //! Reading and writing files, with errors that name them.
 
 use std::fs::{self, File};
-use std::io::{BufReader, Write};
+use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -46,8 +46,16 @@ pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<()> {
         let mut file = File::create_new(path)?;
         file.write_all(bytes)?;
         file.sync_all()?;
-        let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
-        File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+        File::open(folder_of(path))?.sync_all()
     };
     write().with_context(|| format!("cannot create {}; choose another path", path.display()))
+}
+
+/// Makes durable a file that somebody else has written, and its name.
+pub(crate) fn sync(path: &Path) -> io::Result<()> {
+    [path, folder_of(path)].into_iter().try_for_each(|it| File::open(it)?.sync_all())
+}
+
+pub(crate) fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

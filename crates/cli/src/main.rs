@@ -1,5 +1,6 @@
 //! The `tidewater` program.
 
+mod attempt;
 mod connection;
 mod console;
 mod daemon;
@@ -98,7 +99,10 @@ impl Command {
     fn run(self, out: Output) -> Result<ExitCode> {
         match self {
             Self::Devnet(command) => block_on(command.run(out)),
-            Self::Transfer(command) => block_on(command.run(out)),
+            // A run that cannot even begin knows nothing of earlier attempts.
+            Self::Transfer(command) => {
+                block_on(async { Ok(command.run(out).await) }).map_err(Unfinished::unless_expired)?
+            }
             Self::Sign(command) => command.run(),
             Self::Submit(command) => block_on(command.run(out)).map_err(Unfinished::unless_expired),
             Self::Balance(command) => block_on(command.run(out)),

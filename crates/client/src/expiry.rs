@@ -22,6 +22,8 @@ impl Client {
     /// This reads one page of the register of each block that could hold the transfer: half a megabyte, if there are 256
     /// and all are full.
     pub async fn audit(&self, transfer: &Transfer) -> Result<Receipt, Error> {
+        // Another chain's transfer is in none of our blocks, and may well have been paid.
+        self.check(transfer)?;
         let last = match transfer.payment.expires {
             0 => Some(Header::GENESIS),
             expires => self.proof(expires).await?.map(|proof| proof.header),

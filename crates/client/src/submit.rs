@@ -52,17 +52,23 @@ impl Client {
             .min(self.chain().replay_window() * 3 / 4)
     }
 
-    /// Submits `transfer` and waits for its receipt, turning to other validators as needed. It is safe to call this
-    /// again with the same transfer, at any time.
-    ///
-    /// "Expired" invites the sender to pay again, so it is not taken on any validator's word: see [`Self::audit`].
-    pub async fn submit(&self, transfer: &Transfer) -> Result<Receipt, Error> {
+    /// Gives [`Error::Invalid`] for a transfer that this chain would never take. It asks nobody.
+    pub fn check(&self, transfer: &Transfer) -> Result<(), Error> {
         if transfer.payment.amount == 0 {
             return Err(Error::Invalid(Code::ZeroAmount.into()));
         }
         if self.verifier.check_transfers(&[*transfer]) != [true] {
             return Err(Error::Invalid(Code::BadSignature.into()));
         }
+        Ok(())
+    }
+
+    /// Submits `transfer` and waits for its receipt, turning to other validators as needed. It is safe to call this
+    /// again with the same transfer, at any time.
+    ///
+    /// "Expired" invites the sender to pay again, so it is not taken on any validator's word: see [`Self::audit`].
+    pub async fn submit(&self, transfer: &Transfer) -> Result<Receipt, Error> {
+        self.check(transfer)?;
         let (id, expires) = (transfer.id(&self.chain().id()), transfer.payment.expires);
         let (heard, taken) = (Heard::default(), AtomicBool::new(false));
         let offer = async |validator: &Endpoint| {

@@ -261,7 +261,7 @@ async fn deposits_are_credited_once_across_restarts_broken_streams_and_lies() {
     let open = || Books::open(&dir.path().join("books.json"), CHAIN.chain.id(), account).unwrap();
     for until in [2, 2, 3, HEIGHT] {
         // As after a crash in the middle of a save.
-        std::fs::write(dir.path().join("books.draft"), "{ torn").unwrap();
+        std::fs::write(dir.path().join("books.json.draft"), "{ torn").unwrap();
         open().follow(&client(&validators).await, until).await.unwrap();
         assert_eq!(open().deposits(), (1..=until).map(|height| paid(height, 1).payment).collect::<Vec<_>>());
     }
@@ -309,6 +309,40 @@ async fn a_statement_never_moves_past_what_its_follower_can_prove() {
         let all: Vec<_> = (1..=HEIGHT).map(|height| paid(height, 1).payment).collect();
         assert_eq!(books.unwrap().deposits(), all);
     }
+}
+
+#[tokio::test]
+async fn pages_that_promise_more_and_get_nowhere_or_crawl_are_no_answer() {
+    fn empty(height: u64, index: u32) -> Statement {
+        Statement { transfers: Vec::new(), next: Position { height, index }, more: true }
+    }
+    let idlers: [fn(&mut Statement); 3] =
+        [|it| *it = empty(1, 0), |it| *it = empty(1, 1), |it| *it = empty(2, 0)];
+    for page in idlers {
+        let client = client(&[Conduct { page, ..Conduct::default() }, Conduct::default()]).await;
+        let page = client.statement(&account_key(1).address(), Position::start_of(1)).await.unwrap();
+        assert_eq!(page.transfers, [receipt_of(&paid(1, 1)).unwrap()]);
+    }
+}
+
+#[tokio::test]
+async fn books_have_one_keeper_and_share_no_file_with_others() {
+    let (dir, account) = (tempfile::tempdir().unwrap(), account_key(1).address());
+    let open = |name: &str| Books::open(&dir.path().join(name), CHAIN.chain.id(), account);
+    let validators = client(&[Conduct::default()]).await;
+    open("books.draft").unwrap().follow(&validators, 1).await.unwrap();
+    let keeper = open("books.bob").unwrap().follow(&validators, 2).await.unwrap();
+    std::os::unix::fs::symlink("books.bob", dir.path().join("link")).unwrap();
+    assert!(open("books.bob").is_err() && open("link").is_err(), "both would credit each deposit");
+    drop(keeper);
+    assert_eq!(["books.draft", "books.bob"].map(|name| open(name).unwrap().deposits().len()), [1, 2]);
+}
+
+#[tokio::test]
+async fn another_chains_transfer_is_not_called_expired() {
+    let elsewhere = TestChain::new(&[2; 5]).transfer(9, 1, 1, 0, HEIGHT);
+    let outcome = client(&[Conduct::default()]).await.audit(&elsewhere).await;
+    assert_eq!(outcome, Err(Error::Invalid(Code::BadSignature.into())));
 }
 
 #[test]

@@ -116,6 +116,7 @@ impl Conduct {
             .route("/v1/slots/{slot}", get(slot))
             .route("/v1/blocks/{height}", get(block))
             .route("/v1/blocks", get(blocks))
+            .route("/v1/accounts/{address}/transfers", get(statement))
             .route("/v1/accounts/{address}/transfers/stream", get(statements))
             .route("/v1/evidence", get(evidence));
         tokio::spawn(async move {
@@ -220,6 +221,14 @@ async fn blocks(State(conduct): State<Conduct>, Query(query): Query<HashMap<Stri
     let pieces: Vec<_> = bytes.chunks(97).map(|piece| Ok::<_, Infallible>(piece.to_vec())).collect();
     let pause = conduct.delay * 97 / conduct.frame(1).map_or(1, |frame| frame.len() as u32);
     Body::from_stream(stream::iter(pieces).then(move |piece| tokio::time::sleep(pause).map(|()| piece)))
+}
+
+async fn statement(
+    State(conduct): State<Conduct>,
+    address: Path<Address>,
+    query: Query<StatementQuery>,
+) -> Vec<u8> {
+    statements(State(Conduct { stream_length: 1, ..conduct }), address, query).await
 }
 
 /// One page for each block, as a follower sends them.

@@ -1,0 +1,90 @@
+//! Several runs under one `--receipt`. Status 1 says that it is safe to sign another, so no doubt may give it.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use serde_json::json;
+use tidewater_api::{Code, Problem};
+use tidewater_chain::testing::{TestChain, account_key};
+
+use crate::common::Folder;
+
+const DOWN: &str = "--api 127.0.0.1:1";
+
+/// A folder with two signed transfers, and the command that signs a third. The expiry of `old.json` needs no block.
+fn shop() -> (Arc<Folder>, String) {
+    let (folder, chain) = (Folder::new(), TestChain::new(&[1]));
+    folder.write("genesis.json", json!(chain.chain.genesis()));
+    folder.write("old.json", json!(chain.transfer(0, 1, 1, 0, 0)));
+    folder.write("new.json", json!(chain.transfer(0, 1, 1, 0, 150)));
+    folder.ok("keygen account shop.key");
+    (folder.into(), format!("transfer --key shop.key --to {} --amount 1", account_key(1).address()))
+}
+
+/// The `--api` of a validator that answers each transfer with `code`, once `meanwhile` is done.
+async fn validator(code: Code, meanwhile: impl Fn() + Clone + Send + Sync + 'static) -> String {
+    let answer = async move || {
+        meanwhile();
+        (StatusCode::UNPROCESSABLE_ENTITY, Json(Problem::from(code)))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let api = format!("--api {}", listener.local_addr().unwrap());
+    tokio::spawn(async { axum::serve(listener, Router::new().route("/v1/transfers", post(answer))).await });
+    api
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_slow_run_that_proves_an_expiry_leaves_the_next_attempt_alone() {
+    // What a quicker run leaves once it has heard of the expiry: nothing yet, its next transfer, or that one's receipt.
+    for (left, status) in [(None, 1), (Some("paid.pending.json"), 3), (Some("paid.json"), 3)] {
+        let (folder, _) = shop();
+        folder.write("paid.pending.json", folder.read("old.json"));
+        let quicker = folder.clone();
+        let api = validator(Code::Expired, move || {
+            let _ = fs::remove_file(quicker.path("paid.pending.json"));
+            left.inspect(|file| quicker.write(file, quicker.read("new.json")));
+        });
+        let slow = folder.run(&format!("submit paid.pending.json --receipt paid.json {}", api.await));
+        assert!(left.is_none_or(|file| folder.path(file).exists()), "{left:?} is gone");
+        assert_eq!(slow.status.code(), Some(status), "{left:?}: {slow:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_transfer_from_another_file_is_an_attempt_like_any_other() {
+    let ((folder, pay), refusing) = (shop(), validator(Code::InsufficientFunds, || ()).await);
+    folder.unfinished(&format!("submit new.json --receipt paid.json {refusing}"), &["may still take effect"]);
+    let expiring = validator(Code::Expired, || ()).await;
+    for second in [format!("{pay} {DOWN}"), format!("submit old.json {expiring}")] {
+        folder.unfinished(&format!("{second} --receipt paid.json"), &["submit paid.pending.json"]);
+    }
+    folder.fails(&format!("submit old.json --receipt other.json {expiring}"), &["will never take effect"]);
+    assert!(!folder.path("other.pending.json").exists());
+}
+
+#[test]
+fn a_folder_that_cannot_be_searched_may_hold_an_earlier_attempt() {
+    let (folder, pay) = shop();
+    // Permissions do not stop root, so these stand for them, and for a disk that fails or is not mounted.
+    symlink("loop", folder.path("loop")).unwrap();
+    symlink("unmounted/paid.json", folder.path("link.json")).unwrap();
+    for receipt in ["loop/paid.json", "shop.key/paid.json", "unmounted/paid.json", "link.json"] {
+        folder.unfinished(&format!("{pay} --receipt {receipt} {DOWN}"), &["nothing was sent now"]);
+    }
+}
+
+#[test]
+fn a_run_that_cannot_begin_knows_of_no_earlier_attempt() {
+    let (folder, pay) = shop();
+    folder.write("paid.json", "");
+    let script = format!("ulimit -n 4; exec \"$0\" {pay} --receipt paid.json {DOWN}");
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_tidewater")]).current_dir(folder.path(""));
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+}
