@@ -4,7 +4,8 @@ import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { keyOf } from "./address.js";
 import { join, u64 } from "./codec.js";
-import { blsVerify, edVerify, hash, POSSESSION_TAG, readVoteKey, type Account, type VoteKey } from "./crypto.js";
+import { blsVerify, checkReceiver, edVerify, hash, POSSESSION_TAG, readVoteKey } from "./crypto.js";
+import type { Account, VoteKey } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { Genesis, Hash, Header, Payment, Protocol, UnprovenEntry } from "./formats.js";
 import type { BlockId, Entry, Transfer } from "./formats.js";
@@ -83,9 +84,10 @@ export class Chain {
     return hash(this.#paymentMessage(payment));
   }
 
-  /** Signs offline. `Client.sign` also chooses `expires`, and guards against some mistakes. */
+  /** Signs offline. `Client.sign` also chooses `expires`. */
   sign(account: Account, fields: Omit<Payment, "sender">): Transfer {
     const payment = Payment.read({ ...fields, sender: account.address });
+    checkReceiver(payment.receiver);
     return { payment, signature: account.sign(this.#paymentMessage(payment)) };
   }
 

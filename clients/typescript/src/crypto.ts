@@ -3,6 +3,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { addressOf, keyOf } from "./address.js";
+import { ensure } from "./errors.js";
 
 export const VOTE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -34,9 +35,18 @@ export function edVerify(signature: string, message: Uint8Array, key: string): b
   return attempt(() => ed25519.verify(hexToBytes(signature), message, hexToBytes(key), { zip215: true })) ?? false;
 }
 
-/** Whether exactly one secret can spend from this address: it is a point, and not one of small order. */
-export function isSafeAddress(address: string): boolean {
-  return attempt(() => !ed25519.Point.fromBytes(keyOf(address), true).isSmallOrder()) ?? false;
+const pointOf = (address: string) => attempt(() => ed25519.Point.fromBytes(keyOf(address), true));
+
+/** Whether anyone can sign for this address, with no key. The chain pays no such address. */
+export const hasSmallOrder = (address: string): boolean => pointOf(address)?.isSmallOrder() ?? false;
+
+/** Exactly one secret must be able to spend from a receiver's address: it is a point, and not one of small order. */
+export function checkReceiver(address: string): void {
+  ensure(
+    pointOf(address) && !hasSmallOrder(address),
+    "UnsafeAddress",
+    "money sent there would be lost or free to take",
+  );
 }
 
 /** An account's secret. It never shows in a log or in JSON. */

@@ -9,7 +9,7 @@ import { join, u64 } from "../src/codec.js";
 import { blsVerify, edVerify, hash, VOTE_TAG } from "../src/crypto.js";
 import { Finality, Genesis, Header, Payment, SliceHeader, Transfer, UnprovenEntry, Vote } from "../src/formats.js";
 import { Account, Chain, verifyCertificate, verifyEvidence, verifyReceipt, verifySlot } from "../src/index.js";
-import { addressOf, keyOf, verifyBalance, verifyExcerpt, type BlockId } from "../src/index.js";
+import { addressOf, Client, keyOf, verifyBalance, verifyExcerpt, type BlockId } from "../src/index.js";
 import { growTree, leaf } from "../src/merkle.js";
 import { atOnce } from "../src/steps.js";
 import { equal, fails, type Suite } from "./expect.js";
@@ -59,6 +59,17 @@ export function vectorSuite(vectors: any): Suite {
           const sign = () => chain.sign(new Account(keys.account_seed), { ...payment, receiver: text });
           equal(((await fails(sign, "Malformed", name)) as Error).message, `Malformed: ${words}, in receiver`, name);
         }
+      }
+    },
+    async "addresses of small order"() {
+      const { payment, signature } = vectors.transfers[0].transfer;
+      const [account, client] = [new Account(keys.account_seed), new Client(chain, ["http://127.0.0.1:1"])];
+      equal(vectors.small_order.length, 14);
+      for (const key of vectors.small_order) {
+        const receiver = addressOf(hexToBytes(key));
+        await fails(() => chain.sign(account, { ...payment, receiver }), "UnsafeAddress", key);
+        await fails(() => client.sign(account, { receiver, amount: 1n }), "UnsafeAddress", key);
+        await fails(() => client.submit({ payment: { ...payment, receiver }, signature }), "UnsafeAddress", key);
       }
     },
     async genesis() {

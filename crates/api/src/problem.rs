@@ -19,6 +19,8 @@ pub enum Code {
     TooEarly,
     /// The amount is zero.
     ZeroAmount,
+    /// The receiver's address has small order, so anyone could spend from it.
+    UnsafeReceiver,
     /// The sender cannot pay, as far as this validator has seen.
     InsufficientFunds,
     /// It would leave the sender or the receiver with some money but less than the genesis's `least_balance`, as far
@@ -67,6 +69,9 @@ impl Code {
             Self::Expired => (422, "expired", "The transfer has expired"),
             Self::TooEarly => (422, "too_early", "The transfer expires too far ahead"),
             Self::ZeroAmount => (422, "zero_amount", "The amount is zero"),
+            Self::UnsafeReceiver => {
+                (422, "unsafe_receiver", "Anyone could spend from the receiver's address")
+            }
             Self::InsufficientFunds => (422, "insufficient_funds", "The sender has too little money"),
             Self::BelowLeastBalance => (422, "below_least_balance", "An account would hold too little"),
             Self::Busy => (429, "busy", "The validator is busy"),
@@ -93,6 +98,7 @@ impl Code {
                 "set `expires` to at most the genesis's `replay_window` above the height in /v1/status"
             }
             Self::ZeroAmount => "send at least 1",
+            Self::UnsafeReceiver => "ask the receiver for the address of its own key",
             Self::InsufficientFunds => {
                 "fund the sender or send less; the transfer stays valid until it expires"
             }

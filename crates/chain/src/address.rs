@@ -36,7 +36,29 @@ pub enum BadAddress {
     Typo,
 }
 
+/// The `y` of each point of small order: 0, 1, -1, the two of order 8, and then 0 and 1 with the field's prime added. With
+/// either sign, these are the 14 ways to write such a point.
+const SMALL_ORDER: [[u64; 4]; 7] = [
+    [0, 0, 0, 0],
+    [1, 0, 0, 0],
+    [!19, !0, !0, !0 >> 1],
+    [0xb027_b2c2_8f95_e826, 0xf098_eff2_89f4_c345, 0x3933_c6d3_05ac_dfd5, 0x05fc_536d_8802_38b1],
+    [0x4fd8_4d3d_706a_17c7, 0x0f67_100d_760b_3cba, 0xc6cc_392c_fa53_202a, 0x7a03_ac92_77fd_c74e],
+    [!18, !0, !0, !0 >> 1],
+    [!17, !0, !0, !0 >> 1],
+];
+
 impl Address {
+    /// Whether anyone can sign for it, with no key. No such address may hold money.
+    ///
+    /// Every transfer is asked this, so it compares words, where finding the point would take microseconds.
+    #[inline]
+    pub fn has_small_order(&self) -> bool {
+        let mut y: [u64; 4] = std::array::from_fn(|word| u64::from_le_bytes(self.0.as_chunks().0[word]));
+        y[3] &= !0 >> 1;
+        SMALL_ORDER.iter().any(|small| small[0] == y[0] && *small == y)
+    }
+
     fn encode(&self) -> [u8; CHARACTERS] {
         let mut letters = self.0.iter().copied().bytes_to_fes().with_checksum::<Bech32m>(&PREFIX).bytes();
         std::array::from_fn(|_| letters.next().expect("every address is as long"))

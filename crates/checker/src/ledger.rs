@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::path::Path;
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
 use foldhash::{HashMap, HashMapExt};
@@ -39,6 +40,7 @@ impl Ledger {
             balances.values().all(|held| *held >= least_balance),
             "an opening balance is below the least"
         );
+        ensure!(!balances.keys().any(is_free_for_all), "an opening account has small order");
         Ok(Ledger { balances, least_balance, replay_window: committee.replay_window })
     }
 
@@ -61,7 +63,33 @@ impl Ledger {
             None => Err("had expired"),
             Some(left) if left >= self.replay_window => Err("was not yet valid"),
             _ if amount == 0 => Err("moves nothing"),
+            _ if is_free_for_all(&transfer.receiver()) => Err("pays an address of small order"),
             _ => Ok(()),
         }
     }
+}
+
+/// Whether this is one of the addresses of small order that docs/formats.md lists.
+fn is_free_for_all(address: &Address) -> bool {
+    static LISTED: LazyLock<[Address; 7]> = LazyLock::new(|| {
+        [
+            "0000000000000000000000000000000000000000000000000000000000000000",
+            "0100000000000000000000000000000000000000000000000000000000000000",
+            "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+            "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+            "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+            "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+            "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        ]
+        .map(|hex| const_hex::decode_to_array(hex).expect("these are constants"))
+    });
+    LISTED.iter().any(|listed| listed[..31] == address[..31] && listed[31] == address[31] & 0x7f)
+}
+
+#[test]
+fn every_address_of_small_order_in_the_vectors_is_known() {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap();
+    let keys: [String; 14] = serde_json::from_value(vectors["small_order"].clone()).unwrap();
+    assert!(keys.iter().all(|key| is_free_for_all(&const_hex::decode_to_array(key).unwrap())));
 }

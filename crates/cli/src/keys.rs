@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde_json::json;
 use tidewater_chain::{AccountKey, Address, Entry, LinkKey, ValidatorKeys};
@@ -98,13 +98,12 @@ pub(crate) fn account_key(path: &Path) -> Result<AccountKey> {
     Ok(AccountKey::from_seed(&read_seed(path)?))
 }
 
-/// The chain pays any 32 bytes, but nobody means to pay these.
+/// The chain refuses an address of small order. It pays one that is no point at all, but nobody means to.
 pub(crate) fn parse_receiver(text: &str) -> Result<Address> {
     let address: Address = text.parse()?;
-    let point = CompressedEdwardsY(address.0).decompress();
-    let point =
-        point.context("no key has this address, so the money would be lost; ask the receiver for its own")?;
-    ensure!(!point.is_small_order(), "anyone can spend from this address; ask the receiver for its own");
+    let is_point = CompressedEdwardsY(address.0).decompress().is_some();
+    ensure!(is_point, "no key has this address, so the money would be lost; ask the receiver for its own");
+    ensure!(!address.has_small_order(), "anyone can spend from this address; ask the receiver for its own");
     Ok(address)
 }
 

@@ -81,8 +81,8 @@ pub enum Error {
     /// Each validator's address, and what went wrong there.
     #[error("no validator gave an answer:{}", list(.0))]
     Unanswered(Vec<(String, Fault)>),
-    /// This chain would never take the transfer: its signature is wrong or another chain's, or its amount is zero.
-    /// This call did not send it.
+    /// This chain would never take the transfer: its signature is wrong or another chain's, its amount is zero, or anyone
+    /// could spend from its receiver's address. This call did not send it.
     #[error("{0}")]
     Invalid(Problem),
     /// It is proven that the transfer never took effect and never will. It is safe to sign another.

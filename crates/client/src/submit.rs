@@ -34,6 +34,7 @@ impl Client {
         amount: u64,
         reference: Reference,
     ) -> Result<Transfer, Error> {
+        check_receiver(&receiver)?;
         let heights = self.heights().await?.into_iter();
         let expires =
             heights.map(|(height, came)| height + self.validity(came.elapsed())).fold(0, Height::max);
@@ -60,7 +61,7 @@ impl Client {
         if self.verifier.check_transfers(&[*transfer]) != [true] {
             return Err(Error::Invalid(Code::BadSignature.into()));
         }
-        Ok(())
+        check_receiver(&transfer.payment.receiver)
     }
 
     /// Submits `transfer` and waits for its receipt, turning to other validators as needed. It is safe to call this
@@ -97,6 +98,10 @@ impl Client {
         }
         Err(Error::Undecided { id, faults: self.roster.faults(&heard) })
     }
+}
+
+fn check_receiver(receiver: &Address) -> Result<(), Error> {
+    if receiver.has_small_order() { Err(Error::Invalid(Code::UnsafeReceiver.into())) } else { Ok(()) }
 }
 
 async fn until(heard: &Heard, holds: impl FnMut(&BTreeMap<usize, Fault>) -> bool) {

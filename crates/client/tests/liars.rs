@@ -11,7 +11,8 @@ use std::time::Duration;
 use tidewater_api::{Code, FinalBlock, Inclusion, Position, Statement};
 use tidewater_chain::testing::{TestChain, account_key};
 use tidewater_chain::{
-    Claim, Excerpt, Finality, FinalityProof, Hash, ProofError, Receipt, Reference, SlotOutcome,
+    Address, Claim, Excerpt, Finality, FinalityProof, Hash, Payment, ProofError, Receipt, Reference,
+    SlotOutcome,
 };
 use tidewater_client::{CachingVerifier, Client, Error, Fault, Receipts, Timing, VALIDITY_BLOCKS};
 
@@ -336,6 +337,16 @@ async fn books_have_one_keeper_and_share_no_file_with_others() {
     assert!(open("books.bob").is_err() && open("link").is_err(), "both would credit each deposit");
     drop(keeper);
     assert_eq!(["books.draft", "books.bob"].map(|name| open(name).unwrap().deposits().len()), [1, 2]);
+}
+
+#[tokio::test]
+async fn an_address_of_small_order_is_refused_before_anything_is_signed_or_sent() {
+    let (client, key, receiver) =
+        (hasty(client(&[Conduct::default()]).await), account_key(9), Address([0; 32]));
+    let refusal = Some(Error::Invalid(Code::UnsafeReceiver.into()));
+    assert_eq!(client.sign(&key, receiver, 1, Reference([0; 16])).await.err(), refusal);
+    let signed = key.sign(&CHAIN.chain.id(), Payment { receiver, ..paid(1, 0).payment });
+    assert_eq!(client.submit(&signed).await.err(), refusal);
 }
 
 #[tokio::test]

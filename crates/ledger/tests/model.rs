@@ -359,6 +359,26 @@ fn a_snapshot_holds_still_and_stays_small_while_another_thread_finalizes() {
 }
 
 #[test]
+fn no_address_of_small_order_ever_holds_money() {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap();
+    for Hash(key) in serde_json::from_value::<[Hash; 14]>(vectors["small_order"].clone()).unwrap() {
+        let receiver = Address(key);
+        let (ledger, mut paid) = (genesis(0), transfer(0, 1, LEAST, 9));
+        paid.payment.receiver = receiver;
+        let mut draft = ledger.begin(TEST.chain.genesis_block()).unwrap();
+        let verdict = ledger.apply(&mut draft, &paid.id(&TEST.chain.id()), &paid.payment);
+        assert_eq!(verdict, Err(Rejection::UnsafeReceiver));
+
+        let mut allocations = TEST.allocations.clone();
+        allocations[1].address = receiver;
+        let accounts = Accounts::of(allocations.iter().copied()).unwrap();
+        let chain = Chain::reopen(Genesis { accounts, ..TEST.chain.genesis().clone() }).unwrap();
+        assert_eq!(Ledger::genesis(&chain, allocations, 0).unwrap_err(), OpeningError::Unsafe(receiver));
+    }
+}
+
+#[test]
 fn only_the_committed_balances_open_a_ledger() {
     let mut allocations = TEST.allocations.clone();
     allocations[1].address = allocations[0].address;

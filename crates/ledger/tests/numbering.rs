@@ -104,7 +104,7 @@ fn restart(test: &TestChain, snapshot: Snapshot, blocks: &[Block], seed: u64) ->
 
 fn run(seed: u64, strangers: u8, most_transfers: usize) -> (Ledger, BTreeSet<&'static str>) {
     let (test, mut rng) = (TestChain::new(&[1]), SmallRng::seed_from_u64(seed));
-    let mut addresses: Vec<_> = (0..strangers).map(|n| Address([n; 32])).collect();
+    let mut addresses: Vec<_> = (1..=strangers).map(|n| Address([n; 32])).collect();
     addresses.extend(test.allocations.iter().map(|allocation| allocation.address));
     let (mut model, mut blocks) = (Model::new(&test), Vec::new());
     let [mut steady, mut restarted] = [(); 2].map(|()| genesis(&test, rng.random()));

@@ -1,6 +1,10 @@
 //! No slip of the hand gives another address.
 
+use std::collections::BTreeSet;
+
 use bech32::{Bech32, Bech32m, ByteIterExt, Fe32, Fe32IterExt, Hrp};
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use proptest::prelude::*;
 use tidewater_chain::BadAddress::{Hex, Length, Prefix, Typo};
 use tidewater_chain::testing::account_key;
@@ -41,6 +45,33 @@ fn each_text_gets_its_verdict_also_in_json() {
     for (name, text, verdict) in cases() {
         assert_eq!(text.parse(), verdict, "{name}");
         assert_eq!(serde_json::from_value(text.into()).ok(), verdict.ok(), "{name}");
+    }
+}
+
+fn is_of_small_order(address: &Address) -> bool {
+    CompressedEdwardsY(address.0).decompress().is_some_and(|point| point.is_small_order())
+}
+
+/// Every way to write a point of small order, by the curve's own arithmetic. Only a `y` below 19 has a second form.
+pub(crate) fn of_small_order() -> BTreeSet<Address> {
+    let unreduced = (0xed..=0xff).map(|low| std::array::from_fn(|at| if at == 0 { low } else { 0xff }));
+    let keys = EIGHT_TORSION.iter().map(|point| point.compress().0).chain(unreduced);
+    let signed = |key: [u8; 32], sign| {
+        Address(std::array::from_fn(|at| if at == 31 { key[31] & 0x7f | sign } else { key[at] }))
+    };
+    keys.flat_map(|key| [signed(key, 0), signed(key, 0x80)]).filter(is_of_small_order).collect()
+}
+
+#[test]
+fn every_address_of_small_order_is_known_and_none_of_their_neighbours() {
+    assert_eq!(of_small_order().len(), 14);
+    for address in of_small_order() {
+        assert!(address.has_small_order());
+        for bit in 0..256 {
+            let mut neighbour = address;
+            neighbour.0[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(neighbour.has_small_order(), is_of_small_order(&neighbour), "{neighbour}");
+        }
     }
 }
 

@@ -91,6 +91,7 @@ fn vectors() -> Vec<(&'static str, Value)> {
     vec![
         ("keys", keys()),
         ("addresses", addresses()),
+        ("small_order", list(addresses::of_small_order(), |address| json!(hex(address.0)))),
         ("genesis", json!(genesis)),
         ("genesis_bytes", json!(bytes(genesis))),
         ("chain_id", json!(chain().id())),

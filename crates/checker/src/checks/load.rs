@@ -151,7 +151,7 @@ impl Client<'_> {
                 self.case.check_expired(validator, offered.expires, offered.place);
                 return Some(State::Expired);
             }
-            "malformed" | "too_large" | "bad_signature" | "zero_amount" if honest => {
+            "malformed" | "too_large" | "bad_signature" | "zero_amount" | "unsafe_receiver" if honest => {
                 findings.violate(
                     Rule::Answered,
                     format!("validator {validator} refused a valid transfer as {code}"),

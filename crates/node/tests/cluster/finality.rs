@@ -4,10 +4,13 @@ use std::collections::HashMap;
 use std::fs;
 
 use axum::body::Body;
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
+use curve25519_dalek::scalar::{Scalar, clamp_integer};
 use futures_util::StreamExt;
+use sha2::{Digest, Sha512};
 use tidewater_api::{Account, Code, FinalBlock, Phase, SlotStatus, StreamEvent, TransferStatus, write_line};
 use tidewater_chain::testing::account_key;
-use tidewater_chain::{Address, Payment, Receipt, Signature, SlotOutcome, Transfer, Window};
+use tidewater_chain::{AccountKey, Domain, Payment, Receipt, Signature, SlotOutcome, Transfer, Window};
 use tidewater_node::Hooks;
 use tidewater_validator::Note;
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
@@ -102,16 +105,24 @@ async fn a_stream_answers_every_line_once() {
     assert_eq!(balance(&cluster, 0, &good[0]).await, 1000);
 }
 
+/// The nonce is the signer's to choose, and each gives another valid signature.
+fn sign_with_a_nonce_of_one(seed: &[u8; 32], message: &[u8]) -> Signature {
+    let secret = Scalar::from_bytes_mod_order(clamp_integer(Sha512::digest(seed)[..32].try_into().unwrap()));
+    let (r, key) = (ED25519_BASEPOINT_COMPRESSED.0, AccountKey::from_seed(seed).address().0);
+    let challenge = Scalar::from_bytes_mod_order_wide(&Sha512::digest([&r, &key, message].concat()).into());
+    Signature([r, (Scalar::ONE + challenge * secret).to_bytes()].concat().try_into().unwrap())
+}
+
 #[tokio::test]
 async fn a_payment_signed_twice_gets_the_signature_that_is_in_the_block() {
     let cluster = Cluster::running(1).await;
-    // Under a key of small order, any small-order point and a zero scalar make a valid signature.
-    let (sender, usual) = (Address([0; 32]), cluster.transfer(0, 0, 5).await.payment);
-    let funding = account_key(0).sign(&cluster.test.chain.id(), Payment { receiver: sender, ..usual });
+    let (seed, chain_id) = ([7; 32], cluster.test.chain.id());
+    let (key, usual) = (AccountKey::from_seed(&seed), cluster.transfer(0, 0, 5).await.payment);
+    let funding = account_key(0).sign(&chain_id, Payment { receiver: key.address(), ..usual });
     receipt(&cluster, &cluster.submit(0, &funding).await);
-    let first = Transfer { payment: Payment { sender, ..usual }, signature: Signature([0; 64]) };
-    let mut second = first;
-    second.signature.0[0] = 1;
+    let first = key.sign(&chain_id, Payment { sender: key.address(), ..usual });
+    let signature = sign_with_a_nonce_of_one(&seed, &Domain::Transfer.message(&chain_id, &first.payment));
+    let second = Transfer { signature, ..first };
 
     receipt(&cluster, &cluster.submit(0, &first).await);
     assert_eq!(receipt(&cluster, &cluster.submit(0, &second).await).transfer, first);

@@ -6,7 +6,8 @@ use std::process::{Command, Stdio};
 use axum::body::Body;
 use serde_json::Value;
 use tidewater_api::{Code, TransferStatus};
-use tidewater_chain::Transfer;
+use tidewater_chain::testing::account_key;
+use tidewater_chain::{Address, Payment, Transfer};
 use tidewater_node::{Config, Hooks, Node, write_seed};
 
 use crate::harness::Cluster;
@@ -33,7 +34,9 @@ async fn every_error_is_a_problem() {
     assert!(cluster.send(0, "DELETE", "/v1/status", ()).await.0.headers().contains_key("allow"));
 
     let (good, zero) = (cluster.transfer(0, 0, 1).await, cluster.transfer(0, 0, 0).await);
+    let free_for_all = Payment { receiver: Address([0; 32]), ..good.payment };
     let transfers = [
+        (account_key(0).sign(&cluster.test.chain.id(), free_for_all), Code::UnsafeReceiver),
         (Transfer { signature: zero.signature, ..good }, Code::BadSignature),
         (zero, Code::ZeroAmount),
         (cluster.transfer(0, 0, u64::MAX).await, Code::InsufficientFunds),
@@ -51,8 +54,7 @@ async fn every_route_refuses_a_query_parameter_that_it_does_not_know() {
     let description: Value = cluster.get(0, "/openapi.json").await.json();
     let hex = "00".repeat(32);
     for (route, operations) in description["paths"].as_object().unwrap() {
-        let path =
-            route.replace("{address}", &tidewater_chain::Address([0; 32]).to_string()).replace("{id}", &hex);
+        let path = route.replace("{address}", &Address([0; 32]).to_string()).replace("{id}", &hex);
         let path = path.replace("{height}", "1").replace("{slot}", "1");
         for method in operations.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
             // `height` names a part of one route's path, which does not make it a query parameter.

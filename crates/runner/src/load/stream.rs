@@ -201,7 +201,11 @@ impl Reader {
                 }
                 match code {
                     Code::CatchingUp | Code::Banned => bail!("{code}"),
-                    Code::Malformed | Code::TooLarge | Code::BadSignature | Code::ZeroAmount => {
+                    Code::Malformed
+                    | Code::TooLarge
+                    | Code::BadSignature
+                    | Code::ZeroAmount
+                    | Code::UnsafeReceiver => {
                         self.complain(&format!("{code} as its answer to a valid transfer"));
                     }
                     _ => {}

@@ -100,6 +100,7 @@ impl History {
         require!(self.paid_at.insert(*id, height).is_none(), "money", "{id} is paid twice");
         let timely = (height..height + self.replay_window).contains(&payment.expires);
         require!(timely, "money", "{payment:?} is paid at height {height}");
+        require!(!payment.receiver.has_small_order(), "money", "{payment:?} is anyone's to take");
         let funds = balances.entry(payment.sender).or_default();
         require!((1..=*funds).contains(&payment.amount), "money", "{payment:?} is paid out of {funds}");
         *funds -= payment.amount;
@@ -129,10 +130,13 @@ impl History {
         let payment = self.issued[id].payment;
         let settled_by = |height| self.is_paid_by(id, height) || payment.expires <= height;
         let right = match verdict {
-            Admission::Pending => !settled_by(height) && payment.amount > 0,
+            Admission::Pending => {
+                !settled_by(height) && payment.amount > 0 && !payment.receiver.has_small_order()
+            }
             Admission::Settled { height: by } => by <= height && settled_by(by),
             Admission::TooEarly => payment.expires > height + self.replay_window,
             Admission::ZeroAmount => payment.amount == 0,
+            Admission::UnsafeReceiver => payment.receiver.has_small_order(),
             Admission::InsufficientFunds
             | Admission::BelowLeastBalance
             | Admission::Busy { .. }
