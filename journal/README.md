@@ -200,3 +200,8 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [4. Reads that failed for a moment destroyed a sound log](bug-04-failed-reads.md): a failed read is not zeros, and destroys nothing
 - [10. Losing `heights` cost every checkpoint](bug-10-lost-heights.md): lost rows are made again from the log
 - [18. A broken log killed or hung a node](bug-18-broken-log.md): a thread for each stream, behind a queue that drops lines
+- [05. Two runs under one `--receipt` paid twice](bug-05-paid-twice.md): a file removed by its name, and doubts that gave status 1
+- [06. `Expired` with no proof](bug-06-expired-without-proof.md): another realm's error passed for an answer
+- [07. `verify` gave 0 for a forgery](bug-07-verify-ignored-the-rest.md): it checked a part of the file
+- [15. Money at an address of small order](bug-15-small-order.md): the ledger now refuses all 14
+- [30. One liar could hang a client](bug-30-clients-hung.md): lost timeouts, long forgeries, and pages that get nowhere
