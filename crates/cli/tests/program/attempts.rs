@@ -8,7 +8,7 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewater_api::{Code, Problem};
 use tidewater_chain::testing::{TestChain, account_key};
 
@@ -26,11 +26,18 @@ fn shop() -> (Arc<Folder>, String) {
     (folder.into(), format!("transfer --key shop.key --to {} --amount 1", account_key(1).address()))
 }
 
-/// The `--api` of a validator that answers each transfer with `code`, once `meanwhile` is done.
-async fn validator(code: Code, meanwhile: impl Fn() + Clone + Send + Sync + 'static) -> String {
+fn refusal(code: Code) -> (StatusCode, Value) {
+    (StatusCode::UNPROCESSABLE_ENTITY, json!(Problem::from(code)))
+}
+
+/// The `--api` of a validator that gives each transfer this answer, once `meanwhile` is done.
+async fn validator(
+    (status, body): (StatusCode, Value),
+    meanwhile: impl Fn() + Clone + Send + Sync + 'static,
+) -> String {
     let answer = async move || {
         meanwhile();
-        (StatusCode::UNPROCESSABLE_ENTITY, Json(Problem::from(code)))
+        (status, Json(body))
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let api = format!("--api {}", listener.local_addr().unwrap());
@@ -45,7 +52,7 @@ async fn a_slow_run_that_proves_an_expiry_leaves_the_next_attempt_alone() {
         let (folder, _) = shop();
         folder.write("paid.pending.json", folder.read("old.json"));
         let quicker = folder.clone();
-        let api = validator(Code::Expired, move || {
+        let api = validator(refusal(Code::Expired), move || {
             let _ = fs::remove_file(quicker.path("paid.pending.json"));
             left.inspect(|file| quicker.write(file, quicker.read("new.json")));
         });
@@ -57,14 +64,27 @@ async fn a_slow_run_that_proves_an_expiry_leaves_the_next_attempt_alone() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_transfer_from_another_file_is_an_attempt_like_any_other() {
-    let ((folder, pay), refusing) = (shop(), validator(Code::InsufficientFunds, || ()).await);
+    let ((folder, pay), refusing) = (shop(), validator(refusal(Code::InsufficientFunds), || ()).await);
     folder.unfinished(&format!("submit new.json --receipt paid.json {refusing}"), &["may still take effect"]);
-    let expiring = validator(Code::Expired, || ()).await;
+    let expiring = validator(refusal(Code::Expired), || ()).await;
     for second in [format!("{pay} {DOWN}"), format!("submit old.json {expiring}")] {
         folder.unfinished(&format!("{second} --receipt paid.json"), &["submit paid.pending.json"]);
     }
     folder.fails(&format!("submit old.json --receipt other.json {expiring}"), &["will never take effect"]);
     assert!(!folder.path("other.pending.json").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_receipt_that_cannot_be_saved_is_still_a_payment() {
+    let vectors: Value = serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
+    let (folder, receipt) = (Arc::new(Folder::new()), &vectors["receipts"][0]["input"]);
+    folder.write("genesis.json", &vectors["genesis"]);
+    folder.write("signed.json", &receipt["transfer"]);
+    let (answer, spoiler) =
+        (json!({ "status": "final", "id": "00".repeat(32), "receipt": receipt }), folder.clone());
+    let api = validator((StatusCode::OK, answer), move || spoiler.write("paid.json", "")).await;
+    folder.unfinished(&format!("submit signed.json --receipt paid.json {api}"), &["HAS moved"]);
+    assert!(folder.path("paid.pending.json").exists());
 }
 
 #[test]
