@@ -203,5 +203,6 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [05. Two runs under one `--receipt` paid twice](bug-05-paid-twice.md): a file removed by its name, and doubts that gave status 1
 - [06. `Expired` with no proof](bug-06-expired-without-proof.md): another realm's error passed for an answer
 - [07. `verify` gave 0 for a forgery](bug-07-verify-ignored-the-rest.md): it checked a part of the file
+- [08. Deposits hidden, and deposits credited twice](bug-08-hidden-deposits.md): two keepers of one file of books
 - [15. Money at an address of small order](bug-15-small-order.md): the ledger now refuses all 14
 - [30. One liar could hang a client](bug-30-clients-hung.md): lost timeouts, long forgeries, and pages that get nowhere
