@@ -45,7 +45,7 @@ impl Clients {
             0..4 => payment.expires = height + rng.random_range(0..5),
             4 => payment.expires = height + cluster.chain.replay_window() + rng.random_range(0..4),
             5 => payment.expires = Height::MAX,
-            6 if height % 2 == 0 => payment.receiver = Address([0; 32]),
+            6 if height.is_multiple_of(2) => payment.receiver = Address([0; 32]),
             6 => payment.amount = 0,
             7 => payment.amount = u64::MAX,
             _ => {}
