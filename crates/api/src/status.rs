@@ -71,6 +71,9 @@ pub struct Status {
     pub pending: u64,
     /// Where the chain is stuck, if it is.
     pub stall: Option<Stall>,
+    /// Whether it has yet to vote, and its log is missing, damaged or old. It then needs a chain that moves without it.
+    #[serde(default)]
+    pub lacks_log: bool,
     /// Whose answers are lacking, if it has restarted, can vote only from its log, and cannot yet trust that.
     pub unanswered: Option<Unanswered>,
     /// How its links with the other validators stand. A follower has none.
@@ -155,14 +158,14 @@ pub struct SourceStatus {
     pub fault: Option<String>,
 }
 
-/// A validator trusts its log once 80% of the stake has answered that it knows of no vote which the log lacks.
+/// A validator trusts its log once that is confirmed to be no copy, and over 60% of the stake has answered it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Unanswered {
     /// The validators that have not answered.
     pub validators: Vec<u16>,
     /// The stake that has, its own included.
     pub answered_stake: u64,
-    /// Whether its operator has confirmed that its disk is no copy. Over 60% is then enough.
+    /// Whether its anchor shows that its disk is no copy, or its operator has said so. If not, it waits for `tidewater confirm`.
     pub confirmed: bool,
 }
 

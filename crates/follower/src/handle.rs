@@ -70,6 +70,7 @@ impl Handle {
             banned_by_stake: 0,
             pending: pending as u64,
             stall: None,
+            lacks_log: false,
             unanswered: None,
             links: None,
             sources: self.sources.describe(),

@@ -116,7 +116,7 @@ fn confirm_disks(folder: &Folder, count: u16) -> Result<()> {
                 thread::sleep(CONFIRM_INTERVAL);
                 if matches!(tidewater_node::confirm(&data_dir), Ok(Confirmation::Taken)) {
                     note(&format!(
-                        "Too few have answered validator {validator}, so its disk has been confirmed."
+                        "Validator {validator} has no anchor, as after a reboot, so its disk has been confirmed."
                     ));
                 }
             }

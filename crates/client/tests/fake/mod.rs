@@ -169,6 +169,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         banned_by_stake: 0,
         pending: 0,
         stall: None,
+        lacks_log: false,
         unanswered: None,
         links: None,
         sources: Vec::new(),

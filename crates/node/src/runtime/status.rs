@@ -31,6 +31,7 @@ pub(super) fn describe(status: validator::Status, links: Links, chain: &Chain, m
             slot: stall.slot,
             first_round: stall.first_round.into_iter().map(tally).collect(),
         }),
+        lacks_log: status.lacks_log,
         unanswered: status.unanswered.map(|it| Unanswered {
             validators: it.validators,
             answered_stake: it.answered_stake,

@@ -12,7 +12,7 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Condition {
     Banned,
-    Unanswered,
+    Unconfirmed,
     Waiting,
     Fetching,
     Withholding,
@@ -34,7 +34,7 @@ impl Vitals {
     /// Logs each change of condition, and a bad one again from time to time.
     pub(super) fn check(&mut self, now: Time, status: &Status) {
         let condition = match status.phase {
-            _ if status.unanswered.as_ref().is_some_and(|it| !it.is_confirmed) => Condition::Unanswered,
+            _ if status.unanswered.as_ref().is_some_and(|it| !it.is_confirmed) => Condition::Unconfirmed,
             _ if status.banned => Condition::Banned,
             Phase::CatchingUp if status.finalized_slot > status.tip.slot => Condition::Fetching,
             Phase::CatchingUp => Condition::Waiting,
@@ -56,10 +56,10 @@ impl Vitals {
                     "banned by its peers, so it takes no transfer; `tidewater status` says more"
                 );
             }
-            Condition::Unanswered => {
+            Condition::Unconfirmed => {
                 tracing::warn!(
                     height,
-                    "too few have answered to trust the log; `tidewater status` says what to do"
+                    "no anchor shows that the data folder is no copy, so it waits; `tidewater status` says what to do"
                 );
             }
             Condition::Waiting => {

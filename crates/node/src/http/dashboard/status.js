@@ -35,9 +35,12 @@ function judge(status, heard) {
     return ["bad", "Banned", who, "It takes no transfer until ten minutes after the last time. Check its machine and who holds its key."];
   }
   if (status.unanswered && !status.unanswered.confirmed) {
-    const { validators, answered_stake } = status.unanswered;
-    const why = `It has restarted, and trusts its log once 80% of the stake has answered. ${percent(answered_stake, status.total_stake)}% has.`;
-    return ["bad", "Waiting for answers", why, `It lacks those of ${number(validators.length)} validators. “tidewater status” names them, and says what to do.`];
+    const why = "It has no anchor for its log, as after a reboot, so it cannot tell whether its data folder is an old copy.";
+    return ["bad", "Waiting for its operator", why, "“tidewater status” says what you must know before you confirm it."];
+  }
+  if (status.lacks_log && status.stall) {
+    const why = "Its log is missing, damaged or an old copy, so it votes again only on a chain that moves without it.";
+    return ["bad", "Without its log", why, "“tidewater status” says what can be done."];
   }
   if (status.finalized_slot > status.slot && (status.phase === "catching_up" || !status.healthy)) {
     const reached = `It has slot ${number(status.slot)} of ${number(status.finalized_slot)}`;

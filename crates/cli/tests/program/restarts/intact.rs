@@ -1,0 +1,88 @@
+//! Disks that have lost nothing.
+
+use super::chain::Chain;
+use crate::common::eventually;
+
+#[test]
+fn a_kill_of_all_needs_no_operator() {
+    let mut chain = Chain::launched(5);
+    for _ in 0..3 {
+        chain.kill(0..5);
+        chain.start(0..5);
+        chain.goes_on();
+    }
+}
+
+#[test]
+fn nor_does_it_with_one_that_stays_dead() {
+    let mut chain = Chain::launched(5);
+    chain.kill(0..5);
+    chain.start(0..4);
+    chain.goes_on();
+}
+
+#[test]
+fn nor_with_a_third_that_stays_dead() {
+    let mut chain = Chain::launched(3);
+    chain.kill(0..3);
+    chain.start(0..2);
+    chain.goes_on();
+}
+
+#[test]
+fn nor_on_copies_that_were_made_after_the_kill() {
+    let mut chain = Chain::launched(5);
+    chain.kill(0..5);
+    chain.back_up(0..5);
+    chain.restore(0..5);
+    chain.start(0..5);
+    chain.goes_on();
+}
+
+#[test]
+fn after_a_reboot_of_all_over_three_fifths_are_confirmed() {
+    let mut chain = Chain::launched(5);
+    let noted = chain.note();
+    chain.kill(0..5);
+    chain.reboot(0..5);
+    chain.start(0..5);
+    chain.await_operators(0..5);
+    chain.explains(0, &["no anchor", "tidewater confirm", "snapshot", "fork the chain"]);
+    chain.confirm(0..4);
+    chain.goes_on();
+    chain.keeps(&noted);
+}
+
+#[test]
+fn after_a_reboot_of_four_in_nine_one_is_confirmed() {
+    let mut chain = Chain::launched(9);
+    chain.kill(0..4);
+    chain.reboot(0..4);
+    chain.start(0..4);
+    chain.await_operators(0..4);
+    chain.confirm(0..1);
+    chain.goes_on();
+}
+
+/// A log fresh from `init` looks just like a backup of one.
+#[test]
+fn a_reboot_between_init_and_the_launch_takes_operators_too() {
+    let mut chain = Chain::prepare(5);
+    chain.init(0..5);
+    chain.reboot(0..5);
+    chain.start(0..5);
+    chain.await_operators(0..5);
+    chain.confirm(0..4);
+    chain.goes_on();
+}
+
+#[test]
+fn a_chain_that_has_never_voted_is_launched_again() {
+    let mut chain = Chain::prepare(5);
+    chain.init(0..5);
+    chain.start(0..3);
+    eventually("too few answer", || chain.status(0)["unanswered"]["confirmed"] == true);
+    chain.kill(0..3);
+    chain.each(0..5, "rm -r v#/data");
+    chain.launch();
+}

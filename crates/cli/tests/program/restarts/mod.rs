@@ -1,0 +1,9 @@
+//! Restarts, reboots and restored disks, with nothing but `init`, `run`, `confirm` and the generated config.
+
+mod anchors;
+mod chain;
+mod intact;
+mod known_issues;
+mod moves;
+mod old;
+mod strangers;

@@ -1,0 +1,40 @@
+//! A key that is on two machines, in turn or at once.
+
+use super::chain::{Chain, Noted};
+
+/// All run for a while on other machines, and then go back to the folders that they left. `leave` and `come_back` are what
+/// happens to the anchor at `{}` on the first machine.
+pub(super) fn move_and_come_back(leave: &str, come_back: &str) -> (Chain, Noted) {
+    let mut chain = Chain::launched(9);
+    let with_anchors = |chain: &Chain, line: &str| {
+        let line = |id| line.replace("{}", chain.folder.anchor(id).to_str().unwrap());
+        chain.all().for_each(|id| chain.each(id..id + 1, &line(id)));
+    };
+    chain.kill(0..9);
+    chain.back_up(0..9);
+    with_anchors(&chain, leave);
+    chain.start(0..9);
+    chain.await_operators(0..9);
+    chain.confirm(0..6);
+    let noted = chain.note();
+    chain.kill(0..9);
+    chain.roll_back(0..9);
+    chain.reboot(0..9);
+    with_anchors(&chain, come_back);
+    (chain, noted)
+}
+
+#[test]
+fn keys_that_come_back_stand_if_their_anchors_were_removed_as_they_left() {
+    let (mut chain, _) = move_and_come_back("rm {}", "true");
+    chain.start(0..6);
+    chain.await_operators(0..6);
+}
+
+#[test]
+fn a_second_copy_of_a_key_does_not_start_on_the_same_machine() {
+    let chain = Chain::launched(1);
+    let at = format!("'127.0.0.1:{}'", chain.port(1));
+    chain.folder.write("v0/copy.toml", format!("data_dir = 'other'\napi = {at}\nlisten = {at}"));
+    chain.folder.fails("run --config v0/copy.toml", &["never run two validators with one key"]);
+}
