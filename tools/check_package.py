@@ -16,7 +16,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from scratch_devnet import PROGRAM, PROJECT, free_ports, running, wait_until_healthy
+from scratch_devnet import PROGRAM, PROJECT, anchors, free_ports, running, wait_until_healthy
 
 NOBODY = {"user": 65534, "group": 65534, "extra_groups": []} if os.getuid() == 0 else {}
 ENVIRONMENT = {"PATH": "/usr/sbin:/usr/bin:/sbin:/bin"}
@@ -65,6 +65,8 @@ class Package(unittest.TestCase):
         unit = configparser.ConfigParser(strict=False, interpolation=None)
         unit.read(self.root / "usr/lib/systemd/system/tidewater.service")
         self.assertEqual(unit["Service"]["User"], "tidewater")
+        # Each of these would take the anchor from a validator that stops, or keep it from the one that `init` made.
+        self.assertEqual({"removeipc", "dynamicuser", "temporaryfilesystem"} & set(unit["Service"]), set())
         command = [f"{self.root}{word}" if word.startswith("/") else word for word in unit["Service"]["ExecStart"].split()]
         log = self.folder / "log"
         environment |= {"TIDEWATER_LOG_FORMAT": "json"}
@@ -94,13 +96,15 @@ class Package(unittest.TestCase):
         self.launch(port)
         payee = json.loads(self.shell(f"{tidewater} keygen account payee.key --json"))["address"]
         pay = f"{tidewater} transfer --key shop.key --to {payee} --amount 250 --api {api}"
-        with self.service(api):
+        with self.service(api) as started:
+            [anchor] = anchors(started["chain"])
+            self.addCleanup(anchor.unlink)
             self.shell(pay)
 
         config = (self.etc / "validator.toml").read_text()
         self.dpkg(f"--install {self.package}")
         self.assertEqual((self.etc / "validator.toml").read_text(), config)
-        # As SECURITY.md says.
+        # Nobody confirms, so it is healthy only if its anchor has outlasted the upgrade. The variable is SECURITY.md's.
         with self.service(api, TIDEWATER_PORTABLE_SIGNATURES="true") as started:
             self.assertEqual(started["signatures"], "portable")
             self.shell(pay)

@@ -63,6 +63,11 @@ def running(command, **options):
             process.terminate()
 
 
+def anchors(chain_id):
+    """The anchors of a chain's validators, which would stay until a reboot."""
+    return list(Path("/dev/shm").glob(f"tidewater-{chain_id}-*"))
+
+
 @contextlib.contextmanager
 def devnet():
     with tempfile.TemporaryDirectory(prefix="tidewater-") as folder:
@@ -71,7 +76,12 @@ def devnet():
             line = process.stdout.readline()
             if '"apis"' not in line:
                 sys.exit(f"error: the devnet did not start: {line}")
-            yield {**json.loads(line), "dir": folder}
+            started = json.loads(line)
+            try:
+                yield {**started, "dir": folder}
+            finally:
+                for anchor in anchors(started["chain_id"]):
+                    anchor.unlink()
 
 
 if __name__ == "__main__":
