@@ -1,0 +1,49 @@
+# 1. Restored disks forked the chain
+
+**How it showed.** Validators that were restored from backups resumed by themselves, and replaced blocks that merchants had receipts for. Nobody lied, and nobody confirmed anything.
+It took 40% restored while 20% was cut off, or all restored from backups ten seconds old.
+
+**Cause.** A log was trusted once 80% of the stake had answered without showing a vote that it lacked. Answers cannot show that a log is whole, and those of other restored validators counted too.
+A higher threshold only moves the line: with all restored, all answer. The two cases can differ only in something that the validator reads and the restore did not touch.
+
+**The fix.** [The anchor](../docs/restarts.md#the-anchor) is that something, and no log is trusted on answers alone any more. One that the anchor shows to be old is revoked. One with no anchor waits for a fence or for `confirm`, and vouches for nobody.
+`init` is refused where the anchor shows a vote. `tidewater status` says why a validator waits, and what its operator must know.
+
+**The option that lost** kept the 80% rule for a folder with no anchor whose files are provably no copies, by inode, birth time and change time. In one run of each case, on five validators (nine for the second):
+
+| | before | with that option | now |
+|---|---|---|---|
+| all reboot | resumes | resumes | **waits for operators** |
+| four of nine reboot | resumes | resumes | **waits for an operator** |
+| a reboot between `init` and the launch | launches | launches | **waits for operators** |
+| all are restored from copies, with a reboot or without | **forks** | stands | stands |
+| all are rolled back by snapshots | **forks** | stands | stands |
+| all are rolled back by snapshots, and reboot | **forks** | **forks** | stands |
+
+The last row is the usual way to restore a machine, and a fault may cost time but never a right answer.
+
+**Tests.** The program's tests [`restarts`](../crates/cli/tests/program/restarts/mod.rs), on real processes, the store's `anchor`, and the simulator's `an_old_disk_…`.
+
+**What it cost.**
+
+- When over 40% of the stake reboots at once, the chain waits until operators confirm their disks, or have put [their anchors on devices](../docs/operating.md#the-anchor). A container needs the host's `/dev/shm`.
+- With 40% on old disks the chain stands, as it does with empty ones.
+- The same genesis cannot be launched afresh on a machine where it has voted, until the anchor is deleted or the machine reboots.
+- A log that is [wrongly trusted](../docs/restarts.md#the-exact-assumption) now needs answers from over 60%, where an unconfirmed one needed 80%.
+- [About 0.02 ms a vote](bug-02-intact-disk.md).
+
+## What stays open: a key that comes back
+
+A key votes on a second machine, and then goes back to the folder and the anchor that it left on the first, which has not rebooted. With six of nine doing so while three are away, the chain forks, where it used to wait.
+
+Those six read the same files and hear the same answers as after a kill of all with three left dead, and bug 2 is that they must resume from that. So only something that changes on the first machine can close it. We went through these:
+
+| | why it does not close it |
+|---|---|
+| peers record each start of a key | Two quorums of 60% need share only liars and those that moved. Here the six are a quorum by themselves. |
+| a clean stop gives up the anchor | An upgrade of all would wait for operators, and a move after a crash would still leave it. |
+| an anchor expires | A move and its undoing can take less time than an outage that must need nobody, and safety would rest on a clock. |
+| the new machine demands proof that the old anchor is gone | The old machine may be dead. A way round that for the dead is a way round it for all. |
+
+What can be seen is used. An anchor that finds that its log has gone on without it vouches no more, and nor does the usual one once the config names another. A vote that an answer or a certificate shows revokes the log.
+The steps of a move delete the anchor, and `keys_that_come_back_stand_if_their_anchors_were_removed_as_they_left` shows that to be enough. Without that step it is [a known issue](../README.md#known-issues).

@@ -1,0 +1,24 @@
+# 2. A validator on its own intact disk waited for an operator
+
+**How it showed.** With 20% crashed and 19% silent, which is within the promises, a validator of 2% was killed and started again on its own disk. Only 61% could answer it,
+so the chain stood until a person ran `tidewater confirm`.
+
+**Cause.** That of [bug 1](bug-01-restored-disks.md), from the other side: a log was trusted on answers from 80%, because nothing on the machine could tell it from a backup.
+
+**The fix.** [The anchor](../docs/restarts.md#the-anchor) tells them apart, and an anchored log needs answers from only over 60%. `init` sets it, so with the generated config and no setting a chain
+launches, and resumes after a kill, a crash or an upgrade of all.
+
+**Tests.** The program's tests [`restarts::intact`](../crates/cli/tests/program/restarts/intact.rs), of which `nor_with_a_third_that_stays_dead` is this bug, and the simulator's `an_intact_disk…`.
+`tools/check_package.py` upgrades the package's service with nobody to confirm.
+
+**What it cost.** The time from appending a vote to its sync's return, over 1,000 votes on one virtual disk, on idle cores of a busy machine:
+
+| the log is | the anchor is | median | p99 |
+|---|---|---|---|
+| on the disk | none | 0.29 ms | 1.44 ms |
+| on the disk | in memory, as by default | 0.31 ms | 1.89 ms |
+| in memory | none | 0.03 ms | 0.86 ms |
+| in memory | on the disk | 0.32 ms | 1.82 ms |
+
+So the default adds about 0.02 ms to a vote, and an anchor on a device adds one whole sync of that device, here 0.3 ms. The two syncs cannot overlap, for the anchor must never be ahead of the log.
+The machine had only one disk, so a log and an anchor on two were not timed together. [Bug 1](bug-01-restored-disks.md) has the cost in availability.
