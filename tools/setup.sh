@@ -118,7 +118,7 @@ need_promise_tools() {
     test_tools=$PWD/target/test-tools
     export PATH="$test_tools/bin:$PATH:/usr/sbin:/sbin"
     need_node
-    python3 -c 'import cryptography' 2>/dev/null || pip_install cryptography
+    pip_install 'cryptography>=40'
     need_unpacked nft nftables
     need_unpacked haproxy haproxy
     have tc && have ip || apt_install iproute2

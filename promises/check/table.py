@@ -5,6 +5,7 @@ import re
 from pathlib import Path
 
 VERSION = "version"  # In each run's folder, it names the programs.
+UNMADE = "unmade"  # There, it says how the side client failed.
 # What the check found on the commit whose promises these are, with the 22 scenarios that it had then and nine seeds of chaos.
 FIRST = "136a673"
 BROKEN_AT_FIRST = "B1 B2 B3 B4 B5 B6 B7 B8 B11 B14 B15 B16 B17 B19 B20 D2 D16 D17 D26 D31 D46".split()
@@ -13,6 +14,10 @@ UNDECIDED_AT_FIRST = ["B10", "D51"]
 
 def runs(out):
     return sorted(path.parent for path in out.glob(f"*/{VERSION}"))
+
+
+def count(number, noun):
+    return f"{number:,} {noun}" + "s" * (number != 1)
 
 
 def verdict(promise, judged):
@@ -24,14 +29,14 @@ def verdict(promise, judged):
         others = ", ".join(f"`{run}`" + f" ({seconds:.1f} s)" * bool(seconds) for seconds, _, run in broken[1:])
         return "**broken**", f"`{broken[0][2]}`: {broken[0][1]}" + f". Also {others}" * bool(others)
     if tried:
-        return "held", f"{sum(verdict['cases'] for verdict in tried.values()):,} cases in {len(tried)} runs" + f", at most {most} s" * (most is not None)
+        return "held", f"{count(sum(verdict['cases'] for verdict in tried.values()), 'case')} in {count(len(tried), 'run')}" + f", at most {most} s" * (most is not None)
     return "not decided", ""
 
 
 def write(out):
-    """Prints the table and saves it. Returns 2 if a run has no verdicts, or else 1 if a promise broke."""
+    """Prints the table and saves it. Returns 2 if a run was not made as written, or else 1 if a promise broke."""
     judged = {run.name: json.loads((run / "verdicts.json").read_text()) for run in runs(out) if (run / "verdicts.json").exists()}
-    unmade = [run.name for run in runs(out) if run.name not in judged]
+    unmade = [run.name for run in runs(out) if run.name not in judged or (run / UNMADE).exists()]
     version = " and ".join(sorted({(run / VERSION).read_text() for run in runs(out)}))
     promises = re.findall(r"^\| ([BD]\d+) \|", (Path(__file__).resolve().parents[1] / "PROMISES.md").read_text(), re.M)
     rows = {promise: verdict(promise, judged) for promise in promises}
