@@ -210,3 +210,5 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [08. Deposits hidden, and deposits credited twice](bug-08-hidden-deposits.md): two keepers of one file of books
 - [15. Money at an address of small order](bug-15-small-order.md): the ledger now refuses all 14
 - [30. One liar could hang a client](bug-30-clients-hung.md): lost timeouts, long forgeries, and pages that get nowhere
+- [27. Machines that freeze again and again](bug-27-repeated-pauses.md): each pause began the wait for a dead leader afresh
+- [40. A lost slice among few](bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
