@@ -1,0 +1,35 @@
+//! Attacks that still work. Each states a promise and is expected to fail, and the README's known issues describe it.
+
+use tidewater_chain::ValidatorId;
+
+use super::example_44::{CRASHED, part_in_the_liars_turn, plans};
+use super::{status, unseen_heal};
+use crate::SECOND;
+use crate::cluster::Cluster;
+use crate::plan::Plan;
+use crate::world::World;
+
+/// 19% lie, 20% stay down, and the network heals after 6 s.
+#[test]
+#[should_panic(expected = "the chain still stands")]
+fn a_partition_lets_no_leader_halt_the_chain() {
+    for plan in plans(&[19, 20, 22, 9, 18, 12], 0).take(24) {
+        let plan = Plan { heal_at: 6 * SECOND, doomed: vec![CRASHED as ValidatorId], ..plan };
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        part_in_the_liars_turn(&mut world);
+        while world.now < 30 * SECOND {
+            assert_eq!(world.run_until(30 * SECOND), Ok(()), "seed {}", plan.seed);
+        }
+        assert!(status(&world, 2).stall.is_none(), "the chain still stands, in seed {}", plan.seed);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a liar held a slot")]
+fn slots_take_two_seconds_at_once_after_a_heal_that_pings_do_not_show() {
+    for seed in 0..24 {
+        let wait = unseen_heal::longest_wait(seed, 0);
+        assert!(wait <= 2 * SECOND, "a liar held a slot for {wait} µs, in seed {seed}");
+    }
+}
