@@ -12,6 +12,3 @@ pub const CERTIFICATE: u64 = 60;
 
 /// What makes a block final in one round.
 pub const ONE_ROUND: u64 = 80;
-
-/// Whose answers a validator needs before it trusts its log. They share [`SOME_ALIVE`] with every certificate.
-pub const TRUSTED_LOG: u64 = 80;

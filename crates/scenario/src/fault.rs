@@ -64,6 +64,8 @@ pub enum Fault<V = Vec<ValidatorId>> {
         validators: V,
         #[serde(default)]
         disk: Disk,
+        #[serde(default)]
+        reboot: bool,
     },
     Partition {
         sides: Vec<V>,
@@ -104,7 +106,9 @@ impl Fault {
             | (Self::Pause { validators }, Self::Pause { .. })
             | (Self::Resume { validators }, Self::Resume { .. })
             | (Self::Backup { validators }, Self::Backup { .. }) => validators.extend(other.victims()),
-            (Self::Restart { validators, disk }, Self::Restart { disk: theirs, .. }) if disk == theirs => {
+            (Self::Restart { validators, disk, reboot }, Self::Restart { disk: theirs, reboot: too, .. })
+                if (*disk, *reboot) == (*theirs, *too) =>
+            {
                 validators.extend(other.victims());
             }
             (this, _) => return this == other,
@@ -136,8 +140,9 @@ impl std::fmt::Display for Fault {
             Self::Pause { .. } => write!(f, "pause {count}"),
             Self::Resume { .. } => write!(f, "resume {count}"),
             Self::Backup { .. } => write!(f, "back up {count}"),
-            Self::Restart { disk, .. } => {
-                write!(f, "restart {count} ({})", format!("{disk:?}").to_lowercase())
+            Self::Restart { disk, reboot, .. } => {
+                let verb = if *reboot { "reboot" } else { "restart" };
+                write!(f, "{verb} {count} ({})", format!("{disk:?}").to_lowercase())
             }
             Self::Partition { sides, one_way } => {
                 let sizes: Vec<_> = sides.iter().map(|side| side.len().to_string()).collect();

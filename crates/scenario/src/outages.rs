@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_chain::{Stake, ValidatorId, quorum};
+use tidewater_chain::{ValidatorId, quorum};
 
 use crate::fault::{Disk, Fault, Timed};
 use crate::plan::Plan;
@@ -11,12 +11,14 @@ use crate::plan::Plan;
 /// How often an operator looks whether its validator waits for a confirmation.
 pub const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 
-/// What the faults so far, on all hosts, have made of the validators' answers.
+/// What the faults so far, on all hosts, have made of the validators' votes.
 #[derive(Default)]
 pub struct Outages {
     stopped: BTreeSet<ValidatorId>,
-    /// These answer nobody until they have passed a fence, and the lab does not see when that is.
+    /// These vote only once they have passed a fence, and the lab does not see when that is.
     lost_log: BTreeSet<ValidatorId>,
+    /// So do these, unless their operators confirm.
+    lost_anchor: BTreeSet<ValidatorId>,
     is_disturbed: bool,
     /// How many there have been. The lab is told of none that come from outside.
     noted: usize,
@@ -29,9 +31,10 @@ impl Outages {
         match fault {
             Fault::Kill { validators } | Fault::Pause { validators } => self.stopped.extend(validators),
             Fault::Resume { validators } => self.stopped.retain(|id| !validators.contains(id)),
-            Fault::Restart { validators, disk } => {
+            Fault::Restart { validators, disk, reboot } => {
                 self.stopped.retain(|id| !validators.contains(id));
                 self.lost_log.extend(validators.iter().filter(|_| *disk != Disk::Intact));
+                self.lost_anchor.extend(validators.iter().filter(|_| *reboot));
             }
             Fault::Partition { .. } | Fault::Degrade { .. } => self.is_disturbed = true,
             Fault::Heal => self.is_disturbed = false,
@@ -39,21 +42,21 @@ impl Outages {
         }
     }
 
-    /// Whether that validator is killed or paused.
-    pub fn is_stopped(&self, id: ValidatorId) -> bool {
-        self.stopped.contains(&id)
+    /// Whether that validator runs, has been rebooted, and may get no fence. Any other must come back unaided.
+    pub fn may_need_operator(&self, id: ValidatorId, plan: &Plan) -> bool {
+        let cuts_its_power = |timed: &Timed| timed.outside && timed.fault.victims().contains(&id);
+        let is_rebooted = self.lost_anchor.contains(&id) || plan.faults.iter().any(cuts_its_power);
+        is_rebooted && !self.stopped.contains(&id) && self.may_lack_voters(plan)
     }
 
-    /// Whether under 80% of the stake is sure to answer.
-    pub fn may_lack_answers(&self, plan: &Plan) -> bool {
-        let answers =
-            |id: &_| plan.is_honest(*id) && !self.stopped.contains(id) && !self.lost_log.contains(id);
-        let stake = |id| plan.role(id).stake;
-        let (answering, total): (Stake, Stake) =
-            (plan.ids().filter(answers).map(stake).sum(), plan.ids().map(stake).sum());
+    /// Whether no more than 60% of the stake is sure to vote unaided.
+    fn may_lack_voters(&self, plan: &Plan) -> bool {
+        let out = [&self.stopped, &self.lost_log, &self.lost_anchor];
+        let votes = |id: &_| plan.is_honest(*id) && !out.iter().any(|those| those.contains(id));
+        let (voting, total) = (plan.stake_of(plan.ids().filter(votes)), plan.stake_of(plan.ids()));
         self.is_disturbed
             || !self.is_past_faults_from_outside(&plan.faults)
-            || u128::from(answering) * 100 < u128::from(total) * u128::from(quorum::TRUSTED_LOG)
+            || u128::from(voting) * 100 <= u128::from(total) * u128::from(quorum::CERTIFICATE)
     }
 
     /// Only a later fault of the lab's own shows that, and only if they have left nothing behind.

@@ -7,25 +7,8 @@ use rayon::prelude::*;
 
 use super::Case;
 use crate::format::{BlockId, Claim, Evidence, Finality, Signers, Vote};
-use crate::record::{Answer, Disk, Event, Line, Purpose};
+use crate::record::{Answer, Event, Line, Purpose};
 use crate::report::Rule;
-
-/// Whether a validator came back on an old disk during a stall in which enough could answer it, and so may count as Byzantine.
-fn may_have_forgotten(case: &Case, validator: usize) -> bool {
-    let committee = &case.record.committee;
-    case.timeline.periods.iter().any(|period| {
-        let member = &period.members[validator];
-        !period.live
-            && !member.is_voting()
-            && member.is_running()
-            && matches!(member.restart, Some((_, Disk::Old)))
-            && committee.reaches(committee.stake_of(|id| period.members[id].is_running()), 80)
-    })
-}
-
-fn must_be_consistent(case: &Case, validator: usize) -> bool {
-    case.record.is_honest(validator) && !may_have_forgotten(case, validator)
-}
 
 /// Returns the slots whose leaders are proven to have equivocated.
 pub(super) fn check_evidence(case: &Case) -> BTreeSet<u64> {
@@ -40,7 +23,7 @@ pub(super) fn check_evidence(case: &Case) -> BTreeSet<u64> {
     let equivocations = served.par_iter().filter_map(|(evidence, server)| {
         let slot = evidence.slot();
         let flaw = match evidence.culprit(&record.committee) {
-            Ok(culprit) if must_be_consistent(case, culprit) => {
+            Ok(culprit) if record.is_honest(culprit) => {
                 format!("convicts honest validator {culprit}")
             }
             Ok(_) => return matches!(evidence, Evidence::Slices(_) | Evidence::Seals(_)).then_some(slot),
@@ -65,7 +48,7 @@ pub(super) fn check_honest_votes(case: &Case) {
         let pairs =
             votes.iter().enumerate().flat_map(|(i, one)| votes[..i].iter().map(move |other| (one, other)));
         for ((one, voters), (other, others)) in pairs.filter(|(one, other)| one.0.conflicts_with(other.0)) {
-            for id in voters.ids().filter(|id| others.contains(*id) && must_be_consistent(case, *id)) {
+            for id in voters.ids().filter(|id| others.contains(*id) && case.record.is_honest(*id)) {
                 case.findings
                     .violate(Rule::HonestVotes, format!("validator {id} signed {other:?} and {one:?}"));
             }

@@ -56,13 +56,13 @@ fn two_seals_must_differ_and_be_those_of_a_lying_leader() {
 }
 
 #[test]
-fn only_an_old_disk_in_a_stall_excuses_a_double_vote() {
+fn no_disk_excuses_a_double_vote() {
     let restart = |run: &mut Run, disk: &str, at_ms: u64| {
         run.line(at_ms, "fault", json!({"action": "restart", "validators": [3], "disk": disk}));
         run.ask(at_ms + 10, 3, "/v1/status", json!({"phase": "voting", "height": 22}));
         run.evidence(3, ["notar", "skip"]);
     };
-    breaks(&[], |run| restart(run, "old", 1_500));
+    breaks(&["evidence_is_sound"], |run| restart(run, "old", 1_500));
     breaks(&["evidence_is_sound"], |run| restart(run, "empty", 1_500));
     breaks(&["evidence_is_sound"], |run| restart(run, "old", 9_000));
 }

@@ -4,7 +4,7 @@ mod fleet;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread::{self, sleep};
 use std::time::Duration;
@@ -95,10 +95,9 @@ fn sound_report(out: &Path) -> Value {
     report
 }
 
-fn has_scratch(out: &Path) -> bool {
-    fs::read_dir(out)
-        .unwrap()
-        .any(|entry| entry.unwrap().file_name().to_string_lossy().starts_with("scratch"))
+fn scratch(out: &Path) -> Option<PathBuf> {
+    let mut entries = fs::read_dir(out).unwrap().map(Result::unwrap);
+    entries.find(|entry| entry.file_name().to_string_lossy().starts_with("scratch")).map(|it| it.path())
 }
 
 #[test]
@@ -111,7 +110,7 @@ fn a_run_feels_its_wires_survives_a_kill_and_fails_an_impossible_expectation() {
     assert!(report["p50_ms"].as_f64().is_none_or(|p50_ms| p50_ms > 200.0));
     assert!(report["unmet"][0].as_str().unwrap().starts_with("p50_ms is"));
     assert_eq!(report["crashed_percent"].as_f64().map(f64::round), Some(17.0));
-    assert!(!has_scratch(&dir.path().join("out")));
+    assert!(scratch(&dir.path().join("out")).is_none());
 }
 
 /// The one that ends with version 2 alone could not have spoken to anyone at the start, and the run checks every link at its end.
@@ -132,6 +131,19 @@ fn validators_cross_a_version_and_move_one_by_one_under_load() {
     sound_report(&dir.path().join("out"));
 }
 
+/// The status is 1 if a busy machine breaks a promise of time, so it is the chain that shows that they have come back.
+#[test]
+fn after_a_reboot_of_all_the_labs_operators_bring_the_chain_back() {
+    let fault = "fault = [{ at_s = 0.5, action = 'restart', validators = 'all', reboot = true }]";
+    let dir = folder(&format!(
+        "validators = 3\naccounts = 100\nrate = 20\nseconds = 2\ndrain_seconds = 60\n{fault}"
+    ));
+    let ran = Lab::command(dir.path(), "run --scenario scenario.toml --out out").output().unwrap();
+    let said = String::from_utf8_lossy(&ran.stderr);
+    assert!(said.contains("confirms its disk"), "{said}");
+    assert_eq!(sound_report(&dir.path().join("out"))["unanswered"], 0, "{said}");
+}
+
 #[test]
 fn an_interrupted_run_leaves_no_data() {
     let dir = folder("validators = 1\naccounts = 10\nrate = 1\nseconds = 600");
@@ -140,9 +152,13 @@ fn an_interrupted_run_leaves_no_data() {
         assert!(lab.0.try_wait().unwrap().is_none());
         sleep(Duration::from_millis(20));
     }
-    assert!(has_scratch(&dir.path().join("out")));
+    let config =
+        fs::read_to_string(scratch(&dir.path().join("out")).unwrap().join("validators/0.toml")).unwrap();
+    let anchor = config.lines().find_map(|line| line.strip_prefix("anchor = ")).unwrap();
+    let anchor = Path::new(anchor.trim_matches('"'));
+    assert!(anchor.exists());
     assert_eq!(lab.interrupt(), Some(2));
-    assert!(!has_scratch(&dir.path().join("out")));
+    assert!(scratch(&dir.path().join("out")).is_none() && !anchor.exists());
 }
 
 #[test]

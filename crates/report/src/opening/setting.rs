@@ -87,14 +87,14 @@ fn describe(plan: &Plan, fault: &Fault) -> String {
         Fault::Pause { .. } => format!("{victims} froze"),
         Fault::Resume { .. } => format!("{victims} went on again"),
         Fault::Backup { .. } => format!("a backup was made of {victims}"),
-        Fault::Restart { disk, .. } => {
+        Fault::Restart { disk, reboot, .. } => {
             let disk = match disk {
                 Disk::Intact => "an intact disk",
                 Disk::Old => "an old disk",
                 Disk::Empty => "an empty disk",
                 Disk::Damaged => "a damaged disk",
             };
-            format!("{victims} restarted with {disk}")
+            format!("{victims} {} with {disk}", if *reboot { "rebooted" } else { "restarted" })
         }
         Fault::Partition { sides, one_way } => {
             let sides: Vec<_> = sides.iter().map(|side| who(plan, side)).collect();

@@ -1,7 +1,7 @@
-//! Plays the operators, who confirm the disks of validators that too few have answered (`docs/restarts.md`).
+//! Plays the operators, who confirm the disks of validators that have lost their anchors (`docs/restarts.md`).
 //!
-//! They never confirm a disk that has been restored. Nor do they confirm any while the plan leaves 80% of the stake honest
-//! and able to answer, so a validator that waits needlessly fails the run.
+//! They never confirm a disk that has been restored. Nor do they confirm any without a reboot, or while the plan leaves over
+//! 60% of the stake honest and voting, so a validator that waits needlessly fails the run.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -56,8 +56,7 @@ fn work(plan: &Plan, duties: &Weak<Mutex<Duties>>) {
         for id in ids {
             let due = {
                 let Duties { outages, starting } = &*duties.lock();
-                let is_due = !outages.is_stopped(id) && outages.may_lack_answers(plan);
-                starting.get(&id).filter(|_| is_due).cloned()
+                starting.get(&id).filter(|_| outages.may_need_operator(id, plan)).cloned()
             };
             let Some(data) = due else { continue };
             match tidewater_node::confirm(&data) {

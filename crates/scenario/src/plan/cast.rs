@@ -90,7 +90,11 @@ pub(super) fn faults(plan: &Plan) -> Result<Vec<Timed>> {
     asked.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     let (mut faults, mut backed_up) = (Vec::new(), Vec::new());
     for Timed { at_s, outside, fault } in asked {
-        let fault = resolve(plan, &fault).with_context(|| format!("in the fault at {at_s} s"))?;
+        let mut fault = resolve(plan, &fault).with_context(|| format!("in the fault at {at_s} s"))?;
+        if let Fault::Restart { reboot, .. } = &mut fault {
+            // From outside it is the whole host that comes back, also where the lab only plays that.
+            *reboot |= outside;
+        }
         let is_spared = |party: &&[ValidatorId]| party.iter().all(|id| plan.ids().contains(id));
         ensure!(
             !fault.is_about_links() || fault.parties().iter().all(is_spared),
@@ -98,7 +102,7 @@ pub(super) fn faults(plan: &Plan) -> Result<Vec<Timed>> {
         );
         match &fault {
             Fault::Backup { validators } => backed_up.extend(validators.iter().copied()),
-            Fault::Restart { validators, disk: Disk::Old } => ensure!(
+            Fault::Restart { validators, disk: Disk::Old, .. } => ensure!(
                 validators.iter().all(|id| backed_up.contains(id)),
                 "the restart at {at_s} s wants an old disk; put a `backup` of the same validators before it"
             ),
@@ -156,7 +160,9 @@ fn resolve(plan: &Plan, fault: &Fault<Who>) -> Result<Fault> {
         Fault::Pause { ref validators } => Fault::Pause { validators: pick(validators)? },
         Fault::Resume { ref validators } => Fault::Resume { validators: pick(validators)? },
         Fault::Backup { ref validators } => Fault::Backup { validators: pick(validators)? },
-        Fault::Restart { ref validators, disk } => Fault::Restart { validators: pick(validators)?, disk },
+        Fault::Restart { ref validators, disk, reboot } => {
+            Fault::Restart { validators: pick(validators)?, disk, reboot }
+        }
         Fault::Degrade { ref validators, delay_ms, loss_percent } => {
             let sound = (0.0..=60_000.0).contains(&delay_ms) && (0.0..=100.0).contains(&loss_percent);
             ensure!(sound, "delay_ms must be from 0 to 60000, and loss_percent from 0 to 100");
