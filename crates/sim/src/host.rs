@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::Rng;
 use tidewater_chain::{Batch, Recovered, ValidatorId};
 use tidewater_ledger::Ledger;
-use tidewater_validator::{Event, Machine, Message, Setup, Time, Validator};
+use tidewater_validator::{Event, Machine, Message, Setup, Status, Time, Validator};
 
 use super::Micros;
 use super::archiver::{Archiver, Errand};
@@ -88,7 +88,7 @@ impl Host {
         let Cluster { chain, verifier, allocations, .. } = cluster;
         let ledger = Ledger::genesis(chain, allocations.clone(), rng.random()).expect("they are the chain's");
         let ledger = self.disk.replay(chain, ledger);
-        let (signer, recovered) = (cluster.signer(self.id), self.disk.recover());
+        let (signer, recovered) = (cluster.signer(self.id), self.disk.open());
         let validator = Validator::new(Setup {
             chain: chain.clone(),
             me: self.id,
@@ -124,6 +124,10 @@ impl Host {
 
     pub(super) fn validator(&self) -> Option<&Validator> {
         self.process.as_ref().map(|process| process.machine.validator())
+    }
+
+    pub(super) fn status(&self, now: Micros) -> Option<Status> {
+        self.validator().map(|validator| validator.status(self.clock(now)))
     }
 
     /// The time by the validator's own clock.

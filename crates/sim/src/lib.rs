@@ -4,6 +4,7 @@
 //! watches. Nothing else goes in, so a seed replays exactly.
 
 mod agenda;
+mod anchor;
 mod archive;
 mod archiver;
 #[cfg(test)]
@@ -140,7 +141,6 @@ fn play_seed(seed: u64, tracing: bool) -> Summary {
     }
     match verdict {
         Ok(()) => {}
-        Err(Stop::BeyondPromises) => summary.paths.reach("ended early: too much stake forgot its votes"),
         Err(Stop::SplitForGood) => summary.paths.reach("ended early: split before the healing, and stalled"),
         Err(Stop::Violation(check, detail)) => {
             let at_ms = summary.simulated / MS;

@@ -13,12 +13,12 @@ use crate::cluster::Cluster;
 use crate::disk::Disk;
 use crate::paths::Paths;
 use crate::plan::Plan;
-use crate::{Micros, SECOND};
+use crate::{MS, Micros, SECOND};
 
 /// A run waits for blocks to be dropped if no validator retains more than this.
 const LONGEST_AWAITED_RETENTION: Height = 40;
 
-/// For so long after the healing a block may still be unavailable, as the checker allows too.
+/// For so long after the healing a block may still be unavailable, as the checker allows too. For so long in a row a validator may be busy.
 const RECOVERY: Micros = 10 * SECOND;
 
 pub(crate) struct Archives<'a> {
@@ -28,13 +28,16 @@ pub(crate) struct Archives<'a> {
     holders: BTreeMap<Volume, BTreeSet<ValidatorId>>,
     /// Who has rebuilt something for a client since the healing.
     answered: BTreeSet<ValidatorId>,
+    /// Since when each has had no other answer than that.
+    busy_since: BTreeMap<ValidatorId, Micros>,
     /// The volumes below this were dropped by some honest validator before the healing.
     dropped: Volume,
 }
 
 impl<'a> Archives<'a> {
     pub(super) fn new(plan: &'a Plan, cluster: &'a Cluster) -> Self {
-        Self { plan, cluster, holders: BTreeMap::new(), answered: BTreeSet::new(), dropped: 0 }
+        let (holders, answered, busy_since) = Default::default();
+        Self { plan, cluster, holders, answered, busy_since, dropped: 0 }
     }
 
     pub(crate) fn on_published(&mut self, id: ValidatorId, volume: Volume) {
@@ -88,13 +91,24 @@ impl<'a> Archives<'a> {
             proof.verify(&*self.cluster.verifier).ok() == found.map(|block| block.id()) && found.is_some()
         };
         let is_right = match answer {
-            Answer::Busy => return Ok(()),
+            Answer::Busy => {
+                let since = *self.busy_since.entry(id).or_insert(now);
+                let is_brief = now < since.max(self.plan.heal_at) + RECOVERY;
+                require!(
+                    is_brief,
+                    "archived answers",
+                    "{id} has been nothing but busy since {} ms",
+                    since / MS
+                );
+                return Ok(());
+            }
             Answer::Unavailable => now < self.plan.heal_at + RECOVERY,
             Answer::Absent => found.is_none(),
             Answer::Proof(proof) => !wants_block && proves(proof),
             Answer::Block(block, proof) => wants_block && Some(block) == found && proves(proof),
         };
         require!(is_right, "archived answers", "{id} answers {question:?} with {answer:?}");
+        self.busy_since.remove(&id);
         self.answered.extend((now >= self.plan.heal_at && matches!(answer, Answer::Block(..))).then_some(id));
         Ok(())
     }

@@ -1,5 +1,5 @@
 //! What validators on old disks have forgotten, who could have told them, and which of them therefore count as Byzantine
-//! (`docs/restarts.md`): those that trusted the disk when no honest validator held any of its lost votes.
+//! (`docs/restarts.md`): those that an operator's blunder has made to resume, though no answer showed them a lost vote.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,12 +40,14 @@ pub(super) struct Memory<'a> {
     had_old_disk: BTreeSet<ValidatorId>,
     /// Those that have found their log to be old and passed no fence since, each with how long the log then was.
     found_old: BTreeMap<ValidatorId, usize>,
+    /// Those whose old disks were falsely confirmed, or came with anchors as old, and that have passed no fence since.
+    misled: BTreeSet<ValidatorId>,
     excused: BTreeSet<ValidatorId>,
 }
 
 impl<'a> Memory<'a> {
     pub(super) fn new(plan: &'a Plan) -> Self {
-        let (had_old_disk, found_old, excused) = Default::default();
+        let (had_old_disk, found_old, misled, excused) = Default::default();
         Self {
             plan,
             starts: 0,
@@ -53,6 +55,7 @@ impl<'a> Memory<'a> {
             led: vec![0; plan.stakes.len()],
             had_old_disk,
             found_old,
+            misled,
             excused,
         }
     }
@@ -108,7 +111,12 @@ impl<'a> Memory<'a> {
         Ok(())
     }
 
+    pub(super) fn on_misled(&mut self, id: ValidatorId) {
+        self.misled.insert(id);
+    }
+
     pub(super) fn on_fence(&mut self, id: ValidatorId) {
+        self.misled.remove(&id);
         self.found_old.remove(&id);
     }
 
@@ -174,21 +182,21 @@ impl<'a> Memory<'a> {
             "{id} trusts its log, though {told_by:?} held one of {lost:?}"
         );
         let lost = Vec::from_iter(lost.iter().copied().filter(|vote| vote.slot() >= first));
-        let holders_before = |start: u64| {
-            let holds = |life: &Life| {
-                lost.iter().any(|&vote| life.heard.get(&(id, vote)).is_some_and(|&at| at < start))
-            };
-            Vec::from_iter((0..).zip(&self.lives).filter(|(_, life)| holds(life)).map(|(holder, _)| holder))
-        };
-        let holders = holders_before(*start);
+        if !self.misled.contains(&id) {
+            require!(lost.is_empty(), "old disk", "{id} trusts a log that lacks {lost:?}");
+            return Ok(());
+        }
+        let holds =
+            |life: &Life| lost.iter().any(|&vote| life.heard.get(&(id, vote)).is_some_and(|at| at < start));
+        let holders =
+            Vec::from_iter((0..).zip(&self.lives).filter(|(_, life)| holds(life)).map(|(holder, _)| holder));
         require!(
-            self.plan.stake_of(&holders) <= self.plan.total() / 5,
+            self.plan.stake_of(&holders) <= self.plan.under(40),
             "old disk",
             "{id} trusts its log, though {holders:?} have all along held some of {lost:?}"
         );
-        let has_lost = self.had_old_disk.contains(&id) && (!lost.is_empty() || *lost_window);
-        if has_lost && holders_before(u64::MAX).is_empty() {
-            paths.reach("old disk: trusted, for only liars held what it lacks");
+        if !lost.is_empty() || *lost_window {
+            paths.reach("old disk: trusted by a blunder, and excused");
             self.excused.insert(id);
         }
         Ok(())
