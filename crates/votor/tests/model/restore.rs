@@ -1,10 +1,11 @@
 //! The rule for trusting a log, in one slot of the real voting code.
 //!
-//! Validator 0 is restored from a backup at any moment, and votes on if enough of the stake answers that it holds none of
-//! the votes which the backup lacks. The liar always says so. So that the others hold no more than they must, a state
-//! also says which of validator 0's votes each has been shown, alone or in a certificate.
+//! Validator 0 stops at any moment, and starts on any copy of its log, with or without a reboot. It votes on if its anchor
+//! or its operator vouches for the copy, and enough of the stake answers that it holds none of the votes which the copy
+//! lacks. The liar always says so. So that the others hold no more than they must, a state also says which of validator
+//! 0's votes each has been shown, alone or in a certificate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 use tidewater_chain::{Stake, Vote, quorum};
@@ -15,6 +16,19 @@ use crate::world::{Bits, State, World, members};
 
 const RESTORED: usize = 0;
 
+/// Answers from over 60%.
+const ENOUGH: Stake = quorum::CERTIFICATE + 1;
+
+/// What vouches for a log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Voucher {
+    /// The anchor, which has passed every vote that has left. Or after a reboot an operator who tells the truth, and so
+    /// vouches for no more logs than the anchor would.
+    Anchor,
+    /// Anything does: a false `confirm`, or an anchor that was put back with the disk.
+    Blunder,
+}
+
 /// How things stood when the backup was trusted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Case {
@@ -24,6 +38,8 @@ enum Case {
     HoldersSilent,
     /// No honest validator held one.
     OnlyLiarsHold,
+    /// None was lost.
+    Whole,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -35,19 +51,32 @@ enum Stage {
 struct Model<'a> {
     world: &'a World,
     steps: Steps<'a>,
+    voucher: Voucher,
     /// The stake that must answer, with that of the asker.
     answers: Stake,
     has_final_block: HashMap<Bits, bool>,
 }
 
-/// For each case in which a final block can be undone, the votes of a shortest way there.
-fn forks(honest: &[Stake], answers: Stake) -> BTreeMap<Case, Vec<Vec<Vote>>> {
+/// What a search has found.
+struct Found {
+    /// For each case in which a final block can be undone, the votes of a shortest way there.
+    forks: BTreeMap<Case, Vec<Vec<Vote>>>,
+    /// The cases in which validator 0 has resumed, and cast a vote since.
+    resumed: BTreeSet<Case>,
+    /// Whether it has ever cast both a notar and a skip vote, or voted for two blocks.
+    votes_twice: bool,
+}
+
+fn search(honest: &[Stake], voucher: Voucher, answers: Stake) -> Found {
     let world = &World::new(honest, 100 - honest.iter().sum::<Stake>(), 4..=4);
-    let mut model = Model { world, steps: Steps::new(world), answers, has_final_block: HashMap::default() };
+    let mut model =
+        Model { world, steps: Steps::new(world), voucher, answers, has_final_block: HashMap::default() };
+    let (mut resumed, mut votes_twice, first_round) = (BTreeSet::new(), false, model.first_round());
     let mut level = vec![(State::default(), Stage::Before { shown: State::default() })];
     let (mut seen, mut is_unsafe, mut forks) = (HashSet::default(), HashMap::default(), BTreeMap::new());
     while !level.is_empty() {
         for (cast, stage) in std::mem::take(&mut level) {
+            votes_twice |= (cast[RESTORED] & first_round).count_ones() > 1;
             let certificates = model.steps.certificates(&cast, true);
             if *is_unsafe.entry(certificates).or_insert_with(|| unsafety(world, certificates).is_some()) {
                 let Stage::After { case, .. } = stage else { panic!("a fork with nothing restored") };
@@ -55,12 +84,22 @@ fn forks(honest: &[Stake], answers: Stake) -> BTreeMap<Case, Vec<Vec<Vote>>> {
                     .entry(case)
                     .or_insert_with(|| cast.iter().map(|&it| world.votes_in(it).collect()).collect());
             } else {
-                level.extend(model.successors(cast, stage).into_iter().filter(|&next| seen.insert(next)));
+                let successors = model.successors(cast, stage);
+                if let Stage::After { case, .. } = stage
+                    && successors.iter().any(|(next, _)| next[RESTORED] != cast[RESTORED])
+                {
+                    resumed.insert(case);
+                }
+                level.extend(successors.into_iter().filter(|&next| seen.insert(next)));
             }
         }
     }
-    println!("{honest:?} on {answers}%: {} states, {forks:?}", seen.len());
-    forks
+    println!("{honest:?} on {voucher:?} and {answers}%: {} states, {forks:?}", seen.len());
+    Found { forks, resumed, votes_twice }
+}
+
+fn forks_by_blunder(honest: &[Stake], answers: Stake) -> Vec<Case> {
+    search(honest, Voucher::Blunder, answers).forks.into_keys().collect()
 }
 
 impl Model<'_> {
@@ -101,14 +140,24 @@ impl Model<'_> {
         next
     }
 
-    /// What may be left of `log`. Its first-round vote came first.
-    fn backups(&self, log: Bits) -> Vec<Bits> {
-        let first_round = self.world.votes_where(|vote| matches!(vote, Vote::Notar(_) | Vote::Skip(_)));
-        (0..log).filter(|&kept| kept & !log == 0 && (kept == 0 || kept & first_round != 0)).collect()
+    fn first_round(&self) -> Bits {
+        self.world.votes_where(|vote| matches!(vote, Vote::Notar(_) | Vote::Skip(_)))
     }
 
-    /// The rule: says how things stand, if all who hold nothing that `log` lacks are enough.
+    /// What may be left of `log`. Its first-round vote came first.
+    fn backups(&self, log: Bits) -> Vec<Bits> {
+        let first_round = self.first_round();
+        (0..=log).filter(|&kept| kept & !log == 0 && (kept == 0 || kept & first_round != 0)).collect()
+    }
+
+    /// The rule: says how things stand, if `log` is vouched for, and all who hold nothing that it lacks are enough.
     fn trust(&mut self, cast: State, shown: State, log: Bits) -> Option<Case> {
+        if log == cast[RESTORED] {
+            return Some(Case::Whole);
+        }
+        if self.voucher == Voucher::Anchor {
+            return None;
+        }
         let (world, (mut holders, mut settled)) = (self.world, (0, 0));
         for node in (0..world.honest.len()).filter(|&node| node != RESTORED) {
             let certificates = self.steps.certificates(&with(cast, RESTORED, shown[node]), true);
@@ -130,47 +179,56 @@ fn with(mut state: State, node: usize, votes: Bits) -> State {
     state
 }
 
-/// The restored validator's stake comes first, and the liar has what all leave.
-fn assert_settled_blocks_stay(clusters: &[&[Stake]]) {
+/// The restored validator's stake comes first, and the liar has what all leave. Answers play no part, so none are asked for.
+fn assert_nothing_forks(clusters: &[&[Stake]]) {
     for honest in clusters {
-        assert_eq!(forks(honest, quorum::TRUSTED_LOG).get(&Case::Settled), None, "{honest:?}");
+        let Found { forks, resumed, votes_twice } = search(honest, Voucher::Anchor, 0);
+        assert_eq!((forks, votes_twice), (BTreeMap::new(), false), "{honest:?}");
+        assert_eq!(Vec::from_iter(resumed), [Case::Whole]);
     }
 }
 
 #[test]
-fn what_over_a_fifth_knows_to_be_final_outlasts_any_backup() {
-    assert_settled_blocks_stay(&[&[2, 39, 40], &[21, 20, 40], &[21, 21, 39], &[21, 39, 39], &[39, 21, 39]]);
+fn with_an_anchor_no_backup_votes_twice_or_undoes_a_block() {
+    assert_nothing_forks(&[
+        &[2, 39, 40],
+        &[21, 20, 40],
+        &[21, 21, 39],
+        &[21, 39, 39],
+        &[39, 21, 39],
+        &[39, 20, 40],
+    ]);
 }
 
 #[test]
 #[ignore = "takes half a minute"]
 fn among_more_validators_too() {
-    assert_settled_blocks_stay(&[&[2, 21, 18, 40], &[2, 20, 19, 40], &[21, 20, 19, 39]]);
+    assert_nothing_forks(&[&[2, 21, 18, 40], &[2, 20, 19, 40], &[21, 20, 19, 39]]);
 }
 
-#[test]
-fn it_does_not_on_fewer_answers() {
-    assert!(forks(&[21, 21, 39], quorum::TRUSTED_LOG - 1).contains_key(&Case::Settled));
-    for honest in [[2, 39, 40], [21, 39, 39]] {
-        assert!(forks(&honest, quorum::CERTIFICATE + 1).contains_key(&Case::Settled));
-    }
-}
-
-/// The counterexample that is kept. It needs no answer to be missing, so no number of answers rules it out.
+/// Why answers alone trust no log. It needs none to be missing, so no number of them rules it out.
 #[test]
 fn lost_votes_that_only_liars_hold_can_fork_the_chain_though_all_answer() {
-    assert_eq!(Vec::from_iter(forks(&[2, 39, 40], 100).into_keys()), [Case::OnlyLiarsHold]);
+    assert_eq!(forks_by_blunder(&[2, 39, 40], 100), [Case::OnlyLiarsHold]);
 }
 
 /// Whoever does not answer is, to the asker, no better than a liar.
 #[test]
-fn so_can_those_that_only_the_silent_fifth_holds() {
-    assert!(forks(&[39, 20, 40], quorum::TRUSTED_LOG).contains_key(&Case::HoldersSilent));
+fn so_can_those_that_only_a_silent_fifth_holds() {
+    assert!(forks_by_blunder(&[39, 20, 40], 80).contains(&Case::HoldersSilent));
+}
+
+#[test]
+fn a_false_confirmation_can_undo_what_over_a_fifth_knows_to_be_final() {
+    for honest in [[2, 39, 40], [21, 39, 39]] {
+        assert!(forks_by_blunder(&honest, ENOUGH).contains(&Case::Settled));
+    }
 }
 
 /// The assumption is exact.
 #[test]
-fn nothing_forks_while_liars_and_the_restored_have_under_a_fifth() {
-    assert_eq!(forks(&[2, 41, 40], 0), BTreeMap::new());
-    assert!(!forks(&[3, 40, 40], 100).is_empty());
+fn nothing_forks_while_liars_and_the_falsely_confirmed_have_under_a_fifth() {
+    let Found { forks, votes_twice, .. } = search(&[2, 41, 40], Voucher::Blunder, 0);
+    assert_eq!((forks, votes_twice), (BTreeMap::new(), true));
+    assert!(!forks_by_blunder(&[3, 40, 40], 100).is_empty());
 }
