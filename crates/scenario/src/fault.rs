@@ -140,9 +140,8 @@ impl std::fmt::Display for Fault {
             Self::Pause { .. } => write!(f, "pause {count}"),
             Self::Resume { .. } => write!(f, "resume {count}"),
             Self::Backup { .. } => write!(f, "back up {count}"),
-            Self::Restart { disk, reboot, .. } => {
-                let verb = if *reboot { "reboot" } else { "restart" };
-                write!(f, "{verb} {count} ({})", format!("{disk:?}").to_lowercase())
+            Self::Restart { disk, .. } => {
+                write!(f, "restart {count} ({})", format!("{disk:?}").to_lowercase())
             }
             Self::Partition { sides, one_way } => {
                 let sizes: Vec<_> = sides.iter().map(|side| side.len().to_string()).collect();

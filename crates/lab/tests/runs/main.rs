@@ -141,7 +141,9 @@ fn after_a_reboot_of_all_the_labs_operators_bring_the_chain_back() {
     let ran = Lab::command(dir.path(), "run --scenario scenario.toml --out out").output().unwrap();
     let said = String::from_utf8_lossy(&ran.stderr);
     assert!(said.contains("confirms its disk"), "{said}");
-    assert_eq!(sound_report(&dir.path().join("out"))["unanswered"], 0, "{said}");
+    let report: Value =
+        serde_json::from_slice(&fs::read(dir.path().join("out/report.json")).unwrap()).unwrap();
+    assert!(report["offered"].as_u64() > Some(0) && report["unanswered"] == 0, "{said}");
 }
 
 #[test]
