@@ -212,3 +212,6 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [30. One liar could hang a client](bug-30-clients-hung.md): lost timeouts, long forgeries, and pages that get nowhere
 - [27. Machines that freeze again and again](bug-27-repeated-pauses.md): each pause began the wait for a dead leader afresh
 - [40. A lost slice among few](bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
+- [03. Disks that were replaced in turn destroyed old blocks](bug-03-disks-in-turn.md): a faster pace, an order of one's own, and "not whole"
+- [11. Liars stripped certificates from remade volumes](bug-11-stripped-certificates.md): peers say how good their copies are
+- [33. Disks filled after an absence](bug-33-disks-fill.md): the shares that are waited for go first

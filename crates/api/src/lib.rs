@@ -15,7 +15,8 @@ pub use problem::{Code, Problem};
 pub use query::{Account, Event, EvidenceList, SlotStatus, ValidatorInfo, Validators};
 pub use statement::{DEFAULT_PAGE_TRANSFERS, MAX_PAGE_TRANSFERS, Position, Statement, StatementQuery};
 pub use status::{
-    Cause, Health, LinkVersion, Links, Phase, SourceStatus, Stall, Status, Tally, Unanswered, Unreachable,
+    Cause, Health, Lacking, LinkVersion, Links, Phase, SourceStatus, Stall, Status, Tally, Unanswered,
+    Unreachable,
 };
 pub use stream::{HEARTBEAT_INTERVAL, Inclusion, Rejection, StreamEvent};
 pub use transfer::{

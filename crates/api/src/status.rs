@@ -79,9 +79,23 @@ pub struct Status {
     /// How its links with the other validators stand. A follower has none.
     #[serde(default)]
     pub links: Option<Links>,
+    /// What it lacks of its shares of the archive. Until this is absent it is not whole, however healthy it is.
+    #[serde(default)]
+    pub lacking: Option<Lacking>,
     /// Whom a follower follows. A validator has none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sources: Vec<SourceStatus>,
+}
+
+/// The shares of the archive that a validator has yet to make. For those old blocks it counts as gone.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Lacking {
+    /// How many are missing, damaged, or yet to be looked for after a start.
+    pub shares: u64,
+    /// The history that it must fetch for them, if they are like those that it has remade so far. Unknown before the first.
+    pub bytes: Option<u64>,
+    /// How long that will take at its pace so far.
+    pub seconds: Option<u64>,
 }
 
 /// How a validator's links with the others stand.

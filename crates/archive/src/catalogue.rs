@@ -7,10 +7,10 @@ use tidewater_chain::{
     Batch, Block, Body, Domain, Finality, Hash, Header, Height, TRANSFER_BYTES, Transfer, ValidatorId, merkle,
 };
 
-use crate::Disk;
 use crate::context::Terms;
 use crate::index::{KEY_BYTES, Key};
 use crate::policy::{STRIPE_BYTES, STRIPE_KEYS};
+use crate::{Disk, Grade};
 
 /// All honest validators make the same one of a volume, so its digest can be taken from any stake that must include one.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -163,6 +163,11 @@ impl Catalogue {
             }
         }
         updated
+    }
+
+    pub(crate) fn grade(&self) -> Grade {
+        let count = |least| self.certificates.iter().filter(|it| rank(it) >= least).count() as u8;
+        Grade { certified: count(1), one_round: count(BEST_RANK) }
     }
 
     /// Whether no other copy could add to it.

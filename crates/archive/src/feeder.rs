@@ -3,7 +3,7 @@
 //! While under a fifth of the stake says that it has dropped them, at least two fifths are honest, up, and hold them
 //! whole, and the validator fetches them as it always does. So liars alone cannot make it take this costlier way.
 
-use tidewater_chain::{Height, quorum};
+use tidewater_chain::{Height, MAX_SLOTS_OF_TRANSFERS, quorum};
 
 use crate::context::Context;
 use crate::library::Library;
@@ -18,6 +18,10 @@ pub(crate) struct Feeder {
     /// next that has.
     fed: Height,
     proven: Height,
+    /// How many of those between have transfers.
+    unproven: u64,
+    /// While their catalogues are searched again for a certificate, the last block that has been looked at.
+    searched: Option<Height>,
     /// Some honest validator has dropped the volumes below this.
     dropped_below: Volume,
 }
@@ -28,7 +32,11 @@ impl Feeder {
             return;
         }
         let tip = cx.disk.tip();
-        self.fed = self.fed.max(tip);
+        if self.proven < tip {
+            // It has come by a certificate in another way.
+            (self.fed, self.proven, self.searched) = (self.fed.max(tip), tip, None);
+            self.unproven = self.unproven.min(self.fed - tip);
+        }
         // The next volume is asked about early, so that its catalogue is here in time.
         for ahead in self.fed + 1..=self.fed + 2 * BLOCKS_AHEAD {
             if !self.is_dropped(cx, library, cx.terms.volume_of(ahead)) {
@@ -39,17 +47,42 @@ impl Feeder {
                 library.catalogue(cx, cx.terms.volume_of(ahead));
             }
         }
-        while self.proven < tip + BLOCKS_AHEAD
-            && cx.terms.volume_of(self.fed + 1) < self.dropped_below
-            && let Some(catalogue) = library.catalogue(cx, cx.terms.volume_of(self.fed + 1))
-            && let Some(block) = library.block(cx, self.fed + 1)
-        {
-            self.fed += 1;
-            let (_, finality) = catalogue.entry(self.fed);
-            self.proven = if finality.is_some() { self.fed } else { self.proven };
-            cx.count(Counter::BlocksFed, 1);
-            cx.out.push(Output::Block(block, finality.map(Box::new)));
+        while self.proven < tip + BLOCKS_AHEAD && self.hand_over(cx, library).is_some() {}
+    }
+
+    /// Hands over the next block, if it is here.
+    fn hand_over(&mut self, cx: &mut Context, library: &mut Library) -> Option<()> {
+        self.search(cx, library)?;
+        let volume = Some(cx.terms.volume_of(self.fed + 1)).filter(|&volume| volume < self.dropped_below)?;
+        let (header, finality) = library.catalogue(cx, volume)?.entry(self.fed + 1);
+        let block = library.block(cx, header.height)?;
+        self.fed += 1;
+        if finality.is_some() {
+            (self.proven, self.unproven) = (self.fed, 0);
+        } else if header.transfers > 0 {
+            self.unproven += 1;
+            // No honest validator voted for so many beyond its last final block, so some hold a certificate that we lack.
+            if self.unproven > MAX_SLOTS_OF_TRANSFERS {
+                library.forget_catalogues(cx.terms.volume_of(self.proven + 1)..=volume);
+                self.searched = Some(self.proven);
+            }
         }
+        cx.count(Counter::BlocksFed, 1);
+        cx.out.push(Output::Block(block, finality.map(Box::new)));
+        Some(())
+    }
+
+    /// Goes on with the search, and goes back to the block whose certificate it finds. If it finds none, one more block is
+    /// handed over before the next search, for the last copy of that certificate may have been lost.
+    fn search(&mut self, cx: &mut Context, library: &mut Library) -> Option<()> {
+        while let Some(searched) = self.searched.filter(|&searched| searched < self.fed) {
+            match library.catalogue(cx, cx.terms.volume_of(searched + 1))?.entry(searched + 1) {
+                (_, Some(_)) => self.fed = searched,
+                (_, None) => self.searched = Some(searched + 1),
+            }
+        }
+        self.searched = None;
+        Some(())
     }
 
     fn is_dropped(&mut self, cx: &mut Context, library: &mut Library, volume: Volume) -> bool {

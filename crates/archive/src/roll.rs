@@ -30,7 +30,17 @@ pub(crate) struct Roll {
     call_at: Time,
 }
 
+/// Between two rounds.
+fn pause(terms: &Terms) -> Duration {
+    TIMEOUT / 2 + PAUSE_PER_PEER * terms.committee().size() as u32
+}
+
 impl Roll {
+    /// How long a round takes, with its pause.
+    pub(crate) fn round_time(terms: &Terms) -> Duration {
+        BUSY_TICK * terms.committee().size().div_ceil(CALLS_PER_TICK) as u32 + pause(terms)
+    }
+
     /// Calls the next few, if it is time. Each round calls all, for a word may have changed.
     pub(crate) fn call(&mut self, cx: &mut Context, volume: Volume) {
         if cx.now < self.call_at {
@@ -44,8 +54,7 @@ impl Roll {
         }
         let rest = self.uncalled.len().saturating_sub(CALLS_PER_TICK);
         self.uncalled.drain(rest..).for_each(|peer| cx.send(peer, Message::Call(volume)));
-        let pause = TIMEOUT / 2 + PAUSE_PER_PEER * cx.terms.committee().size() as u32;
-        self.call_at = cx.now + if rest == 0 { pause } else { BUSY_TICK };
+        self.call_at = cx.now + if rest == 0 { pause(cx.terms) } else { BUSY_TICK };
     }
 
     pub(crate) fn on_word(&mut self, from: ValidatorId, word: Word) {

@@ -73,6 +73,7 @@ impl Handle {
             lacks_log: false,
             unanswered: None,
             links: None,
+            lacking: None,
             sources: self.sources.describe(),
         };
         status.healthy = self.check_health(&status).is_ok();

@@ -172,6 +172,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         lacks_log: false,
         unanswered: None,
         links: None,
+        lacking: None,
         sources: Vec::new(),
     })
 }

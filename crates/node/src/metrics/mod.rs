@@ -14,7 +14,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
-use tidewater_api::{Phase, Status};
+use tidewater_api::{Lacking, Phase, Status};
 use tidewater_chain::Header;
 use tidewater_net::{Priority, Stats, Traffic};
 use tidewater_validator as validator;
@@ -232,6 +232,16 @@ impl Scrape {
             status.banned_by_stake as f64,
         );
         self.gauge("stalled", "1 while a slot gets no certificate", status.stall.is_some().into());
+    }
+
+    /// An estimate that cannot be made yet is not a number.
+    pub(crate) fn lacking(&mut self, lacking: Option<Lacking>) {
+        let Lacking { shares, bytes, seconds } =
+            lacking.unwrap_or(Lacking { shares: 0, bytes: Some(0), seconds: Some(0) });
+        let [bytes, seconds] = [bytes, seconds].map(|it| it.map_or(f64::NAN, |it| it as f64));
+        self.gauge("archive_lacking_shares", "Shares yet to be made, or made again", shares as f64);
+        self.gauge("archive_lacking_bytes", "History to fetch for them, by those remade so far", bytes);
+        self.gauge("archive_lacking_seconds", "How long that will take, at the pace so far", seconds);
     }
 
     pub(crate) fn network(&mut self, stats: &Stats) {

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tidewater_archive::{self as archive, Answer, Archivist, Outlook, Output, Question, Volume};
+use tidewater_archive::{self as archive, Answer, Archivist, Outlook, Output, Question, Stock, Volume};
 use tidewater_chain::{BlockId, Finality, Header, Height, Priority, Recipients, Transfer, ValidatorId};
 use tidewater_ledger::FairQueue;
 use tidewater_store::{Error, Shares};
@@ -24,6 +23,8 @@ use crate::service::report_failure;
 const MAX_MESSAGES: usize = 8192;
 const MESSAGES_PER_TURN: usize = 512;
 const MAX_QUESTIONS: usize = 64;
+/// One may take the hashing of a full block, and a turn codes only one stripe.
+const QUESTIONS_PER_TURN: usize = 4;
 /// Added to the thread's niceness, so that coding takes only what live blocks leave.
 const NICENESS: i32 = 10;
 
@@ -36,14 +37,14 @@ struct Queues {
 pub(super) struct Archiver {
     queues: Mailbox<Queues>,
     outlook: parking_lot::Mutex<Outlook>,
-    lacking: AtomicUsize,
+    stock: parking_lot::Mutex<Stock>,
 }
 
 impl Archiver {
     pub(super) fn new(peers: usize) -> Self {
         let queues =
             Queues { messages: FairQueue::new(peers, MAX_MESSAGES), questions: Vec::new(), damaged: None };
-        Self { queues: Mailbox::new(queues), outlook: Default::default(), lacking: 0.into() }
+        Self { queues: Mailbox::new(queues), outlook: Default::default(), stock: Default::default() }
     }
 
     /// Queues peers' messages, and returns how many found no room.
@@ -70,8 +71,8 @@ impl Archiver {
         *self.outlook.lock() = outlook;
     }
 
-    pub(super) fn lacking(&self) -> usize {
-        self.lacking.load(Relaxed)
+    pub(super) fn stock(&self) -> Stock {
+        *self.stock.lock()
     }
 
     pub(super) fn serve(
@@ -91,7 +92,8 @@ impl Archiver {
             let (mut messages, mut questions, mut damaged) = (Vec::new(), Vec::new(), None);
             let take = |queues: &mut Queues| {
                 messages.extend(std::iter::from_fn(|| queues.messages.pop()).take(MESSAGES_PER_TURN));
-                (questions, damaged) = (std::mem::take(&mut queues.questions), queues.damaged.take());
+                questions.extend(queues.questions.drain(..queues.questions.len().min(QUESTIONS_PER_TURN)));
+                damaged = queues.damaged.take();
                 !messages.is_empty() || !questions.is_empty() || damaged.is_some()
             };
             if !self.queues.take_until(started + worker.archivist.deadline().since_start(), take) {
@@ -108,7 +110,7 @@ impl Archiver {
                 let outlook = *self.outlook.lock();
                 let turn = worker.archivist.turn(now(), &mut worker.disk, outlook, &mut worker.out);
                 turn.context("the validator has stopped, for it cannot write its shares")?;
-                self.lacking.store(worker.archivist.lacking(), Relaxed);
+                *self.stock.lock() = worker.archivist.stock(now());
             }
             worker.obey()?;
         }
@@ -151,6 +153,7 @@ impl Worker<'_> {
                     }
                 }
                 Output::Block(block, finality) => node.inbox.report(Event::Archived(block, finality)),
+                Output::Remaking(is_remaking) => node.inbox.report(Event::Remaking(is_remaking)),
                 Output::DropBelow(height) => node.disk.submit(&mut vec![Task::DropBelow(height)])?,
                 Output::Count(counter, amount) => node.metrics.count_archive(counter, amount),
             }

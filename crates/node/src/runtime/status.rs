@@ -1,12 +1,17 @@
 //! The machine's status, as the API gives it.
 
-use tidewater_api::{Code, Health, Links, Phase, Problem, Stall, Status, Tally, Unanswered};
+use tidewater_api::{Code, Health, Lacking, Links, Phase, Problem, Stall, Status, Tally, Unanswered};
 use tidewater_chain::{Chain, ValidatorId};
 use tidewater_validator as validator;
 
 use crate::service::{NEAR_TIP_SLOTS, explain};
 
-pub(super) fn describe(status: validator::Status, links: Links, chain: &Chain, me: ValidatorId) -> Status {
+pub(super) fn describe(
+    status: validator::Status,
+    (links, lacking): (Links, Option<Lacking>),
+    chain: &Chain,
+    me: ValidatorId,
+) -> Status {
     let tally = |(vote, stake)| Tally { vote, stake };
     Status {
         version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -38,6 +43,7 @@ pub(super) fn describe(status: validator::Status, links: Links, chain: &Chain, m
             confirmed: it.is_confirmed,
         }),
         links: Some(links),
+        lacking,
         sources: Vec::new(),
     }
 }

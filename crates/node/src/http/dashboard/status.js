@@ -65,8 +65,15 @@ function judge(status, heard) {
     const why = "After a start it sits out the slots that it may have voted in before. It serves clients meanwhile.";
     return ["slow", "Not voting yet", why];
   }
+  if (status.lacking) return ["slow", "Voting, but not whole", ...explainLack(status.lacking), `${hears}.`];
   if (heard < 80) return ["slow", "Healthy, in two rounds", `${hears}. One round needs 80%; two rounds need 60%.`];
   return ["good", "Healthy", `${hears}, enough for blocks to be final in one round.`];
+}
+
+function explainLack({ shares, bytes, seconds }) {
+  const left = bytes === null ? "" : `By those remade so far, about ${number(Math.ceil(bytes / 1e6))} MB and ${duration(seconds * 1000)} are left.`;
+  const lacks = `It lacks ${number(shares)} of its shares of old blocks, and counts as gone for those.`;
+  return [lacks, left, "Until it has them, no other validator should give up its own."];
 }
 
 function judgeFollower({ sources, serving, healthy, slot, finalized_slot, since_final_ms }) {

@@ -1,0 +1,128 @@
+//! Remaking the shares of volumes whose blocks we do not hold, as fast as the line can spare.
+//!
+//! Until that is done the validator counts as gone for those volumes, so the pace decides how fast disks can be replaced.
+//! Only our own look at the network raises or lowers it.
+
+use std::io;
+use std::time::Duration;
+
+use tidewater_chain::ValidatorId;
+use tidewater_rotor::Time;
+
+use crate::catalogue::{block_stripes, bytes_of};
+use crate::context::Context;
+use crate::library::Library;
+use crate::maker::Maker;
+use crate::policy::{
+    LEAST_REMAKING_RATE, MOST_REMAKING_RATE, MOST_VOLUMES_AHEAD, PATIENCE, REMAKING_STEP, STRIPE_BYTES,
+    TIMEOUT,
+};
+use crate::route::Route;
+use crate::{Outlook, Output, Volume};
+
+/// How it has gone since shares were first found lacking.
+struct Spell {
+    began_at: Time,
+    /// Bytes of history a second, and when that is next adjusted.
+    rate: u64,
+    adjust_at: Time,
+    /// The shares that have been made, and the history that they took.
+    shares: u32,
+    bytes: u64,
+}
+
+impl Spell {
+    fn new(now: Time) -> Self {
+        Self { began_at: now, rate: LEAST_REMAKING_RATE, adjust_at: now, shares: 0, bytes: 0 }
+    }
+
+    /// Once a slot, takes a little more of the line while it has no queues, and gives much back when it has. If it
+    /// `is_stuck`, asking for more would only make that worse.
+    fn adjust_rate(&mut self, cx: &Context, is_stuck: bool) {
+        if cx.now >= self.adjust_at {
+            let rate = match cx.outlook {
+                Outlook { is_swamped, is_behind, .. } if is_stuck || is_swamped || is_behind => {
+                    LEAST_REMAKING_RATE
+                }
+                Outlook { has_queues: true, .. } => self.rate / 2,
+                _ => self.rate + REMAKING_STEP,
+            };
+            self.rate = rate.clamp(LEAST_REMAKING_RATE, MOST_REMAKING_RATE);
+            self.adjust_at = cx.now + cx.terms.chain.slot_time();
+        }
+    }
+
+    /// How much must be on its way to keep up the rate, though a peer fails to answer now and then. At the least rate, only
+    /// the stripe in hand is.
+    fn bytes_ahead(&self) -> usize {
+        ((self.rate - LEAST_REMAKING_RATE) as f64 * (2 * TIMEOUT).as_secs_f64()) as usize
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Mender {
+    pub(crate) maker: Maker,
+    route: Route,
+    spell: Option<Spell>,
+}
+
+impl Mender {
+    pub(crate) fn on_call(&mut self, cx: &Context, library: &Library, peer: ValidatorId, volume: Volume) {
+        if library.shelf.lacking().contains(&volume) {
+            self.route.on_call(cx, peer, volume);
+        }
+    }
+
+    /// The bytes of history and the time that a share has taken on average, once one has been made.
+    pub(crate) fn cost_of_a_share(&self, now: Time) -> Option<(u64, Duration)> {
+        let Spell { began_at, shares, bytes, .. } = *self.spell.as_ref()?;
+        Some((bytes.checked_div(shares.into())?, (now - began_at) / shares))
+    }
+
+    /// Works on the lacking volumes that are not held whole, but for the one that is `taken`.
+    pub(crate) fn step(
+        &mut self,
+        cx: &mut Context,
+        library: &mut Library,
+        taken: Option<Volume>,
+    ) -> io::Result<()> {
+        let (lacking, end) = (library.shelf.lacking(), cx.terms.volume_of(cx.disk.first()));
+        self.maker.offer(cx, None, |cx, _| self.route.take(cx, lacking, (end, taken)))?;
+        let has_work = self.maker.volume().is_some() || lacking.range(..end).next().is_some();
+        if has_work != self.spell.is_some() {
+            self.spell = has_work.then(|| Spell::new(cx.now));
+            cx.out.push(Output::Remaking(has_work));
+        }
+        let Some(spell) = &mut self.spell else { return Ok(()) };
+        spell.adjust_rate(cx, cx.now >= self.maker.next_at().max(spell.began_at) + PATIENCE);
+        if cx.outlook.is_behind {
+            return Ok(());
+        }
+        if let Some(bytes) = self.maker.step(cx, library, spell.rate)? {
+            (spell.shares, spell.bytes) = (spell.shares + 1, spell.bytes + bytes as u64);
+        }
+        let bytes = spell.bytes_ahead();
+        self.send_ahead(cx, library, end, bytes);
+        Ok(())
+    }
+
+    /// Sends for the next so many `bytes` of stripes, for one at a time they come no faster than one in a round trip. A small
+    /// volume takes several round trips and hardly any bytes, so those are sent for at any pace.
+    fn send_ahead(&self, cx: &mut Context, library: &mut Library, end: Volume, mut bytes: usize) {
+        let next = self.route.ahead(library.shelf.lacking(), end, cx.terms.volumes_ahead().max(1));
+        for (volume, coded) in
+            self.maker.place().into_iter().chain(next.into_iter().map(|volume| (volume, 0)))
+        {
+            let Some(catalogue) = library.catalogue(cx, volume) else { continue };
+            let headers = &catalogue.manifest.headers;
+            for (stripe, places) in (0..).zip(block_stripes(headers)).skip(coded) {
+                let length = bytes_of(&headers[places]);
+                if bytes == 0 && length > STRIPE_BYTES / MOST_VOLUMES_AHEAD {
+                    break;
+                }
+                bytes = bytes.saturating_sub(length);
+                library.stripe(cx, volume, stripe);
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! How far a validator is from holding all its shares.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tidewater_chain::{Chain, Height};
+
+use crate::{Volume, volume_blocks};
+
+/// What an archivist last found on its shelf. At first, that is nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Stock {
+    /// The volumes below this have been looked for.
+    pub(crate) surveyed: Volume,
+    /// How many of their shares are missing or damaged, and whether the last one's is.
+    pub(crate) lacking: u64,
+    pub(crate) is_last_lacking: bool,
+    /// The bytes of history and the time that remaking a share has taken on average.
+    pub(crate) cost: Option<(u64, Duration)>,
+}
+
+/// What a validator lacks to be whole.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Shortfall {
+    /// The shares that are missing, damaged, or yet to be looked for.
+    pub shares: u64,
+    /// The history that it must fetch for them and the time that this will take, if they are like those remade so far.
+    pub left: Option<(u64, Duration)>,
+}
+
+impl Stock {
+    /// What is lacking, if the log now holds the blocks at these heights `whole`. They are given afresh, so that a leap, or
+    /// an archivist that is stuck, shows at once.
+    pub fn shortfall(&self, chain: &Chain, whole: RangeInclusive<Height>) -> Option<Shortfall> {
+        let blocks = volume_blocks(chain);
+        let complete = whole.end() / blocks;
+        let unseen = complete.saturating_sub(self.surveyed);
+        // The volume that has just ended takes a moment to code.
+        let is_fresh = (unseen > 0 || self.is_last_lacking)
+            && whole.contains(&((complete * blocks + 1).saturating_sub(blocks)));
+        let shares = self.lacking + unseen - u64::from(is_fresh);
+        let left = self.cost.map(|(bytes, time)| (bytes * shares, time.mul_f64(shares as f64)));
+        (shares > 0).then_some(Shortfall { shares, left })
+    }
+}

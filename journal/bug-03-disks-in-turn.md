@@ -1,0 +1,34 @@
+# 3. Disks that were replaced in turn destroyed old blocks
+
+**How it showed.** Four of five validators started with an empty folder, one at a time, each once the last said `Healthy.` Nobody lied. 25 volumes were left with one share, and were
+`unavailable` for good, while all five went on saying `Healthy.` Our own guide and two error messages told operators to empty the folder.
+
+**Cause.** Remaking ran at 2 MB of history a second, for fetching and resting took turns. All remade newest first, so all lacked the same volumes longest. And nothing tied the status or the advice to the shares.
+
+**The fix.**
+
+- [The mender](../crates/archive/src/mender.rs) takes what the line can spare, from 4 to 20 MB/s, and sends for stripes ahead. It halves at the first queue that pings show, so an idle chain is now sounded while shares are remade.
+- Each validator goes round the volumes [from a place of its own](../crates/archive/src/route.rs). Making the weakest volume first, by peers' words, lost: in a model of 1,200, liars brought the stake that
+  can be emptied within one remaking down to 42%, against 71%. A plain round lost too: all who began in a quiet stretch went through the next busy one together, and the weakest volume had 1 holder of 15.
+- A validator that lacks shares is ["voting, but not whole"](../docs/archive.md#voting-but-not-whole) in `tidewater status`, the API, the dashboard and an alert. `/health` does not wait for it.
+- No document or message says to throw `shares/` away, and [the guide](../docs/operating.md#replacing-disks) has it copied.
+
+**Tests.** The archive's tests `remaking`, above all `four_disks_of_five_are_replaced_in_turn_and_no_block_is_lost`, and the node's `one_who_lacks_shares_is_healthy_but_not_whole_until_it_has_remade_them`.
+The planted bugs `remade-slowly` and `remade-in-one-order` undo the fix.
+
+**The first reproductions now** lose nothing. Each has five real validators on five continents, and a disk is emptied every 16 s.
+
+| run | history | one validator remade it in | MB of history a second |
+|---|---|---|---|
+| 8,000 transfers a second for 280 s | 358 MB | about 23 s | 15 |
+| `disks-in-turn`, in which clients read old blocks meanwhile | 282 MB | about 27 s | 10 |
+
+In simulated time, ten validators with full blocks make 12.7, and 8.4 while 19% drips its cells and 20% is gone. So liars cannot raise the pace or choose the order, but their slow answers can cost a third of it.
+
+**What it cost.** While it remakes, a validator pings as under load, fetches up to 20 MB/s, and awaits 4 MiB at a time where it awaited 2. The API's status has a new field.
+
+## What stays open
+
+One empty disk still fetches the whole history. After a year at full load that is 303 TB, or 230 to 350 days at those paces. Nothing is lost while the stake that is emptied within that time is at most 60%, or 40% beside liars.
+Disks that die at a few percent a year are far from that. A round of new hardware without copying `shares/` is not, and no pace or order makes it safe. If peers shared the rebuilding it would take hours, but that is a new protocol.
+`disks_that_are_emptied_faster_than_shares_are_remade_lose_no_block` is expected to fail.

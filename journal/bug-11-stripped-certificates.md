@@ -1,0 +1,15 @@
+# 11. Liars stripped certificates from remade volumes
+
+**How it showed.** Liars with 19.9% answered a roll call unasked, and then served true catalogues with no certificates. Among 300, a validator that remade its shares kept 24 volumes of 40 so, for good, and handed them on.
+Its old receipts ran through many volumes of descendants. One that was fed from the archive held all those blocks in memory: ten volumes at once among 1,200.
+
+**Cause.** The three copies that it compared came from the first 20% to answer, and any true copy counted. The feeder had no bound on what it handed over unproven.
+
+**The fix.** A better draw is not enough: liars can leave one certificate in, or be the only ones with time to answer. So each peer's word in the roll call now says how many certificates its copy has, and a catalogue
+is [taken only once it is as good as those of 20% of the stake](../crates/archive/src/gather.rs). Sources are drawn from all who have not said that they lack it.
+[The feeder](../crates/archive/src/feeder.rs) stops after 65 unproven blocks with transfers, and fetches their catalogues afresh. Each search that finds nothing lets one more through, so it is never stuck.
+
+**Tests.** The archive's tests `certificates`. The planted bug `any-catalogue-will-do` undoes the fix.
+
+**What it cost.** The word has two more bytes, which changes the protocol. The roll is called for as long as a catalogue is fetched. While only liars will serve it, a validator that lacks a catalogue now waits, where it gave a longer proof.
+A remade catalogue is sure to be only as good as the worst honest one.

@@ -1,0 +1,18 @@
+# 33. Disks filled after an absence
+
+**How it showed.** A quarter of the stake was away for 16 s of full blocks, and leapt over them. Then nothing was dropped for 66 s. By that ratio two days away are eight more days of whole blocks, or 7 TB on every disk.
+And with 21% silent from the launch, `TidewaterNotDropping` never fired.
+
+**Cause.** Peers drop the oldest volume first, and wait for 80% to hold its shares. Those who came back remade it last. The alert asked that something had been dropped before.
+
+**The fix.** When 20% of the stake has kept calling for one volume for 2 s, [that and the later ones go first](../crates/archive/src/route.rs). Heeding any one caller would let one key choose the order for all.
+The alert also fires once the height has passed the new gauge `tidewater_retain_blocks`.
+
+**Tests.** `dropping_resumes_as_soon_as_four_fifths_are_back`, and a case in `ops/alerts.test.yml`.
+
+**What it cost.** While peers wait, the volumes that they have already dropped wait behind those.
+
+## What stays open
+
+While 21% is silent, nothing is dropped. The rule of 80% stays: less the liars, who may have answered falsely, and the 20% that may vanish, it leaves just the 40% that decodes. Nobody can tell whether the silent
+are the liars, so any lower threshold trades a full disk for lost blocks. `blocks_are_dropped_while_just_over_a_fifth_is_silent` is expected to fail.
