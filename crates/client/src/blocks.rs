@@ -9,7 +9,7 @@ use tidewater_chain::{Batch, Block, Body, FinalityProof, Height, Receipt, Verifi
 
 use crate::failover::{RETRY_PAUSE, Roster};
 use crate::reader::within;
-use crate::{Client, Endpoint, Error, Fault, Frames};
+use crate::{Client, Endpoint, Error, Fault, Frames, Stretches};
 
 /// A source may trail another validator by this many blocks. Honest validators differ by one or two.
 const MAX_LAG_BLOCKS: Height = 3;
@@ -146,9 +146,10 @@ async fn block_from(
     let silence = client.timing.patience * 2;
     let mut frames = match open {
         Some(frames) => frames,
-        None => within(silence, validator.blocks(height, true)).await?,
+        None => within(silence, Stretches::blocks(validator, height, true)).await?,
     };
-    let block = frames.next(silence).await?.ok_or(Fault::Absent)?;
+    let mut block = frames.next(silence).await?.ok_or(Fault::Absent)?;
+    block.proof = client.stretches.fill(validator, &*client.verifier, height, block.proof).await?;
     Ok((ProvenBlock::check(block, height, &*client.verifier)?, frames))
 }
 

@@ -10,7 +10,7 @@ use tidewater_chain::{
 };
 
 use crate::failover::{Roster, optional};
-use crate::{Blocks, CachingVerifier, Endpoint, Error, Fault, ProvenBlock};
+use crate::{Blocks, CachingVerifier, Endpoint, Error, Fault, ProvenBlock, Stretches};
 
 /// How long a client waits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,6 +37,7 @@ impl Timing {
 pub struct Client {
     pub(crate) verifier: Arc<CachingVerifier>,
     pub(crate) roster: Arc<Roster>,
+    pub(crate) stretches: Arc<Stretches>,
     pub(crate) timing: Timing,
     pub(crate) at_till: bool,
 }
@@ -48,6 +49,7 @@ impl Client {
         Self {
             verifier: Arc::new(CachingVerifier::new(chain)),
             roster: Arc::new(Roster::new(validators)),
+            stretches: Arc::default(),
             timing,
             at_till: false,
         }
@@ -138,10 +140,7 @@ impl Client {
 
     /// The final block at `height` in full, or `None` if no validator has it yet.
     pub async fn block(&self, height: Height) -> Result<Option<ProvenBlock>, Error> {
-        let answer = self.roster.ask(&self.timing, |validator| async {
-            ProvenBlock::check(validator.block(height, true).await?, height, &*self.verifier)
-        });
-        optional(answer.await)
+        optional(self.roster.ask(&self.timing, |validator| self.block_from(validator, height)).await)
     }
 
     /// Every final block from height `from` on, each once and in order. The first block has height 1.
@@ -186,8 +185,17 @@ impl Client {
         }
     }
 
+    pub(crate) async fn block_from(
+        &self,
+        validator: &Endpoint,
+        height: Height,
+    ) -> Result<ProvenBlock, Fault> {
+        let block = self.stretches.block(validator, &*self.verifier, height, true).await?;
+        ProvenBlock::check(block, height, &*self.verifier)
+    }
+
     async fn proof_from(&self, validator: &Endpoint, height: Height) -> Result<FinalityProof, Fault> {
-        let proof = validator.block(height, false).await?.proof;
+        let proof = self.stretches.block(validator, &*self.verifier, height, false).await?.proof;
         crate::blocks::check_proof(&proof, height, &*self.verifier)?;
         Ok(proof)
     }

@@ -129,16 +129,36 @@ impl Endpoint {
         self.get("/v1/evidence").await
     }
 
-    /// A final block, with or without its transfers.
+    /// A final block, with or without its transfers. [`crate::Stretches`] also gets one whose proof is too long for this.
     pub async fn block(&self, height: Height, transfers: bool) -> Result<FinalBlock, Fault> {
-        let body = self.open(&format!("/v1/blocks/{height}?transfers={transfers}"), BINARY).await?;
+        self.abridged_block(height, transfers, u32::MAX).await
+    }
+
+    pub(crate) async fn abridged_block(
+        &self,
+        height: Height,
+        transfers: bool,
+        descendants: u32,
+    ) -> Result<FinalBlock, Fault> {
+        let path = format!("/v1/blocks/{height}?descendants={descendants}&transfers={transfers}");
+        let body = self.open(&path, BINARY).await?;
         let frame = FinalBlock::read_frame(&collect(body).await?).map_err(Fault::malformed)?;
         frame.map(|(block, _)| block).ok_or_else(|| Fault::malformed("the block was cut short"))
     }
 
     /// Every final block from height `from` on.
     pub async fn blocks(&self, from: Height, transfers: bool) -> Result<Frames, Fault> {
-        self.open(&format!("/v1/blocks?from={from}&transfers={transfers}"), BINARY).await.map(Frames::new)
+        self.abridged_blocks(from, transfers, u32::MAX).await
+    }
+
+    pub(crate) async fn abridged_blocks(
+        &self,
+        from: Height,
+        transfers: bool,
+        descendants: u32,
+    ) -> Result<Frames, Fault> {
+        let path = format!("/v1/blocks?from={from}&descendants={descendants}&transfers={transfers}");
+        self.open(&path, BINARY).await.map(Frames::new)
     }
 
     /// Certificates and final blocks as the validator sees them.

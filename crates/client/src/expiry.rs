@@ -4,7 +4,7 @@ use parking_lot::Mutex;
 use tidewater_chain::{BlockId, Header, Height, Receipt, Transfer, TransferId};
 
 use crate::failover::{Faults, Heard};
-use crate::{Client, Endpoint, Error, Fault, ProvenBlock, check_proof};
+use crate::{Client, Endpoint, Error, Fault, Stretches, check_proof};
 
 /// A walk down the chain from a transfer's last height. Validators take turns at it, and whatever one of them has proven
 /// stays proven, so neither a broken answer nor a slow one sets it back.
@@ -45,8 +45,9 @@ impl Client {
         // Its own, so that a validator cannot get the next payment by being quick with a block.
         let roster = self.roster.fork();
         let last_header = async |validator: &Endpoint| {
-            let mut frames = validator.blocks(expires, false).await?;
+            let mut frames = Stretches::blocks(validator, expires, false).await?;
             let proof = frames.next(self.timing.request).await?.ok_or(Fault::Absent)?.proof;
+            let proof = self.stretches.fill(validator, &*self.verifier, expires, proof).await?;
             check_proof(&proof, expires, &*self.verifier).map(|()| proof.header)
         };
         let last = match expires {
@@ -73,8 +74,7 @@ impl Client {
             let excerpt = excerpts.next().await?.ok_or(Fault::Wrong("it leaves out a block"))?;
             // A fingerprint is half an id, and a sender can make two that share one. The block has the last word.
             if excerpt.lists(&self.chain().id(), block, id)? {
-                let whole =
-                    ProvenBlock::check(validator.block(height, true).await?, height, &*self.verifier)?;
+                let whole = self.block_from(validator, height).await?;
                 if let Some(index) = whole.block().body().ids().iter().position(|held| held == id) {
                     return Ok(whole.receipt(index));
                 }

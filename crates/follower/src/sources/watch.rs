@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::Code;
-use tidewater_client::{Fault, check_proof, within};
+use tidewater_client::{Fault, Stretches, check_proof, within};
 use tidewater_node::serve::NEAR_TIP_SLOTS;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
@@ -41,13 +41,15 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
         source.on_height(status.height);
     }
     let from = status.height.max(known).max(1);
-    let mut proofs = within(patience, source.endpoint.blocks(from, false)).await?;
+    let mut proofs = within(patience, Stretches::blocks(&source.endpoint, from, false)).await?;
     for height in from..=u64::MAX {
         let proof = match within(patience, proofs.next(patience)).await {
             // The chain may stand still.
             Err(Fault::TimedOut) if height > status.height => break,
             answer => answer?.ok_or(Fault::Absent)?.proof,
         };
+        let filled = sources.stretches.fill(&source.endpoint, &sources.verifier, height, proof);
+        let proof = within(sources.timing.request, filled).await?;
         check_proof(&proof, height, &sources.verifier)?;
         if height > sources.frontier().height {
             sources.frontier.send_replace(proof.header);

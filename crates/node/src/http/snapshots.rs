@@ -1,7 +1,6 @@
 //! Certified snapshots, for a follower to start from.
 
 use axum::Json;
-use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -11,7 +10,6 @@ use tidewater_snapshot::Bundle;
 use tokio::task::spawn_blocking;
 
 use super::Shared;
-use super::blocks::Unsent;
 use super::failure::Reply;
 
 /// The certificate of the latest snapshot that this validator can serve.
@@ -41,10 +39,10 @@ pub(super) async fn bundle(
     };
     // The work waits for its share of the line, so that asking and leaving costs nothing. No snapshot is kept alive meanwhile.
     image().await?;
-    let room = api.unsent_blocks.reserve().await?;
+    let room = api.room.reserve().await?;
     api.upload.wait_to_send(Bundle::BYTES).await;
     let image = image().await?;
     let bytes = spawn_blocking(move || Some(Bundle::of(&image, index)?.encode())).await;
-    let unsent = Unsent::new(bytes.ok().flatten().ok_or_else(lacking)?, Some(room));
-    Ok(([(CONTENT_TYPE, BINARY)], Bytes::from_owner(unsent)).into_response())
+    let bytes = api.room.hold(bytes.ok().flatten().ok_or_else(lacking)?, Some(room))?;
+    Ok(([(CONTENT_TYPE, BINARY)], bytes).into_response())
 }

@@ -11,7 +11,6 @@ use tidewater_api::{Code, NDJSON, Position, Problem, Statement, StatementQuery, 
 use tidewater_chain::{Address, Receipt};
 use tokio::time::sleep;
 
-use super::blocks::Unsent;
 use super::failure::Reply;
 use super::{Api, Shared, json, streaming};
 use crate::desk::proven_block;
@@ -77,7 +76,7 @@ async fn read(
     let Mentions { heights, through } =
         api.node.backend.mentions(address, from.height, MAX_PAGE_BLOCKS).await?;
     // Strangers can fill the room, and must not keep a deposit waiting by that.
-    let room = if heights.is_empty() { None } else { api.unsent_blocks.try_reserve() };
+    let room = if heights.is_empty() { None } else { api.room.try_reserve() };
     let limit = if room.is_some() { limit } else { limit.min(SHORT_PAGE_TRANSFERS) };
     let (mut transfers, mut weight) = (Vec::new(), 0);
     let mut next = from.max(Position::start_of(through + 1));
@@ -103,5 +102,5 @@ async fn read(
     }
     let mut line = Vec::new();
     write_line(&Statement { transfers, next, more: next.height <= api.node.height() }, &mut line);
-    Ok((Bytes::from_owner(Unsent::new(line, room)), next))
+    Ok((api.room.hold(line, room)?, next))
 }

@@ -136,7 +136,8 @@ impl Output {
             }
             first = self.answers.recv() => self.write_answers(first?, &mut chunk),
         }
-        Some(Bytes::from_owner(chunk))
+        // Only a long proof needs room. If there is none the stream breaks off, and the client sends its transfers again.
+        self.api.room.hold(chunk, None).ok()
     }
 
     fn write_answers(&mut self, first: Answer, chunk: &mut Chunk) {

@@ -1,0 +1,94 @@
+//! After a stretch without finality, each block's only proof lists all the rest of the stretch, which may be more than any
+//! answer holds. So blocks are asked for with a gap in such a proof, and its headers are fetched once, in pages.
+
+use std::collections::HashMap;
+use std::iter::once;
+use std::mem;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_api::FinalBlock;
+use tidewater_chain::{FinalityProof, Header, Height, ProofError, Verifier};
+
+use crate::{Endpoint, Fault, Frames, check_proof};
+
+/// So many descendants come with a block.
+const FEW: u32 = 16;
+/// So many come in a page, which is 0.6 MB.
+const PAGE: u32 = 4096;
+
+/// Final headers, each followed by its parent.
+type Stretch = Arc<tokio::sync::Mutex<Vec<Header>>>;
+
+/// Fetches blocks with their whole proofs, however long those are. The caller must still check them.
+///
+/// It keeps the last stretch of each validator apart, so that a liar neither holds up nor spoils another's.
+#[derive(Debug, Default)]
+pub struct Stretches(Mutex<HashMap<String, Stretch>>);
+
+impl Stretches {
+    /// A final block, with or without its transfers.
+    pub async fn block(
+        &self,
+        validator: &Endpoint,
+        verifier: &dyn Verifier,
+        height: Height,
+        transfers: bool,
+    ) -> Result<FinalBlock, Fault> {
+        let block = validator.abridged_block(height, transfers, FEW).await?;
+        Ok(FinalBlock { proof: self.fill(validator, verifier, height, block.proof).await?, ..block })
+    }
+
+    /// Every final block from height `from` on. Each proof is for [`Self::fill`].
+    pub async fn blocks(validator: &Endpoint, from: Height, transfers: bool) -> Result<Frames, Fault> {
+        validator.abridged_blocks(from, transfers, FEW).await
+    }
+
+    /// Fills the gap, if there is one, in what `validator` sent as the proof of the block at `height`.
+    pub async fn fill(
+        &self,
+        validator: &Endpoint,
+        verifier: &dyn Verifier,
+        height: Height,
+        proof: FinalityProof,
+    ) -> Result<FinalityProof, Fault> {
+        let reached = height.saturating_add(proof.descendants.len() as Height);
+        let Some(&last) = proof.descendants.last().filter(|last| last.height > reached) else {
+            return Ok(proof);
+        };
+        let mut end = FinalityProof { header: last, descendants: Vec::new(), finality: proof.finality };
+        end.verify(verifier)?;
+
+        let kept = self.0.lock().entry(validator.to_string()).or_default().clone();
+        let mut kept = kept.lock().await;
+        // A walk that is given up is forgotten, or a liar could fill our memory with the whole chain, a little at each turn.
+        let mut headers =
+            Some(mem::take(&mut *kept)).filter(|it| it.first() == Some(&last)).unwrap_or(vec![last]);
+        while let Some(lowest) = headers.last().filter(|lowest| lowest.height > height).copied() {
+            let from = height.max(lowest.height.saturating_sub(PAGE.into()));
+            let page = validator.abridged_block(from, false, PAGE).await?.proof;
+            let wanted = (lowest.height - from) as usize;
+            let mut below: Vec<_> =
+                once(&page.header).chain(&page.descendants).take(wanted).copied().collect();
+            below.reverse();
+            if below.len() < wanted {
+                // It has nearer certificates for this page than it had for the block.
+                check_proof(&page, from, verifier)?;
+                (headers, end) = (below, page);
+            } else {
+                check_ancestors(&lowest, &below, verifier)?;
+                headers.extend(below);
+            }
+        }
+        *kept = headers;
+        let descendants = kept[..(kept[0].height - height) as usize].iter().rev().copied().collect();
+        Ok(FinalityProof { header: proof.header, descendants, finality: end.finality })
+    }
+}
+
+/// Checks that `ancestors` are the parent of `child`, and its parent, and so on.
+fn check_ancestors(child: &Header, ancestors: &[Header], verifier: &dyn Verifier) -> Result<(), ProofError> {
+    let mut links = once(child).chain(ancestors).zip(ancestors);
+    let are_linked = links.all(|(child, parent)| child.parent == parent.id(&verifier.chain().id()));
+    are_linked.then_some(()).ok_or(ProofError::BrokenChain)
+}

@@ -1,0 +1,24 @@
+# 31. A long stretch without finality shut followers out
+
+**How it showed.** After 47 minutes in which blocks were certified but not final, the first of them being full, no follower and no Rust client got past that block. Each blamed its honest sources.
+And after ten such minutes, 1,500 connections that asked for a proof and read nothing took 818 MB of a server's memory.
+
+**The cause.** The block's only proof lists the rest of the stretch, and a frame has a limit. Only whole blocks counted against the room for unsent answers.
+
+**The fix.** Both routes for blocks take `descendants=N`, which leaves a gap in a longer proof. Followers and the Rust client ask for 16. At a gap, [`Stretches`](../crates/client/src/stretches.rs) checks the certificates, and fetches
+the headers backwards from there in pages, so a liar can make it hold only true ones. It keeps them, and the later blocks of the stretch come without. No limit was raised.
+In the server every answer of over 64 KiB [needs room](../crates/node/src/http/room.rs): proofs, slots, receipts, statements, evidence, and the lines of a stream of transfers.
+
+**The tests.** Three in the follower's [`stretches.rs`](../crates/follower/tests/following/stretches.rs). The sources are stand-ins: no real chain was held for so long.
+
+**Now.** A follower and a client get past a full block through 7,000 descendants, and an empty one through 120,000, which are 13 hours. Unread proofs get `busy` once they fill the room.
+
+**The cost.** The API has a new parameter, so these followers and Rust clients cannot get blocks from older nodes. While strangers fill the room, evidence and receipts through over 140 descendants are `busy` too,
+and a stream of transfers breaks off at such a proof.
+
+**What is left** is among [the known issues](../README.md#known-issues).
+
+- A receipt still carries its whole proof, as JSON. The Rust client takes about 9,000 descendants in a stream's line and 37,000 in an answer, and the TypeScript client 37,000 in either, also for a block.
+  A reader of statements stops at such a deposit, and must read blocks instead.
+- The pages of one stretch must all come within one request's time: 30 s for a follower. Keeping a part of them would let a liar fill the memory a little at each turn.
+- For each block of the stretch the server still reads, and the client still hashes, all the later headers. A server that takes over 3 s for that says `busy`.
