@@ -200,6 +200,7 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [1. Restored disks forked the chain](bug-01-restored-disks.md): an anchor outside the data folder, and no trust on answers alone
 - [2. A validator on its own intact disk waited for an operator](bug-02-intact-disk.md): the anchor vouches for it, and what that costs a vote
 - [4. Reads that failed for a moment destroyed a sound log](bug-04-failed-reads.md): a failed read is not zeros, and destroys nothing
+- [9. A failed read was written over a sound share](bug-09-spoilt-share.md): only checked cells are copied, or nothing is dropped
 - [10. Losing `heights` cost every checkpoint](bug-10-lost-heights.md): lost rows are made again from the log
 - [13. Another validator's folder, and two copies of one key](bug-13-foreign-folder.md): the label names its owner, and what a copy can notice
 - [14. Any local user could answer for `confirm`](bug-14-confirm-socket.md): a name that is drawn at each start

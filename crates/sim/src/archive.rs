@@ -51,11 +51,11 @@ impl archive::Disk for View<'_> {
         sound.map(|it| it.block.body().transfers().to_vec())
     }
 
-    fn size(&self, volume: Volume) -> u64 {
-        self.disk.shelf.files.get(&volume).map_or(0, |file| file.len() as u64)
+    fn size(&self, volume: Volume) -> Option<u64> {
+        Some(self.disk.shelf.files.get(&volume).map_or(0, |file| file.len() as u64))
     }
 
-    fn read(&self, volume: Volume, offset: u64, length: usize) -> Vec<u8> {
+    fn read(&self, volume: Volume, offset: u64, length: usize) -> Option<Vec<u8>> {
         let rest = self
             .disk
             .shelf
@@ -63,7 +63,7 @@ impl archive::Disk for View<'_> {
             .get(&volume)
             .and_then(|file| file.get(offset as usize..))
             .unwrap_or_default();
-        rest[..length.min(rest.len())].to_vec()
+        Some(rest[..length.min(rest.len())].to_vec())
     }
 
     fn append(&mut self, volume: Volume, bytes: &[u8]) -> io::Result<()> {

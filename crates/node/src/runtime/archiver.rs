@@ -199,12 +199,12 @@ impl archive::Disk for Disk<'_> {
         self.found(self.node.archive.transfers(height))
     }
 
-    fn size(&self, volume: Volume) -> u64 {
-        self.found(self.shares.size(volume).map(Some)).unwrap_or(0)
+    fn size(&self, volume: Volume) -> Option<u64> {
+        self.found(self.shares.size(volume).map(Some))
     }
 
-    fn read(&self, volume: Volume, offset: u64, length: usize) -> Vec<u8> {
-        self.found(self.shares.read(volume, offset, length).map(Some)).unwrap_or_default()
+    fn read(&self, volume: Volume, offset: u64, length: usize) -> Option<Vec<u8>> {
+        self.found(self.shares.read(volume, offset, length).map(Some))
     }
 
     fn append(&mut self, volume: Volume, bytes: &[u8]) -> io::Result<()> {

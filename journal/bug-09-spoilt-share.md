@@ -1,0 +1,13 @@
+# 9. A failed read was written over a sound share
+
+**How it showed.** Reads failed in the moment when a share was written again with better certificates. 1,752,539 bytes of it became zeros, and its blocks were then dropped.
+
+**Cause.** The archivist's disk gave zeros, or nothing, for what it could not read, and `Shelf::update` copied the cells unchecked. It also took a block whose entry could not be read for one with no better certificates.
+
+**The fix.** A read of a share that fails gives `None`. The update copies only cells that pass their check. If one does not, or the log cannot be read, nothing is replaced and nothing is dropped:
+the share is made again from the log first.
+
+**Tests.** `a_read_that_fails_for_a_moment_spoils_no_share` is the first reproduction, and also fails the log's reads. The share now ends as that of a sound disk, byte for byte. The planted bug is `dropped-unread`.
+
+**What it cost.** An update hashes the cells that it copies, and each drop reads the volume's rows. Dropping waits while a row is being mended.
+A certificate whose own page of the log cannot be read still counts as none, or a bad sector would stop all dropping. A descendant's proves that block.
