@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_chain::{Chain, Height};
 use tidewater_client::{Client, Endpoint};
 use tidewater_node::serve::{Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service};
-use tidewater_store::Opened;
+use tidewater_store::{Limits, Opened};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::bootstrap;
@@ -81,7 +81,11 @@ impl Follower {
             leap(&mut store, &chain, &sources)?;
         }
         let (archive, height) = (store.archive.clone(), store.ledger.tip().height);
-        let index = Arc::new(Index::open(data_dir.join("statements"), archive.leaps().base)?);
+        let index = Arc::new(Index::open(
+            data_dir.join("statements"),
+            archive.leaps().base,
+            Limits::default().patience,
+        )?);
 
         let (metrics, (inbox, inputs)) = (Arc::<Metrics>::default(), mpsc::channel(MAX_INPUTS));
         let (progress, notices) = Progress::new(height, metrics.clone());

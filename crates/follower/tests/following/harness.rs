@@ -85,12 +85,17 @@ impl Stage {
     /// Starts the follower, or starts it again.
     pub(crate) async fn follow(&mut self, conducts: &[Conduct]) {
         self.stop();
+        self.follower = Some(Follower::start(self.config(conducts).await).unwrap());
+    }
+
+    /// For a follower of new sources.
+    pub(crate) async fn config(&self, conducts: &[Conduct]) -> Config {
         let mut sources = Vec::new();
         for &conduct in conducts {
             sources.push(self.world.serve(conduct).await);
         }
         let (chain, api) = (self.world.test.chain.clone(), ([127, 0, 0, 1], 0).into());
-        let config = Config {
+        Config {
             chain,
             accounts: self.path("accounts.bin"),
             data_dir: self.path("data"),
@@ -98,8 +103,7 @@ impl Stage {
             from_snapshot: self.from_snapshot,
             api,
             sources,
-        };
-        self.follower = Some(Follower::start(config).unwrap());
+        }
     }
 
     pub(crate) fn stop(&mut self) {

@@ -3,9 +3,16 @@
 use std::time::{Duration, Instant};
 
 use tidewater_api::{Code, Position};
+use tidewater_chain::{Height, Transfer};
 
 use crate::fake::Conduct;
 use crate::harness::{Stage, eventually, shop};
+
+async fn listed_from(stage: &Stage, height: Height) -> Vec<Transfer> {
+    let (client, from) = (stage.client(), Position::start_of(height));
+    let page = async || client.statement(&shop(), from).await.ok().filter(|page| !page.more);
+    eventually("all is indexed", page).await.transfers.iter().map(|it| it.transfer).collect()
+}
 
 /// Starting blocks until the snapshot is here, so the sources need another thread.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -28,10 +35,7 @@ async fn it_begins_at_the_latest_true_snapshot_and_lists_only_what_follows() {
 
     let (client, endpoint) = (stage.client(), stage.endpoint());
     assert_eq!(client.balance(&shop()).await.unwrap(), whole.client().balance(&shop()).await.unwrap());
-    let page =
-        async || client.statement(&shop(), Position::start_of(21)).await.ok().filter(|page| !page.more);
-    let listed = eventually("all is indexed", page).await.transfers;
-    assert_eq!(Vec::from_iter(listed.iter().map(|it| it.transfer)), stage.truth()[before..]);
+    assert_eq!(listed_from(&stage, 21).await, stage.truth()[before..]);
     let refusal = endpoint.statement(&shop(), Position::start_of(20)).await.unwrap_err();
     assert_eq!(refusal.code(), Some(Code::NotFound));
 }
@@ -63,6 +67,24 @@ async fn an_index_that_began_at_a_snapshot_does_not_pass_for_the_whole_history()
     stage.from_snapshot = false;
     stage.follow(&[Conduct::Honest]).await;
     stage.assert_true().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn statements_lose_nothing_if_it_must_begin_again_at_a_later_snapshot() {
+    let mut stage = Stage::new(20);
+    stage.from_snapshot = true;
+    stage.follow(&[Conduct::Honest]).await;
+    let before = stage.truth().len();
+    stage.grow(4);
+    stage.caught_up().await;
+    assert_eq!(listed_from(&stage, 21).await, stage.truth()[before..]);
+    stage.stop();
+    stage.grow(8);
+    std::fs::remove_dir_all(stage.path("data/checkpoints")).unwrap();
+    stage.follow(&[Conduct::Honest]).await;
+    stage.grow(1);
+    stage.caught_up().await;
+    assert_eq!(listed_from(&stage, 21).await, stage.truth()[before..]);
 }
 
 /// If each had its ten seconds in turn, no validator would keep the snapshot for long enough.
