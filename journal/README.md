@@ -210,8 +210,11 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [07. `verify` gave 0 for a forgery](bug-07-verify-ignored-the-rest.md): it checked a part of the file
 - [08. Deposits hidden, and deposits credited twice](bug-08-hidden-deposits.md): two keepers of one file of books
 - [15. Money at an address of small order](bug-15-small-order.md): the ledger now refuses all 14
+- [28. One bad page of `heights` stopped a validator](bug-28-bad-page-of-heights.md): one copy of each damaged block, and a follower that asks for its height
+- [29. One flipped bit in its index stopped a follower](bug-29-damaged-index.md): a failed merge is looked into
 - [30. One liar could hang a client](bug-30-clients-hung.md): lost timeouts, long forgeries, and pages that get nowhere
 - [27. Machines that freeze again and again](bug-27-repeated-pauses.md): each pause began the wait for a dead leader afresh
+- [37. A damaged block stayed `unavailable`](bug-37-damaged-block-unavailable.md): the oldest of those wanted gives way
 - [40. A lost slice among few](bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
 - [03. Disks that were replaced in turn destroyed old blocks](bug-03-disks-in-turn.md): a faster pace, an order of one's own, and "not whole"
 - [11. Liars stripped certificates from remade volumes](bug-11-stripped-certificates.md): peers say how good their copies are

@@ -13,3 +13,16 @@
 **Now.** The second keeper ends with "another process keeps these books", and no deposit of 30 is credited twice. Those of `books.alice` and `books.bob` both run on.
 
 **The cost.** An empty file beside the books.
+
+## A gap in a follower's index
+
+**How it showed.** On the index alone: with blocks missing from over seven hours before its last, a statement silently left out their deposits.
+
+**The cause.** A damaged journal of the database loses blocks, while a later one keeps those that follow. A start looked for such a gap only in the last 64 eras, and a quiet chain's journal holds days.
+
+**The fix.** A start looks for every block, from the first. To look only for each old era's last block would miss a short gap. So the rule that threw away an index which began at another height than the log has gone,
+and a follower that must begin again at a later snapshot keeps its statements.
+
+**The test.** `no_gap_hides_a_deposit` is the first reproduction, with a short gap beside the long one. Both now list every deposit. The planted bug is `old-gap-unseen`.
+
+**The cost.** A follower's start now grows with the chain, for it reads one key for each block.

@@ -1,0 +1,15 @@
+# 28. One bad page of `heights` stopped a validator, and a follower never mended it
+
+**How it showed.** With 4 KiB of `heights` zeroed below the checkpoint, and a client that kept asking, a validator stopped within 10 s with "the disk has fallen 1024 MiB behind", at every start.
+A follower answered `unavailable` for those blocks, and for every statement that needed one, for ever.
+
+**Cause.** A block reads as damaged until its new copy is written, and each such read queued another copy. The archivist's own rebuilding was such a read, 140,000 times a second.
+The follower looked for a damaged block's height in its own rows, and gave up if the next was damaged too.
+
+**The fix.** Lost rows now [come from the log](bug-10-lost-heights.md), with no peer. For blocks that must still be fetched, a validator writes one copy of each in a second at most,
+and its archivist begins one mend in 20 ms. A follower has its sources prove the height.
+
+**Tests.** `readers_who_find_a_block_damaged_while_its_copy_waits…` in the validator, `a_block_that_is_reported_again_and_again…` in the archive, and
+`a_run_of_rows_that_the_log_has_lost_too_is_fetched_again` and `a_bad_page_in_any_file_heals` in the follower.
+
+**What it cost.** A follower makes one more request for each block that it mends. A copy that is itself damaged waits a second for the next.
