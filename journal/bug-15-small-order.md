@@ -7,7 +7,7 @@
 **The fix.** No such address ever holds money: the ledger refuses it as a receiver, and in the accounts file. Signatures are judged as before. The API says `unsafe_receiver`, and both clients refuse before they sign or send.
 There are [14 such addresses](../docs/formats.md#cryptography), six of them not canonical, so the check compares words and does no arithmetic on the curve. The checker has its own list, and the simulator's clients try one.
 
-**The tests.** `no_address_of_small_order_ever_holds_money` in the ledger's, the node's refusals, and one in each client. The chain's tests derive the 14 from the curve, and publish them among the vectors.
+**The tests.** `no_address_of_small_order_ever_holds_money` in the ledger's, the node's refusals, and one in each client. Those in Rust fail with the rule taken out. The chain's tests derive the 14 from the curve, and publish them among the vectors.
 
 **Now.** The payment gets 422, and so does the theft, for there is nothing to take.
 

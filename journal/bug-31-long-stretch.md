@@ -9,7 +9,7 @@ And after ten such minutes, 1,500 connections that asked for a proof and read no
 the headers backwards from there in pages, so a liar can make it hold only true ones. It keeps them, and the later blocks of the stretch come without. No limit was raised.
 In the server every answer of over 64 KiB [needs room](../crates/node/src/http/room.rs): proofs, slots, receipts, statements, evidence, and the lines of a stream of transfers.
 
-**The tests.** Three in the follower's [`stretches.rs`](../crates/follower/tests/following/stretches.rs). The sources are stand-ins: no real chain was held for so long.
+**The tests.** Three in the follower's [`stretches.rs`](../crates/follower/tests/following/stretches.rs). Two fail with the pages and the count taken out; the third forges a header in each page. The sources are stand-ins: no real chain was held for so long.
 
 **Now.** A follower and a client get past a full block through 7,000 descendants, and an empty one through 120,000, which are 13 hours. Unread proofs get `busy` once they fill the room.
 
