@@ -219,4 +219,5 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [03. Disks that were replaced in turn destroyed old blocks](bug-03-disks-in-turn.md): a faster pace, an order of one's own, and "not whole"
 - [11. Liars stripped certificates from remade volumes](bug-11-stripped-certificates.md): peers say how good their copies are
 - [33. Disks filled after an absence](bug-33-disks-fill.md): the shares that are waited for go first
+- [35. One old receipt, asked for without pause, stopped the archivist](bug-35-old-receipt-flood.md): the block is hashed once
 - [31. A long stretch without finality shut followers out](bug-31-long-stretch.md): proofs in pages, and room for every large answer

@@ -23,7 +23,8 @@ The planted bugs `remade-slowly` and `remade-in-one-order` undo the fix.
 | 8,000 transfers a second for 280 s | 358 MB | about 23 s | 15 |
 | `disks-in-turn`, in which clients read old blocks meanwhile | 282 MB | about 27 s | 10 |
 
-In simulated time, ten validators with full blocks make 12.7, and 8.4 while 19% drips its cells and 20% is gone. So liars cannot raise the pace or choose the order, but their slow answers can cost a third of it.
+In simulated time, ten validators with full blocks make 12.7, and 11.7 while 19% drips its cells and 20% is gone. That was 8.4 until peers who keep an eighth of a request back were asked last.
+Liars cannot raise the pace or choose the order. Those who answer just in time, or nearly in full, can still slow it somewhat, which was not measured.
 
 **What it cost.** While it remakes, a validator pings as under load, fetches up to 20 MB/s, and awaits 4 MiB at a time where it awaited 2. The API's status has a new field.
 

@@ -1,0 +1,15 @@
+# 35. A client that asked for one old receipt stopped the archivist
+
+**How it showed.** One address asked for the same old receipt about 200 times a second. Other clients waited up to 7.5 s for old blocks. The validator fell 20 blocks of 30 behind in coding its shares, so its peers could not drop theirs.
+
+**Cause.** Each question hashed the whole block again, which took 20 ms. And the thread took 64 questions before each turn, in which it codes one stripe.
+
+**The fix.** A block that has been rebuilt is kept for as long as it is asked for, up to 32 MiB of them. The thread takes four questions for each turn.
+
+**Test.** `a_block_that_clients_keep_asking_for_is_hashed_only_once`. No test covers the four questions.
+
+**The first reproduction now.** The archivist's thread used 0.2 s for 5,400 requests, where it used 27.4 s. Another client got all of its 99 answers, in 0.35 s at most. No block was left to code, and the peer had dropped 30.
+
+**What it cost.** Up to 32 MiB of memory while old blocks are asked for.
+
+**What stays open.** The eight seats for questions are not shared out by client. `one_client_leaves_room_for_the_questions_of_another` is expected to fail.
