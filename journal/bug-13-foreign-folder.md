@@ -9,3 +9,15 @@
 **Tests.** The store's `another_validators_folder_is_refused_and_left_as_it_is`, and the program's `a_neighbours_folder_is_refused`.
 
 **What it cost.** A new validator cannot be seeded with a copy of another's folder. Labels from before name nobody, and are taken by the first validator to open them. No anchor vouches for their logs.
+
+## Two copies of one key
+
+A second copy takes over the links once the first is cut off for a second. When it goes away, the first takes them back, and used to vote on in slots where the second had voted.
+
+- **On one machine,** the second no longer starts, for the anchor is locked and its name follows from the chain and the key: `a_second_copy_of_a_key_does_not_start_on_the_same_machine`. That takes the same user, or root, and the usual anchor for the first.
+- **On two,** a validator that finds its own signature in a certificate, for a slot in which it has cast no vote, revokes its log and sits out to a new fence: `a_validator_stops_voting_when_it_sees_that_a_copy_has_voted_for_it`.
+  Nobody can forge that, so liars cannot use it. The cost is that a chain which needs that validator then stands.
+- **We did not act on a rival link.** A link that is welcomed and never acked can also come of loss or overload, or of someone on the path, and would then stop honest validators when the chain is weakest.
+
+**What stays open.** Two copies that do not hear of each other each read and hear just what a single one would with the other side cut off, and that one must vote. Peers could lease each key to one copy at a time, but two quorums of 60% need share
+only the liars and the copied keys themselves. Where those are under 20% nothing forks anyway. So it is [a known issue](../README.md#known-issues), and such a validator counts among the liars.

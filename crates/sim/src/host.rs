@@ -89,7 +89,7 @@ impl Host {
         let ledger = Ledger::genesis(chain, allocations.clone(), rng.random()).expect("they are the chain's");
         let ledger = self.disk.replay(chain, ledger);
         let (signer, recovered) = (cluster.signer(self.id), self.disk.open());
-        let validator = Validator::new(Setup {
+        let mut validator = Validator::new(Setup {
             chain: chain.clone(),
             me: self.id,
             signer: signer.clone(),
@@ -99,6 +99,10 @@ impl Host {
             seed: rng.random(),
             tuning: plan.tuning_of(self.id),
         });
+        // Twins that gave way to each other would be poor liars.
+        if !self.honest {
+            validator.share_key();
+        }
         let machine = match plan.lie.filter(|_| !self.honest) {
             Some(lie) => tidewater_liars::corrupt(
                 lie,

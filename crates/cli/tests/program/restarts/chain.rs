@@ -10,6 +10,7 @@ use std::process::Command;
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use serde_json::Value;
+use tempfile::TempDir;
 
 use crate::common::{Folder, Process, eventually, free_ports, signal};
 
@@ -46,7 +47,9 @@ impl Chain {
         }
         folder.ok("keygen account shop.key");
         folder.write("balances.csv", format!("{},500", folder.ok("address shop.key")));
-        folder.ok(&format!("genesis --name harbour --slot-ms 100 --balances balances.csv {entries}"));
+        // With their true times, no two runs make the same blocks.
+        let terms = format!("--slot-ms 100 --start-ms {}", tidewater_node::wall_clock_ms());
+        folder.ok(&format!("genesis --name harbour {terms} --balances balances.csv {entries}"));
         let chain = Self { running: BTreeMap::new(), folder, count, port };
         chain.each(chain.all(), "cp genesis.json accounts.bin v#");
         chain
@@ -81,6 +84,17 @@ impl Chain {
     pub(super) fn set(&self, id: u16, line: &str) {
         let name = format!("v{id}/validator.toml");
         self.folder.write(&name, format!("{line}\n{}", self.folder.read(&name)));
+    }
+
+    /// Sets up the key of `id` on another machine, under the number after the last. Gives the two machines' memory.
+    pub(super) fn copy_key(&self, id: u16) -> TempDir {
+        let (copy, memory) = (self.count, tempfile::tempdir_in("/dev/shm").unwrap());
+        let (at, anchor) = (format!("'127.0.0.1:{}'", self.port(copy)), memory.path().join("second"));
+        self.each(id..id + 1, &format!("mkdir v{copy} && cp -p v#/*.key genesis.json accounts.bin v{copy}"));
+        self.set(id, &format!("anchor = {:?}", memory.path().join("first")));
+        let config = format!("anchor = {anchor:?}\napi = {at}\nlisten = {at}");
+        self.folder.write(&format!("v{copy}/validator.toml"), config);
+        memory
     }
 
     /// Runs a line of the shell for each, with its number for `#`.
@@ -179,10 +193,10 @@ impl Chain {
         eventually("new blocks", || ids().all(|id| self.height(id) >= Some(goal)));
     }
 
-    fn header(&self, height: u64) -> Value {
+    fn header(&self, id: u16, height: u64) -> Value {
         let mut header = Value::Null;
         eventually("the block", || {
-            let answer = self.get(0, &format!("/v1/blocks/{height}?transfers=false"));
+            let answer = self.get(id, &format!("/v1/blocks/{height}?transfers=false"));
             header = serde_json::from_str::<Value>(&answer).unwrap_or_default()["proof"]["header"].clone();
             !header.is_null()
         });
@@ -194,12 +208,12 @@ impl Chain {
         self.goes_on();
         self.goes_on();
         let height = self.height(0).unwrap();
-        Noted { height, header: self.header(height) }
+        Noted { height, header: self.header(0, height) }
     }
 
     #[track_caller]
-    pub(super) fn keeps(&self, noted: &Noted) {
-        assert!(self.header(noted.height) == noted.header, "the chain has forked");
+    pub(super) fn keeps(&self, id: u16, noted: &Noted) {
+        assert!(self.header(id, noted.height) == noted.header, "the chain has forked");
     }
 
     /// Waits until each says that it lacks its log.

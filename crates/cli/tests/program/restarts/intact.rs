@@ -50,7 +50,7 @@ fn after_a_reboot_of_all_over_three_fifths_are_confirmed() {
     chain.explains(0, &["no anchor", "tidewater confirm", "snapshot", "fork the chain"]);
     chain.confirm(0..4);
     chain.goes_on();
-    chain.keeps(&noted);
+    chain.keeps(0, &noted);
 }
 
 #[test]

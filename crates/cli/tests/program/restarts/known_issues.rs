@@ -1,5 +1,6 @@
 //! What is still wrong. The README describes each.
 
+use super::chain::Chain;
 use super::moves::move_and_come_back;
 
 /// The six read and hear just what they would after a kill of all with three left dead, and must resume from that.
@@ -8,5 +9,18 @@ use super::moves::move_and_come_back;
 fn keys_that_come_back_to_machines_which_kept_their_anchors_fork_nothing() {
     let (mut chain, noted) = move_and_come_back("mv {} kept#", "mv kept# {}");
     chain.start(0..6);
-    chain.keeps(&noted);
+    chain.keeps(0, &noted);
+}
+
+/// Neither hears of the other, so each reads and hears just what it would alone. Here the key has all the stake.
+#[test]
+#[should_panic(expected = "the chain has forked")]
+fn two_copies_of_a_key_that_cannot_hear_each_other_fork_nothing() {
+    let mut chain = Chain::prepare(1);
+    let _memory = chain.copy_key(0);
+    chain.init(0..2);
+    chain.start(0..1);
+    let noted = chain.note();
+    chain.start(1..2);
+    chain.keeps(1, &noted);
 }

@@ -1,6 +1,9 @@
 //! A key that is on two machines, in turn or at once.
 
+use rustix::process::Signal;
+
 use super::chain::{Chain, Noted};
+use crate::common::eventually;
 
 /// All run for a while on other machines, and then go back to the folders that they left. `leave` and `come_back` are what
 /// happens to the anchor at `{}` on the first machine.
@@ -37,4 +40,28 @@ fn a_second_copy_of_a_key_does_not_start_on_the_same_machine() {
     let at = format!("'127.0.0.1:{}'", chain.port(1));
     chain.folder.write("v0/copy.toml", format!("data_dir = 'other'\napi = {at}\nlisten = {at}"));
     chain.folder.fails("run --config v0/copy.toml", &["never run two validators with one key"]);
+}
+
+/// A standby takes over from a machine that hangs, and dies in its turn. The first wakes where the standby has voted.
+#[test]
+fn a_validator_stops_voting_when_it_sees_that_a_copy_has_voted_for_it() {
+    let mut chain = Chain::prepare(5);
+    let _memory = chain.copy_key(4);
+    chain.launch();
+    chain.freeze(4);
+    let first = chain.running.remove(&4).unwrap();
+    chain.start(5..6);
+    chain.goes_on();
+    // Every certificate now needs the copy's vote.
+    chain.kill(2..4);
+    chain.goes_on();
+    chain.kill(5..6);
+    let reached = chain.status(0)["height"].as_u64().unwrap();
+    chain.running.insert(4, first);
+    chain.signal(4, Signal::CONT);
+    eventually("it notices", || {
+        let status = chain.status(4);
+        assert!(status["height"].as_u64() < Some(reached + 8), "it votes on where the copy has voted");
+        status["lacks_log"] == true && status["phase"] != "voting"
+    });
 }
