@@ -13,6 +13,9 @@ So a sector that is bad for good still heals. [storage.md](../docs/storage.md#re
 **Tests.** The store's tests `outages` fail each call of a start in turn, alone and with all that follow, with an anchor and without, and every set of files. The next start must have every vote,
 block and checkpoint, and the fence. The planted bug is `unread-is-torn`.
 
+**Now.** In all three cases the four validators come back by themselves, with the same block and the same receipt. So they did in the two that fail the log's reads, with the disks away for 16 s.
+With their anchors gone too, they wait for `confirm`, and then have lost nothing. The validator whose checkpoint could not be read keeps it, and its height.
+
 **What it cost.**
 
 - A start that meets a bad sector takes up to 10 s longer. If it cannot judge the tail, the log skips 4 MiB, with a new kind of frame.

@@ -12,4 +12,7 @@ and its archivist begins one mend in 20 ms. A follower has its sources prove the
 **Tests.** `readers_who_find_a_block_damaged_while_its_copy_waits…` in the validator, `a_block_that_is_reported_again_and_again…` in the archive, and
 `a_run_of_rows_that_the_log_has_lost_too_is_fetched_again` and `a_bad_page_in_any_file_heals` in the follower.
 
-**What it cost.** A follower makes one more request for each block that it mends. A copy that is itself damaged waits a second for the next.
+**Now.** In the first reproduction both serve the block, and stay healthy, with no restart. Real validators and followers were also started with a flipped bit, and with a page that could not be read, in each kind of file:
+`heights` and the log below a checkpoint and above it, a checkpoint, a run of ids, the label, `synced`, a share and the index's journal. A client kept asking. All 40 cases healed, within 26 s. The blocks were nearly empty, and none had been dropped.
+
+**What it cost.** A follower makes one more request for each block that it mends, whose answer holds the block's whole proof. A copy that is itself damaged waits a second for the next.

@@ -8,6 +8,6 @@ and the block that it did rebuild was thrown away.
 **The fix.** The block that was read longest ago gives way.
 
 **Tests.** The first reproduction, on five real validators, hung on which reports the archivist happened to take, and once passed without the fix. `a_damaged_block_is_mended_though_a_reader_has_met_many_others_and_left`
-gives the validator the same events in a fixed order, so without the fix it always fails.
+gives the validator the same events in a fixed order, so without the fix it always fails. The first reproduction passes now.
 
 **What it cost.** Readers of over 8 damaged blocks at once can push out each other's fetches, which begin again when they next ask.
