@@ -6,13 +6,14 @@
 //!
 //! Repair comes in two kinds. The assembler asks for the missing *pieces* of a live slice, which the leader's
 //! signature vouches for. The [`Fetcher`] asks for the *transfers* of a block that votes have named, which the
-//! block's hash vouches for. Both are answered within a [`Budget`].
+//! block's hash vouches for. Both are answered at a [`Desk`].
 
 mod assembly;
 mod attempt;
 mod budget;
 mod code;
 mod contents;
+mod desk;
 mod fetch;
 mod fetcher;
 mod packed;
@@ -30,6 +31,7 @@ pub use assembly::{Accepted, Arrivals, Assembler, MAX_SLICES, Refusal, Via};
 pub use budget::Budget;
 pub use code::{CodedSlice, MAX_NEEDED, Rebuild, Redundancy};
 pub use contents::{Basis, Contents};
+pub use desk::{Desk, Limits};
 pub use fetch::Want;
 pub use fetcher::{Fetched, Fetcher};
 pub use packed::{Packed, Packer};

@@ -15,6 +15,7 @@ pub(crate) struct Effects {
     /// The time of the event that is being handled.
     now: Time,
     backlog: Backlog,
+    messages_sent: usize,
     next_part: PartId,
     /// The last sync asked for, whether another is wanted, and the last one answered.
     requested: u64,
@@ -57,12 +58,18 @@ impl Effects {
     /// Sends messages of one priority.
     pub(crate) fn send_all(&mut self, to: Recipients, messages: Vec<Message>) {
         if let Some(priority) = messages.first().map(Message::priority) {
+            self.messages_sent += messages.len();
             self.push(Command::Send { to, priority, messages });
         }
     }
 
     pub(crate) fn send(&mut self, to: ValidatorId, message: Message) {
         self.send_all(Recipients::One(to), vec![message]);
+    }
+
+    /// How many there have been so far, whatever their recipients.
+    pub(crate) fn messages_sent(&self) -> usize {
+        self.messages_sent
     }
 
     pub(crate) fn run(&mut self, job: Job) {

@@ -3,6 +3,7 @@
 use tidewater_chain::ValidatorId;
 use tidewater_snapshot::{Done, Message};
 
+use crate::replies::Question;
 use crate::snapshots::Output;
 use crate::{Command, Counter, Halt, Validator};
 
@@ -10,10 +11,7 @@ impl Validator {
     pub(super) fn on_snapshot_message(&mut self, from: ValidatorId, message: Message) {
         let Self { cx, peers, snapshots, repair, .. } = self;
         match message {
-            Message::Want(request) => {
-                let refusal = repair.serve_snapshot(cx, snapshots, from, request);
-                refusal.into_iter().for_each(|busy| peers.reply_briefly(cx, from, busy));
-            }
+            Message::Want(request) => repair.want_snapshot(cx, snapshots, from, request),
             Message::WantCertificate(height) => self.send_certificate(from, height),
             _ if peers.is_banned(from) => {}
             Message::Attest(attestation) => {
@@ -29,10 +27,8 @@ impl Validator {
     }
 
     fn send_certificate(&mut self, peer: ValidatorId, from_height: u64) {
-        if let Some(answer) = self.snapshots.certificate_from(from_height)
-            && self.peers.may_inform(self.cx.now, peer)
-        {
-            self.cx.effects.send(peer, crate::Message::Snapshot(answer));
+        if self.snapshots.certificate_from(from_height).is_some() {
+            self.replies.on_question(self.cx.now, peer, Question::SnapshotFrom(from_height));
         }
     }
 

@@ -6,10 +6,8 @@ use std::sync::Arc;
 use tidewater_chain::{Block, BlockId, Header, ValidatorId};
 use tidewater_rotor::BlockRequest;
 
-use crate::Time;
-use crate::policy::repair::{
-    LOADED_LIFE, MAX_ANCESTORS, MAX_LOADED, MAX_LOADING, MAX_WAITING, RECENT_BLOCKS,
-};
+use crate::policy::repair::{LOADED_LIFE, MAX_ANCESTORS, MAX_LOADED, MAX_WAITING, RECENT_BLOCKS};
+use crate::{Query, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct Library {
@@ -17,7 +15,8 @@ pub(super) struct Library {
     /// The latest headers of blocks that have no certificates of their own. Only a descendant's header names such a block.
     ancestors: BTreeMap<BlockId, Header>,
     loaded: BTreeMap<BlockId, (Time, Arc<Block>)>,
-    loading: BTreeMap<BlockId, Vec<(ValidatorId, BlockRequest)>>,
+    /// The reads under way, each with the requests that wait for it. The first of those has caused it.
+    loading: Vec<(Query, Vec<(ValidatorId, BlockRequest)>)>,
 }
 
 impl Library {
@@ -42,36 +41,36 @@ impl Library {
         self.recent.iter().find(|block| block.id() == id).cloned()
     }
 
-    /// Keeps a request until its block has been read, and says whether the read is yet to be started.
-    pub(super) fn wait(&mut self, peer: ValidatorId, request: BlockRequest) -> bool {
-        let new = !self.loading.contains_key(&request.block());
-        if new && self.loading.len() >= MAX_LOADING {
-            return false;
-        }
-        let waiting = self.loading.entry(request.block()).or_default();
-        if waiting.len() < MAX_WAITING {
-            waiting.push((peer, request));
-        }
-        new
+    pub(super) fn reads_under_way(&self) -> usize {
+        self.loading.len()
+    }
+
+    pub(super) fn begin(&mut self, query: Query) {
+        self.loading.push((query, Vec::new()));
+    }
+
+    /// Keeps a request until `query` has been answered, if that read is under way, and says whether it is.
+    pub(super) fn wait(&mut self, query: Query, peer: ValidatorId, request: BlockRequest) -> bool {
+        let Some((_, waiting)) = self.loading.iter_mut().find(|(it, _)| *it == query) else { return false };
+        waiting.extend((waiting.len() < MAX_WAITING).then_some((peer, request)));
+        true
     }
 
     /// Ends a read, and returns the requests that waited for it.
-    pub(super) fn on_loaded(
-        &mut self,
-        now: Time,
-        id: BlockId,
-        block: Option<Arc<Block>>,
-    ) -> Vec<(ValidatorId, BlockRequest)> {
-        if let Some(block) = block {
-            // One copy is enough.
-            self.recent.iter_mut().filter(|held| held.id() == id).for_each(|held| *held = block.clone());
-            if self.loaded.len() >= MAX_LOADED {
-                let oldest = self.loaded.iter().min_by_key(|(_, (used_at, _))| *used_at).map(|(id, _)| *id);
-                self.loaded.retain(|id, _| Some(*id) != oldest);
-            }
-            self.loaded.insert(id, (now, block));
+    pub(super) fn end(&mut self, query: Query) -> Vec<(ValidatorId, BlockRequest)> {
+        let place = self.loading.iter().position(|(it, _)| *it == query);
+        place.map_or_else(Vec::new, |place| self.loading.remove(place).1)
+    }
+
+    /// Keeps a block that has been read.
+    pub(super) fn keep(&mut self, now: Time, block: &Arc<Block>) {
+        // One copy is enough.
+        self.recent.iter_mut().filter(|held| held.id() == block.id()).for_each(|held| *held = block.clone());
+        if self.loaded.len() >= MAX_LOADED {
+            let oldest = self.loaded.iter().min_by_key(|(_, (used_at, _))| *used_at).map(|(id, _)| *id);
+            self.loaded.retain(|id, _| Some(*id) != oldest);
         }
-        self.loading.remove(&id).unwrap_or_default()
+        self.loaded.insert(block.id(), (now, block.clone()));
     }
 
     pub(super) fn expire(&mut self, now: Time) {

@@ -1,0 +1,117 @@
+//! What we send only because a peer has asked, other than repair. All of it goes ahead of blocks, and whoever asks decides
+//! how much there is. So it is counted in datagrams, and peers take turns at it by stake.
+
+use tidewater_chain::{Height, Slot, ValidatorId};
+use tidewater_rotor::{Budget, Desk, Limits};
+
+use crate::context::Context;
+use crate::policy::peers::{
+    ANSWERS_PER_PEER_PER_S, QUESTION_PATIENCE, QUESTIONS_WAITING, WORD_PATIENCE, WORDS_PER_PEER_PER_S,
+    WORDS_WAITING, replies_per_s,
+};
+use crate::{Ask, Hello, Message, Time};
+
+/// A question about votes and certificates. It is answered with what is so when its turn comes.
+pub(crate) enum Question {
+    Ask(Ask),
+    Hello(Box<Hello>),
+    OneRound(Slot),
+    SnapshotFrom(Height),
+}
+
+pub(crate) struct Replies {
+    /// Counts each peer's questions.
+    asking: Budget,
+    /// It is not the desk for repair, for the chain may hang on these just when that is used up.
+    questions: Desk<Question>,
+    /// Pongs and refusals.
+    words: Desk<Message>,
+}
+
+impl Replies {
+    pub(crate) fn new(cx: &Context) -> Self {
+        let to_all = replies_per_s(cx.pace());
+        let questions =
+            Limits { to_one: to_all, to_all, line: QUESTIONS_WAITING, patience: QUESTION_PATIENCE };
+        let words =
+            Limits { to_one: WORDS_PER_PEER_PER_S, to_all, line: WORDS_WAITING, patience: WORD_PATIENCE };
+        Self {
+            asking: Budget::new(cx.committee().size(), ANSWERS_PER_PEER_PER_S),
+            questions: Desk::new(cx.committee(), questions),
+            words: Desk::new(cx.committee(), words),
+        }
+    }
+
+    pub(crate) fn on_question(&mut self, now: Time, peer: ValidatorId, question: Question) {
+        if self.asking.spend(now, peer, 1) {
+            self.questions.ask(now, peer, question);
+        }
+    }
+
+    pub(crate) fn reply_briefly(&mut self, now: Time, peer: ValidatorId, word: Message) {
+        self.words.ask(now, peer, word);
+    }
+
+    /// Sends the words whose turn has come, and has the questions `answer`ed whose turn has.
+    pub(crate) fn serve(
+        &mut self,
+        cx: &mut Context,
+        mut answer: impl FnMut(&mut Context, ValidatorId, Question),
+    ) {
+        while let Some((peer, word)) = self.words.call(cx.now) {
+            self.words.charge(cx.now, peer, 1);
+            cx.effects.send(peer, word);
+        }
+        while let Some((peer, question)) = self.questions.call(cx.now) {
+            let before = cx.effects.messages_sent();
+            answer(cx, peer, question);
+            self.questions.charge(cx.now, peer, cx.effects.messages_sent() - before);
+        }
+    }
+
+    pub(crate) fn deadline(&self, now: Time) -> Option<Time> {
+        self.words.deadline(now).into_iter().chain(self.questions.deadline(now)).min()
+    }
+
+    /// Forgets what has waited too long. To be called on every tick.
+    pub(crate) fn expire(&mut self, now: Time) {
+        self.words.turn_away(now);
+        self.questions.turn_away(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::testing::Bench;
+    use crate::{Command, Recipients};
+
+    /// 228 liars with 19% ask and ping as often as each may be answered, and an answer takes ten datagrams. Validator 1 has no
+    /// more stake than one of them, and asks twice a second.
+    #[test]
+    fn liars_cause_only_a_part_of_the_pace_in_replies_and_others_are_still_answered() {
+        let mut bench = Bench::new(&[vec![971], vec![1; 229]].concat());
+        let (mut ours, mut datagrams, mut answered) = (Replies::new(&bench.cx), 0, 0);
+        for ms in 0..4_000 {
+            bench.wait(Duration::from_millis(1));
+            let now = bench.cx.now;
+            for peer in (2..230).filter(|liar| liar % 64 == ms % 64).chain((ms % 500 == 0).then_some(1)) {
+                ours.on_question(now, peer, Question::OneRound(1));
+                (0..4).for_each(|_| ours.reply_briefly(now, peer, Message::Ready));
+            }
+            ours.serve(&mut bench.cx, |cx, peer, _| {
+                cx.effects.send_all(Recipients::One(peer), vec![Message::Ready; 10])
+            });
+            ours.expire(now);
+            for command in bench.commands() {
+                let Command::Send { to, messages, .. } = command else { continue };
+                datagrams += messages.len() as u64;
+                answered += usize::from(to.as_slice() == [1] && messages.len() == 10);
+            }
+        }
+        assert!(datagrams / 4 < bench.cx.pace() * 27 / 100, "{datagrams} datagrams in 4 s");
+        assert_eq!(answered, 8);
+    }
+}
