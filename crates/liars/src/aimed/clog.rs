@@ -18,6 +18,9 @@ const RESIGNS_AFTER: Duration = Duration::from_millis(300);
 /// How far ahead of its pace a relay will forward for one leader, less a little.
 const HEAD_START: Duration = Duration::from_millis(120);
 
+/// Time for all to have started.
+const FROM_SLOT: Slot = 9;
+
 pub(super) struct Clog;
 
 pub(super) struct Smother;
@@ -69,7 +72,7 @@ impl Tactic for Clog {
 
 impl Tactic for Smother {
     fn on_window(&mut self, scene: &mut Scene, window: Window) {
-        if !scene.leads(window.first()) {
+        if !scene.leads(window.first()) || window.first() < FROM_SLOT {
             return;
         }
         let relays = scene.victims();
