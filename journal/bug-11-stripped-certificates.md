@@ -13,3 +13,15 @@ is [taken only once it is as good as those of 20% of the stake](../crates/archiv
 
 **What it cost.** The word has two more bytes, which changes the protocol. The roll is called for as long as a catalogue is fetched. While only liars will serve it, a validator that lacks a catalogue now waits, where it gave a longer proof.
 A remade catalogue is sure to be only as good as the worst honest one.
+
+## A one-round certificate was dropped after a long stretch
+
+**How it showed.** When over 1,024 blocks became final at once, the next blocks were logged without their one-round certificates. The mangling liar met it on one seed.
+
+**Cause.** The bound on proofs that wait to be committed counted the stretch's ancestors too. All validators are in that state together, so there was nobody to ask later.
+
+**The fix.** [Only blocks with certificates of their own count](../crates/validator/src/blocks/held.rs), so a certificate is kept whether or not its block has come. One for a block that is held or proven is always kept.
+
+**Test.** `a_one_round_certificate_is_kept_however_long_the_stretch_that_waits_to_be_committed`. The planted bug `stretch-drops-certificate` undoes the fix. The liar has changed since, so the seed no longer shows it.
+
+**What it cost.** A set of up to about 1,024 ids.

@@ -1,0 +1,13 @@
+# 20. One key took the whole share for catching up
+
+**How it showed.** A validator with 0.1% asked everyone for an old block 2,000 times a second (`forecast-drain`). Of nine that restarted, four caught up, in up to 22.6 s, and a slot took 5.8 s.
+
+**Cause.** A request was served or refused as it came, so each token went to whoever asked most often. What was kept for a modest peer was an equal share among all validators, whether they asked or not.
+
+**The fix.** Requests wait for up to 100 ms at a [desk](../crates/rotor/src/desk.rs), and those who are asking [take turns](../crates/chain/src/turns.rs). The next is whoever is least ahead of its stake's part, and among equals the larger stake.
+So neither asking often nor splitting a stake gains anything. The rule of modesty is gone. A block that does not exist costs a look at the disk, and none of the share.
+
+**Tests.** `one_who_catches_up_gets_its_stakes_part_of_the_share_however_many_keys_drain_it`, and `a_peer_that_asks_seldom_gets_its_stakes_part_beside_any_number_that_never_stop`, with 19% in up to 1,199 keys.
+In `forecast-drain`, whose liar now also asks for a real block, all nine catch up, in up to 7,055 ms, and the longest slot takes 541 ms. With no such liar the old code took up to 7,915 ms.
+
+**What it cost.** A source says *busy* after up to 120 ms, where it did at once: [19](bug-19-choked-repair.md) has the figures. Beside a flood, a validator with very little stake is sure only of as little.
