@@ -221,3 +221,10 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [33. Disks filled after an absence](bug-33-disks-fill.md): the shares that are waited for go first
 - [35. One old receipt, asked for without pause, stopped the archivist](bug-35-old-receipt-flood.md): the block is hashed once
 - [31. A long stretch without finality shut followers out](bug-31-long-stretch.md): proofs in pages, and room for every large answer
+- [19. Two small keys stopped all repair](bug-19-choked-repair.md): datagrams are charged, and peers take turns in the queue
+- [20. One key took the whole share for catching up](bug-20-drained-share.md): requests wait, and are served by stake
+- [21. A datagram of 52 bytes cost a megabyte](bug-21-false-lengths.md): no room on the word of a length
+- [22. Liars' questions buried honest votes](bug-22-pestered.md): answers have a part of the pace, and what stays open
+- [36. One validator took its peers' archives and disks](bug-36-greedy-peers.md): turns there too, and headers without their blocks
+- [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): shown again, and open
+- [44. A stranger could pass for a validator's address](bug-44-steering.md): a secret in the key

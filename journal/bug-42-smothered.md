@@ -2,7 +2,7 @@
 
 **Open.** It was [first seen](flow-attacked.md#what-is-not-mended) with a liar that was not kept. `smother` is that liar, written again from its description: ten keys with 19% keep each relay as busy as it lets one leader, resign, and go on into the next leader's time.
 
-**How it shows.** Among 20, at 1,000 a second for 20 s, two of the first seeds had liars lead in a row. In those, 40 and 32 blocks had a lower limit, and the p99 was 2,275 and 1,828 ms, against about 1,000 in seeds where they did not.
+**How it shows.** Among 20, at 1,000 a second for 20 s, three of the first eight seeds had 32 to 40 blocks with a lower limit, and a p99 of 1,808 to 2,275 ms. In two of them, liars led in a row within the first eight windows. The other five had none, and at most 1,099 ms.
 No honest leader was skipped there, nor among 40 at 2,000 a second for 120 s. The first record, with skipped leaders at 10,000 a second, has not been run to its end again.
 
 **Cause, by reading.** A relay forwards at its whole pace for each leader, and for the slot before the first that is uncertified. So two keys in a row leave a queue, which relays take for overload.

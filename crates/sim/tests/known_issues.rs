@@ -4,7 +4,7 @@
 
 use std::path::Path;
 
-use tidewater_scenario::{Flags, Scenario, Step};
+use tidewater_scenario::{Flags, Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
 
 fn scenario(name: &str) -> Scenario {
@@ -40,5 +40,26 @@ fn a_long_stretch_that_is_not_final_only_delays_transfers() {
     let load = vec![Step { seconds: 80.0, rate: 100.0 }];
     for forecast in forecasts(Scenario { load, ..scenario("relapse.toml") }) {
         assert!(forecast.unanswered == 0, "{} funded transfers expired", forecast.unanswered);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the p99 is")]
+fn liars_questions_do_not_slow_machines_that_carry_no_more_than_the_pace() {
+    let forecast = Some(Machines { machine_datagrams_per_s: Some(1_333), ..Machines::default() });
+    let mut scenario =
+        Scenario { validators: 40, rate: 100.0, seconds: 30.0, forecast, ..scenario("pester.toml") };
+    scenario.tuning.insert("send_datagrams_per_s".into(), 1_333.into());
+    for forecast in forecasts(scenario) {
+        assert!(forecast.p99_ms <= 2000, "the p99 is {} ms", forecast.p99_ms);
+    }
+}
+
+#[test]
+#[should_panic(expected = "blocks had a lower limit")]
+fn liars_who_lead_in_a_row_make_no_honest_block_smaller() {
+    let scenario = Scenario { validators: 20, rate: 1000.0, seconds: 20.0, ..scenario("smother.toml") };
+    for forecast in forecasts(scenario) {
+        assert!(!forecast.to_string().contains("blocks_throttled"), "blocks had a lower limit");
     }
 }
