@@ -67,6 +67,9 @@ pub struct Status {
     /// The stake that says that it has banned this validator.
     #[serde(default)]
     pub banned_by_stake: u64,
+    /// Whether a vote has waited 25 slots' time for its disk. It casts none meanwhile.
+    #[serde(default)]
+    pub hung_disk: bool,
     /// How many submitted transfers it is still forwarding.
     pub pending: u64,
     /// Where the chain is stuck, if it is.

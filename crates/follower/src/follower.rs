@@ -77,7 +77,8 @@ impl Follower {
             "{} is a validator's data folder; give the follower one of its own",
             data_dir.display()
         );
-        if from_snapshot && store.ledger.tip().height == 0 {
+        let was_empty = store.ledger.tip().height == 0;
+        if from_snapshot && was_empty {
             leap(&mut store, &chain, &sources)?;
         }
         let (archive, height) = (store.archive.clone(), store.ledger.tip().height);
@@ -90,7 +91,8 @@ impl Follower {
         let (metrics, (inbox, inputs)) = (Arc::<Metrics>::default(), mpsc::channel(MAX_INPUTS));
         let (progress, notices) = Progress::new(height, metrics.clone());
         let validators = Client::new(chain.clone(), sources.clone());
-        let sources = Arc::new(Sources::new(chain.clone(), sources, height));
+        let sources =
+            Arc::new(Sources::new(chain.clone(), sources, height, was_empty.then(|| progress.clone())));
         let (errands, work) = sources::errands(&sources, inbox.clone());
         let (nudge, nudges) = std::sync::mpsc::sync_channel(1);
         let (recalls, questions) = mpsc::channel(MAX_RECALLS);

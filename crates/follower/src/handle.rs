@@ -1,7 +1,6 @@
 //! All that the API may do to a running follower.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use futures_util::future::BoxFuture;
 use tidewater_api::{Account, Code, Health, Phase, Problem, Status};
@@ -46,7 +45,7 @@ impl Handle {
 
     async fn describe(&self) -> Result<Status, Problem> {
         // Read before the tip, or a status could say that we serve at a height from which we did not.
-        let (chain, serving) = (self.sources.chain(), self.progress.serving.load(SeqCst));
+        let (chain, serving) = (self.sources.chain(), self.progress.is_serving());
         let (tip, quiet, pending) = self
             .ask(|core| (*core.replica.ledger().tip(), core.last_final.elapsed(), core.replica.pending()))
             .await?;
@@ -68,6 +67,7 @@ impl Handle {
             silent: Vec::new(),
             banned: false,
             banned_by_stake: 0,
+            hung_disk: false,
             pending: pending as u64,
             stall: None,
             lacks_log: false,
@@ -157,7 +157,9 @@ impl Backend for Handle {
     fn health(&self) -> Asked<'_, Health> {
         Box::pin(async {
             let status = self.describe().await;
-            self.check_health(&status.map_err(|_| explain(Code::Unavailable, "the follower is overloaded"))?)
+            self.check_health(&status.map_err(|_| {
+                explain(Code::Unavailable, "the follower is overloaded, or its disk does not answer")
+            })?)
         })
     }
 

@@ -49,7 +49,7 @@ pub struct Replica {
     frontier: Height,
     /// The height from which to serve.
     goal: Option<Height>,
-    is_serving: bool,
+    has_caught_up: bool,
 }
 
 impl Replica {
@@ -63,7 +63,7 @@ impl Replica {
             contacts: vec![None; sources],
             frontier: 0,
             goal: None,
-            is_serving: false,
+            has_caught_up: false,
         }
     }
 
@@ -72,9 +72,9 @@ impl Replica {
         &self.ledger
     }
 
-    /// Whether it has caught up. From then on it stays so.
+    /// Whether it has caught up, and has not fallen far behind again. Only a proof moves the frontier, so no liar can shut it.
     pub fn is_serving(&self) -> bool {
-        self.is_serving
+        self.has_caught_up && self.is_near_frontier()
     }
 
     /// How many transfers are pending.
@@ -112,6 +112,9 @@ impl Replica {
 
     /// Takes clients' transfers, whose signatures are good.
     pub fn admit(&mut self, batch: &Batch) -> Vec<Admission> {
+        if !self.is_near_frontier() {
+            return vec![Admission::CatchingUp; batch.ids().len()];
+        }
         self.outbox.admit(&self.ledger, batch)
     }
 
@@ -159,8 +162,12 @@ impl Replica {
     /// The disk may be old or empty, so only the sources can say that it has caught up. And the goal may be hours old by now.
     fn begin_serving(&mut self) {
         let height = self.ledger.tip().height;
-        self.is_serving |= self.provable == Some(height)
+        self.has_caught_up |= self.provable == Some(height)
             && self.goal.is_some_and(|goal| height >= goal)
-            && self.frontier <= height + Height::from(NEAR_TIP_SLOTS);
+            && self.is_near_frontier();
+    }
+
+    fn is_near_frontier(&self) -> bool {
+        self.frontier <= self.ledger.tip().height + Height::from(NEAR_TIP_SLOTS)
     }
 }

@@ -26,6 +26,7 @@ mod runtime;
 mod service;
 pub mod trace;
 mod verifier;
+mod vigil;
 
 pub use config::Config;
 pub use hooks::Hooks;

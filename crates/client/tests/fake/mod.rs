@@ -167,6 +167,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         silent: Vec::new(),
         banned: false,
         banned_by_stake: 0,
+        hung_disk: false,
         pending: 0,
         stall: None,
         lacks_log: false,

@@ -32,7 +32,7 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
     if status.chain_id != sources.chain().id() {
         return Err(Fault::OtherChain(status.chain_id));
     }
-    if !status.serving {
+    if !status.serving || (!status.healthy && sources.needs_healthy_sources()) {
         return Err(Fault::Refused { code: Code::CatchingUp, retry_after: None });
     }
     // A height that is known to exist needs no proof: it says only whom to ask.

@@ -12,8 +12,8 @@ use super::failure::Reply;
 
 /// Whether to send clients here.
 ///
-/// Answers 200 once the validator serves clients and while blocks are becoming final, and otherwise 503 with the
-/// reason.
+/// Answers 200 while the validator serves clients and votes, its disk answers, and blocks are becoming final. Otherwise it
+/// answers 503 with the reason.
 #[utoipa::path(get, path = "/health", tag = "validator",
     responses((status = 200, description = "Healthy", body = Health)))]
 pub(super) async fn health(State(api): Shared) -> Reply<Json<Health>> {

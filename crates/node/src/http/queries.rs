@@ -49,6 +49,7 @@ pub(super) async fn slot(State(api): Shared, Path(slot): Path<Slot>) -> Reply<Js
     if slot == 0 {
         return Err(Problem::new(Code::NotFound, "slot 0 is the genesis, which is at /v1/genesis").into());
     }
+    let serving = api.node.check_serving();
     let proof =
         api.node.read_held(api.node.height(), move |archive| match archive.height_from_slot(slot)? {
             Some(height) => archive.proof(height),
@@ -59,7 +60,7 @@ pub(super) async fn slot(State(api): Shared, Path(slot): Path<Slot>) -> Reply<Js
         Err(_) => Some(api.node.recall_proof(Question::Slot(slot)).await?),
     };
     Ok(Json(match proof {
-        None => SlotStatus::Undecided { slot },
+        None => serving.map(|()| SlotStatus::Undecided { slot })?,
         Some(proof) if proof.header.slot == slot => SlotStatus::Final { slot, proof },
         Some(proof) if (proof.header.parent.slot + 1..proof.header.slot).contains(&slot) => {
             SlotStatus::Skipped { slot, proof }

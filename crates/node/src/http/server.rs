@@ -86,6 +86,7 @@ impl Server {
                 let router = super::router(node.clone(), Desk::open(&node, notices, seats.clone()));
                 let (arrive, arrivals) = mpsc::channel(ARRIVALS_PER_ROUND);
                 tokio::spawn(Floor::new(connection_limit(), seats, node.metrics.clone()).serve(arrivals));
+                tokio::spawn(node.keep_vigil());
                 tokio::spawn(accept(TcpListener::from_std(socket)?, router, arrive));
                 let _ = stopped.await;
                 Ok(())

@@ -103,10 +103,12 @@ pub(super) async fn look_up(
     Path(id): Path<Hash>,
     Query(query): Query<LookUpQuery>,
 ) -> Reply<Json<TransferStatus>> {
+    let serving = api.node.check_serving();
     // In this order, a transfer that becomes final between the two looks is found by the second.
     let pending = api.node.backend.is_pending(id).await?;
     Ok(Json(match desk::receipt(&api.node, api.node.height(), id, query.expires).await {
         Ok(Some(receipt)) => TransferStatus::Final { id, receipt: receipt.into() },
+        _ if serving.is_err() => return Err(Code::CatchingUp.into()),
         Ok(None) | Err(Problem { code: Code::ExpiryNeeded, .. }) if pending => TransferStatus::Pending { id },
         Ok(None) => TransferStatus::Unknown { id },
         Err(problem) => return Err(problem.into()),

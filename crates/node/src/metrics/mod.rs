@@ -201,6 +201,7 @@ impl Scrape {
         }
         self.0.register("phase", "1 for the phase that the node is in", phases);
         self.gauge("serving", "1 while it answers clients", status.serving.into());
+        self.gauge("healthy", "1 while /health answers 200", status.healthy.into());
         self.gauge("height", "The height of the last final block", status.height as f64);
         let ahead_ms = crate::wall_clock_ms() as f64 - status.unix_ms as f64;
         self.gauge(
@@ -230,6 +231,11 @@ impl Scrape {
             "banned_by_stake",
             "Stake that says that it has banned this validator",
             status.banned_by_stake as f64,
+        );
+        self.gauge(
+            "hung_disk",
+            "1 while its votes wait for a disk that does not answer",
+            status.hung_disk.into(),
         );
         self.gauge("stalled", "1 while a slot gets no certificate", status.stall.is_some().into());
     }

@@ -1,7 +1,7 @@
 //! The machine's status, as the API gives it.
 
 use tidewater_api::{Code, Health, Lacking, Links, Phase, Problem, Stall, Status, Tally, Unanswered};
-use tidewater_chain::{Chain, ValidatorId};
+use tidewater_chain::{Chain, ValidatorId, quorum};
 use tidewater_validator as validator;
 
 use crate::service::{NEAR_TIP_SLOTS, explain};
@@ -31,6 +31,7 @@ pub(super) fn describe(
         silent: status.silent,
         banned: status.banned,
         banned_by_stake: status.banned_by_stake,
+        hung_disk: status.hung_disk,
         pending: status.pending as u64,
         stall: status.stall.map(|stall| Stall {
             slot: stall.slot,
@@ -48,23 +49,31 @@ pub(super) fn describe(
     }
 }
 
+/// Healthy is a validator that serves and votes, whose disk answers, and whose chain moves. All that reports on it goes by this.
 pub(super) fn check_health(status: &validator::Status, chain: &Chain) -> Result<Health, Problem> {
     let (behind, quiet) = (status.finalized_slot.saturating_sub(status.tip.slot), status.since_final);
     let percent = |stake| u128::from(stake) * 100 / u128::from(chain.committee(status.tip.slot).total());
     let heard = percent(status.heard_stake);
     if status.banned {
         Err(explain(Code::Banned, format!("{}% of the stake has banned it", percent(status.banned_by_stake))))
+    } else if status.hung_disk {
+        Err(explain(Code::Unavailable, "its disk does not answer, so it casts no vote"))
     } else if !status.serving || behind > NEAR_TIP_SLOTS.into() {
         Err(explain(
             Code::CatchingUp,
             format!("it hears {heard}% of the stake, and is at least {behind} slots behind"),
         ))
-    } else if quiet > chain.slot_time() * NEAR_TIP_SLOTS {
+    } else if quiet > chain.slot_time() * NEAR_TIP_SLOTS
+        || status.stall.is_some()
+        || !chain.committee(status.tip.slot).reaches(status.heard_stake, quorum::CERTIFICATE)
+    {
         let seconds = quiet.as_secs();
         Err(explain(
             Code::Unavailable,
             format!("it hears {heard}% of the stake, and nothing has been final for {seconds} s"),
         ))
+    } else if status.phase != validator::Phase::Voting {
+        Err(explain(Code::CatchingUp, "it does not vote yet"))
     } else {
         Ok(Health { phase: phase(status.phase), height: status.tip.height })
     }

@@ -13,6 +13,7 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
 enum Condition {
     Banned,
     Unconfirmed,
+    HungDisk,
     Waiting,
     Fetching,
     Withholding,
@@ -35,6 +36,7 @@ impl Vitals {
     pub(super) fn check(&mut self, now: Time, status: &Status) {
         let condition = match status.phase {
             _ if status.unanswered.as_ref().is_some_and(|it| !it.is_confirmed) => Condition::Unconfirmed,
+            _ if status.hung_disk => Condition::HungDisk,
             _ if status.banned => Condition::Banned,
             Phase::CatchingUp if status.finalized_slot > status.tip.slot => Condition::Fetching,
             Phase::CatchingUp => Condition::Waiting,
@@ -62,6 +64,7 @@ impl Vitals {
                     "no anchor shows that the data folder is no copy, so it waits; `tidewater status` says what to do"
                 );
             }
+            Condition::HungDisk => tracing::error!(height, "the disk does not answer, so no vote leaves"),
             Condition::Waiting => {
                 tracing::info!(height, "waiting for 60% of the stake to say how far the chain has come");
             }
@@ -79,6 +82,9 @@ impl Vitals {
             }
             Condition::Moving if before == Condition::Stalled => tracing::info!(height, "the stall is over"),
             Condition::Moving if before == Condition::Banned => tracing::info!(height, "the ban is over"),
+            Condition::Moving if before == Condition::HungDisk => {
+                tracing::info!(height, "the disk answers again")
+            }
             Condition::Moving => {}
         }
     }

@@ -34,6 +34,7 @@ function judge(status, heard) {
     const who = `Validators with ${percent(status.banned_by_stake, status.total_stake)}% of the stake have caught it sending something forged.`;
     return ["bad", "Banned", who, "It takes no transfer until ten minutes after the last time. Check its machine and who holds its key."];
   }
+  if (status.hung_disk) return ["bad", "Its disk does not answer", "It casts no vote meanwhile. Check the device that holds its data folder."];
   if (status.unanswered && !status.unanswered.confirmed) {
     const why = "It has no anchor for its log, as after a reboot, so it cannot tell whether its data folder is an old copy.";
     return ["bad", "Waiting for its operator", why, "“tidewater status” says what you must know before you confirm it."];
@@ -42,7 +43,7 @@ function judge(status, heard) {
     const why = "Its log is missing, damaged or an old copy, so it votes again only on a chain that moves without it.";
     return ["bad", "Without its log", why, "“tidewater status” says what can be done."];
   }
-  if (status.finalized_slot > status.slot && (status.phase === "catching_up" || !status.healthy)) {
+  if (status.finalized_slot > status.slot && (status.phase === "catching_up" || (status.phase === "voting" && !status.healthy))) {
     const reached = `It has slot ${number(status.slot)} of ${number(status.finalized_slot)}`;
     return ["slow", "Catching up", `${reached}, and is fetching the rest from its peers.`];
   }
@@ -60,11 +61,11 @@ function judge(status, heard) {
     const why = "After a start it answers no client until the blocks in play are decided: it may have given receipts for them.";
     return ["slow", "Not serving yet", why];
   }
-  if (!status.healthy) return ["bad", "Not keeping up", `${quiet} Check its log, its disk and its network.`];
   if (status.phase === "observing") {
     const why = "After a start it sits out the slots that it may have voted in before. It serves clients meanwhile.";
     return ["slow", "Not voting yet", why];
   }
+  if (!status.healthy) return ["bad", "Not keeping up", `${quiet} Check its log, its disk and its network.`];
   if (status.lacking) return ["slow", "Voting, but not whole", ...explainLack(status.lacking), `${hears}.`];
   if (heard < 80) return ["slow", "Healthy, in two rounds", `${hears}. One round needs 80%; two rounds need 60%.`];
   return ["good", "Healthy", `${hears}, enough for blocks to be final in one round.`];

@@ -1,0 +1,85 @@
+//! A follower that lacks the latest blocks.
+
+use std::time::Duration;
+
+use tidewater_api::{Account, Code, SlotStatus, TransferStatus};
+use tidewater_client::Fault;
+
+use crate::fake::Conduct;
+use crate::harness::{Stage, shop};
+
+fn refusal<T>(answer: Result<T, Fault>) -> Option<Code> {
+    answer.err()?.code()
+}
+
+#[tokio::test]
+async fn far_behind_it_gives_what_it_holds_and_nothing_that_may_be_out_of_date() {
+    let mut stage = Stage::new(4);
+    stage.follow(&[Conduct::Withholding(4)]).await;
+    stage.caught_up().await;
+    stage.grow(40);
+    stage.status_when("it knows that it is behind", |it| !it.serving).await;
+
+    let (endpoint, truth, chain) = (stage.endpoint(), stage.truth(), stage.world.test.chain.id());
+    let look_up = async |place: usize| {
+        endpoint.get::<TransferStatus>(&format!("/v1/transfers/{}", truth[place].id(&chain))).await
+    };
+    assert!(matches!(look_up(0).await, Ok(TransferStatus::Final { .. })));
+    assert!(matches!(endpoint.get("/v1/slots/4").await, Ok(SlotStatus::Final { .. })));
+    assert!(stage.client().block(4).await.unwrap().is_some());
+    let refusals = [
+        refusal(look_up(truth.len() - 1).await),
+        refusal(endpoint.get::<Account>(&format!("/v1/accounts/{}", shop())).await),
+        refusal(endpoint.get::<SlotStatus>("/v1/slots/5").await),
+        refusal(endpoint.get::<()>("/v1/blocks/5").await),
+        refusal(endpoint.submit(&stage.world.test.transfer(7, 1, 1, 0, 3), Duration::ZERO).await),
+    ];
+    assert_eq!(refusals, [Some(Code::CatchingUp); 5]);
+}
+
+#[tokio::test]
+async fn a_liar_cannot_make_it_think_that_it_is_behind() {
+    let mut stage = Stage::new(4);
+    stage.follow(&[Conduct::Inventing, Conduct::Honest]).await;
+    stage.caught_up().await;
+    assert!(stage.status_when("it has been lied to twice", |it| it.sources[0].lies > 1).await.serving);
+}
+
+/// Whether it serves once it has made what it can of two sources that are cut off, 37 blocks behind the chain.
+async fn serves_on_the_word_of_the_cut_off(stage: &mut Stage) -> bool {
+    stage.follow(&[Conduct::CutOff(3); 2]).await;
+    let has_decided =
+        |it: &tidewater_api::Status| it.serving || it.sources.iter().all(|it| it.fault.is_some());
+    stage.status_when("it has heard them", has_decided).await.serving
+}
+
+#[tokio::test]
+async fn an_empty_disk_does_not_serve_on_the_word_of_sources_that_are_cut_off() {
+    assert!(!serves_on_the_word_of_the_cut_off(&mut Stage::new(40)).await);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "it serves an old chain")]
+    async fn nor_does_an_old_disk() {
+        let mut stage = Stage::new(3);
+        stage.follow(&[Conduct::Honest]).await;
+        stage.caught_up().await;
+        stage.stop();
+        stage.grow(37);
+        assert!(!serves_on_the_word_of_the_cut_off(&mut stage).await, "it serves an old chain");
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "it refuses a block that it holds")]
+    async fn a_restart_with_no_source_in_reach_still_gives_its_blocks() {
+        let mut stage = Stage::new(3);
+        stage.follow(&[Conduct::Honest]).await;
+        stage.caught_up().await;
+        stage.follow(&[Conduct::Dead]).await;
+        let block = stage.endpoint().get::<serde_json::Value>("/v1/blocks/1").await;
+        assert!(block.is_ok(), "it refuses a block that it holds");
+    }
+}

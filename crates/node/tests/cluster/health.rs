@@ -1,0 +1,107 @@
+//! What a validator says of itself, and what it serves, when it cannot do its part.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use tidewater_api::{Code, Phase, TransferStatus};
+use tidewater_node::Hooks;
+use tidewater_validator::{Command, Event, Machine, Message, Time, Validator};
+
+use crate::harness::Cluster;
+
+/// A validator that misses some events while a switch is on.
+struct Deprived {
+    validator: Validator,
+    is_on: Arc<AtomicBool>,
+    misses: fn(&Event) -> bool,
+}
+
+impl Machine for Deprived {
+    fn handle(&mut self, now: Time, event: Event, out: &mut Vec<Command>) {
+        let is_missed = self.is_on.load(SeqCst) && (self.misses)(&event);
+        self.validator.handle(now, if is_missed { Event::Tick } else { event }, out);
+    }
+
+    fn deadline(&self) -> Time {
+        self.validator.deadline()
+    }
+
+    fn validator(&self) -> &Validator {
+        &self.validator
+    }
+}
+
+/// Four healthy validators, and the switch of the first.
+async fn with_one_that(misses: fn(&Event) -> bool) -> (Cluster, Arc<AtomicBool>) {
+    let (mut cluster, is_on) = (Cluster::new(4), Arc::<AtomicBool>::default());
+    let switch = is_on.clone();
+    let wrap = move |validator, _, _| Box::new(Deprived { validator, is_on, misses }) as Box<dyn Machine>;
+    cluster.start_with(0, Hooks { machine: Some(Box::new(wrap)), ..Hooks::default() });
+    (1..4).for_each(|id| cluster.start(id));
+    for id in 0..4 {
+        cluster.wait_for(id, |status| status.healthy && status.height > 1).await;
+    }
+    (cluster, switch)
+}
+
+#[tokio::test]
+async fn one_whose_disk_hangs_is_not_healthy_and_its_peers_find_it_silent() {
+    let (cluster, hangs) = with_one_that(|event| matches!(event, Event::Synced(_))).await;
+    hangs.store(true, SeqCst);
+    assert!(!cluster.wait_for(0, |status| status.hung_disk).await.healthy);
+    let health = cluster.get(0, "/health").await;
+    assert!(health.code() == Code::Unavailable && String::from_utf8_lossy(health.0.body()).contains("disk"));
+    cluster.wait_for(1, |status| status.silent == [0]).await;
+    hangs.store(false, SeqCst);
+    cluster.wait_for(0, |status| status.healthy).await;
+}
+
+#[tokio::test]
+async fn it_is_healthy_only_once_it_votes() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.stop(0);
+    cluster.start(0);
+    assert_eq!(cluster.wait_for(0, |status| status.healthy).await.phase, Phase::Voting);
+}
+
+#[tokio::test]
+async fn far_behind_it_gives_what_it_holds_and_nothing_that_may_be_out_of_date() {
+    let (cluster, starves) = with_one_that(|event| {
+        matches!(event, Event::Message { message, .. } if !matches!(message, Message::Certificate(_) | Message::Votes(_)))
+    })
+    .await;
+    let transfer = cluster.transfer(0, 0, 1).await;
+    let TransferStatus::Final { id, .. } = cluster.submit(0, &transfer).await.json() else {
+        panic!("unpaid")
+    };
+    starves.store(true, SeqCst);
+    let height = cluster.wait_for(0, |status| status.phase == Phase::CatchingUp).await.height;
+
+    assert!(matches!(
+        cluster.get(0, &format!("/v1/transfers/{id}")).await.json(),
+        TransferStatus::Final { .. }
+    ));
+    assert_eq!(cluster.get(0, "/v1/blocks/1").await.0.status(), 200);
+    let unsent = cluster.transfer(0, 1, 1).await.id(&cluster.test.chain.id());
+    for path in [
+        format!("/v1/transfers/{unsent}"),
+        format!("/v1/blocks/{}", height + 9),
+        "/v1/slots/99999".to_owned(),
+        format!("/v1/accounts/{}", transfer.payment.sender),
+    ] {
+        assert_eq!(cluster.get(0, &path).await.code(), Code::CatchingUp, "{path}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "it refuses a block that it holds")]
+    async fn a_restart_in_a_stall_still_gives_its_blocks() {
+        let mut cluster = Cluster::running(2).await;
+        (0..2).for_each(|id| cluster.stop(id));
+        cluster.start(0);
+        assert!(cluster.get(0, "/v1/blocks/1").await.0.status() == 200, "it refuses a block that it holds");
+    }
+}
