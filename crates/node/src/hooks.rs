@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_chain::{Chain, Signer};
+use tidewater_chain::{Chain, Signer, UnixMs};
 use tidewater_net::Wire;
 use tidewater_validator::{Job, Machine, Note, Validator};
 
@@ -22,6 +22,8 @@ pub struct Hooks {
     pub machine: Option<WrapMachine>,
     /// May change what the archivist is about to send to one peer.
     pub archive: Option<WrapArchive>,
+    /// Stands in for the wall clock.
+    pub wall_clock: Option<fn() -> UnixMs>,
     /// Sees every note. It runs on the core thread, so it must not block.
     pub notes: Option<WatchNotes>,
     /// Sees every job of the workers, on the thread that is about to do it.

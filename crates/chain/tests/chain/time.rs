@@ -79,3 +79,16 @@ proptest! {
         }
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Most validators start with clocks that are decades fast, and are restarted with right ones 24 windows later.
+    #[test]
+    #[should_panic(expected = "the time stays ahead")]
+    fn a_time_that_has_leapt_too_far_comes_right() {
+        let truth = (0..1_000).map(|window| Some(window * 1_600));
+        let time = after([Some(FAR_MS); 24].into_iter().chain(truth)).time;
+        assert!(time.unix_ms < time.leader_ms + 60_000, "the time stays ahead");
+    }
+}

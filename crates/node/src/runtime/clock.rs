@@ -1,0 +1,117 @@
+//! The clock by which a validator dates its blocks: the wall clock, less the jumps that nothing bears out.
+//!
+//! Most validators may share a source of time, and a chain's time that has leapt ahead never comes back. `docs/time.md` has the cases.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use tidewater_chain::UnixMs;
+
+/// A clock agrees with the chain if it is this near the last final block's time.
+const NEAR_MS: i128 = 10_000;
+/// A jump back that lasts this long is believed even against the chain. If that is wrong, it only holds the time still.
+const LONGEST_DOUBT: Duration = Duration::from_secs(3_600);
+
+/// What this machine's wall clock reads.
+pub fn wall_clock_ms() -> UnixMs {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as UnixMs
+}
+
+/// A **setting** is the wall clock less the uptime. Only a jump changes it: both run on in a suspend, and are slewed alike.
+pub(super) struct Clock {
+    believed: i128,
+    /// The highest setting that has been believed, so that a clock which is put right after a jump back is believed again.
+    highest: i128,
+    /// Since which uptime the wall clock has been far behind what is believed.
+    behind_since: Option<Duration>,
+    is_in_doubt: bool,
+}
+
+impl Clock {
+    /// There is nothing to hold the first reading against: the chain may have stood for any length of time.
+    pub(super) fn new(wall_ms: UnixMs, uptime: Duration) -> Self {
+        let setting = i128::from(wall_ms) - uptime.as_millis() as i128;
+        Self { believed: setting, highest: setting, behind_since: None, is_in_doubt: false }
+    }
+
+    /// The time, when the wall clock reads `wall_ms` and the last final block is dated `chain_ms`.
+    pub(super) fn read(&mut self, wall_ms: UnixMs, uptime: Duration, chain_ms: UnixMs) -> UnixMs {
+        let (wall, chain, up) = (i128::from(wall_ms), i128::from(chain_ms), uptime.as_millis() as i128);
+        let setting = wall - up;
+        let is_far_back = setting + NEAR_MS < self.believed;
+        self.behind_since = self.behind_since.or(Some(uptime)).filter(|_| is_far_back);
+        let is_borne_out = match self.behind_since {
+            Some(since) => wall + NEAR_MS >= chain || uptime >= since + LONGEST_DOUBT,
+            None => setting <= self.highest || wall <= chain + NEAR_MS,
+        };
+        if is_borne_out {
+            (self.believed, self.highest, self.behind_since) = (setting, self.highest.max(setting), None);
+        }
+        self.report(setting - self.believed);
+        UnixMs::try_from(self.believed + up).unwrap_or(0)
+    }
+
+    fn report(&mut self, jump_ms: i128) {
+        let (is_in_doubt, seconds) = (jump_ms.abs() > NEAR_MS, (jump_ms / 1000) as i64);
+        match (std::mem::replace(&mut self.is_in_doubt, is_in_doubt), is_in_doubt) {
+            (false, true) => tracing::warn!(
+                seconds,
+                "the clock has jumped, and blocks are dated as if it had not; set it right, or if it is right, restart"
+            ),
+            (true, false) => tracing::info!("blocks are dated by the clock again"),
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: i64 = 1_800_000_000;
+    const DAY: i64 = 86_400;
+    const DECADE: i64 = 3_650 * DAY;
+
+    /// How far ahead of the truth it reads, in seconds, at each of these looks: the uptime, and how far ahead the wall clock
+    /// and the chain are. It starts on the first.
+    fn errors<const N: usize>(looks: [(u64, i64, i64); N]) -> [i64; N] {
+        let ms = |uptime: u64, ahead: i64| (START + uptime as i64 + ahead) as UnixMs * 1000;
+        let mut clock = Clock::new(ms(looks[0].0, looks[0].1), Duration::from_secs(looks[0].0));
+        looks.map(|(at, wall, chain)| {
+            (clock.read(ms(at, wall), Duration::from_secs(at), ms(at, chain)) as i64 - ms(at, 0) as i64)
+                / 1000
+        })
+    }
+
+    #[test]
+    fn a_jump_either_way_is_not_followed_and_one_ahead_never() {
+        assert_eq!(errors([(0, 0, 0), (1, DECADE, 0), (9_999_999, DECADE, 0), (10_000_000, 0, 0)]), [0; 4]);
+        assert_eq!(errors([(0, 0, 0), (1, -DECADE, 0), (3_000, -DECADE, 0), (3_001, 0, 0)]), [0; 4]);
+        // Nor in a stall.
+        assert_eq!(errors([(0, 0, -DAY), (1, 60, -DAY)]), [0; 2]);
+    }
+
+    #[test]
+    fn small_corrections_and_drift_are_followed() {
+        assert_eq!(errors([(0, -3, 0), (1, 0, 0), (2, 2, 0), (3, -1, 0)]), [-3, 0, 2, -1]);
+        assert_eq!(errors([(0, 0, 0), (99, 8, 0), (999, 16, 8), (9_999, 24, 16)]), [0, 8, 16, 24]);
+    }
+
+    #[test]
+    fn a_suspend_is_no_jump() {
+        assert_eq!(errors([(0, 0, 0), (DAY as u64, 0, -DAY)]), [0; 2]);
+    }
+
+    #[test]
+    fn a_clock_that_was_wrong_at_the_start_is_believed_once_it_is_put_right() {
+        assert_eq!(errors([(0, -DECADE, 0), (1, 0, 0), (2, DECADE, 0)]), [-DECADE, 0, 0]);
+        // A fast one also while the chain is behind, so before the time can leap.
+        assert_eq!(errors([(0, DECADE, -DAY), (1, 0, -DAY), (2, -DECADE, -DAY)]), [DECADE, 0, 0]);
+        // And in the end also if the chain has followed it.
+        assert_eq!(errors([(0, DAY, DAY), (1, 0, DAY), (3_601, 0, DAY)]), [DAY, DAY, 0]);
+    }
+
+    #[test]
+    fn a_jump_back_that_was_believed_can_be_undone() {
+        assert_eq!(errors([(0, 0, -DAY), (1, -60, -DAY), (2, 0, -DAY)]), [0, -60, 0]);
+    }
+}

@@ -1,0 +1,25 @@
+//! A wall clock that jumps under a running validator.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use tidewater_api::FinalBlock;
+use tidewater_chain::Parameters;
+use tidewater_node::{Hooks, wall_clock_ms};
+
+use crate::harness::Cluster;
+
+const DECADE_MS: u64 = 3_650 * 86_400_000;
+
+static AHEAD_MS: AtomicU64 = AtomicU64::new(0);
+
+#[tokio::test]
+async fn a_clock_that_jumps_ten_years_dates_no_block() {
+    let mut cluster = Cluster::with(1, Parameters { start_ms: wall_clock_ms(), ..Parameters::default() });
+    let wall_clock = || wall_clock_ms() + AHEAD_MS.load(SeqCst);
+    cluster.start_with(0, Hooks { wall_clock: Some(wall_clock), ..Hooks::default() });
+    let before = cluster.wait_for(0, |status| status.healthy && status.height > 1).await.height;
+    AHEAD_MS.store(DECADE_MS, SeqCst);
+    let height = cluster.wait_for(0, |status| status.height > before + 20).await.height;
+    let time = cluster.get(0, &format!("/v1/blocks/{height}")).await.json::<FinalBlock>().proof.header.time;
+    assert!(time.leader_ms.abs_diff(wall_clock_ms()) < DECADE_MS / 2, "it is on its way to a leap: {time:?}");
+}
