@@ -48,7 +48,7 @@ fn main() -> Result<()> {
 }
 
 fn follow(dir: &Path, sources: &str) -> Result<()> {
-    tidewater_follower::run(Config {
+    let config = Config {
         chain: Chain::from_json(&fs::read(dir.join("genesis.json"))?)?.into(),
         accounts: dir.join("accounts.bin"),
         data_dir: dir.join("data"),
@@ -56,7 +56,8 @@ fn follow(dir: &Path, sources: &str) -> Result<()> {
         retain_blocks: None,
         api: API.parse()?,
         sources: sources.split(',').map(str::parse).collect::<Result<_, _>>()?,
-    })
+    };
+    tidewater_follower::run(|| Ok(config))
 }
 
 fn address(number: u64) -> Address {

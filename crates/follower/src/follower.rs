@@ -9,7 +9,9 @@ use std::thread::JoinHandle;
 use anyhow::{Context, Result, ensure};
 use tidewater_chain::{Chain, Height};
 use tidewater_client::{Client, Endpoint};
-use tidewater_node::serve::{Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service};
+use tidewater_node::serve::{
+    Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service, Signals,
+};
 use tidewater_store::{Limits, Opened};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -43,10 +45,12 @@ pub struct Config {
     pub sources: Vec<Endpoint>,
 }
 
-/// Runs a follower until SIGINT, SIGTERM or a fatal error.
-pub fn run(config: Config) -> Result<()> {
-    let follower = Follower::start(config)?;
-    follower.halt.wait(std::future::pending())?;
+/// Runs a follower until SIGINT, SIGTERM or a fatal error. To `configure` it is part of the start, for a large genesis takes
+/// seconds to check.
+pub fn run(configure: impl FnOnce() -> Result<Config> + Send + 'static) -> Result<()> {
+    let mut signals = Signals::listen()?;
+    let Some(follower) = signals.unless_stopped(|| Follower::start(configure()?))? else { return Ok(()) };
+    follower.halt.wait(signals, std::future::pending());
     follower.stop()
 }
 
@@ -70,7 +74,8 @@ impl Follower {
             retain_blocks.is_none_or(|blocks| blocks >= least),
             "a follower needs two replay windows of blocks, to refuse replays and to know what has expired; retain at least {least}"
         );
-        let listener = Listener::bind(api)?;
+        // A port that is taken shows at once. But it stays shut until there is someone to answer, which a snapshot can put off for long.
+        drop(Listener::bind(api)?);
         let mut store = tidewater_store::open(&data_dir, chain.clone(), &accounts, rand::random())?;
         ensure!(
             store.recovered.fence.is_none(),
@@ -81,6 +86,7 @@ impl Follower {
         if from_snapshot && was_empty {
             leap(&mut store, &chain, &sources)?;
         }
+        let listener = Listener::bind(api)?;
         let (archive, height) = (store.archive.clone(), store.ledger.tip().height);
         let index = Arc::new(Index::open(
             data_dir.join("statements"),

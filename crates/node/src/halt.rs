@@ -1,4 +1,4 @@
-//! How one thread's failure stops the whole node.
+//! How a signal, or one thread's failure, stops the whole node.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -6,8 +6,50 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Error, Result, anyhow};
 use parking_lot::Mutex;
-use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Notify;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::{Notify, oneshot};
+
+/// SIGINT and SIGTERM. From its making on they are kept, and no longer end the process.
+pub struct Signals {
+    interrupt: Signal,
+    terminate: Signal,
+    runtime: Runtime,
+}
+
+impl Signals {
+    /// Begins to listen.
+    pub fn listen() -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listen = |kind| runtime.block_on(async { signal(kind) });
+        let (interrupt, terminate) = (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
+        Ok(Self { interrupt, terminate, runtime })
+    }
+
+    /// What `start` gives, unless a signal comes first. The process should then end: a start can take minutes, and is safe to
+    /// cut off anywhere.
+    pub fn unless_stopped<T: Send + 'static>(
+        &mut self,
+        start: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        let (done, outcome) = oneshot::channel();
+        let spawned = thread::Builder::new().name("start".into()).spawn(move || drop(done.send(start())));
+        spawned.context("cannot start a thread; raise `ulimit -u` or free some memory")?;
+        let panicked = || Err(anyhow!("the start panicked; this is a bug, so please report it"));
+        self.race(outcome).map(|outcome| outcome.unwrap_or_else(|_| panicked())).transpose()
+    }
+
+    fn race<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        self.runtime.block_on(async {
+            tokio::select! {
+                _ = self.interrupt.recv() => tracing::info!("stopping on SIGINT"),
+                _ = self.terminate.recv() => tracing::info!("stopping on SIGTERM"),
+                outcome = work => return Some(outcome),
+            }
+            None
+        })
+    }
+}
 
 /// Keeps the first fatal error. Later ones are only its consequences.
 #[derive(Default)]
@@ -37,18 +79,13 @@ impl Halt {
     }
 
     /// Does `meanwhile` until that ends, a thread has failed, or SIGINT or SIGTERM comes.
-    pub fn wait(&self, meanwhile: impl Future<Output = ()>) -> Result<()> {
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let (mut interrupt, mut terminate) =
-                (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    pub fn wait(&self, mut signals: Signals, meanwhile: impl Future<Output = ()>) {
+        signals.race(async {
             tokio::select! {
-                _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
-                _ = terminate.recv() => tracing::info!("stopping on SIGTERM"),
                 () = self.raised.notified() => {}
                 () = meanwhile => {}
             }
-            Ok(())
-        })
+        });
     }
 
     /// The error, if there was one.

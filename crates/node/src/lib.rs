@@ -39,7 +39,7 @@ pub use runtime::wall_clock_ms;
 pub mod serve {
     pub use tidewater_validator::Admission;
 
-    pub use crate::halt::Halt;
+    pub use crate::halt::{Halt, Signals};
     pub use crate::http::{Listener, Server};
     pub use crate::metrics::{Metrics, Scrape};
     pub use crate::service::{

@@ -9,7 +9,7 @@ use tidewater_archive::Question;
 use tidewater_chain::{Address, BalanceProof, Slot};
 
 use super::failure::Reply;
-use super::{Shared, streaming};
+use super::{Shared, json, streaming, to_json};
 
 /// An account's final balance.
 ///
@@ -72,8 +72,12 @@ pub(super) async fn slot(State(api): Shared, Path(slot): Path<Slot>) -> Reply<Js
 /// Proof of other validators' misconduct.
 #[utoipa::path(get, path = "/v1/evidence", tag = "chain",
     responses((status = 200, description = "What this validator has kept", body = EvidenceList)))]
-pub(super) async fn evidence(State(api): Shared) -> Json<EvidenceList> {
-    Json(EvidenceList { evidence: api.node.evidence() })
+pub(super) async fn evidence(State(api): Shared) -> Response {
+    let write = || to_json(&EvidenceList { evidence: api.node.evidence() });
+    // It is written again after the wait, so that those who wait hold no copy.
+    let bytes = write().len();
+    api.documents_upload.wait_to_send(bytes).await;
+    json(&write())
 }
 
 /// Certificates and final blocks, as they happen.

@@ -20,6 +20,8 @@ use crate::service::explain;
 
 /// How long the client may take over its body, and the validator over its first answer.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The validator has this long for that answer, however short the client's wait.
+const LEAST_PATIENCE: Duration = Duration::from_millis(900);
 
 /// Submit a transfer, and wait for its receipt.
 ///
@@ -71,7 +73,7 @@ async fn wait(
     patience: Duration,
 ) -> Option<Outcome> {
     let (arrived, (client, mut answers)) = (Instant::now(), mpsc::unbounded_channel());
-    let verdict = timeout(PATIENCE, async {
+    let verdict = timeout(patience.clamp(LEAST_PATIENCE, PATIENCE), async {
         let waiter = Waiter {
             id,
             transfer: transfer.into(),

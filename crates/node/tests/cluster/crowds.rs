@@ -73,3 +73,31 @@ async fn answers_that_never_change_keep_to_a_share_of_the_line() {
         assert!(began.elapsed() > Duration::from_secs(1), "{path}");
     }
 }
+
+#[tokio::test]
+async fn bare_proofs_and_the_evidence_keep_to_a_share_of_the_line() {
+    let mut cluster = Cluster::new(1);
+    cluster.configs[0].api_blocks_mb_per_s = 1.try_into().unwrap();
+    cluster.start(0);
+    cluster.wait_for(0, |status| status.healthy && status.height > 1).await;
+    let ask = |path, times| {
+        let mut socket = TcpStream::connect(cluster.node(0).api_address()).unwrap();
+        let request = format!("GET {path} HTTP/1.1\r\nhost: x\r\n");
+        let requests = format!("{request}\r\n").repeat(times - 1) + &request + "connection: close\r\n\r\n";
+        socket.write_all(requests.as_bytes()).unwrap();
+        std::io::copy(&mut socket, &mut std::io::sink()).unwrap();
+    };
+    let path = "/v1/blocks/1?transfers=false";
+    let (times, began) = (400_000 / cluster.get(0, path).await.0.body().len(), Instant::now());
+    ask(path, times);
+    assert!(began.elapsed() > Duration::from_secs(1));
+
+    // There is no evidence here, so others use up its share, as far as an answer may run ahead of it.
+    let began = Instant::now();
+    let mut bytes = 0;
+    while bytes < 200_000 {
+        bytes += cluster.get(0, "/openapi.json").await.0.body().len();
+    }
+    cluster.get(0, "/v1/evidence").await.json::<tidewater_api::EvidenceList>();
+    assert!(began.elapsed() >= Duration::from_micros(4 * bytes as u64) - Duration::from_millis(250));
+}

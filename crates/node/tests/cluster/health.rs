@@ -93,6 +93,26 @@ async fn far_behind_it_gives_what_it_holds_and_nothing_that_may_be_out_of_date()
     }
 }
 
+#[tokio::test]
+async fn a_transfer_that_is_not_judged_in_time_is_answered_when_its_wait_ends() {
+    let (cluster, is_swamped) = with_one_that(|event| matches!(event, Event::Submit { .. })).await;
+    is_swamped.store(true, SeqCst);
+    let transfer = serde_json::to_vec(&cluster.transfer(0, 0, 1).await).unwrap();
+    let submit = |wait_ms| {
+        let (cluster, transfer) = (&cluster, transfer.clone());
+        async move { cluster.send(0, "POST", &format!("/v1/transfers?wait_ms={wait_ms}"), transfer).await }
+    };
+    // If the wait counted for nothing, the first to come would be the first to be answered.
+    let short = async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        submit(1_000).await
+    };
+    tokio::select! {
+        _ = submit(60_000) => panic!("the wait was overrun"),
+        reply = short => assert_eq!(reply.code(), Code::Busy),
+    }
+}
+
 mod known_issues {
     use super::*;
 
