@@ -228,3 +228,8 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [36. One validator took its peers' archives and disks](bug-36-greedy-peers.md): turns there too, and headers without their blocks
 - [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): shown again, and open
 - [44. A stranger could pass for a validator's address](bug-44-steering.md): a secret in the key
+- [12. Healthy in a stall, and old balances](bug-12-false-health.md): one judgement of health, and a node that is behind gives only what is proven
+- [16. Wrong clocks misdated every block for years](bug-16-clocks.md): a jump is believed only if the chain bears it out; there is no way back
+- [26. A validator on a busy machine never caught up](bug-26-slow-catch-up.md): no more old certificates are asked for until the last are checked
+- [32. A crowd stopped a follower that was far behind](bug-32-crowded-follower.md): catching up waits for the API
+- [45. Small ones of the node, with a part of 44](bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line

@@ -12,4 +12,6 @@ behind a queue of 4,096 lines that drops the oldest. An exit or a panic waits at
 **Tests.** The program's tests `streams` start all three, and a start that fails, with both streams broken, full and stuck. Each fails on `136a673`.
 `a_panic_is_told_if_stderr_is_read_and_ends_the_program_if_it_is_not` covers a panic.
 
+**The first case now.** Five validators and a follower, with a reader that has gone or is stuck, stay healthy through the datagram and through a pause of three, and end on SIGTERM. They start on a full log disk.
+
 **What it cost.** Two threads. Lines are lost while a stream is stuck, and a `kill -9` can lose those of its last instant.

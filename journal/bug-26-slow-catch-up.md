@@ -1,0 +1,11 @@
+# 26. A validator on a busy machine never caught up
+
+**How it showed.** A validator that restarted 1,200 blocks behind, on a core shared with two busy loops, gained 48 blocks in 80 s while the chain gained 202. Over 1,000 jobs waited all the while.
+
+**Cause.** Every 140 ms it asked another peer for the 48 proofs above its tip, whether or not the last 48 had been checked. Copies filled the queue, each new proof waited behind them, and a full queue also stops the reading of blocks.
+
+**The fix.** It asks for no more while any such check is outstanding. A peer can cause at most 48 for each time that it is asked, so none can put the next question off for long.
+
+**Test.** `old_certificates_do_not_pile_up_while_their_checks_are_slow`.
+
+**What it cost.** A round trip after each 48 proofs no longer overlaps with slow checks.

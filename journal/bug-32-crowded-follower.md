@@ -1,0 +1,11 @@
+# 32. A crowd stopped a follower that was far behind
+
+**How it showed.** A follower some 16,000 blocks behind, whose API a crowd kept busy, stopped with "the API's thread is stuck".
+
+**Cause.** The API took one final block for each round of its clients, old blocks came faster than that, and a full channel between the two is fatal.
+
+**The fix.** Catching up waits while 256 notices are unread: a follower's core pauses, and a validator leaves fetched blocks in its inbox. And the API gives way to its clients only after a block that brought a receipt.
+
+**Test.** `blocks_that_come_faster_than_the_api_takes_them_do_not_stop_it`. The validator's side has none of its own.
+
+**What it cost.** A crowd can slow catching up to the pace of the API.
