@@ -208,7 +208,7 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [05. Two runs under one `--receipt` paid twice](bug-05-paid-twice.md): a file removed by its name, and doubts that gave status 1
 - [06. `Expired` with no proof](bug-06-expired-without-proof.md): another realm's error passed for an answer
 - [07. `verify` gave 0 for a forgery](bug-07-verify-ignored-the-rest.md): it checked a part of the file
-- [08. Deposits hidden, and deposits credited twice](bug-08-hidden-deposits.md): two keepers of one file of books
+- [08. Deposits hidden, and deposits credited twice](bug-08-hidden-deposits.md): two keepers of one file of books, and an old gap in a follower's index
 - [15. Money at an address of small order](bug-15-small-order.md): the ledger now refuses all 14
 - [28. One bad page of `heights` stopped a validator](bug-28-bad-page-of-heights.md): one copy of each damaged block, and a follower that asks for its height
 - [29. One flipped bit in its index stopped a follower](bug-29-damaged-index.md): a failed merge is looked into
