@@ -198,6 +198,7 @@ class Machines:
     def down_spoil(self, nodes, file, page=None):
         """Zeroes that page of a file, or removes the file."""
         for path in (self.data(node) / file for node in nodes):
+            assert files(path.parent / "checkpoints"), "with no checkpoint, a start writes every index afresh"
             if page is None:
                 path.unlink()
                 continue
