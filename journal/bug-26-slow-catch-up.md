@@ -8,4 +8,6 @@
 
 **Test.** `old_certificates_do_not_pile_up_while_their_checks_are_slow`.
 
+**The first case now.** From the same gap, on such a core, it serves again within 21 s. After 10 s, 11 jobs waited.
+
 **What it cost.** A round trip after each 48 proofs no longer overlaps with slow checks.

@@ -8,4 +8,6 @@
 
 **Test.** `blocks_that_come_faster_than_the_api_takes_them_do_not_stop_it`. The validator's side has none of its own.
 
+**The first case now.** Among 120 busy connections, a follower takes 45,000 blocks in 81 s, in a debug build on a crowded machine.
+
 **What it cost.** A crowd can slow catching up to the pace of the API.
