@@ -13,6 +13,7 @@
 |---|---|---|
 | `choke`, real processes | `FAILED`, longest slot 5,999 ms | `PASSED`, 419 ms |
 | `forecast-choke` | 7,493 unanswered | none, longest slot 507 ms |
+| the same among 38, with 19% in 20 keys, for 60 s | not run | none, 507 ms |
 | `forecast-choke-storm` | 31,069 of 40,000 unanswered | none, 624 ms |
 
 In the last, a withheld block reached its last validator after 622 ms on average and 1,331 at worst, which misses the forecast's limit for a fetch. With liars who only withhold, and the old code, it is 605 and 831.

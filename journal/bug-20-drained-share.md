@@ -9,5 +9,6 @@ So neither asking often nor splitting a stake gains anything. The rule of modest
 
 **Tests.** `one_who_catches_up_gets_its_stakes_part_of_the_share_however_many_keys_drain_it`, and `a_peer_that_asks_seldom_gets_its_stakes_part_beside_any_number_that_never_stop`, with 19% in up to 1,199 keys.
 In `forecast-drain`, whose liar now also asks for a real block, all nine catch up, in up to 7,055 ms, and the longest slot takes 541 ms. With no such liar the old code took up to 7,915 ms.
+With 19% in six keys, the first three catch up in up to 14,430 ms, and the longest slot takes 513 ms.
 
 **What it cost.** A source says *busy* after up to 120 ms, where it did at once: [19](bug-19-choked-repair.md) has the figures. Beside a flood, a validator with very little stake is sure only of as little.

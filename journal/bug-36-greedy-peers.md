@@ -8,7 +8,7 @@ And a request with a true slot and a false hash had a whole block read and hashe
 **The fix.** The archive's server lets requests wait for 300 ms, and serves them in turn by stake. The disk has a desk of its own, with four reads under way. A header is read by itself, and a block only once its header has the right hash.
 
 **Tests.** The archive's tests `greed`: four blocks of four, and the share in 45 s while all are short of room (42 with no liar), and in 8 or 9 s beside large validators or 40 greedy keys with 19%.
-`a_header_is_read_without_its_block`, and `those_who_have_whole_blocks_read_take_no_live_repair_and_only_their_part_of_the_disk`.
+`a_header_is_read_without_its_block`, and `those_who_have_whole_blocks_read_take_no_live_repair_and_only_their_part_of_the_disk`. In `rummage`, on real processes, the reader uses 0.01 of a core, where it used 0.13 to 0.15.
 
 **What it cost.** The first segment of an old block now waits for the read that its header used to cause. A source whose copy is damaged finds that out one request later.
 Liars can still keep the reader busy within its budget, which is about 33 full blocks a second: it used 0.26 of a core in `choke`.
