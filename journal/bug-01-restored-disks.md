@@ -23,6 +23,9 @@ A higher threshold only moves the line: with all restored, all answer. The two c
 The last row is the usual way to restore a machine, and a fault may cost time but never a right answer.
 
 **Tests.** The program's tests [`restarts`](../crates/cli/tests/program/restarts/mod.rs), on real processes, the store's `anchor`, and the simulator's `an_old_disk_…`.
+On `136a673` the tests of copies, of snapshots and of `init` fail.
+
+**The first reproductions now.** `scenarios/backup-of-two-fifths.toml` passes, with all 5,474 transfers final. With all restored the chain stands, and nothing forks.
 
 **What it cost.**
 

@@ -8,7 +8,7 @@ so the chain stood until a person ran `tidewater confirm`.
 **The fix.** [The anchor](../docs/restarts.md#the-anchor) tells them apart, and an anchored log needs answers from only over 60%. `init` sets it, so with the generated config and no setting a chain
 launches, and resumes after a kill, a crash or an upgrade of all.
 
-**Tests.** The program's tests [`restarts::intact`](../crates/cli/tests/program/restarts/intact.rs), of which `nor_with_a_third_that_stays_dead` is this bug, and the simulator's `an_intact_disk…`.
+**Tests.** The program's tests [`restarts::intact`](../crates/cli/tests/program/restarts/intact.rs), of which `nor_with_a_third_that_stays_dead` is this bug and never ends on `136a673`, and the simulator's `an_intact_disk…`.
 `tools/check_package.py` upgrades the package's service with nobody to confirm.
 
 **What it cost.** The time from appending a vote to its sync's return, over 1,000 votes on one virtual disk, on idle cores of a busy machine:

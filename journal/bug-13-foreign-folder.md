@@ -6,7 +6,8 @@
 
 **The fix.** The label names the first validator to use the folder, and any other refuses to start on it, and changes nothing.
 
-**Tests.** The store's `another_validators_folder_is_refused_and_left_as_it_is`, and the program's `a_neighbours_folder_is_refused`.
+**Tests.** The store's `another_validators_folder_is_refused_and_left_as_it_is`, and the program's `a_neighbours_folder_is_refused`, which fails on `136a673`.
+The first reproduction now ends with "the data folder … is that of validator 1, but the key is that of validator 0".
 
 **What it cost.** A new validator cannot be seeded with a copy of another's folder. Labels from before name nobody, and are taken by the first validator to open them. No anchor vouches for their logs.
 

@@ -8,6 +8,7 @@ It could not forge a confirmation.
 **The fix.** Each start draws 128 random bits for the name, and notes them in the data folder only once it holds that name. So there is nothing to take in advance. `confirm` believes only a listener that is the owner of that note, and does not wait for one for over 5 s.
 A socket with a file in the data folder would have done too, but tools that copy folders fail on those.
 
-**Tests.** The program's tests [`restarts::strangers`](../crates/cli/tests/program/restarts/strangers.rs). The second needs root, to play another user.
+**Tests.** The program's tests [`restarts::strangers`](../crates/cli/tests/program/restarts/strangers.rs). The second needs root, to play another user. Both fail without the fix.
+With another user listening at the old name, `confirm` now says that no validator is running, with status 1.
 
 **What it cost.** One small file, `operator`, in the data folder. `confirm` must be of the same release as the validator.
