@@ -16,8 +16,11 @@ Going through every path to status 1 found more:
 That file is removed under its lock, and only if it holds the transfer that is settled. An expiry gives 1 only if neither file is there afterwards. A file is absent only if its folder says so.
 
 **The tests.** Four in [`attempts.rs`](../crates/cli/tests/program/attempts.rs), and `another_chains_transfer_is_not_called_expired`. All failed before.
-The order of the two looks, the lock and the sync have no test of their own.
+The order of the two looks, the lock and the sync are tested in `attempt.rs` itself.
 
 **Now.** The script pays 5,000, with the second run 100 ms or 20 ms behind. That run gets 3, as does the one that cannot look.
 
 **The cost.** `submit` writes and syncs a file before it sends, so it needs a folder that it can write to. A `--receipt` in a folder that is missing, or a transfer that cannot be saved, gives 3 where it gave 1.
+
+**Attacked.** Twelve workers shared four invoices on a devnet, with 36 expiries and 19 runs killed at random. Each invoice was paid once.
+One thing broke: a run that lost the race for the pending file got 3, but was told to "choose another path", which would pay twice. It now hears that another transfer is unfinished.

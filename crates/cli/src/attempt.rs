@@ -41,7 +41,13 @@ impl Attempts {
     /// Makes `transfer` the one that waits, unless another does. Only if it says so may the transfer be sent.
     pub(crate) fn claim(&self, transfer: &Transfer) -> Result<bool> {
         if !self.is_one_pending()? {
-            files::create_json(&self.pending, transfer)?;
+            match files::create_json(&self.pending, transfer) {
+                // Another run was quicker. The advice to choose another path would have the payment made twice.
+                Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::AlreadyExists) => {
+                    return Ok(false);
+                }
+                created => created?,
+            }
         } else if files::read_json::<Transfer>(&self.pending, "a signed transfer")?.payment
             == transfer.payment
         {
@@ -100,4 +106,102 @@ fn is_there(path: &Path) -> Result<bool> {
             path.display()
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::fd::AsRawFd;
+    use std::os::unix::fs::symlink;
+    use std::sync::Barrier;
+    use std::thread;
+
+    use tempfile::TempDir;
+    use tidewater_chain::testing::TestChain;
+
+    use super::*;
+
+    fn payment() -> (TempDir, Attempts) {
+        let folder = tempfile::tempdir().unwrap();
+        let attempts = Attempts::at(folder.path().join("paid.json"));
+        (folder, attempts)
+    }
+
+    fn transfers<const N: usize>() -> [Transfer; N] {
+        let chain = TestChain::new(&[1]);
+        std::array::from_fn(|it| chain.transfer(0, 1, 1, it as u128, 9))
+    }
+
+    #[test]
+    fn a_file_that_is_replaced_while_we_wait_for_its_lock_stays() {
+        let ((_folder, attempts), [old, new]) = (payment(), transfers());
+        assert!(attempts.claim(&old).unwrap());
+        let quicker = File::open(&attempts.pending).unwrap();
+        quicker.lock().unwrap();
+        let file = fs::canonicalize(&attempts.pending).unwrap();
+        let times_open = || {
+            let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+            descriptors.filter(|it| fs::read_link(it.path()).is_ok_and(|it| it == file)).count()
+        };
+        thread::scope(|scope| {
+            let slower = scope.spawn(|| attempts.release(&old));
+            while times_open() < 2 && !slower.is_finished() {
+                thread::yield_now();
+            }
+            // This can only miss a fault, and never invent one.
+            thread::sleep(std::time::Duration::from_millis(100));
+            assert!(!slower.is_finished(), "it did not wait for the lock");
+            fs::remove_file(&attempts.pending).unwrap();
+            assert!(attempts.claim(&new).unwrap());
+            quicker.unlock().unwrap();
+        });
+        assert!(attempts.pending.exists());
+    }
+
+    #[test]
+    fn a_transfer_that_cannot_be_synced_is_not_sent() {
+        let ((_folder, attempts), [transfer]) = (payment(), transfers());
+        // A pipe can be read, and not synced.
+        let (reader, mut writer) = io::pipe().unwrap();
+        writer.write_all(&serde_json::to_vec(&transfer).unwrap()).unwrap();
+        drop(writer);
+        symlink(format!("/proc/self/fd/{}", reader.as_raw_fd()), &attempts.pending).unwrap();
+        assert!(attempts.claim(&transfer).unwrap_err().to_string().contains("cannot sync"));
+    }
+
+    #[test]
+    fn a_run_that_is_paid_between_the_two_looks_is_not_missed() {
+        for _ in 0..100 {
+            let ((_folder, attempts), looking) = (payment(), Barrier::new(2));
+            File::create(&attempts.pending).unwrap();
+            thread::scope(|scope| {
+                scope.spawn(|| {
+                    looking.wait();
+                    // The receipt comes and the transfer goes, with no time between.
+                    fs::rename(&attempts.pending, &attempts.receipt).unwrap();
+                });
+                looking.wait();
+                while let Ok(is_pending) = attempts.is_one_pending() {
+                    assert!(is_pending, "it saw neither file");
+                }
+            });
+        }
+    }
+
+    #[test]
+    fn of_runs_that_begin_at_once_one_sends_and_none_is_told_to_use_another_name() {
+        let transfers: [_; 4] = transfers();
+        for _ in 0..20 {
+            let ((_folder, attempts), ready) = (payment(), Barrier::new(transfers.len()));
+            let claim = |transfer| {
+                ready.wait();
+                attempts.claim(transfer).map_err(|error| format!("{error:#}"))
+            };
+            let claims = thread::scope(|scope| {
+                transfers.each_ref().map(|it| scope.spawn(move || claim(it))).map(|run| run.join().unwrap())
+            });
+            assert_eq!(claims.iter().filter(|it| **it == Ok(true)).count(), 1, "{claims:?}");
+            assert!(!format!("{claims:?}").contains("another path"), "{claims:?}");
+        }
+    }
 }
