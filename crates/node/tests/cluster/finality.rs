@@ -2,13 +2,16 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::mem::take;
 
 use axum::body::Body;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use curve25519_dalek::scalar::{Scalar, clamp_integer};
 use futures_util::StreamExt;
 use sha2::{Digest, Sha512};
-use tidewater_api::{Account, Code, FinalBlock, Phase, SlotStatus, StreamEvent, TransferStatus, write_line};
+use tidewater_api::{
+    Account, Code, FinalBlock, Phase, Rejection, SlotStatus, StreamEvent, TransferStatus, write_line,
+};
 use tidewater_chain::testing::account_key;
 use tidewater_chain::{AccountKey, Domain, Payment, Receipt, Signature, SlotOutcome, Transfer, Window};
 use tidewater_node::Hooks;
@@ -67,33 +70,42 @@ async fn a_stream_answers_every_line_once() {
     let forged = Transfer { signature: good[1].signature, ..good[0] };
     let (expired, unfunded) =
         (cluster.test.transfer(0, 100, 1, 0, 1), cluster.test.transfer(99, 0, 1, 0, expires));
-    let mut body = b"nonsense\n".to_vec();
-    [forged, expired, unfunded]
-        .iter()
-        .chain(&good)
-        .chain(&good[..10])
-        .for_each(|line| write_line(line, &mut body));
-
+    let lines = Vec::from_iter([forged, expired, unfunded].iter().chain(&good).chain(&good[..10]).copied());
     let sent: HashMap<_, _> = good.iter().map(|transfer| (transfer.id(&chain.id()), transfer)).collect();
-    // The first two race each other and finality. The last finds everything final already.
-    let stream = |id| cluster.send(id, "POST", "/v1/transfers/stream", body.clone());
-    let (first, second) = tokio::join!(stream(0), stream(1));
-    for reply in [first, second, stream(0).await] {
-        let (mut header, mut finals, mut others) = (None, HashMap::<_, u32>::new(), Vec::new());
-        for event in reply.lines() {
-            match event {
-                StreamEvent::Block { proof } => header = proof.verify(&**chain).map(|_| proof.header).ok(),
-                StreamEvent::Final(at) => {
-                    header.unwrap().check_inclusion(sent[&at.id], at.index, &at.path).unwrap();
-                    *finals.entry(at.id).or_default() += 1;
+
+    // Starved validators shrink their blocks, and then say `busy` of a new transfer for a slot. Such a line is sent again.
+    let stream = async |validator, may_be_busy: bool| {
+        let (mut finals, mut others, mut lines) = (HashMap::<_, u32>::new(), Vec::new(), lines.clone());
+        let mut body = b"nonsense\n".to_vec();
+        while !lines.is_empty() {
+            let first_line = if body.is_empty() { 1 } else { 2 };
+            lines.iter().for_each(|line| write_line(line, &mut body));
+            let reply = cluster.send(validator, "POST", "/v1/transfers/stream", take(&mut body)).await;
+            let (mut header, mut again) = (None, Vec::new());
+            for event in reply.lines() {
+                match event {
+                    StreamEvent::Block { proof } => {
+                        header = proof.verify(&**chain).map(|_| proof.header).ok()
+                    }
+                    StreamEvent::Final(at) => {
+                        header.unwrap().check_inclusion(sent[&at.id], at.index, &at.path).unwrap();
+                        *finals.entry(at.id).or_default() += 1;
+                    }
+                    StreamEvent::Expired { id } if id == expired.id(&chain.id()) => {
+                        others.push((3, Code::Expired))
+                    }
+                    StreamEvent::Expired { id } => panic!("{id} has not expired"),
+                    StreamEvent::Rejected(Rejection { line, code: Code::Busy, retry_after_ms, .. })
+                        if may_be_busy =>
+                    {
+                        assert_eq!(retry_after_ms, Some(chain.slot_time().as_millis() as u64));
+                        again.push(lines[line as usize - first_line]);
+                    }
+                    StreamEvent::Rejected(rejection) => others.push((rejection.line, rejection.code)),
+                    StreamEvent::Heartbeat { .. } => {}
                 }
-                StreamEvent::Expired { id } if id == expired.id(&chain.id()) => {
-                    others.push((3, Code::Expired))
-                }
-                StreamEvent::Expired { id } => panic!("{id} has not expired"),
-                StreamEvent::Rejected(rejection) => others.push((rejection.line, rejection.code)),
-                StreamEvent::Heartbeat { .. } => {}
             }
+            lines = again;
         }
         others.sort();
         assert_eq!(
@@ -101,7 +113,10 @@ async fn a_stream_answers_every_line_once() {
             [(1, Code::Malformed), (2, Code::BadSignature), (3, Code::Expired), (4, Code::InsufficientFunds)]
         );
         assert_eq!((finals.len(), finals.values().sum::<u32>()), (1000, 1010));
-    }
+    };
+    // The first two race each other and finality. The last finds everything final already.
+    tokio::join!(stream(0, true), stream(1, true));
+    stream(0, false).await;
     assert_eq!(balance(&cluster, 0, &good[0]).await, 1000);
 }
 
