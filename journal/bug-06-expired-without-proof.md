@@ -11,3 +11,5 @@
 **Now.** Under Jest, Bob gets 250.
 
 **The cost.** None.
+
+**Attacked.** By reading only. Every way to `Expired` goes through a checked header at the last height and an excerpt of each block, or through a last height of 0.

@@ -12,3 +12,6 @@ True bare evidence of two seals was refused.
 **Now.** Each of the four first cases gets the right status.
 
 **The cost.** A true receipt is refused if somebody has added a note to it, or written its hex in capitals. So is the output of `transfer --json`, whose `file` and `took_ms` are not proven: verify the file that it names.
+
+**Attacked.** It held. Of 140 files, which were the vectors' receipts and evidence, and true ones with one value altered, none was misjudged.
+It takes what `transfer`, `receipt` and `statement --json` write, the answers of a validator and a follower, and what the TypeScript client saves of a receipt that came in capitals.

@@ -14,6 +14,8 @@
 
 **The cost.** An empty file beside the books.
 
+**Attacked.** By reading only. The lock is taken before the books are read, and outlives every save. Two hard links to one file are two books after the first save.
+
 ## A gap in a follower's index
 
 **How it showed.** On the index alone: with blocks missing from over seven hours before its last, a statement silently left out their deposits.

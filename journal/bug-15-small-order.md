@@ -13,3 +13,6 @@ There are [14 such addresses](../docs/formats.md#cryptography), six of them not 
 
 **The cost.** **It changes the chain's rules.** A chain that has paid such an address cannot be replayed, and old and new validators would disagree on a block that does. The protocol's version stays 1, for none is released.
 Each transfer costs seven more comparisons of a word, which was not measured.
+
+**Attacked.** By reading only. One check in the ledger judges every block, for leaders, voters and followers. The list of 14 is derived from the curve, the checker's agrees with it,
+and `tidewater genesis` refuses such an account.

@@ -22,3 +22,5 @@
 **The cost.** A lone follower that is rebuilding its index slowly can now give an error where it gave empty pages.
 
 **What is left.** Parsing an answer, of up to 16 MB, is still done in one go. The Rust client hashes headers before it checks certificates, as validators do. That is compiled code, and was not measured.
+
+**Attacked.** By reading, the three fixes held, and no honest page is empty and short for long. But the pages of [31](bug-31-long-stretch.md) gave a liar a new way to hold up the Rust client, which is mended there.

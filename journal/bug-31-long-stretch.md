@@ -13,8 +13,7 @@ In the server every answer of over 64 KiB [needs room](../crates/node/src/http/r
 
 **Now.** A follower and a client get past a full block through 7,000 descendants, and an empty one through 120,000, which are 13 hours. Unread proofs get `busy` once they fill the room.
 
-**The cost.** The API has a new parameter, so these followers and Rust clients cannot get blocks from older nodes. While strangers fill the room, evidence and receipts through over 140 descendants are `busy` too,
-and a stream of transfers breaks off at such a proof.
+**The cost.** The API has a new parameter, so these followers and Rust clients cannot get blocks from older nodes. While strangers fill the room, evidence and receipts through over 140 descendants are `busy` too.
 
 **What is left** is among [the known issues](../README.md#known-issues).
 
@@ -22,3 +21,11 @@ and a stream of transfers breaks off at such a proof.
   A reader of statements stops at such a deposit, and must read blocks instead.
 - The pages of one stretch must all come within one request's time: 30 s for a follower. Keeping a part of them would let a liar fill the memory a little at each turn.
 - For each block of the stretch the server still reads, and the client still hashes, all the later headers. A server that takes over 3 s for that says `busy`.
+
+**Attacked.** No false proof gets through, for every caller checks the whole of what `Stretches` gives it. Two things broke, and both were new.
+
+- A liar chooses the height that the Rust client has it prove, at each `sign` and all along a stream of blocks. By naming ever lower ones, proven through one late block, it had the client keep 3,001, 6,001 and 9,001 headers
+  after three calls, and so in the end the whole chain, hashed anew each time. A height is now proven by the last descendant alone. The test is `a_height_is_proven_without_its_stretch`.
+- With no room for a long proof, a stream of transfers ended as if every line had been answered. Such a line now gets `busy`. The test is the end of `long_proofs_are_served_in_pages_and_take_bounded_memory`.
+
+Pages from the coded archive were only read: they pass through the same code in the server, and the same checks.

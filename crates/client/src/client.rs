@@ -181,7 +181,7 @@ impl Client {
     pub(crate) async fn height_from(&self, validator: &Endpoint) -> Result<Height, Fault> {
         match self.serving(validator).await?.height {
             0 => Ok(0),
-            height => Ok(self.proof_from(validator, height).await?.header.height),
+            height => Stretches::check_reached(validator, &*self.verifier, height).await.map(|()| height),
         }
     }
 

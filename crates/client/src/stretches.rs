@@ -39,6 +39,20 @@ impl Stretches {
         Ok(FinalBlock { proof: self.fill(validator, verifier, height, block.proof).await?, ..block })
     }
 
+    /// Checks that the chain has come to `height`. That needs no stretch, and must keep none: a liar that named ever lower heights
+    /// would have us hold the whole chain.
+    pub(crate) async fn check_reached(
+        validator: &Endpoint,
+        verifier: &dyn Verifier,
+        height: Height,
+    ) -> Result<(), Fault> {
+        let proof = validator.abridged_block(height, false, FEW).await?.proof;
+        match beyond_gap(&proof, height) {
+            Some(end) => Ok(end.verify(verifier).map(drop)?),
+            None => check_proof(&proof, height, verifier),
+        }
+    }
+
     /// Every final block from height `from` on. Each proof is for [`Self::fill`].
     pub async fn blocks(validator: &Endpoint, from: Height, transfers: bool) -> Result<Frames, Fault> {
         validator.abridged_blocks(from, transfers, FEW).await
@@ -52,12 +66,9 @@ impl Stretches {
         height: Height,
         proof: FinalityProof,
     ) -> Result<FinalityProof, Fault> {
-        let reached = height.saturating_add(proof.descendants.len() as Height);
-        let Some(&last) = proof.descendants.last().filter(|last| last.height > reached) else {
-            return Ok(proof);
-        };
-        let mut end = FinalityProof { header: last, descendants: Vec::new(), finality: proof.finality };
+        let Some(mut end) = beyond_gap(&proof, height) else { return Ok(proof) };
         end.verify(verifier)?;
+        let last = end.header;
 
         let kept = self.0.lock().entry(validator.to_string()).or_default().clone();
         let mut kept = kept.lock().await;
@@ -84,6 +95,13 @@ impl Stretches {
         let descendants = kept[..(kept[0].height - height) as usize].iter().rev().copied().collect();
         Ok(FinalityProof { header: proof.header, descendants, finality: end.finality })
     }
+}
+
+/// If the proof of the block at `height` has a gap, the unchecked proof of its last descendant, which is higher.
+fn beyond_gap(proof: &FinalityProof, height: Height) -> Option<FinalityProof> {
+    let reached = height.saturating_add(proof.descendants.len() as Height);
+    let header = *proof.descendants.last().filter(|last| last.height > reached)?;
+    Some(FinalityProof { header, descendants: Vec::new(), finality: proof.finality.clone() })
 }
 
 /// Checks that `ancestors` are the parent of `child`, and its parent, and so on.

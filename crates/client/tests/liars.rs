@@ -350,6 +350,18 @@ async fn an_address_of_small_order_is_refused_before_anything_is_signed_or_sent(
 }
 
 #[tokio::test]
+async fn a_gap_in_a_proof_hides_no_false_height() {
+    let block = |it: &mut FinalBlock| {
+        it.proof.descendants.push(it.proof.header);
+        it.proof.descendants[0].height += 100;
+    };
+    let answer = client(&[Conduct { block, ..Conduct::default() }]).await.height().await;
+    assert!(
+        matches!(answer, Err(Error::Unanswered(it)) if it[0].1 == Fault::Forged(ProofError::BrokenChain))
+    );
+}
+
+#[tokio::test]
 async fn another_chains_transfer_is_not_called_expired() {
     let elsewhere = TestChain::new(&[2; 5]).transfer(9, 1, 1, 0, HEIGHT);
     let outcome = client(&[Conduct::default()]).await.audit(&elsewhere).await;

@@ -32,6 +32,12 @@ impl Room {
         room.ok().and_then(Result::ok).ok_or(Code::Busy)
     }
 
+    /// The room that so many bytes need, if any, which must be free now.
+    pub(super) fn take(&self, length: usize) -> Result<Option<OwnedSemaphorePermit>, Code> {
+        let take = || self.0.clone().try_acquire_many_owned(length.min(MAX_UNSENT_BYTES) as u32);
+        (length > SMALL_BYTES).then(take).transpose().map_err(|_| Code::Busy)
+    }
+
     /// Counts `bytes` until the socket has taken them. What they need beyond the `reserved` must be free now, for to wait with
     /// them in hand would bound nothing.
     pub(super) fn hold(
@@ -39,11 +45,9 @@ impl Room {
         bytes: impl AsRef<[u8]> + Send + 'static,
         reserved: Option<OwnedSemaphorePermit>,
     ) -> Result<Bytes, Code> {
-        let length = bytes.as_ref().len().min(MAX_UNSENT_BYTES);
+        let length = bytes.as_ref().len();
         let counted = match reserved.and_then(|mut reserved| reserved.split(length)) {
-            None if length > SMALL_BYTES => {
-                Some(self.0.clone().try_acquire_many_owned(length as u32).map_err(|_| Code::Busy)?)
-            }
+            None => self.take(length)?,
             counted => counted,
         };
         Ok(Bytes::from_owner(Unsent { bytes, _counted: counted }))

@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use futures_util::stream::unfold;
 use tidewater_api::{HEARTBEAT_INTERVAL, Inclusion, NDJSON, Rejection, StreamEvent, write_line};
 use tidewater_chain::{Height, Transfer};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::yield_now;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
@@ -23,6 +23,8 @@ use crate::desk::{Answer, Caller, MAX_BATCH, Outcome, Placed, Seat, Waiter};
 
 /// Small enough that the client checks one chunk while the next is written.
 const CHUNK_BYTES: usize = 48 << 10;
+/// About what a header takes as JSON.
+const HEADER_BYTES: usize = 450;
 
 /// Submit many transfers, and stream their receipts.
 ///
@@ -109,6 +111,7 @@ impl Input {
 struct Chunk {
     bytes: Vec<u8>,
     seats: Vec<Seat>,
+    room: Vec<OwnedSemaphorePermit>,
 }
 
 impl AsRef<[u8]> for Chunk {
@@ -136,14 +139,22 @@ impl Output {
             }
             first = self.answers.recv() => self.write_answers(first?, &mut chunk),
         }
-        // Only a long proof needs room. If there is none the stream breaks off, and the client sends its transfers again.
-        self.api.room.hold(chunk, None).ok()
+        Some(Bytes::from_owner(chunk))
     }
 
     fn write_answers(&mut self, first: Answer, chunk: &mut Chunk) {
         let (mut next, mut final_at, mut names) = (Some(first), None, Vec::new());
         while let Some(mut answer) = next {
             chunk.seats.extend(answer.seat.take());
+            // Only a long proof needs room.
+            if let Outcome::Final(Placed { proof, .. }) = &answer.outcome
+                && self.proven != Some(proof.header.height)
+            {
+                match self.api.room.take(proof.descendants.len() * HEADER_BYTES) {
+                    Ok(room) => chunk.room.extend(room),
+                    Err(code) => answer.outcome = Outcome::rejected(code),
+                }
+            }
             names.push(answer.outcome.name());
             if let Outcome::Final(placed) = &answer.outcome {
                 final_at = final_at.or(placed.final_at);
