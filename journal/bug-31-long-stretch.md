@@ -26,6 +26,7 @@ In the server every answer of over 64 KiB [needs room](../crates/node/src/http/r
 
 - A liar chooses the height that the Rust client has it prove, at each `sign` and all along a stream of blocks. By naming ever lower ones, proven through one late block, it had the client keep 3,001, 6,001 and 9,001 headers
   after three calls, and so in the end the whole chain, hashed anew each time. A height is now proven by the last descendant alone. The test is `a_height_is_proven_without_its_stretch`.
+  Strangers choose heights too, of the blocks that a follower has dropped. So a kept stretch grows to at most twice what one request fetched: `ever_lower_questions_do_not_add_up_to_the_whole_chain`.
 - With no room for a long proof, a stream of transfers ended as if every line had been answered. Such a line now gets `busy`. The test is the end of `long_proofs_are_served_in_pages_and_take_bounded_memory`.
 
 Pages from the coded archive were only read: they pass through the same code in the server, and the same checks.

@@ -17,14 +17,19 @@ const FEW: u32 = 16;
 /// So many come in a page, which is 0.6 MB.
 const PAGE: u32 = 4096;
 
-/// Final headers, each followed by its parent.
-type Stretch = Arc<tokio::sync::Mutex<Vec<Header>>>;
+#[derive(Debug, Default)]
+struct Stretch {
+    /// Final headers, each followed by its parent.
+    headers: Vec<Header>,
+    /// Later walks may extend it down to here, which is twice as far as the first one went.
+    floor: Height,
+}
 
 /// Fetches blocks with their whole proofs, however long those are. The caller must still check them.
 ///
 /// It keeps the last stretch of each validator apart, so that a liar neither holds up nor spoils another's.
 #[derive(Debug, Default)]
-pub struct Stretches(Mutex<HashMap<String, Stretch>>);
+pub struct Stretches(Mutex<HashMap<String, Arc<tokio::sync::Mutex<Stretch>>>>);
 
 impl Stretches {
     /// A final block, with or without its transfers.
@@ -39,8 +44,8 @@ impl Stretches {
         Ok(FinalBlock { proof: self.fill(validator, verifier, height, block.proof).await?, ..block })
     }
 
-    /// Checks that the chain has come to `height`. That needs no stretch, and must keep none: a liar that named ever lower heights
-    /// would have us hold the whole chain.
+    /// Checks that the chain has come to `height`. That needs no stretch, which would be as long as a liar likes, for it names
+    /// the height.
     pub(crate) async fn check_reached(
         validator: &Endpoint,
         verifier: &dyn Verifier,
@@ -72,9 +77,11 @@ impl Stretches {
 
         let kept = self.0.lock().entry(validator.to_string()).or_default().clone();
         let mut kept = kept.lock().await;
-        // A walk that is given up is forgotten, or a liar could fill our memory with the whole chain, a little at each turn.
-        let mut headers =
-            Some(mem::take(&mut *kept)).filter(|it| it.first() == Some(&last)).unwrap_or(vec![last]);
+        // A walk that is given up is forgotten, and one that passes the floor begins anew. Otherwise a liar could fill our memory
+        // with the whole chain, a little at each turn.
+        let Stretch { mut headers, floor } = Some(mem::take(&mut *kept))
+            .filter(|it| it.headers.first() == Some(&last) && it.floor <= height)
+            .unwrap_or(Stretch { headers: vec![last], floor: height.saturating_sub(last.height - height) });
         while let Some(lowest) = headers.last().filter(|lowest| lowest.height > height).copied() {
             let from = height.max(lowest.height.saturating_sub(PAGE.into()));
             let page = validator.abridged_block(from, false, PAGE).await?.proof;
@@ -91,8 +98,8 @@ impl Stretches {
                 headers.extend(below);
             }
         }
-        *kept = headers;
-        let descendants = kept[..(kept[0].height - height) as usize].iter().rev().copied().collect();
+        let descendants = headers[..(headers[0].height - height) as usize].iter().rev().copied().collect();
+        *kept = Stretch { headers, floor };
         Ok(FinalityProof { header: proof.header, descendants, finality: end.finality })
     }
 }
