@@ -3,6 +3,7 @@
 mod excuses;
 mod followers;
 mod forge;
+mod known_issues;
 mod run;
 
 use std::path::Path;
