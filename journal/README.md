@@ -204,6 +204,7 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [10. Losing `heights` cost every checkpoint](bug-10-lost-heights.md): lost rows are made again from the log
 - [13. Another validator's folder, and two copies of one key](bug-13-foreign-folder.md): the label names its owner, and what a copy can notice
 - [14. Any local user could answer for `confirm`](bug-14-confirm-socket.md): a name that is drawn at each start
+- [17. A transfer's fate could depend on whether its parent was final yet](bug-17-colliding-fingerprints.md): a replay is sought by fingerprint and expiry everywhere
 - [18. A broken log killed or hung a node](bug-18-broken-log.md): a thread for each stream, behind a queue that drops lines
 - [05. Two runs under one `--receipt` paid twice](bug-05-paid-twice.md): a file removed by its name, and doubts that gave status 1
 - [06. `Expired` with no proof](bug-06-expired-without-proof.md): another realm's error passed for an answer
@@ -233,3 +234,4 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [26. A validator on a busy machine never caught up](bug-26-slow-catch-up.md): no more old certificates are asked for until the last are checked
 - [32. A crowd stopped a follower that was far behind](bug-32-crowded-follower.md): catching up waits for the API
 - [45. Small ones of the node, with a part of 44](bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line
+- [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went, and the one that stays

@@ -1,0 +1,24 @@
+# 46. The checks were blind in places
+
+**How it showed.** Seeds and runs passed with bugs 1 and 2 in the code, and nothing caught the planted bug `logged-unchecked`.
+
+| the cause | now |
+|---|---|
+| The oracle and the checker excused some double votes of old disks | The checker excuses none. The oracle excuses only those that follow [a blunder](../docs/simulator.md#restores), and fails any other log that is trusted without all its votes |
+| Once too much stake was excused, any failure ended the seed with status 0, a fork too | That ending is gone. Blunders are drawn only where every promise is still owed |
+| A seed that stayed split ended before the last checks of safety | It passes them first |
+| The simulator and the lab confirmed any intact disk in a stall | Only after a reboot, and not while 60% keeps the chain moving. A seed in which anyone else waits for an operator fails |
+| The oracle timed only certificates | It times outcomes too, with 2 s more for each window of a leader who lies or does not vote |
+| The oracle took every `busy` | It takes ten seconds of them in a row |
+| The attack of `logged-unchecked` no longer came to a vote | Its test looks into the log, and fails with the bug |
+
+[promises.md](../docs/promises.md#what-the-checks-let-pass) lists the excuses that stay.
+
+**Tests.** The checker's `no_disk_excuses_a_double_vote`, and [the planted bugs](../docs/checks.md#planted-bugs) of logs and anchors. No planted bug tries the new limits on outcomes and on `busy`.
+
+**What it cost.** Nothing in a validator. Seeds that have a crash play differently, for half of them now have reboots.
+
+## What stays open
+
+The checker still excuses every `busy`. A block that no validator serves fails the audit, but one validator that is busy for ever does not. To mend it, the audit must ask each such validator again for over ten seconds,
+and record that. `a_validator_is_not_excused_for_being_busy_without_end` is expected to fail until then.
