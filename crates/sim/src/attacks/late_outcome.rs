@@ -4,14 +4,17 @@ mod known_issues {
     use crate::plan::Plan;
     use crate::play;
 
-    /// It drew that plan. The seeds after it keep the stakes and faults, and have other leaders and delays.
-    const FIRST: u64 = 91_002_761;
+    /// The seed that drew that plan.
+    const PLAN: u64 = 91_002_761;
+
+    /// These draw its leaders and delays anew. About one in 200 is late, and the first was when this was written.
+    const SEEDS: std::ops::Range<u64> = 91_002_955..91_005_000;
 
     #[test]
     #[should_panic(expected = "an outcome took over 2 s")]
     fn a_slot_has_its_outcome_within_two_seconds_though_every_vote_is_needed() {
-        for seed in FIRST..FIRST + 400 {
-            let (_, summary) = play(&Plan { seed, ..Plan::draw(FIRST) }, false);
+        for seed in SEEDS {
+            let (_, summary) = play(&Plan { seed, ..Plan::draw(PLAN) }, false);
             let is_late = summary.paths.has("missed: an outcome took up to 2 s too long");
             assert!(!is_late, "seed {seed}: an outcome took over 2 s");
         }
