@@ -16,7 +16,7 @@
 **Tests.** The archive's tests `remaking`, above all `four_disks_of_five_are_replaced_in_turn_and_no_block_is_lost`, and the node's `one_who_lacks_shares_is_healthy_but_not_whole_until_it_has_remade_them`.
 The planted bugs `remade-slowly` and `remade-in-one-order` undo the fix.
 
-**The first reproductions now** lose nothing. Each has five real validators on five continents, and a disk is emptied every 16 s.
+**Two of the first reproductions now** lose nothing, and [a third](#what-stays-open) still does. Each of the two has five real validators on five continents, and a disk is emptied every 16 s.
 
 | run | history | one validator remade it in | MB of history a second |
 |---|---|---|---|
@@ -26,9 +26,19 @@ The planted bugs `remade-slowly` and `remade-in-one-order` undo the fix.
 In simulated time, ten validators with full blocks make 12.7, and 11.7 while 19% drips its cells and 20% is gone. That was 8.4 until peers who keep an eighth of a request back were asked last.
 Liars cannot raise the pace or choose the order. Those who answer just in time, or nearly in full, can still slow it somewhat, which was not measured.
 
+On thin lines, with 2,000 transfers a second, no slot was skipped. Each figure is of one run, so the 12 ms may be noise. There it uses only a part of the line, for each stripe comes as a burst that looks like a queue.
+
+| each validator can receive | MB of history a second, before and after | p99, before and after |
+|---|---|---|
+| 100 Mbit/s | 1.5 and 2.1 | 888 and 900 ms |
+| 50 Mbit/s | 0.5 and 0.8 | 996 and 1,008 ms |
+
 **What it cost.** While it remakes, a validator pings as under load, fetches up to 20 MB/s, and awaits 4 MiB at a time where it awaited 2. The API's status has a new field.
 
 ## What stays open
+
+Disks can still outrun it. Six validators with 160 MB of history, of whom four were emptied 3 s apart with no regard for "not whole", lost 3 volumes, where they had lost 25. On a machine with ten times more work than cores
+they lost far more, for remaking gives way to all else.
 
 One empty disk still fetches the whole history. After a year at full load that is 303 TB, or 230 to 350 days at those paces. Nothing is lost while the stake that is emptied within that time is at most 60%, or 40% beside liars.
 Disks that die at a few percent a year are far from that. A round of new hardware without copying `shares/` is not, and no pace or order makes it safe. If peers shared the rebuilding it would take hours, but that is a new protocol.
