@@ -24,9 +24,8 @@ The last row is the usual way to restore a machine, and a fault may cost time bu
 
 **Tests.** The program's tests [`restarts`](../crates/cli/tests/program/restarts/mod.rs), on real processes, the store's `anchor`, and the simulator's `an_old_disk_…`.
 On `136a673` the tests of copies, of snapshots and of `init` fail.
-
-**The first reproductions now.** `scenarios/backup-of-two-fifths.toml` passes, with all 5,474 transfers final. With all restored the chain stands, and nothing forks.
 [The model check](../spec/README.md#trusting-a-log) covers the rule, and seeds draw reboots and snapshots. The planted bugs `trusted-at-eighty` and `copy-anchored` undo the fix, and are caught.
+
 **The first reproductions now.** `scenarios/backup-of-two-fifths.toml`, which forked, passes with all 5,474 transfers final. So does `snapshot-of-two-fifths.toml`, which adds a reboot.
 With all four validators restored from backups ten seconds old, nothing forks and the chain stands. The lab fails that run only for the audit that it cannot make.
 

@@ -9,8 +9,6 @@ so the chain stood until a person ran `tidewater confirm`.
 launches, and resumes after a kill, a crash or an upgrade of all.
 
 **Tests.** The program's tests [`restarts::intact`](../crates/cli/tests/program/restarts/intact.rs), of which `nor_with_a_third_that_stays_dead` is this bug and never ends on `136a673`, and the simulator's `an_intact_disk…`.
-`tools/check_package.py` upgrades the package's service with nobody to confirm.
-**Tests.** The program's tests [`restarts::intact`](../crates/cli/tests/program/restarts/intact.rs), of which `nor_with_a_third_that_stays_dead` is this bug, and the simulator's `an_intact_disk…`.
 `tools/check_package.py` upgrades the package's service with nobody to confirm. The planted bugs `anchored-at-eighty` and `anchor-unheeded` undo the fix, and are caught.
 
 **The first reproductions now.** The simulated case has its next certificate within 2 s on 12 seeds of 12, with no operator. `scenarios/operator.toml` took seven confirmations, and takes none.
