@@ -24,3 +24,7 @@ faults in 163 s at the median and 450 s at the worst of 200 tries.
 We did not take it, for [a block's time never goes back](../docs/time.md), and books are kept on that. No rule can have both: once a final block is dated ten years ahead, each later one is either as wrong or earlier.
 Going back would also let most clocks, wrong at a start, date new payments into days whose books are closed. So it is a choice between two promises, and we keep the one that merchants have been given.
 `a_time_that_has_leapt_too_far_comes_right` is expected to fail.
+
+**Attacked.** A clock that was fast at the start, and was then put right, was believed if it later jumped that far again. Now the first reading stops counting once the chain agrees with another
+(`a_first_reading_that_proved_wrong_excuses_no_later_jump`). The cost above is a promise that the fix broke: to one machine, slow clocks that are put right look the same as right ones that jump.
+Believing a jump that lasts would only put the leap off, and a time that is behind is mended by a restart, while one that is ahead never is. So `slow_clocks_that_are_put_right_together_are_believed_in_the_end` is expected to fail.

@@ -21,6 +21,8 @@ pub(super) struct Clock {
     believed: i128,
     /// The highest setting that has been believed, so that a clock which is put right after a jump back is believed again.
     highest: i128,
+    /// Whether the chain has ever agreed with it. Until then that may be a first reading which was wrong.
+    has_agreed: bool,
     /// Since which uptime the wall clock has been far behind what is believed.
     behind_since: Option<Duration>,
     is_in_doubt: bool,
@@ -30,7 +32,13 @@ impl Clock {
     /// There is nothing to hold the first reading against: the chain may have stood for any length of time.
     pub(super) fn new(wall_ms: UnixMs, uptime: Duration) -> Self {
         let setting = i128::from(wall_ms) - uptime.as_millis() as i128;
-        Self { believed: setting, highest: setting, behind_since: None, is_in_doubt: false }
+        Self {
+            believed: setting,
+            highest: setting,
+            has_agreed: false,
+            behind_since: None,
+            is_in_doubt: false,
+        }
     }
 
     /// The time, when the wall clock reads `wall_ms` and the last final block is dated `chain_ms`.
@@ -45,6 +53,9 @@ impl Clock {
         };
         if is_borne_out {
             (self.believed, self.highest, self.behind_since) = (setting, self.highest.max(setting), None);
+            if !self.has_agreed && (wall - chain).abs() <= NEAR_MS {
+                (self.highest, self.has_agreed) = (setting, true);
+            }
         }
         self.report(setting - self.believed);
         UnixMs::try_from(self.believed + up).unwrap_or(0)
@@ -111,7 +122,28 @@ mod tests {
     }
 
     #[test]
+    fn a_first_reading_that_proved_wrong_excuses_no_later_jump() {
+        assert_eq!(errors([(0, DECADE, 0), (1, 0, 0), (9_999, DECADE, 0)]), [DECADE, 0, 0]);
+        assert_eq!(errors([(0, DECADE, -DAY), (1, 0, -DAY), (99, 0, 0), (9_999, DAY, 0)]), [DECADE, 0, 0, 0]);
+    }
+
+    #[test]
     fn a_jump_back_that_was_believed_can_be_undone() {
         assert_eq!(errors([(0, 0, -DAY), (1, -60, -DAY), (2, 0, -DAY)]), [0, -60, 0]);
+        // Also if the chain has followed it.
+        let looks = [(0, 0, 0), (1, -60, 0), (3_601, -60, 0), (3_661, -60, -60), (3_662, 0, -60)];
+        assert_eq!(errors(looks), [0, 0, -60, -60, 0]);
+    }
+
+    mod known_issues {
+        use super::*;
+
+        /// Most clocks have drifted, or have stood still while their machines were moved, and the chain has followed them.
+        #[test]
+        #[should_panic(expected = "the time stays behind")]
+        fn slow_clocks_that_are_put_right_together_are_believed_in_the_end() {
+            let [.., last] = errors([(0, -60, -60), (1, 0, -60), (DAY as u64, 0, -60)]);
+            assert!(last == 0, "the time stays behind");
+        }
     }
 }
