@@ -40,7 +40,7 @@ pub struct Status {
     pub name: String,
     /// Its part in the voting.
     pub phase: Phase,
-    /// Whether it answers questions about the chain, and takes transfers. After a start it may vote before it does.
+    /// Whether it gives answers that can be out of date, such as balances, and takes transfers. After a start it may vote before it does.
     pub serving: bool,
     /// Whether `/health` answers 200.
     pub healthy: bool,

@@ -96,9 +96,11 @@ impl Follower {
 
         let (metrics, (inbox, inputs)) = (Arc::<Metrics>::default(), mpsc::channel(MAX_INPUTS));
         let (progress, notices) = Progress::new(height, metrics.clone());
+        if was_empty {
+            progress.on_lost_disk();
+        }
         let validators = Client::new(chain.clone(), sources.clone());
-        let sources =
-            Arc::new(Sources::new(chain.clone(), sources, height, was_empty.then(|| progress.clone())));
+        let sources = Arc::new(Sources::new(chain.clone(), sources, height));
         let (errands, work) = sources::errands(&sources, inbox.clone());
         let (nudge, nudges) = std::sync::mpsc::sync_channel(1);
         let (recalls, questions) = mpsc::channel(MAX_RECALLS);

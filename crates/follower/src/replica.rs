@@ -105,6 +105,13 @@ impl Replica {
         self.begin_serving();
     }
 
+    /// A source stands still at a `height` that is proven to exist. The chain has come at least so far. But one that is cut off
+    /// looks the same as one in a stall, so it does not count as having answered.
+    pub(crate) fn on_standing(&mut self, source: SourceId, height: Height) {
+        self.frontier = self.frontier.max(height);
+        self.on_contact(source, None);
+    }
+
     /// The stream of transfers to a source has opened or broken.
     pub fn on_link(&mut self, source: SourceId, is_up: bool) {
         self.outbox.on_link(source, is_up, self.ledger.tip().height);

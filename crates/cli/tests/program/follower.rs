@@ -1,5 +1,7 @@
 //! A follower of real validators, which is killed again and again.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,4 +62,34 @@ async fn payments_through_a_follower_outlast_its_deaths_and_its_sources() {
         &format!("follow --data-dir validator-0/data --api {api} --sources {sources}"),
         &["a validator's"],
     );
+}
+
+/// The questions wait in the sockets, beside word of the chain that is as old as the pause.
+#[test]
+fn after_a_long_pause_no_node_gives_an_old_balance() {
+    let (folder, port) = (Folder::new(), free_ports(5));
+    let (_devnet, ready) = folder.devnet(4, port);
+    let ask = |port: u16, path: &str| {
+        let mut socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        socket
+    };
+    let answer = |socket: TcpStream| {
+        let text = std::io::read_to_string(socket).unwrap();
+        serde_json::from_str::<serde_json::Value>(text.split_once("\r\n\r\n").unwrap().1).unwrap()
+    };
+    let account = format!("/v1/accounts/{}", folder.ok("address alice.key"));
+    let pids = [&ready["pids"][0], &ready["follower"]["pid"]].map(|pid| pid.as_u64().unwrap());
+    pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    std::thread::sleep(Duration::from_secs(11));
+    let mut reached = None;
+    eventually("another gives a balance", || {
+        reached = answer(ask(port + 1, &account))["height"].as_u64();
+        reached.is_some()
+    });
+    let questions = [port, port + 4].map(|port| ask(port, &account));
+    pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    for body in questions.map(answer) {
+        assert!(body["code"] == "catching_up" || body["height"].as_u64() >= reached, "{body}");
+    }
 }

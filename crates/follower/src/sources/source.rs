@@ -17,10 +17,14 @@ const PENALTY: Duration = Duration::from_secs(2);
 const LEAST_TIME: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, PartialEq)]
-enum Contact {
+pub(super) enum Contact {
     Untried,
     Lost,
-    At(Height),
+    /// It has come to `height`, and perhaps sees the chain move.
+    At {
+        height: Height,
+        is_moving: bool,
+    },
 }
 
 struct Record {
@@ -55,11 +59,11 @@ impl Source {
 
     /// How far it has come, if we are in contact.
     pub(super) fn height(&self) -> Option<Height> {
-        if let Contact::At(height) = *self.contact.borrow() { Some(height) } else { None }
+        if let Contact::At { height, .. } = *self.contact.borrow() { Some(height) } else { None }
     }
 
-    pub(super) fn on_height(&self, height: Height) {
-        if self.contact.send_replace(Contact::At(height)) == Contact::Lost {
+    pub(super) fn on_height(&self, height: Height, is_moving: bool) {
+        if self.contact.send_replace(Contact::At { height, is_moving }) == Contact::Lost {
             self.record.lock().fault = None;
         }
     }
@@ -79,21 +83,23 @@ impl Source {
         record.fault = Some(fault);
     }
 
-    /// Its [`Self::height`], once it has answered or failed for the first time, and then whenever that may have changed.
-    pub(super) fn heights(&self) -> impl Stream<Item = Option<Height>> {
+    /// The contact, once it has answered or failed for the first time, and then whenever that may have changed.
+    pub(super) fn contacts(&self) -> impl Stream<Item = Contact> + use<> {
         let mut contact = self.contact.subscribe();
         if *contact.borrow() != Contact::Untried {
             contact.mark_changed();
         }
-        stream::unfold(contact, move |mut contact| async move {
-            contact.changed().await.ok().map(|()| (self.height(), contact))
+        stream::unfold(contact, async |mut contact| {
+            contact.changed().await.ok()?;
+            let latest = *contact.borrow_and_update();
+            Some((latest, contact))
         })
     }
 
     /// Waits until it has the block at `height`, or contact is lost. Says which.
     pub(super) async fn comes_to(&self, height: Height) -> bool {
         let is_decided = |contact: &Contact| {
-            matches!(*contact, Contact::At(at) if at >= height) || *contact == Contact::Lost
+            matches!(*contact, Contact::At { height: at, .. } if at >= height) || *contact == Contact::Lost
         };
         self.contact.subscribe().wait_for(is_decided).await.is_ok_and(|contact| *contact != Contact::Lost)
     }

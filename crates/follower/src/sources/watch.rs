@@ -32,13 +32,16 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
     if status.chain_id != sources.chain().id() {
         return Err(Fault::OtherChain(status.chain_id));
     }
-    if !status.serving || (!status.healthy && sources.needs_healthy_sources()) {
+    if !status.serving {
         return Err(Fault::Refused { code: Code::CatchingUp, retry_after: None });
     }
+    // Not `healthy`, which a source can lose for reasons that say nothing of its chain.
+    let is_moving = status.stall.is_none()
+        && Duration::from_millis(status.since_final_ms) <= sources.chain().slot_time() * NEAR_TIP_SLOTS;
     // A height that is known to exist needs no proof: it says only whom to ask.
     let known = sources.frontier().height;
     if status.height <= known {
-        source.on_height(status.height);
+        source.on_height(status.height, is_moving);
     }
     let from = status.height.max(known).max(1);
     let mut proofs = within(patience, Stretches::blocks(&source.endpoint, from, false)).await?;
@@ -54,7 +57,7 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
         if height > sources.frontier().height {
             sources.frontier.send_replace(proof.header);
         }
-        source.on_height(height);
+        source.on_height(height, is_moving || height > status.height);
         // A source that began far back could keep us checking old proofs for hours.
         if height + u64::from(NEAR_TIP_SLOTS) < sources.frontier().height {
             break;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tidewater_api::{Account, Code, SlotStatus, TransferStatus};
+use tidewater_api::{Account, Code, SlotStatus, Status, TransferStatus};
 use tidewater_client::Fault;
 
 use crate::fake::Conduct;
-use crate::harness::{Stage, shop};
+use crate::harness::{Stage, eventually, shop};
 
 fn refusal<T>(answer: Result<T, Fault>) -> Option<Code> {
     answer.err()?.code()
@@ -48,38 +48,62 @@ async fn a_liar_cannot_make_it_think_that_it_is_behind() {
 /// Whether it serves once it has made what it can of two sources that are cut off, 37 blocks behind the chain.
 async fn serves_on_the_word_of_the_cut_off(stage: &mut Stage) -> bool {
     stage.follow(&[Conduct::CutOff(3); 2]).await;
-    let has_decided =
-        |it: &tidewater_api::Status| it.serving || it.sources.iter().all(|it| it.fault.is_some());
-    stage.status_when("it has heard them", has_decided).await.serving
+    let has_heard = |it: &Status| it.height == 3 && it.sources.iter().all(|it| it.height.is_some());
+    stage.status_when("it has heard them", has_heard).await;
+    // Their word may still be on its way to the core.
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    stage.endpoint().status().await.unwrap().serving
 }
 
 #[tokio::test]
 async fn an_empty_disk_does_not_serve_on_the_word_of_sources_that_are_cut_off() {
-    assert!(!serves_on_the_word_of_the_cut_off(&mut Stage::new(40)).await);
+    let mut stage = Stage::new(40);
+    assert!(!serves_on_the_word_of_the_cut_off(&mut stage).await);
+    assert_eq!(refusal(stage.endpoint().get::<()>("/v1/blocks/1").await), Some(Code::CatchingUp));
 }
 
-mod known_issues {
-    use super::*;
+#[tokio::test]
+async fn nor_does_an_old_disk() {
+    let mut stage = Stage::new(3);
+    stage.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    stage.stop();
+    stage.grow(37);
+    assert!(!serves_on_the_word_of_the_cut_off(&mut stage).await, "it serves an old chain");
+}
 
-    #[tokio::test]
-    #[should_panic(expected = "it serves an old chain")]
-    async fn nor_does_an_old_disk() {
-        let mut stage = Stage::new(3);
-        stage.follow(&[Conduct::Honest]).await;
-        stage.caught_up().await;
-        stage.stop();
-        stage.grow(37);
-        assert!(!serves_on_the_word_of_the_cut_off(&mut stage).await, "it serves an old chain");
-    }
+#[tokio::test]
+async fn what_a_stalled_source_proves_counts_against_a_liars_old_height() {
+    let mut stage = Stage::new(40);
+    stage.follow(&[Conduct::Stale(3), Conduct::Stalled]).await;
+    assert_eq!(stage.status_when("it serves", |it| it.serving).await.height, 40);
+}
 
-    #[tokio::test]
-    #[should_panic(expected = "it refuses a block that it holds")]
-    async fn a_restart_with_no_source_in_reach_still_gives_its_blocks() {
-        let mut stage = Stage::new(3);
-        stage.follow(&[Conduct::Honest]).await;
-        stage.caught_up().await;
-        stage.follow(&[Conduct::Dead]).await;
-        let block = stage.endpoint().get::<serde_json::Value>("/v1/blocks/1").await;
-        assert!(block.is_ok(), "it refuses a block that it holds");
+#[tokio::test]
+async fn one_that_starts_in_a_stall_fetches_meanwhile_and_serves_with_the_next_block() {
+    let mut stage = Stage::new(3);
+    stage.follow(&[Conduct::Stalled]).await;
+    assert!(!stage.status_when("it has the chain", |it| it.height == 3).await.serving);
+    // A block that comes between two calls is in the status of the second, and so is no news.
+    let endpoint = stage.endpoint();
+    eventually("it serves", async || {
+        stage.grow(1);
+        endpoint.status().await.ok().filter(|it| it.serving)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restart_with_no_source_in_reach_still_gives_its_blocks() {
+    let mut stage = Stage::new(3);
+    stage.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    stage.follow(&[Conduct::Dead]).await;
+    let (endpoint, id) = (stage.endpoint(), stage.truth()[0].id(&stage.world.test.chain.id()));
+    let block = endpoint.get::<serde_json::Value>("/v1/blocks/3").await;
+    assert!(block.is_ok(), "it refuses a block that it holds");
+    assert!(matches!(endpoint.get(&format!("/v1/transfers/{id}")).await, Ok(TransferStatus::Final { .. })));
+    for path in ["/v1/blocks/4".to_owned(), "/v1/slots/4".to_owned(), format!("/v1/accounts/{}", shop())] {
+        assert_eq!(refusal(endpoint.get::<()>(&path).await), Some(Code::CatchingUp), "{path}");
     }
 }

@@ -70,7 +70,10 @@ impl Vitals {
             }
             Condition::Fetching => tracing::info!(slot, of = status.finalized_slot, "catching up"),
             Condition::Withholding => {
-                tracing::info!(height, "serving no client until the blocks in play are decided");
+                tracing::info!(
+                    height,
+                    "giving no balance and taking no transfer until the blocks in play are decided"
+                );
             }
             Condition::Stalled => {
                 tracing::warn!(

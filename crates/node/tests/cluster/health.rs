@@ -113,15 +113,39 @@ async fn a_transfer_that_is_not_judged_in_time_is_answered_when_its_wait_ends() 
     }
 }
 
-mod known_issues {
-    use super::*;
+#[tokio::test]
+async fn a_restart_in_a_stall_still_gives_its_blocks_unless_the_disk_is_known_to_be_old() {
+    let mut cluster = Cluster::running(2).await;
+    let transfer = cluster.transfer(0, 0, 1).await;
+    let TransferStatus::Final { id, receipt } = cluster.submit(0, &transfer).await.json() else {
+        panic!("unpaid")
+    };
+    cluster.wait_for(0, |status| status.height > receipt.block.header.height + 4).await;
+    let (data, backup) =
+        (cluster.configs[0].data_dir.clone(), cluster.configs[0].data_dir.with_extension("old"));
+    cluster.stop(0);
+    assert!(std::process::Command::new("cp").arg("-a").args([&data, &backup]).status().unwrap().success());
+    cluster.start(0);
+    let height = cluster.wait_for(0, |status| status.healthy).await.height;
+    cluster.wait_for(0, |status| status.height > height + 4).await;
 
-    #[tokio::test]
-    #[should_panic(expected = "it refuses a block that it holds")]
-    async fn a_restart_in_a_stall_still_gives_its_blocks() {
-        let mut cluster = Cluster::running(2).await;
-        (0..2).for_each(|id| cluster.stop(id));
-        cluster.start(0);
-        assert!(cluster.get(0, "/v1/blocks/1").await.0.status() == 200, "it refuses a block that it holds");
+    (0..2).for_each(|id| cluster.stop(id));
+    cluster.start(0);
+    assert!(cluster.get(0, "/v1/blocks/1").await.0.status() == 200, "it refuses a block that it holds");
+    let found = cluster.get(0, &format!("/v1/transfers/{id}")).await.json();
+    assert!(matches!(found, TransferStatus::Final { .. }));
+    let unsent = cluster.test.transfer(1, 0, 1, 0, 9).id(&cluster.test.chain.id());
+    for path in [
+        format!("/v1/transfers/{unsent}"),
+        "/v1/blocks/99999".to_owned(),
+        "/v1/slots/99999".to_owned(),
+        format!("/v1/accounts/{}", transfer.payment.sender),
+    ] {
+        assert_eq!(cluster.get(0, &path).await.code(), Code::CatchingUp, "{path}");
     }
+
+    cluster.stop(0);
+    std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(&backup, &data)).unwrap();
+    cluster.start(0);
+    assert_eq!(cluster.get(0, "/v1/blocks/1").await.code(), Code::CatchingUp);
 }

@@ -58,7 +58,7 @@ function judge(status, heard) {
   if (status.stall) return ["bad", "Stalled", `${quiet} ${hears}, but too few agree.`, ...explainStall(status)];
   if (heard < 60) return ["bad", "Too little stake is heard", `${hears}, and a block needs 60%.`];
   if (!status.serving) {
-    const why = "After a start it answers no client until the blocks in play are decided: it may have given receipts for them.";
+    const why = "After a start it gives no balance and takes no transfer until the blocks in play are decided: it may have given receipts for them.";
     return ["slow", "Not serving yet", why];
   }
   if (status.phase === "observing") {
