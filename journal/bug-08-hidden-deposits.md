@@ -28,3 +28,5 @@ and a follower that must begin again at a later snapshot keeps its statements.
 **The test.** `no_gap_hides_a_deposit` is the first reproduction, with a short gap beside the long one. Both now list every deposit. The planted bug is `old-gap-unseen`.
 
 **The cost.** A follower's start now grows with the chain, for it reads one key for each block. A million small blocks took 0.9 s on a crowded machine, which would be 70 s for a year. Full blocks were not measured.
+
+**Attacked.** The index, by reading only. A block's keys and its mark are one batch, a search stops at the first gap, and a statement from before the index's beginning is refused. No way to a short statement was found.

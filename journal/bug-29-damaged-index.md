@@ -10,3 +10,5 @@ The old index is set aside, and removed only once the new one has caught up.
 **Tests.** `a_damaged_table_that_a_merge_finds_stops_nothing` is the first reproduction, with smaller tables: indexing now goes on without a stop. `a_bad_page_in_any_file_heals` spoils each file of a follower in turn.
 
 **What it cost.** On a full disk, the follower reads up to 100 million keys before it stops. While the index is made again, the old one keeps its room.
+
+**Attacked.** By reading only, and nothing broke. A read that fails in a merge, and then works, stops the follower once and costs no key.

@@ -11,3 +11,5 @@ and the block that it did rebuild was thrown away.
 gives the validator the same events in a fixed order, so without the fix it always fails. The first reproduction passes now.
 
 **What it cost.** Readers of over 8 damaged blocks at once can push out each other's fetches, which begin again when they next ask.
+
+**Attacked.** By reading only, and nothing broke. A block that is pushed out, or whose copy is spoilt too, is wanted again at its next read.
