@@ -23,4 +23,17 @@ With their anchors gone too, they wait for `confirm`, and then have lost nothing
 - If the log's end cannot be read for over 10 s, the log is no longer anchored. Where that stops the chain, the operators must confirm, as after a reboot.
 - Two kinds of sector that is bad for good now need the operator: under both copies of the label, and under `synced` beside a torn tail. Their tests are expected to fail.
 - Indexes that the log can make again, which are `heights` and the runs of ids, are still replaced when they cannot be read.
-- A validator that can read none of its checkpoints, and is then given a snapshot by its peers, gives up its own old blocks as after any loss of them.
+- After any read has failed, a leap first reads the head of every frame in the log. A block whose entry cannot be read then either is given up.
+
+**Attacked.** Two faults in a row, and failed reads beside the anchor, broke it in six ways. Each now has a test in `outages` that failed first.
+
+| what broke | the mend |
+|---|---|
+| In a second outage, the search for the end of an unjudged tail passed over a synced vote, and the log kept its fence and its anchor | That search counts among the reads that must not fail |
+| Damage to the last vote of an unjudged tail passed for a tear, though a start had read that vote | Such a start writes its votes again |
+| A copy whose fence was hidden by a failed read was not revoked. Once it had claimed a window, the next start found it anchored | It is revoked, and a claim alone never makes the anchor vouch |
+| An outage and then a power cut had the new frame cut off, so an anchor on a device took a sound log for a copy | That frame shows itself to be synced |
+| A validator that could read no checkpoint, and then leapt, removed all its old blocks | The leap finds them, and leaves them behind |
+| One entry that a start could not read had its file removed before the block was dropped | Such a start keeps all files since its checkpoint for as long as its last block |
+
+With the anchor gone, a page of votes that cannot be read leaves no fence, so `confirm` has no log to confirm. Runs of ids are needed only for blocks that the log still has, so replacing them is safe.

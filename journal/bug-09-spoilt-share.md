@@ -11,3 +11,5 @@ the share is made again from the log first.
 
 **What it cost.** An update hashes the cells that it copies, and each drop reads the volume's rows. Dropping waits while a row is being mended.
 A certificate whose own page of the log cannot be read still counts as none, or a bad sector would stop all dropping. A descendant's proves that block.
+
+**Attacked.** By reading, no cell reaches a share unchecked. That a certificate which cannot be read counts as none is shown by `a_certificate_that_cannot_be_read_is_not_taken_for_none`, which is expected to fail. It is not mended.

@@ -11,3 +11,6 @@ That serves a start and a running node alike, for one page or the whole file.
 `a_page_of_rows_that_is_lost_while_it_runs…` covers a running node. The planted bug is `rows-never-restored`.
 
 **What it cost.** A start without the file reads the head of every frame in the log. A row that is made again points at the block's first copy, so a block that had been mended is fetched once more.
+
+**Attacked.** By reading only. A row is needed only while the log has its entry, also for blocks that a leap has left behind, so replacing a page is safe after drops.
+The search can begin too late if it begins at a block that was mended. The rows then come from peers.

@@ -1,13 +1,14 @@
 //! What the log holds, besides the final chain, that still matters. A checkpoint carries a copy, so that a restart
 //! need not read the log before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{BlockId, Certificate, Chain, Evidence, Height, SignedVote, Slot};
 
 use crate::entry::Entry;
 use crate::retention::Leaps;
+use crate::seal::encode;
 use crate::segments::{Position, Segments};
 
 const MAX_EVIDENCE: usize = 2048;
@@ -58,15 +59,28 @@ impl Live {
     pub(crate) fn note_reach(&mut self, segments: &Segments, at: Position, entry: &Entry) {
         if let Entry::Block { header, parts } = entry {
             let begins = parts.iter().map(|part| part.at).fold(at, Position::min);
-            let reach = self.reach.entry(segments.start_of(begins)).or_default();
-            *reach = header.slot.max(*reach);
+            self.extend_reach(segments, begins, header.slot);
         }
+    }
+
+    /// Keeps the log from `begins` on for as long as the block of `slot` is needed.
+    pub(crate) fn extend_reach(&mut self, segments: &Segments, begins: Position, slot: Slot) {
+        let reach = self.reach.entry(segments.start_of(begins)).or_default();
+        *reach = slot.max(*reach);
     }
 
     /// Where the blocks of `slot` and later begin, if there are any. No earlier slot may be asked about afterwards.
     pub(crate) fn start_of_blocks(&mut self, slot: Slot) -> Option<Position> {
         self.reach.retain(|_, reach| *reach >= slot);
         self.reach.keys().next().copied()
+    }
+
+    /// Keeps the last copy of each, for an earlier one may have been lost.
+    pub(crate) fn forget_repeated_votes(&mut self) {
+        let mut seen = BTreeSet::new();
+        self.votes.reverse();
+        self.votes.retain(|vote| seen.insert(encode(vote)));
+        self.votes.reverse();
     }
 
     /// Forgets what the final block in slot `tip` has made obsolete.

@@ -2,14 +2,16 @@
 
 use std::fs;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewater_chain::{Record, Recovered};
+use tidewater_chain::{Record, Recovered, SignedVote, Vote};
 use tidewater_store::Owner;
 
 use crate::bad_sectors::{PAGE_BYTES, during_outage, heal, spoil};
-use crate::world::{Backup, World, append, flip};
+use crate::pruning::{advance_dropping, with_small_files};
+use crate::world::{Backup, World, append, eventually, flip};
 
 const TIP: u64 = 5;
 
@@ -142,13 +144,17 @@ fn a_sector_that_is_bad_for_good_in_a_torn_tail_costs_only_the_fence() {
     assert_eq!((store.archive.height(), store.recovered.fence), (TIP + 1, Some(40)));
 }
 
+fn place_of(world: &World, vote: &SignedVote) -> (usize, PathBuf) {
+    let vote = borsh::to_vec(vote).unwrap();
+    let find = |file| Some((fs::read(&file).unwrap().windows(vote.len()).position(|it| it == vote)?, file));
+    world.files_in("log").into_iter().find_map(find).unwrap()
+}
+
 #[test]
 fn a_tail_that_was_left_unjudged_still_shows_damage_to_what_was_synced() {
     let (world, backup, expected) = after_a_power_cut(None);
     backup.restore_alone(&world);
-    let vote = borsh::to_vec(&world.vote(TIP + 1)).unwrap();
-    let find = |file| Some((fs::read(&file).unwrap().windows(vote.len()).position(|it| it == vote)?, file));
-    let (place, file) = world.files_in("log").into_iter().find_map(find).unwrap();
+    let (place, file) = place_of(&world, &world.vote(TIP + 1));
     spoil(&file, place);
     start_unwell(&world, &expected);
     heal(&world.path(""));
@@ -156,10 +162,150 @@ fn a_tail_that_was_left_unjudged_still_shows_damage_to_what_was_synced() {
     assert_eq!(world.open().recovered.fence, None);
 }
 
-/// Going on would mean writing over what may be sound, and nothing else could take its place.
+#[test]
+fn a_second_outage_hides_no_vote_that_follows_an_unjudged_tail() {
+    let anchor = memory();
+    let (world, backup, _) = after_a_power_cut(Some(&anchor));
+    backup.restore_alone(&world);
+    spoil(&world.files_in("checkpoints").pop().unwrap(), 0);
+    let (mut store, vote) = (world.open(), SignedVote { vote: Vote::Skip(40), ..world.vote(1) });
+    heal(&world.path(""));
+    append(&mut store, &[Record::Vote(vote)]);
+    store.log.sync().unwrap();
+    drop(store);
+    let backup = Backup::of_all(&world);
+    for call in 0.. {
+        backup.restore_alone(&world);
+        let start = || {
+            let recovered = world.try_open().map(|it| it.recovered).unwrap_or_default();
+            assert!(recovered.fence.is_none() || recovered.votes.contains(&vote), "call {call}");
+        };
+        // The call between them opens the file.
+        let twice = || _ = during_outage(&world.path("log"), call + 2..call + 3, start);
+        if !during_outage(&world.path("log"), call..call + 1, twice) {
+            return assert!(call > 100, "the store's calls pass the test by");
+        }
+    }
+}
+
+/// The anchor is on a device, so it outlasts the power cut.
+#[test]
+fn a_power_cut_after_an_outage_does_not_make_the_log_a_copy() {
+    let anchor = memory();
+    let (world, backup, expected) = after_a_power_cut(Some(&anchor));
+    backup.restore_alone(&world);
+    let watermark = Backup::of(&world, &["synced"]);
+    spoil(&world.files_in("checkpoints").pop().unwrap(), 0);
+    assert!(world.open().recovered.is_anchored);
+    heal(&world.path(""));
+    watermark.restore();
+    let Recovered { fence, is_anchored, .. } = world.open().recovered;
+    assert_eq!((fence, is_anchored), (expected.fence, true));
+}
+
+/// Nothing in the log says that its last frame was synced, but a start that has read the vote may send it.
+#[test]
+fn damage_to_the_last_vote_of_an_unjudged_tail_does_not_pass_for_a_tear() {
+    let world = World::new(2, 3);
+    world.advance(&mut world.open(), 1);
+    let (watermark, mut store) = (Backup::of(&world, &["synced"]), world.open());
+    append(&mut store, &[Record::Vote(world.vote(2))]);
+    store.log.sync().unwrap();
+    drop(store);
+    watermark.restore();
+    let (place, file) = place_of(&world, &world.vote(2));
+    spoil(&file, place);
+    drop(world.open());
+    heal(&world.path(""));
+    let expected = world.open().recovered;
+    assert!(expected.fence.is_some() && expected.votes == [world.vote(1), world.vote(2)]);
+    flip(&file, place);
+    let recovered = world.open().recovered;
+    assert!(recovered.fence.is_none() || recovered == expected);
+}
+
+/// Its fence is only hidden, and comes back with the disk.
+#[test]
+fn a_copy_that_claims_a_window_during_an_outage_is_not_anchored_by_that() {
+    for has_rebooted in [false, true] {
+        let (mut world, anchor) = (World::new(2, 60), memory());
+        world.owner = Some(Owner { validator: 0, anchor: anchor.path().join("anchor") });
+        world.advance(&mut world.open(), 1);
+        let copy = Backup::of(&world, &["synced", "heights", "log/00000000"]);
+        world.advance(&mut world.open(), 2);
+        copy.restore();
+        has_rebooted.then(|| fs::remove_file(anchor.path().join("anchor")).unwrap());
+        spoil(&world.segment(), 0);
+        let mut store = world.open();
+        append(&mut store, &[Record::Leading(40)]);
+        store.log.sync().unwrap();
+        drop(store);
+        heal(&world.path(""));
+        let recovered = world.open().recovered;
+        assert_eq!((recovered.is_anchored, recovered.fence.is_some()), (false, has_rebooted));
+    }
+}
+
+#[test]
+fn a_leap_keeps_the_blocks_that_its_start_could_not_reach() {
+    let (world, other) = (with_small_files(1300), World::new(750, 12));
+    let mut source = other.open();
+    other.advance(&mut source, 750);
+    advance_dropping(&world, &mut world.open(), 700, 300);
+    let backup = Backup::of_all(&world);
+    for unreadable in [&["checkpoints"][..], &["checkpoints", "log"]] {
+        backup.restore_alone(&world);
+        for file in unreadable.iter().flat_map(|name| world.files_in(name)) {
+            (0..8).for_each(|page| spoil(&file, page * PAGE_BYTES));
+        }
+        let mut store = world.open();
+        assert_eq!(store.archive.height(), 0);
+        heal(&world.path(""));
+        store.log.leap(source.ledger.snapshot(), None).unwrap();
+        drop(store);
+        advance_dropping(&world, &mut world.open(), 1300, 1300);
+        let archive = world.open().archive;
+        for height in 1..=750 {
+            let due = (400..=700).contains(&height).then(|| world.block(height).body().transfers().to_vec());
+            assert!(archive.transfers(height).ok().flatten() == due, "{unreadable:?}: {height}");
+        }
+    }
+}
+
+/// Block 2 is the last that begins in the log's first file, so only its entry says that the file is still needed.
+#[test]
+fn an_entry_that_a_start_could_not_read_still_keeps_its_file() {
+    let mut world = World::new(270, 0);
+    world.limits.segment_bytes = 1 << 16;
+    let mut store = world.open();
+    world.advance(&mut store, 2);
+    append(&mut store, &World::new(1, 420).copy_of(1)[..2]);
+    store.log.sync().unwrap();
+    drop(store);
+    let backup = Backup::of_all(&world);
+    for call in 0.. {
+        backup.restore_alone(&world);
+        let mut opened = None;
+        if !during_outage(&world.path("log"), call..call + 1, || opened = world.try_open().ok()) {
+            return assert!(call > 20, "the store's calls pass the test by");
+        }
+        let Some(mut store) = opened else { continue };
+        for height in [260, 270] {
+            world.advance(&mut store, height);
+            store.log.drop_below(2).unwrap();
+            eventually(|| store.log.wants_checkpoint());
+            store.log.checkpoint(store.ledger.snapshot());
+        }
+        let archive = store.archive.clone();
+        drop(store);
+        assert!(archive.transfers(2).is_ok(), "call {call}");
+    }
+}
+
 mod known_issues {
     use super::*;
 
+    /// Going on would mean writing over what may be sound, and nothing else could take its place.
     fn starts_with_bad(name: &str) {
         let (world, backup, _) = after_a_power_cut(None);
         backup.restore_alone(&world);
@@ -177,5 +323,19 @@ mod known_issues {
     #[should_panic(expected = "it needs the operator")]
     fn nor_does_a_watermark_beside_a_torn_tail() {
         starts_with_bad("synced");
+    }
+
+    /// The archivist then drops the block, though its share may lack that certificate.
+    #[test]
+    #[should_panic(expected = "it is taken for none")]
+    fn a_certificate_that_cannot_be_read_is_not_taken_for_none() {
+        let world = World::new(1, 3);
+        let mut store = world.open();
+        world.advance(&mut store, 1);
+        assert_eq!(store.archive.finality(1).unwrap(), Some(world.finality(1)));
+        spoil(&world.segment(), 0);
+        let finality = store.archive.finality(1);
+        heal(&world.path(""));
+        assert!(!matches!(finality, Ok(None)), "it is taken for none");
     }
 }

@@ -7,14 +7,14 @@ use tidewater_store::{Error, Opened};
 
 use crate::world::{World, append, eventually, locate};
 
-fn with_small_files(height: Height) -> World {
+pub(crate) fn with_small_files(height: Height) -> World {
     let mut world = World::new(height, 12);
     world.limits.segment_bytes = 1 << 15;
     world
 }
 
 /// Advances to `height` as a validator that retains `kept` blocks would.
-fn advance_dropping(world: &World, store: &mut Opened, height: Height, kept: Height) {
+pub(crate) fn advance_dropping(world: &World, store: &mut Opened, height: Height, kept: Height) {
     for height in (store.archive.height() + 50..=height).step_by(50) {
         world.advance(store, height);
         store.log.drop_below(height.saturating_sub(kept)).unwrap();
