@@ -24,7 +24,7 @@ The planted bugs `remade-slowly` and `remade-in-one-order` undo the fix.
 | `disks-in-turn`, in which clients read old blocks meanwhile | 282 MB | about 27 s | 10 |
 
 In simulated time, ten validators with full blocks make 12.7, and 11.7 while 19% drips its cells and 20% is gone. That was 8.4 until peers who keep an eighth of a request back were asked last.
-Liars cannot raise the pace or choose the order. Those who answer just in time, or nearly in full, can still slow it somewhat, which was not measured.
+Liars cannot raise the pace or choose the order. They can still [slow it](#what-stays-open).
 
 On thin lines, with 2,000 transfers a second, no slot was skipped. Each figure is of one run, so the 12 ms may be noise. There it uses only a part of the line, for each stripe comes as a burst that looks like a queue.
 
@@ -35,6 +35,15 @@ On thin lines, with 2,000 transfers a second, no slot was skipped. Each figure i
 
 **What it cost.** While it remakes, a validator pings as under load, fetches up to 20 MB/s, and awaits 4 MiB at a time where it awaited 2. The API's status has a new field.
 
+**Attacked.** It said that it was whole when it was not, in three ways. All are mended.
+
+- Any file that was not empty passed for a share. A real validator whose 105 shares had all been cut in half said that it lacked one, and learned of the rest only as they were scrubbed. A start now checks
+  every label (`files_that_are_not_its_shares_never_make_it_whole`). That reads 800 labels a second at most, so on a year-old chain it is not whole for half an hour after each start, and remakes nothing meanwhile.
+- On an empty disk it lacked nothing until it had heard how long the chain is. It now lacks at least one share while it does not serve, which the node's test checks.
+- `tidewater status` left the line out while the validator was catching up, banned, waiting for answers or without its disk, and the guide says to wait for that line to go.
+
+What held: six real validators with 160 MB of history, of whom four were emptied, each once the last was whole, lost none of 60 volumes. Liars' pings move nobody's pace.
+
 ## What stays open
 
 Disks can still outrun it. Six validators with 160 MB of history, of whom four were emptied 3 s apart with no regard for "not whole", lost 3 volumes, where they had lost 25. On a machine with ten times more work than cores
@@ -43,3 +52,8 @@ they lost far more, for remaking gives way to all else.
 One empty disk still fetches the whole history. After a year at full load that is 303 TB, or 230 to 350 days at those paces. Nothing is lost while the stake that is emptied within that time is at most 60%, or 40% beside liars.
 Disks that die at a few percent a year are far from that. A round of new hardware without copying `shares/` is not, and no pace or order makes it safe. If peers shared the rebuilding it would take hours, but that is a new protocol.
 `disks_that_are_emptied_faster_than_shares_are_remade_lose_no_block` is expected to fail.
+
+Liars have a say in the pace. In simulated time, with a fifth gone, 19% who answer in full just in time bring 12.4 MB a second down to 9.9, and to 9.0 if they refuse just in time. They look like far or busy peers.
+To wait for none of them, every stripe would have to be fetched one and a half times, which costs more than they do. `liars_who_answer_just_in_time_do_not_slow_remaking` is expected to fail.
+
+Damage inside a cell is found only by reading it, and a year's shares are 0.7 TB. Until then the validator says that it is whole, and vouches for that share. `one_whose_cells_are_damaged_is_not_whole` is expected to fail.

@@ -14,6 +14,10 @@ is [taken only once it is as good as those of 20% of the stake](../crates/archiv
 **What it cost.** The word has two more bytes, which changes the protocol. The roll is called for as long as a catalogue is fetched. While only liars will serve it, a validator that lacks a catalogue now waits, where it gave a longer proof.
 A remade catalogue is sure to be only as good as the worst honest one.
 
+**Attacked.** The first reproduction, among 300, now leaves 0 volumes of 40 without certificates, and one who is fed holds one volume at a time. Liars who overstate their copies hold nothing up.
+But 19.9% and any one honest validator with a bare copy made up the fifth: while the rest were too busy to serve it, the victim kept catalogues with no certificate at all, and its proofs were `unavailable`.
+It now also goes on asking while 40% says that theirs is better (`nor_with_the_help_of_one_honest_validator_whose_copy_is_as_bare`). That helps only once those have answered the roll.
+
 ## A one-round certificate was dropped after a long stretch
 
 **How it showed.** When over 1,024 blocks became final at once, the next blocks were logged without their one-round certificates. The mangling liar met it on one seed.

@@ -12,6 +12,9 @@ The alert also fires once the height has passed the new gauge `tidewater_retain_
 
 **What it cost.** While peers wait, the volumes that they have already dropped wait behind those.
 
+**Attacked.** Nothing broke. The alert's test fails with the old rule. By reading, liars just short of a fifth need only one honest validator that keeps calling for an old volume to send all remakers down one
+path from there. They cannot choose that volume, and it is no worse than one order for all.
+
 ## What stays open
 
 While 21% is silent, nothing is dropped. The rule of 80% stays: less the liars, who may have answered falsely, and the 20% that may vanish, it leaves just the 40% that decodes. Nobody can tell whether the silent

@@ -93,7 +93,7 @@ pub struct Status {
 /// The shares of the archive that a validator has yet to make. For those old blocks it counts as gone.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Lacking {
-    /// How many are missing, damaged, or yet to be looked for after a start.
+    /// How many are missing, damaged, or yet to be looked for after a start. At least 1 until it has caught up.
     pub shares: u64,
     /// The history that it must fetch for them, if they are like those that it has remade so far. Unknown before the first.
     pub bytes: Option<u64>,

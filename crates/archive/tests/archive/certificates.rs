@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewater_archive::{Answer, Message, Parcel, Question};
+use tidewater_archive::{Answer, Grade, Message, Parcel, Question};
 use tidewater_chain::{Height, MAX_SLOTS_OF_TRANSFERS, Stake};
 
 use crate::world::World;
@@ -72,6 +72,44 @@ fn nor_do_they_while_nobody_else_has_time_to_serve_it() {
     assert_eq!(stripped(&mut world, 16), [0; 0]);
 }
 
+/// With it they are a fifth, so their copy is as good as that of some honest validator. But most say that theirs is better.
+#[test]
+fn nor_with_the_help_of_one_honest_validator_whose_copy_is_as_bare() {
+    let mut world = with_liars(&[0; 16], |_| true);
+    let shares = world.members[VICTIM].disk.files.len();
+    set_honest(&mut world, refuse_catalogues);
+    world.members[VICTIM - 1].lie = |all| {
+        refuse_catalogues(all);
+        if let [Message::Word(_, word)] = &mut all[..] {
+            word.grade = Grade::default();
+        }
+    };
+    world.replace_disk(VICTIM);
+    world.run_for(20.0);
+    set_honest(&mut world, |_| {});
+    world.run_until(|world| world.members[VICTIM].disk.files.len() == shares);
+    assert_eq!(stripped(&mut world, 16), [0; 0]);
+}
+
+#[test]
+fn liars_who_overstate_their_copies_hold_up_no_share() {
+    let mut world = with_liars(&[0; 16], |_| true);
+    let shares = world.members[VICTIM].disk.files.len();
+    world.members[LIARS].iter_mut().for_each(|liar| {
+        liar.lie = |all| {
+            if let [Message::Word(_, word)] = &mut all[..] {
+                word.grade = Grade { certified: u8::MAX, one_round: u8::MAX };
+            }
+        }
+    });
+    // The two largest of the honest, who hold 16%.
+    (LIARS.end..LIARS.end + 2).for_each(|id| world.stop(id));
+    world.replace_disk(VICTIM);
+    world.run_for(10.0);
+    assert_eq!(world.members[VICTIM].disk.files.len(), shares);
+    assert_eq!(stripped(&mut world, 16), [0; 0]);
+}
+
 /// One honest validator's catalogues are as bare as the liars', and at first only those are heard. The blocks that have no
 /// proof yet are all held in memory.
 #[test]
@@ -80,7 +118,12 @@ fn one_who_is_fed_looks_for_a_certificate_before_it_holds_more_blocks_than_any_v
     (0..2).for_each(|id| world.members[id].disk.hidden = |_| true);
     world.are_certificates_hidden = true;
     world.run_until(|world| world.members.iter().all(|it| it.disk.first > 200));
-    (2..6).for_each(|id| world.members[id].lie = refuse_catalogues);
+    for member in &mut world.members[2..6] {
+        member.lie = |all| {
+            refuse_catalogues(all);
+            all.retain(|it| !matches!(it, Message::Word(..)));
+        };
+    }
     let fed = &mut world.members[6];
     (fed.disk.first, fed.disk.tip, fed.outlook.is_behind) = (1, 0, true);
     fed.disk.files.clear();
