@@ -32,3 +32,5 @@ gives no balance and takes no transfer until it ends. The status has a new field
   Mending that narrows promise D25, [and its judge](../promises/check/README.md).
 
 The guard after a pause held on real processes, and now has the test `after_a_long_pause_no_node_gives_an_old_balance`.
+
+The runs `long-stall` and `reboot-all` broke B4, with refusals of 85 s and 37 s, and now keep it. B18 held in `backups`. That was a debug build on a crowded machine, once each.

@@ -15,3 +15,5 @@ behind a queue of 4,096 lines that drops the oldest. An exit or a panic waits at
 **The first case now.** Five validators and a follower, with a reader that has gone or is stuck, stay healthy through the datagram and through a pause of three, and end on SIGTERM. They start on a full log disk.
 
 **What it cost.** Two threads. Lines are lost while a stream is stuck, and a `kill -9` can lose those of its last instant.
+
+**Attacked.** Nothing broke. No other code of a node writes to either stream. Without the hook for panics, the test of a panic hangs, as it should.

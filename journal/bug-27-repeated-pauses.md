@@ -11,3 +11,5 @@ than a timeout takes, no timeout ever came. Nor was the leader found absent, for
 **The test** is `pauses_without_end_cost_only_time` in [`stutter.rs`](../crates/sim/src/attacks/stutter.rs), which is the first reproduction, with pauses of a second as well. It fails without the fix.
 
 **The cost.** After a second pause in one slot, a live leader has only what is left of its time, and not all of it again. No format changed.
+
+**Attacked.** It held with only 30 ms or 100 ms of running between the pauses, with pauses of 3 s, and with machines that freeze at different moments: 55 to 238 blocks in two minutes, in eight patterns on two seeds.

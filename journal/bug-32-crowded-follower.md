@@ -11,3 +11,5 @@
 **The first case now.** Among 120 busy connections, a follower takes 45,000 blocks in 81 s, in a debug build on a crowded machine.
 
 **What it cost.** A crowd can slow catching up to the pace of the API.
+
+**Attacked,** by reading only. All that a validator fetches to catch up is in the class that waits. Blocks that it holds already do not wait, so a stretch of over 16,384 that becomes final at once still relies on the API's pace. That was not tried.

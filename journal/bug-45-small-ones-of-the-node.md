@@ -13,3 +13,6 @@ The runs under floods and with 32 streams were not repeated.
 
 **Still open.** On starved cores, validators logged that a peer keeps its link with a copy of them, though none ran. A peer that shakes hands twice and then says nothing looks the same in both cases, so the words now name both. The cause is still
 called `rival`. To tell them apart, the peer would have to say that it holds a link with another. `a_peer_that_is_starved_is_not_taken_to_have_found_a_copy` is expected to fail.
+
+**Attacked.** The evidence's half of the test of shares fails without its fix. By reading, each share is first come, first served, so a crowd that asks for long proofs or for the genesis delays all bare proofs or the evidence.
+And a slot's outcome and a receipt carry the same proofs with no share. Neither was tried.
