@@ -37,6 +37,12 @@ With all four validators restored from backups ten seconds old, nothing forks an
 - A log that is [wrongly trusted](../docs/restarts.md#the-exact-assumption) now needs answers from over 60%, where an unconfirmed one needed 80%.
 - [About 0.02 ms a vote](bug-02-intact-disk.md).
 
+**Attacked.** Three ways to leave an anchor behind by accident each forked a chain of one validator, after a rollback to the stop before: its device was not mounted for one start; the config stopped naming it, and was then restored;
+the usual one had the wrong mode for one start. Now the folder notes an anchor that is on a device, does not start without it, and withdraws its word when the config names another; and a usual anchor that cannot be had is replaced by one that comes first from then on.
+That costs a validator whose device has died one step of its operator's. Two smaller holes are closed too. An old copy that had dropped its first files passed for unknown, and so could be confirmed, if the key had since voted from a new folder. And a file
+on the data's own file system was taken if it was mounted elsewhere. The tests are in `restarts::anchors` and the store's `anchor`. What held: 32 kills at the writes and syncs of a start and its first votes, with either kind of anchor,
+after each of which the folder resumed unaided and a copy from that moment was later found old.
+
 ## What stays open: a key that comes back
 
 A key votes on a second machine, and then goes back to the folder and the anchor that it left on the first, which has not rebooted. With six of nine doing so while three are away, the chain forks, where it used to wait.
@@ -50,5 +56,5 @@ Those six read the same files and hear the same answers as after a kill of all w
 | an anchor expires | A move and its undoing can take less time than an outage that must need nobody, and safety would rest on a clock. |
 | the new machine demands proof that the old anchor is gone | The old machine may be dead. A way round that for the dead is a way round it for all. |
 
-What can be seen is used. An anchor that finds that its log has gone on without it vouches no more, and nor does the usual one once the config names another. A vote that an answer or a certificate shows revokes the log.
+What can be seen is used. An anchor that finds that its log has gone on without it vouches no more, and nor does one that the config has replaced. A vote that an answer or a certificate shows revokes the log.
 The steps of a move delete the anchor, and `keys_that_come_back_stand_if_their_anchors_were_removed_as_they_left` shows that to be enough. Without that step it is [a known issue](../README.md#known-issues).

@@ -24,3 +24,6 @@ launches, and resumes after a kill, a crash or an upgrade of all.
 
 So the default adds about 0.02 ms to a vote, and an anchor on a device adds one whole sync of that device, here 0.3 ms. The two syncs cannot overlap, for the anchor must never be ahead of the log.
 The machine had only one disk, so a log and an anchor on two were not timed together. [Bug 1](bug-01-restored-disks.md) has the cost in availability.
+
+**Attacked.** Another user could take the anchor's name after a reboot, and the validator then waited for its operator after each kill in a stall. It now takes a name that nobody can guess: `nor_keep_an_anchor_from_it_by_taking_the_name`.
+Filling `/dev/shm` does the same, and stays [a known issue](../README.md#known-issues), for only a file elsewhere can help. Of 54 kills at the steps of `init`, two left an empty log that no launch could use, and that `init` refused to begin again. It now takes that for none: `an_init_that_was_cut_short_can_be_repeated`.

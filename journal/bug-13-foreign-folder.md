@@ -20,5 +20,7 @@ A second copy takes over the links once the first is cut off for a second. When 
   Nobody can forge that, so liars cannot use it. The cost is that a chain which needs that validator then stands.
 - **We did not act on a rival link.** A link that is welcomed and never acked can also come of loss or overload, or of someone on the path, and would then stop honest validators when the chain is weakest.
 
+**Attacked,** by reading only. No way was found to stop an honest validator by that rule: each certificate that reaches it has been verified, the archive's too, and it passes over slots below the fence and those whose votes are no longer kept. A leap changes neither.
+
 **What stays open.** Two copies that do not hear of each other each read and hear just what a single one would with the other side cut off, and that one must vote. Peers could lease each key to one copy at a time, but two quorums of 60% need share
 only the liars and the copied keys themselves. Where those are under 20% nothing forks anyway. So it is [a known issue](../README.md#known-issues), and such a validator counts among the liars.

@@ -12,3 +12,5 @@ A socket with a file in the data folder would have done too, but tools that copy
 With another user listening at the old name, `confirm` now says that no validator is running, with status 1.
 
 **What it cost.** One small file, `operator`, in the data folder. `confirm` must be of the same release as the validator.
+
+**Attacked,** by reading and by its tests. Nothing broke: a stranger's connection is closed before anything is read from it, and a copy of the note names no socket of another folder.

@@ -11,3 +11,5 @@ and a client that finds one in a register reads the block.
 **Test.** The ledger's [`fingerprints`](../crates/ledger/tests/fingerprints.rs), which is also the first reproduction. It fails without the fix.
 
 **What it cost.** An entry for a transfer in a block that is not final takes 32 bytes, where it took 16. The time was not measured. No format changes.
+
+**Attacked,** by reading only. A draft, the blocks that are not final, and the replay window now use one key, and nothing else decides a transfer by its fingerprint.

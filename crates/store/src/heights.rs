@@ -123,7 +123,7 @@ impl Heights {
         let height = row.header.height;
         let bytes = seal(self.label.salt ^ height, row, ROW_BYTES);
         let _writing = self.writing.lock();
-        write_over(&self.file, height * ROW_BYTES as u64, &bytes).context("write", &self.path)
+        write_over(&self.file, height * ROW_BYTES as u64, &bytes, &self.reads).context("write", &self.path)
     }
 
     pub(crate) fn sync(&self) -> Result<()> {

@@ -118,7 +118,7 @@ fn a_start_waits_for_a_disk_that_soon_comes_back_and_keeps_its_anchor() {
     let (mut world, backup, expected) = after_a_power_cut(Some(&anchor));
     world.limits.patience = Duration::from_secs(600);
     let mut succeeded = 0;
-    for call in (0..200).step_by(3) {
+    for call in 0..200 {
         backup.restore_alone(&world);
         during_outage(&world.path(""), call..call + 2, || {
             if let Ok(store) = world.try_open() {
@@ -127,7 +127,7 @@ fn a_start_waits_for_a_disk_that_soon_comes_back_and_keeps_its_anchor() {
             }
         });
     }
-    assert!(succeeded > 10);
+    assert!(succeeded > 30);
 }
 
 #[test]

@@ -3,8 +3,10 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
+use tempfile::TempDir;
+
 use super::chain::Chain;
-use crate::common::Process;
+use crate::common::{Process, eventually};
 
 #[test]
 fn one_beside_the_data_folder_is_refused() {
@@ -55,6 +57,80 @@ fn the_usual_one_does_not_outlast_a_change_to_another() {
     chain.await_operators(0..1);
 }
 
+/// One validator, stopped and backed up, whose anchor is on a device. The config that names none is `usual.toml`.
+fn stopped_with_a_device() -> (Chain, [TempDir; 2]) {
+    let (memory, device) =
+        (tempfile::tempdir_in("/dev/shm"), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")));
+    let (memory, device, mut chain) = (memory.unwrap(), device.unwrap(), Chain::prepare(1));
+    let (data, mounted) = (memory.path().display(), device.path().display());
+    chain.each(
+        0..1,
+        &format!("ln -s {data} v#/data && mkdir {mounted}/drive && cp v#/validator.toml usual.toml"),
+    );
+    chain.set(0, &format!("anchor = '{mounted}/drive/anchor'"));
+    chain.launch();
+    chain.kill(0..1);
+    chain.each(0..1, "cp -a v#/data/. copy# && cp v#/validator.toml named.toml");
+    (chain, [memory, device])
+}
+
+/// It goes on without its anchor, on a true word. Then a snapshot takes it back to where it left that, which is there again.
+fn goes_on_and_is_rolled_back(chain: &mut Chain, come_back: &str) {
+    chain.start(0..1);
+    chain.await_operators(0..1);
+    chain.confirm(0..1);
+    chain.goes_on();
+    chain.kill(0..1);
+    chain.roll_back(0..1);
+    chain.each(0..1, come_back);
+    chain.start(0..1);
+}
+
+#[test]
+fn nor_does_one_on_a_device_that_the_config_no_longer_names() {
+    let (mut chain, _places) = stopped_with_a_device();
+    chain.each(0..1, "cp usual.toml v#/validator.toml");
+    goes_on_and_is_rolled_back(&mut chain, "cp named.toml v#/validator.toml");
+    chain.await_operators(0..1);
+}
+
+/// It is itself unchanged, and only seems to be nobody's for one start.
+#[test]
+fn nor_one_that_could_not_be_had_for_a_start() {
+    let mut chain = Chain::launched(1);
+    let anchor = chain.folder.anchor(0).display().to_string();
+    chain.kill(0..1);
+    chain.back_up(0..1);
+    chain.each(0..1, &format!("chmod g+w {anchor}"));
+    goes_on_and_is_rolled_back(&mut chain, &format!("chmod g-w {anchor}"));
+    chain.lack_logs(0..1);
+}
+
+/// Without its device the anchor's folder is missing, or is a bare mount point.
+#[test]
+fn a_validator_does_not_go_on_without_the_device_of_its_anchor_unless_that_is_given_up() {
+    let (mut chain, [_memory, device]) = stopped_with_a_device();
+    let on_device =
+        |chain: &Chain, line: &str| chain.each(0..1, &format!("cd {} && {line}", device.path().display()));
+    for line in ["mv drive unmounted", "mkdir drive"] {
+        on_device(&chain, line);
+        chain.start(0..1);
+        eventually("it stops", || {
+            assert!(chain.status(0).is_null(), "it runs, and leaves its anchor behind");
+            chain.folder.read("0.log").contains("mount its device")
+        });
+        chain.kill(0..1);
+    }
+    on_device(&chain, "rmdir drive && mv unmounted drive");
+    chain.start(0..1);
+    chain.goes_on();
+    chain.kill(0..1);
+    on_device(&chain, "rm drive/anchor");
+    chain.each(0..1, "rm v#/data/anchored-at");
+    chain.start(0..1);
+    chain.await_operators(0..1);
+}
+
 /// The last of five has been rebooted, and is down.
 fn without_one() -> Chain {
     let mut chain = Chain::launched(5);
@@ -82,23 +158,53 @@ fn or_its_name_is_taken() {
     let mut chain = without_one();
     chain.each(4..5, &format!("mkfifo {}", chain.folder.anchor(4).display()));
     chain.start(4..5);
-    votes_without_an_anchor(&chain);
+    chain.goes_on();
+    assert!(chain.folder.read("4.log").contains("the anchor has another name"));
+}
+
+pub(super) const FILL_MEMORY: &str =
+    "mount -t tmpfs -o size=4k none /dev/shm && head -c 4096 /dev/zero > /dev/shm/junk";
+
+/// Starts a validator with mounts of its own, if this user may make them.
+pub(super) fn start_after(chain: &mut Chain, id: u16, mounts: &str) -> bool {
+    let unshare = |line: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", &format!("{mounts} && exec {line}")]);
+        command.arg(env!("CARGO_BIN_EXE_tidewater")).current_dir(chain.folder.path(&format!("v{id}")));
+        command
+    };
+    if !unshare("true").status().is_ok_and(|status| status.success()) {
+        eprintln!("skipped: this user may not mount a file system of its own");
+        return false;
+    }
+    let log = fs::File::create(chain.folder.path(&format!("{id}.log"))).unwrap();
+    let process = Process(unshare("\"$0\" run").stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    chain.running.insert(id, process);
+    true
 }
 
 #[test]
 fn or_memory_is_full() {
-    let in_full_memory = || {
-        let fill = "mount -t tmpfs -o size=4k none /dev/shm && head -c 4096 /dev/zero > /dev/shm/junk";
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--mount", "sh", "-c", &format!("{fill} && exec \"$@\""), "-"]);
-        command
-    };
-    if !in_full_memory().arg("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("skipped: this user may not mount a file system of its own");
+    let mut chain = without_one();
+    if start_after(&mut chain, 4, FILL_MEMORY) {
+        votes_without_an_anchor(&chain);
     }
-    let (mut chain, mut command) = (without_one(), in_full_memory());
-    command.args([env!("CARGO_BIN_EXE_tidewater"), "run"]).current_dir(chain.folder.path("v4"));
-    command.stdout(Stdio::null()).stderr(fs::File::create(chain.folder.path("4.log")).unwrap());
-    chain.running.insert(4, Process(command.spawn().unwrap()));
-    votes_without_an_anchor(&chain);
+}
+
+/// As a container does with a volume that is a single file.
+#[test]
+fn one_beside_the_data_folder_is_refused_wherever_it_is_mounted() {
+    let mut chain = Chain::prepare(1);
+    chain.each(0..1, "mkdir v#/mnt && touch v#/beside && chmod 600 v#/beside");
+    chain.set(0, "anchor = 'mnt/anchor'");
+    if start_after(
+        &mut chain,
+        0,
+        "mount -t tmpfs none mnt && touch mnt/anchor && mount --bind beside mnt/anchor",
+    ) {
+        eventually("a refusal", || {
+            assert!(chain.status(0).is_null(), "one backup can hold both");
+            chain.folder.read("0.log").contains("on the file system of the data folder")
+        });
+    }
 }

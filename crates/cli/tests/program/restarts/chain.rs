@@ -229,6 +229,14 @@ impl Chain {
         eventually("a refusal", || said().contains("has taken none"));
     }
 
+    #[track_caller]
+    pub(super) fn needs_no_operator(&self, id: u16) {
+        eventually("it votes", || {
+            assert_ne!(self.status(id)["unanswered"]["confirmed"], false, "it waits for its operator");
+            self.is_voting(id)
+        });
+    }
+
     /// Waits until each says that it waits for its operator.
     #[track_caller]
     pub(super) fn await_operators(&self, ids: Ids) {

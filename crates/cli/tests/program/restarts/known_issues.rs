@@ -1,5 +1,6 @@
 //! What is still wrong. The README describes each.
 
+use super::anchors::{FILL_MEMORY, start_after};
 use super::chain::Chain;
 use super::moves::move_and_come_back;
 
@@ -23,4 +24,24 @@ fn two_copies_of_a_key_that_cannot_hear_each_other_fork_nothing() {
     let noted = chain.note();
     chain.start(1..2);
     chain.keeps(1, &noted);
+}
+
+/// Any user can fill it, and the first start after a reboot then finds no room for an anchor.
+#[test]
+#[should_panic(expected = "it waits for its operator")]
+fn a_kill_needs_no_operator_though_a_stranger_has_filled_the_memory() {
+    let mut chain = Chain::launched(1);
+    chain.kill(0..1);
+    chain.reboot(0..1);
+    if !start_after(&mut chain, 0, FILL_MEMORY) {
+        // A folder that is gone has no room either.
+        chain.set(0, "anchor = '/run/gone/by/reboot'");
+        chain.start(0..1);
+    }
+    chain.await_operators(0..1);
+    chain.confirm(0..1);
+    chain.goes_on();
+    chain.kill(0..1);
+    chain.start(0..1);
+    chain.needs_no_operator(0);
 }

@@ -59,3 +59,24 @@ fn nor_answer_for_one_that_is_down() {
     }
     squatted().folder.fails(&Chain::on(0, "confirm"), &["no validator is running", "user 65534"]);
 }
+
+/// Its name is plain to see before a reboot, and free after it. Only root can give the file to another user, but it is as
+/// useless if anyone may write it.
+#[test]
+fn nor_keep_an_anchor_from_it_by_taking_the_name() {
+    let mut chain = Chain::launched(1);
+    let name = chain.folder.anchor(0).display().to_string();
+    chain.kill(0..1);
+    chain.reboot(0..1);
+    chain.each(0..1, &format!("touch {name} && (chown {NOBODY} {name} 2> /dev/null || chmod 666 {name})"));
+    chain.start(0..1);
+    chain.await_operators(0..1);
+    chain.confirm(0..1);
+    for line in ["true".to_owned(), format!("rm {name}")] {
+        chain.goes_on();
+        chain.kill(0..1);
+        chain.each(0..1, &line);
+        chain.start(0..1);
+        chain.needs_no_operator(0);
+    }
+}
