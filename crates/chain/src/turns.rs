@@ -17,6 +17,10 @@ pub struct Turns<T> {
     /// Of those that wait or are ahead.
     lines: BTreeMap<ValidatorId, Line<T>>,
     waiting: usize,
+    /// Counts the items that have come.
+    arrivals: u64,
+    /// Whether the last turn went to a larger stake past one that had waited longer.
+    has_overtaken: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -25,12 +29,14 @@ struct Line<T> {
     stake: Stake,
     /// How far ahead it is, in cost for each unit of its stake.
     lead: f64,
+    /// The count of arrivals when it began to wait, or was last served.
+    since: u64,
 }
 
 impl<T> Turns<T> {
     /// For validators with these `stakes`. Any other counts for the least that there can be.
     pub fn new(stakes: Arc<[Stake]>) -> Self {
-        Self { stakes, lines: BTreeMap::new(), waiting: 0 }
+        Self { stakes, lines: BTreeMap::new(), waiting: 0, arrivals: 0, has_overtaken: false }
     }
 
     /// Whether nothing waits.
@@ -45,25 +51,31 @@ impl<T> Turns<T> {
 
     /// Puts `item` at the end of the line of `peer`.
     pub fn push(&mut self, peer: ValidatorId, item: T) {
-        self.waiting += 1;
-        self.line(peer).items.push_back(item);
+        self.line_for_item(peer).push_back(item);
     }
 
     /// Puts what is left of an item back at the head of its line.
     pub fn put_back(&mut self, peer: ValidatorId, item: T) {
-        self.waiting += 1;
-        self.line(peer).items.push_front(item);
+        self.line_for_item(peer).push_front(item);
     }
 
     /// The next item of those whose peer `is_eligible`. Among equals the larger stake goes first, so a crowd of small keys
-    /// does not stand in its way.
+    /// does not stand in its way. But not twice running, or keys that ask in rotation would keep a smaller one out.
     pub fn pop(&mut self, is_eligible: impl Fn(ValidatorId) -> bool) -> Option<(ValidatorId, T)> {
-        let waiting =
-            self.lines.iter_mut().filter(|(peer, line)| !line.items.is_empty() && is_eligible(**peer));
+        let waiting = self.lines.iter().filter(|(peer, line)| !line.items.is_empty() && is_eligible(**peer));
         // Numbers that are not negative are in the order of their bits.
-        let (&peer, line) = waiting.min_by_key(|(_, line)| (line.lead.to_bits(), Reverse(line.stake)))?;
+        let (&oldest, _) = waiting.clone().min_by_key(|(_, it)| (it.lead.to_bits(), it.since))?;
+        let (&largest, _) = waiting.min_by_key(|(_, it)| (it.lead.to_bits(), Reverse(it.stake), it.since))?;
+        let peer = if self.has_overtaken { oldest } else { largest };
+        self.has_overtaken = peer != oldest;
+        let line = self.lines.get_mut(&peer)?;
+        let (item, lead) = (line.items.pop_front()?, line.lead);
+        line.since = self.arrivals;
         self.waiting -= 1;
-        Some((peer, line.items.pop_front()?))
+        // Nobody who could take this turn is behind it. Were it ahead all the same, it would run up a debt for what nobody
+        // else could have had, and get nothing while it paid that off.
+        self.advance(lead);
+        Some((peer, item))
     }
 
     /// Takes from the head of each line the items that are `stale`.
@@ -81,11 +93,7 @@ impl<T> Turns<T> {
     pub fn charge(&mut self, peer: ValidatorId, cost: usize) {
         let line = self.line(peer);
         line.lead += cost as f64 / line.stake as f64;
-        let due = cost as f64 / self.lines.values().map(|line| line.stake as f64).sum::<f64>();
-        self.lines.retain(|_, line| {
-            line.lead = if line.lead > due { line.lead - due } else { 0.0 };
-            line.lead > 0.0 || !line.items.is_empty()
-        });
+        self.advance(cost as f64 / self.lines.values().map(|line| line.stake as f64).sum::<f64>());
     }
 
     /// Forgets who is ahead, unless something waits. For when there has been enough for all.
@@ -95,9 +103,27 @@ impl<T> Turns<T> {
         }
     }
 
+    /// Takes `due` off every lead.
+    fn advance(&mut self, due: f64) {
+        self.lines.retain(|_, line| {
+            line.lead = if line.lead > due { line.lead - due } else { 0.0 };
+            line.lead > 0.0 || !line.items.is_empty()
+        });
+    }
+
+    fn line_for_item(&mut self, peer: ValidatorId) -> &mut VecDeque<T> {
+        self.waiting += 1;
+        self.arrivals += 1;
+        let (arrivals, line) = (self.arrivals, self.line(peer));
+        if line.items.is_empty() {
+            line.since = arrivals;
+        }
+        &mut line.items
+    }
+
     fn line(&mut self, peer: ValidatorId) -> &mut Line<T> {
         let stake = self.stakes.get(usize::from(peer)).map_or(1, |&stake| stake.max(1));
-        self.lines.entry(peer).or_insert(Line { items: VecDeque::new(), stake, lead: 0.0 })
+        self.lines.entry(peer).or_insert(Line { items: VecDeque::new(), stake, lead: 0.0, since: 0 })
     }
 }
 

@@ -45,15 +45,14 @@ impl Library {
         self.loading.len()
     }
 
-    pub(super) fn begin(&mut self, query: Query) {
-        self.loading.push((query, Vec::new()));
+    pub(super) fn begin(&mut self, query: Query, cause: Option<(ValidatorId, BlockRequest)>) {
+        self.loading.push((query, Vec::from_iter(cause)));
     }
 
-    /// Keeps a request until `query` has been answered, if that read is under way, and says whether it is.
+    /// Keeps a request until `query` has been answered, if that read is under way and has room. Says whether it is kept.
     pub(super) fn wait(&mut self, query: Query, peer: ValidatorId, request: BlockRequest) -> bool {
-        let Some((_, waiting)) = self.loading.iter_mut().find(|(it, _)| *it == query) else { return false };
-        waiting.extend((waiting.len() < MAX_WAITING).then_some((peer, request)));
-        true
+        let read = self.loading.iter_mut().find(|(it, waiting)| *it == query && waiting.len() < MAX_WAITING);
+        read.map(|(_, waiting)| waiting.push((peer, request))).is_some()
     }
 
     /// Ends a read, and returns the requests that waited for it.
