@@ -92,7 +92,7 @@ mod tests {
     /// more stake than one of them, and asks twice a second.
     #[test]
     fn liars_cause_only_a_part_of_the_pace_in_replies_and_others_are_still_answered() {
-        let mut bench = Bench::new(&[vec![971], vec![1; 229]].concat());
+        let mut bench = Bench::new(&[vec![1; 230], vec![970]].concat());
         let (mut ours, mut datagrams, mut answered) = (Replies::new(&bench.cx), 0, 0);
         for ms in 0..4_000 {
             bench.wait(Duration::from_millis(1));
@@ -111,7 +111,8 @@ mod tests {
                 answered += usize::from(to.as_slice() == [1] && messages.len() == 10);
             }
         }
-        assert!(datagrams / 4 < bench.cx.pace() * 27 / 100, "{datagrams} datagrams in 4 s");
+        assert_eq!(bench.cx.pace(), 40_000, "a larger stake would have a pace that these liars cannot reach");
+        assert!(datagrams / 4 < 40_000 * 27 / 100, "{datagrams} datagrams in 4 s");
         assert_eq!(answered, 8);
     }
 }
