@@ -29,3 +29,5 @@ It now also goes on asking while 40% says that theirs is better (`nor_with_the_h
 **Test.** `a_one_round_certificate_is_kept_however_long_the_stretch_that_waits_to_be_committed`. The planted bug `stretch-drops-certificate` undoes the fix. The liar has changed since, so the seed no longer shows it.
 
 **What it cost.** A set of up to about 1,024 ids.
+
+**Attacked,** by reading only. What is kept beyond the bound belongs to blocks that are held or proven, so liars cannot add to it.

@@ -12,3 +12,12 @@ In `forecast-drain`, whose liar now also asks for a real block, all nine catch u
 With 19% in six keys, the first three catch up in up to 14,430 ms, and the longest slot takes 513 ms.
 
 **What it cost.** A source says *busy* after up to 120 ms, where it did at once: [19](bug-19-choked-repair.md) has the figures. Beside a flood, a validator with very little stake is sure only of as little.
+
+**Attacked.** Both tests fail when requests are served or refused as they come. Liars who time their keys broke the turns in two ways.
+
+- Ties always went to the larger stake, and waiting earned nothing. So 190 keys that asked in rotation always had one with no lead, and a slightly smaller validator got none of 2,673 turns, where 13 were its due.
+  A larger stake now never overtakes twice running, and it gets 12 or more. That costs a validator with 5% a little: it got 538 turns at worst, of 556. The test is `liars_who_ask_in_rotation_keep_no_stake_from_its_part`.
+- While one liar waited at its own limit, whatever another peer took of the rest counted as a debt. When a second liar joined, that peer got 6 answers in 10 s, where 355 were its due.
+  Leads are now counted from whoever takes the turn. The test is `what_nobody_else_could_have_taken_is_not_held_against_a_peer`.
+
+In `forecast-drain` all nine then catch up in up to 6,834 ms.

@@ -17,6 +17,10 @@
 
 **What it cost.** At the default pace a validator sends at most 5,000 datagrams of answers a second, and as many pongs and refusals. When all of 1,200 ask at once, some wait up to 400 ms, or must ask again.
 
+**Attacked.** The test passed with answers counted as one datagram each: its validator held most of the stake, and so had a pace that the liars could not reach. It now has the default pace, and fails so.
+The new limits made no stall among the honest worse. With `forecast-shared-heal` at a quarter of its validators, load, pace and machines, the slowest outcome took 579 ms, against 559 before.
+In `forecast-crowded-stall` it took 1,704 ms, against 4,422. Each is one run, and none was among 1,200.
+
 ## What stays open
 
 Where a machine carries no more than the pace, liars still slow the chain: the p99 above misses its 2,000 ms. Among 40, with a pace and machines of 1,333, it is 5,528 ms and two honest leaders were skipped, where 1,437 transfers went unanswered before.

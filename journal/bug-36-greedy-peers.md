@@ -12,3 +12,7 @@ And a request with a true slot and a false hash had a whole block read and hashe
 
 **What it cost.** The first segment of an old block now waits for the read that its header used to cause. A source whose copy is damaged finds that out one request later.
 Liars can still keep the reader busy within its budget, which is about 33 full blocks a second: it used 0.26 of a core in `choke`.
+
+**Attacked.** The tests `greed` fail when requests are served or refused as they come, and the other two when a header is read with its block. The false hash had no test, and now has `neither_a_header_nor_a_false_hash_has_a_block_read`.
+One key could fill the 128 places of those who wait for a read, and others' requests for that header or block were then dropped without a word. Now they wait for a read of their own:
+`a_flooder_does_not_take_all_the_places_of_those_who_wait_for_a_read`. By reading, a request for old certificates is still charged as one read, however long a stretch without any it passes over.

@@ -9,3 +9,5 @@
 **Tests.** `a_stranger_cannot_choose_an_address_that_passes_for_a_validators`, and `a_change_to_one_word_of_an_address_cannot_be_undone_in_the_next_without_the_secret`.
 
 **What it cost.** Four more steps in the kernel's filter for each word of an address. A blind guess still passes once in 2^32 for each known address.
+
+**Attacked.** Both tests fail with the old key. Reading found no way to a validator's key without the secret.
