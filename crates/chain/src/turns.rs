@@ -29,7 +29,7 @@ struct Line<T> {
     stake: Stake,
     /// How far ahead it is, in cost for each unit of its stake.
     lead: f64,
-    /// The count of arrivals when it began to wait, or was last served.
+    /// The count of arrivals since which it has waited, and has been neither served nor ahead.
     since: u64,
 }
 
@@ -106,6 +106,9 @@ impl<T> Turns<T> {
     /// Takes `due` off every lead.
     fn advance(&mut self, due: f64) {
         self.lines.retain(|_, line| {
+            if line.lead > 0.0 {
+                line.since = self.arrivals;
+            }
             line.lead = if line.lead > due { line.lead - due } else { 0.0 };
             line.lead > 0.0 || !line.items.is_empty()
         });
@@ -113,8 +116,9 @@ impl<T> Turns<T> {
 
     fn line_for_item(&mut self, peer: ValidatorId) -> &mut VecDeque<T> {
         self.waiting += 1;
+        let arrivals = self.arrivals;
         self.arrivals += 1;
-        let (arrivals, line) = (self.arrivals, self.line(peer));
+        let line = self.line(peer);
         if line.items.is_empty() {
             line.since = arrivals;
         }
