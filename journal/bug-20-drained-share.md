@@ -16,7 +16,7 @@ With 19% in six keys, the first three catch up in up to 14,430 ms, and the longe
 **Attacked.** Both tests fail when requests are served or refused as they come. Liars who time their keys broke the turns in two ways.
 
 - Ties always went to the larger stake, and waiting earned nothing. So 190 keys that asked in rotation always had one with no lead, and a slightly smaller validator got none of 2,673 turns, where 13 were its due.
-  A larger stake now never overtakes twice running, and it gets 12 or more. That costs a validator with 5% a little: it got 538 turns at worst, of 556. The test is `liars_who_ask_in_rotation_keep_no_stake_from_its_part`.
+  A larger stake now never overtakes twice running, and it gets 13 or more. That costs a validator with 5% a little: it got 542 turns at worst, of 556. The test is `liars_who_ask_in_rotation_keep_no_stake_from_its_part`.
 - While one liar waited at its own limit, whatever another peer took of the rest counted as a debt. When a second liar joined, that peer got 6 answers in 10 s, where 355 were its due.
   Leads are now counted from whoever takes the turn. The test is `what_nobody_else_could_have_taken_is_not_held_against_a_peer`.
 
