@@ -21,6 +21,6 @@ In the last, a withheld block reached its last validator after 622 ms on average
 **What it cost.** A segment is charged about a tenth more. In `repair-storm` among 20 at 50,000 a second, on one seed, four withheld blocks reached their last validator after 937 to 1,393 ms, against 717 to 1,070 before.
 No transfer went unanswered and no honest leader was skipped. A full lane may now hold twice its 32 MB, and one job more for each peer.
 
-**Attacked.** Each of the three tests fails when its line is undone. The turns had [two holes](bug-20-drained-share.md); with those mended, both forecasts still leave nothing unanswered.
-The slower fetches did not show again: in `repair-storm` among 20 at 50,000 a second, the slowest took 1,054 ms against 1,369 before on one seed, and under a second with either code on another.
+**Attacked.** Each of the three tests fails when its line is undone. The turns had [two holes](bug-20-drained-share.md); with those mended, `forecast-choke` still leaves nothing unanswered.
+Before that, the slower fetches did not show again: in `repair-storm` among 20 at 50,000 a second, the slowest took 1,054 ms against 1,369 before on one seed, and under a second with either code on another.
 Among 40 it took 1,013 ms against 1,012. In `forecast-steep-storm-400` the slowest outcome took 736 ms against 751. `forecast-choke-storm` still has a fetch of 1,335 ms, which was not traced.

@@ -20,4 +20,4 @@ With 19% in six keys, the first three catch up in up to 14,430 ms, and the longe
 - While one liar waited at its own limit, whatever another peer took of the rest counted as a debt. When a second liar joined, that peer got 6 answers in 10 s, where 355 were its due.
   Leads are now counted from whoever takes the turn. The test is `what_nobody_else_could_have_taken_is_not_held_against_a_peer`.
 
-In `forecast-drain` all nine then catch up in up to 6,834 ms.
+In `forecast-drain` all nine then catch up in up to 6,934 ms.

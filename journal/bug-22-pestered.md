@@ -18,8 +18,8 @@
 **What it cost.** At the default pace a validator sends at most 5,000 datagrams of answers a second, and as many pongs and refusals. When all of 1,200 ask at once, some wait up to 400 ms, or must ask again.
 
 **Attacked.** The test passed with answers counted as one datagram each: its validator held most of the stake, and so had a pace that the liars could not reach. It now has the default pace, and fails so.
-The new limits made no stall among the honest worse. With `forecast-shared-heal` at a quarter of its validators, load, pace and machines, the slowest outcome took 579 ms, against 559 before.
-In `forecast-crowded-stall` it took 1,704 ms, against 4,422. Each is one run, and none was among 1,200.
+The new limits made no stall among the honest worse. With `forecast-shared-heal` at a quarter of its validators, load, pace and machines, the slowest outcome took 555 ms, against 559 before.
+Before the turns were mended, in `forecast-crowded-stall` it took 1,704 ms, against 4,422. Each is one run, and none was among 1,200.
 
 ## What stays open
 
