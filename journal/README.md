@@ -227,6 +227,7 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [21. A datagram of 52 bytes cost a megabyte](bug-21-false-lengths.md): no room on the word of a length
 - [22. Liars' questions buried honest votes](bug-22-pestered.md): answers have a part of the pace, and what stays open
 - [36. One validator took its peers' archives and disks](bug-36-greedy-peers.md): turns there too, and headers without their blocks
+- [41. Outcomes that are late behind honest leaders](bug-41-late-outcomes.md): votes that were spent ahead; traced, and open
 - [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): shown again, and open
 - [44. A stranger could pass for a validator's address](bug-44-steering.md): a secret in the key
 - [12. Healthy in a stall, and old balances](bug-12-false-health.md): one judgement of health, and a node that is behind gives only what is proven

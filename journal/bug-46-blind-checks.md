@@ -20,9 +20,7 @@
 
 ## What stays open
 
-Timing outcomes found a miss in 2 seeds of 4,000, 91002275 and 91002761. Slots of honest leaders had their certificates in time, and no outcome after 2 s.
-In both, all had restarted, hardly over 60% of honest stake voted, and votes had to go round collectors. In the second the block got only a notar-fallback certificate at first. It was traced no further, and no fix has been tried.
-Syncs of 900 ms can do the same. So the oracle fails a seed only 2 s later, and counts those that are late by less. `a_slot_has_its_outcome_within_two_seconds_though_every_vote_is_needed` is expected to fail.
+Timing outcomes found [a miss of the two seconds](bug-41-late-outcomes.md). For a short while the oracle allowed 2 s more because of it. It no longer does.
 
 The checker still excuses every `busy`. A block that no validator serves fails the audit, but one validator that is busy for ever does not. To mend it, the audit must ask each such validator again for over ten seconds,
 and record that. `a_validator_is_not_excused_for_being_busy_without_end` is expected to fail until then.

@@ -1,4 +1,5 @@
-//! Nobody lies. All have restarted, 38% on old disks, so that every other vote is needed. Votes go through one collector.
+//! Nobody lies. Cut off, some vote to skip three windows ahead. Then all restart, a fifth of the stake on old disks.
+//! Without that fifth, the blocks of those windows cannot be notarized, and only a later one makes them final.
 
 mod known_issues {
     use crate::plan::Plan;
@@ -11,12 +12,11 @@ mod known_issues {
     const SEEDS: std::ops::Range<u64> = 91_002_955..91_005_000;
 
     #[test]
-    #[should_panic(expected = "an outcome took over 2 s")]
+    #[should_panic(expected = "for the outcome of slot")]
     fn a_slot_has_its_outcome_within_two_seconds_though_every_vote_is_needed() {
         for seed in SEEDS {
-            let (_, summary) = play(&Plan { seed, ..Plan::draw(PLAN) }, false);
-            let is_late = summary.paths.has("missed: an outcome took up to 2 s too long");
-            assert!(!is_late, "seed {seed}: an outcome took over 2 s");
+            let (verdict, _) = play(&Plan { seed, ..Plan::draw(PLAN) }, false);
+            assert_eq!(verdict, Ok(()), "seed {seed}");
         }
     }
 }
