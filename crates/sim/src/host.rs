@@ -100,7 +100,7 @@ impl Host {
             tuning: plan.tuning_of(self.id),
         });
         // Twins that gave way to each other would be poor liars.
-        if !self.honest {
+        if plan.byzantine.contains(&self.id) {
             validator.share_key();
         }
         let machine = match plan.lie.filter(|_| !self.honest) {
