@@ -53,12 +53,14 @@ impl<T: DeserializeOwned> Lines<T> {
     async fn next_raw(&mut self) -> Result<Option<Bytes>, Fault> {
         loop {
             let buffer = &mut self.reader.buffer;
-            if let Some(offset) = memchr::memchr(b'\n', &buffer[self.searched..]) {
+            // Only so far, or whether a long line is taken would depend on how it came.
+            let limit = buffer.len().min(MAX_LINE_BYTES + 1);
+            if let Some(offset) = memchr::memchr(b'\n', &buffer[self.searched..limit]) {
                 let line = buffer.split_to(std::mem::take(&mut self.searched) + offset);
                 buffer.advance(1);
                 return Ok(Some(line.freeze()));
             }
-            self.searched = buffer.len();
+            self.searched = limit;
             if self.searched > MAX_LINE_BYTES {
                 return Err(Fault::malformed("a line has no end"));
             }
