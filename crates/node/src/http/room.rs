@@ -13,7 +13,7 @@ const MAX_UNSENT_BYTES: usize = 256 << 20;
 const RESERVED_BYTES: u32 = 12 << 20;
 /// An answer of this size takes about what a connection's buffers do, and so needs no room.
 pub(super) const SMALL_BYTES: usize = 64 << 10;
-const PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub(super) struct Room(Arc<Semaphore>);

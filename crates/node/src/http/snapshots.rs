@@ -8,9 +8,11 @@ use tidewater_api::{BINARY, Code, Problem};
 use tidewater_chain::{Height, SnapshotCertificate};
 use tidewater_snapshot::Bundle;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::Shared;
 use super::failure::Reply;
+use super::room::PATIENCE;
 
 /// The certificate of the latest snapshot that this validator can serve.
 #[utoipa::path(get, path = "/v1/snapshots/latest", tag = "chain",
@@ -39,8 +41,10 @@ pub(super) async fn bundle(
     };
     // The work waits for its share of the line, so that asking and leaving costs nothing. No snapshot is kept alive meanwhile.
     image().await?;
+    let turn = timeout(PATIENCE, api.bundle_turn.lock()).await.map_err(|_| Problem::from(Code::Busy))?;
     let room = api.room.reserve().await?;
     api.upload.wait_to_send(Bundle::BYTES).await;
+    drop(turn);
     let image = image().await?;
     let bytes = spawn_blocking(move || Some(Bundle::of(&image, index)?.encode())).await;
     let bytes = api.room.hold(bytes.ok().flatten().ok_or_else(lacking)?, Some(room))?;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use axum::body::Body;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_api::{StreamEvent, write_line};
+use tidewater_chain::{Parameters, SnapshotCertificate};
 
 use crate::harness::Cluster;
 
@@ -100,4 +101,30 @@ async fn bare_proofs_and_the_evidence_keep_to_a_share_of_the_line() {
     }
     cluster.get(0, "/v1/evidence").await.json::<tidewater_api::EvidenceList>();
     assert!(began.elapsed() >= Duration::from_micros(4 * bytes as u64) - Duration::from_millis(250));
+}
+
+/// Each bundle takes most of a second of this line, so those who wait for one would hold all the room for a minute.
+#[tokio::test]
+async fn a_crowd_that_downloads_a_snapshot_leaves_room_for_blocks() {
+    let mut cluster = Cluster::with(1, Parameters { replay_window: 32, ..Parameters::default() });
+    cluster.configs[0].api_blocks_mb_per_s = 1.try_into().unwrap();
+    cluster.start(0);
+    cluster.wait_for(0, |status| status.serving && status.height > 16).await;
+    let snapshot = loop {
+        let reply = cluster.get(0, "/v1/snapshots/latest").await;
+        if reply.0.status().is_success() {
+            break reply.json::<SnapshotCertificate>().height();
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    };
+    let requests = format!("GET /v1/snapshots/{snapshot}/0 HTTP/1.1\r\nhost: x\r\n\r\n").repeat(20);
+    let crowd = Vec::from_iter((0..200).map(|_| {
+        let mut socket = TcpStream::connect(cluster.node(0).api_address()).unwrap();
+        socket.write_all(requests.as_bytes()).unwrap();
+        socket
+    }));
+    for _ in 0..3 {
+        assert_eq!(cluster.get(0, "/v1/blocks/1").await.0.status(), 200);
+    }
+    drop(crowd);
 }
