@@ -34,3 +34,6 @@ gives no balance and takes no transfer until it ends. The status has a new field
 The guard after a pause held on real processes, and now has the test `after_a_long_pause_no_node_gives_an_old_balance`.
 
 The runs `long-stall` and `reboot-all` broke B4, with refusals of 85 s and 37 s, and now keep it. B18 held in `backups`. That was a debug build on a crowded machine, once each.
+
+**Found later, by the check from outside.** In `far-behind`, a validator that got certificates late and no blocks at all was healthy 10.6 s after its last block, in one look of 2,648. Its time since a final block counted from certificates alone.
+It now also counts from the last block that it applied. `one_that_gets_certificates_and_no_blocks_says_how_old_its_last_block_is` fails without that.

@@ -51,7 +51,7 @@ impl Validator {
         let Some(ledger) = self.snapshots.poll_restored(&self.cx).filter(|it| it.tip().height > tip) else {
             return;
         };
-        self.cx.tip_slot = ledger.tip().slot;
+        (self.cx.tip_slot, self.tip_since) = (ledger.tip().slot, self.cx.now);
         self.cx.effects.push(Command::Leap(Box::new(ledger.snapshot())));
         self.cx.effects.count(Counter::SnapshotsJoined, 1);
         self.blocks.executor.leap(&self.cx, *ledger);
