@@ -43,6 +43,11 @@ That costs a validator whose device has died one step of its operator's. Two sma
 on the data's own file system was taken if it was mounted elsewhere. The tests are in `restarts::anchors` and the store's `anchor`. What held: 32 kills at the writes and syncs of a start and its first votes, with either kind of anchor,
 after each of which the folder resumed unaided and a copy from that moment was later found old.
 
+**Attacked again.** An anchor that had been out of sight for one start still vouched for a rollback, though the anchor that had stood in for it lay beside it and was further on: one that the config had named in memory
+(`nor_one_that_the_config_named_in_memory`), and one with another ending (`nor_a_spare_that_could_not_be_had_for_a_start`). Now an anchor that finds another ahead of it, and not yet withdrawn, gives up its own word too.
+Going from one named anchor in memory to another named anchor and back is still [an anchor that was left](#what-stays-open-a-key-that-comes-back), unless the first is deleted as the guide says.
+The guide's steps left an anchor with another ending behind, took a reboot to remove one on a device, and left a validator whose device had died with none. What held: 149 kills in or just after a leap, and six just after a fence.
+
 ## What stays open: a key that comes back
 
 A key votes on a second machine, and then goes back to the folder and the anchor that it left on the first, which has not rebooted. With six of nine doing so while three are away, the chain forks, where it used to wait.

@@ -36,6 +36,9 @@ With their anchors gone too, they wait for `confirm`, and then have lost nothing
 | A validator that could read no checkpoint, and then leapt, removed all its old blocks | The leap finds them, and leaves them behind |
 | One entry that a start could not read had its file removed before the block was dropped | Such a start keeps all files since its checkpoint for as long as its last block |
 
+A later attack found that the second mend left out the fence. Damage to one in an unjudged tail passed for a tear, and brought back the fence before it, which may be a copy's.
+Such a fence is now written again too (`nor_does_damage_to_its_fence`).
+
 With the anchor gone, a page of votes that cannot be read leaves no fence, so `confirm` has no log to confirm. Runs of ids are needed only for blocks that the log still has, so replacing them is safe.
 
 A write into `heights` that failed, followed by one failed read, lost the other rows of that page, though the start was still waiting for the disk. That read now waits too, and `a_start_waits_for_a_disk_that_soon_comes_back_and_keeps_its_anchor` tries every call, where it tried every third.

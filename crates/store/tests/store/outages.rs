@@ -224,6 +224,26 @@ fn damage_to_the_last_vote_of_an_unjudged_tail_does_not_pass_for_a_tear() {
     assert!(recovered.fence.is_none() || recovered == expected);
 }
 
+/// The fence before it is that of a copy, which lacks votes in the slots between the two.
+#[test]
+fn nor_does_damage_to_its_fence() {
+    let world = World::new(2, 3);
+    world.advance(&mut world.open(), 1);
+    let (watermark, mut store) = (Backup::of(&world, &["synced"]), world.open());
+    append(&mut store, &[Record::Fence(40)]);
+    store.log.sync().unwrap();
+    drop(store);
+    watermark.restore();
+    let place = fs::read(world.segment()).unwrap().iter().rposition(|&byte| byte == 40).unwrap();
+    spoil(&world.segment(), place);
+    drop(world.open());
+    heal(&world.path(""));
+    assert_eq!(world.open().recovered.fence, Some(40));
+    flip(&world.segment(), place);
+    let fence = world.open().recovered.fence;
+    assert!(matches!(fence, None | Some(40)), "an older fence is back: {fence:?}");
+}
+
 /// Its fence is only hidden, and comes back with the disk.
 #[test]
 fn a_copy_that_claims_a_window_during_an_outage_is_not_anchored_by_that() {

@@ -94,6 +94,39 @@ fn nor_does_one_on_a_device_that_the_config_no_longer_names() {
     chain.await_operators(0..1);
 }
 
+/// The folder has no note of it, but the usual one shows that the log has gone on.
+#[test]
+fn nor_one_that_the_config_named_in_memory() {
+    let (mut chain, memory) = (Chain::prepare(1), tempfile::tempdir_in("/dev/shm").unwrap());
+    chain.each(0..1, "cp v#/validator.toml usual.toml");
+    chain.set(0, &format!("anchor = {:?}", memory.path().join("anchor")));
+    chain.launch();
+    chain.kill(0..1);
+    chain.back_up(0..1);
+    chain.each(0..1, "cp v#/validator.toml named.toml && cp usual.toml v#/validator.toml");
+    goes_on_and_is_rolled_back(&mut chain, "cp named.toml v#/validator.toml");
+    chain.await_operators(0..1);
+}
+
+/// Meanwhile the anchor has the usual name again, or another ending.
+#[test]
+fn nor_a_spare_that_could_not_be_had_for_a_start() {
+    for meanwhile in ["rmdir", "test -d"] {
+        let mut chain = Chain::prepare(1);
+        let name = chain.folder.anchor(0).display().to_string();
+        chain.each(0..1, &format!("mkdir {name}"));
+        chain.launch();
+        chain.kill(0..1);
+        chain.back_up(0..1);
+        chain.each(0..1, &format!("mv {name}.* {name}.0 && chmod g+w {name}.0 && {meanwhile} {name}"));
+        goes_on_and_is_rolled_back(
+            &mut chain,
+            &format!("chmod g-w {name}.0; rmdir {name} 2> /dev/null; true"),
+        );
+        chain.await_operators(0..1);
+    }
+}
+
 /// It is itself unchanged, and only seems to be nobody's for one start.
 #[test]
 fn nor_one_that_could_not_be_had_for_a_start() {
