@@ -236,3 +236,5 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [32. A crowd stopped a follower that was far behind](bug-32-crowded-follower.md): catching up waits for the API
 - [45. Small ones of the node, with a part of 44](bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line
 - [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went, and the one that stays
+- [34. A node refused final blocks that it held](bug-34-refused-blocks.md): what proves itself is given at any time
+- [47. Documents that were false](bug-47-false-documents.md): thirteen statements, and two more

@@ -62,7 +62,7 @@ close most of what is left, but it adds datagrams when they are already late.
 
 On 01fc009, 30,000 fresh seeds from 30100000 on passed, and 1,200 sieges and 1,000 joins. The oracle then stopped taking `unavailable` for an answer, and on 520d920, 33 of the 100,000 from 40000000 on failed for that.
 Those are mended, below. With that and the later mends, up to 3810cb9, the 45,000 fresh seeds from 56000000 on passed. Of the next 65,000, on four builds, five failed, and three of those are mended.
-On f6109c4, two of the 75,000 from 61400000 on failed, and the longest run that passed was 49,809. So **100,000 in a row have not passed**. Five kinds are **open**, and no check excuses them.
+On f6109c4, two of the 75,000 from 61400000 on failed, and the longest run that passed was 49,809. So **100,000 in a row have not passed**. Five kinds were **open** then, and no check excused them. [The known issues](../README.md#known-issues) say what is open now.
 
 | seeds | fail | cause | what stands in the way |
 |---|---|---|---|

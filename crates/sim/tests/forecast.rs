@@ -128,6 +128,18 @@ fn a_leader_that_waits_for_the_last_moment_forces_a_fetch_and_still_breaks_no_sl
     assert!(forecast.passed() && has_bitten, "{forecast}");
 }
 
+/// No rule can do better, for a skipped slot has its outcome only with the next final block.
+#[test]
+fn liars_who_lead_in_a_row_put_off_the_outcome_and_not_the_certificate() {
+    let is_put_off = |seed| {
+        let scenario = Scenario { validators: 9, seconds: 25.0, seed, ..scenario("last-moment.toml") };
+        let forecast = play(scenario, 1000, 1).unwrap();
+        assert!(forecast.slot_certified_max_ms <= 2000, "{forecast}");
+        forecast.slot_decided_max_ms > 2000
+    };
+    assert!((1..=24).any(is_put_off));
+}
+
 #[test]
 fn a_leader_that_resigns_only_after_all_have_waited_breaks_no_slot() {
     let forecast =
