@@ -27,3 +27,6 @@ The machine had only one disk, so a log and an anchor on two were not timed toge
 
 **Attacked.** Another user could take the anchor's name after a reboot, and the validator then waited for its operator after each kill in a stall. It now takes a name that nobody can guess: `nor_keep_an_anchor_from_it_by_taking_the_name`.
 Filling `/dev/shm` does the same, and stays [a known issue](../README.md#known-issues), for only a file elsewhere can help. Of 54 kills at the steps of `init`, two left an empty log that no launch could use, and that `init` refused to begin again. It now takes that for none: `an_init_that_was_cut_short_can_be_repeated`.
+
+The search for an anchor with another ending let any user stop every start, by mounting a FUSE file system at such a name, which nobody else may look at. That now counts as another's file
+(`nor_stop_a_start_by_mounting_something_there`, which runs only as root).

@@ -200,9 +200,13 @@ pub(super) const FILL_MEMORY: &str =
 
 /// Starts a validator with mounts of its own, if this user may make them.
 pub(super) fn start_after(chain: &mut Chain, id: u16, mounts: &str) -> bool {
+    start_in(chain, id, &["--map-root-user", "--mount"], mounts)
+}
+
+pub(super) fn start_in(chain: &mut Chain, id: u16, namespaces: &[&str], mounts: &str) -> bool {
     let unshare = |line: &str| {
         let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--mount", "sh", "-c", &format!("{mounts} && exec {line}")]);
+        command.args(namespaces).args(["sh", "-c", &format!("{mounts} && exec {line}")]);
         command.arg(env!("CARGO_BIN_EXE_tidewater")).current_dir(chain.folder.path(&format!("v{id}")));
         command
     };

@@ -8,6 +8,7 @@ use std::{fs, thread};
 
 use rustix::process::{Uid, geteuid};
 
+use super::anchors::start_in;
 use super::chain::Chain;
 use crate::common::eventually;
 
@@ -78,5 +79,25 @@ fn nor_keep_an_anchor_from_it_by_taking_the_name() {
         chain.each(0..1, &line);
         chain.start(0..1);
         chain.needs_no_operator(0);
+    }
+}
+
+/// `fusermount` lets any user mount over a file of its own, and nobody else may then even look at that. Only root can do so
+/// in another's name.
+#[test]
+fn nor_stop_a_start_by_mounting_something_there() {
+    let mut chain = Chain::launched(1);
+    let name = chain.folder.anchor(0).display().to_string();
+    chain.kill(0..1);
+    chain.reboot(0..1);
+    let options = format!("fd=3,rootmode=100000,user_id={NOBODY},group_id={NOBODY}");
+    let mount = |at: &str| format!("touch {at} && mount -i -t fuse -o {options} none {at} 3<> /dev/fuse");
+    let mounts = format!("{} && {}", mount(&name), mount(&format!("{name}.0")));
+    if start_in(&mut chain, 0, &["--mount"], &mounts) {
+        eventually("it starts", || {
+            assert!(!chain.folder.read("0.log").contains("error: "), "a stranger has stopped it");
+            !chain.status(0).is_null()
+        });
+        assert!(chain.folder.read("0.log").contains("the anchor has another name"));
     }
 }
