@@ -24,7 +24,7 @@ The planted bugs `remade-slowly` and `remade-in-one-order` undo the fix.
 | `disks-in-turn`, in which clients read old blocks meanwhile | 282 MB | about 27 s | 10 |
 
 In simulated time, ten validators with full blocks make 12.7, and 11.7 while 19% drips its cells and 20% is gone. That was 8.4 until peers who keep an eighth of a request back were asked last.
-Liars cannot raise the pace or choose the order. They can still [slow it](#what-stays-open).
+Liars cannot raise the pace or choose the order. They could slow it, which is [mended below](#three-more-fixes).
 
 On thin lines, with 2,000 transfers a second, no slot was skipped. Each figure is of one run, so the 12 ms may be noise. There it uses only a part of the line, for each stripe comes as a burst that looks like a queue.
 
@@ -44,6 +44,22 @@ On thin lines, with 2,000 transfers a second, no slot was skipped. Each figure i
 
 What held: six real validators with 160 MB of history, of whom four were emptied, each once the last was whole, lost none of 60 volumes. Liars' pings move nobody's pace.
 
+## Three more fixes
+
+**Liars slowed the pace.** A stripe waits for its slowest cell, and one who answered or refused just in time was asked as often as any. Now those are asked first whose longest wait has been the shortest,
+and a refusal counts as the longest. The test is `liars_who_answer_just_in_time_do_not_slow_remaking`. The cost is that near and idle peers serve more of the cells. The runs on real validators above are from before this.
+
+| MB of 61 MB of history a second, in simulated time, with a fifth gone | before | after |
+|---|---|---|
+| nobody lies | 9.5 | 9.5 |
+| 19% answers just in time | 8.0 | 9.5 |
+| 19% refuses just in time | 7.3 | 9.5 |
+
+**A damaged cell counted as whole after a start,** as after a bad copy of `shares/`, and even if it had been found before. Now every cell is read once after a start, at up to 32 MB/s, and until then the validator is not whole
+(`one_whose_cells_are_damaged_is_not_whole`). A year's shares at full load are 0.7 TB, so that takes at least six hours, in which `TidewaterNotWhole` fires. Votes, upgrades and remaking do not wait for it, nor does its word in a roll call.
+
+**A volume that peers were waiting to drop was not sent for ahead.** Now it is. On 16 seeds, the longest that `dropping_resumes_as_soon_as_four_fifths_are_back` takes went from 5.1 s, on five of them, to 4.8.
+
 ## What stays open
 
 Disks can still outrun it. Six validators with 160 MB of history, of whom four were emptied 3 s apart with no regard for "not whole", lost 3 volumes, where they had lost 25. On a machine with ten times more work than cores
@@ -53,7 +69,9 @@ One empty disk still fetches the whole history. After a year at full load that i
 Disks that die at a few percent a year are far from that. A round of new hardware without copying `shares/` is not, and no pace or order makes it safe. If peers shared the rebuilding it would take hours, but that is a new protocol.
 `disks_that_are_emptied_faster_than_shares_are_remade_lose_no_block` is expected to fail.
 
-Liars have a say in the pace. In simulated time, with a fifth gone, 19% who answer in full just in time bring 12.4 MB a second down to 9.9, and to 9.0 if they refuse just in time. They look like far or busy peers.
+A liar that has been as quick as the honest can still be late once, and again when that has been forgiven, a minute or two later. Nine who took turns at that cost nothing: 6.2 s with them and without.
+Hundreds who take turns have not been measured.
 To wait for none of them, every stripe would have to be fetched one and a half times, which costs more than they do. `liars_who_answer_just_in_time_do_not_slow_remaking` is expected to fail.
 
-Damage inside a cell is found only by reading it, and a year's shares are 0.7 TB. Until then the validator says that it is whole, and vouches for that share. `one_whose_cells_are_damaged_is_not_whole` is expected to fail.
+A cell that rots while the validator runs counts as sound until it is next read. No fix can close that, for only a read shows it, and a faster scrub would only shorten it.
+`one_whose_cell_rots_while_it_runs_is_not_whole` is expected to fail.

@@ -10,6 +10,8 @@ the share is made again from the log first.
 **Tests.** `a_read_that_fails_for_a_moment_spoils_no_share` is the first reproduction, and also fails the log's reads. The share now ends as that of a sound disk, byte for byte. The planted bug is `dropped-unread`.
 
 **What it cost.** An update hashes the cells that it copies, and each drop reads the volume's rows. Dropping waits while a row is being mended.
-A certificate whose own page of the log cannot be read still counts as none, or a bad sector would stop all dropping. A descendant's proves that block.
 
-**Attacked.** By reading, no cell reaches a share unchecked. That a certificate which cannot be read counts as none is shown by `a_certificate_that_cannot_be_read_is_not_taken_for_none`, which is expected to fail. It is not mended.
+**Attacked.** By reading, no cell reaches a share unchecked. But a certificate whose own page could not be read counted as none, so its block could be dropped with a share that lacked it.
+The store now tells the two apart (`a_certificate_that_cannot_be_read_is_not_taken_for_none`). The archivist writes into the share those that it could read, and tries the rest every 8 s
+(`dropping_waits_for_certificates_that_cannot_be_read_but_not_for_ever`). After four minutes it gives them up, or one bad sector would stop all dropping. This validator then proves that block
+as if they had been damaged: by those that its share has, or by a descendant's. So such a sector costs dropping four minutes.

@@ -7,7 +7,7 @@ use tidewater_chain::{
     Batch, Block, Body, Domain, Finality, Hash, Header, Height, TRANSFER_BYTES, Transfer, ValidatorId, merkle,
 };
 
-use crate::context::Terms;
+use crate::context::{Context, Terms};
 use crate::index::{KEY_BYTES, Key};
 use crate::policy::{STRIPE_BYTES, STRIPE_KEYS};
 use crate::{Disk, Grade};
@@ -151,18 +151,19 @@ impl Catalogue {
         (self.manifest.headers[place], self.certificates[place].clone())
     }
 
-    /// With any better certificates that our log has by now.
-    pub(crate) fn updated(&self, disk: &dyn Disk) -> Self {
-        let mut updated = self.clone();
-        for (held, header) in updated.certificates.iter_mut().zip(&self.manifest.headers) {
-            if rank(held) < BEST_RANK
-                && let Some((_, logged)) = disk.entry(header.height)
-                && rank(&logged) > rank(held)
-            {
-                *held = logged;
+    /// With any better certificates that our log has by now, and whether all that might be better could be read.
+    pub(crate) fn updated(&self, cx: &Context) -> (Self, bool) {
+        let (mut updated, mut is_all_read) = (self.clone(), true);
+        for (held, &Header { height, .. }) in updated.certificates.iter_mut().zip(&self.manifest.headers) {
+            if rank(held) < BEST_RANK && cx.next_whole(height) == height {
+                match cx.disk.certificates(height) {
+                    Some(logged) if rank(&logged) > rank(held) => *held = logged,
+                    Some(_) => {}
+                    None => is_all_read = false,
+                }
             }
         }
-        updated
+        (updated, is_all_read)
     }
 
     pub(crate) fn grade(&self) -> Grade {

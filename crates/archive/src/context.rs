@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rand_chacha::ChaCha8Rng;
-use tidewater_chain::{Chain, Committee, Height, ValidatorId, Verifier};
+use tidewater_chain::{Chain, Committee, Finality, Header, Height, ValidatorId, Verifier};
 use tidewater_rotor::Time;
 
 use crate::policy::{CALLS_AHEAD, MAX_VOLUME_BLOCKS, MOST_VOLUMES_AHEAD, SWAMPED_COST};
@@ -72,6 +72,11 @@ impl Context<'_> {
         let first = self.disk.first();
         let left = self.disk.left_behind().into_iter().find(|blocks| blocks.end > height);
         left.map_or(first, |blocks| blocks.start).max(height)
+    }
+
+    /// A block's header and its own certificates from our log, for one who can do without those that cannot be read.
+    pub(crate) fn entry(&self, height: Height) -> Option<(Header, Option<Finality>)> {
+        Some((self.disk.header(height)?, self.disk.certificates(height).flatten()))
     }
 
     /// The volume that the next final block belongs to. All before it are complete.

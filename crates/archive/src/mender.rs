@@ -109,7 +109,7 @@ impl Mender {
     /// Sends for the next so many `bytes` of stripes, for one at a time they come no faster than one in a round trip. A small
     /// volume takes several round trips and hardly any bytes, so those are sent for at any pace.
     fn send_ahead(&self, cx: &mut Context, library: &mut Library, end: Volume, mut bytes: usize) {
-        let next = self.route.ahead(library.shelf.lacking(), end, cx.terms.volumes_ahead().max(1));
+        let next = self.route.ahead(cx.terms, library.shelf.lacking(), end);
         for (volume, coded) in
             self.maker.place().into_iter().chain(next.into_iter().map(|volume| (volume, 0)))
         {

@@ -128,7 +128,7 @@ fn prove(
 ) -> Option<FinalityProof> {
     loop {
         let next = height + headers.len() as Height;
-        let (own, volume) = (cx.disk.entry(next), cx.terms.volume_of(next));
+        let (own, volume) = (cx.entry(next), cx.terms.volume_of(next));
         let Some((header, finality)) = own.or_else(|| Some(library.catalogue(cx, volume)?.entry(next)))
         else {
             // One certificate can settle many volumes, and each takes round trips. So it sends for as many again.

@@ -42,8 +42,12 @@ impl archive::Disk for View<'_> {
         self.disk.height()
     }
 
-    fn entry(&self, height: Height) -> Option<(Header, Option<Finality>)> {
-        self.disk.whole_or_left(height).map(|it| (*it.block.header(), it.finality.clone()))
+    fn header(&self, height: Height) -> Option<Header> {
+        self.disk.whole_or_left(height).map(|it| *it.block.header())
+    }
+
+    fn certificates(&self, height: Height) -> Option<Option<Finality>> {
+        self.disk.whole_or_left(height).map(|it| it.finality.clone())
     }
 
     fn transfers(&self, height: Height) -> Option<Vec<Transfer>> {

@@ -69,13 +69,21 @@ impl Archive {
         }
     }
 
-    /// A final block's own certificates, if it has any.
+    /// A final block's own certificates, if it has any. Damaged ones count as none, but not those that cannot be read.
     pub fn finality(&self, height: Height) -> Result<Option<Finality>> {
         self.require_or_left(height)?;
         if !(1..=self.height()).contains(&height) {
             return Ok(None);
         }
-        self.reader.finality(&self.reader.row(height)?)
+        let (row, reads) = (self.reader.row(height)?, &self.reader.frames.segments.reads);
+        // The failure may be another thread's, which only has the caller ask again.
+        let failures = reads.failures();
+        match self.reader.finality(&row)? {
+            None if row.finality_at.is_some() && reads.failures() > failures => {
+                Err(Error::CertificatesUnread(height))
+            }
+            finality => Ok(finality),
+        }
     }
 
     /// Proves a block final, by its own certificates or its nearest descendant's. Genesis has no proof.

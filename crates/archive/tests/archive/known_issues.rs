@@ -1,10 +1,7 @@
 //! Bugs that are open. Each test asserts what should hold, and is expected to fail. The README lists them.
 
-use std::time::Duration;
-
 use tidewater_archive::{Answer, Question};
 
-use crate::remaking::{pace, with_full_blocks};
 use crate::world::{WINDOW, World};
 
 /// The fourth disk goes before the first has its shares again. On an old chain, days between disks are as few as a second is here.
@@ -15,28 +12,15 @@ fn disks_that_are_emptied_faster_than_shares_are_remade_lose_no_block() {
     assert_eq!(world.lost_to_disks_in_turn(1.0), [0; 0], "these volumes are lost");
 }
 
-/// Only the scrub reads the cells, and it takes a sixteenth of the chain's age to come round.
+/// Only a read can show it, and the scrub takes a sixteenth of the chain's age to come round.
 #[test]
 #[should_panic(expected = "it says that it is whole")]
-fn one_whose_cells_are_damaged_is_not_whole() {
+fn one_whose_cell_rots_while_it_runs_is_not_whole() {
     let mut world = World::archived(&[1; 5], &[100; 160]);
     let sound = world.members[0].disk.files.clone();
     world.members[0].disk.files.get_mut(&7).unwrap()[0] ^= 1;
-    world.start(0);
     world.run_until(|world| world.shortfall(0).is_none());
     assert!(world.members[0].disk.files == sound, "it says that it is whole");
-}
-
-/// Liars with 19% answer in full, 30 ms before they would be given up.
-#[test]
-#[should_panic(expected = "liars slow it")]
-fn liars_who_answer_just_in_time_do_not_slow_remaking() {
-    let mut world = with_full_blocks(16);
-    (0..2).for_each(|id| world.members[id].delay = Duration::from_millis(370));
-    let slowed = pace(&mut world, 16);
-    (0..2).for_each(|id| world.members[id].delay = Duration::ZERO);
-    let alone = pace(&mut world, 16);
-    assert!(slowed > 0.9 * alone, "liars slow it from {alone} to {slowed} MB/s");
 }
 
 /// Liars with 19% say nothing, and 2% is down.

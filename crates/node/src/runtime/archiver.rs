@@ -190,9 +190,12 @@ impl archive::Disk for Disk<'_> {
         self.node.archive.height()
     }
 
-    fn entry(&self, height: Height) -> Option<(Header, Option<Finality>)> {
-        let header = self.found(self.node.archive.header(height))?;
-        Some((header, self.found(self.node.archive.finality(height).map(Some))?))
+    fn header(&self, height: Height) -> Option<Header> {
+        self.found(self.node.archive.header(height))
+    }
+
+    fn certificates(&self, height: Height) -> Option<Option<Finality>> {
+        self.found(self.node.archive.finality(height).map(Some))
     }
 
     fn transfers(&self, height: Height) -> Option<Vec<Transfer>> {

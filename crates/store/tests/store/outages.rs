@@ -322,6 +322,19 @@ fn an_entry_that_a_start_could_not_read_still_keeps_its_file() {
     }
 }
 
+/// The archivist would drop the block, though its share may lack that certificate.
+#[test]
+fn a_certificate_that_cannot_be_read_is_not_taken_for_none() {
+    let world = World::new(1, 3);
+    let mut store = world.open();
+    world.advance(&mut store, 1);
+    assert_eq!(store.archive.finality(1).unwrap(), Some(world.finality(1)));
+    spoil(&world.segment(), 0);
+    let finality = store.archive.finality(1);
+    heal(&world.path(""));
+    assert!(!matches!(finality, Ok(None)), "it is taken for none");
+}
+
 mod known_issues {
     use super::*;
 
@@ -343,19 +356,5 @@ mod known_issues {
     #[should_panic(expected = "it needs the operator")]
     fn nor_does_a_watermark_beside_a_torn_tail() {
         starts_with_bad("synced");
-    }
-
-    /// The archivist then drops the block, though its share may lack that certificate.
-    #[test]
-    #[should_panic(expected = "it is taken for none")]
-    fn a_certificate_that_cannot_be_read_is_not_taken_for_none() {
-        let world = World::new(1, 3);
-        let mut store = world.open();
-        world.advance(&mut store, 1);
-        assert_eq!(store.archive.finality(1).unwrap(), Some(world.finality(1)));
-        spoil(&world.segment(), 0);
-        let finality = store.archive.finality(1);
-        heal(&world.path(""));
-        assert!(!matches!(finality, Ok(None)), "it is taken for none");
     }
 }

@@ -73,7 +73,7 @@ function judge(status, heard) {
 
 function explainLack({ shares, bytes, seconds }) {
   const left = bytes === null ? "" : `By those remade so far, about ${number(Math.ceil(bytes / 1e6))} MB and ${duration(seconds * 1000)} are left.`;
-  const lacks = `It lacks ${number(shares)} of its shares of old blocks, and counts as gone for those.`;
+  const lacks = `It lacks, or has yet to check, ${number(shares)} of its shares of old blocks.`;
   return [lacks, left, "Until it has them, no other validator should give up its own."];
 }
 
