@@ -30,3 +30,6 @@ Filling `/dev/shm` does the same, and stays [a known issue](../README.md#known-i
 
 The search for an anchor with another ending let any user stop every start, by mounting a FUSE file system at such a name, which nobody else may look at. That now counts as another's file
 (`nor_stop_a_start_by_mounting_something_there`, which runs only as root).
+
+**Exactly 60% stays open.** The check from outside found it in `backup-fork`, where 19% lie and 21% are restored. The other 60% could make certificates, but those of them who restart wait for answers from *over* 60%, and so for ever.
+To resume on exactly 60% has not been tried. It would change the rule that the model checks. `an_intact_disk_resumes_while_the_liars_and_the_lost_logs_have_exactly_two_fifths` is expected to fail.

@@ -3,11 +3,22 @@
 use tidewater_chain::ValidatorId;
 
 use super::example_44::{CRASHED, part_in_the_liars_turn, plans};
-use super::{status, unseen_heal};
+use super::{mute_liar, status, unseen_heal};
 use crate::SECOND;
 use crate::cluster::Cluster;
+use crate::faults::Fault;
 use crate::plan::Plan;
 use crate::world::World;
+
+/// Exactly 60% have their logs. That makes a certificate, but one who restarts waits for answers from more.
+#[test]
+#[should_panic(expected = "the chain stands for good")]
+fn an_intact_disk_resumes_while_the_liars_and_the_lost_logs_have_exactly_two_fifths() {
+    let restart =
+        [(3 * SECOND, Fault::Crash { host: 2, after_commands: 0 }), (4 * SECOND, Fault::Restart(2, None))];
+    assert_ne!(mute_liar::blocks_after_losing(20, &restart), 0);
+    assert!(mute_liar::blocks_after_losing(21, &restart) > 0, "the chain stands for good");
+}
 
 /// 19% lie, 20% stay down, and the network heals after 6 s.
 #[test]
