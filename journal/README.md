@@ -199,42 +199,42 @@ They are numbered by their harm, worst first. Those that are still open are amon
 
 - [1. Restored disks forked the chain](bug-01-restored-disks.md): an anchor outside the data folder, and no trust on answers alone
 - [2. A validator on its own intact disk waited for an operator](bug-02-intact-disk.md): the anchor vouches for it, and what that costs a vote
+- [3. Disks that were replaced in turn destroyed old blocks](bug-03-disks-in-turn.md): a faster pace, an order of one's own, and "not whole"
 - [4. Reads that failed for a moment destroyed a sound log](bug-04-failed-reads.md): a failed read is not zeros, and destroys nothing
+- [5. Two runs under one `--receipt` paid twice](bug-05-paid-twice.md): a file removed by its name, and doubts that gave status 1
+- [6. `Expired` with no proof](bug-06-expired-without-proof.md): another realm's error passed for an answer
+- [7. `verify` gave 0 for a forgery](bug-07-verify-ignored-the-rest.md): it checked a part of the file
+- [8. Deposits hidden, and deposits credited twice](bug-08-hidden-deposits.md): two keepers of one file of books, and an old gap in a follower's index
 - [9. A failed read was written over a sound share](bug-09-spoilt-share.md): only checked cells are copied, or nothing is dropped
 - [10. Losing `heights` cost every checkpoint](bug-10-lost-heights.md): lost rows are made again from the log
+- [11. Liars stripped certificates from remade volumes](bug-11-stripped-certificates.md): peers say how good their copies are
+- [12. Healthy in a stall, and old balances](bug-12-false-health.md): one judgement of health, and a node that is behind gives only what is proven
 - [13. Another validator's folder, and two copies of one key](bug-13-foreign-folder.md): the label names its owner, and what a copy can notice
 - [14. Any local user could answer for `confirm`](bug-14-confirm-socket.md): a name that is drawn at each start
+- [15. Money at an address of small order](bug-15-small-order.md): the ledger now refuses all 14
+- [16. Wrong clocks misdated every block for years](bug-16-clocks.md): a jump is believed only if the chain bears it out; there is no way back
 - [17. A transfer's fate could depend on whether its parent was final yet](bug-17-colliding-fingerprints.md): a replay is sought by fingerprint and expiry everywhere
 - [18. A broken log killed or hung a node](bug-18-broken-log.md): a thread for each stream, behind a queue that drops lines
-- [05. Two runs under one `--receipt` paid twice](bug-05-paid-twice.md): a file removed by its name, and doubts that gave status 1
-- [06. `Expired` with no proof](bug-06-expired-without-proof.md): another realm's error passed for an answer
-- [07. `verify` gave 0 for a forgery](bug-07-verify-ignored-the-rest.md): it checked a part of the file
-- [08. Deposits hidden, and deposits credited twice](bug-08-hidden-deposits.md): two keepers of one file of books, and an old gap in a follower's index
-- [15. Money at an address of small order](bug-15-small-order.md): the ledger now refuses all 14
-- [28. One bad page of `heights` stopped a validator](bug-28-bad-page-of-heights.md): one copy of each damaged block, and a follower that asks for its height
-- [29. One flipped bit in its index stopped a follower](bug-29-damaged-index.md): a failed merge is looked into
-- [30. One liar could hang a client](bug-30-clients-hung.md): lost timeouts, long forgeries, and pages that get nowhere
-- [27. Machines that freeze again and again](bug-27-repeated-pauses.md): each pause began the wait for a dead leader afresh
-- [37. A damaged block stayed `unavailable`](bug-37-damaged-block-unavailable.md): the oldest of those wanted gives way
-- [40. A lost slice among few](bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
-- [03. Disks that were replaced in turn destroyed old blocks](bug-03-disks-in-turn.md): a faster pace, an order of one's own, and "not whole"
-- [11. Liars stripped certificates from remade volumes](bug-11-stripped-certificates.md): peers say how good their copies are
-- [33. Disks filled after an absence](bug-33-disks-fill.md): the shares that are waited for go first
-- [35. One old receipt, asked for without pause, stopped the archivist](bug-35-old-receipt-flood.md): the block is hashed once
-- [31. A long stretch without finality shut followers out](bug-31-long-stretch.md): proofs in pages, and room for every large answer
 - [19. Two small keys stopped all repair](bug-19-choked-repair.md): datagrams are charged, and peers take turns in the queue
 - [20. One key took the whole share for catching up](bug-20-drained-share.md): requests wait, and are served by stake
 - [21. A datagram of 52 bytes cost a megabyte](bug-21-false-lengths.md): no room on the word of a length
 - [22. Liars' questions buried honest votes](bug-22-pestered.md): answers have a part of the pace, and what stays open
+- [26. A validator on a busy machine never caught up](bug-26-slow-catch-up.md): no more old certificates are asked for until the last are checked
+- [27. Machines that freeze again and again](bug-27-repeated-pauses.md): each pause began the wait for a dead leader afresh
+- [28. One bad page of `heights` stopped a validator](bug-28-bad-page-of-heights.md): one copy of each damaged block, and a follower that asks for its height
+- [29. One flipped bit in its index stopped a follower](bug-29-damaged-index.md): a failed merge is looked into
+- [30. One liar could hang a client](bug-30-clients-hung.md): lost timeouts, long forgeries, and pages that get nowhere
+- [31. A long stretch without finality shut followers out](bug-31-long-stretch.md): proofs in pages, and room for every large answer
+- [32. A crowd stopped a follower that was far behind](bug-32-crowded-follower.md): catching up waits for the API
+- [33. Disks filled after an absence](bug-33-disks-fill.md): the shares that are waited for go first
+- [34. A node refused final blocks that it held](bug-34-refused-blocks.md): what proves itself is given at any time
+- [35. One old receipt, asked for without pause, stopped the archivist](bug-35-old-receipt-flood.md): the block is hashed once
 - [36. One validator took its peers' archives and disks](bug-36-greedy-peers.md): turns there too, and headers without their blocks
+- [37. A damaged block stayed `unavailable`](bug-37-damaged-block-unavailable.md): the oldest of those wanted gives way
+- [40. A lost slice among few](bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
 - [41. Outcomes that are late behind honest leaders](bug-41-late-outcomes.md): votes that were spent ahead; traced, and open
 - [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): shown again, and open
 - [44. A stranger could pass for a validator's address](bug-44-steering.md): a secret in the key
-- [12. Healthy in a stall, and old balances](bug-12-false-health.md): one judgement of health, and a node that is behind gives only what is proven
-- [16. Wrong clocks misdated every block for years](bug-16-clocks.md): a jump is believed only if the chain bears it out; there is no way back
-- [26. A validator on a busy machine never caught up](bug-26-slow-catch-up.md): no more old certificates are asked for until the last are checked
-- [32. A crowd stopped a follower that was far behind](bug-32-crowded-follower.md): catching up waits for the API
 - [45. Small ones of the node, with a part of 44](bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line
 - [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went, and the one that stays
-- [34. A node refused final blocks that it held](bug-34-refused-blocks.md): what proves itself is given at any time
 - [47. Documents that were false](bug-47-false-documents.md): thirteen statements, and two more
