@@ -60,6 +60,9 @@ and a refusal counts as the longest. The test is `liars_who_answer_just_in_time_
 
 **A volume that peers were waiting to drop was not sent for ahead.** Now it is. On 16 seeds, the longest that `dropping_resumes_as_soon_as_four_fifths_are_back` takes went from 5.1 s, on five of them, to 4.8.
 
+**Attacked.** That read gave up a share for each read that failed, and went on at once. So one second in which no cell could be read had all 44 shares of a test remade, where the scrub alone gives up 14. It now rests for 8 s
+after a file of which it cannot read the first byte, and 15 are remade (`cells_that_cannot_be_read_for_a_moment_after_a_start_do_not_have_the_shelf_remade`).
+
 ## What stays open
 
 Disks can still outrun it. Six validators with 160 MB of history, of whom four were emptied 3 s apart with no regard for "not whole", lost 3 volumes, where they had lost 25. On a machine with ten times more work than cores
@@ -71,7 +74,10 @@ Disks that die at a few percent a year are far from that. A round of new hardwar
 
 A liar that has been as quick as the honest can still be late once, and again when that has been forgiven, a minute or two later. Nine who took turns at that cost nothing: 6.2 s with them and without.
 Hundreds who take turns have not been measured.
-To wait for none of them, every stripe would have to be fetched one and a half times, which costs more than they do. `liars_who_answer_just_in_time_do_not_slow_remaking` is expected to fail.
+To wait for none of them, every stripe would have to be fetched one and a half times, which costs more than they do.
 
 A cell that rots while the validator runs counts as sound until it is next read. No fix can close that, for only a read shows it, and a faster scrub would only shorten it.
 `one_whose_cell_rots_while_it_runs_is_not_whole` is expected to fail.
+
+The survey of labels after a start does not rest so, for files that can never be read would then keep remaking from beginning. Every share whose label it cannot read is remade, though the disk comes back a second later.
+`labels_that_cannot_be_read_for_a_moment_after_a_start_do_not_have_the_shelf_remade` is expected to fail.

@@ -2,7 +2,8 @@
 
 use tidewater_archive::{Answer, Question};
 
-use crate::world::{WINDOW, World};
+use crate::remaking::few_shares_are_remade_after_a_second_without;
+use crate::world::{Failing, WINDOW, World};
 
 /// The fourth disk goes before the first has its shares again. On an old chain, days between disks are as few as a second is here.
 #[test]
@@ -21,6 +22,13 @@ fn one_whose_cell_rots_while_it_runs_is_not_whole() {
     world.members[0].disk.files.get_mut(&7).unwrap()[0] ^= 1;
     world.run_until(|world| world.shortfall(0).is_none());
     assert!(world.members[0].disk.files == sound, "it says that it is whole");
+}
+
+/// The survey takes a label that cannot be read for a damaged one, and goes on to the next.
+#[test]
+#[should_panic(expected = "sound shares were made again")]
+fn labels_that_cannot_be_read_for_a_moment_after_a_start_do_not_have_the_shelf_remade() {
+    few_shares_are_remade_after_a_second_without(Failing::Shares);
 }
 
 /// Liars with 19% say nothing, and 2% is down.

@@ -1,5 +1,6 @@
 //! A follower that lacks the latest blocks.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tidewater_api::{Account, Code, SlotStatus, Status, TransferStatus};
@@ -50,8 +51,12 @@ async fn serves_on_the_word_of_the_cut_off(stage: &mut Stage) -> bool {
     stage.follow(&[Conduct::CutOff(3); 2]).await;
     let has_heard = |it: &Status| it.height == 3 && it.sources.iter().all(|it| it.height.is_some());
     stage.status_when("it has heard them", has_heard).await;
-    // Their word may still be on its way to the core.
-    tokio::time::sleep(Duration::from_millis(200)).await;
+    // Of three more calls, one began after this, on the thread that had their word to pass to the core first.
+    let calls = || stage.world.statuses_asked.load(SeqCst);
+    let before = calls();
+    eventually("it calls again", async || (calls() >= before + 3).then_some(())).await;
+    // A status waits behind that word, but says whether it served before.
+    stage.endpoint().status().await.unwrap();
     stage.endpoint().status().await.unwrap().serving
 }
 

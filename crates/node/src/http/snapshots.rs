@@ -14,6 +14,10 @@ use super::Shared;
 use super::failure::Reply;
 use super::room::PATIENCE;
 
+/// As many as one follower asks for at once, or those who read blocks would leave it little of the line. Together they are
+/// less than a full block, so a crowd holds up no block for long.
+pub(super) const BUNDLES_WAITING: usize = 4;
+
 /// The certificate of the latest snapshot that this validator can serve.
 #[utoipa::path(get, path = "/v1/snapshots/latest", tag = "chain",
     responses((status = 200, description = "The manifest, and who has attested to it", body = SnapshotCertificate)))]
@@ -41,7 +45,7 @@ pub(super) async fn bundle(
     };
     // The work waits for its share of the line, so that asking and leaving costs nothing. No snapshot is kept alive meanwhile.
     image().await?;
-    let turn = timeout(PATIENCE, api.bundle_turn.lock()).await.map_err(|_| Problem::from(Code::Busy))?;
+    let turn = timeout(PATIENCE, api.bundle_turns.acquire()).await.map_err(|_| Problem::from(Code::Busy))?;
     let room = api.room.reserve().await?;
     api.upload.wait_to_send(Bundle::BYTES).await;
     drop(turn);

@@ -5,9 +5,11 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
+use futures_util::future::join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_api::{StreamEvent, write_line};
 use tidewater_chain::{Parameters, SnapshotCertificate};
+use tokio::sync::watch;
 
 use crate::harness::Cluster;
 
@@ -103,21 +105,30 @@ async fn bare_proofs_and_the_evidence_keep_to_a_share_of_the_line() {
     assert!(began.elapsed() >= Duration::from_micros(4 * bytes as u64) - Duration::from_millis(250));
 }
 
-/// Each bundle takes most of a second of this line, so those who wait for one would hold all the room for a minute.
-#[tokio::test]
-async fn a_crowd_that_downloads_a_snapshot_leaves_room_for_blocks() {
+/// Each bundle takes most of a second of its line.
+async fn with_a_thin_line() -> Cluster {
     let mut cluster = Cluster::with(1, Parameters { replay_window: 32, ..Parameters::default() });
     cluster.configs[0].api_blocks_mb_per_s = 1.try_into().unwrap();
     cluster.start(0);
     cluster.wait_for(0, |status| status.serving && status.height > 16).await;
-    let snapshot = loop {
+    cluster
+}
+
+async fn path_of_a_bundle(cluster: &Cluster) -> String {
+    loop {
         let reply = cluster.get(0, "/v1/snapshots/latest").await;
         if reply.0.status().is_success() {
-            break reply.json::<SnapshotCertificate>().height();
+            return format!("/v1/snapshots/{}/0", reply.json::<SnapshotCertificate>().height());
         }
         tokio::time::sleep(Duration::from_millis(20)).await;
-    };
-    let requests = format!("GET /v1/snapshots/{snapshot}/0 HTTP/1.1\r\nhost: x\r\n\r\n").repeat(20);
+    }
+}
+
+/// Those who wait for a bundle would hold all the room for a minute.
+#[tokio::test]
+async fn a_crowd_that_downloads_a_snapshot_leaves_room_for_blocks() {
+    let cluster = with_a_thin_line().await;
+    let requests = format!("GET {} HTTP/1.1\r\nhost: x\r\n\r\n", path_of_a_bundle(&cluster).await).repeat(20);
     let crowd = Vec::from_iter((0..200).map(|_| {
         let mut socket = TcpStream::connect(cluster.node(0).api_address()).unwrap();
         socket.write_all(requests.as_bytes()).unwrap();
@@ -127,4 +138,26 @@ async fn a_crowd_that_downloads_a_snapshot_leaves_room_for_blocks() {
         assert_eq!(cluster.get(0, "/v1/blocks/1").await.0.status(), 200);
     }
     drop(crowd);
+}
+
+/// With one bundle for every round of blocks, a follower that catches up would keep another's snapshot from coming while it
+/// is kept.
+#[tokio::test]
+async fn one_who_reads_blocks_leaves_a_snapshot_its_part_of_the_line() {
+    let (cluster, bundles) = (with_a_thin_line().await, watch::Sender::new(0));
+    let download = async |_| loop {
+        let reply = cluster.get(0, &path_of_a_bundle(&cluster).await).await;
+        bundles.send_modify(|count| *count += usize::from(reply.0.status() != 429));
+    };
+    let read = async {
+        let before = *bundles.subscribe().wait_for(|&count| count > 0).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(cluster.get(0, "/v1/blocks/1").await.0.status(), 200);
+        }
+        *bundles.borrow() - before
+    };
+    tokio::select! {
+        _ = join_all((0..8).map(download)) => unreachable!(),
+        count = read => assert!(count >= 5, "{count} bundles beside two blocks"),
+    }
 }
