@@ -13,3 +13,9 @@ Balances, "unknown", "expired" and "no such block" still wait.
 **The first cases now.** `far-behind` keeps B3, and `long-stall` keeps B4.
 
 **What it cost.** Promise D25 says that a node which is not `serving` answers only `catching_up`. That contradicts B4, which is the brief's, so D25 is **not kept as it is worded**. [Its judge](../promises/check/README.md) now lets just those answers pass, and holds each against the chain.
+Nor is B18, to the letter: a node that cannot know that its disk is old, as after a reboot, gives such answers before it has caught up. They are true for good, and its balances still wait.
+
+## What stays open
+
+A follower takes a source that does not serve for one that is out of reach. So in `reboot-all`, one that lacked the last block refused it for 34 s, while every validator gave it.
+It should fetch from such a source, and not count it as having answered. That has not been tried. `a_follower_fetches_from_a_source_that_gives_blocks_and_does_not_serve_yet` is expected to fail.

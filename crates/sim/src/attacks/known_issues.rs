@@ -1,5 +1,7 @@
 //! Attacks that still work. Each states a promise and is expected to fail, and the README's known issues describe it.
 
+use std::collections::BTreeSet;
+
 use tidewater_chain::ValidatorId;
 
 use super::example_44::{CRASHED, part_in_the_liars_turn, plans};
@@ -42,5 +44,26 @@ fn slots_take_two_seconds_at_once_after_a_heal_that_pings_do_not_show() {
     for seed in 0..24 {
         let wait = unseen_heal::longest_wait(seed, 0);
         assert!(wait <= 2 * SECOND, "a liar held a slot for {wait} µs, in seed {seed}");
+    }
+}
+
+/// A leader cannot go on with a window that it had begun, and all vote to skip those in which they may have been witnesses.
+#[test]
+#[should_panic(expected = "two leaders in a row lost a slot")]
+fn a_restart_of_all_costs_no_two_leaders_in_a_row() {
+    for step in 0..32 {
+        let (cut_at, hosts) = (3 * SECOND + step * SECOND / 20, 0..7);
+        let heal_at = cut_at + SECOND / 10;
+        let crashes = hosts.clone().map(|host| (cut_at, Fault::Crash { host, after_commands: 0 }));
+        let faults = crashes.chain(hosts.map(|host| (heal_at, Fault::Restart(host, None)))).collect();
+        let plan = Plan { faults, heal_at, ..Plan::calm(step, vec![1; 7]) };
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        assert_eq!(world.run_until(heal_at + 5 * SECOND), Ok(()));
+        for header in world.hosts[0].disk.finals().iter().map(|it| it.block.header()) {
+            let skipped = header.parent.slot + 1..header.slot;
+            let leaders = BTreeSet::from_iter(skipped.map(|slot| cluster.chain.leader(slot)));
+            assert!(leaders.len() < 2, "two leaders in a row lost a slot, before {}", header.slot);
+        }
     }
 }
