@@ -236,5 +236,5 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): shown again, and open
 - [44. A stranger could pass for a validator's address](bug-44-steering.md): a secret in the key
 - [45. Small ones of the node, with a part of 44](bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line
-- [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went, and the one that stays
+- [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went
 - [47. Documents that were false](bug-47-false-documents.md): thirteen statements, and two more

@@ -15,14 +15,24 @@ In the server every answer of over 64 KiB [needs room](../crates/node/src/http/r
 
 **The cost.** The API has a new parameter, so these followers and Rust clients cannot get blocks from older nodes. While strangers fill the room, evidence and receipts through over 140 descendants are `busy` too.
 
-**What is left** is among [the known issues](../README.md#known-issues).
+## Receipts, statements, and stretches of any length
 
-- A receipt still carries its whole proof, as JSON. The Rust client takes about 9,000 descendants in a stream's line and 37,000 in an answer, and the TypeScript client 37,000 in either, also for a block.
-  A reader of statements stops at such a deposit, and must read blocks instead.
-- The pages of one stretch must all come within one request's time: 30 s for a follower. Keeping a part of them would let a liar fill the memory a little at each turn.
-- For each block of the stretch the server still reads, and the client still hashes, all the later headers. A server that takes over 3 s for that says `busy`.
+**How it showed.** A receipt still carried its whole proof as JSON, so a reader of statements stopped for good at a deposit with 9,000 descendants, and no client took a receipt with 37,000.
+All pages had to come within one request's time, and one `busy` lost them. And a follower that had lost a block's rows asked for its slot's proof to learn the height, so deep in a stretch it never mended that block.
 
-**Attacked.** No false proof gets through, for every caller checks the whole of what `Stretches` gives it. Two things broke, and both were new.
+**The fix.** Submits, look-ups and statements take `descendants` too, and both clients ask for 128. At a gap they fetch the whole proof of that height, from that node first and then from all, so an honest node ends any walk on which a liar leads them.
+A gap ends a statement's page, or one page could make a client hold a stretch 500 times. In Rust a request has time for as long as pages come, and a page that is `busy` is asked for again.
+A follower learns how far the chain has come from the last descendant alone. To mend a block it takes a source's word for the height, since the block itself shows whether that is true.
+
+**The tests.** `a_statement_lists_a_deposit_however_long_its_proof`. The follower's `receipts_outcomes_and_statements_come_with_a_gap_that_the_client_fills`, `a_proof_may_take_longer_than_any_one_request`,
+`another_ends_the_walk_on_which_a_liar_leads_a_client` and `also_deep_in_a_long_stretch`. In TypeScript, [`stretches.test.ts`](../clients/typescript/test/stretches.test.ts) gets every kind of answer through 40,000 descendants.
+
+**The cost.** Neither client can talk to older nodes. While no honest node answers, a liar can keep a client reading true headers, up to the whole chain; in TypeScript `timeoutMs` ends that.
+A stretch still costs time: for each of its blocks, a follower or a client hashes all the later headers. A follower gives the proofs of blocks that it has dropped only if they come within one request's time; its sources give them always.
+
+## The first fix, attacked
+
+No false proof gets through, for every caller checks the whole of what `Stretches` gives it. Two things broke, and both were new.
 
 - A liar chooses the height that the Rust client has it prove, at each `sign` and all along a stream of blocks. By naming ever lower ones, proven through one late block, it had the client keep 3,001, 6,001 and 9,001 headers
   after three calls, and so in the end the whole chain, hashed anew each time. A height is now proven by the last descendant alone. The test is `a_height_is_proven_without_its_stretch`.

@@ -6,7 +6,7 @@
 
 **The fix.** Catching up waits while 256 notices are unread: a follower's core pauses, and a validator leaves fetched blocks in its inbox. And the API gives way to its clients only after a block that brought a receipt.
 
-**Test.** `blocks_that_come_faster_than_the_api_takes_them_do_not_stop_it`. The validator's side has none of its own.
+**Test.** `blocks_that_come_faster_than_the_api_takes_them_do_not_stop_it`. For a validator, `catching_up_waits_for_an_api_that_is_slow_and_then_goes_on`, which has the real inbox and channel but no machine.
 
 **The first case now.** Among 120 busy connections, a follower takes 45,000 blocks in 81 s, in a debug build on a crowded machine.
 

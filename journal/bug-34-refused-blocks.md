@@ -15,7 +15,18 @@ Balances, "unknown", "expired" and "no such block" still wait.
 **What it cost.** Promise D25 says that a node which is not `serving` answers only `catching_up`. That contradicts B4, which is the brief's, so D25 is **not kept as it is worded**. [Its judge](../promises/check/README.md) now lets just those answers pass, and holds each against the chain.
 Nor is B18, to the letter: a node that cannot know that its disk is old, as after a reboot, gives such answers before it has caught up. They are true for good, and its balances still wait.
 
-## What stays open
+## A follower took no block from validators that did not serve yet
 
-A follower takes a source that does not serve for one that is out of reach. So in `reboot-all`, one that lacked the last block refused it for 34 s, while every validator gave it.
-It should fetch from such a source, and not count it as having answered. That has not been tried. `a_follower_fetches_from_a_source_that_gives_blocks_and_does_not_serve_yet` is expected to fail.
+**How it showed.** In `reboot-all`, a follower that lacked the last block refused it for 34 s, while every validator gave it.
+
+**Cause.** It took a source that does not serve for one that is out of reach.
+
+**The fix.** Such a source proves its height, and is asked for the blocks up to there. Like one that stands still, it does not count as having answered, so the follower does not begin to serve on its word.
+Nobody waits for a source that stands still below a block.
+
+**Tests.** `a_follower_fetches_from_a_source_that_gives_blocks_and_does_not_serve_yet`, and `but_it_does_not_serve_on_the_word_of_such_a_source`.
+
+## Can a node know that its disk is old?
+
+Not after a reboot. A disk that is put back as it was at some moment is, byte for byte, the disk of a node that lost its power at that moment. Only others could tell the two apart, and B4 asks for that node's blocks even when nobody else can be reached.
+A validator already uses what there is: its anchor, and its own votes in certificates. A follower signs nothing, so others know nothing of its past. An anchor would tell it of a restore without a reboot, and would only have it refuse answers that are true, so it has none.

@@ -11,8 +11,13 @@ The runs under floods and with 32 streams were not repeated.
 
 **What it cost.** A client with a short wait may get `busy` from a node that would have answered a little later, also for an old transfer that must be fetched from the archive. By default, bare proofs leave at 8 MB/s at most.
 
-**Still open.** On starved cores, validators logged that a peer keeps its link with a copy of them, though none ran. A peer that shakes hands twice and then says nothing looks the same in both cases, so the words now name both. The cause is still
-called `rival`. To tell them apart, the peer would have to say that it holds a link with another. `a_peer_that_is_starved_is_not_taken_to_have_found_a_copy` is expected to fail.
+**A starved validator suspected a copy of itself.** On starved cores, validators logged that a peer keeps its link with a copy of them, though none ran. They went by silence after two handshakes, which is the same in both cases.
+Now the peer says so, in a sealed datagram of a new kind, and only if the old address has answered it since the hello. `a_peer_that_is_starved_is_not_taken_to_have_found_a_copy` shows it, and
+`a_copy_gets_nothing_while_the_original_answers_and_everything_once_it_stops` that a real copy is still named. The cost: a copy whose peers all run an older build says only `no_answer`.
+
+**A till was slow when most of its nodes were silent.** In `pauses` it took 16.6 s to a proven expiry. It waited out a whole request for a majority's heights, and after the last block it asked the next node in turn, silent or not.
+Now a till waits 2.4 s from the first height, and the proof of an expiry begins with the node that gave the last block. The test is `a_till_signs_soon_though_most_of_its_nodes_are_silent`, in both clients.
+The cost: if every honest node takes longer than that, a liar's old height makes the payment expire. That no is true.
 
 **Attacked.** The evidence's half of the test of shares fails without its fix. By reading, each share is first come, first served, so a crowd that asks for long proofs or for the genesis delays all bare proofs or the evidence.
 And a slot's outcome and a receipt carry the same proofs with no share. Neither was tried.

@@ -10,17 +10,15 @@
 | The simulator and the lab confirmed any intact disk in a stall | Only after a reboot, and not while 60% keeps the chain moving. A seed in which anyone else waits for an operator fails |
 | The oracle timed only certificates | It times outcomes too, with 2 s more for each window of a leader who lies or does not vote |
 | The oracle took every `busy` | It takes ten seconds of them in a row |
+| The checker took every `busy` | So does it. The audit asks again for up to 30 s, and records each answer |
 | The attack of `logged-unchecked` no longer came to a vote | Its test looks into the log, and fails with the bug |
 
 [promises.md](../docs/promises.md#what-the-checks-let-pass) lists the excuses that stay.
 
-**Tests.** The checker's `no_disk_excuses_a_double_vote`, and [the planted bugs](../docs/checks.md#planted-bugs) of logs and anchors. No planted bug tries the new limits on outcomes and on `busy`.
+**Tests.** The checker's `no_disk_excuses_a_double_vote` and `a_validator_is_not_excused_for_being_busy_without_end`, the oracle's `a_validator_may_be_busy_for_under_ten_seconds_in_a_row`, and [the planted bugs](../docs/checks.md#planted-bugs) of logs and anchors. No planted bug tries the new limits on outcomes and on `busy`.
 
 **What it cost.** Nothing in a validator. Seeds that have a crash play differently, for half of them now have reboots.
 
 ## What stays open
 
 Timing outcomes found [a miss of the two seconds](bug-41-late-outcomes.md). For a short while the oracle allowed 2 s more because of it. It no longer does.
-
-The checker still excuses every `busy`. A block that no validator serves fails the audit, but one validator that is busy for ever does not. To mend it, the audit must ask each such validator again for over ten seconds,
-and record that. `a_validator_is_not_excused_for_being_busy_without_end` is expected to fail until then.

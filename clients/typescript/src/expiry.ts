@@ -2,11 +2,12 @@
 
 import { sameBlock, type Chain } from "./chain.js";
 import { ensure, Invalid } from "./errors.js";
-import { REFUSALS, type Validators } from "./failover.js";
+import { REFUSALS } from "./failover.js";
 import { Excerpt, Hash, type BlockId, type Header, type Payment, type Receipt } from "./formats.js";
 import type { Api } from "./http.js";
 import { checkExcerpt, fingerprint, growTree } from "./merkle.js";
 import { inTurns } from "./steps.js";
+import { ABRIDGED, type Stretches } from "./stretches.js";
 import { checkBlock, checkProof } from "./verify.js";
 
 /** Whether `block`, which you know to be final, lists the fingerprint of `id`. If not, it does not hold that transfer. */
@@ -29,16 +30,14 @@ export function verifyExcerpt(
  * Waits for the payment's last height, and then walks down the chain, reading one page of each block's register.
  * Gives its receipt, or `null` if it has provably expired.
  */
-export async function audit(
-  chain: Chain,
-  validators: Validators,
-  payment: Payment,
-  signal: AbortSignal,
-): Promise<Receipt | null> {
+export async function audit(stretches: Stretches, payment: Payment, signal: AbortSignal): Promise<Receipt | null> {
+  const { chain, validators } = stretches;
   const [id, { expires }] = [chain.transferId(payment), payment];
   if (expires === 0) return null;
   const lowest = Math.max(1, expires - chain.genesis.parameters.replay_window + 1);
-  const last = await validators.ask((api) => awaitHeader(chain, api, expires), signal, REFUSALS);
+  // The order of the validators is the audit's own, lest one get the next payment by a quick block.
+  const question = async (api: Api) => ({ last: await awaitHeader(stretches, api, expires), url: api.url });
+  const { last, url } = await validators.fork().ask(question, signal, REFUSALS);
 
   // The highest block that has not been ruled out. What one validator has proven stays proven, whoever goes on.
   let next = { height: expires, block: chain.blockId(last) };
@@ -48,7 +47,7 @@ export async function audit(
     for await (const line of api.stream(`/v1/transfers/${id}/excerpts?expires=${expires}&from=${height}`)) {
       const { listed, header } = verifyExcerpt(chain, block, id, line);
       // A fingerprint is half an id, and a sender can make two that share one. The block has the last word.
-      const receipt = listed && (await receiptIn(chain, api, height, payment));
+      const receipt = listed && (await receiptIn(stretches, api, height, payment));
       if (receipt) return receipt;
       [height, block] = [height - 1, header.parent];
       if (height < next.height) next = { height, block };
@@ -56,20 +55,26 @@ export async function audit(
     }
     throw new Invalid("BrokenChain", `the excerpts end before height ${height}`);
   };
-  return validators.ask(search, signal, REFUSALS);
+  // That one has just answered, and the next in turn may be silent.
+  return validators.fork(url).ask(search, signal, REFUSALS);
 }
 
-async function awaitHeader(chain: Chain, api: Api, height: number): Promise<Header> {
-  for await (const { proof } of api.stream(`/v1/blocks?from=${height}&transfers=false`)) {
-    const { header } = await inTurns(checkProof(chain, proof), api.signal);
+async function awaitHeader(stretches: Stretches, api: Api, height: number): Promise<Header> {
+  for await (const { proof } of api.stream(`/v1/blocks?from=${height}&transfers=false&${ABRIDGED}`)) {
+    const { header } = await inTurns(checkProof(stretches.chain, await stretches.complete(api, proof)), api.signal);
     ensure(header.height === height, "WrongBlock", `this block is not at height ${height}`);
     return header;
   }
   throw new Invalid("BrokenChain", `the stream ends before height ${height}`);
 }
 
-async function receiptIn(chain: Chain, api: Api, height: number, payment: Payment): Promise<Receipt | undefined> {
-  const answer = await api.request(`/v1/blocks/${height}`);
+async function receiptIn(
+  stretches: Stretches,
+  api: Api,
+  height: number,
+  payment: Payment,
+): Promise<Receipt | undefined> {
+  const [{ chain }, answer] = [stretches, await stretches.block(api, height)];
   const { proof, transfers } = await inTurns(checkBlock(chain, height, answer), api.signal);
   const id = chain.transferId(payment);
   const index = transfers.findIndex(

@@ -66,15 +66,17 @@ function claimedFinal(finality: Finality): { block: BlockId; certificates: Certi
 /** Reads all of a proof but its descendants. */
 const outline = (json: unknown) => FinalityProof.read({ ...readObject(json), descendants: [] });
 
+function linked(chain: Chain, header: Header, id: BlockId): Header {
+  ensure(sameBlock(chain.blockId(header), id), "BrokenChain", "the headers do not lead to the certified block");
+  return header;
+}
+
 /** From the certificates backwards, so that nothing is read or hashed beyond the first thing that is false. */
 export function* checkProof(chain: Chain, json: unknown): Steps<FinalityProof> {
   const [proof, unread] = [outline(json), items(readObject(json).descendants)];
   const { block, certificates } = claimedFinal(proof.finality);
-  const headerAt = (place: number, id: BlockId) => {
-    const header = place < 0 ? proof.header : Header.read(unread[place]);
-    ensure(sameBlock(chain.blockId(header), id), "BrokenChain", "the headers do not lead to the certified block");
-    return header;
-  };
+  const headerAt = (place: number, id: BlockId) =>
+    linked(chain, place < 0 ? proof.header : Header.read(unread[place]), id);
   let header = headerAt(unread.length - 1, block);
   for (const certificate of certificates) verifyCertificate(chain, certificate);
   for (let place = unread.length - 1; place >= 0; place--) {
@@ -84,6 +86,15 @@ export function* checkProof(chain: Chain, json: unknown): Steps<FinalityProof> {
   }
   proof.descendants.reverse();
   return proof;
+}
+
+/** Checks that `unread` are the headers just before `child`, oldest first, and gives them newest first. */
+export function* checkAncestors(chain: Chain, child: Header, unread: unknown[]): Steps<Header[]> {
+  const ancestors: Header[] = [];
+  for (let place = unread.length - 1; place >= 0; place--) {
+    yield void ancestors.push(linked(chain, Header.read(unread[place]), (ancestors.at(-1) ?? child).parent));
+  }
+  return ancestors;
 }
 
 /** Proves that the block `header` is final. */

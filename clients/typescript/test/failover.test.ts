@@ -17,6 +17,7 @@ const { height } = receipt.block.header;
 
 const honest: Script = async () => [200, { height, proof: receipt.block, status: "final", receipt }];
 const paused: Script = () => new Promise(() => {});
+const isSubmit = (path: string) => path.split("?")[0] === "/v1/transfers";
 const refusal = (code: string): [number, unknown] => [422, { code }];
 
 async function client(context: TestContext, scripts: Script[], options: Options = {}): Promise<Client> {
@@ -49,6 +50,13 @@ test("the wait for a majority does not use up a till's transfer", async (context
   const order = { receiver: receipt.transfer.payment.receiver, amount: 1n };
   const { expires } = (await till.sign(new Account(vectors.keys.account_seed), order)).payment;
   assert.ok(expires > height + 12 && expires < height + 150, `${expires - height} blocks`);
+});
+
+test("a till signs soon though most of its nodes are silent", async (context) => {
+  const till = await client(context, [honest, honest, paused, paused, paused], { till: true, patienceMs: 100 });
+  const order = { receiver: receipt.transfer.payment.receiver, amount: 1n };
+  // A silent one is given up after 15 s.
+  await till.sign(new Account(vectors.keys.account_seed), order, AbortSignal.timeout(14_000));
 });
 
 test("a balance on another chain is passed over", async (context) => {
@@ -108,8 +116,8 @@ test("and a prompt receipt does not win it back", async (context) => {
 
 test("nor does a quick height", async (context) => {
   let transfers = 0;
-  const liar: Script = (path) => (path === "/v1/transfers" ? (transfers++, paused(path)) : honest(path));
-  const busy: Script = async (path) => (path === "/v1/transfers" ? refusal("busy") : honest(path));
+  const liar: Script = (path) => (isSubmit(path) ? (transfers++, paused(path)) : honest(path));
+  const busy: Script = async (path) => (isSubmit(path) ? refusal("busy") : honest(path));
   const far: Script = (path) => (path === "/v1/status" ? paused(path) : honest(path));
   const merchant = await client(context, [liar, busy, far], { patienceMs: 2000 });
   for (const _ of [1, 2, 3]) {

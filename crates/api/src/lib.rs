@@ -10,7 +10,7 @@ mod status;
 mod stream;
 mod transfer;
 
-pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES, abridge};
+pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES, ProofQuery, abridge};
 pub use problem::{Code, Problem};
 pub use query::{Account, Event, EvidenceList, SlotStatus, ValidatorInfo, Validators};
 pub use statement::{DEFAULT_PAGE_TRANSFERS, MAX_PAGE_TRANSFERS, Position, Statement, StatementQuery};

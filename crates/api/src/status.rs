@@ -156,7 +156,7 @@ pub enum Cause {
     WrongKey,
     /// The two share no version of the link protocol.
     WrongVersion,
-    /// It shakes hands and then says nothing: it keeps its link with another copy of this validator, or one end is overloaded.
+    /// It says that it keeps its link with another copy of this validator.
     Rival,
 }
 

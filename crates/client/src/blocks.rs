@@ -149,7 +149,7 @@ async fn block_from(
         None => within(silence, Stretches::blocks(validator, height, true)).await?,
     };
     let mut block = frames.next(silence).await?.ok_or(Fault::Absent)?;
-    block.proof = client.stretches.fill(validator, &*client.verifier, height, block.proof).await?;
+    client.complete(validator, &mut block.proof).await?;
     Ok((ProvenBlock::check(block, height, &*client.verifier)?, frames))
 }
 

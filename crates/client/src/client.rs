@@ -9,15 +9,16 @@ use tidewater_chain::{
     ValidatorId, Verifier,
 };
 
-use crate::failover::{Roster, optional};
-use crate::{Blocks, CachingVerifier, Endpoint, Error, Fault, ProvenBlock, Stretches};
+use crate::failover::{Heard, Roster, optional, until};
+use crate::stretches::has_gap;
+use crate::{Blocks, CachingVerifier, Endpoint, Error, Fault, ProvenBlock, Stretches, check_proof};
 
 /// How long a client waits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Timing {
     /// When a validator has been silent for this long, the next is asked too.
     pub patience: Duration,
-    /// The most that one request may take.
+    /// The most that one request may take, or one page of a long proof.
     pub request: Duration,
     /// The most that [`Client::submit`] takes in all.
     pub submit: Duration,
@@ -37,7 +38,6 @@ impl Timing {
 pub struct Client {
     pub(crate) verifier: Arc<CachingVerifier>,
     pub(crate) roster: Arc<Roster>,
-    pub(crate) stretches: Arc<Stretches>,
     pub(crate) timing: Timing,
     pub(crate) at_till: bool,
 }
@@ -49,7 +49,6 @@ impl Client {
         Self {
             verifier: Arc::new(CachingVerifier::new(chain)),
             roster: Arc::new(Roster::new(validators)),
-            stretches: Arc::default(),
             timing,
             at_till: false,
         }
@@ -83,7 +82,9 @@ impl Client {
     /// The proven heights of a majority, or of all that answer, each with when it came.
     pub(crate) async fn heights(&self) -> Result<Vec<(Height, Instant)>, Error> {
         let question = async |validator| Ok((self.height_from(validator).await?, Instant::now()));
-        self.roster.survey(&self.timing, &question).await.map_err(Error::Unanswered)
+        // An old height costs a till no more than a proven no, and so does a long wait.
+        let grace = self.at_till.then_some(self.timing.patience * 2);
+        self.roster.survey(&self.timing, grace, &question).await.map_err(Error::Unanswered)
     }
 
     /// An account's balance, as it is now, on one validator's word. To know that you were paid, use a receipt or
@@ -100,7 +101,7 @@ impl Client {
     /// An account's balance in a certified snapshot, and the proof, whose header says as of when. An old snapshot has a
     /// good proof too, so this asks every validator, and takes the latest of a majority.
     pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
-        let answers = self.roster.survey(&self.timing, |validator| async {
+        let answers = self.roster.survey(&self.timing, None, |validator| async {
             let proof = validator.balance_proof(address).await?;
             Ok((proof.verify(address, &*self.verifier)?, proof))
         });
@@ -114,7 +115,7 @@ impl Client {
     /// Validators need the transfer's `expires` to find it in blocks that they no longer hold whole.
     pub async fn receipt(&self, id: &TransferId, expires: Option<Height>) -> Result<Option<Receipt>, Error> {
         let question = |validator| async move {
-            self.check_receipt(id, Endpoint::transfer(validator, id, expires).await?)
+            self.check_receipt(validator, id, Endpoint::transfer(validator, id, expires).await?).await
         };
         optional(self.roster.ask(&self.timing, question).await)
     }
@@ -124,7 +125,8 @@ impl Client {
         let answer = self.roster.ask(&self.timing, |validator| async {
             match validator.slot(slot).await? {
                 // The proof says which it is. The label is only the validator's word.
-                SlotStatus::Final { proof, .. } | SlotStatus::Skipped { proof, .. } => {
+                SlotStatus::Final { mut proof, .. } | SlotStatus::Skipped { mut proof, .. } => {
+                    self.complete(validator, &mut proof).await?;
                     Ok((proof.verify_slot(slot, &*self.verifier)?, proof))
                 }
                 SlotStatus::Undecided { .. } => Err(Fault::Absent),
@@ -157,13 +159,45 @@ impl Client {
         answer.await.map_err(Error::Unanswered)
     }
 
-    pub(crate) fn check_receipt(&self, id: &TransferId, answer: TransferStatus) -> Result<Receipt, Fault> {
-        let TransferStatus::Final { receipt, .. } = answer else { return Err(Fault::Absent) };
+    pub(crate) async fn check_receipt(
+        &self,
+        validator: &Endpoint,
+        id: &TransferId,
+        answer: TransferStatus,
+    ) -> Result<Receipt, Fault> {
+        let TransferStatus::Final { mut receipt, .. } = answer else { return Err(Fault::Absent) };
         if receipt.transfer.id(&self.chain().id()) != *id {
             return Err(Fault::Wrong("the receipt is for another transfer"));
         }
+        self.complete(validator, &mut receipt.block).await?;
         receipt.verify(&*self.verifier)?;
         Ok(*receipt)
+    }
+
+    /// If `validator` has left a gap in `proof`, puts the whole proof of that height in its place. The caller must still see
+    /// that it proves what was asked.
+    ///
+    /// The others are asked too, again and again, so a liar can keep us reading headers only while no honest one answers.
+    pub(crate) async fn complete(
+        &self,
+        validator: &Endpoint,
+        proof: &mut FinalityProof,
+    ) -> Result<(), Fault> {
+        if !has_gap(proof) {
+            return Ok(());
+        }
+        let (roster, heard, height) = (self.roster.fork_at(validator), Heard::default(), proof.header.height);
+        let own = roster.preferred();
+        let question = async |validator: &Endpoint| {
+            let whole = roster.stretches.block(validator, &*self.verifier, height, false).await?.proof;
+            check_proof(&whole, height, &*self.verifier).map(|()| whole)
+        };
+        *proof = tokio::select! {
+            biased;
+            whole = roster.insist(&self.timing, &question, &heard) => whole,
+            () = until(&heard, |heard| roster.all_in(heard)) => return Err(heard.borrow()[&own].clone()),
+        };
+        Ok(())
     }
 
     /// The status of a validator that claims to be on this chain and to answer for it.
@@ -179,10 +213,12 @@ impl Client {
     }
 
     pub(crate) async fn height_from(&self, validator: &Endpoint) -> Result<Height, Fault> {
-        match self.serving(validator).await?.height {
-            0 => Ok(0),
-            height => Stretches::check_reached(validator, &*self.verifier, height).await.map(|()| height),
+        let height = self.serving(validator).await?.height;
+        if height > 0 {
+            let proof = Stretches::abridged(validator, height, false).await?.proof;
+            Stretches::reached(&proof, height, &*self.verifier)?;
         }
+        Ok(height)
     }
 
     pub(crate) async fn block_from(
@@ -190,13 +226,15 @@ impl Client {
         validator: &Endpoint,
         height: Height,
     ) -> Result<ProvenBlock, Fault> {
-        let block = self.stretches.block(validator, &*self.verifier, height, true).await?;
+        let mut block = Stretches::abridged(validator, height, true).await?;
+        self.complete(validator, &mut block.proof).await?;
         ProvenBlock::check(block, height, &*self.verifier)
     }
 
     async fn proof_from(&self, validator: &Endpoint, height: Height) -> Result<FinalityProof, Fault> {
-        let proof = self.stretches.block(validator, &*self.verifier, height, false).await?.proof;
-        crate::blocks::check_proof(&proof, height, &*self.verifier)?;
+        let mut proof = Stretches::abridged(validator, height, false).await?.proof;
+        self.complete(validator, &mut proof).await?;
+        check_proof(&proof, height, &*self.verifier)?;
         Ok(proof)
     }
 }

@@ -25,6 +25,9 @@ const JSON: &str = "application/json";
 /// The longest answer that is not a stream: a full block as JSON, with room to spare.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 
+/// So many descendants come with an abridged receipt, which then needs no room at a busy server.
+const FEW_IN_JSON: u32 = 128;
+
 /// Text that is not the address of an API.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0:?} is not a validator's address; write it as HOST:PORT, http://HOST:PORT or https://HOST")]
@@ -37,6 +40,7 @@ pub struct BadUrl(String);
 pub struct Endpoint {
     url: String,
     http: Pool,
+    is_abridged: bool,
 }
 
 impl FromStr for Endpoint {
@@ -47,7 +51,9 @@ impl FromStr for Endpoint {
         let url = format!("{scheme}{}", text.trim_end_matches('/'));
         let uri = url.parse::<Uri>().ok().filter(|uri| uri.query().is_none());
         match uri.as_ref().and_then(Uri::scheme_str) {
-            Some(scheme @ ("http" | "https")) => Ok(Self { http: transport::pool(scheme == "https"), url }),
+            Some(scheme @ ("http" | "https")) => {
+                Ok(Self { http: transport::pool(scheme == "https"), url, is_abridged: false })
+            }
             _ => Err(BadUrl(text.to_owned())),
         }
     }
@@ -60,6 +66,12 @@ impl std::fmt::Display for Endpoint {
 }
 
 impl Endpoint {
+    /// The same validator, which leaves a gap in a long proof of a receipt or a slot. No answer is then too long, and
+    /// [`crate::Stretches`] gets the rest.
+    pub fn abridged(self) -> Self {
+        Self { is_abridged: true, ..self }
+    }
+
     /// Any route that answers with JSON.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Fault> {
         parse(self.open(path, JSON).await?).await
@@ -77,14 +89,13 @@ impl Endpoint {
 
     /// A page of an account's transfers. Only a follower has them.
     pub async fn statement(&self, address: &Address, from: Position) -> Result<Statement, Fault> {
-        self.get(&format!("/v1/accounts/{address}/transfers?from={from}")).await
+        self.get(&self.with_proof(format!("/v1/accounts/{address}/transfers?from={from}"))).await
     }
 
     /// One such page after another, without end.
     pub async fn statements(&self, address: &Address, from: Position) -> Result<Lines<Statement>, Fault> {
-        self.open(&format!("/v1/accounts/{address}/transfers/stream?from={from}"), NDJSON)
-            .await
-            .map(Lines::new)
+        let path = self.with_proof(format!("/v1/accounts/{address}/transfers/stream?from={from}"));
+        self.open(&path, NDJSON).await.map(Lines::new)
     }
 
     /// The proof of an account's balance in the latest snapshot.
@@ -105,7 +116,7 @@ impl Endpoint {
     /// What has become of a transfer.
     pub async fn transfer(&self, id: &TransferId, expires: Option<Height>) -> Result<TransferStatus, Fault> {
         let query = expires.map_or_else(String::new, |expires| format!("?expires={expires}"));
-        self.get(&format!("/v1/transfers/{id}{query}")).await
+        self.get(&self.with_proof(format!("/v1/transfers/{id}{query}"))).await
     }
 
     /// The pages that would list a transfer, in the registers of the blocks from height `from` down.
@@ -121,7 +132,7 @@ impl Endpoint {
 
     /// What has become of a slot.
     pub async fn slot(&self, slot: Slot) -> Result<SlotStatus, Fault> {
-        self.get(&format!("/v1/slots/{slot}")).await
+        self.get(&self.with_proof(format!("/v1/slots/{slot}"))).await
     }
 
     /// The evidence that the validator has kept.
@@ -170,7 +181,8 @@ impl Endpoint {
     pub async fn submit(&self, transfer: &Transfer, wait: Duration) -> Result<TransferStatus, Fault> {
         let mut json = Vec::new();
         tidewater_api::write_line(transfer, &mut json);
-        let request = Request::post(format!("{}/v1/transfers?wait_ms={}", self.url, wait.as_millis()));
+        let path = self.with_proof(format!("/v1/transfers?wait_ms={}", wait.as_millis()));
+        let request = Request::post(format!("{}{path}", self.url));
         parse(self.send(request.header(CONTENT_TYPE, JSON), Full::from(json).boxed()).await?).await
     }
 
@@ -179,6 +191,11 @@ impl Endpoint {
         let (submitter, body) = Submitter::new();
         let request = Request::post(format!("{}/v1/transfers/stream", self.url));
         Ok((submitter, Lines::new(self.send(request.header(CONTENT_TYPE, NDJSON), body).await?)))
+    }
+
+    fn with_proof(&self, path: String) -> String {
+        let separator = if path.contains('?') { '&' } else { '?' };
+        if self.is_abridged { format!("{path}{separator}descendants={FEW_IN_JSON}") } else { path }
     }
 
     async fn open(&self, path: &str, accept: &str) -> Result<Incoming, Fault> {

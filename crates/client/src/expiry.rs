@@ -46,12 +46,13 @@ impl Client {
         let roster = self.roster.fork();
         let last_header = async |validator: &Endpoint| {
             let mut frames = Stretches::blocks(validator, expires, false).await?;
-            let proof = frames.next(self.timing.request).await?.ok_or(Fault::Absent)?.proof;
-            let proof = self.stretches.fill(validator, &*self.verifier, expires, proof).await?;
-            check_proof(&proof, expires, &*self.verifier).map(|()| proof.header)
+            let mut proof = frames.next(self.timing.request).await?.ok_or(Fault::Absent)?.proof;
+            self.complete(validator, &mut proof).await?;
+            // It has just answered, and the next in turn may be silent.
+            check_proof(&proof, expires, &*self.verifier).map(|()| (proof.header, roster.fork_at(validator)))
         };
-        let last = match expires {
-            0 => Header::GENESIS,
+        let (last, roster) = match expires {
+            0 => (Header::GENESIS, roster.fork()),
             _ => roster.insist(&self.timing, &last_header, &Heard::default()).await,
         };
         let search = self.search_from(id, &last);

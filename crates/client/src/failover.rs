@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -12,8 +13,7 @@ use tidewater_api::Code;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::reader::within;
-use crate::{Endpoint, Error, Fault, Timing};
+use crate::{Endpoint, Error, Fault, Stretches, Timing};
 
 /// Each validator's address, and what went wrong there.
 pub(crate) type Faults = Vec<(String, Fault)>;
@@ -38,11 +38,14 @@ pub(crate) struct Roster {
     preferred: AtomicUsize,
     /// Whether that is still only the first on the list.
     is_untried: AtomicBool,
+    /// A request that waits for a long proof is not out of time.
+    pub(crate) stretches: Arc<Stretches>,
 }
 
 impl Roster {
     pub(crate) fn new(endpoints: Vec<Endpoint>) -> Self {
-        Self { endpoints, preferred: AtomicUsize::new(0), is_untried: true.into() }
+        let endpoints = endpoints.into_iter().map(Endpoint::abridged).collect();
+        Self { endpoints, preferred: AtomicUsize::new(0), is_untried: true.into(), stretches: Arc::default() }
     }
 
     /// The same validators, with a preference that goes its own way from now on.
@@ -51,7 +54,14 @@ impl Roster {
             endpoints: self.endpoints.clone(),
             preferred: self.preferred().into(),
             is_untried: false.into(),
+            stretches: self.stretches.clone(),
         }
+    }
+
+    /// A fork that begins with `validator`.
+    pub(crate) fn fork_at(&self, validator: &Endpoint) -> Self {
+        let place = self.endpoints.iter().position(|it| it.to_string() == validator.to_string());
+        Self { preferred: place.unwrap_or(self.preferred()).into(), ..self.fork() }
     }
 
     pub(crate) fn preferred(&self) -> usize {
@@ -82,7 +92,7 @@ impl Roster {
         let (mut waiting, mut asked, mut faults) = (self.in_turn(), FuturesUnordered::new(), Vec::new());
         loop {
             if let Some((place, endpoint)) = waiting.next() {
-                let answer = within(timing.request, question(endpoint));
+                let answer = self.stretches.within(timing.request, question(endpoint));
                 asked.push(async move { (place, answer.await) });
             }
             match timeout(timing.patience, asked.next()).await {
@@ -112,7 +122,7 @@ impl Roster {
         let question = &question;
         let ask = |place: usize, pause: Option<Duration>| async move {
             OptionFuture::from(pause.map(sleep)).await;
-            (place, within(timing.request, question(&self.endpoints[place])).await)
+            (place, self.stretches.within(timing.request, question(&self.endpoints[place])).await)
         };
         let (mut waiting, mut asked) = (self.in_turn(), FuturesUnordered::new());
         let (first, slow_at) = (self.preferred(), Instant::now() + timing.patience);
@@ -161,19 +171,20 @@ impl Roster {
     /// Puts `question` to all at once, and returns the good answers when more than half have given one, or none is
     /// left to answer.
     ///
-    /// A liar can always be the quickest, so a few answers never end the wait. Exactly half end it after
-    /// [`Timing::patience`], for one validator of two may be paused.
+    /// A liar can always be the quickest, so a few answers end the wait only after the `grace`, if there is one. Exactly half
+    /// end it after [`Timing::patience`], for one validator of two may be paused.
     ///
     /// A new client goes on with one that answered. After that a survey moves nobody, or a liar that had lost its place would
     /// win it back with a quick answer that costs it nothing.
     pub(crate) async fn survey<'a, T, F: Future<Output = Result<T, Fault>>>(
         &'a self,
         timing: &Timing,
+        grace: Option<Duration>,
         question: impl Fn(&'a Endpoint) -> F,
     ) -> Result<Vec<T>, Faults> {
         let (mut asked, mut answers, mut faults) = (FuturesUnordered::new(), BTreeMap::new(), Vec::new());
         for (place, endpoint) in self.in_turn() {
-            let answer = within(timing.request, question(endpoint));
+            let answer = self.stretches.within(timing.request, question(endpoint));
             asked.push(async move { (place, answer.await) });
         }
         let mut deadline = None;
@@ -187,9 +198,12 @@ impl Roster {
                 Some((place, Err(fault))) => faults.push((self.endpoints[place].to_string(), fault)),
                 None => break,
             }
-            if 2 * answers.len() == self.endpoints.len() {
-                deadline.get_or_insert(Instant::now() + timing.patience);
-            }
+            let wait = match answers.len() {
+                0 => None,
+                count if 2 * count == self.endpoints.len() => Some(timing.patience),
+                _ => grace,
+            };
+            deadline = deadline.into_iter().chain(wait.map(|wait| Instant::now() + wait)).min();
         }
         let (place, _) = self.in_turn().find(|(place, _)| answers.contains_key(place)).ok_or(faults)?;
         if self.is_untried.load(Ordering::Relaxed) {
@@ -197,6 +211,10 @@ impl Roster {
         }
         Ok(answers.into_values().collect())
     }
+}
+
+pub(crate) async fn until(heard: &Heard, holds: impl FnMut(&BTreeMap<usize, Fault>) -> bool) {
+    heard.subscribe().wait_for(holds).await.map(drop).expect("the sender is borrowed here")
 }
 
 fn pause_after(fault: &Fault) -> Duration {

@@ -4,12 +4,17 @@
 use std::collections::HashMap;
 use std::iter::once;
 use std::mem;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_api::FinalBlock;
+use tidewater_api::{Code, FinalBlock};
 use tidewater_chain::{FinalityProof, Header, Height, ProofError, Verifier};
+use tokio::time::{sleep, timeout};
 
+use crate::failover::RETRY_PAUSE;
 use crate::{Endpoint, Fault, Frames, check_proof};
 
 /// So many descendants come with a block.
@@ -29,9 +34,33 @@ struct Stretch {
 ///
 /// It keeps the last stretch of each validator apart, so that a liar neither holds up nor spoils another's.
 #[derive(Debug, Default)]
-pub struct Stretches(Mutex<HashMap<String, Arc<tokio::sync::Mutex<Stretch>>>>);
+pub struct Stretches {
+    kept: Mutex<HashMap<String, Arc<tokio::sync::Mutex<Stretch>>>>,
+    /// How many pages of true headers have come.
+    pages: AtomicU64,
+}
 
 impl Stretches {
+    /// Gives `work` another `limit` for as long as pages come, since no one limit is enough for every stretch.
+    ///
+    /// A liar can prove any old block through the whole chain. So `work` must end once another has given the same proof, and
+    /// must keep asking the others for it.
+    pub async fn within<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<T, Fault> {
+        let mut work = pin!(work);
+        loop {
+            let before = self.pages.load(Relaxed);
+            match timeout(limit, &mut work).await {
+                Ok(answer) => return answer,
+                Err(_) if self.pages.load(Relaxed) == before => return Err(Fault::TimedOut),
+                Err(_) => {}
+            }
+        }
+    }
+
     /// A final block, with or without its transfers.
     pub async fn block(
         &self,
@@ -40,22 +69,26 @@ impl Stretches {
         height: Height,
         transfers: bool,
     ) -> Result<FinalBlock, Fault> {
-        let block = validator.abridged_block(height, transfers, FEW).await?;
+        let block = Self::abridged(validator, height, transfers).await?;
         Ok(FinalBlock { proof: self.fill(validator, verifier, height, block.proof).await?, ..block })
     }
 
-    /// Checks that the chain has come to `height`. That needs no stretch, which would be as long as a liar likes, for it names
-    /// the height.
-    pub(crate) async fn check_reached(
-        validator: &Endpoint,
-        verifier: &dyn Verifier,
-        height: Height,
-    ) -> Result<(), Fault> {
-        let proof = validator.abridged_block(height, false, FEW).await?.proof;
-        match beyond_gap(&proof, height) {
-            Some(end) => Ok(end.verify(verifier).map(drop)?),
-            None => check_proof(&proof, height, verifier),
+    /// Checks by an abridged `proof` that the chain has come to `height`, and gives a final header that is at least so high.
+    /// That needs no stretch, which would be as long as a liar likes, for it names the height.
+    pub fn reached(proof: &FinalityProof, height: Height, verifier: &dyn Verifier) -> Result<Header, Fault> {
+        match beyond_gap(proof, height) {
+            Some(end) => Ok(end.verify(verifier).map(|_| end.header)?),
+            None => check_proof(proof, height, verifier).map(|()| proof.header),
         }
+    }
+
+    /// A final block whose proof may have a gap.
+    pub async fn abridged(
+        validator: &Endpoint,
+        height: Height,
+        transfers: bool,
+    ) -> Result<FinalBlock, Fault> {
+        validator.abridged_block(height, transfers, FEW).await
     }
 
     /// Every final block from height `from` on. Each proof is for [`Self::fill`].
@@ -75,7 +108,7 @@ impl Stretches {
         end.verify(verifier)?;
         let last = end.header;
 
-        let kept = self.0.lock().entry(validator.to_string()).or_default().clone();
+        let kept = self.kept.lock().entry(validator.to_string()).or_default().clone();
         let mut kept = kept.lock().await;
         // A walk that is given up is forgotten, and one that passes the floor begins anew. Otherwise a liar could fill our memory
         // with the whole chain, a little at each turn.
@@ -84,7 +117,7 @@ impl Stretches {
             .unwrap_or(Stretch { headers: vec![last], floor: height.saturating_sub(last.height - height) });
         while let Some(lowest) = headers.last().filter(|lowest| lowest.height > height).copied() {
             let from = height.max(lowest.height.saturating_sub(PAGE.into()));
-            let page = validator.abridged_block(from, false, PAGE).await?.proof;
+            let page = page_from(validator, from).await?;
             let wanted = (lowest.height - from) as usize;
             let mut below: Vec<_> =
                 once(&page.header).chain(&page.descendants).take(wanted).copied().collect();
@@ -97,11 +130,27 @@ impl Stretches {
                 check_ancestors(&lowest, &below, verifier)?;
                 headers.extend(below);
             }
+            self.pages.fetch_add(1, Relaxed);
         }
         let descendants = headers[..(headers[0].height - height) as usize].iter().rev().copied().collect();
         *kept = Stretch { headers, floor };
         Ok(FinalityProof { header: proof.header, descendants, finality: end.finality })
     }
+}
+
+/// To give up at a busy moment would lose all the pages before, and a long enough walk always meets one.
+async fn page_from(validator: &Endpoint, from: Height) -> Result<FinalityProof, Fault> {
+    loop {
+        match validator.abridged_block(from, false, PAGE).await {
+            Err(fault) if fault.code() == Some(Code::Busy) => sleep(RETRY_PAUSE).await,
+            page => return Ok(page?.proof),
+        }
+    }
+}
+
+/// Whether `proof` leaves descendants out.
+pub(crate) fn has_gap(proof: &FinalityProof) -> bool {
+    beyond_gap(proof, proof.header.height).is_some()
 }
 
 /// If the proof of the block at `height` has a gap, the unchecked proof of its last descendant, which is higher.

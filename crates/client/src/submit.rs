@@ -8,7 +8,7 @@ use tidewater_api::Code;
 use tidewater_chain::{AccountKey, Address, Height, Payment, Receipt, Reference, Transfer, Verifier};
 use tokio::time::{sleep, timeout};
 
-use crate::failover::Heard;
+use crate::failover::{Heard, until};
 use crate::{Client, Endpoint, Error, Fault};
 
 /// How many blocks [`Client::sign`] gives a transfer: a minute, at 400 ms.
@@ -73,7 +73,8 @@ impl Client {
         let (id, expires) = (transfer.id(&self.chain().id()), transfer.payment.expires);
         let (heard, taken) = (Heard::default(), AtomicBool::new(false));
         let offer = async |validator: &Endpoint| {
-            let receipt = self.check_receipt(&id, validator.submit(transfer, self.timing.request / 2).await?);
+            let answer = validator.submit(transfer, self.timing.request / 2).await?;
+            let receipt = self.check_receipt(validator, &id, answer).await;
             taken.fetch_or(receipt == Err(Fault::Absent), Relaxed);
             receipt
         };
@@ -102,10 +103,6 @@ impl Client {
 
 fn check_receiver(receiver: &Address) -> Result<(), Error> {
     if receiver.has_small_order() { Err(Error::Invalid(Code::UnsafeReceiver.into())) } else { Ok(()) }
-}
-
-async fn until(heard: &Heard, holds: impl FnMut(&BTreeMap<usize, Fault>) -> bool) {
-    heard.subscribe().wait_for(holds).await.map(drop).expect("the sender is borrowed here")
 }
 
 fn codes(heard: &BTreeMap<usize, Fault>) -> impl Iterator<Item = Code> {

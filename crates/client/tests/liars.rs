@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewater_api::{Code, FinalBlock, Inclusion, Position, Statement};
 use tidewater_chain::testing::{TestChain, account_key};
 use tidewater_chain::{
-    Address, Claim, Excerpt, Finality, FinalityProof, Hash, Payment, ProofError, Receipt, Reference,
+    Address, Block, Claim, Excerpt, Finality, FinalityProof, Hash, Payment, ProofError, Receipt, Reference,
     SlotOutcome,
 };
 use tidewater_client::{CachingVerifier, Client, Error, Fault, Receipts, Timing, VALIDITY_BLOCKS};
@@ -389,43 +389,34 @@ fn a_streams_receipt_needs_its_block_and_the_payment_that_was_sent() {
     assert_eq!(receipts.receipt(&twin, resigned), Ok(truth));
 }
 
-mod known_issues {
-    use tidewater_chain::Block;
-
-    use super::*;
-
-    /// As after 80 minutes without finality.
-    fn through_a_stretch(receipt: &mut Receipt) {
-        let (chain_id, mut last) = (CHAIN.chain.id(), receipt.block.header);
-        for _ in 0..12_000 {
-            last = *Block::seal(&chain_id, last.slot + 1, &last, 1, Default::default()).header();
-            receipt.block.descendants.push(last);
-        }
-        let claim = Claim::FastFinal(last.id(&chain_id));
-        receipt.block.finality = Finality::OneRound(CHAIN.certificate(claim, &[0, 1, 2, 3]));
-        receipt.verify(&*CHAIN.chain).unwrap();
+/// As after 80 minutes without finality.
+fn through_a_stretch(receipt: &mut Receipt) {
+    let (chain_id, mut last) = (CHAIN.chain.id(), receipt.block.header);
+    for _ in 0..12_000 {
+        last = *Block::seal(&chain_id, last.slot + 1, &last, 1, Default::default()).header();
+        receipt.block.descendants.push(last);
     }
+    let claim = Claim::FastFinal(last.id(&chain_id));
+    receipt.block.finality = Finality::OneRound(CHAIN.certificate(claim, &[0, 1, 2, 3]));
+    receipt.verify(&*CHAIN.chain).unwrap();
+}
 
-    #[tokio::test]
-    #[should_panic(expected = "a line has no end")]
-    async fn a_statement_lists_a_deposit_however_long_its_proof() {
-        let follower = Conduct { receipt: through_a_stretch, stream_length: 1, ..Conduct::default() };
-        let long = Duration::from_secs(120);
-        let client =
-            client(&[follower]).await.with_timing(Timing { patience: long, request: long, submit: long });
-        client.statements(account_key(1).address(), Position::start_of(1)).next().await.unwrap();
-    }
+#[tokio::test]
+async fn a_statement_lists_a_deposit_however_long_its_proof() {
+    let follower = Conduct { receipt: through_a_stretch, stream_length: 1, ..Conduct::default() };
+    let long = Duration::from_secs(120);
+    let client =
+        client(&[follower]).await.with_timing(Timing { patience: long, request: long, submit: long });
+    client.statements(account_key(1).address(), Position::start_of(1)).next().await.unwrap();
+}
 
-    /// A request may take far longer than this test waits, so a slow machine changes nothing.
-    #[tokio::test]
-    #[should_panic(expected = "the till waits for the silent")]
-    async fn a_till_signs_soon_though_most_of_its_nodes_are_silent() {
-        let (honest, silent) = (Conduct::default(), Conduct { paused: true, ..Conduct::default() });
-        let (patience, long) = (Duration::from_millis(100), Duration::from_secs(600));
-        let till = client(&[honest, honest, silent, silent, silent]).await.at_till();
-        let (till, key) =
-            (till.with_timing(Timing { patience, request: long, submit: long }), account_key(9));
-        let signed = till.sign(&key, account_key(1).address(), 1, Reference([0; 16]));
-        tokio::time::timeout(patience * 20, signed).await.expect("the till waits for the silent").unwrap();
-    }
+/// A request may take far longer than this test waits, so a slow machine changes nothing.
+#[tokio::test]
+async fn a_till_signs_soon_though_most_of_its_nodes_are_silent() {
+    let (honest, silent) = (Conduct::default(), Conduct { paused: true, ..Conduct::default() });
+    let (patience, long) = (Duration::from_millis(100), Duration::from_secs(600));
+    let till = client(&[honest, honest, silent, silent, silent]).await.at_till();
+    let (till, key) = (till.with_timing(Timing { patience, request: long, submit: long }), account_key(9));
+    let signed = till.sign(&key, account_key(1).address(), 1, Reference([0; 16]));
+    tokio::time::timeout(patience * 20, signed).await.expect("the till waits for the silent").unwrap();
 }

@@ -36,6 +36,8 @@ pub(crate) enum Kind {
     Errand = 8,
     /// Where a validator is, for one that cannot reach it.
     Introduction = 9,
+    /// "I keep my link with another who has your key, and still answers."
+    Taken = 10,
 }
 
 impl Kind {
@@ -57,7 +59,7 @@ pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T, DropReason> 
 pub(crate) fn parse_prefix(datagram: &[u8]) -> Option<(Kind, u16)> {
     use Kind::*;
     let &[kind, low, high] = datagram.first_chunk()?;
-    let kind = *[Hello, Welcome, Challenge, Probe, Ack, Data, Refusal, Errand, Introduction]
+    let kind = *[Hello, Welcome, Challenge, Probe, Ack, Data, Refusal, Errand, Introduction, Taken]
         .get(usize::from(kind).checked_sub(1)?)?;
     (datagram.len() <= MAX_DATAGRAM_BYTES).then_some((kind, u16::from_le_bytes([low, high])))
 }

@@ -35,7 +35,7 @@ pub enum Cause {
     WrongKey,
     /// It speaks these versions, and we speak none of them.
     WrongVersion(Versions),
-    /// It shakes hands, and then says nothing. So does one that keeps its link with another copy of us.
+    /// It says that it keeps its link with another copy of us.
     Rival,
 }
 
@@ -54,7 +54,7 @@ impl fmt::Display for Cause {
             Self::WrongVersion(theirs) => {
                 write!(f, "it speaks link protocol {theirs}, and this validator does not")
             }
-            Self::Rival => f.write_str("it takes our calls and then says nothing: it keeps its link with another copy of this validator, or one of us is overloaded"),
+            Self::Rival => f.write_str("it keeps its link with another copy of this validator"),
         }
     }
 }

@@ -621,18 +621,13 @@ fn liars_who_are_always_being_sought_do_not_keep_another_from_it() {
     assert!(hellos.iter().all(|&hellos| hellos >= 4), "{hellos:?}");
 }
 
-mod known_issues {
-    use super::*;
-
-    /// As on starved machines: handshakes are repeated until they get through, and all else is lost.
-    #[test]
-    #[should_panic(expected = "it blames a copy")]
-    fn a_peer_that_is_starved_is_not_taken_to_have_found_a_copy() {
-        let mut world = World::linked();
-        world.attacker =
-            Box::new(|packets| packets.retain(|it| [HELLO, WELCOME, CHALLENGE].contains(&it.datagram[0])));
-        world.restart(config(A), published(A), Gate::Open);
-        world.run_ms(30_000);
-        assert!(world.causes(A).iter().all(|(_, cause)| *cause != Cause::Rival), "it blames a copy");
-    }
+/// As on starved machines: handshakes are repeated until they get through, and all else is lost.
+#[test]
+fn a_peer_that_is_starved_is_not_taken_to_have_found_a_copy() {
+    let mut world = World::linked();
+    world.attacker =
+        Box::new(|packets| packets.retain(|it| [HELLO, WELCOME, CHALLENGE].contains(&it.datagram[0])));
+    world.restart(config(A), published(A), Gate::Open);
+    world.run_ms(30_000);
+    assert!(world.causes(A).iter().all(|(_, cause)| *cause != Cause::Rival), "it blames a copy");
 }

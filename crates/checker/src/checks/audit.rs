@@ -1,6 +1,6 @@
 //! The audit after the drain, and whether the record has all its parts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Case, parse_hash};
 use crate::chain::{CHAIN_FILE, check_block};
@@ -72,11 +72,17 @@ pub(super) fn check(case: &Case) {
 }
 
 /// An honest validator that has had time to catch up serves every block, and every receipt, that has been final for a while.
+/// It may be busy, but not for as long again without serving any.
 fn check_refusals(case: &Case) {
     let Case { record, timeline, findings, .. } = case;
     let seen = case.witness.seen();
-    let mut excused = 0;
+    let (mut excused, mut busy_since) = (0, BTreeMap::new());
     for request in record.log.requests().filter(|request| record.is_honest(request.validator)) {
+        if request.purpose == Purpose::Audit
+            && matches!(request.answer, Answer::Block(_) | Answer::Receipt(_))
+        {
+            busy_since.remove(&request.validator);
+        }
         let Some(height) = refused_block(request).or_else(|| refused_receipt(case, request)) else {
             continue;
         };
@@ -87,8 +93,12 @@ fn check_refusals(case: &Case) {
                 .throughout(since_us, request.at_us, |now| now.members[request.validator].is_running());
         let could_fetch = timeline.throughout(since_us, request.at_us, |now| now.live)
             || member(since_us).is_back() && !timeline.at(since_us).disturbed;
-        if settled && could_fetch && height <= seen.height_at(since_us) && !request.answer.is_problem("busy")
-        {
+        let is_due = settled && could_fetch && height <= seen.height_at(since_us);
+        let mut is_briefly_busy = || {
+            request.answer.is_problem("busy")
+                && since_us < *busy_since.entry(request.validator).or_insert(request.at_us)
+        };
+        if is_due && !is_briefly_busy() {
             findings.violate(
                 Rule::Rebuildable,
                 format!("{request}, did not serve that final block, or that receipt"),
@@ -100,7 +110,7 @@ fn check_refusals(case: &Case) {
     if excused > 0 {
         findings.note(
             Rule::Rebuildable,
-            format!("{excused} requests failed while the block was new, or the validator busy or returning"),
+            format!("{excused} requests failed while the block was new, or the validator briefly busy or returning"),
         );
     }
 }

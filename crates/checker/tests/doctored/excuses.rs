@@ -135,3 +135,21 @@ fn a_validator_that_was_cut_off_has_as_long_again_to_announce_but_not_to_hold_ce
         cut_off(run, 10_101, 10_101)
     });
 }
+
+#[test]
+fn a_validator_is_not_excused_for_being_busy_without_end() {
+    breaks(&["rebuildable"], |run| {
+        for second in 0..60 {
+            run.ask(AUDIT_MS + 1_000 * second, 2, "/v1/blocks/3", json!({"code": "busy"}));
+        }
+    });
+}
+
+#[test]
+fn but_it_is_for_under_ten_seconds() {
+    breaks(&[], |run| {
+        for second in 0..10 {
+            run.ask(AUDIT_MS + 1_000 * second, 2, "/v1/blocks/3", json!({"code": "busy"}));
+        }
+    });
+}

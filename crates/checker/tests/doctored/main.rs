@@ -3,7 +3,6 @@
 mod excuses;
 mod followers;
 mod forge;
-mod known_issues;
 mod run;
 
 use std::path::Path;

@@ -10,11 +10,12 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use futures_util::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 use tidewater_api::{
-    Code, EvidenceList, ExcerptsQuery, FinalBlock, Phase, Position, Problem, SlotStatus, Statement,
-    StatementQuery, Status, TransferStatus, write_line,
+    BlockQuery, Code, EvidenceList, ExcerptsQuery, FinalBlock, Phase, Position, Problem, ProofQuery,
+    SlotStatus, Statement, StatementQuery, Status, TransferStatus, abridge, write_line,
 };
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
@@ -97,6 +98,9 @@ impl Default for Conduct {
     }
 }
 
+/// The last proof in which a statement has left a gap. Its blocks are then served in place of the chain's.
+type Stretch = Arc<Mutex<Option<FinalityProof>>>;
+
 /// A client of fake validators, in this order.
 pub(crate) async fn client(validators: &[Conduct]) -> Client {
     let endpoints = stream::iter(validators).then(|conduct| conduct.serve()).collect().await;
@@ -118,7 +122,8 @@ impl Conduct {
             .route("/v1/blocks", get(blocks))
             .route("/v1/accounts/{address}/transfers", get(statement))
             .route("/v1/accounts/{address}/transfers/stream", get(statements))
-            .route("/v1/evidence", get(evidence));
+            .route("/v1/evidence", get(evidence))
+            .layer(Extension(Stretch::default()));
         tokio::spawn(async move {
             if self.paused {
                 std::future::pending::<()>().await;
@@ -213,7 +218,20 @@ async fn slot(State(conduct): State<Conduct>, Path(slot): Path<u64>) -> Json<Slo
     Json(conduct.final_block(slot.div_ceil(2)).map_or(SlotStatus::Undecided { slot }, skipped))
 }
 
-async fn block(State(conduct): State<Conduct>, Path(height): Path<Height>) -> Response {
+async fn block(
+    State(conduct): State<Conduct>,
+    Path(height): Path<Height>,
+    Query(query): Query<BlockQuery>,
+    Extension(stretch): Extension<Stretch>,
+) -> Response {
+    if let Some(mut proof) = stretch.lock().clone() {
+        let below = (height - proof.header.height) as usize;
+        proof.header = proof.descendants.drain(..below).next_back().unwrap_or(proof.header);
+        abridge(&mut proof, query.descendants.unwrap());
+        let mut frame = Vec::new();
+        FinalBlock::write_frame(&proof, None, &mut frame);
+        return frame.into_response();
+    }
     conduct.frame(height).map_or_else(|| refuse(Code::NotFound), IntoResponse::into_response)
 }
 
@@ -230,8 +248,10 @@ async fn statement(
     State(conduct): State<Conduct>,
     address: Path<Address>,
     query: Query<StatementQuery>,
+    form: Query<ProofQuery>,
+    stretch: Extension<Stretch>,
 ) -> Vec<u8> {
-    statements(State(Conduct { stream_length: 1, ..conduct }), address, query).await
+    statements(State(Conduct { stream_length: 1, ..conduct }), address, query, form, stretch).await
 }
 
 /// One page for each block, as a follower sends them.
@@ -239,6 +259,8 @@ async fn statements(
     State(conduct): State<Conduct>,
     Path(address): Path<Address>,
     Query(query): Query<StatementQuery>,
+    Query(form): Query<ProofQuery>,
+    Extension(stretch): Extension<Stretch>,
 ) -> Vec<u8> {
     let mut lines = Vec::new();
     for height in (query.from.unwrap().height..=HEIGHT).take(conduct.stream_length) {
@@ -246,6 +268,12 @@ async fn statements(
         let mut transfers: Vec<_> =
             all.filter(|it| it.payment.receiver == address).filter_map(|it| receipt_of(&it)).collect();
         transfers.iter_mut().for_each(conduct.receipt);
+        for receipt in &mut transfers {
+            let whole = receipt.block.clone();
+            if form.abridge(&mut receipt.block) {
+                *stretch.lock() = Some(whole);
+            }
+        }
         let mut page = Statement { transfers, next: Position::start_of(height + 1), more: height < HEIGHT };
         (conduct.page)(&mut page);
         write_line(&page, &mut lines);

@@ -54,7 +54,11 @@ impl Source {
     pub(super) fn new(endpoint: Endpoint) -> Self {
         let record =
             Record { took: Duration::ZERO, at: Instant::now(), asked: 0, blocks: 0, lies: 0, fault: None };
-        Self { endpoint, contact: watch::Sender::new(Contact::Untried), record: record.into() }
+        Self {
+            endpoint: endpoint.abridged(),
+            contact: watch::Sender::new(Contact::Untried),
+            record: record.into(),
+        }
     }
 
     /// How far it has come, if we are in contact.
@@ -96,12 +100,13 @@ impl Source {
         })
     }
 
-    /// Waits until it has the block at `height`, or contact is lost. Says which.
+    /// Waits until it has the block at `height`, or stands still below it, or contact is lost. Says whether it has the block.
     pub(super) async fn comes_to(&self, height: Height) -> bool {
+        let has_it = |contact: &Contact| matches!(*contact, Contact::At { height: at, .. } if at >= height);
         let is_decided = |contact: &Contact| {
-            matches!(*contact, Contact::At { height: at, .. } if at >= height) || *contact == Contact::Lost
+            has_it(contact) || matches!(contact, Contact::Lost | Contact::At { is_moving: false, .. })
         };
-        self.contact.subscribe().wait_for(is_decided).await.is_ok_and(|contact| *contact != Contact::Lost)
+        self.contact.subscribe().wait_for(is_decided).await.is_ok_and(|contact| has_it(&contact))
     }
 
     /// The lower, the sooner it is asked.

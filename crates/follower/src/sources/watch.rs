@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_api::Code;
-use tidewater_client::{Fault, Stretches, check_proof, within};
+use tidewater_chain::{FinalityProof, Height};
+use tidewater_client::{Fault, Stretches, within};
 use tidewater_node::serve::NEAR_TIP_SLOTS;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
@@ -32,14 +32,20 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
     if status.chain_id != sources.chain().id() {
         return Err(Fault::OtherChain(status.chain_id));
     }
+    let known = sources.frontier().height;
+    // It gives the final blocks that it holds, but cannot know yet whether there are later ones.
     if !status.serving {
-        return Err(Fault::Refused { code: Code::CatchingUp, retry_after: None });
+        if status.height > known {
+            let block = within(patience, Stretches::abridged(&source.endpoint, status.height, false)).await?;
+            advance(sources, status.height, &block.proof)?;
+        }
+        source.on_height(status.height, false);
+        return Ok(());
     }
     // Not `healthy`, which a source can lose for reasons that say nothing of its chain.
     let is_moving = status.stall.is_none()
         && Duration::from_millis(status.since_final_ms) <= sources.chain().slot_time() * NEAR_TIP_SLOTS;
     // A height that is known to exist needs no proof: it says only whom to ask.
-    let known = sources.frontier().height;
     if status.height <= known {
         source.on_height(status.height, is_moving);
     }
@@ -51,18 +57,22 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
             Err(Fault::TimedOut) if height > status.height => break,
             answer => answer?.ok_or(Fault::Absent)?.proof,
         };
-        let filled = sources.stretches.fill(&source.endpoint, &sources.verifier, height, proof);
-        let proof = within(sources.timing.request, filled).await?;
-        check_proof(&proof, height, &sources.verifier)?;
-        if height > sources.frontier().height {
-            sources.frontier.send_replace(proof.header);
-        }
+        advance(sources, height, &proof)?;
         source.on_height(height, is_moving || height > status.height);
         // A source that began far back could keep us checking old proofs for hours.
         if height + u64::from(NEAR_TIP_SLOTS) < sources.frontier().height {
             break;
         }
         yield_now().await;
+    }
+    Ok(())
+}
+
+/// Checks that the chain has come to `height`, and moves the frontier as far as `proof` shows.
+fn advance(sources: &Sources, height: Height, proof: &FinalityProof) -> Result<(), Fault> {
+    let reached = Stretches::reached(proof, height, &sources.verifier)?;
+    if reached.height > sources.frontier().height {
+        sources.frontier.send_replace(reached);
     }
     Ok(())
 }

@@ -49,7 +49,11 @@ async fn a_liar_cannot_make_it_think_that_it_is_behind() {
 /// Whether it serves once it has made what it can of two sources that are cut off, 37 blocks behind the chain.
 async fn serves_on_the_word_of_the_cut_off(stage: &mut Stage) -> bool {
     stage.follow(&[Conduct::CutOff(3); 2]).await;
-    let has_heard = |it: &Status| it.height == 3 && it.sources.iter().all(|it| it.height.is_some());
+    serves_at(stage, 3).await
+}
+
+async fn serves_at(stage: &Stage, height: u64) -> bool {
+    let has_heard = |it: &Status| it.height == height && it.sources.iter().all(|it| it.height.is_some());
     stage.status_when("it has heard them", has_heard).await;
     // Of three more calls, one began after this, on the thread that had their word to pass to the core first.
     let calls = || stage.world.statuses_asked.load(SeqCst);
@@ -111,4 +115,20 @@ async fn a_restart_with_no_source_in_reach_still_gives_its_blocks() {
     for path in ["/v1/blocks/4".to_owned(), "/v1/slots/4".to_owned(), format!("/v1/accounts/{}", shop())] {
         assert_eq!(refusal(endpoint.get::<()>(&path).await), Some(Code::CatchingUp), "{path}");
     }
+}
+
+#[tokio::test]
+async fn a_follower_fetches_from_a_source_that_gives_blocks_and_does_not_serve_yet() {
+    let mut stage = Stage::new(3);
+    stage.follow(&[Conduct::Rebooted]).await;
+    let status =
+        stage.status_when("it has asked", |it| it.height == 3 || it.sources[0].fault.is_some()).await;
+    assert!(status.height == 3, "it takes no block from that source");
+}
+
+#[tokio::test]
+async fn but_it_does_not_serve_on_the_word_of_such_a_source() {
+    let mut stage = Stage::new(3);
+    stage.follow(&[Conduct::Rebooted]).await;
+    assert!(!serves_at(&stage, 3).await);
 }

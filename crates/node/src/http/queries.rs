@@ -1,10 +1,12 @@
 //! Questions about accounts, slots and other validators' conduct.
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use futures_util::stream::unfold;
-use tidewater_api::{Account, Code, Event, EvidenceList, NDJSON, Problem, SlotStatus, write_line};
+use tidewater_api::{
+    Account, Code, Event, EvidenceList, NDJSON, Problem, ProofQuery, SlotStatus, write_line,
+};
 use tidewater_archive::Question;
 use tidewater_chain::{Address, BalanceProof, Slot};
 
@@ -43,9 +45,14 @@ pub(super) async fn balance_proof(
 }
 
 /// A slot's irrevocable outcome, with its proof.
-#[utoipa::path(get, path = "/v1/slots/{slot}", tag = "chain", params(("slot" = u64, Path, minimum = 1)),
+#[utoipa::path(get, path = "/v1/slots/{slot}", tag = "chain",
+    params(("slot" = u64, Path, minimum = 1), ProofQuery),
     responses((status = 200, description = "The outcome so far", body = SlotStatus)))]
-pub(super) async fn slot(State(api): Shared, Path(slot): Path<Slot>) -> Reply<Json<SlotStatus>> {
+pub(super) async fn slot(
+    State(api): Shared,
+    Path(slot): Path<Slot>,
+    Query(form): Query<ProofQuery>,
+) -> Reply<Json<SlotStatus>> {
     if slot == 0 {
         return Err(Problem::new(Code::NotFound, "slot 0 is the genesis, which is at /v1/genesis").into());
     }
@@ -55,10 +62,13 @@ pub(super) async fn slot(State(api): Shared, Path(slot): Path<Slot>) -> Reply<Js
             Some(height) => archive.proof(height),
             None => Ok(None),
         });
-    let proof = match proof.await? {
+    let mut proof = match proof.await? {
         Ok(proof) => proof,
         Err(_) => Some(api.node.recall_proof(Question::Slot(slot)).await?),
     };
+    if let Some(proof) = &mut proof {
+        form.abridge(proof);
+    }
     Ok(Json(match proof {
         None => serving.map(|()| SlotStatus::Undecided { slot })?,
         Some(proof) if proof.header.slot == slot => SlotStatus::Final { slot, proof },

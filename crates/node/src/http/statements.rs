@@ -7,7 +7,7 @@ use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use futures_util::StreamExt;
 use futures_util::stream::{once, unfold};
-use tidewater_api::{Code, NDJSON, Position, Problem, Statement, StatementQuery, write_line};
+use tidewater_api::{Code, NDJSON, Position, Problem, ProofQuery, Statement, StatementQuery, write_line};
 use tidewater_chain::{Address, Receipt};
 use tokio::time::sleep;
 
@@ -29,14 +29,15 @@ const HEADERS_PER_RECEIPT: usize = 4;
 ///
 /// Only a follower has this route. Ask again from `next` for as long as there is `more`.
 #[utoipa::path(get, path = "/v1/accounts/{address}/transfers", tag = "follower",
-    params(("address" = Address, Path), StatementQuery),
+    params(("address" = Address, Path), StatementQuery, ProofQuery),
     responses((status = 200, description = "A page", body = Statement)))]
 pub(super) async fn statement(
     State(api): Shared,
     Path(address): Path<Address>,
     Query(query): Query<StatementQuery>,
+    Query(form): Query<ProofQuery>,
 ) -> Reply<Response> {
-    Ok(json(&read(&api, address, query.from.unwrap_or_default(), query.limit()).await?.0))
+    Ok(json(&read(&api, address, query.from.unwrap_or_default(), query.limit(), form).await?.0))
 }
 
 /// An account's transfers, without gaps and without end.
@@ -44,18 +45,19 @@ pub(super) async fn statement(
 /// Only a follower has this route. Each line is a page, and each new block brings one, even if it is empty. If the stream
 /// breaks off, ask again, here or at another follower, from the last `next`.
 #[utoipa::path(get, path = "/v1/accounts/{address}/transfers/stream", tag = "follower",
-    params(("address" = Address, Path), StatementQuery),
+    params(("address" = Address, Path), StatementQuery, ProofQuery),
     responses((status = 200, description = "One page a line", body = Statement, content_type = NDJSON)))]
 pub(super) async fn follow_account(
     State(api): Shared,
     Path(address): Path<Address>,
     Query(query): Query<StatementQuery>,
+    Query(form): Query<ProofQuery>,
 ) -> Reply<Response> {
-    let (first, next) = read(&api, address, query.from.unwrap_or_default(), query.limit()).await?;
+    let (first, next) = read(&api, address, query.from.unwrap_or_default(), query.limit(), form).await?;
     let rest = unfold((api, next), move |(api, from)| async move {
         api.node.archived(from.height).await;
         loop {
-            match read(&api, address, from, query.limit()).await {
+            match read(&api, address, from, query.limit(), form).await {
                 Ok((line, next)) => return Some((line, (api, next))),
                 Err(problem) if problem.code == Code::Busy => sleep(RETRY_AFTER).await,
                 Err(_) => return None,
@@ -71,6 +73,7 @@ async fn read(
     address: Address,
     from: Position,
     limit: usize,
+    form: ProofQuery,
 ) -> Result<(Bytes, Position), Problem> {
     let began = Instant::now();
     let Mentions { heights, through } =
@@ -95,9 +98,15 @@ async fn read(
                 next = place;
                 break 'page;
             }
-            weight += 1 + proof.descendants.len() / HEADERS_PER_RECEIPT;
+            let mut proof = (*proof).clone();
+            // A gap ends the page, so that its reader need hold only one whole proof of a long stretch.
+            weight += if form.abridge(&mut proof) {
+                limit
+            } else {
+                1 + proof.descendants.len() / HEADERS_PER_RECEIPT
+            };
             let path = block.body().tree().path(index as usize);
-            transfers.push(Receipt { transfer, index, path, block: (*proof).clone() });
+            transfers.push(Receipt { transfer, index, path, block: proof });
         }
     }
     let mut line = Vec::new();

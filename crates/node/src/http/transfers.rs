@@ -8,8 +8,8 @@ use axum::extract::{FromRequest, Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use tidewater_api::{Code, LookUpQuery, Problem, SubmitQuery, TransferStatus};
-use tidewater_chain::{Hash, Transfer};
+use tidewater_api::{Code, LookUpQuery, Problem, ProofQuery, SubmitQuery, TransferStatus};
+use tidewater_chain::{Hash, Receipt, Transfer};
 use tokio::sync::mpsc;
 use tokio::time::{timeout, timeout_at};
 
@@ -27,13 +27,15 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(900);
 ///
 /// Sending the same transfer again, to any validator, is always safe. Only a receipt and the code `expired` are
 /// definitive: after any other answer, a well-signed transfer may still take effect.
-#[utoipa::path(post, path = "/v1/transfers", tag = "transfers", params(SubmitQuery), request_body = Transfer,
+#[utoipa::path(post, path = "/v1/transfers", tag = "transfers", params(SubmitQuery, ProofQuery),
+    request_body = Transfer,
     responses((status = 200, description = "Final", body = TransferStatus),
         (status = 202, description = "Still pending when the wait ended", body = TransferStatus)))]
 pub(super) async fn submit(
     State(api): Shared,
     Extension(caller): Extension<Arc<Caller>>,
     Query(query): Query<SubmitQuery>,
+    Query(form): Query<ProofQuery>,
     request: Request,
 ) -> Reply<Response> {
     let body = timeout(PATIENCE, Bytes::from_request(request, &())).await;
@@ -53,8 +55,7 @@ pub(super) async fn submit(
             if let Some(final_at) = placed.final_at {
                 api.node.metrics.time_stage("reply", final_at.elapsed());
             }
-            Ok(Json(TransferStatus::Final { id, receipt: placed.into_receipt(transfer).into() })
-                .into_response())
+            Ok(Json(paid(id, placed.into_receipt(transfer), form)).into_response())
         }
         Outcome::Expired => Err(Code::Expired.into()),
         Outcome::Rejected { code, retry_after: None } => Err(code.into()),
@@ -62,6 +63,11 @@ pub(super) async fn submit(
             Err(Problem::from(code).retry_after(wait).into())
         }
     }
+}
+
+fn paid(id: Hash, mut receipt: Receipt, form: ProofQuery) -> TransferStatus {
+    form.abridge(&mut receipt.block);
+    TransferStatus::Final { id, receipt: receipt.into() }
 }
 
 /// The last thing heard of `transfer` within `patience`, or `None` if the validator is too busy to say anything.
@@ -98,18 +104,20 @@ async fn wait(
 ///
 /// A validator indexes only the blocks that it holds whole. Once it has dropped any, it answers `expiry_needed` where it
 /// cannot be sure without `expires`.
-#[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Hash, Path), LookUpQuery),
+#[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers",
+    params(("id" = Hash, Path), LookUpQuery, ProofQuery),
     responses((status = 200, description = "What this validator knows", body = TransferStatus)))]
 pub(super) async fn look_up(
     State(api): Shared,
     Path(id): Path<Hash>,
     Query(query): Query<LookUpQuery>,
+    Query(form): Query<ProofQuery>,
 ) -> Reply<Json<TransferStatus>> {
     let serving = api.node.check_serving();
     // In this order, a transfer that becomes final between the two looks is found by the second.
     let pending = api.node.backend.is_pending(id).await?;
     Ok(Json(match desk::receipt(&api.node, api.node.height(), id, query.expires).await {
-        Ok(Some(receipt)) => TransferStatus::Final { id, receipt: receipt.into() },
+        Ok(Some(receipt)) => paid(id, receipt, form),
         _ if serving.is_err() => return Err(Code::CatchingUp.into()),
         Ok(None) | Err(Problem { code: Code::ExpiryNeeded, .. }) if pending => TransferStatus::Pending { id },
         Ok(None) => TransferStatus::Unknown { id },

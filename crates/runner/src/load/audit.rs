@@ -125,8 +125,18 @@ fn addresses(context: &Context, rng: &mut impl Rng) -> Vec<Address> {
 }
 
 async fn ask_all(context: &Context, questions: Vec<(ValidatorId, String)>) {
-    let ask = async |(validator, path)| drop(context.ask(Purpose::Audit, validator, path).await);
+    let ask = async |(validator, path)| insist(context, validator, path).await;
     stream::iter(questions).for_each_concurrent(REQUESTS_AT_ONCE, ask).await;
+}
+
+/// Asks until the validator is not busy, or its grace is over. The record shows each answer, and so how long that lasted.
+async fn insist(context: &Context, validator: ValidatorId, path: String) {
+    let grace_us = now_us() + GRACE_US;
+    while context.ask(Purpose::Audit, validator, path.clone()).await.1["code"] == "busy"
+        && now_us() < grace_us
+    {
+        sleep(RETRY_AFTER).await;
+    }
 }
 
 async fn wait_for(context: &Context, validator: ValidatorId, tip: Height, until_us: Micros) {
@@ -143,7 +153,7 @@ async fn save_blocks(context: &Context, path: &Path, wanted: Vec<(Height, Vec<Va
         for validator in validators {
             match fetch(context, validator, height).await {
                 Ok(block) => return Some(block),
-                Err(_) => drop(context.ask(Purpose::Audit, validator, format!("/v1/blocks/{height}")).await),
+                Err(_) => insist(context, validator, format!("/v1/blocks/{height}")).await,
             }
         }
         None

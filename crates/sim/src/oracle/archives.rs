@@ -135,3 +135,25 @@ impl<'a> Archives<'a> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the oracle takes these answers of one validator, each so many seconds after the healing.
+    fn takes(answers: &[(Micros, Answer)]) -> bool {
+        let plan = Plan::calm(0, vec![1; 5]);
+        let cluster = Cluster::new(&plan);
+        let mut archives = Archives::new(&plan, &cluster);
+        answers.iter().all(|(second, answer)| {
+            archives.on_answer((plan.heal_at + second * SECOND, 0), (Question::Proof(1), answer), &[]).is_ok()
+        })
+    }
+
+    #[test]
+    fn a_validator_may_be_busy_for_under_ten_seconds_in_a_row() {
+        assert!(takes(&[(5, Answer::Busy), (14, Answer::Busy)]));
+        assert!(!takes(&[(5, Answer::Busy), (14, Answer::Busy), (15, Answer::Busy)]));
+        assert!(takes(&[(5, Answer::Busy), (14, Answer::Absent), (15, Answer::Busy), (24, Answer::Busy)]));
+    }
+}
