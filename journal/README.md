@@ -232,7 +232,7 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [36. One validator took its peers' archives and disks](bug-36-greedy-peers.md): turns there too, and headers without their blocks
 - [37. A damaged block stayed `unavailable`](bug-37-damaged-block-unavailable.md): the oldest of those wanted gives way
 - [40. A lost slice among few](bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
-- [41. Outcomes that are late behind honest leaders](bug-41-late-outcomes.md): votes that were spent ahead; traced, and open
+- [41. Outcomes that are late behind honest leaders](bug-41-late-outcomes.md): votes that were spent ahead
 - [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): shown again, and open
 - [44. A stranger could pass for a validator's address](bug-44-steering.md): a secret in the key
 - [45. Small ones of the node, with a part of 44](bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line

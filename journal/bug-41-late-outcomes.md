@@ -1,6 +1,6 @@
 # 41. Outcomes that are late behind honest leaders
 
-This is one of the ways in which the two seconds are missed. It is **open**.
+This is one of the ways in which the two seconds are missed.
 
 **How it showed.** Once [the oracle timed outcomes](bug-46-blind-checks.md), a few seeds in 4,000 failed. Slots of honest leaders had their certificates in time, and no outcome after 2 s.
 
@@ -13,10 +13,10 @@ This is one of the ways in which the two seconds are missed. It is **open**.
 
 In one run, 27% had voted to skip slots 5 to 20, and 20% did not vote. Slots 9 to 20 took 3.8 s. Each block waited 320 ms for want of witnesses, and then for a round of fallback votes.
 
-**No fix has been tried.** The votes that a notarization needs do not exist, so sending sooner or to more could only trim the wait. The others would have to vote to skip a window as soon as too little of the voting stake is left to notarize it.
-That changes when validators vote, rests on a guess at who is absent, and costs honest leaders their windows.
+**The fix.** A validator skips one absent leader at a time, and the next only when that window has its certificate. And it joins a fifth of the stake that has voted to skip a coming window,
+if those who are left are too few to notarize a block there.
 
-**Test.** `a_slot_has_its_outcome_within_two_seconds_though_every_vote_is_needed` is expected to fail.
+**Tests.** `a_slot_has_its_outcome_within_two_seconds_though_every_vote_is_needed` and `windows_that_too_few_are_left_to_notarize_hold_up_no_outcome` fail without it.
 
 **The limit was looser for a short while.** When those seeds failed, the oracle was given 2 s more, and only counted the seeds that needed them. That hid the bug, and has been taken out: a late outcome fails its seed.
 So a long search of seeds can fail with "for the outcome of slot". Trace such a seed before taking it for this bug.

@@ -7,6 +7,7 @@ use tidewater_votor::Votor;
 
 use crate::Time;
 use crate::context::Context;
+use crate::peers::Peers;
 use crate::progress::Progress;
 
 /// What has come of a slot's block.
@@ -66,6 +67,19 @@ impl Outlook<'_> {
             |slot| self.votor.certificates(slot).any(|it| matches!(it.claim, Claim::NotarFallback(_)));
         cx.committee().reaches(self.votor.skip_stake(slot), quorum::SOME_HONEST)
             && (Window::of(slot).first()..slot).any(has_fallen_back)
+    }
+
+    /// Whether an honest validator has voted to skip `slot`, and those who are left are too few to notarize a block. Each
+    /// block from there to the window's end would take a round of fallback votes, and none could become final by itself.
+    pub(super) fn is_spoilt(self, cx: &Context, peers: &Peers, slot: Slot) -> bool {
+        let committee = cx.committee();
+        committee.reaches(self.votor.skip_stake(slot), quorum::SOME_HONEST) && {
+            let skippers = self.votor.voters(&Vote::Skip(slot));
+            let is_left =
+                |&id: &ValidatorId| !skippers.contains(id) && peers.presence().is_expected(cx.now, id, slot);
+            let left = committee.ids().filter(is_left).map(|id| committee.stake(id)).sum();
+            !committee.reaches(left, quorum::CERTIFICATE)
+        }
     }
 
     /// Whether to follow those who have given up on `slot`. While a fifth is down, its skip certificate needs us too.

@@ -71,17 +71,20 @@ impl Presence {
 
     /// Whether `peer` is silent and the fault is not ours: we have heard 60% of the stake for as long as we have not
     /// heard it. Otherwise the first moments after a partition heals would condemn the leaders who are far away.
-    /// One that is on its way back is not absent from `slot` if it will be back by then.
     pub(crate) fn is_absent(&self, now: Time, committee: &Committee, peer: ValidatorId, slot: Slot) -> bool {
-        let returning = self.peers[usize::from(peer)].returning;
-        let is_expected = returning.is_some_and(|(from, at)| from <= slot && now < at + self.timing.silence);
         let watched = |since| {
             self.surveyed_at >= since + self.timing.silence && now <= self.surveyed_at + self.timing.pause
         };
         self.quorum_since.is_some_and(watched)
-            && !self.is_heard(now, peer)
-            && !is_expected
+            && !self.is_expected(now, peer, slot)
             && self.is_outlived(committee, peer)
+    }
+
+    /// Whether `peer` is voting, or is on its way back and will vote in `slot`.
+    pub(crate) fn is_expected(&self, now: Time, peer: ValidatorId, slot: Slot) -> bool {
+        let returning = self.peers[usize::from(peer)].returning;
+        self.is_heard(now, peer)
+            || returning.is_some_and(|(from, at)| from <= slot && now < at + self.timing.silence)
     }
 
     /// Whether anyone has lately said that it cannot vote until a slot after `slot`.
