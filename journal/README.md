@@ -219,6 +219,7 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [20. One key took the whole share for catching up](bug-20-drained-share.md): requests wait, and are served by stake
 - [21. A datagram of 52 bytes cost a megabyte](bug-21-false-lengths.md): no room on the word of a length
 - [22. Liars' questions buried honest votes](bug-22-pestered.md): answers have a part of the pace, and what stays open
+- [24. A stall fed itself](bug-24-stall-feeds-itself.md): votes go round in turn
 - [26. A validator on a busy machine never caught up](bug-26-slow-catch-up.md): no more old certificates are asked for until the last are checked
 - [27. Machines that freeze again and again](bug-27-repeated-pauses.md): each pause began the wait for a dead leader afresh
 - [28. One bad page of `heights` stopped a validator](bug-28-bad-page-of-heights.md): one copy of each damaged block, and a follower that asks for its height
@@ -231,6 +232,7 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [35. One old receipt, asked for without pause, stopped the archivist](bug-35-old-receipt-flood.md): the block is hashed once
 - [36. One validator took its peers' archives and disks](bug-36-greedy-peers.md): turns there too, and headers without their blocks
 - [37. A damaged block stayed `unavailable`](bug-37-damaged-block-unavailable.md): the oldest of those wanted gives way
+- [39. A heal that pings do not show](bug-39-unseen-heal.md): timeouts grow blindly only after ten minutes
 - [40. A lost slice among few](bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
 - [41. Outcomes that are late behind honest leaders](bug-41-late-outcomes.md): votes that were spent ahead
 - [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): shown again, and open

@@ -45,7 +45,7 @@ From a hundredfold that is eighty windows. Two more signs of a heal now reset th
 | A validator returns that had answered and then [left](votes-attacked.md#stake-that-leaves-late-is-not-seen-to-return). | It counts once for each key in a standstill, so a key resets them at most twice, where it was once. |
 
 What is left is a liar who leads between the heal and the first such block. If a fault delays only what leaders send, the rule must wait long for a leader, and a liar can imitate one
-exactly. So a rule can only choose which to give up. We thought through these, and built none:
+exactly. So a rule can only choose which to give up. We thought through these, and [later took the first](bug-39-unseen-heal.md):
 
 - **Growing only after many minutes while pings are prompt** turns one long slot after an outage into minutes more of outage.
 - **Stretching only every other window,** or only for a leader whose slices keep coming, leaves the liar those windows, or a trickle of slices.

@@ -55,6 +55,8 @@ pub struct Scenario {
     pub retain_blocks: u64,
     /// Whether dropped blocks are asked for during the load, and timed.
     pub read_archive: bool,
+    /// Whether the audit asks every honest validator, however many they are.
+    pub audit_all: bool,
     /// The genesis's cap on a relay's share.
     pub relay_cap_percent: Option<u32>,
     /// Each validator's worker threads.
@@ -105,6 +107,7 @@ impl Default for Scenario {
             replay_window: DEFAULT_REPLAY_WINDOW,
             retain_blocks: DEFAULT_RETAINED_BLOCKS,
             read_archive: false,
+            audit_all: false,
             relay_cap_percent: None,
             workers: None,
             crash_percent: 0.0,

@@ -72,6 +72,11 @@ impl Backlog {
         self.waiting.iter().filter_map(|&(_, source, _)| source).collect()
     }
 
+    /// When the oldest unfinished job was handed out.
+    pub(crate) fn oldest(&self) -> Option<Time> {
+        self.waiting.front().map(|&(begun, ..)| begun)
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
@@ -82,7 +87,7 @@ impl Backlog {
         self.was_spared_last_lap = lap.was_spared;
         // Where the chain waits for our checks, a slot's lateness is all that the timeouts allow, and too late to report.
         let behind = if lap.was_spared { timing.slot } else { timing.behind };
-        let is_behind = self.waiting.front().is_some_and(|&(begun, ..)| now >= begun + behind);
+        let is_behind = self.oldest().is_some_and(|begun| now >= begun + behind);
         let per_s = lap.done as f64 / (now - lap.since).as_secs_f64().max(f64::EPSILON);
         self.restless.push_front(per_s);
         self.restless.truncate(if lap.has_rested { 0 } else { RESTLESS_LAPS });

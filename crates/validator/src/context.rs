@@ -59,6 +59,11 @@ impl Context {
         collectors > 0 && self.committee().size() > 2 * collectors
     }
 
+    /// Whether a stall's votes go round a few peers at a time, and not to all at once.
+    pub(crate) fn has_rounds(&self) -> bool {
+        self.has_collectors() && self.has_long_fan_outs()
+    }
+
     pub(crate) fn has_long_fan_outs(&self) -> bool {
         self.tuning.has_long_fan_outs(self.committee().size())
     }

@@ -115,4 +115,36 @@ mod tests {
         assert!(datagrams / 4 < 40_000 * 27 / 100, "{datagrams} datagrams in 4 s");
         assert_eq!(answered, 8);
     }
+
+    /// All probe us and ask us as often as a stall makes them, while 228 liars do both without pause.
+    #[test]
+    fn among_1200_a_stall_has_all_its_pongs_and_answers_beside_liars() {
+        let mut bench = Bench::new(&[1; 1_200]);
+        let (mut ours, mut asked, mut given) = (Replies::new(&bench.cx), [0; 2], [0; 2]);
+        for ms in 0..3_400 {
+            bench.wait(Duration::from_millis(1));
+            let now = bench.cx.now;
+            for liar in (1..229).filter(|liar| liar % 16 == ms % 16) {
+                ours.on_question(now, liar, Question::OneRound(1));
+                ours.reply_briefly(now, liar, Message::Ready);
+            }
+            for peer in (229..1_200).filter(|peer| ms < 3_000 && peer % 760 == ms % 760) {
+                ours.reply_briefly(now, peer, Message::Ready);
+                asked[0] += 1;
+            }
+            if ms < 3_000 && ms % 5 == 0 {
+                ours.on_question(now, 229 + ms / 5, Question::OneRound(1));
+                asked[1] += 1;
+            }
+            ours.serve(&mut bench.cx, |cx, peer, _| {
+                cx.effects.send_all(Recipients::One(peer), vec![Message::Ready; 4])
+            });
+            ours.expire(now);
+            for command in bench.commands() {
+                let Command::Send { to, messages, .. } = command else { continue };
+                given[usize::from(messages.len() > 1)] += usize::from(to.as_slice()[0] >= 229);
+            }
+        }
+        assert_eq!(given, asked);
+    }
 }

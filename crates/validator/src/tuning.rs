@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -43,6 +44,10 @@ pub struct Tuning {
     /// it, so that a handful of validators take the paths of a large committee.
     #[serde(skip)]
     pub longest_short_fan_out: usize,
+    /// How long with nothing final before timeouts grow though nothing that we can see is slow. Nothing would show the end of
+    /// such a fault, and a liar could then use them up. No config file sets it: tests lower it, to get there sooner.
+    #[serde(skip)]
+    pub last_resort: Duration,
     /// How many blocks the validator keeps whole, as its peers presumably do. If it lacks more, it leaps to a snapshot. This is
     /// set from `retain_blocks`, which the archivist follows too.
     #[serde(skip)]
@@ -77,6 +82,7 @@ impl Default for Tuning {
             repair_total_mb_per_s: 32,
             send_datagrams_per_s: 40_000,
             longest_short_fan_out: 128,
+            last_resort: Duration::from_secs(600),
             retained_blocks: DEFAULT_RETAINED_BLOCKS,
         }
     }

@@ -8,9 +8,6 @@ use crate::format::Hex;
 use crate::record::{Answer, Entries, Line, Purpose, Request, files};
 use crate::report::Rule;
 
-/// The audit asks this many validators at most.
-const AUDITED_MAX: usize = 40;
-
 /// Old blocks, as restarted validators serve them.
 pub(super) fn check_restarted_blocks(case: &Case) {
     let Case { record, timeline, witness, findings, .. } = case;
@@ -43,7 +40,7 @@ pub(super) fn check_restarted_blocks(case: &Case) {
     let restarted = members
         .filter(|(id, member)| record.is_honest(*id) && member.restart.is_some() && member.is_running());
     let missed: Vec<usize> = restarted.map(|(id, _)| id).filter(|id| !served.contains(id)).collect();
-    findings.require(Rule::WholeRecord, missed.is_empty() || served.len() >= AUDITED_MAX, || {
+    findings.require(Rule::WholeRecord, missed.is_empty() || served.len() >= record.audited_max, || {
         format!("restarted validators {missed:?} were not asked for their old blocks")
     });
 }
@@ -164,8 +161,10 @@ fn check_parts(case: &Case) {
     part(!record.load_files.is_empty(), "the load's files");
 
     let members = timeline.at(u64::MAX).members.iter().enumerate();
-    let due =
-        members.filter(|(id, member)| record.is_honest(*id) && member.is_running()).count().min(AUDITED_MAX);
+    let due = members
+        .filter(|(id, member)| record.is_honest(*id) && member.is_running())
+        .count()
+        .min(record.audited_max);
     for path in ["/v1/status", "/v1/evidence", "/v1/accounts/", "/v1/blocks/"] {
         let audits = log
             .requests()

@@ -16,11 +16,16 @@ pub(crate) use log::{Action, Disk, Event, Line, Log, Purpose, Request};
 use crate::format::Committee;
 use crate::report::{Findings, Rule};
 
+/// How many the audit asks, unless it is to ask all.
+const AUDITED_MAX: usize = 40;
+
 #[derive(Deserialize)]
 struct Run {
     validators: Vec<Validator>,
     #[serde(default)]
     followers: u16,
+    #[serde(default)]
+    audit_all: bool,
 }
 
 #[derive(Deserialize)]
@@ -35,6 +40,8 @@ pub(crate) struct Record {
     pub log: Log,
     pub load_files: Vec<PathBuf>,
     pub flood_files: Vec<PathBuf>,
+    /// The audit asks this many validators at most.
+    pub audited_max: usize,
     /// For each validator, and then for each follower.
     honest: Vec<bool>,
 }
@@ -59,6 +66,7 @@ impl Record {
             log: Log::read(&files(dir, ".ndjson")?, honest.len(), findings)?,
             load_files: files(dir, ".transfers.zst")?,
             flood_files: files(dir, ".flood.zst")?,
+            audited_max: if run.audit_all { honest.len() } else { AUDITED_MAX },
             honest,
             committee,
         };

@@ -52,6 +52,7 @@ pub fn describe(plan: &Plan, dir: &Path) -> Result<()> {
         "followers": plan.scenario.followers,
         "apis": Vec::from_iter(plan.ids().map(|id| plan.address(id))),
         "loss_percent": profile.loss_percent,
+        "audit_all": plan.scenario.audit_all,
         "settings": plan.scenario,
     });
     files::write_json(&dir.join(RUN_FILE), &run)?;

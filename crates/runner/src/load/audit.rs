@@ -91,14 +91,15 @@ async fn running(context: &Context, rng: &mut impl Rng) -> (Vec<ValidatorId>, Ve
     let (plan, restarted) = (&context.plan, context.restarted.lock().clone());
     let mut honest: Vec<_> = plan.nodes().filter(|id| plan.is_honest(*id)).collect();
     honest.shuffle(rng);
+    let most = if plan.scenario.audit_all { honest.len() } else { MAX_AUDITED };
     let (back, steady): (Vec<_>, Vec<_>) = honest.into_iter().partition(|id| restarted.contains(id));
     let answering = async |ids: Vec<ValidatorId>| {
         let asked = stream::iter(ids).map(async |id| answers(context, id).await.then_some(id));
-        asked.buffered(MAX_AUDITED).filter_map(async |id| id).take(MAX_AUDITED).collect::<Vec<_>>().await
+        asked.buffered(MAX_AUDITED).filter_map(async |id| id).take(most).collect::<Vec<_>>().await
     };
     let (back, mut audited) = (answering(back).await, answering(steady).await);
-    audited.truncate(MAX_AUDITED - back.len().min(MAX_AUDITED / 2));
-    audited.extend(back.iter().take(MAX_AUDITED - audited.len()));
+    audited.truncate(most - back.len().min(most / 2));
+    audited.extend(back.iter().take(most - audited.len()));
     (audited, back)
 }
 

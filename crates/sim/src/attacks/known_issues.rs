@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidewater_chain::ValidatorId;
 
 use super::example_44::{CRASHED, part_in_the_liars_turn, plans};
-use super::{mute_liar, status, unseen_heal};
+use super::{mute_liar, status};
 use crate::SECOND;
 use crate::cluster::Cluster;
 use crate::faults::Fault;
@@ -35,15 +35,6 @@ fn a_partition_lets_no_leader_halt_the_chain() {
             assert_eq!(world.run_until(30 * SECOND), Ok(()), "seed {}", plan.seed);
         }
         assert!(status(&world, 2).stall.is_none(), "the chain still stands, in seed {}", plan.seed);
-    }
-}
-
-#[test]
-#[should_panic(expected = "a liar held a slot")]
-fn slots_take_two_seconds_at_once_after_a_heal_that_pings_do_not_show() {
-    for seed in 0..24 {
-        let wait = unseen_heal::longest_wait(seed, 0);
-        assert!(wait <= 2 * SECOND, "a liar held a slot for {wait} µs, in seed {seed}");
     }
 }
 

@@ -41,8 +41,8 @@ impl Heartbeat {
         to_all: &mut Paced,
     ) {
         let (slot, next) = (outlook.votor.ready_window().first(), cx.now + cx.timing.word_after_word);
-        // Until then the votes that go to all speak for us.
-        let is_collected = outlook.has_waited_under(cx, cx.timing.standstill);
+        // From then on the votes that go to all speak for us, or those that go round.
+        let is_collected = cx.has_rounds() || outlook.has_waited_under(cx, cx.timing.standstill);
         if cx.now >= self.to_all_at && (!is_collected || leads_soon(cx, slot)) {
             (self.to_all_at, self.to_collectors_at) = (next, next);
             to_all.send(cx, peers, vec![Message::Ready]);

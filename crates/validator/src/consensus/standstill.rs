@@ -8,20 +8,26 @@
 //! peer to whom a certificate is news passes it on.
 
 use rand::Rng;
-use tidewater_chain::{SignedVote, ValidatorId, Window};
+use tidewater_chain::{SignedVote, Slot, ValidatorId, Window};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::outlook::Outlook;
 use super::recovery::{answer, own_votes};
 use crate::context::Context;
+use crate::message::VOTES_PER_MESSAGE;
 use crate::policy::consensus::ASK_SLOTS;
-use crate::{Ask, Counter, Time};
+use crate::rota::Rota;
+use crate::{Ask, Counter, Message, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct Standstill {
     pages_offered: usize,
     next_page: Time,
     next_votes: Time,
+    rota: Rota,
+    /// Until when our votes go round, and the last slot in play that we had voted in during the stall.
+    round_ends: Time,
+    doubted: Slot,
 }
 
 impl Standstill {
@@ -42,16 +48,41 @@ impl Standstill {
         }
     }
 
-    /// Our votes in play, if the chain has waited so long for one slot that they are due to go to all again.
+    /// Our votes in play, if the chain has waited so long for one slot that they are due to be sent again.
     pub(super) fn votes_due(&mut self, cx: &mut Context, outlook: Outlook) -> Option<Vec<SignedVote>> {
-        let Outlook { votor, progress } = outlook;
-        if progress.waited(cx.now) < cx.timing.standstill || cx.now < self.next_votes {
+        if outlook.progress.waited(cx.now) < cx.timing.standstill || cx.now < self.next_votes {
             return None;
         }
         // As often as we would otherwise say that we are ready, so it costs no more datagrams.
         self.next_votes = cx.now + cx.timing.patience;
         cx.effects.count(Counter::Standstills, 1);
-        let first = Window::of(progress.awaited()).first().max(votor.finalized().slot + 1);
-        Some(own_votes(cx, votor, first..votor.ready_window().plus(SKIP_AHEAD_WINDOWS).last() + 1))
+        Some(votes_in_play(cx, outlook))
     }
+
+    /// In a large committee, sends our votes in play to the next few peers in turn. To be called on every tick.
+    ///
+    /// All at once would be more datagrams than the full load, and a machine that drops them would never end the stall. The
+    /// round goes on after the stall's end while the next slot may need votes that were lost too, but no longer, for it is
+    /// in the way of the next block.
+    pub(super) fn go_round(&mut self, cx: &mut Context, outlook: Outlook) {
+        let Outlook { votor, progress } = outlook;
+        if progress.waited(cx.now) >= cx.timing.standstill {
+            self.round_ends = cx.now + cx.timing.vote_round;
+            let voted = votor.ready_window().slots().rfind(|&slot| votor.first_vote(slot).is_some());
+            self.doubted = voted.unwrap_or(0);
+        } else if progress.awaited() > self.doubted || cx.now >= self.round_ends {
+            return;
+        }
+        // Votes to skip ahead get no datagram of their own: only their certificates are of use, and collectors make those.
+        let mut votes = votes_in_play(cx, outlook);
+        let last = votor.ready_window().last().max(progress.awaited());
+        votes.truncate(votes.partition_point(|signed| signed.vote.slot() <= last).max(VOTES_PER_MESSAGE));
+        let messages = if votes.is_empty() { vec![Message::Ready] } else { Message::votes(&votes) };
+        self.rota.send(cx, cx.timing.vote_round, messages);
+    }
+}
+
+fn votes_in_play(cx: &Context, Outlook { votor, progress }: Outlook) -> Vec<SignedVote> {
+    let first = Window::of(progress.awaited()).first().max(votor.finalized().slot + 1);
+    own_votes(cx, votor, first..votor.ready_window().plus(SKIP_AHEAD_WINDOWS).last() + 1)
 }

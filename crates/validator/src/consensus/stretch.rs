@@ -2,7 +2,8 @@
 //!
 //! A heal must shorten them at once, and until a block is final, pings are all that show one. But liars answer pings as they
 //! please, and some faults spare them. So there are two stretches, for while pings are prompt and for while they are not.
-//! Every timeout of a standstill adds to the one that was in force, so no coming and going keeps both short.
+//! A timeout adds to the one that was in force, so no coming and going keeps both short. The first grows only as a last resort,
+//! for nothing would show the end of its fault.
 
 use tidewater_chain::{Signers, ValidatorId};
 
@@ -12,6 +13,8 @@ use crate::policy::consensus::{MAX_STRETCH_STEPS, TIMEOUT_GROWTH};
 pub(super) struct Stretch {
     /// Whether enough for a certificate answered promptly, when last probed.
     is_prompt: bool,
+    /// Whether our own workers have lately kept a job waiting for a slot. Pings do not show that, so it counts as slow ones do.
+    is_busy: bool,
     steps_if_prompt: u8,
     steps_if_slow: u8,
     /// All who have been among those enough, since timeouts began to grow or they first left.
@@ -26,20 +29,29 @@ impl Stretch {
         self.steps_if_prompt > 0 || self.steps_if_slow > 0
     }
 
+    /// Whether nothing that we can see at present is slow.
+    pub(super) fn seems_well(&self) -> bool {
+        self.is_prompt && !self.is_busy
+    }
+
+    pub(super) fn set_busy(&mut self, is_busy: bool) {
+        self.is_busy = is_busy;
+    }
+
     /// The factor, as it would be after so many `timely` windows.
     pub(super) fn factor_after(&self, timely: u8) -> f64 {
-        let steps = if self.is_prompt { self.steps_if_prompt } else { self.steps_if_slow };
+        let steps = if self.seems_well() { self.steps_if_prompt } else { self.steps_if_slow };
         TIMEOUT_GROWTH.powi(steps.saturating_sub(timely).into())
     }
 
     pub(super) fn grow(&mut self) {
-        let steps = if self.is_prompt { &mut self.steps_if_prompt } else { &mut self.steps_if_slow };
+        let steps = if self.seems_well() { &mut self.steps_if_prompt } else { &mut self.steps_if_slow };
         *steps = (*steps + 1).min(MAX_STRETCH_STEPS);
     }
 
     pub(super) fn shrink(&mut self) {
         self.steps_if_prompt = self.steps_if_prompt.saturating_sub(1);
-        self.steps_if_slow = if self.is_prompt { 0 } else { self.steps_if_slow.saturating_sub(1) };
+        self.steps_if_slow = if self.seems_well() { 0 } else { self.steps_if_slow.saturating_sub(1) };
         self.forget_if_off();
     }
 

@@ -124,9 +124,9 @@ impl Presence {
         self.turn
     }
 
-    /// The peers that are voting, and have lately answered a ping promptly.
-    pub(crate) fn prompt(&self, now: Time) -> Signers {
-        let is_recent = |at: Option<Time>| at.is_some_and(|at| now < at + self.timing.silence);
+    /// The peers that are voting, and have answered a ping promptly, `within` so long.
+    pub(super) fn prompt(&self, now: Time, within: Duration) -> Signers {
+        let is_recent = |at: Option<Time>| at.is_some_and(|at| now < at + within);
         let peers = (0..).zip(&self.peers);
         peers
             .filter(|(_, peer)| is_recent(peer.prompt_at) && is_recent(peer.heard_at))

@@ -48,9 +48,9 @@ fn a_peer_cannot_seem_nearer_than_it_is() {
     }
     assert_eq!(bench.peers.presence().round_trip(1), None);
     bench.peers.hear(now, 1);
-    assert!(!bench.peers.presence().prompt(now).contains(1));
+    assert!(!bench.peers.prompt(&bench.cx).contains(1));
     bench.peers.on_pong(now, 1, stamp, false);
-    assert!(bench.peers.presence().prompt(now).contains(1));
+    assert!(bench.peers.prompt(&bench.cx).contains(1));
     assert_eq!(bench.peers.presence().round_trip(1), Some(round_trip));
 }
 
@@ -80,4 +80,29 @@ fn it_takes_more_than_the_liars_to_make_us_believe_in_a_ban_and_a_pardon_ends_it
         peers.is_outcast()
     });
     assert_eq!(believed, [false, false, true, false]);
+}
+
+/// 61% answer, each after 300 ms, and one ping in fifty is lost. Our machine is busy, and ticks every 30 ms.
+#[test]
+fn among_1200_the_probes_show_a_heal_though_nearly_every_answer_is_needed() {
+    let (Bench { mut cx, mut peers, .. }, mut on_the_way) = (Bench::new(&[1; 1_200]), Vec::new());
+    for tick in 0..200 {
+        cx.now += Duration::from_millis(30);
+        peers.survey(&mut cx);
+        peers.probe(&mut cx);
+        let mut commands = Vec::new();
+        cx.effects.drain_into(&mut commands);
+        for command in commands {
+            let Command::Send { to, messages, .. } = command else { continue };
+            let [Message::Ping(stamp)] = messages[..] else { continue };
+            let answering = to.as_slice().iter().filter(|&&peer| peer < 732 && !cx.rng.random_ratio(1, 50));
+            on_the_way.extend(answering.map(|&peer| (tick + 10, peer, stamp)));
+        }
+        for (_, peer, stamp) in on_the_way.extract_if(.., |it| it.0 == tick) {
+            peers.hear(cx.now, peer);
+            peers.on_pong(cx.now, peer, stamp, false);
+        }
+        let prompt = peers.prompt(&cx).iter().count();
+        assert!(tick < 70 || prompt >= 720, "only {prompt} are prompt, on tick {tick}");
+    }
 }

@@ -1,0 +1,32 @@
+# 24. A stall fed itself
+
+**How it showed.** A launch of 1,200 validators, 17 to a machine, [never made a block](twelve-hundred.md#a-stall-that-feeds-itself). In [`forecast-stall-feeds-itself`](../scenarios/forecast-stall-feeds-itself.toml), 400 on crowded machines
+are split for 11 s while every vote is needed, and no block was final again.
+
+**The cause.** In a stall each validator sent its votes to all every 260 ms, in up to two datagrams. Among 1,200 that is 9,500 a second, where the full load takes 6,500. After 10 s, one timeout added 3,200 pings and pongs.
+Machines dropped what they could not send, and the votes that would have ended the stall were among it.
+
+**The fix** applies where there are collectors and over 128 validators.
+
+- Every 260 ms the votes go to the collectors. So a certificate that needs no fallback comes as soon as before.
+- They go to everyone else in turn, once in 640 ms, mostly as one datagram. The turns go [by the clock](../crates/validator/src/rota.rs), so that a busy machine, which ticks late, does not fall silent.
+- The round outlasts the stall only while the awaited slot is one that we had voted in, for it is in the way of the next block.
+- Probes go out only while we wait for a block.
+
+**Two more things among 1,200.** A round of probes took 38 ticks, and an answer counted for 800 ms. So with 61% answering, late ticks or a few lost pings hid a heal. Probes now go by the clock too, and an answer counts for two rounds.
+And answers and pongs [have an eighth of the pace each](bug-22-pestered.md). That is enough: a stall's probes and questions are all answered, also beside 228 liars who ask without pause.
+
+**The tests.** `a_stall_among_1200_costs_under_half_of_the_full_load` in [`consensus`](../crates/validator/src/consensus/tests.rs) and `among_1200_the_probes_show_a_heal_…` in [`peers`](../crates/validator/src/peers/tests.rs) fail without the fix.
+`among_1200_a_stall_has_all_its_pongs_…` in [`replies.rs`](../crates/validator/src/replies.rs) is about the eighth.
+
+**Real processes,** 132 on six cores, one run each. [The lab's page](../docs/lab.md#stalls-and-the-fleets-faults-on-one-machine) has the commands.
+
+| | before | after |
+|---|---|---|
+| `idle-stall`: urgent datagrams, of 1,480,000 allowed | 1,680,252 | 1,298,797 |
+| `idle-return`, which barely fits: final after the heal | 4,803 ms, and it fails | 915 ms |
+| the same: honest slots skipped | 15% | 3% |
+
+In the second run all 132 came back, and served every final block. Its load generator ran 11 ms late, so its times count as void.
+
+**The cost.** Fallback votes may wait up to 640 ms after a heal for the votes that they rest on, where it was 260. In a stall a peer is reported as silent after 1.4 s, where it was 0.8. No format changed.
