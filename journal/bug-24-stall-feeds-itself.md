@@ -30,3 +30,6 @@ And answers and pongs [have an eighth of the pace each](bug-22-pestered.md). Tha
 In the second run all 132 came back, and served every final block. Its load generator ran 11 ms late, so its times count as void.
 
 **The cost.** Fallback votes may wait up to 640 ms after a heal for the votes that they rest on, where it was 260. In a stall a peer is reported as silent after 1.4 s, where it was 0.8. No format changed.
+
+**The end of a long stretch was quadratic,** which the same reading had suspected. Each block's proof lists all the later headers, and it was made afresh for each: 1.9 s of the core thread for 6,000 blocks, which are 40 minutes, and 10.6 s for 12,000.
+The blocks of a stretch now [share one list](../crates/chain/src/receipt.rs), and only a block with transfers has it copied: 0.1 s and 0.3 s. The test is `a_stretch_is_listed_once_…` in [`held`](../crates/validator/src/blocks/held/tests.rs).

@@ -1,5 +1,7 @@
 //! Proofs that anyone can check offline against the genesis file.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +80,47 @@ impl FinalityProof {
         } else {
             Err(ProofError::WrongSlot)
         }
+    }
+}
+
+/// A [`FinalityProof`] that shares its headers with those of the block's ancestors. One certificate can settle thousands of
+/// blocks, each of whose proofs lists all the later ones, and few of those are ever needed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SharedProof {
+    ancestor: Arc<FinalityProof>,
+    /// How many blocks ours comes after that one's.
+    depth: usize,
+}
+
+impl SharedProof {
+    /// The certificates of the last descendant, or of the block if there is none.
+    pub fn finality(&self) -> &Finality {
+        &self.ancestor.finality
+    }
+
+    /// Whether those are the block's own.
+    pub fn is_direct(&self) -> bool {
+        self.depth == self.ancestor.descendants.len()
+    }
+
+    /// The proof of `child`, if that is the first descendant.
+    pub fn of_child(&self, child: &Header) -> Option<Self> {
+        let is_next = self.ancestor.descendants.get(self.depth) == Some(child);
+        is_next.then(|| Self { ancestor: self.ancestor.clone(), depth: self.depth + 1 })
+    }
+
+    /// The proof by itself.
+    pub fn whole(&self) -> Arc<FinalityProof> {
+        let Some(last) = self.depth.checked_sub(1) else { return self.ancestor.clone() };
+        let headers = &self.ancestor.descendants;
+        let (header, descendants) = (headers[last], headers[self.depth..].to_vec());
+        Arc::new(FinalityProof { header, descendants, finality: self.finality().clone() })
+    }
+}
+
+impl From<Arc<FinalityProof>> for SharedProof {
+    fn from(ancestor: Arc<FinalityProof>) -> Self {
+        Self { ancestor, depth: 0 }
     }
 }
 
