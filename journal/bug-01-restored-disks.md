@@ -45,8 +45,18 @@ after each of which the folder resumed unaided and a copy from that moment was l
 
 **Attacked again.** An anchor that had been out of sight for one start still vouched for a rollback, though the anchor that had stood in for it lay beside it and was further on: one that the config had named in memory
 (`nor_one_that_the_config_named_in_memory`), and one with another ending (`nor_a_spare_that_could_not_be_had_for_a_start`). Now an anchor that finds another ahead of it, and not yet withdrawn, gives up its own word too.
-Going from one named anchor in memory to another named anchor and back is still [an anchor that was left](#what-stays-open-a-key-that-comes-back), unless the first is deleted as the guide says.
 The guide's steps left an anchor with another ending behind, took a reboot to remove one on a device, and left a validator whose device had died with none. What held: 149 kills in or just after a leap, and six just after a fence.
+
+**And a third time.** Three more ways had an anchor vouch for a rollback. Each has a test in the store's `anchor` that failed before.
+
+| how | now | test |
+|---|---|---|
+| A second name for the file made it seem another's, for as long as the name stayed. Any user can add one where `fs.protected_hardlinks` is 0 | A file with several names is ours if it holds our mark, and anchors are told apart by inode | `a_second_name_hides_no_anchor`, and the program's `nor_hide_an_anchor_by_linking_to_it` |
+| The config named one anchor in memory, then another, and was restored | The folder notes such an anchor too, and withdraws its word | `nor_does_one_in_memory_once_the_config_has_named_another` |
+| Of two anchors that both vouched, the one with the longer log was taken for the later. After a restore it need not be | Neither vouches. That costs a `confirm`, if one comes back into sight at a start in a stall | `nor_one_that_was_out_of_sight_while_another_followed_a_shorter_log` |
+
+The tests make the links as the file's owner. By reading, two things still rest on the machine's settings: with that one at 0 a stranger can keep an anchor that a move deleted, and put it back;
+and where FUSE has `user_allow_other`, a stranger's mount can pose as a file of ours, or hang a start.
 
 ## What stays open: a key that comes back
 
@@ -56,10 +66,14 @@ Those six read the same files and hear the same answers as after a kill of all w
 
 | | why it does not close it |
 |---|---|
-| peers record each start of a key | Two quorums of 60% need share only liars and those that moved. Here the six are a quorum by themselves. |
+| peers record each start of a key | Two quorums of 60% need share only liars and those that moved. Here the six are a quorum by themselves. We put it in the model: with 19% lying and 3% moved it forks if 61% must record a start, and holds at 62%. But only 61% are sure to answer, and a move looks like a reboot, so silent liars could then keep a rebooted validator out for good (`peers_who_record_starts_…`). |
+| peers show it its later votes | They do. Those who hold them are among the silent. |
 | a clean stop gives up the anchor | An upgrade of all would wait for operators, and a move after a crash would still leave it. |
 | an anchor expires | A move and its undoing can take less time than an outage that must need nobody, and safety would rest on a clock. |
 | the new machine demands proof that the old anchor is gone | The old machine may be dead. A way round that for the dead is a way round it for all. |
+
+So **no fix is possible** while both of these hold: a key can go to a new machine without the old one's help, as it must when that is dead; and an intact disk resumes unaided with 39% silent.
+By the first, nothing on the old machine need change. By the second, it may not wait for those who know.
 
 What can be seen is used. An anchor that finds that its log has gone on without it vouches no more, and nor does one that the config has replaced. A vote that an answer or a certificate shows revokes the log.
 The steps of a move delete the anchor, and `keys_that_come_back_stand_if_their_anchors_were_removed_as_they_left` shows that to be enough. Without that step it is [a known issue](../README.md#known-issues).

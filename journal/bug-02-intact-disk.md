@@ -26,10 +26,16 @@ So the default adds about 0.02 ms to a vote, and an anchor on a device adds one 
 The machine had only one disk, so a log and an anchor on two were not timed together. [Bug 1](bug-01-restored-disks.md) has the cost in availability.
 
 **Attacked.** Another user could take the anchor's name after a reboot, and the validator then waited for its operator after each kill in a stall. It now takes a name that nobody can guess: `nor_keep_an_anchor_from_it_by_taking_the_name`.
-Filling `/dev/shm` does the same, and stays [a known issue](../README.md#known-issues), for only a file elsewhere can help. Of 54 kills at the steps of `init`, two left an empty log that no launch could use, and that `init` refused to begin again. It now takes that for none: `an_init_that_was_cut_short_can_be_repeated`.
+Of 54 kills at the steps of `init`, two left an empty log that no launch could use, and that `init` refused to begin again. It now takes that for none: `an_init_that_was_cut_short_can_be_repeated`.
 
 The search for an anchor with another ending let any user stop every start, by mounting a FUSE file system at such a name, which nobody else may look at. That now counts as another's file
 (`nor_stop_a_start_by_mounting_something_there`, which runs only as root).
+
+A second name for the anchor's file did the same as taking its name ([bug 1](bug-01-restored-disks.md)), and so did a blank anchor of ours that came first by its name: `nor_put_a_blank_one_in_its_place`.
+
+**Memory that is full** at a start used to leave the validator without an anchor until its next. It now keeps the empty file, which says nothing, and each sync tries again: `memory_that_was_full_at_the_start_takes_the_anchor_once_it_has_room`.
+A stranger who never lets go, or who uses up the files too, remains [a known issue](../README.md#known-issues). Only another place can help, and [the config can name one](../docs/operating.md#the-anchor). We have no default for it:
+`/run` needs root, and `/run/user` goes at a logout. The kernel's keyring has a quota for each user, but no lock, and each user namespace has its own. We did not try that.
 
 **Exactly 60% stays open.** The check from outside found it in `backup-fork`, where 19% lie and 21% are restored. The other 60% could make certificates, but those of them who restart wait for answers from *over* 60%, and so for ever.
 To resume on exactly 60% has not been tried. It would change the rule that the model checks. `an_intact_disk_resumes_while_the_liars_and_the_lost_logs_have_exactly_two_fifths` is expected to fail.

@@ -11,7 +11,7 @@ This is in the node and not in the state machine, so the simulator's wrong clock
 
 **The first case now.** The time is 0.8 s behind the truth at the end of the 50 s, and 0.5 s and 0.6 s later on, as it was before them.
 
-**What it cost.** If half the stake starts with slow clocks, putting them right no longer moves the time: they must restart. So must machines that were all frozen in a way that their uptime does not show. `ClockWrong` fires for both.
+**What it cost.** If half the stake starts with slow clocks, putting them right [moves the time only late](#slow-clocks-that-are-put-right), unless they restart. So it is with machines that were all frozen in a way that their uptime does not show. `ClockWrong` fires for both.
 
 ## Still open: a start with wrong clocks, and a way back
 
@@ -26,5 +26,26 @@ Going back would also let most clocks, wrong at a start, date new payments into 
 `a_time_that_has_leapt_too_far_comes_right` is expected to fail.
 
 **Attacked.** A clock that was fast at the start, and was then put right, was believed if it later jumped that far again. Now the first reading stops counting once the chain agrees with another
-(`a_first_reading_that_proved_wrong_excuses_no_later_jump`). The cost above is a promise that the fix broke: to one machine, slow clocks that are put right look the same as right ones that jump.
-Believing a jump that lasts would only put the leap off, and a time that is behind is mended by a restart, while one that is ahead never is. So `slow_clocks_that_are_put_right_together_are_believed_in_the_end` is expected to fail.
+(`a_first_reading_that_proved_wrong_excuses_no_later_jump`).
+
+**Can a start be bounded?** Not without another wrong date. We went through these, and built none:
+
+| | why not |
+|---|---|
+| believe a start only so far beyond the last block | A chain that has stood for longer, or is launched late, is then misdated. And each restart goes that far again. |
+| ask the peers | After a restart of all they know no more. Where they have kept running, they are the leaders who oppose the leap. |
+| keep the doubt across restarts, until a reboot | It would stop a crash or an upgrade from making a jump believed, but not a reboot. And a restart is the one way for an operator to say that a jump was right. |
+
+## Slow clocks that are put right
+
+The fix broke a promise: to one machine, slow clocks that are put right look the same as right ones that jump, so the time stayed behind for good. Two rules now bound that.
+
+- **A jump ahead is believed once it has lasted a thousand times its length.** A minute takes 17 hours, and ten years never come. `slow_clocks_that_are_put_right_together_are_believed_in_the_end` failed before.
+- **A clock that has been far behind the chain since the start gives way to a reading that is nearer.** That is a power cut of machines whose clocks have no battery, after which the time stood still.
+  `a_first_reading_from_before_the_chain_gives_way_to_a_nearer_one` failed before.
+
+**What it cost.** A jump of half the stake's clocks does now move the chain's time, if it is left for that long while `ClockWrong` fires. The time is then ahead by a thousandth of how long it was left,
+and stands still for as much once the clocks are right. Clocks that drift by a thousandth have always done the same. Neither rule has run on real processes.
+
+**What stays open.** A step of a day is believed after nearly three years, or at a restart. Any rule that believes it sooner believes a false jump of a day as soon, and a time that is behind is mended by a restart, while one that is ahead is not.
+`clocks_that_were_a_day_slow_are_believed_within_a_month` is expected to fail.

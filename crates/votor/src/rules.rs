@@ -77,6 +77,10 @@ impl Rules {
         self.slots.get(&slot)?.first_vote()
     }
 
+    pub(crate) fn has_cast(&self, vote: Vote) -> bool {
+        self.slots.get(&vote.slot()).is_some_and(|state| state.cast.contains(&vote))
+    }
+
     pub(crate) fn take_actions(&mut self) -> Vec<Action> {
         std::mem::take(&mut self.actions)
     }

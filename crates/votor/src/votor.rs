@@ -234,6 +234,11 @@ impl Votor {
         self.rules.first_vote(slot)
     }
 
+    /// Whether we have cast this very vote, while those of its slot are kept.
+    pub fn has_cast(&self, vote: Vote) -> bool {
+        self.rules.has_cast(vote)
+    }
+
     /// The certificates of `slot`, without those that another implies.
     pub fn certificates(&self, slot: Slot) -> impl Iterator<Item = &Certificate> {
         self.pool.certificates(slot).into_iter().flat_map(|held| held.iter())

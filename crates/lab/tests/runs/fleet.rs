@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use tidewater_report::Report;
 use tidewater_report::record::client_path;
 use tidewater_scenario::clock::{from_seconds, until};
-use tidewater_scenario::plan::Plan;
+use tidewater_scenario::plan::{Plan, anchor_of};
 
 use super::{Lab, folder, sound_report};
 
@@ -83,6 +83,15 @@ impl Hosts {
     fn assert_fails(&self, host: u8, lab: Lab, why: &str) {
         let (status, errors) = (lab.status(), self.read(&format!("errors{host}")));
         assert!(status == Some(2) && errors.contains(why), "host {host}: {status:?}: {errors}");
+    }
+}
+
+/// A host that is killed, and never comes back, cannot remove its validators' anchors.
+impl Drop for Hosts {
+    fn drop(&mut self) {
+        let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+        let runs = list(self.dir.path().into()).flat_map(list);
+        runs.flat_map(|run| list(run.join("data"))).for_each(|data| drop(fs::remove_file(anchor_of(&data))));
     }
 }
 

@@ -27,6 +27,9 @@ enum Voucher {
     Anchor,
     /// Anything does: a false `confirm`, or an anchor that was put back with the disk.
     Blunder,
+    /// The same, under a rule that we do not have. The lost votes came after a start that so much stake had to record, the
+    /// liar's and its own included, and no honest validator who did so answers for the copy.
+    BlunderAfterStart(Stake),
 }
 
 /// How things stood when the backup was trusted.
@@ -158,19 +161,25 @@ impl Model<'_> {
         if self.voucher == Voucher::Anchor {
             return None;
         }
-        let (world, (mut holders, mut settled)) = (self.world, (0, 0));
+        let (world, mut holders, mut settled) = (self.world, 0, 0);
         for node in (0..world.honest.len()).filter(|&node| node != RESTORED) {
             let certificates = self.steps.certificates(&with(cast, RESTORED, shown[node]), true);
             let knows_final = self.has_final_block.entry(certificates);
             let knows_final = *knows_final.or_insert_with(|| !final_blocks(world, certificates).is_empty());
             settled += world.honest[node] * Stake::from(knows_final);
-            holders += world.honest[node] * Stake::from(shown[node] & !log != 0);
+            holders |= Bits::from(shown[node] & !log != 0) << node;
         }
-        (100 - holders >= self.answers).then_some(match (settled, holders) {
-            (21.., _) => Case::Settled,
-            (_, 1..) => Case::HoldersSilent,
-            _ => Case::OnlyLiarsHold,
-        })
+        let all_but = |nodes: Bits| 100 - members(nodes).map(|node| world.honest[node]).sum::<Stake>();
+        let recorded = if let Voucher::BlunderAfterStart(stake) = self.voucher { stake } else { 0 };
+        let others: Bits = (1 << world.honest.len()) - 1 - (1 << RESTORED);
+        let mut recorders = (0..=others).filter(|&it| it & !others == 0 && all_but(others & !it) >= recorded);
+        recorders.any(|recorders| all_but(holders | recorders) >= self.answers).then_some(
+            match (settled, holders) {
+                (21.., _) => Case::Settled,
+                (_, 1..) => Case::HoldersSilent,
+                _ => Case::OnlyLiarsHold,
+            },
+        )
     }
 }
 
@@ -223,6 +232,15 @@ fn a_false_confirmation_can_undo_what_over_a_fifth_knows_to_be_final() {
     for honest in [[2, 39, 40], [21, 39, 39]] {
         assert!(forks_by_blunder(&honest, ENOUGH).contains(&Case::Settled));
     }
+}
+
+/// Why peers do not record each start of a key, to find out one that comes back to an anchor, or runs twice. It helps only if
+/// a start needs more stake than is sure to answer, and then silent liars can keep an honest validator from ever voting.
+#[test]
+fn peers_who_record_starts_prevent_no_fork_unless_liars_can_block_a_start() {
+    let forks = |recorded| search(&[3, 39, 39], Voucher::BlunderAfterStart(recorded), ENOUGH).forks;
+    assert!(!forks(ENOUGH).is_empty());
+    assert!(forks(ENOUGH + 1).is_empty());
 }
 
 /// The assumption is exact.

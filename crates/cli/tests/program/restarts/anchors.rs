@@ -94,7 +94,6 @@ fn nor_does_one_on_a_device_that_the_config_no_longer_names() {
     chain.await_operators(0..1);
 }
 
-/// The folder has no note of it, but the usual one shows that the log has gone on.
 #[test]
 fn nor_one_that_the_config_named_in_memory() {
     let (mut chain, memory) = (Chain::prepare(1), tempfile::tempdir_in("/dev/shm").unwrap());
@@ -225,6 +224,27 @@ fn or_memory_is_full() {
     let mut chain = without_one();
     if start_after(&mut chain, 4, FILL_MEMORY) {
         votes_without_an_anchor(&chain);
+    }
+}
+
+/// Each start has mounts of its own, so the anchor is copied out of this one's.
+#[test]
+fn memory_that_was_full_at_the_start_takes_the_anchor_once_it_has_room() {
+    let mut chain = Chain::launched(1);
+    chain.kill(0..1);
+    chain.reboot(0..1);
+    if start_after(&mut chain, 0, FILL_MEMORY) {
+        let (root, name) = (format!("/proc/{}/root", chain.running[&0].0.id()), chain.folder.anchor(0));
+        chain.await_operators(0..1);
+        chain.confirm(0..1);
+        chain.goes_on();
+        chain.each(0..1, &format!("rm {root}/dev/shm/junk"));
+        chain.goes_on();
+        chain.freeze(0);
+        chain.each(0..1, &format!("cp -p {root}{0} {0}", name.display()));
+        chain.kill(0..1);
+        chain.start(0..1);
+        chain.needs_no_operator(0);
     }
 }
 

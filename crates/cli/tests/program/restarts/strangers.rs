@@ -82,6 +82,30 @@ fn nor_keep_an_anchor_from_it_by_taking_the_name() {
     }
 }
 
+/// Where `fs.protected_hardlinks` is 0, any user can give another's file a second name, as its owner does here.
+#[test]
+fn nor_hide_an_anchor_by_linking_to_it() {
+    let (mut chain, links) = (Chain::launched(1), tempfile::tempdir_in("/dev/shm").unwrap());
+    let (name, link) = (chain.folder.anchor(0).display().to_string(), links.path().join("link"));
+    for line in [format!("ln {name} {}", link.display()), format!("ln {name} {name}.0")] {
+        chain.kill(0..1);
+        chain.each(0..1, &line);
+        chain.start(0..1);
+        chain.needs_no_operator(0);
+    }
+}
+
+/// One that nothing has been written to is not known for ours while it has two names, and comes first by its name afterwards.
+#[test]
+fn nor_put_a_blank_one_in_its_place() {
+    let mut chain = Chain::launched(1);
+    let name = chain.folder.anchor(0).display().to_string();
+    chain.kill(0..1);
+    chain.each(0..1, &format!("umask 077 && head -c 32 /dev/zero > {name}.0"));
+    chain.start(0..1);
+    chain.needs_no_operator(0);
+}
+
 /// `fusermount` lets any user mount over a file of its own, and nobody else may then even look at that. Only root can do so
 /// in another's name.
 #[test]
