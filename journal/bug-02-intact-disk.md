@@ -38,4 +38,14 @@ A stranger who never lets go, or who uses up the files too, remains [a known iss
 `/run` needs root, and `/run/user` goes at a logout. The kernel's keyring has a quota for each user, but no lock, and each user namespace has its own. We did not try that.
 
 **Exactly 60% stays open.** The check from outside found it in `backup-fork`, where 19% lie and 21% are restored. The other 60% could make certificates, but those of them who restart wait for answers from *over* 60%, and so for ever.
-To resume on exactly 60% has not been tried. It would change the rule that the model checks. `an_intact_disk_resumes_while_the_liars_and_the_lost_logs_have_exactly_two_fifths` is expected to fail.
+`an_intact_disk_resumes_while_the_liars_and_the_lost_logs_have_exactly_two_fifths` is expected to fail.
+
+The requirement says *over* 60%, so the rule stands. We tried exactly 60% on a copy: it is `reaches` for `exceeds` in [`Rejoin::tally`](../crates/validator/src/lifecycle/rejoin.rs). **It is safe under the same assumption, and mends this.**
+
+| check | with exactly 60% |
+|---|---|
+| the model, with an anchor or a true `confirm`, on ten splits of the stake | No second vote and no fork. There the answers play no part in safety. |
+| the model, with a false word | No split forks that did not before. In four that did, the lost votes may now be held by an honest 40% that is silent, even where that knows the block to be final. |
+| no answer trails a receipt, by argument only | The answers share at least 20% with a block's voters, where it was over 20%. That is enough while liars and wrongly trusted logs have under 20%. |
+| the simulator | The test above no longer fails. Seeds 0 to 299 pass, and so do 21 other tests of old disks, lost logs and power cuts. |
+| `backup-fork`, once, on real processes | A block is final 2.3 s after the heal, all 39,942 transfers are paid, and its six promises hold. With the rule as it is, [33,048 were never paid](../docs/audit.md). |

@@ -16,7 +16,7 @@ Going through every path to status 1 found more:
 That file is removed under its lock, and only if it holds the transfer that is settled. An expiry gives 1 only if neither file is there afterwards. A file is absent only if its folder says so.
 
 **The tests.** Four in [`attempts.rs`](../crates/cli/tests/program/attempts.rs), and `another_chains_transfer_is_not_called_expired`. All failed before.
-The order of the two looks, the lock and the sync are tested in `attempt.rs` itself.
+The order of the two looks, the lock and the sync are tested in `attempt.rs` itself. The planted bug is `pending-removed-by-name`.
 
 **Now.** The script pays 5,000, with the second run 100 ms or 20 ms behind. That run gets 3, as does the one that cannot look.
 

@@ -6,7 +6,7 @@
 
 **The fix.** An answer is a promise that was fulfilled, whatever is thrown. Only the audit's own `null` is an expiry. What `fetch` throws is wrapped, so that callers still get an `Error`.
 
-**The test.** "a failure from another realm is no expiry", in [`runtimes.test.ts`](../clients/typescript/test/runtimes.test.ts). It failed before.
+**The test.** "a failure from another realm is no expiry", in [`runtimes.test.ts`](../clients/typescript/test/runtimes.test.ts). It failed before. The planted bug is `foreign-failure-answers`.
 
 **Now.** Under Jest, Bob gets 250.
 

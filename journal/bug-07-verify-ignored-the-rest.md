@@ -7,7 +7,7 @@ True bare evidence of two seals was refused.
 
 **The fix.** It writes out again what it has checked, and the file may say nothing else: no other field, no field twice, and no other spelling. Spaces, the order of fields and leaving out a `null` are free.
 
-**The test.** [`verify.rs`](../crates/cli/tests/program/verify.rs) has 16 files. Eleven were misjudged before.
+**The test.** [`verify.rs`](../crates/cli/tests/program/verify.rs) has 16 files. Eleven were misjudged before. The planted bug is `verify-ignores-the-rest`.
 
 **Now.** Each of the four first cases gets the right status.
 
