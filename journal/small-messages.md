@@ -22,7 +22,7 @@ With links of their own, a short run gave 574 / 867.
 
 ## Two ways of witnessing
 
-**One panel, as small as the odds allow.** 384 seats had been chosen so that two thirds decide. 208 keep [the same odds](../docs/witnesses.md#the-odds-of-a-bad-draw) if 69% do.
+**One panel, as small as the odds allow.** 384 seats had been chosen so that two thirds decide. 208 keep the same odds if 69% do.
 
 **A first panel of 96, and a reserve** (e57c482). 72 of the 96 decide, and 48 make a block credible. With two fifths silent they fall short of 48 in about one slot in fifty, so 208 more speak if the block
 is not credible 160 ms after they saw its seal. The reserve can never decide, for its quorum need not overlap the first panel's.

@@ -39,7 +39,7 @@ pub enum Domain {
     Genesis,
     /// A leader's signature over a block's id.
     Seal,
-    /// The draw of a slot's witnesses.
+    /// The block that a witness speaks for.
     Witness,
     /// A validator's signature over a digest of something other than a vote.
     Attestation,

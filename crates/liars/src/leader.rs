@@ -7,12 +7,12 @@ use rand::Rng;
 use tidewater_chain::{Block, BlockId, Header, Height, SLOTS_PER_WINDOW, SliceHeader, Slot, Window};
 use tidewater_rotor::{Basis, Relays};
 use tidewater_scenario::lie::{Lie, Role};
-use tidewater_validator::{Command, Message, SealedHeader, Time, Validator};
+use tidewater_validator::{Command, SealedHeader, Time, Validator};
 
 use super::plot::{Plot, send};
 use super::post::Post;
 use super::slices::Slice;
-use super::split::{Dispatch, Geography, Split, best_slot};
+use super::split::{Dispatch, Geography, Split};
 use super::transfers::Hoard;
 use super::version::Version;
 
@@ -167,7 +167,7 @@ impl Leader {
         let seal = block.seal(like, paid, known, plot);
         let Some((rival, split)) = rival else {
             let mut out = Vec::new();
-            send(&Vec::from_iter(plot.peers()), vec![Message::Witnessed(Box::new(seal))], &mut out);
+            send(&Vec::from_iter(plot.peers()), vec![plot.word(seal)], &mut out);
             return self.delay(leaves_at, out);
         };
         let seals = [seal, rival.seal(like, paid, known, plot)];
@@ -209,7 +209,9 @@ fn strikes(lie: Lie, plot: &Plot, slice: &Slice) -> bool {
         // Of half its blocks it varies an early slice only, and the rest goes out by honest relays.
         Lie::Example44 => {
             let is_early = !slice.transfers.is_empty() && plot.draw(("early", slice.slot), 2) == 0;
-            (slice.last || is_early) && slice.slot >= best_slot(plot, window)
+            (slice.last || is_early)
+                && slice.slot
+                    >= window.first() + plot.draw(("slot", window.0), SLOTS_PER_WINDOW as usize) as u64
         }
         _ if slice.slot < first_slot => false,
         Lie::StaleParent => true,

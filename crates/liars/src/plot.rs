@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{Chain, Committee, Signer, Slot, Stake, UnixMs, ValidatorId, Verifier, Window};
 use tidewater_scenario::lie::{Lie, Role};
-use tidewater_validator::{Command, Message, Recipients};
+use tidewater_validator::{Command, Message, Recipients, SealedHeader};
 
 /// The share of the stake that a repair storm keeps a block from.
 const STORM_PERCENT: u64 = 39;
@@ -31,6 +31,11 @@ pub(super) struct Plot {
 }
 
 impl Plot {
+    /// Our word for the block of `seal`.
+    pub(super) fn word(&self, seal: SealedHeader) -> Message {
+        Message::word(&self.chain().id(), seal, &*self.signer)
+    }
+
     pub(super) fn new(
         lie: Lie,
         me: ValidatorId,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tidewater_chain::{Panel, Slot, Stake, ValidatorId, Window, quorum};
+use tidewater_chain::{Stake, ValidatorId, quorum};
 use tidewater_scenario::lie::Lie;
 use tidewater_validator::{Message, SealedHeader, Time};
 
@@ -15,7 +15,7 @@ use super::witness::Order;
 /// A seal that is held back for longer than this finds that all have voted to skip.
 const LATEST_SEAL_MS: u64 = 600;
 
-/// The second seal may follow by up to a little more than a credible block waits for it.
+/// The second seal may follow by up to a slot.
 const LONGEST_GAP_MS: u64 = 400;
 
 /// How far each peer is, by the pings of the validator inside.
@@ -39,16 +39,6 @@ impl Geography {
     pub(super) fn one_way(&self, peer: ValidatorId) -> Duration {
         self.one_way.get(&peer).copied().unwrap_or_default()
     }
-}
-
-/// The slot of `window` in which the gang has most weight among the witnesses.
-pub(super) fn best_slot(plot: &Plot, window: Window) -> Slot {
-    let weight = |slot| {
-        let panel = Panel::of(plot.committee(), slot);
-        plot.gang.iter().map(|&liar| panel.weight(liar)).sum::<Stake>()
-    };
-    let best = window.slots().max_by_key(|&slot| (weight(slot), plot.draw(("slot", slot), usize::MAX)));
-    best.expect("a window has slots")
 }
 
 /// Messages that are to leave together, so long after a block has closed.

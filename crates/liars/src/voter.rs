@@ -78,7 +78,9 @@ impl Voter {
                 let bad = if plot.rng.random() { wrong } else { VoteSignature([plot.rng.random(); 96]) };
                 votes.iter_mut().for_each(|signed| signed.signature = bad);
             }
-            Some(Lie::CancellingSignatures) => votes.iter_mut().for_each(|signed| offset(plot, signed)),
+            Some(Lie::CancellingSignatures) => {
+                votes.iter_mut().for_each(|signed| offset(plot, &mut signed.signature))
+            }
             Some(Lie::ForgedCertificates) => {
                 send(to, vec![Message::Certificate(Box::new(self.forge(plot, votes[0].vote)))], out);
             }
@@ -116,10 +118,10 @@ pub(super) fn on_certificate(plot: &Plot, certificate: Box<Certificate>) -> Fate
     }
 }
 
-fn offset(plot: &Plot, signed: &mut SignedVote) {
+pub(super) fn offset(plot: &Plot, signature: &mut VoteSignature) {
     let rank = plot.gang.partition_point(|&liar| liar < plot.me);
     let offset = OFFSETS[rank % 2].parse().expect("the offsets are hex");
-    signed.signature = plot.verifier.sum(&[signed.signature, offset]).unwrap_or(offset);
+    *signature = plot.verifier.sum(&[*signature, offset]).unwrap_or(offset);
 }
 
 fn conflicting(vote: Vote) -> Vote {
@@ -152,7 +154,7 @@ mod tests {
             let mut signed = signer.sign_vote(vote);
             offset(
                 &Plot::new(Lie::CancellingSignatures, me, signer, test.chain.clone(), &[0, 1], 0),
-                &mut signed,
+                &mut signed.signature,
             );
             assert!(!test.chain.check_vote(me, &signed));
             signed.signature

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_chain::{Aggregate, BlockId, Certificate, Claim, Slot, ValidatorId, Vote, VoteSignature};
+use tidewater_chain::{
+    Aggregate, BlockId, Certificate, Claim, Hash, Slot, ValidatorId, Vote, VoteSignature, word_digest,
+};
 use tidewater_scenario::lie::{Lie, Role};
 use tidewater_validator::{Command, Message, SealedHeader};
 
 use super::plot::{Fate, Plot, send};
+use super::voter::offset;
 
 const MAX_ORDERS: usize = 64;
 
@@ -49,7 +52,7 @@ impl Witness {
             Message::Certificate(certificate) => {
                 return Order::from_certificate(certificate).map(|it| self.take(plot, it, out)).is_some();
             }
-            Message::Seal(seal) => (seal.header.id(&plot.chain().id()), Message::Witnessed(seal.clone())),
+            Message::Seal(seal) => (seal.header.id(&plot.chain().id()), plot.word(**seal)),
             Message::Relay { piece, .. } => {
                 let header = &piece.slice.header;
                 (BlockId { slot: header.slot, hash: header.root }, Message::Piece(piece.clone()))
@@ -77,13 +80,35 @@ impl Witness {
 }
 
 /// What becomes of our word on another leader's seal. It is kept back wherever our votes are.
-pub(super) fn on_word(plot: &Plot, seal: Box<SealedHeader>) -> Fate {
+pub(super) fn on_word(plot: &Plot, seal: Box<SealedHeader>, mut signature: Box<VoteSignature>) -> Fate {
     let slot = seal.header.slot;
     match plot.lie_as(Role::Voter, slot) {
         // Honest leaders' blocks must then make do with the honest witnesses.
-        _ if plot.lie == Lie::Example44 => Fate::Drop,
-        Some(Lie::WithholdVotes | Lie::EchoVotes) => Fate::Drop,
-        Some(Lie::SelectiveVotes) => Fate::Favour(slot, Message::Witnessed(seal)),
-        _ => Fate::Send(Message::Witnessed(seal)),
+        _ if plot.lie == Lie::Example44 => return Fate::Drop,
+        Some(Lie::WithholdVotes | Lie::EchoVotes) => return Fate::Drop,
+        Some(Lie::SelectiveVotes) => return Fate::Favour(slot, Message::Witnessed(seal, signature)),
+        Some(Lie::BadSignatures) => *signature = plot.signer.attest(&Hash::ZERO),
+        Some(Lie::CancellingSignatures) => offset(plot, &mut signature),
+        _ => {}
     }
+    Fate::Send(Message::Witnessed(seal, signature))
+}
+
+/// What becomes of a sum of words. It is kept back or forged wherever our certificates are.
+pub(super) fn on_sum(plot: &Plot, seal: Box<SealedHeader>, mut sum: Box<Aggregate>) -> Fate {
+    let slot = seal.header.slot;
+    match plot.lie_as(Role::Voter, slot) {
+        Some(Lie::WithholdVotes | Lie::EchoVotes | Lie::Example44) => return Fate::Drop,
+        Some(Lie::SelectiveVotes) => return Fate::Favour(slot, Message::Words(seal, sum)),
+        Some(Lie::ForgedCertificates) => {
+            sum.signature =
+                plot.signer.attest(&word_digest(&plot.chain().id(), seal.header.id(&plot.chain().id())));
+            // That verifies, and lacks only the stake.
+            if slot.is_multiple_of(2) {
+                sum.signers = [plot.me].into_iter().collect();
+            }
+        }
+        _ => {}
+    }
+    Fate::Send(Message::Words(seal, sum))
 }

@@ -15,7 +15,8 @@ fn message(message: &Message) -> Option<String> {
         Message::Ping(_) | Message::Pong { .. } | Message::Block(BlockReply::Chunk { .. }) => return None,
         Message::Votes(votes) => format!("{:?}", Vec::from_iter(votes.iter().map(|signed| signed.vote))),
         Message::Certificate(certificate) => format!("Certificate({:?})", certificate.claim),
-        Message::Witnessed(seal) => format!("Witnessed({} {:?})", seal.header.slot, seal.header.root),
+        Message::Witnessed(seal, _) => format!("Witnessed({} {:?})", seal.header.slot, seal.header.root),
+        Message::Words(seal, _) => format!("Words({} {:?})", seal.header.slot, seal.header.root),
         Message::Hello(hello) => {
             format!("Hello({}, final {}, certified {})", hello.nonce, hello.finalized, hello.certified)
         }

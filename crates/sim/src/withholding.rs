@@ -133,7 +133,7 @@ impl Withholding {
                 self.repairs.withholds(to, Some(block.slot))
             }
             Message::Block(BlockReply::Header(header)) => self.repairs.withholds(to, Some(header.slot)),
-            Message::Witnessed(seal) | Message::Seal(seal) => {
+            Message::Witnessed(seal, _) | Message::Words(seal, _) | Message::Seal(seal) => {
                 self.words.withholds(to, Some(seal.header.slot)) || self.others.withholds(to, None)
             }
             Message::Welcome(_) => self.welcomes.withholds(to, None),

@@ -52,6 +52,14 @@ fn a_coming_leader_whose_words_are_lost_is_hailed_and_not_skipped_ahead() {
 }
 
 #[test]
+fn a_partition_lets_no_leader_halt_a_chain_of_four_hundred() {
+    let scenario =
+        Scenario { validators: 400, seconds: 13.0, drain_seconds: 3.0, ..scenario("forecast-split.toml") };
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.passed(), "{forecast}");
+}
+
+#[test]
 fn links_that_are_too_thin_show() {
     let scenario = Scenario { rate: 2000.0, seconds: 2.0, drain_seconds: 2.0, ..scenario("baseline.toml") };
     let ample = play(scenario.clone(), 1000, 1).unwrap();

@@ -10,6 +10,7 @@ use tidewater_rotor::{CodedSlice, Contents, Rebuild, Redundancy};
 use tidewater_votor::{Check, Checked};
 
 use crate::policy::blocks::CHECKED_AT_ONCE;
+use crate::word_check::{WordCheck, WordsChecked};
 
 /// Which threads a job belongs on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -66,6 +67,8 @@ impl Signatures {
 pub enum Job {
     /// Check votes or a certificate.
     Votes(Box<Check>),
+    /// Sum the witnesses' words, or check a sum.
+    Words(Box<WordCheck>),
     /// Code and sign one of our slices.
     Encode {
         /// Its slot.
@@ -101,6 +104,8 @@ pub enum Job {
 pub enum Outcome {
     /// For Votor.
     Votes(Box<Checked>),
+    /// For the witnesses.
+    Words(Box<WordsChecked>),
     /// Our slice, ready to send.
     Encoded(CodedSlice),
     /// Another leader's slice.
@@ -135,8 +140,11 @@ impl Job {
         match self {
             // A search for liars is long, and there is only one thread for votes.
             Self::Votes(check) if !check.is_search() => Lane::Votes,
+            Self::Words(check) if !check.is_search() => Lane::Votes,
             Self::Encode { .. } => Lane::Slices,
-            Self::Votes(_) | Self::Rebuild(_) | Self::Hash(..) | Self::Forwarded(_) => Lane::Workers,
+            Self::Votes(_) | Self::Words(_) | Self::Rebuild(_) | Self::Hash(..) | Self::Forwarded(_) => {
+                Lane::Workers
+            }
             Self::Signatures(_) | Self::Finality(..) => Lane::Background,
             Self::Snapshot(_) => Lane::Snapshots,
         }
@@ -163,6 +171,7 @@ impl Job {
             Self::Signatures(signatures) => Some(signatures.transfers().len()),
             Self::Forwarded(transfers) => Some(transfers.len()),
             Self::Votes(_)
+            | Self::Words(_)
             | Self::Encode { .. }
             | Self::Hash(..)
             | Self::Finality(..)
@@ -175,6 +184,7 @@ impl Job {
         let chain_id = verifier.chain().id();
         match self {
             Self::Votes(check) => Outcome::Votes(Box::new(check.run(verifier))),
+            Self::Words(check) => Outcome::Words(Box::new(check.run(verifier))),
             Self::Encode { slot, index, last, payload, redundancy, signer } => {
                 Outcome::Encoded(CodedSlice::encode(slot, index, last, payload, redundancy, &*signer))
             }
@@ -261,6 +271,7 @@ impl std::fmt::Debug for Job {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Votes(check) => check.fmt(f),
+            Self::Words(check) => check.fmt(f),
             Self::Encode { slot, index, last, .. } => write!(f, "Encode({slot}.{index}, last: {last})"),
             Self::Rebuild(rebuild) => write!(f, "Rebuild({:?})", rebuild.slice().header),
             Self::Hash(slot, index, _) => write!(f, "Hash({slot}.{index})"),

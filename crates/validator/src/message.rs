@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_chain::{
     Aggregate, BlockId, Certificate, Claim, Finality, Hash, Header, Height, MAX_BLOCK_TRANSFERS,
-    SLOTS_PER_WINDOW, Seal, Signature, SignedVote, Signer, SliceHeader, Slot, Transfer, Vote,
+    SLOTS_PER_WINDOW, Seal, Signature, SignedVote, Signer, SliceHeader, Slot, Transfer, Vote, VoteSignature,
+    word_digest,
 };
 use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest};
 use tidewater_votor::{SKIP_AHEAD_WINDOWS, SLOTS_KEPT_BELOW_READY};
@@ -92,7 +93,7 @@ pub enum Message {
     Hello(Box<Hello>),
     /// Answers a hello.
     Welcome(Box<Welcome>),
-    /// A seal, for one who may have seen another. The sender does not vouch for it.
+    /// A seal, for one who may have seen none or another. The sender does not vouch for it, and asks for words on its slot.
     Seal(Box<SealedHeader>),
     /// The sender has restarted, and will vote and lead again from this slot on.
     Returning(Slot),
@@ -105,14 +106,16 @@ pub enum Message {
         /// Its place in the slot.
         slice: u8,
     },
-    /// The first seal that the sender saw for its slot: from a leader to its witnesses, and from a witness to all.
-    Witnessed(Box<SealedHeader>),
+    /// The first seal that the sender saw for its slot: its word, with its signature, which only a sum needs.
+    Witnessed(Box<SealedHeader>, Box<VoteSignature>),
     /// To the coming leaders, from one who is short of pieces or of time.
     Report(Report),
     /// From one archivist to another. The driver hands it over, and the validator never sees it.
     Archive(tidewater_archive::Message),
     /// About snapshots.
     Snapshot(tidewater_snapshot::Message),
+    /// The words of 60% of the stake for one block, summed. Anyone may pass it on.
+    Words(Box<SealedHeader>, Box<Aggregate>),
 }
 
 /// A [`Seal`] as it travels. With the header, one who lacks the block can ask for its transfers at once.
@@ -255,6 +258,20 @@ impl Message {
         votes.chunks(VOTES_PER_MESSAGE).map(|votes| Self::Votes(votes.to_vec())).collect()
     }
 
+    /// The word of `signer` for the block of `seal`.
+    pub fn word(chain_id: &Hash, seal: SealedHeader, signer: &dyn Signer) -> Self {
+        let signature = signer.attest(&word_digest(chain_id, seal.header.id(chain_id)));
+        Self::Witnessed(Box::new(seal), Box::new(signature))
+    }
+
+    /// The seal that it carries.
+    pub fn seal(&self) -> Option<&SealedHeader> {
+        match self {
+            Self::Seal(seal) | Self::Witnessed(seal, _) | Self::Words(seal, _) => Some(seal),
+            _ => None,
+        }
+    }
+
     /// The bytes to send.
     pub fn encode(&self) -> Bytes {
         let mut bytes = Vec::with_capacity(self.size());
@@ -278,7 +295,7 @@ impl Message {
             Self::Votes(_) | Self::Ready | Self::Certificate(_) | Self::Ask(_) => Priority::Urgent,
             Self::Ping(_) | Self::Pong { .. } | Self::Echo { .. } | Self::WantOneRound(_) => Priority::Urgent,
             Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) => Priority::Urgent,
-            Self::Witnessed(_) | Self::Seal(_) | Self::Report(_) => Priority::Urgent,
+            Self::Witnessed(..) | Self::Words(..) | Self::Seal(_) | Self::Report(_) => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,
             Self::Block(BlockReply::Busy { .. }) => Priority::Live,

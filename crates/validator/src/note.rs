@@ -69,7 +69,7 @@ macro_rules! counters {
 counters! {
     Timeouts "timeouts" "Windows given up on because a block was late, invalid or equivocated.",
     SkippedAhead "skipped_ahead" "Windows given up on early because their leader was silent.",
-    UndecidedWitnesses "undecided_witnesses" "Blocks that we could vote for only after a wait or after others, because too few witnesses were heard.",
+    UndecidedWitnesses "undecided_witnesses" "Blocks that we could vote for only after others, because too few witnesses were heard.",
     Asks "asks" "Requests for lost votes and certificates.",
     Standstills "standstills" "Times that our votes were sent to all again.",
     CollectorsBypassed "collectors_bypassed" "Votes sent to all because their collectors had made nothing of them in time.",

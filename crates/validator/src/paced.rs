@@ -12,10 +12,8 @@ use crate::context::Context;
 use crate::peers::Peers;
 use crate::{Message, Recipients, Time};
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Paced {
-    /// How many short fan-outs leave on each tick.
-    speed: usize,
     rounds: Vec<Round>,
 }
 
@@ -29,42 +27,28 @@ struct Round {
 }
 
 impl Paced {
-    pub(crate) fn new(speed: usize) -> Self {
-        Self { speed, rounds: Vec::new() }
-    }
-
     /// Begins to send `messages` to all. In a small committee that is also the end of it.
     pub(crate) fn send(&mut self, cx: &mut Context, peers: &Peers, messages: Vec<Message>) {
-        self.send_to(cx, peers, peers.all().clone(), messages);
-    }
-
-    /// The same for some, who must be in the order of [`Peers::all`].
-    pub(crate) fn send_to(
-        &mut self,
-        cx: &mut Context,
-        peers: &Peers,
-        to: Arc<[ValidatorId]>,
-        messages: Vec<Message>,
-    ) {
+        let to = peers.all().clone();
         let mut round = Round { messages, to, sent: 0, arrives_by: cx.now + cx.timing.longest_way };
-        if !round.to.is_empty() && round.advance(cx, peers, self.speed) {
+        if !round.to.is_empty() && round.advance(cx, peers) {
             self.rounds.push(round);
         }
     }
 
     /// To be called on every tick.
     pub(crate) fn tick(&mut self, cx: &mut Context, peers: &Peers) {
-        self.rounds.retain_mut(|round| round.advance(cx, peers, self.speed));
+        self.rounds.retain_mut(|round| round.advance(cx, peers));
     }
 }
 
 impl Round {
     /// Sends to the next run of peers, and says whether any are left.
-    fn advance(&mut self, cx: &mut Context, peers: &Peers, speed: usize) -> bool {
+    fn advance(&mut self, cx: &mut Context, peers: &Peers) -> bool {
         let left = &self.to[self.sent..];
         let cannot_wait = |&peer: &_| cx.now + cx.timing.tick + peers.one_way(cx, peer) > self.arrives_by;
         let urgent = left.iter().rposition(cannot_wait).map_or(0, |last| last + 1);
-        let run = &left[..urgent.max(speed * cx.tuning.longest_short_fan_out.max(1)).min(left.len())];
+        let run = &left[..urgent.max(cx.tuning.longest_short_fan_out.max(1)).min(left.len())];
         cx.effects.send_all(Recipients::Many(run.into()), self.messages.clone());
         self.sent += run.len();
         self.sent < self.to.len()
@@ -79,7 +63,7 @@ mod tests {
 
     /// To how many a message goes at once, and on each tick after that. Nobody has been measured, so all are 50 ms away.
     fn runs(validators: usize) -> Vec<usize> {
-        let (mut bench, mut paced) = (Bench::new(&vec![1; validators]), Paced::new(1));
+        let (mut bench, mut paced) = (Bench::new(&vec![1; validators]), Paced::default());
         paced.send(&mut bench.cx, &bench.peers, vec![Message::Ready]);
         for _ in 0..20 {
             bench.wait(bench.cx.timing.tick);

@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_chain::{BlockId, Hash, Slot, Window};
 
+use crate::SKIP_AHEAD_WINDOWS;
+
 #[derive(Debug, Clone)]
 pub(crate) struct ParentReady {
     /// Blocks with a notar-fallback certificate or better.
@@ -27,7 +29,7 @@ impl ParentReady {
         self.blocks.len() + self.skipped.len()
     }
 
-    /// The highest window that has a parent or a certified block, or that a final block leads into.
+    /// The highest window that has a parent or a certified block, or that a final block or a long run of skips leads into.
     pub(crate) fn highest(&self) -> Window {
         self.highest
     }
@@ -76,7 +78,11 @@ impl ParentReady {
     fn look_beyond(&mut self, slot: Slot) {
         let last = self.run_at(slot.saturating_add(1)).map_or(slot, |(_, last)| last);
         let window = Window::of(last.saturating_add(1));
-        if window > self.highest && self.parents(window).next().is_some() {
+        // An honest validator has voted in the window before, so it was ready within this run, and the run leads on from
+        // there. One who was away can then vote to skip, while it fetches the run's beginning.
+        let skipped_windows = window.0 - Window::of(self.lowest_parent_slot(window) + 1).0;
+        let has_been_ready = skipped_windows > SKIP_AHEAD_WINDOWS + 1;
+        if window > self.highest && (has_been_ready || self.parents(window).next().is_some()) {
             self.highest = window;
         }
     }

@@ -71,6 +71,7 @@ impl Liar<'_> {
             8..=10 => self.slice(),
             11..=12 => self.requests(),
             13 => self.answer(),
+            14 if self.script.flag() => self.testify(),
             _ => self.script.recent(&self.cluster.overheard, 256).cloned().into_iter().collect(),
         };
         let (to, tampered) = (self.script.byte(), self.script.below(4 * messages.len()));
@@ -159,7 +160,7 @@ impl Liar<'_> {
         }
         let block = Block::seal(&TEST.chain.id(), slot, &parent, 1, Body::from(&batch));
         let (seal, mut packer) =
-            (Box::new(SealedHeader::new(block.id(), *block.header(), &Stamp(LIAR))), Packer::new(0));
+            (SealedHeader::new(block.id(), *block.header(), &Stamp(LIAR)), Packer::new(0));
         batch.transfers().iter().for_each(|transfer| packer.push(transfer, None::<&TestNumbering>));
         self.cluster.headers.push(*block.header());
         self.blocks.push(block);
@@ -179,8 +180,24 @@ impl Liar<'_> {
                     if relayed { Message::Relay { piece, ends_run: false } } else { Message::Piece(piece) }
                 },
             )
-            .chain(self.script.flag().then_some(Message::Witnessed(seal)))
+            .chain(self.script.flag().then_some(Message::word(&TEST.chain.id(), seal, &Stamp(LIAR))))
             .collect()
+    }
+
+    /// Shows a seal that it has overheard, speaks for it, or passes its own word off as a sum.
+    fn testify(&mut self) -> Vec<Message> {
+        let seals = Vec::from_iter(
+            self.cluster.overheard.iter().rev().take(256).rev().filter_map(Message::seal).copied(),
+        );
+        let Some(&seal) = self.script.recent(&seals, 8) else { return vec![Message::Ready] };
+        vec![match (self.script.below(8), Message::word(&TEST.chain.id(), seal, &Stamp(LIAR))) {
+            (0, Message::Witnessed(seal, signature)) => {
+                let signers = (self.script.below(4) as u16..=LIAR).collect();
+                Message::Words(seal, Box::new(tidewater_chain::Aggregate { signers, signature: *signature }))
+            }
+            (1..4, _) => Message::Seal(Box::new(seal)),
+            (_, word) => word,
+        }]
     }
 
     /// One request, and with it the notices that are no more than a slot.

@@ -51,7 +51,7 @@ impl Tactic for Ambush {
                 votes.retain(|it| !self.has_struck(it.vote.slot()));
                 return Some(Message::Votes(votes));
             }
-            Message::Witnessed(seal) if self.has_struck(seal.header.slot) => {
+            Message::Witnessed(seal, _) if self.has_struck(seal.header.slot) => {
                 let (tail, next) = (self.tail.take()?, scene.plot.chain().leader(seal.header.slot + 1));
                 let (starved, all) = (neighbours(scene, next), Vec::from_iter(scene.plot.peers()));
                 let fed: Vec<_> = all.iter().copied().filter(|peer| !starved.contains(peer)).collect();
@@ -59,10 +59,10 @@ impl Tactic for Ambush {
                 tail.send(scene, LATENESS, &fed);
                 tail.drip(scene, LATENESS, &starved);
                 tail.send(scene, LATENESS + FETCH_HELD_BACK + round_trip * 2, &[next]);
-                scene.send(LATENESS, &all, vec![Message::Witnessed(Box::new(tail.seal(scene, seal.header)))]);
+                scene.send(LATENESS, &all, vec![scene.plot.word(tail.seal(scene, seal.header))]);
                 return None;
             }
-            Message::Witnessed(ref seal) => scene.leads(seal.header.slot),
+            Message::Witnessed(ref seal, _) => scene.leads(seal.header.slot),
             _ => piece_of(&message).map(|piece| piece.slice.header).is_some_and(|it| {
                 scene.leads(it.slot) && (it.last || self.struck == Some((it.slot, it.index)))
             }),

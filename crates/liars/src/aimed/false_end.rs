@@ -40,7 +40,7 @@ impl FalseEnd {
             &Vec::from_iter(all.iter().copied().filter(|it| !fooled.contains(it))),
         );
         end.falsified(scene).send(scene, Duration::ZERO, &fooled);
-        scene.send(Duration::ZERO, &all, vec![Message::Witnessed(Box::new(seal))]);
+        scene.send(Duration::ZERO, &all, vec![scene.plot.word(seal)]);
         if scene.plot.lie != Lie::FalseEnd {
             let vote = scene.plot.signer.sign_vote(Vote::Notar(seal.header.id(&scene.plot.chain().id())));
             scene.send(Duration::ZERO, &all, vec![Message::Votes(vec![vote])]);
@@ -66,7 +66,7 @@ impl Tactic for FalseEnd {
             _ if slot_of(&message).is_some_and(|slot| self.is_astray(slot) && Some(slot) != self.struck) => {
                 None
             }
-            Message::Witnessed(seal) if Some(seal.header.slot) == self.struck => {
+            Message::Witnessed(seal, _) if Some(seal.header.slot) == self.struck => {
                 self.strike(scene, &seal);
                 None
             }

@@ -47,7 +47,7 @@ impl Tactic for LastMoment {
 
     fn on_send(&mut self, scene: &mut Scene, _: &[ValidatorId], message: Message) -> Option<Message> {
         match message {
-            Message::Witnessed(seal) if Some(seal.header.slot) == self.struck => {
+            Message::Witnessed(seal, _) if Some(seal.header.slot) == self.struck => {
                 let (slot, tail) = (seal.header.slot, self.tail.take()?);
                 let (mut holders, others) = divide(scene, slot);
                 holders.extend(scene.plot.accomplices());
@@ -57,7 +57,7 @@ impl Tactic for LastMoment {
                     _ => tail.drip(scene, Duration::ZERO, &others),
                 }
                 let (seal, all) = (tail.seal(scene, seal.header), Vec::from_iter(scene.plot.peers()));
-                scene.send(Duration::ZERO, &all, vec![Message::Witnessed(Box::new(seal))]);
+                scene.send(Duration::ZERO, &all, vec![scene.plot.word(seal)]);
                 if is_decoy(scene, slot) {
                     let vote = Vote::Notar(seal.header.id(&scene.plot.chain().id()));
                     scene.send(

@@ -95,7 +95,7 @@ impl Rush {
             block.send(scene, Duration::ZERO, &others);
             block.falsified(scene).send(scene, Duration::ZERO, &fooled);
             let seal = SealedHeader::new(parent, header, &*scene.plot.signer);
-            scene.send(Duration::ZERO, &all, vec![Message::Witnessed(Box::new(seal))]);
+            scene.send(Duration::ZERO, &all, vec![scene.plot.word(seal)]);
             time = scene.plot.chain().time_after(&header, slot + 1, time.leader_ms);
         }
     }
@@ -108,7 +108,7 @@ impl Tactic for Rush {
 
     fn on_send(&mut self, scene: &mut Scene, _: &[ValidatorId], message: Message) -> Option<Message> {
         match message {
-            Message::Witnessed(seal) if scene.leads(seal.header.slot) => {
+            Message::Witnessed(seal, _) if scene.leads(seal.header.slot) => {
                 if Window::starts_at(seal.header.slot) {
                     self.strike(scene, seal.header);
                 }

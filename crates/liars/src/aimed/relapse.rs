@@ -55,7 +55,7 @@ impl Relapse {
         let ([first, second], vote) = (self.ends.take()?, *self.kept_back.iter().nth_back(1)?);
         let (mut victims, mut stake) = (scene.victims(), 0);
         victims.sort_by_key(|&peer| scene.geography.one_way(peer));
-        let seals = [&first, &second].map(|end| Message::Witnessed(Box::new(end.seal(scene, honest.header))));
+        let seals = [&first, &second].map(|end| scene.plot.word(end.seal(scene, honest.header)));
         self.targets.clone_from(&victims);
         for peer in victims {
             let [with_vote, with_second_seal] =
@@ -124,7 +124,7 @@ impl Tactic for Relapse {
     fn on_send(&mut self, scene: &mut Scene, _to: &[ValidatorId], message: Message) -> Option<Message> {
         let struck_in = slot_of(&message).filter(|&slot| self.struck.contains(&Window::of(slot)));
         match message {
-            Message::Witnessed(seal) if struck_in.is_some() => {
+            Message::Witnessed(seal, _) if struck_in.is_some() => {
                 self.strike(scene, &seal);
                 None
             }

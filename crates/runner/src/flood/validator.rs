@@ -101,12 +101,16 @@ impl Flooder {
     fn round(&self) -> impl Iterator<Item = Message> {
         let validator = self.inner.validator();
         let forges = validator.id() % 2 == 1;
-        // Another's votes would be forgeries on our link.
-        let replays =
-            self.overheard.values().filter(move |message| forges || !matches!(message, Message::Votes(_)));
+        // Another's votes and words would be forgeries on our link.
+        let replays = self
+            .overheard
+            .values()
+            .filter(move |message| forges || !matches!(message, Message::Votes(_) | Message::Witnessed(..)));
         let carried = replays.clone().flat_map(|message| match message {
             Message::Piece(piece) => vec![Message::RepairedPiece(piece.clone())],
-            Message::Witnessed(seal) => vec![Message::Seal(seal.clone())],
+            Message::Witnessed(seal, _) | Message::Words(seal, _) => {
+                vec![Message::Seal(seal.clone()), Message::word(&self.chain_id, **seal, &*self.signer)]
+            }
             _ => Vec::new(),
         });
         let messages =

@@ -53,7 +53,13 @@ fn seal(world: &mut World, slot: Slot, parent: &Header) -> Block {
     let block =
         Block::seal_at(&chain.id(), slot, parent, chain.time_after(parent, slot, 0), 2, Body::default());
     let seal = SealedHeader::new(block.id(), *block.header(), &*world.cluster.signer(leader));
-    send(world, 0, leader, DOOMED.start..REST.end, &Message::Witnessed(Box::new(seal)));
+    send(
+        world,
+        0,
+        leader,
+        DOOMED.start..REST.end,
+        &Message::word(&world.cluster.chain.id(), seal, &*world.cluster.signer(leader)),
+    );
     block
 }
 

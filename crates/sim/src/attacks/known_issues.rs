@@ -2,10 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_chain::ValidatorId;
-
-use super::example_44::{CRASHED, part_in_the_liars_turn, plans};
-use super::{mute_liar, status};
+use super::mute_liar;
 use crate::SECOND;
 use crate::cluster::Cluster;
 use crate::faults::Fault;
@@ -20,22 +17,6 @@ fn an_intact_disk_resumes_while_the_liars_and_the_lost_logs_have_exactly_two_fif
         [(3 * SECOND, Fault::Crash { host: 2, after_commands: 0 }), (4 * SECOND, Fault::Restart(2, None))];
     assert_ne!(mute_liar::blocks_after_losing(20, &restart), 0);
     assert!(mute_liar::blocks_after_losing(21, &restart) > 0, "the chain stands for good");
-}
-
-/// 19% lie, 20% stay down, and the network heals after 6 s.
-#[test]
-#[should_panic(expected = "the chain still stands")]
-fn a_partition_lets_no_leader_halt_the_chain() {
-    for plan in plans(&[19, 20, 22, 9, 18, 12], 0).take(24) {
-        let plan = Plan { heal_at: 6 * SECOND, doomed: vec![CRASHED as ValidatorId], ..plan };
-        let cluster = Cluster::new(&plan);
-        let mut world = World::new(&plan, &cluster, false);
-        part_in_the_liars_turn(&mut world);
-        while world.now < 30 * SECOND {
-            assert_eq!(world.run_until(30 * SECOND), Ok(()), "seed {}", plan.seed);
-        }
-        assert!(status(&world, 2).stall.is_none(), "the chain still stands, in seed {}", plan.seed);
-    }
 }
 
 /// A leader cannot go on with a window that it had begun, and all vote to skip those in which they may have been witnesses.

@@ -12,8 +12,8 @@ use crate::world::World;
 use crate::{MS, Micros, SECOND};
 
 /// The honest all lose power `cut_after` the first of them is ready for the liar's window. The oracle hears each word.
-fn speak_once(cut_after: Micros) {
-    let (honest, heal_at, slot) = (1..4, 7 * SECOND, Window(2).first());
+fn speak_once(window: Window, cut_after: Micros) {
+    let (honest, heal_at, slot) = (1..4, 7 * SECOND, window.first());
     let plan = |seed| Plan {
         lie: Some(Lie::WithholdRepair),
         byzantine: vec![0],
@@ -22,11 +22,11 @@ fn speak_once(cut_after: Micros) {
         ..Plan::calm(seed, vec![19, 27, 27, 27])
     };
     let leads =
-        |plan: &Plan| [1, slot].map(|slot| Cluster::new(plan).chain.leader(slot) == 0) == [false, true];
+        |plan: &Plan| [1, slot].map(|slot| Cluster::new(plan).chain.leader(slot) == 0) == [slot == 1, true];
     for plan in (0..).map(plan).filter(leads).take(40) {
         let cluster = Cluster::new(&plan);
         let mut world = World::new(&plan, &cluster, false);
-        assert_eq!(world.run_until(SECOND), Ok(()));
+        assert_eq!(world.run_until(if slot == 1 { 100 * MS } else { SECOND }), Ok(()));
         let seals = [1, 2].map(|slices| {
             let header = Header { slot, slices, ..Header::GENESIS };
             Box::new(SealedHeader::new(header.id(&cluster.chain.id()), header, &*cluster.signer(0)))
@@ -39,11 +39,11 @@ fn speak_once(cut_after: Micros) {
             out.push(Command::Send { to: Recipients::One(*from), priority: Priority::Urgent, messages });
         };
         let say_little = |_, _: &_, message| match message {
-            Message::Witnessed(_) | Message::Seal(_) => None,
+            Message::Witnessed(..) | Message::Words(..) | Message::Seal(_) => None,
             other => withhold(other, |_| false),
         };
         script(&mut world, 0, Box::new(say_little), Box::new(show_seal));
-        while honest.clone().all(|host| status(&world, host).window < Window(2)) {
+        while honest.clone().all(|host| status(&world, host).window < window) {
             assert_eq!(world.run_until(world.now + 1), Ok(()));
         }
         assert_eq!(world.run_until(world.now + cut_after), Ok(()));
@@ -56,10 +56,16 @@ fn speak_once(cut_after: Micros) {
 
 #[test]
 fn witnesses_that_resume_from_their_logs_do_not_speak_again() {
-    speak_once(30 * MS);
+    speak_once(Window(2), 30 * MS);
 }
 
 #[test]
 fn nor_does_one_whose_log_lost_the_certificate_that_made_the_window_ready() {
-    speak_once(0);
+    speak_once(Window(2), 0);
+}
+
+/// Nobody has voted yet, so it is like the chain's beginning.
+#[test]
+fn nor_does_one_that_restarts_in_the_first_window() {
+    speak_once(Window(1), 700 * MS);
 }

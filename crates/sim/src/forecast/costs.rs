@@ -6,7 +6,7 @@ use tidewater_chain::{
     Aggregate, Chain, Record, Seal, SignedSlice, Transfer, ValidatorId, Verifier, Vote, VoteSignature,
 };
 use tidewater_rotor::BlockReply;
-use tidewater_validator::{Answer, Event, Message, Outcome};
+use tidewater_validator::{Answer, Event, Message, Outcome, Recipients};
 
 use super::{MS, Nanos};
 use crate::crypto::StandInVerifier;
@@ -73,10 +73,16 @@ pub(super) fn of_event(event: &Event) -> Nanos {
     EVENT
         + match message {
             Message::Votes(votes) => VOTE * votes.len() as Nanos,
+            Message::Witnessed(..) | Message::Words(..) => VOTE,
             Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) => FILE_PIECE,
             Message::Block(BlockReply::Chunk { transfers, .. }) => HASH_TRANSFER * transfers.len() as Nanos,
             _ => 0,
         }
+}
+
+/// The work on the core thread that led to `messages`. A word that goes to one peer is an answer, and was signed before.
+pub(super) fn of_sending(to: &Recipients, messages: &[Message]) -> Nanos {
+    if matches!((to, messages), (Recipients::Many(_), [Message::Witnessed(..)])) { SIGN_VOTE } else { 0 }
 }
 
 /// The work on the core thread that led to `record`. `leads` says whether a slot is this validator's.
@@ -161,6 +167,16 @@ impl Verifier for Meter {
         limit: usize,
     ) -> Vec<ValidatorId> {
         let culprits = self.verifier.find_bad_votes(vote, signatures, limit);
+        self.charge(PAIRING * (1 + PAIRINGS_PER_CULPRIT * culprits.len() as Nanos));
+        culprits
+    }
+
+    fn find_bad_attestations(
+        &self,
+        digest: &tidewater_chain::Hash,
+        signatures: &[(ValidatorId, VoteSignature)],
+    ) -> Vec<ValidatorId> {
+        let culprits = self.verifier.find_bad_attestations(digest, signatures);
         self.charge(PAIRING * (1 + PAIRINGS_PER_CULPRIT * culprits.len() as Nanos));
         culprits
     }

@@ -1,8 +1,8 @@
-//! What `docs/witnesses.md` promises: one word a slot from each honest witness, and no split that begins after the healing.
+//! What `docs/witnesses.md` promises: one word a slot from each honest witness, and no split, whatever the network does.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_chain::{BlockId, Header, Slot, ValidatorId, Window};
+use tidewater_chain::{BlockId, Header, Slot, ValidatorId};
 
 use super::{Verdict, require};
 use crate::{MS, Micros};
@@ -17,13 +17,6 @@ pub(super) struct Splits {
 }
 
 impl Splits {
-    /// A witness cannot tell the chain's beginning from a restart in its first window, so there it may speak again.
-    pub(super) fn on_start(&mut self, id: ValidatorId, first_leader: ValidatorId) {
-        for slot in Window(1).slots().filter(|_| id != first_leader) {
-            self.words.remove(&(slot, id));
-        }
-    }
-
     pub(super) fn on_any_word(&mut self, now: Micros, slot: Slot) {
         self.first_word_at.entry(slot).or_insert(now);
     }
@@ -44,10 +37,11 @@ impl Splits {
         voted.len() > 1
     }
 
-    pub(super) fn check_begun_by(&self, slot: Slot, heal_at: Micros) -> Verdict {
+    /// Only the false witnesses of a schism can let `slot` be split, and they stop when that ends.
+    pub(super) fn check_excused(&self, slot: Slot, schism_ends_at: Option<Micros>) -> Verdict {
         let begun_at = self.first_word_at.get(&slot);
         require!(
-            begun_at.is_some_and(|&at| at <= heal_at),
+            begun_at.zip(schism_ends_at).is_some_and(|(&at, end)| at <= end),
             "no split",
             "honest votes for {:?}, first witnessed at {:?} ms",
             self.voted[&slot],

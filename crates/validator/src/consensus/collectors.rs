@@ -67,19 +67,19 @@ fn seats(cx: &Context, slot: Slot) -> impl Iterator<Item = ValidatorId> {
 }
 
 /// Those who collect the votes of `slot`, without us.
-pub(super) fn of(cx: &Context, peers: &Peers, slot: Slot) -> Arc<[ValidatorId]> {
+pub(crate) fn of(cx: &Context, peers: &Peers, slot: Slot) -> Arc<[ValidatorId]> {
     let seated: Signers = seats(cx, slot).collect();
     peers.all().iter().copied().filter(|&peer| seated.contains(peer)).collect()
 }
 
-pub(super) fn include_us(cx: &Context, slot: Slot) -> bool {
+pub(crate) fn include_us(cx: &Context, slot: Slot) -> bool {
     seats(cx, slot).any(|collector| collector == cx.me)
 }
 
-/// To whom we send a certificate for `claim`, if we collect for its slot. The far ones have nearer collectors, and gossip
+/// To whom we send a certificate or a sum of words, if we collect for `slot`. The far ones have nearer collectors, and gossip
 /// fills the gaps. They are measured by stake, for liars may be most of the heads.
-pub(super) fn audience(cx: &Context, peers: &Peers, claim: Claim) -> Option<Vec<ValidatorId>> {
-    (cx.has_collectors() && include_us(cx, claim.slot())).then(|| {
+pub(crate) fn audience(cx: &Context, peers: &Peers, slot: Slot) -> Option<Vec<ValidatorId>> {
+    (cx.has_collectors() && include_us(cx, slot)).then(|| {
         let mut left = cx.committee().total() * CERTIFICATE_COPIES / u64::from(cx.tuning.vote_collectors);
         let fits = |&peer: &ValidatorId| {
             let has_room = left > 0;

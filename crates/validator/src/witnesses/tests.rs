@@ -1,11 +1,12 @@
 use std::time::Duration;
 
-use tidewater_chain::{Claim, Header, Record, Signer, Vote};
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Claim, Header, Signer, Vote};
 
 use super::*;
-use crate::Command;
 use crate::testing::Bench;
 use crate::view::view;
+use crate::{Command, Job};
 
 const A: Header = Header { slot: 1, height: 1, slices: 1, ..Header::GENESIS };
 const B: Header = Header { slices: 2, ..A };
@@ -14,12 +15,21 @@ fn sealed_by(bench: &Bench, signer: ValidatorId, header: Header) -> SealedHeader
     SealedHeader::new(header.id(&bench.cx.chain.id()), header, &bench.test.signer(signer))
 }
 
+fn signature(bench: &Bench, witness: ValidatorId, header: Header) -> VoteSignature {
+    let chain_id = bench.cx.chain.id();
+    bench.test.signer(witness).attest(&word_digest(&chain_id, header.id(&chain_id)))
+}
+
 /// One of ten equal validators. It has executed `A`, and is not yet a witness.
 struct Voter(Bench, Witnesses);
 
 impl Voter {
     fn new() -> Self {
-        let (bench, mut witnesses) = (Bench::new(&[10; 10]), Witnesses::default());
+        Self::on(Bench::new(&[10; 10]))
+    }
+
+    fn on(bench: Bench) -> Self {
+        let mut witnesses = Witnesses::new(0);
         witnesses.on_executed(A.id(&bench.cx.chain.id()), bench.test.chain.genesis_block());
         Self(bench, witnesses)
     }
@@ -28,7 +38,8 @@ impl Voter {
         let Self(bench, ours) = self;
         let seal = sealed_by(bench, bench.test.chain.leader(block.slot), block);
         for witness in witnesses {
-            ours.on_seal(&mut bench.cx, view!(bench), seal, Some(witness)).unwrap();
+            let word = Testimony::Word(signature(bench, witness, block));
+            ours.on_seal(&mut bench.cx, view!(bench), witness, seal, word).unwrap();
             ours.extend_reach(&mut bench.cx, bench.consensus.votor());
             bench.cx.effects.on_synced(u64::MAX);
             ours.bear_witness(&mut bench.cx, view!(bench));
@@ -42,7 +53,8 @@ impl Voter {
     }
 
     fn witnessed(&mut self) -> Vec<Header> {
-        let block = |message| if let Message::Witnessed(seal) = message { Some(seal.header) } else { None };
+        let block =
+            |message| if let Message::Witnessed(seal, _) = message { Some(seal.header) } else { None };
         self.0.sent().into_iter().filter_map(block).collect()
     }
 }
@@ -57,12 +69,12 @@ fn three_fifths_of_the_witnesses_decide_at_once_and_none_counts_twice() {
 }
 
 #[test]
-fn two_fifths_decide_after_the_wait_and_fewer_never() {
-    let mut voter = Voter::new();
-    voter.hear(A, 1..=3);
-    assert!(!voter.may_vote_after(10_000));
-    voter.hear(A, [4]);
-    assert_eq!([319, 1].map(|ms| voter.may_vote_after(ms)), [false, true]);
+fn no_wait_makes_up_for_fewer_at_any_size() {
+    for size in [10, 400] {
+        let mut voter = Voter::on(Bench::new(&vec![1; size.into()]));
+        voter.hear(A, 1..size * 3 / 5);
+        assert!(!voter.may_vote_after(10_000));
+    }
 }
 
 #[test]
@@ -99,7 +111,7 @@ fn we_witness_one_seal_a_slot_and_none_before_its_window_is_ready() {
 fn after_resuming_from_the_log_we_sit_out_the_ready_window() {
     let mut voter = Voter::new();
     Window(1).slots().for_each(|slot| voter.0.certify(Claim::Skip(slot)));
-    voter.1.on_resumed(voter.0.consensus.votor());
+    voter.1.on_resumed(&mut voter.0.cx, voter.0.consensus.votor());
     voter.hear(Header { slot: Window(2).last(), ..A }, [1]);
     assert_eq!(voter.witnessed(), []);
 }
@@ -122,7 +134,7 @@ fn once_we_have_voted_through_a_window_we_speak_in_the_next_and_a_restart_sits_t
         voter.0.certify(Claim::Skip(1));
         voter.1.begin_at(1);
         if has_restarted {
-            voter.1.on_resumed(voter.0.consensus.votor());
+            voter.1.on_resumed(&mut voter.0.cx, voter.0.consensus.votor());
         }
         voter.hear(Header { slot: Window(2).first(), ..A }, [1]);
         assert_eq!(voter.witnessed().len(), words);
@@ -137,7 +149,7 @@ fn a_window_that_others_have_skipped_ahead_does_not_bound_our_reach() {
         Window(2).slots().for_each(|slot| voter.0.certify(Claim::Skip(slot)));
         voter.1.begin_at(1);
         if has_restarted {
-            voter.1.on_resumed(voter.0.consensus.votor());
+            voter.1.on_resumed(&mut voter.0.cx, voter.0.consensus.votor());
         }
         voter.hear(Header { slot: Window(3).first(), ..A }, [1]);
         assert_eq!(voter.witnessed().len(), words);
@@ -164,7 +176,7 @@ fn we_speak_in_the_window_after_all_that_we_have_skipped_ahead_so_a_fence_costs_
 fn a_forged_seal_shuts_out_no_true_one() {
     let Voter(mut bench, mut ours) = Voter::new();
     let forged = sealed_by(&bench, (bench.test.chain.leader(1) + 1) % 10, B);
-    assert!(ours.on_seal(&mut bench.cx, view!(bench), forged, Some(9)).is_err());
+    assert!(ours.on_seal(&mut bench.cx, view!(bench), 9, forged, Testimony::None).is_err());
     let mut voter = Voter(bench, ours);
     voter.hear(A, 1..=6);
     assert!(voter.may_vote_after(0));
@@ -185,7 +197,7 @@ fn the_votes_of_others_clear_a_block_only_once_an_honest_one_is_among_them() {
 #[test]
 fn a_second_seal_stops_a_vote_that_was_only_waiting() {
     let mut voter = Voter::new();
-    voter.hear(A, 1..=4);
+    voter.hear(A, 1..=6);
     voter.hear(B, [9]);
     assert!(!voter.may_vote_after(10_000));
 }
@@ -198,4 +210,122 @@ fn in_a_stall_the_seals_of_the_rest_of_the_window_go_round() {
     ours.on_stalled(&mut bench.cx, &bench.peers, 2);
     let slot = |message| if let Message::Seal(seal) = message { Some(seal.header.slot) } else { None };
     assert!(bench.sent().into_iter().filter_map(slot).eq(2..=Window(1).last()));
+}
+
+#[test]
+fn the_log_says_that_we_have_been_a_witness_in_the_first_window_and_a_restart_sits_it_out() {
+    let mut voter = Voter::new();
+    assert_eq!(voter.1.on_resumed(&mut voter.0.cx, voter.0.consensus.votor()), Window(1));
+    assert_eq!(voter.0.written(), [Record::Leading(1)]);
+    assert_eq!(Witnesses::new(1).on_resumed(&mut voter.0.cx, voter.0.consensus.votor()), Window(2));
+}
+
+impl Voter {
+    /// The leader of `A`, or one who does not collect for it, among `size` equal validators of whom one collects.
+    fn among_collectors(size: usize, leads: bool) -> Self {
+        let test = TestChain::new(&vec![1; size]);
+        let me = (test.chain.leader(A.slot) + ValidatorId::from(!leads)) % size as ValidatorId;
+        let mut bench = Bench::of(test, me);
+        bench.cx.tuning.vote_collectors = 1;
+        Self::on(bench)
+    }
+
+    fn others(&self) -> Vec<ValidatorId> {
+        self.0.cx.committee().ids().filter(|&id| id != self.0.cx.me).collect()
+    }
+
+    fn take(&mut self, from: ValidatorId, testimony: Testimony) {
+        let Self(bench, ours) = self;
+        let seal = sealed_by(bench, bench.test.chain.leader(A.slot), A);
+        ours.on_seal(&mut bench.cx, view!(bench), from, seal, testimony).unwrap();
+    }
+
+    fn sum(&self, block: Header, witnesses: &[ValidatorId]) -> Aggregate {
+        let signatures = Vec::from_iter(witnesses.iter().map(|&it| signature(&self.0, it, block)));
+        let signature = self.0.cx.verifier.sum(&signatures).unwrap();
+        Aggregate { signers: witnesses.iter().copied().collect(), signature }
+    }
+
+    /// Runs its checks until there are no more. Returns the forgers that they found, and what it sent to how many.
+    fn work(&mut self) -> (Vec<ValidatorId>, Vec<(usize, Message)>) {
+        let (Self(bench, ours), mut forgers, mut sent) = (self, Vec::new(), Vec::new());
+        while let Some(commands) = Some(bench.commands()).filter(|it| !it.is_empty()) {
+            for command in commands {
+                match command {
+                    Command::Run(Job::Words(check)) => {
+                        let checked = check.run(&*bench.test.chain);
+                        forgers.extend(checked.forgers());
+                        ours.on_checked(&mut bench.cx, &bench.peers, checked);
+                    }
+                    Command::Send { to, messages, .. } => {
+                        sent.extend(messages.into_iter().map(|it| (to.as_slice().len(), it)));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        forgers.sort_unstable();
+        (forgers, sent)
+    }
+}
+
+/// The liars come first, and every honest word is needed.
+#[test]
+fn bad_words_are_thrown_out_and_the_leader_sends_all_the_sum_of_the_rest() {
+    let mut leader = Voter::among_collectors(100, true);
+    let others = leader.others();
+    let (liars, honest) = others[..79].split_at(19);
+    for &liar in liars {
+        let bad = if liar % 2 == 0 { signature(&leader.0, liar, B) } else { VoteSignature([1; 96]) };
+        leader.take(liar, Testimony::Word(bad));
+    }
+    leader.hear(A, honest.iter().copied());
+    let (forgers, sent) = leader.work();
+    assert_eq!(forgers, liars);
+    assert!(matches!(&sent[..], [(99, Message::Words(_, sum))] if **sum == leader.sum(A, honest)));
+}
+
+#[test]
+fn a_sum_clears_a_block_and_is_passed_on_but_no_false_one_does_or_keeps_it_out() {
+    let mut voter = Voter::among_collectors(10, false);
+    let others = voter.others();
+    let beyond = Aggregate { signers: (0..11).collect(), ..voter.sum(A, &others) };
+    let false_ones = [voter.sum(A, &others[..5]), voter.sum(B, &others), beyond];
+    others.iter().zip(false_ones.clone()).for_each(|(&liar, sum)| voter.take(liar, Testimony::Sum(sum)));
+    assert_eq!(voter.work(), (others[..3].to_vec(), Vec::new()));
+    assert!(!voter.may_vote_after(0));
+    others[3..].iter().zip(false_ones).for_each(|(&liar, sum)| voter.take(liar, Testimony::Sum(sum)));
+    voter.take(others[8], Testimony::Sum(voter.sum(A, &others[..6])));
+    assert!(matches!(voter.work().1[..], [(GOSSIP_PEERS, Message::Words(..))]));
+    assert!(voter.may_vote_after(0) && matches!(voter.1.answer(A.slot), Some(Message::Words(..))));
+}
+
+#[test]
+fn a_leader_sums_whatever_its_tuning_and_asks_for_each_word_that_it_lacks() {
+    let mut leader = Voter::among_collectors(10, true);
+    leader.0.cx.tuning.vote_collectors = 0;
+    // As if its log had been synced, but its own word lost.
+    leader.1.durable = Window(1);
+    let others = leader.others();
+    let mut after = |witnesses: &[ValidatorId]| {
+        leader.hear(A, witnesses.iter().copied());
+        let (_, mut sent) = leader.work();
+        let Voter(bench, ours) = &mut leader;
+        bench.wait(bench.cx.timing.patience);
+        ours.pace(&mut bench.cx, view!(bench));
+        sent.extend(leader.work().1);
+        sent
+    };
+    assert!(matches!(after(&others[..5])[..], [(4, Message::Seal(_))]));
+    assert!(matches!(after(&others[5..6])[..], [(9, Message::Words(..))]));
+}
+
+#[test]
+fn a_word_goes_to_the_collectors_and_is_given_again_to_one_who_asks_but_not_before() {
+    let mut voter = Voter::among_collectors(10, false);
+    voter.hear(A, voter.others().into_iter().take(1));
+    assert_eq!(voter.1.answer(A.slot), None);
+    voter.1.begin_at(1);
+    voter.hear(A, voter.others().into_iter().take(1));
+    assert_eq!(voter.work().1, [(1, voter.1.answer(A.slot).unwrap())]);
 }

@@ -3,6 +3,7 @@
 mod fence;
 mod properties;
 mod restore;
+mod runs;
 mod search;
 mod steps;
 mod walk;

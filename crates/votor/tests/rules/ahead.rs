@@ -43,3 +43,17 @@ fn a_window_skipped_ahead_costs_no_time_when_it_comes_up() {
     node.certify([Claim::Notar(block(END, 1))]);
     assert_eq!(node.votor.ready_parents(Window(3)), [block(END, 1)]);
 }
+
+#[test]
+fn a_run_of_skips_that_is_longer_than_skipping_ahead_allows_makes_the_next_window_ready_for_timeouts_only() {
+    let (mut node, next) = (Node::new(), Window(20));
+    for window in (next.0 - SKIP_AHEAD_WINDOWS - 2..next.0).rev() {
+        assert_eq!(node.votor.ready_window(), Window(1));
+        node.certify(Window(window).slots().map(Claim::Skip));
+    }
+    assert_eq!((node.votor.ready_window(), node.votor.ready_parents(next)), (next, Vec::new()));
+    node.blocks(next.first()..=next.first());
+    assert_eq!(node.cast(), []);
+    node.timeout(next.first());
+    assert_eq!(node.cast(), Vec::from_iter(next.slots().map(Vote::Skip)));
+}

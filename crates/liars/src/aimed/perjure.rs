@@ -1,0 +1,25 @@
+//! No vote is cast until some collector has a good sum of words. All the liars spoil it in the same slot, so that the search
+//! for them is as long as it can be. They pick an honest leader's.
+
+use tidewater_chain::{Hash, ValidatorId, Window};
+use tidewater_validator::Message;
+
+use super::{Scene, Tactic};
+
+/// By then the load is up.
+const FROM: Window = Window(4);
+
+pub(super) struct Perjure;
+
+impl Tactic for Perjure {
+    fn on_send(&mut self, scene: &mut Scene, _: &[ValidatorId], mut message: Message) -> Option<Message> {
+        let plot = &scene.plot;
+        if let Message::Witnessed(seal, signature) = &mut message
+            && Window::of(seal.header.slot) >= FROM
+            && !plot.is_liar(plot.chain().leader(seal.header.slot))
+        {
+            **signature = plot.signer.attest(&Hash::ZERO);
+        }
+        Some(message)
+    }
+}

@@ -1,0 +1,138 @@
+//! Comes by a sum of words for one block: makes one of those that it is given, or takes a peer's.
+
+use std::collections::BTreeMap;
+
+use tidewater_chain::{Aggregate, BlockId, Stake, ValidatorId, quorum};
+
+use crate::Job;
+use crate::context::Context;
+use crate::peers::Peers;
+use crate::policy::consensus::{WORD_SEARCHES, WORDS_SEARCHED};
+use crate::word_check::{Finding, Task, Word, WordCheck};
+
+#[derive(Debug, Default)]
+pub(super) struct Sums {
+    sum: Option<Aggregate>,
+    /// Words that nobody has looked at, and those that a search has passed.
+    unchecked: Heap,
+    good: Heap,
+    is_summing: bool,
+    /// A sum of ours has failed, so no word goes into another unsearched.
+    is_wary: bool,
+    searches: usize,
+    /// One from each peer, or a forged one could keep a good one out. They are checked one at a time.
+    offered: BTreeMap<ValidatorId, Aggregate>,
+    is_checking_offer: bool,
+}
+
+/// Words, and their stake.
+#[derive(Debug, Default)]
+struct Heap {
+    words: Vec<Word>,
+    stake: Stake,
+}
+
+impl Heap {
+    fn add(&mut self, cx: &Context, words: &[Word]) {
+        self.stake += stake_of(cx, words);
+        self.words.extend(words);
+    }
+
+    /// Takes the heaviest, for a search costs the same for every word, and liars may be most of the heads.
+    fn take(&mut self, cx: &Context, count: usize) -> Vec<Word> {
+        self.words.sort_by_key(|&(witness, _)| cx.committee().stake(witness));
+        let taken = self.words.split_off(self.words.len().saturating_sub(count));
+        self.stake -= stake_of(cx, &taken);
+        taken
+    }
+}
+
+fn stake_of(cx: &Context, words: &[Word]) -> Stake {
+    words.iter().map(|&(witness, _)| cx.committee().stake(witness)).sum()
+}
+
+impl Sums {
+    pub(super) fn sum(&self) -> Option<&Aggregate> {
+        self.sum.as_ref()
+    }
+
+    /// Takes each witness's word once at most.
+    pub(super) fn on_word(&mut self, cx: &mut Context, block: BlockId, word: Word) {
+        if self.sum.is_none() {
+            self.unchecked.add(cx, &[word]);
+            self.check_words(cx, block);
+        }
+    }
+
+    pub(super) fn on_offer(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        block: BlockId,
+        from: ValidatorId,
+        sum: Aggregate,
+    ) {
+        if self.sum.is_none() {
+            self.offered.insert(from, sum);
+            self.check_offer(cx, peers, block);
+        }
+    }
+
+    /// Says whether we have a sum now, and had none.
+    pub(super) fn on_checked(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        block: BlockId,
+        finding: Finding,
+    ) -> bool {
+        match finding {
+            _ if self.sum.is_some() => return false,
+            Finding::Decided(sum) => {
+                *self = Self { sum: Some(sum), ..Self::default() };
+                return true;
+            }
+            Finding::Spoilt(words) => {
+                (self.is_summing, self.is_wary) = (false, true);
+                self.unchecked.add(cx, &words);
+            }
+            Finding::Searched { good, .. } => {
+                self.searches = self.searches.saturating_sub(1);
+                self.good.add(cx, &good);
+            }
+            Finding::Forged(_) => self.is_checking_offer = false,
+        }
+        self.check_words(cx, block);
+        self.check_offer(cx, peers, block);
+        false
+    }
+
+    fn check_words(&mut self, cx: &mut Context, block: BlockId) {
+        let trusted = if self.is_wary { &mut self.good } else { &mut self.unchecked };
+        if !self.is_summing && cx.committee().reaches(trusted.stake, quorum::CERTIFICATE) {
+            self.is_summing = true;
+            run(cx, block, Task::Sum(std::mem::take(trusted).words));
+        }
+        while self.is_wary && !self.is_summing && self.searches < WORD_SEARCHES && self.unchecked.stake > 0 {
+            self.searches += 1;
+            let words = self.unchecked.take(cx, WORDS_SEARCHED);
+            run(cx, block, Task::Search(words));
+        }
+    }
+
+    /// The next is drawn by stake, so forgers gain nothing by being many, or first.
+    fn check_offer(&mut self, cx: &mut Context, peers: &Peers, block: BlockId) {
+        if self.is_checking_offer || self.offered.is_empty() {
+            return;
+        }
+        let drawn = peers.trusted().only(|peer| self.offered.contains_key(&peer)).draw(&mut cx.rng, 1);
+        if let Some((from, sum)) = drawn.first().and_then(|peer| self.offered.remove_entry(peer)) {
+            self.is_checking_offer = true;
+            run(cx, block, Task::Offer(from, sum));
+        }
+    }
+}
+
+fn run(cx: &mut Context, block: BlockId, task: Task) {
+    cx.effects.run(Job::Words(Box::new(WordCheck { block, task })));
+}

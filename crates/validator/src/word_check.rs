@@ -1,0 +1,98 @@
+//! Checks of the witnesses' signatures, as jobs that run away from the voting.
+
+use tidewater_chain::{Aggregate, BlockId, Hash, ValidatorId, Verifier, VoteSignature, quorum, word_digest};
+
+/// A witness, and its signature.
+pub(crate) type Word = (ValidatorId, VoteSignature);
+
+/// Words for one block to be summed or searched, or a peer's sum to be checked.
+#[derive(Debug)]
+pub struct WordCheck {
+    pub(crate) block: BlockId,
+    pub(crate) task: Task,
+}
+
+#[derive(Debug)]
+pub(crate) enum Task {
+    Sum(Vec<Word>),
+    Search(Vec<Word>),
+    Offer(ValidatorId, Aggregate),
+}
+
+/// What came of a [`WordCheck`].
+#[derive(Debug)]
+pub struct WordsChecked {
+    pub(crate) block: BlockId,
+    pub(crate) finding: Finding,
+}
+
+#[derive(Debug)]
+pub(crate) enum Finding {
+    /// A good sum, of enough of the stake.
+    Decided(Aggregate),
+    /// These words do not add up, and it takes a search to say why.
+    Spoilt(Vec<Word>),
+    /// What is `good` adds up, as long as it stays together.
+    Searched { good: Vec<Word>, forgers: Vec<ValidatorId> },
+    /// This peer's sum is bad.
+    Forged(ValidatorId),
+}
+
+impl WordCheck {
+    /// A search is long, and must not hold up the votes.
+    pub(crate) fn is_search(&self) -> bool {
+        matches!(self.task, Task::Search(_))
+    }
+
+    pub(crate) fn run(self, verifier: &dyn Verifier) -> WordsChecked {
+        let (block, chain) = (self.block, verifier.chain());
+        let (digest, committee) = (word_digest(&chain.id(), block), chain.committee(block.slot));
+        let is_good = |sum: &Aggregate| {
+            sum.signers.fits(committee.size())
+                && committee.reaches(committee.stake_of(&sum.signers), quorum::CERTIFICATE)
+                && verifier.check_attested(&digest, sum)
+        };
+        let finding = match self.task {
+            Task::Sum(words) => match add_up(verifier, &words).filter(is_good) {
+                Some(sum) => Finding::Decided(sum),
+                None => Finding::Spoilt(words),
+            },
+            Task::Search(mut words) => {
+                let mut forgers = verifier.find_bad_attestations(&digest, &words);
+                words.retain(|(witness, _)| !forgers.contains(witness));
+                confirm(verifier, &digest, &words, &mut forgers);
+                words.retain(|(witness, _)| !forgers.contains(witness));
+                Finding::Searched { good: words, forgers }
+            }
+            Task::Offer(_, sum) if is_good(&sum) => Finding::Decided(sum),
+            Task::Offer(from, _) => Finding::Forged(from),
+        };
+        WordsChecked { block, finding }
+    }
+}
+
+impl WordsChecked {
+    pub(crate) fn forgers(&self) -> &[ValidatorId] {
+        match &self.finding {
+            Finding::Searched { forgers, .. } => forgers,
+            Finding::Forged(forger) => std::slice::from_ref(forger),
+            Finding::Decided(_) | Finding::Spoilt(_) => &[],
+        }
+    }
+}
+
+fn add_up(verifier: &dyn Verifier, words: &[Word]) -> Option<Aggregate> {
+    let (signers, signatures): (_, Vec<_>) = words.iter().copied().unzip();
+    Some(Aggregate { signers, signature: verifier.sum(&signatures)? })
+}
+
+/// A search may miss forgers. This halves what it has left until every part verifies, and adds those that it finds so.
+fn confirm(verifier: &dyn Verifier, digest: &Hash, words: &[Word], forgers: &mut Vec<ValidatorId>) {
+    if words.is_empty() || add_up(verifier, words).is_some_and(|sum| verifier.check_attested(digest, &sum)) {
+        return;
+    }
+    match words {
+        [(forger, _)] => forgers.push(*forger),
+        _ => words.chunks(words.len().div_ceil(2)).for_each(|half| confirm(verifier, digest, half, forgers)),
+    }
+}
