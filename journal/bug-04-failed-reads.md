@@ -21,7 +21,7 @@ With their anchors gone too, they wait for `confirm`, and then have lost nothing
 - A start that meets a bad sector takes up to 10 s longer. If it cannot judge the tail, the log skips 4 MiB, with a new kind of frame.
 - A bad sector in the page that is being written stops the validator until it is restarted. It used to be written over.
 - If the log's end cannot be read for over 10 s, the log is no longer anchored. Where that stops the chain, the operators must confirm, as after a reboot.
-- Two kinds of sector that is bad for good now need the operator: under both copies of the label, and under `synced` beside a torn tail. Their tests are expected to fail.
+- The folder has [two more files](#spares), and each sync one more small write.
 - Indexes that the log can make again, which are `heights` and the runs of ids, are still replaced when they cannot be read.
 - After any read has failed, a leap first reads the head of every frame in the log. A block whose entry cannot be read then either is given up.
 
@@ -42,3 +42,11 @@ Such a fence is now written again too (`nor_does_damage_to_its_fence`).
 With the anchor gone, a page of votes that cannot be read leaves no fence, so `confirm` has no log to confirm. Runs of ids are needed only for blocks that the log still has, so replacing them is safe.
 
 A write into `heights` that failed, followed by one failed read, lost the other rows of that page, though the start was still waiting for the disk. That read now waits too, and `a_start_waits_for_a_disk_that_soon_comes_back_and_keeps_its_anchor` tries every call, where it tried every third.
+
+## Spares
+
+That fix left two kinds of bad sector to the operator: under both copies of the label, and under `synced` beside a torn tail. Either file may be sound, and nothing else could take its place. Now each has a spare in a file of its own,
+which is written first, and read only when the other cannot be. A spare that is missing or damaged counts for nothing, so the start then fails as before.
+
+The tests are `a_label_of_which_neither_copy_can_ever_be_read_needs_no_operator` and `nor_does_a_watermark_beside_a_torn_tail`, which failed before, and `a_start_on_the_spares_has_every_vote_and_block_and_mends_both_files`.
+The second write is not synced. Its time has not been measured.

@@ -335,26 +335,35 @@ fn a_certificate_that_cannot_be_read_is_not_taken_for_none() {
     assert!(!matches!(finality, Ok(None)), "it is taken for none");
 }
 
-mod known_issues {
-    use super::*;
+/// It may be sound, so only its spare can take its place.
+fn starts_with_bad(name: &str) {
+    let (world, backup, _) = after_a_power_cut(None);
+    backup.restore_alone(&world);
+    [0, PAGE_BYTES].into_iter().for_each(|page| spoil(&world.path(name), page));
+    world.try_open().expect("it needs the operator");
+}
 
-    /// Going on would mean writing over what may be sound, and nothing else could take its place.
-    fn starts_with_bad(name: &str) {
-        let (world, backup, _) = after_a_power_cut(None);
-        backup.restore_alone(&world);
+#[test]
+fn a_label_of_which_neither_copy_can_ever_be_read_needs_no_operator() {
+    starts_with_bad("label");
+}
+
+#[test]
+fn nor_does_a_watermark_beside_a_torn_tail() {
+    starts_with_bad("synced");
+}
+
+#[test]
+fn a_start_on_the_spares_has_every_vote_and_block_and_mends_both_files() {
+    let anchor = memory();
+    let (world, backup, expected) = after_a_power_cut(Some(&anchor));
+    backup.restore_alone(&world);
+    for name in ["label", "synced"] {
         [0, PAGE_BYTES].into_iter().for_each(|page| spoil(&world.path(name), page));
-        world.try_open().expect("it needs the operator");
     }
-
-    #[test]
-    #[should_panic(expected = "it needs the operator")]
-    fn a_label_of_which_neither_copy_can_ever_be_read_needs_no_operator() {
-        starts_with_bad("label");
+    assert_eq!(world.open().recovered, expected);
+    for name in ["spare-label", "spare-synced"] {
+        [0, PAGE_BYTES].into_iter().for_each(|page| spoil(&world.path(name), page));
     }
-
-    #[test]
-    #[should_panic(expected = "it needs the operator")]
-    fn nor_does_a_watermark_beside_a_torn_tail() {
-        starts_with_bad("synced");
-    }
+    assert_nothing_is_lost(&world, &expected, "without the spares");
 }
