@@ -60,8 +60,14 @@ and a refusal counts as the longest. The test is `liars_who_answer_just_in_time_
 
 **A volume that peers were waiting to drop was not sent for ahead.** Now it is. On 16 seeds, the longest that `dropping_resumes_as_soon_as_four_fifths_are_back` takes went from 5.1 s, on five of them, to 4.8.
 
-**Attacked.** That read gave up a share for each read that failed, and went on at once. So one second in which no cell could be read had all 44 shares of a test remade, where the scrub alone gives up 14. It now rests for 8 s
-after a file of which it cannot read the first byte, and 15 are remade (`cells_that_cannot_be_read_for_a_moment_after_a_start_do_not_have_the_shelf_remade`).
+**Attacked.** That read gave up a share for each read that failed, and went on at once. So one second in which no cell could be read had all 44 shares of a test remade, where the scrub alone gives up 14. The survey of labels did the same.
+
+## A failed read is not damage
+
+Both, and the scrub, took a read that failed for a share that was spoilt. Now [such a share is only in doubt](../docs/archive.md#scrubbing-and-remaking): it is not vouched for, and is read again after 8 s. It is remade only if that fails too,
+and is still tried until then. The tests are `cells_that_…` and `labels_that_cannot_be_read_for_a_moment_after_a_start_do_not_have_the_shelf_remade`, in the second of which 44 shares were remade,
+`a_disk_that_is_out_for_long_costs_only_the_shares_that_are_remade_meanwhile`, and `shares_that_can_never_be_read_are_made_again_and_not_vouched_for_meanwhile`.
+It costs 8 s before a share with a bad sector is remade, and a read of that sector every 8 s until then.
 
 ## What stays open
 
@@ -78,6 +84,3 @@ To wait for none of them, every stripe would have to be fetched one and a half t
 
 A cell that rots while the validator runs counts as sound until it is next read. No fix can close that, for only a read shows it, and a faster scrub would only shorten it.
 `one_whose_cell_rots_while_it_runs_is_not_whole` is expected to fail.
-
-The survey of labels after a start does not rest so, for files that can never be read would then keep remaking from beginning. Every share whose label it cannot read is remade, though the disk comes back a second later.
-`labels_that_cannot_be_read_for_a_moment_after_a_start_do_not_have_the_shelf_remade` is expected to fail.

@@ -18,4 +18,13 @@ path from there. They cannot choose that volume, and it is no worse than one ord
 ## What stays open
 
 While 21% is silent, nothing is dropped. The rule of 80% stays: less the liars, who may have answered falsely, and the 20% that may vanish, it leaves just the 40% that decodes. Nobody can tell whether the silent
-are the liars, so any lower threshold trades a full disk for lost blocks. `blocks_are_dropped_while_just_over_a_fifth_is_silent` is expected to fail.
+are the liars, so any lower threshold trades a full disk for lost blocks.
+
+With these shares that is exact. Say that 79% has answered, and all drop. The silent 21% may be honest and without shares. Then 19.9% of those who answered may have lied, and 20% may vanish, which leaves 39.1%, and no stripe decodes.
+Waiting does not help, for a silent liar and an honest validator that is cut off look the same for ever. Two ways are safe, and both keep more:
+
+- A code that decodes from 20% would let 60% do. It doubles the archive, for good.
+- One who drops on less than 80% could also keep the cells of enough of the silent to make up the difference. At 79% that is 2.5% of the history, and at 60% half of it. But those cells must be asked for, scrubbed,
+  remade and given up again, and a large validator's cannot be split. That is a new format and a new protocol. It has only been reasoned about.
+
+`blocks_are_dropped_while_just_over_a_fifth_is_silent` is expected to fail.

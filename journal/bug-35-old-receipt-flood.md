@@ -6,7 +6,7 @@
 
 **The fix.** A block that has been rebuilt is kept for as long as it is asked for, up to 32 MiB of them. The thread takes four questions for each turn.
 
-**Test.** `a_block_that_clients_keep_asking_for_is_hashed_only_once`. No test covers the four questions.
+**Test.** `a_block_that_clients_keep_asking_for_is_hashed_only_once`. `a_turn_takes_up_four_questions_and_then_codes` covers the four questions.
 
 **The first reproduction now.** The archivist's thread used 0.2 s for 5,400 requests, where it used 27.4 s. Another client got all of its 99 answers, in 0.35 s at most. No block was left to code, and the peer had dropped 30.
 
@@ -17,6 +17,21 @@ said `busy` to recent blocks for 10 to 13 s, and both followers fell behind. Bun
 It costs nothing but that a bundle is `busy` once it has waited 3 s for its turn.
 
 **Attacked.** At first they waited one at a time. Then each bundle waited for a whole round of those who read blocks, and a follower that starts from a snapshot got a quarter of its part of a busy line.
-Four is what one follower asks for at once. `one_who_reads_blocks_leaves_a_snapshot_its_part_of_the_line` fails with one. Several followers that start at once share those four.
+Four is what one follower asks for at once. `one_who_reads_blocks_leaves_a_snapshot_its_part_of_the_line` fails with one.
 
-**What stays open.** The eight seats for questions are not shared out by client. Nor are the room and the line: a crowd that asks for whole blocks delays other readers of blocks, and one that asks for bundles delays a follower that starts from a snapshot. `one_client_leaves_room_for_the_questions_of_another` is expected to fail.
+## Turns
+
+**How it showed.** Eight questions at a time about dropped blocks made them `busy` for all others, and so did one stream that sent old transfers again. A crowd that asked for blocks or bundles did the same to the room and the line.
+
+**Cause.** Each of those went to whoever came first, and so to whoever asked most. And the transfers of many clients are settled in one batch, in which one `busy` was passed on to all.
+
+**The fix.** Seats, reads, room and the line each have [a gate](../docs/node.md#gates), which uses the validators' [`Turns`](../crates/chain/src/turns.rs) twice: among addresses, and among the connections of one.
+Turns alone would not do, for a client that reads nothing gives nothing back. So an address also gets no more while it holds more than is left. Old transfers are settled for each connection by itself.
+An old block now takes its seat before its room, or those who wait for seats would hold the room. The archivist lets a question wait for a seat, where it refused it. A follower has the same gates.
+
+**Tests.** The node's `one_who_floods_the_archive_or_sends_old_transfers_again_is_busy_alone` and `a_crowd_from_one_address_leaves_another_its_turns_at_the_line`, and the archive's
+`one_client_leaves_room_for_the_questions_of_another`. All fail without it. The gate has tests of its own.
+
+**What it cost.** One address has five seats where it had eight, and half of the room. One that is turned away waits 3 s for that, where it was told at once. A proxy must send `X-Forwarded-For`, or all its clients are one address.
+
+**What no fix can give.** A crowd is told from one client only by its address. One that shares an address with 300 greedy connections gets a part in 301, and a crowd from many addresses gets as many parts.

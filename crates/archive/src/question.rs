@@ -1,9 +1,10 @@
 //! A client's question, worked on until it has an answer.
 
+use std::mem::{Discriminant, discriminant};
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_chain::{Block, FinalityProof, Header, Height, Slot, TransferId};
+use tidewater_chain::{Block, FinalityProof, Header, Height, Slot, TRANSFER_BYTES, TransferId};
 
 use crate::catalogue::block_stripes;
 use crate::context::{Context, Terms};
@@ -17,10 +18,10 @@ pub(crate) enum Inquiry {
         volumes: Range<Volume>,
         wants_block: bool,
     },
-    /// The indexes of `volumes` are yet to be searched, and the blocks at `heights`.
+    /// The `volumes` are yet to be searched, but for so many blocks of each, and so are the blocks at `heights`.
     Transfer {
         id: TransferId,
-        volumes: Vec<Volume>,
+        volumes: Vec<(Volume, usize)>,
         heights: Vec<Height>,
     },
     Block(Height),
@@ -46,13 +47,36 @@ impl Inquiry {
                 let latest = expires.min(before.saturating_sub(1));
                 let volumes =
                     (terms.volume_of(earliest)..=terms.volume_of(latest)).filter(|_| earliest <= latest);
-                Self::Transfer { id, volumes: volumes.collect(), heights: Vec::new() }
+                Self::Transfer {
+                    id,
+                    volumes: volumes.map(|volume| (volume, 0)).collect(),
+                    heights: Vec::new(),
+                }
             }
         }
     }
 
     fn proof(height: Height, block: Option<Arc<Block>>) -> Self {
         Self::Proof { height, headers: Vec::new(), block }
+    }
+
+    /// Changes whenever it comes nearer to its answer.
+    pub(crate) fn stage(&self) -> (Discriminant<Self>, [usize; 3]) {
+        let counts = match self {
+            Self::Slot { volumes, .. } => [(volumes.end - volumes.start) as usize, 0, 0],
+            Self::Transfer { volumes, heights, .. } => {
+                [volumes.len(), volumes.iter().map(|(_, passed)| passed).sum(), heights.len()]
+            }
+            Self::Block(_) => [0; 3],
+            Self::Proof { headers, .. } => [headers.len(), 0, 0],
+        };
+        (discriminant(self), counts)
+    }
+
+    /// About how much memory it holds.
+    pub(crate) fn bytes(&self) -> usize {
+        let Self::Proof { headers, block, .. } = self else { return 0 };
+        size_of_val(&headers[..]) + block.as_ref().map_or(0, |it| it.body().ids().len() * TRANSFER_BYTES)
     }
 
     /// Goes as far as what is here allows.
@@ -66,8 +90,8 @@ impl Inquiry {
                     None => continue,
                 },
                 Self::Transfer { id, volumes, heights } => {
-                    volumes.retain(|&volume| {
-                        search(cx, library, volume, id).map(|it| heights.extend(it)).is_none()
+                    volumes.retain_mut(|(volume, passed)| {
+                        search(cx, library, (*volume, passed), id).map(|it| heights.extend(it)).is_none()
                     });
                     let Some(&height) = heights.last() else {
                         return volumes.is_empty().then_some(Answer::Absent);
@@ -109,15 +133,39 @@ fn narrow(
     Some(None)
 }
 
-/// The heights that a volume's index names for `id`.
-fn search(cx: &mut Context, library: &mut Library, volume: Volume, id: &TransferId) -> Option<Vec<Height>> {
+/// The heights in `volume` that may hold `id`, of which so many blocks have been `passed`.
+fn search(
+    cx: &mut Context,
+    library: &mut Library,
+    (volume, passed): (Volume, &mut usize),
+    id: &TransferId,
+) -> Option<Vec<Height>> {
     let manifest = &library.catalogue(cx, volume)?.manifest;
     let (before, mut heights) = (block_stripes(&manifest.headers).len(), Vec::new());
-    for stripe in index::stripes_for(&manifest.first_keys, id) {
-        let keys = library.stripe(cx, volume, (before + stripe) as u8)?;
+    for stripe in index::stripes_for(&manifest.first_keys, id).map(|stripe| (before + stripe) as u8) {
+        let Some(keys) = library.stripe(cx, volume, stripe) else {
+            // Nobody holds the index whole. It is still asked for meanwhile, for it is far the shorter way.
+            let must_scan = library.is_held_only_whole(cx, volume, stripe);
+            return must_scan.then(|| scan(cx, library, &manifest.headers, passed, id)).flatten();
+        };
         heights.extend(index::places(&keys, id).map(|place| manifest.headers[usize::from(place)].height));
     }
     Some(heights)
+}
+
+/// Looks for `id` in the blocks themselves. It hashes one at most, so that no turn takes long.
+fn scan(
+    cx: &mut Context,
+    library: &mut Library,
+    headers: &[Header],
+    passed: &mut usize,
+    id: &TransferId,
+) -> Option<Vec<Height>> {
+    *passed += headers[*passed..].iter().take_while(|header| header.transfers == 0).count();
+    let Some(&Header { height, .. }) = headers.get(*passed) else { return Some(Vec::new()) };
+    let is_there = library.whole_block(cx, height)?.body().ids().contains(id);
+    *passed += 1;
+    is_there.then(|| vec![height])
 }
 
 fn prove(
@@ -129,12 +177,18 @@ fn prove(
     loop {
         let next = height + headers.len() as Height;
         let (own, volume) = (cx.entry(next), cx.terms.volume_of(next));
+        if own.is_none()
+            && let Some(unproven) = library.unproven(cx, volume)
+        {
+            headers.extend(unproven.iter().filter(|header| header.height >= next));
+            continue;
+        }
         let Some((header, finality)) = own.or_else(|| Some(library.catalogue(cx, volume)?.entry(next)))
         else {
             // One certificate can settle many volumes, and each takes round trips. So it sends for as many again.
             let passed = (volume - cx.terms.volume_of(height)).min(cx.terms.volumes_ahead() as Volume);
             for ahead in volume + 1..cx.terms.volume_of(cx.disk.first()).min(volume + 1 + passed) {
-                library.catalogue(cx, ahead);
+                library.unproven(cx, ahead);
             }
             return None;
         };

@@ -10,8 +10,10 @@
 //! The core thread owns the machine, and waits for nothing but its inbox. Whatever takes time, it hands to another
 //! thread, whose result comes back as an event. `docs/node.md` lists the threads, the queues and their limits.
 
+mod asker;
 mod config;
 mod desk;
+mod gate;
 mod halt;
 mod hooks;
 mod http;

@@ -114,7 +114,7 @@ impl World<'_> {
                 archivist.on_message(now, &mut disk, (from, &message), &mut out)
             }
             Errand::Ask(question) => {
-                archivist.ask(now, &mut disk, (questions.len() as u64, question), &mut out);
+                archivist.ask(now, (questions.len() as u64, question), &mut out);
                 questions.push(question);
             }
             Errand::Mend(block) => archivist.mend(now, block),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use futures_util::future::join;
+use futures_util::future::{join, join_all};
 use tidewater_api::{Code, Problem};
 use tidewater_archive::Question;
 use tidewater_chain::{Block, FinalityProof, Height, Receipt, TransferId};
@@ -24,16 +24,23 @@ pub(super) async fn settle(node: Arc<Service>, height: Height, waiters: Vec<Wait
         Ok(places) => places,
         Err(problem) => return reject(waiters, &problem),
     };
-    let (mut blocks, mut old) = (BTreeMap::<Height, Vec<(Waiter, u32)>>::new(), Vec::new());
+    // Each waits in its own turns, and is told `busy` alone. But the connections of one address share the reads of blocks.
+    let (mut held, mut old) = (BTreeMap::<_, BTreeMap<_, Vec<_>>>::new(), BTreeMap::<_, Vec<_>>::new());
     for (waiter, place) in waiters.into_iter().zip(places) {
-        let expires = waiter.transfer.payment.expires;
+        let (asker, expires) = (waiter.asker, waiter.transfer.payment.expires);
         match place {
-            Place::At(height, index) => blocks.entry(height).or_default().push((waiter, index)),
-            Place::NotFrom(first) if may_lie_below(&node, first, expires) => old.push((waiter, first)),
+            Place::At(height, index) => {
+                held.entry(asker.origin).or_default().entry(height).or_default().push((waiter, index))
+            }
+            Place::NotFrom(first) if may_lie_below(&node, first, expires) => {
+                old.entry(asker).or_default().push((waiter, first))
+            }
             Place::NotFrom(_) => answer_absent(waiter, height),
         }
     }
-    join(settle_held(&node, blocks), settle_archived(&node, height, old)).await;
+    let held = held.into_values().map(|blocks| settle_held(&node, blocks));
+    let old = old.into_iter().map(|(asker, waiters)| asker.scope(settle_archived(&node, height, waiters)));
+    join(join_all(held), join_all(old)).await;
 }
 
 fn answer_absent(waiter: Waiter, height: Height) {
@@ -91,7 +98,7 @@ async fn settle_held(node: &Service, blocks: BTreeMap<Height, Vec<(Waiter, u32)>
     let mut blocks =
         blocks.into_iter().filter(|(_, found)| found.iter().any(|(it, _)| !it.client.is_closed()));
     while let Some((height, found)) = blocks.next() {
-        match proven_block(node, height).await {
+        match found[0].0.asker.scope(proven_block(node, height)).await {
             Ok((block, proof)) => found.into_iter().for_each(|(waiter, index)| {
                 let outcome = match block.body().ids().get(index as usize) == Some(&waiter.id) {
                     true => Outcome::Final(Placed::new(&waiter.transfer, &block, &proof, index as usize)),
@@ -139,7 +146,7 @@ pub(crate) async fn proven_block(
 ) -> Result<(Arc<Block>, Arc<FinalityProof>), Problem> {
     match node.cached_block(height) {
         Some(block) => Ok((block, node.proof(height).await?.into())),
-        None => node.read_block(height, |block, proof| (block, proof.into())).await,
+        None => node.read_block(height, async { Ok(|block, proof| (block, Arc::new(proof))) }).await,
     }
 }
 

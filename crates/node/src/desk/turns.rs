@@ -138,6 +138,7 @@ mod tests {
                 transfer: self.transfer.into(),
                 line: Some(line),
                 arrived: Instant::now(),
+                asker: Default::default(),
                 client: self.answers.0.clone(),
                 seat: Seats::default().try_take(&self.caller.standing).unwrap(),
             };

@@ -8,6 +8,7 @@ use tidewater_chain::{Block, FinalityProof, Hash, Receipt, Signature, Transfer, 
 use tokio::sync::mpsc;
 
 use super::Seat;
+use crate::asker::Asker;
 
 pub(crate) struct Waiter {
     pub(crate) id: TransferId,
@@ -16,6 +17,7 @@ pub(crate) struct Waiter {
     /// Its line in a stream. A transfer that came alone has none, and is also told when it is pending.
     pub(crate) line: Option<u64>,
     pub(crate) arrived: Instant,
+    pub(crate) asker: Asker,
     /// Bounded by the seats.
     pub(crate) client: mpsc::UnboundedSender<Answer>,
     pub(crate) seat: Seat,

@@ -1,6 +1,6 @@
 //! The API's thread and its connections.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::body::HttpBody;
-use axum::http::Method;
+use axum::http::{HeaderMap, Method};
 use futures_util::future::BoxFuture;
 use hyper::server::conn::http1;
 use hyper::service::{Service as _, service_fn};
@@ -22,6 +22,7 @@ use tokio::task::yield_now;
 use tokio_io_timeout::TimeoutStream;
 
 use super::floor::{Connection, Errand, Floor};
+use crate::asker::Asker;
 use crate::desk::{Caller, Desk, Seats};
 use crate::halt::Halt;
 use crate::service::{Notices, Service};
@@ -112,14 +113,15 @@ impl Drop for Server {
 }
 
 async fn accept(listener: TcpListener, router: Router, arrive: mpsc::Sender<Connection>) {
-    while let Ok(arrival) = arrive.reserve().await {
-        let Ok((socket, _)) = listener.accept().await else {
+    for number in (0..=u16::MAX).cycle() {
+        let Ok(arrival) = arrive.reserve().await else { return };
+        let Ok((socket, peer)) = listener.accept().await else {
             tokio::time::sleep(PAUSE_AFTER_ERROR).await;
             continue;
         };
         let (caller, errand) = (Arc::<Caller>::default(), Arc::<Mutex<Errand>>::default());
-        let work = Box::pin(converse(socket, router.clone(), caller.clone(), errand.clone()));
-        arrival.send(Connection { caller, errand, work });
+        let work = converse((socket, peer.ip(), number), router.clone(), caller.clone(), errand.clone());
+        arrival.send(Connection { caller, errand, work: Box::pin(Asker::default().scope(work)) });
     }
 }
 
@@ -142,8 +144,20 @@ impl Alongside {
     }
 }
 
+/// A proxy on this machine is believed. It adds the address after any that its client has claimed.
+fn client_address(peer: IpAddr, headers: &HeaderMap) -> IpAddr {
+    let last =
+        headers.get_all("x-forwarded-for").iter().next_back().filter(|_| peer.to_canonical().is_loopback());
+    last.and_then(|it| it.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()).unwrap_or(peer)
+}
+
 /// Errors here are the client's own affair: it has left, or does not speak HTTP.
-async fn converse(socket: TcpStream, router: Router, caller: Arc<Caller>, errand: Arc<Mutex<Errand>>) {
+async fn converse(
+    (socket, peer, number): (TcpStream, IpAddr, u16),
+    router: Router,
+    caller: Arc<Caller>,
+    errand: Arc<Mutex<Errand>>,
+) {
     let _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
@@ -151,6 +165,7 @@ async fn converse(socket: TcpStream, router: Router, caller: Arc<Caller>, errand
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let (router, (alongside, mut side_work)) = (TowerToHyperService::new(router), mpsc::unbounded_channel());
     let service = service_fn(move |mut request: hyper::Request<_>| {
+        Asker::new(client_address(peer, request.headers()), number).take_over();
         request.extensions_mut().insert(caller.clone());
         request.extensions_mut().insert(Alongside(alongside.clone()));
         let if_streamed =

@@ -8,15 +8,13 @@ use tidewater_api::{BINARY, Code, Problem};
 use tidewater_chain::{Height, SnapshotCertificate};
 use tidewater_snapshot::Bundle;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use super::Shared;
 use super::failure::Reply;
-use super::room::PATIENCE;
 
-/// As many as one follower asks for at once, or those who read blocks would leave it little of the line. Together they are
-/// less than a full block, so a crowd holds up no block for long.
-pub(super) const BUNDLES_WAITING: usize = 4;
+/// Of these one address gets four, which is what a follower asks for at once. Together they are about a full block, so a crowd
+/// holds up no block for long, even from the same address.
+pub(super) const BUNDLES_WAITING: usize = 6;
 
 /// The certificate of the latest snapshot that this validator can serve.
 #[utoipa::path(get, path = "/v1/snapshots/latest", tag = "chain",
@@ -45,7 +43,7 @@ pub(super) async fn bundle(
     };
     // The work waits for its share of the line, so that asking and leaving costs nothing. No snapshot is kept alive meanwhile.
     image().await?;
-    let turn = timeout(PATIENCE, api.bundle_turns.acquire()).await.map_err(|_| Problem::from(Code::Busy))?;
+    let turn = api.bundle_turns.enter().await?;
     let room = api.room.reserve().await?;
     api.upload.wait_to_send(Bundle::BYTES).await;
     drop(turn);

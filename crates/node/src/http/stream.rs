@@ -12,14 +12,16 @@ use futures_util::StreamExt;
 use futures_util::stream::unfold;
 use tidewater_api::{HEARTBEAT_INTERVAL, Inclusion, NDJSON, Rejection, StreamEvent, write_line};
 use tidewater_chain::{Height, Transfer};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::yield_now;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use super::lines::{Line, Lines};
 use super::server::Alongside;
 use super::{Api, Shared, streaming};
+use crate::asker::Asker;
 use crate::desk::{Answer, Caller, MAX_BATCH, Outcome, Placed, Seat, Waiter};
+use crate::gate::Pass;
 
 /// Small enough that the client checks one chunk while the next is written.
 const CHUNK_BYTES: usize = 48 << 10;
@@ -93,7 +95,15 @@ impl Input {
         match parsed {
             Ok(transfer) => {
                 let (id, client) = (transfer.id(&self.api.node.chain.id()), self.client.clone());
-                batch.push(Waiter { id, transfer: transfer.into(), line: Some(line), arrived, client, seat });
+                batch.push(Waiter {
+                    id,
+                    transfer: transfer.into(),
+                    line: Some(line),
+                    arrived,
+                    asker: Asker::current(),
+                    client,
+                    seat,
+                });
             }
             Err(code) => drop(self.client.send(Answer::unreadable(line, code, seat))),
         }
@@ -111,7 +121,7 @@ impl Input {
 struct Chunk {
     bytes: Vec<u8>,
     seats: Vec<Seat>,
-    room: Vec<OwnedSemaphorePermit>,
+    room: Vec<Pass>,
 }
 
 impl AsRef<[u8]> for Chunk {

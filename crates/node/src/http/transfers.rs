@@ -15,6 +15,7 @@ use tokio::time::{timeout, timeout_at};
 
 use super::failure::Reply;
 use super::{Api, Shared};
+use crate::asker::Asker;
 use crate::desk::{self, Caller, Outcome, Waiter};
 use crate::service::explain;
 
@@ -85,6 +86,7 @@ async fn wait(
             transfer: transfer.into(),
             line: None,
             arrived,
+            asker: Asker::current(),
             client,
             seat: api.desk.seat(caller).await,
         };

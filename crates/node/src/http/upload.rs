@@ -6,15 +6,19 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
+
+use crate::gate::Gate;
 
 /// After a pause, as much may leave at once as this long allows: by default, the same full block to three followers.
 const BURST: Duration = Duration::from_millis(250);
 
 pub(super) struct Upload {
     bytes_per_ms: Option<u32>,
-    /// When all that has left is paid for. Those who wait for the lock get it in turn.
+    /// Lets in the one who goes next.
+    gate: Gate,
+    /// When all that has left is paid for.
     paid_until: Mutex<Instant>,
 }
 
@@ -31,16 +35,17 @@ impl Upload {
 
     fn of(mb_per_s: Option<NonZeroU32>, thousandths: u32) -> Self {
         let bytes_per_ms = mb_per_s.map(|it| it.get().saturating_mul(thousandths));
-        Self { bytes_per_ms, paid_until: Instant::now().into() }
+        Self { bytes_per_ms, gate: Gate::new(1, 1), paid_until: Instant::now().into() }
     }
 
     /// A client that leaves while it waits is not paid for, so requests alone cannot use up the share.
     pub(super) async fn wait_to_send(&self, bytes: usize) {
         let Some(bytes_per_ms) = self.bytes_per_ms else { return };
-        let mut paid_until = self.paid_until.lock().await;
-        if *paid_until > Instant::now() + BURST {
-            sleep_until(*paid_until - BURST).await;
+        let (_turn, due) = (self.gate.wait(bytes).await, *self.paid_until.lock());
+        if due > Instant::now() + BURST {
+            sleep_until(due - BURST).await;
         }
+        let mut paid_until = self.paid_until.lock();
         *paid_until = (*paid_until).max(Instant::now()) + Duration::from_millis(bytes as u64) / bytes_per_ms;
     }
 }

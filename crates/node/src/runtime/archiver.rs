@@ -23,8 +23,6 @@ use crate::service::report_failure;
 const MAX_MESSAGES: usize = 8192;
 const MESSAGES_PER_TURN: usize = 512;
 const MAX_QUESTIONS: usize = 64;
-/// One may take the hashing of a full block, and a turn codes only one stripe.
-const QUESTIONS_PER_TURN: usize = 4;
 /// Added to the thread's niceness, so that coding takes only what live blocks leave.
 const NICENESS: i32 = 10;
 
@@ -92,7 +90,7 @@ impl Archiver {
             let (mut messages, mut questions, mut damaged) = (Vec::new(), Vec::new(), None);
             let take = |queues: &mut Queues| {
                 messages.extend(std::iter::from_fn(|| queues.messages.pop()).take(MESSAGES_PER_TURN));
-                questions.extend(queues.questions.drain(..queues.questions.len().min(QUESTIONS_PER_TURN)));
+                questions.append(&mut queues.questions);
                 damaged = queues.damaged.take();
                 !messages.is_empty() || !questions.is_empty() || damaged.is_some()
             };
@@ -134,7 +132,7 @@ impl Worker<'_> {
     fn ask(&mut self, now: Time, question: Question, reply: oneshot::Sender<Answer>) {
         self.tickets += 1;
         self.replies.insert(self.tickets, reply);
-        self.archivist.ask(now, &mut self.disk, (self.tickets, question), &mut self.out);
+        self.archivist.ask(now, (self.tickets, question), &mut self.out);
     }
 
     fn obey(&mut self) -> Result<()> {

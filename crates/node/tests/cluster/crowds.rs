@@ -161,3 +161,17 @@ async fn one_who_reads_blocks_leaves_a_snapshot_its_part_of_the_line() {
         count = read => assert!(count >= 5, "{count} bundles beside two blocks"),
     }
 }
+
+#[tokio::test]
+async fn a_crowd_from_one_address_leaves_another_its_turns_at_the_line() {
+    let cluster = with_a_thin_line().await;
+    let download =
+        async |address| cluster.status_for(0, address, &path_of_a_bundle(&cluster).await, None).await;
+    let other = async {
+        for _ in 0..3 {
+            // The snapshot may have been replaced meanwhile, which shows only after the wait.
+            assert_ne!(download("192.0.2.2").await, 429, "another client is turned away");
+        }
+    };
+    Cluster::beside_a_crowd(async |_| download("192.0.2.1").await, other).await;
+}

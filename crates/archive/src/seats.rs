@@ -1,0 +1,102 @@
+//! Clients' questions: those that wait, those in hand, and those that have been put aside unfinished.
+//!
+//! They are taken up in the order in which they come. Only the API knows who asks, so that is where clients take turns.
+
+use std::collections::VecDeque;
+
+use tidewater_rotor::Time;
+
+use crate::context::Context;
+use crate::in_use::InUse;
+use crate::library::Library;
+use crate::policy::{
+    MAX_QUESTIONS, PATIENCE, QUESTION_PATIENCE, QUESTIONS_PER_TURN, QUESTIONS_WAITING, RESPITE,
+};
+use crate::question::Inquiry;
+use crate::{Answer, Output, Question};
+
+/// The most that unfinished questions hold together. Each counts for so much at least that they are no more than the seats
+/// can put aside in a [`RESPITE`], and for no more than all, so that the longest too can end.
+const UNFINISHED_BYTES: usize = 64 << 20;
+const LEAST_UNFINISHED_BYTES: usize = 1 << 20;
+
+struct Seat {
+    ticket: u64,
+    question: Question,
+    inquiry: Inquiry,
+    gives_up_at: Time,
+    /// When it last came nearer to its answer.
+    moved_at: Time,
+}
+
+pub(crate) struct Seats {
+    /// Each after when it came.
+    waiting: VecDeque<(Time, u64, Question)>,
+    taken: Vec<Seat>,
+    unfinished: InUse<Question, Inquiry>,
+}
+
+impl Seats {
+    pub(crate) fn new() -> Self {
+        Self { waiting: VecDeque::new(), taken: Vec::new(), unfinished: InUse::new() }
+    }
+
+    /// Says whether it may wait.
+    pub(crate) fn ask(&mut self, now: Time, ticket: u64, mut question: Question) -> bool {
+        // It must be known again when it is asked again, though more blocks have been dropped meanwhile.
+        if let Question::Transfer { expires, before, .. } = &mut question {
+            *before = expires.saturating_add(1).min(*before);
+        }
+        let has_room = self.waiting.len() < QUESTIONS_WAITING;
+        self.waiting.extend(has_room.then_some((now, ticket, question)));
+        has_room
+    }
+
+    /// Whether a question waits though a seat is free.
+    pub(crate) fn is_due(&self) -> bool {
+        !self.waiting.is_empty() && self.taken.len() < MAX_QUESTIONS
+    }
+
+    pub(crate) fn turn(&mut self, cx: &mut Context, library: &mut Library) {
+        self.take_up(cx);
+        for mut seat in std::mem::take(&mut self.taken) {
+            let before = seat.inquiry.stage();
+            let answer = seat.inquiry.pursue(cx, library);
+            if seat.inquiry.stage() != before {
+                seat.moved_at = cx.now;
+            }
+            match answer {
+                Some(answer) => cx.out.push(Output::Answer(seat.ticket, answer)),
+                None if cx.now < seat.gives_up_at => self.taken.push(seat),
+                None => self.put_aside(cx, seat),
+            }
+        }
+        self.unfinished.sweep(cx.now, RESPITE);
+        self.unfinished
+            .trim(UNFINISHED_BYTES, |it| it.bytes().clamp(LEAST_UNFINISHED_BYTES, UNFINISHED_BYTES));
+    }
+
+    fn take_up(&mut self, cx: &mut Context) {
+        let count = QUESTIONS_PER_TURN.min(MAX_QUESTIONS - self.taken.len()).min(self.waiting.len());
+        for (_, ticket, question) in self.waiting.drain(..count) {
+            let begun = self.unfinished.remove(question);
+            let inquiry = begun.unwrap_or_else(|| Inquiry::new(cx.terms, cx.disk.first(), question));
+            self.taken.push(Seat {
+                ticket,
+                question,
+                inquiry,
+                gives_up_at: cx.now + PATIENCE,
+                moved_at: cx.now,
+            });
+        }
+        let stale = self.waiting.partition_point(|it| cx.now >= it.0 + QUESTION_PATIENCE);
+        cx.out.extend(self.waiting.drain(..stale).map(|(_, ticket, _)| Output::Answer(ticket, Answer::Busy)));
+    }
+
+    /// Peers are to blame only if it has been stuck for the last half of its time.
+    fn put_aside(&mut self, cx: &mut Context, seat: Seat) {
+        let answer = if cx.now < seat.moved_at + PATIENCE / 2 { Answer::Busy } else { Answer::Unavailable };
+        cx.out.push(Output::Answer(seat.ticket, answer));
+        self.unfinished.insert(cx.now, seat.question, seat.inquiry);
+    }
+}

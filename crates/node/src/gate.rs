@@ -1,0 +1,226 @@
+//! Something scarce that clients hold for a while: seats at the archive, room for answers, or the line.
+//!
+//! Those who wait are let in by [`Turns`], first among addresses and then among the connections of one. So a client gains
+//! nothing by asking more often, or on more connections. But turns help only if something comes free, and a client can hold
+//! on to it. So an address gets no more while it holds more than is left.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_api::Code;
+use tidewater_chain::Turns;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::asker::Asker;
+
+/// How long one waits before it is told to come back.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A connection has one request at a time, but a stream of transfers can set many questions going.
+const MOST_WAITING: usize = 16;
+
+#[derive(Clone)]
+pub(crate) struct Gate(Arc<Mutex<State>>);
+
+struct State {
+    free: usize,
+    /// What each gets who has waited.
+    portion: usize,
+    /// By origin, as are the next two.
+    held: BTreeMap<u16, usize>,
+    /// One item for each of `lines`.
+    origins: Turns<()>,
+    lines: BTreeMap<u16, Turns<Waiting>>,
+}
+
+struct Waiting {
+    /// What its turn counts for.
+    cost: usize,
+    bell: oneshot::Sender<Pass>,
+}
+
+/// What one asker holds, until this is dropped.
+pub(crate) struct Pass {
+    gate: Gate,
+    origin: u16,
+    amount: usize,
+}
+
+/// Clients have no stakes, so all count the same.
+fn equal_turns<T>() -> Turns<T> {
+    Turns::new(Arc::default())
+}
+
+impl Gate {
+    pub(crate) fn new(capacity: usize, portion: usize) -> Self {
+        let (held, lines) = Default::default();
+        Self(Arc::new(Mutex::new(State { free: capacity, portion, held, origins: equal_turns(), lines })))
+    }
+
+    /// So much, if the asker may have it now.
+    pub(crate) fn try_take(&self, asker: Asker, amount: usize) -> Option<Pass> {
+        let is_taken = self.0.lock().take(asker.origin, amount);
+        is_taken.then(|| Pass { gate: self.clone(), origin: asker.origin, amount })
+    }
+
+    /// Waits for a portion, but not for long.
+    pub(crate) async fn enter(&self) -> Result<Pass, Code> {
+        if self.0.lock().waiting(Asker::current()) >= MOST_WAITING {
+            return Err(Code::Busy);
+        }
+        timeout(PATIENCE, self.wait(1)).await.map_err(|_| Code::Busy)
+    }
+
+    /// Waits for a portion, with a turn that counts for `cost`.
+    pub(crate) async fn wait(&self, cost: usize) -> Pass {
+        let (bell, pass) = oneshot::channel();
+        self.0.lock().line_up(Asker::current(), Waiting { cost, bell });
+        self.admit();
+        pass.await.expect("only those who have left are passed over")
+    }
+
+    fn admit(&self) {
+        loop {
+            let Some((origin, amount, bell)) = self.0.lock().next() else { return };
+            // If it has left just now the pass is dropped, which takes the lock.
+            let _ = bell.send(Pass { gate: self.clone(), origin, amount });
+        }
+    }
+}
+
+impl State {
+    fn take(&mut self, origin: u16, amount: usize) -> bool {
+        let may = may_take(self.held.get(&origin), self.free, amount);
+        if may {
+            self.free -= amount;
+            *self.held.entry(origin).or_default() += amount;
+        }
+        may
+    }
+
+    fn waiting(&mut self, Asker { origin, connection }: Asker) -> usize {
+        self.lines.get_mut(&origin).map_or(0, |line| {
+            line.pop_stale(|it| it.bell.is_closed());
+            line.waiting(connection)
+        })
+    }
+
+    fn line_up(&mut self, Asker { origin, connection }: Asker, waiting: Waiting) {
+        let line = self.lines.entry(origin).or_insert_with(|| {
+            self.origins.push(origin, ());
+            equal_turns()
+        });
+        line.pop_stale(|it| it.bell.is_closed());
+        line.push(connection, waiting);
+    }
+
+    /// Takes a portion for the one whose turn it is.
+    fn next(&mut self) -> Option<(u16, usize, oneshot::Sender<Pass>)> {
+        while self.free >= self.portion {
+            let (origin, ()) =
+                self.origins.pop(|it| may_take(self.held.get(&it), self.free, self.portion))?;
+            let mut line = self.lines.remove(&origin)?;
+            let next = std::iter::from_fn(|| line.pop(|_| true)).find(|(_, it)| !it.bell.is_closed());
+            let Some((connection, Waiting { cost, bell })) = next else { continue };
+            line.charge(connection, cost);
+            if !line.is_empty() {
+                self.lines.insert(origin, line);
+                self.origins.push(origin, ());
+            }
+            self.origins.charge(origin, cost);
+            return self.take(origin, self.portion).then_some((origin, self.portion, bell));
+        }
+        None
+    }
+}
+
+fn may_take(held: Option<&usize>, free: usize, amount: usize) -> bool {
+    amount <= free && held.is_none_or(|&held| held <= free)
+}
+
+impl Pass {
+    /// Makes it `amount`, if the asker may have that now. It always may have less.
+    pub(crate) fn resize(mut self, amount: usize) -> Option<Self> {
+        match amount.checked_sub(self.amount) {
+            Some(more @ 1..) => self.gate.0.lock().take(self.origin, more).then_some(())?,
+            _ => self.give_back(self.amount - amount),
+        }
+        self.amount = amount;
+        Some(self)
+    }
+
+    fn give_back(&self, amount: usize) {
+        let mut state = self.gate.0.lock();
+        state.free += amount;
+        let left = state.held.remove(&self.origin).map(|held| held - amount).filter(|&left| left > 0);
+        state.held.extend(left.map(|left| (self.origin, left)));
+        drop(state);
+        self.gate.admit();
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        self.give_back(self.amount);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::iter::from_fn;
+
+    use futures_util::FutureExt;
+    use futures_util::future::join_all;
+    use tokio::task::yield_now;
+
+    use super::*;
+
+    /// The part that the first of `askers` gets with turns that cost 10, while all keep asking and the others' cost `theirs`.
+    async fn part_of_first(askers: Vec<Asker>, theirs: usize) -> f64 {
+        let (gate, given) = (&Gate::new(1, 1), &RefCell::new([0; 2]));
+        let ask = async |asker: Asker, is_other: bool| {
+            while given.borrow().iter().sum::<usize>() < 20_000 {
+                let cost = if is_other { theirs } else { 10 };
+                let _pass = asker.scope(gate.wait(cost)).await;
+                given.borrow_mut()[usize::from(is_other)] += cost;
+                yield_now().await;
+            }
+        };
+        join_all(askers.iter().map(|&asker| ask(asker, asker != askers[0]))).await;
+        let [ours, theirs] = *given.borrow();
+        ours as f64 / (ours + theirs) as f64
+    }
+
+    #[tokio::test]
+    async fn an_address_gains_nothing_by_more_connections_nor_a_connection_by_another_of_its_address() {
+        let crowd = (0..100).map(|connection| Asker { origin: 1, connection });
+        let part = part_of_first([Asker::default()].into_iter().chain(crowd.clone()).collect(), 10).await;
+        assert!((0.45..0.55).contains(&part), "{part} beside another address");
+        let part = part_of_first(crowd.take(10).collect(), 10).await;
+        assert!((0.09..0.11).contains(&part), "{part} among ten");
+    }
+
+    #[test]
+    fn those_who_hold_on_to_all_that_they_get_leave_some_to_another() {
+        let gate = Gate::new(256, 12);
+        let hoard = |origin| Vec::from_iter(from_fn(|| gate.try_take(Asker { origin, connection: 0 }, 4)));
+        let held = [1, 2, 3].map(hoard);
+        assert!(held[0].len() >= 32 && gate.wait(1).now_or_never().is_some());
+        drop(held);
+        assert!(gate.try_take(Asker::default(), 12).and_then(|it| it.resize(256)).is_some());
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_floods_is_turned_away_and_those_who_leave_cost_nothing() {
+        let gate = Gate::new(1, 1);
+        let held = gate.wait(1).await;
+        let mut flood = Vec::from_iter((0..MOST_WAITING).map(|_| Box::pin(gate.wait(1))));
+        assert!(flood.iter_mut().all(|it| it.now_or_never().is_none()));
+        assert!(matches!(gate.enter().now_or_never(), Some(Err(Code::Busy))));
+        drop((flood, held));
+        assert!(gate.wait(1).now_or_never().is_some());
+    }
+}
