@@ -22,13 +22,14 @@ All pages had to come within one request's time, and one `busy` lost them. And a
 
 **The fix.** Submits, look-ups and statements take `descendants` too, and both clients ask for 128. At a gap they fetch the whole proof of that height, from that node first and then from all, so an honest node ends any walk on which a liar leads them.
 A gap ends a statement's page, or one page could make a client hold a stretch 500 times. In Rust a request has time for as long as pages come, and a page that is `busy` is asked for again.
+A server keeps the last long proof that it has read, so one that takes longer to read than an asker waits is there at the next try.
 A follower learns how far the chain has come from the last descendant alone. To mend a block it takes a source's word for the height, since the block itself shows whether that is true.
 
-**The tests.** `a_statement_lists_a_deposit_however_long_its_proof`. The follower's `receipts_outcomes_and_statements_come_with_a_gap_that_the_client_fills`, `a_proof_may_take_longer_than_any_one_request`,
+**The tests.** `a_statement_lists_a_deposit_however_long_its_proof`, and the store's `a_long_stretch_without_finality_is_read_only_once`. The follower's `receipts_outcomes_and_statements_come_with_a_gap_that_the_client_fills`, `a_proof_may_take_longer_than_any_one_request`,
 `another_ends_the_walk_on_which_a_liar_leads_a_client` and `also_deep_in_a_long_stretch`. In TypeScript, [`stretches.test.ts`](../clients/typescript/test/stretches.test.ts) gets every kind of answer through 40,000 descendants.
 
 **The cost.** Neither client can talk to older nodes. While no honest node answers, a liar can keep a client reading true headers, up to the whole chain; in TypeScript `timeoutMs` ends that.
-A stretch still costs time: for each of its blocks, a follower or a client hashes all the later headers. A follower gives the proofs of blocks that it has dropped only if they come within one request's time; its sources give them always.
+The kept proof takes 35 MB for each day of its stretch. A stretch still costs time: for each of its blocks, a follower or a client hashes all the later headers. A follower gives the proofs of blocks that it has dropped only if they come within one request's time; its sources give them always.
 
 ## The first fix, attacked
 

@@ -15,6 +15,8 @@ use crate::retention::Leaps;
 
 /// A full block takes 6 MB with its ids and its tree.
 const CACHED_BLOCKS: usize = 8;
+/// A proof with so many descendants is long.
+const LONG_PROOF: usize = 4096;
 
 /// Reads final blocks. Calls may wait for the disk. `None` means "not final here yet", and
 /// [`Error::Pruned`] that the answer lies below [`Self::first`].
@@ -26,12 +28,14 @@ pub struct Archive {
     pub(crate) leaps: Arc<Mutex<Leaps>>,
     /// The most recently used first.
     cache: Arc<Mutex<VecDeque<Arc<Block>>>>,
+    /// The last long proof that was read. A stretch without finality can take longer to read than any asker waits.
+    stretch: Arc<Mutex<Option<Arc<FinalityProof>>>>,
 }
 
 impl Archive {
     pub(crate) fn new(reader: Arc<Reader>, ids: Arc<IdIndex>, evidence: Vec<Evidence>, leaps: Leaps) -> Self {
         let (evidence, leaps) = (Arc::new(Mutex::new(evidence)), Arc::new(Mutex::new(leaps)));
-        Self { reader, ids, evidence, leaps, cache: Arc::default() }
+        Self { reader, ids, evidence, leaps, cache: Arc::default(), stretch: Arc::default() }
     }
 
     /// The height of the last final block.
@@ -93,11 +97,34 @@ impl Archive {
         for height in (height..=self.height()).take_while(|&height| height > 0) {
             let row = self.reader.row(height)?;
             headers.push(row.header);
-            if let Some(finality) = self.reader.finality(&row)? {
-                return Ok(Some(FinalityProof { header: headers.remove(0), descendants: headers, finality }));
+            let mut finality = self.reader.finality(&row)?;
+            // The first are always read, for certificates may have come since.
+            if finality.is_none() && headers.len() > LONG_PROOF {
+                finality = self.rest_of_stretch(height, &mut headers);
+            }
+            if let Some(finality) = finality {
+                let proof = FinalityProof { header: headers.remove(0), descendants: headers, finality };
+                self.keep_stretch(&proof);
+                return Ok(Some(proof));
             }
         }
         Ok(None)
+    }
+
+    /// If the kept proof passes `height`, adds its later headers and gives its certificates.
+    fn rest_of_stretch(&self, height: Height, headers: &mut Vec<Header>) -> Option<Finality> {
+        let kept = self.stretch.lock().clone()?;
+        headers.extend(kept.descendants.get(height.checked_sub(kept.header.height)? as usize..)?);
+        Some(kept.finality.clone())
+    }
+
+    fn keep_stretch(&self, proof: &FinalityProof) {
+        let is_part_of = |kept: &Arc<FinalityProof>| {
+            kept.finality == proof.finality && kept.header.height <= proof.header.height
+        };
+        if proof.descendants.len() > LONG_PROOF && !self.stretch.lock().as_ref().is_some_and(is_part_of) {
+            *self.stretch.lock() = Some(proof.clone().into());
+        }
     }
 
     /// A final block in full.

@@ -4,6 +4,7 @@ use std::fs;
 
 use tidewater_chain::*;
 
+use crate::bad_sectors::during_outage;
 use crate::world::{World, append, certificate, eventually};
 
 #[test]
@@ -140,6 +141,28 @@ fn proofs_go_through_the_nearest_descendant_with_certificates() {
     assert_eq!([0, 4, u64::MAX].map(|height| archive.proof(height).unwrap()), [None, None, None]);
     let heights: Vec<_> = (0..8).map(|slot| archive.height_from_slot(slot).unwrap()).collect();
     assert_eq!(heights, [0, 1, 1, 2, 2, 3, 3].map(Some).into_iter().chain([None]).collect::<Vec<_>>());
+}
+
+/// Were it read anew each time, a stretch could be so long that no question about it is ever answered in time.
+#[test]
+fn a_long_stretch_without_finality_is_read_only_once() {
+    const END: Height = 12_000;
+    let world = World::new(END, 0);
+    let mut store = world.open();
+    let bare = |height| Record::Final { block: world.block(height).clone(), finality: None };
+    append(&mut store, &(1..END).map(bare).chain([world.final_record(END)]).collect::<Vec<_>>());
+    let proves = |archive: &tidewater_store::Archive, height, end| {
+        let descendants = (height + 1..=end).map(|height| *world.block(height).header()).collect();
+        let (header, finality) = (*world.block(height).header(), world.finality(end));
+        archive.proof(height).ok().flatten() == Some(FinalityProof { header, descendants, finality })
+    };
+    assert!(proves(&store.archive, 6_000, END) && proves(&store.archive, 1, END));
+    for height in [3_000, 1, 2] {
+        let look = || assert!(proves(&store.archive, height, END), "it reads the stretch again");
+        during_outage(&world.path(""), 5_000..usize::MAX, look);
+    }
+    append(&mut store, &[Record::Upgrade { height: 100, finality: world.finality(100) }]);
+    assert!(proves(&store.archive, 1, 100));
 }
 
 #[test]
