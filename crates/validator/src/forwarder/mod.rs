@@ -177,7 +177,7 @@ impl Forwarder {
         // That the chain has gone on is not enough: if its blocks are late in reaching us, all would seem left out.
         let is_over = |window: Window| {
             window.last() <= cx.tip_slot
-                || view.consensus.is_given_up(window)
+                || is_lost(cx, view, window)
                 || view.blocks.held().in_slot(window.last()).next().is_some()
         };
         // What an earlier leader still has is left with it to the end, for the oldest are just what it is including.
@@ -186,7 +186,14 @@ impl Forwarder {
             Ordering::Equal => false,
             Ordering::Greater => cx.now >= sent_at + cx.timing.patience,
         };
-        let missing = self.outbox.missing(may_stand, missed);
+        // A leader that has taken a transfer may no longer have it: it has restarted, or spent it on an earlier window
+        // that was skipped. That shows when it has no queue, and yet closes a block without it.
+        let held = target.slots().rev().find(|&slot| view.blocks.held().in_slot(slot).next().is_some());
+        let closed_at = held.and_then(|slot| view.blocks.receiver.closed_at(cx, view.peers, slot));
+        let closed_at = closed_at.filter(|_| !self.outbox.is_congested(cx.now));
+        let was_passed_over =
+            |window, sent_at| window == target && Some(sent_at + cx.timing.overdue) <= closed_at;
+        let missing = self.outbox.missing(may_stand, missed, was_passed_over);
         let dropped = self.outbox.drop_unpayable(view.ledger(), &missing);
         cx.effects.count(Counter::Reforwarded, missing.len() - dropped.len());
         self.courier.push_old(self.outbox.recall(missing), |id| self.outbox.is_piled(id));
@@ -211,8 +218,18 @@ fn target(cx: &Context, view: View) -> Window {
         view.blocks.receiver.due_at(cx, view.peers, window.last()).is_some_and(|end| arrival >= end)
     };
     let ready = view.votor().ready_window();
-    let is_over = view.consensus.is_given_up(ready) || is_too_late(ready);
+    let is_over = is_lost(cx, view, ready) || is_too_late(ready);
     if is_over { view.next_live_window(cx, ready) } else { ready }
+}
+
+/// Whether no more blocks of `window` will stand. If we have given it up and its blocks come all the same, we may have been
+/// alone in that. The certificate that would overrule us can take most of the window, so we go by the others' skip votes.
+fn is_lost(cx: &Context, view: View, window: Window) -> bool {
+    let goes_on = || {
+        view.blocks.held().in_slot(window.first()).next().is_some()
+            && !view.consensus.is_abandoned(cx, window.last())
+    };
+    view.consensus.is_given_up(window) && !goes_on()
 }
 
 #[cfg(test)]

@@ -200,18 +200,21 @@ impl Outbox {
         }
     }
 
-    /// Of the transfers up for review, those that are in no block that `may_stand`, and whose last sending has `missed`.
+    /// Of the transfers up for review, those that are in no block that `may_stand`, and whose last sending has `missed`
+    /// or `was_passed_over`. The latter are for the same leader again, who may yet pay one that seems unpayable.
     pub(super) fn missing(
         &self,
         mut may_stand: impl FnMut(Slot) -> bool,
         mut missed: impl FnMut(Window, Time) -> bool,
+        was_passed_over: impl Fn(Window, Time) -> bool,
     ) -> Vec<TransferId> {
         let missing = self.pending[self.up_for_review()].iter().filter(|(_, pending)| {
-            let needs_block = match pending.stage {
-                Stage::Waiting | Stage::Unpayable => true,
-                Stage::Seen(slot) => !may_stand(slot),
-            };
-            needs_block && pending.sent.is_some_and(|(window, at)| missed(window, at))
+            pending.sent.is_some_and(|(window, at)| match pending.stage {
+                Stage::Unpayable => missed(window, at),
+                Stage::Waiting => missed(window, at) || was_passed_over(window, at),
+                // Having seen it there, we may have held it back from a later leader, or not made up for its loss.
+                Stage::Seen(slot) => !may_stand(slot) && (Window::of(slot) < window || missed(window, at)),
+            })
         });
         missing.map(|(id, _)| *id).collect()
     }

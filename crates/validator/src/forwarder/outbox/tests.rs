@@ -58,7 +58,7 @@ impl Desk {
     }
 
     fn missing(&self) -> usize {
-        self.outbox.missing(|_| false, |_, _| true).len()
+        self.outbox.missing(|_| false, |_, _| true, |_, _| false).len()
     }
 
     /// Their window is over. Returns what the ledger says of each that is dropped.
