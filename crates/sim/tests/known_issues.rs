@@ -54,12 +54,3 @@ fn liars_questions_do_not_slow_machines_that_carry_no_more_than_the_pace() {
         assert!(forecast.p99_ms <= 2000, "the p99 is {} ms", forecast.p99_ms);
     }
 }
-
-#[test]
-#[should_panic(expected = "blocks had a lower limit")]
-fn liars_who_lead_in_a_row_make_no_honest_block_smaller() {
-    let scenario = Scenario { validators: 20, rate: 1000.0, seconds: 20.0, ..scenario("smother.toml") };
-    for forecast in forecasts(scenario) {
-        assert!(!forecast.to_string().contains("blocks_throttled"), "blocks had a lower limit");
-    }
-}

@@ -1,4 +1,4 @@
-//! Pieces of slots that have not begun here.
+//! Pieces of slots that have not begun here, and those that wait for room in our pace.
 //!
 //! They wait unchecked and are not relayed, so that a liar cannot spend its coming slots on an honest leader's time. An
 //! honest piece is early only by as much as we lag, and is taken up as soon as we have caught up with it.
