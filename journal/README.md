@@ -237,7 +237,8 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [38. One that had leapt lacked old answers](bug-38-old-answers-after-a-leap.md): a question keeps its work, and can do without the index
 - [40. A lost slice among few](bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
 - [41. Outcomes that are late behind honest leaders](bug-41-late-outcomes.md): votes that were spent ahead
-- [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): shown again, and open
+- [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): all leaders share one pace at a relay
+- [43. Funded transfers waited, or expired](bug-43-expired-or-waiting.md): three ways to wait, mended; fewer blocks in a stretch, tried and left
 - [44. A stranger could pass for a validator's address](bug-44-steering.md): a secret in the key
 - [45. Small ones of the node, with a part of 44](bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line
 - [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went

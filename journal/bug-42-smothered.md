@@ -1,12 +1,26 @@
-# 42. Liars who lead in a row make blocks smaller
+# 42. Liars who lead in a row made blocks smaller
 
-**Open.** It was [first seen](flow-attacked.md#what-is-not-mended) with a liar that was not kept. `smother` is that liar, written again from its description: ten keys with 19% keep each relay as busy as it lets one leader, resign, and go on into the next leader's time.
+**How it showed.** It was [first seen](flow-attacked.md#what-is-not-mended) with a liar that was not kept. `smother` is that liar, written again from its description: ten keys with 19% keep each relay as busy as it lets one leader, resign, and go on into the next leader's time.
+Honest leaders then made smaller blocks, and some were skipped.
 
-**How it shows.** Among 20, at 1,000 a second for 20 s, three of the first eight seeds had 32 to 40 blocks with a lower limit, and a p99 of 1,808 to 2,275 ms. In two of them, liars led in a row within the first eight windows. The other five had none, and at most 1,099 ms.
-No honest leader was skipped there, nor among 40 at 2,000 a second for 120 s. The first record, with skipped leaders at 10,000 a second, has not been run to its end again.
+**Cause.** A relay forwarded at its whole pace for *each* leader, and also for the slot before the first that is uncertified, though that slot was skipped. So two keys in a row left a queue, which relays took for overload.
 
-**Cause, by reading.** A relay forwards at its whole pace for each leader, and for the slot before the first that is uncertified. So two keys in a row leave a queue, which relays take for overload.
+**The fix** is in [the receiver](../crates/validator/src/blocks/receiver.rs).
 
-**What might mend it.** Turns for leaders in the live lane of the send queue, as peers have in that for repair; or forwarding nothing for a slot that is skipped. Neither has been tried.
+- Nothing is relayed for a slot that has a skip certificate, or that over 40% have voted to skip. That alone ends `smother`.
+- All leaders share one pace. A liar need not resign: it can send its last slices first, so that the next may begin while its own window is still open. So the ready window comes first, and the next leader's pieces wait for what it leaves.
 
-**Test.** `liars_who_lead_in_a_row_make_no_honest_block_smaller`, which is expected to fail.
+**Tests.** `liars_who_lead_in_a_row_make_no_honest_block_smaller`, and for each part `nothing_is_relayed_for_a_slot_that_is_skipped` and `two_leaders_in_a_row_share_one_pace_and_the_later_one_waits`. No liar of the lab's overlaps two open windows, so only that last test shows the second part.
+
+| forecasts of `smother` | before | now |
+|---|---|---|
+| among 20, at 1,000 a second for 20 s: seeds with smaller blocks | 7 of 24 | none of 64 |
+| those with an honest leader skipped | 2 of 24 | none of 64 |
+| the worst p99 of the first 24 | 3,518 ms | 1,885 ms |
+| among 40, at 10,000 a second for 30 s, two seeds: smaller blocks | 32 and 71 | none |
+| honest leaders skipped | 1 and 2 | none |
+| p99 | 3,203 and 7,889 ms | 1,298 and 2,410 ms |
+
+The p99 that is left is the time of the liars' own windows. This was not run on real processes.
+
+**What it cost.** While a liar uses a relay's whole pace, the pieces of an honest leader who has begun early wait until the liar's window is over. And one who needs a block that over 40% gave up on may have to fetch it.

@@ -17,6 +17,11 @@ fn play(scenario: Scenario, link_mbit: u32, threads: usize) -> anyhow::Result<Fo
     forecast::run(scenario, &Options { link_mbit: Some(link_mbit), threads, ..Options::default() })
 }
 
+/// Who leads when follows from the seed, so a rare order of leaders takes many.
+fn forecasts(scenario: Scenario) -> impl Iterator<Item = Forecast> {
+    (1..=24).map(move |seed| play(Scenario { seed, ..scenario.clone() }, 1000, 2).unwrap())
+}
+
 #[test]
 fn a_fifth_leaves_and_returns_alike_on_any_number_of_threads() {
     let scenario = Scenario {
@@ -277,4 +282,12 @@ fn the_backlog_of_a_partition_costs_no_leader_its_window() {
     let forecast =
         play(Scenario { validators: 16, seed: 2, ..scenario("forecast-tight-heal.toml") }, 1000, 1).unwrap();
     assert!(forecast.passed(), "{forecast}");
+}
+
+#[test]
+fn liars_who_lead_in_a_row_make_no_honest_block_smaller() {
+    let scenario = Scenario { validators: 20, rate: 1000.0, seconds: 20.0, ..scenario("smother.toml") };
+    for forecast in forecasts(scenario) {
+        assert!(!forecast.to_string().contains("blocks_throttled"), "blocks had a lower limit");
+    }
 }
