@@ -12,6 +12,7 @@ In the server every answer of over 64 KiB [needs room](../crates/node/src/http/r
 **The tests.** Three in the follower's [`stretches.rs`](../crates/follower/tests/following/stretches.rs). Two fail with the pages and the count taken out; the third forges a header in each page. The sources are stand-ins: no real chain was held for so long.
 
 **Now.** A follower and a client get past a full block through 7,000 descendants, and an empty one through 120,000, which are 13 hours. Unread proofs get `busy` once they fill the room.
+The 1,500 connections take 305 MB where they took 818, and at most 387 MB in the next 20 s. With short proofs they take 26 MB.
 
 **The cost.** The API has a new parameter, so these followers and Rust clients cannot get blocks from older nodes. While strangers fill the room, evidence and receipts through over 140 descendants are `busy` too.
 
@@ -26,7 +27,7 @@ A server keeps the last long proof that it has read, so one that takes longer to
 A follower learns how far the chain has come from the last descendant alone. To mend a block it takes a source's word for the height, since the block itself shows whether that is true.
 
 **The tests.** `a_statement_lists_a_deposit_however_long_its_proof`, and the store's `a_long_stretch_without_finality_is_read_only_once`. The follower's `receipts_outcomes_and_statements_come_with_a_gap_that_the_client_fills`, `a_proof_may_take_longer_than_any_one_request`,
-`another_ends_the_walk_on_which_a_liar_leads_a_client` and `also_deep_in_a_long_stretch`. In TypeScript, [`stretches.test.ts`](../clients/typescript/test/stretches.test.ts) gets every kind of answer through 40,000 descendants.
+`another_ends_the_walk_on_which_a_liar_leads_a_client` and `also_deep_in_a_long_stretch`. In TypeScript, [`stretches.test.ts`](../clients/typescript/test/stretches.test.ts) gets every kind of answer through 45,000 descendants.
 
 **The cost.** Neither client can talk to older nodes. While no honest node answers, a liar can keep a client reading true headers, up to the whole chain; in TypeScript `timeoutMs` ends that.
 The kept proof takes 35 MB for each day of its stretch. A stretch still costs time: for each of its blocks, a follower or a client hashes all the later headers. A follower gives the proofs of blocks that it has dropped only if they come within one request's time; its sources give them always.

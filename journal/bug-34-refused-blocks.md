@@ -26,6 +26,8 @@ Nobody waits for a source that stands still below a block.
 
 **Tests.** `a_follower_fetches_from_a_source_that_gives_blocks_and_does_not_serve_yet`, and `but_it_does_not_serve_on_the_word_of_such_a_source`.
 
+**The first case now.** `reboot-all` keeps B4 and D38, with 2.4 s at most. It costs nothing that we know of.
+
 ## Can a node know that its disk is old?
 
 Not after a reboot. A disk that is put back as it was at some moment is, byte for byte, the disk of a node that lost its power at that moment. Only others could tell the two apart, and B4 asks for that node's blocks even when nobody else can be reached.

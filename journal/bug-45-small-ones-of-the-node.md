@@ -7,16 +7,18 @@
 | SIGTERM during a start killed by the signal | Signals were caught only after the start | They are caught first, and the start has a thread of its own | the same, and `a_validator_that_is_starting_stops_cleanly` |
 | (44) 32 streams of bare proofs drew 40 MB/s, and `/v1/evidence` had no limit | Neither had a share of the line | Proofs have a quarter of `api_blocks_mb_per_s`, and the evidence shares that of the genesis | `bare_proofs_and_the_evidence_keep_to_a_share_of_the_line` |
 
-The runs under floods and with 32 streams were not repeated.
+**The first cases now.** `floods` keeps D16 in 5,142 requests. 32 streams of bare proofs drew 7.4 and 8.3 MB/s in two runs. A follower that waits for a snapshot refuses a connection in 3 ms.
+SIGTERM gave status 0 in all of 40 starts, from 5 ms to 1 s after each began.
 
 **What it cost.** A client with a short wait may get `busy` from a node that would have answered a little later, also for an old transfer that must be fetched from the archive. By default, bare proofs leave at 8 MB/s at most.
 
 **A starved validator suspected a copy of itself.** On starved cores, validators logged that a peer keeps its link with a copy of them, though none ran. They went by silence after two handshakes, which is the same in both cases.
 Now the peer says so, in a sealed datagram of a new kind, and only if the old address has answered it since the hello. `a_peer_that_is_starved_is_not_taken_to_have_found_a_copy` shows it, and
-`a_copy_gets_nothing_while_the_original_answers_and_everything_once_it_stops` that a real copy is still named. The cost: a copy whose peers all run an older build says only `no_answer`.
+`a_copy_gets_nothing_while_the_original_answers_and_everything_once_it_stops` that a real copy is still named. The run on starved cores was not repeated. The cost: a copy whose peers all run an older build says only `no_answer`.
 
 **A till was slow when most of its nodes were silent.** In `pauses` it took 16.6 s to a proven expiry. It waited out a whole request for a majority's heights, and after the last block it asked the next node in turn, silent or not.
 Now a till waits 2.4 s from the first height, and the proof of an expiry begins with the node that gave the last block. The test is `a_till_signs_soon_though_most_of_its_nodes_are_silent`, in both clients.
+`pauses` now keeps D46, narrowly: the longest of 235 payments, there and in two other runs, took 9.65 s. `slow-disks`, which missed it by 0.1 s, was not repeated.
 The cost: if every honest node takes longer than that, a liar's old height makes the payment expire. That no is true.
 
 **Attacked.** The evidence's half of the test of shares fails without its fix. By reading, each share is first come, first served, so a crowd that asks for long proofs or for the genesis delays all bare proofs or the evidence.

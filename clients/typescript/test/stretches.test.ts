@@ -1,4 +1,4 @@
-// A block that became final only through more descendants than any answer holds: here, after four and a half hours.
+// A block that became final only through more descendants than any answer holds: here, after five hours.
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
@@ -9,7 +9,7 @@ import { Account, Chain, Client } from "../src/index.js";
 import { leaf } from "../src/merkle.js";
 import { readVectors, serve } from "./harness.js";
 
-const DESCENDANTS = 40_000;
+const DESCENDANTS = 45_000;
 const SECRET = 7n;
 const sign = (message: Uint8Array, tag: string) => bls.shortSignatures.hash(message, tag).multiply(SECRET).toHex(false);
 
@@ -57,6 +57,7 @@ function node(context: TestContext, forged?: number): Promise<string> {
 }
 
 test("no stretch without finality shuts a client out", async (context) => {
+  assert.ok(JSON.stringify(headers).length > 16_000_000, "one answer would hold it");
   const client = new Client(chain, [await node(context)]);
   const proofs = [
     (await client.statements(shop).next()).value.transfers[0]!.block,
