@@ -221,6 +221,7 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [22. Liars' questions buried honest votes](bug-22-pestered.md): answers have a part of the pace, and what stays open
 - [24. A stall fed itself](bug-24-stall-feeds-itself.md): votes go round in turn
 - [23. A split vote outlasted the heal](bug-23-split-vote.md): everyone is a witness, and collectors sum the words
+- [25. An overload outlasted its load](bug-25-overload.md): nothing remembered the size that had failed; its first seconds are still open
 - [26. A validator on a busy machine never caught up](bug-26-slow-catch-up.md): no more old certificates are asked for until the last are checked
 - [27. Machines that freeze again and again](bug-27-repeated-pauses.md): each pause began the wait for a dead leader afresh
 - [28. One bad page of `heights` stopped a validator](bug-28-bad-page-of-heights.md): one copy of each damaged block, and a follower that asks for its height

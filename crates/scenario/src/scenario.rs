@@ -184,6 +184,8 @@ pub struct Machines {
     pub per_machine: usize,
     /// How many datagrams a machine can send in a second.
     pub machine_datagrams_per_s: Option<u64>,
+    /// What a machine may send, in Mbit/s. It can save up a second's worth, and the rest is dropped with no queue.
+    pub machine_mbit: Option<u64>,
     /// The workers take this many times as long as was measured.
     pub slowdown: u64,
     /// With this, each machine draws how many times as long its workers take, from `slowdown` up to this.
@@ -199,6 +201,7 @@ impl Default for Machines {
             link_mbit_per_percent: 0,
             per_machine: 1,
             machine_datagrams_per_s: None,
+            machine_mbit: None,
             slowdown: 1,
             slowest: None,
             sync_ms: None,

@@ -85,6 +85,16 @@ fn a_minute_after_more_load_than_the_links_carry_all_is_paid_and_waits_are_short
 }
 
 #[test]
+fn a_backlog_does_not_bring_an_overload_back_on_a_line_that_drops_without_queueing() {
+    let load = [(8.0, 900.0), (4.0, 6000.0), (30.0, 300.0)].map(|(seconds, rate)| Step { seconds, rate });
+    let scenario = Scenario { validators: 8, load: load.to_vec(), ..scenario("burst-shared.toml") };
+    let forecast = play(scenario, 1000, 2).unwrap();
+    let skipped = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
+    let has_bitten = forecast.to_string().contains("Machines dropped");
+    assert!(has_bitten && forecast.unanswered == 0 && skipped < 20.0, "{forecast}");
+}
+
+#[test]
 fn empty_forwards_cost_a_leader_nothing() {
     let scenario = Scenario { validators: 7, seconds: 15.0, ..scenario("empty-forwards.toml") };
     let forecast = play(scenario, 1000, 2).unwrap();

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use tidewater_chain::ValidatorId;
+use tidewater_scenario::Machines;
 use tidewater_scenario::fault::{Fault, Timed};
 
-use super::link::{Departure, Mail};
+use super::link::{Departure, Mail, wire_bytes};
 use super::{Nanos, SECOND};
 
 /// What a rented machine's queue held. A fan-out to 1,200 peers is longer.
@@ -16,24 +17,30 @@ pub(super) struct Uplink {
     /// Zero if it is no limit.
     datagram_time: Nanos,
     drained_at: Nanos,
+    policer: Option<Policer>,
     /// What the machine's hosts have sent in this step.
     pub(super) departures: Vec<Departure>,
     pub(super) dropped: u64,
 }
 
 impl Uplink {
-    pub(super) fn new(datagrams_per_s: Option<u64>) -> Self {
-        let datagram_time = datagrams_per_s.map_or(0, |rate| SECOND / rate.max(1));
-        Self { datagram_time, drained_at: 0, departures: Vec::new(), dropped: 0 }
+    pub(super) fn new(machines: &Machines) -> Self {
+        let datagram_time = machines.machine_datagrams_per_s.map_or(0, |rate| SECOND / rate.max(1));
+        let policer = machines.machine_mbit.map(|mbit| Policer { mbit: mbit.max(1), paid_at: 0 });
+        Self { datagram_time, drained_at: 0, policer, departures: Vec::new(), dropped: 0 }
     }
 
     pub(super) fn pass_on(&mut self, sides: &Sides, mail: &mut Mail) {
-        if self.datagram_time > 0 {
+        if self.datagram_time > 0 || self.policer.is_some() {
             self.departures.sort_by_key(|departure| departure.at);
         }
         for Departure { at, mut arrival } in self.departures.drain(..) {
+            let datagrams = arrival.run.messages().len() as u64;
+            if self.policer.as_mut().is_some_and(|policer| !policer.passes(at, wire_bytes(&arrival.run))) {
+                self.dropped += datagrams;
+                continue;
+            }
             if self.datagram_time > 0 {
-                let datagrams = arrival.run.messages().len() as u64;
                 if self.drained_at > at + QUEUE_DATAGRAMS * self.datagram_time {
                     self.dropped += datagrams;
                     continue;
@@ -45,6 +52,24 @@ impl Uplink {
                 mail[usize::from(arrival.run.to)].push(arrival);
             }
         }
+    }
+}
+
+/// Drops what is too much, and delays nothing, so no ping can see it.
+struct Policer {
+    mbit: u64,
+    /// When its rate will have paid for all that it has passed.
+    paid_at: Nanos,
+}
+
+impl Policer {
+    fn passes(&mut self, now: Nanos, bytes: u64) -> bool {
+        let paid_at = self.paid_at.max(now) + bytes * 8_000 / self.mbit;
+        let passes = paid_at <= now + SECOND;
+        if passes {
+            self.paid_at = paid_at;
+        }
+        passes
     }
 }
 

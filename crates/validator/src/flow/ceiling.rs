@@ -1,0 +1,113 @@
+//! After an overload, blocks stay near the size that the chain carried before it, and grow from there with care.
+//!
+//! A line that drops without queueing shows nothing to pings, and no machine is behind. All that shows is that leaders
+//! lose their windows. When smaller blocks have ended that, the backlog would bring it on again, for as long as it lasts.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use tidewater_chain::{Committee, Header, Height, MAX_BLOCK_TRANSFERS, ValidatorId};
+
+use crate::policy::flow::{
+    CEILING_BLOCKS, CEILING_GROWTH, CEILING_HEADROOM, FOLLOWED_PERCENT, GROWTH, LEAST_CAPACITY, LOST_WINDOWS,
+    RELAPSE_RETREAT, RETREAT, RISING_LOSS_PERCENT, SLACK_BLOCKS, USUAL_BLOCKS,
+};
+
+/// The windows that were lost though their leaders sent, for as long as they outnumber the others since the first.
+#[derive(Debug, Default)]
+struct Streak {
+    excess: u32,
+    leaders: BTreeSet<ValidatorId>,
+}
+
+impl Streak {
+    /// Liars lose their own windows as they please. So it takes more stake than they hold, or more turns than they get.
+    fn is_beyond_liars(&self, committee: &Committee) -> bool {
+        let stake = self.leaders.iter().map(|&leader| committee.stake(leader)).sum();
+        self.excess >= *LOST_WINDOWS.end()
+            || (self.excess >= *LOST_WINDOWS.start() && committee.reaches(stake, FOLLOWED_PERCENT))
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Ceiling {
+    limit: f64,
+    /// Where the last overload put the limit, and for how many more blocks that is remembered.
+    floor: f64,
+    blocks_left: u32,
+    /// How many blocks in a row have used under half of the limit.
+    slack_blocks: u32,
+    /// There is none from an overload until a window is kept, for what was sent before the limit fell is still failing.
+    streak: Option<Streak>,
+    /// The last final block that we have looked at.
+    height: Height,
+    /// The sizes of the latest final blocks that paid anything, and the percentage of pieces lost at the time.
+    latest: VecDeque<(u32, u8)>,
+}
+
+impl Ceiling {
+    pub(super) fn new(tip: &Header) -> Self {
+        let full = MAX_BLOCK_TRANSFERS as f64;
+        let (streak, latest) = (Some(Streak::default()), VecDeque::new());
+        let mut new =
+            Self { limit: full, floor: full, blocks_left: 0, slack_blocks: 0, streak, height: 0, latest };
+        new.look(tip, 0);
+        new
+    }
+
+    pub(super) fn on_window_kept(&mut self) {
+        let streak = self.streak.get_or_insert_default();
+        streak.excess = streak.excess.saturating_sub(1);
+        if streak.excess == 0 {
+            streak.leaders.clear();
+        }
+    }
+
+    pub(super) fn on_window_lost(&mut self, committee: &Committee, leader: ValidatorId) {
+        let Some(streak) = &mut self.streak else { return };
+        streak.excess += 1;
+        streak.leaders.insert(leader);
+        // A chain that has yet to pay anything is only being launched.
+        if streak.is_beyond_liars(committee) && !self.latest.is_empty() {
+            let below_failed = if self.blocks_left > 0 { self.limit * RELAPSE_RETREAT } else { self.limit };
+            self.limit = (self.usual() * CEILING_HEADROOM).min(below_failed).max(LEAST_CAPACITY.into());
+            (self.floor, self.streak) = (self.limit, None);
+            (self.blocks_left, self.slack_blocks) = (CEILING_BLOCKS, 0);
+        }
+    }
+
+    /// To be called once a slot, with what the last block lost.
+    pub(super) fn look(&mut self, tip: &Header, lost_percent: u8) {
+        if std::mem::replace(&mut self.height, tip.height) == tip.height {
+            return;
+        }
+        // A bad wire loses as much whatever the size.
+        let is_rising =
+            |&(_, earlier): &(u32, u8)| lost_percent.saturating_sub(earlier) >= RISING_LOSS_PERCENT;
+        let wanted = match self.blocks_left {
+            0 => self.limit * GROWTH,
+            _ if self.latest.iter().any(is_rising) => (self.limit * RETREAT).max(self.floor),
+            _ => self.limit * CEILING_GROWTH,
+        };
+        self.limit = wanted.min(MAX_BLOCK_TRANSFERS as f64);
+        // Then the backlog is gone, or something else holds blocks down. A load that comes later is another matter.
+        self.slack_blocks =
+            if f64::from(tip.transfers) < self.limit / 2.0 { self.slack_blocks.saturating_add(1) } else { 0 };
+        self.blocks_left =
+            if self.slack_blocks >= SLACK_BLOCKS { 0 } else { self.blocks_left.saturating_sub(1) };
+        if tip.transfers > 0 {
+            self.latest.truncate(USUAL_BLOCKS - 1);
+            self.latest.push_front((tip.transfers, lost_percent));
+        }
+    }
+
+    pub(super) fn limit(&self) -> f64 {
+        self.limit
+    }
+
+    /// The median, which neither liars' blocks move nor the few large ones that got through as the overload began.
+    fn usual(&self) -> f64 {
+        let mut sizes = Vec::from_iter(self.latest.iter().map(|&(size, _)| size));
+        sizes.sort_unstable();
+        sizes.get(sizes.len() / 2).copied().unwrap_or(0).into()
+    }
+}

@@ -1,0 +1,52 @@
+# 25. An overload outlasted its load
+
+**Mended in part.** An overload now ends with its load. Its first seconds still cost several leaders in a row.
+
+**How it showed.** In the promise check's `burst-shared`, eight validators share a line that carries 900 transfers a second, and drops the rest with no queue. After 8 s at 6,000/s the chain never recovered:
+74% of the slots were skipped, and 41,075 transfers got no answer. In `burst`, where each has a thin line of its own, it took about 35 s.
+
+**The cause.** The controller lowered the network's capacity only if pings showed queues. So only the halving in a stall shrank blocks, and the first final block ended that. The slow start then went back to the *largest* recent block,
+which was one that had begun the overload. And each lost window had all forwarders send again, with credit for four full blocks: in a forecast, the forwards alone were more than the line carried.
+
+**The fix** is [a ceiling](../docs/flow.md#after-an-overload) that each validator reports with its capacity. Windows that are lost though their leaders sent put it at 1.25 times the usual block, and it grows by 0.5% a slot while the backlog lasts.
+Leaders reckon their queues by it, so forwarders hold back too. Loss, lateness and stalls can all be feigned by liars, so none of them can begin it. That takes the windows of a quarter of the stake, or more turns than liars get.
+
+**The tests.** `a_backlog_does_not_bring_an_overload_back_on_a_line_that_drops_without_queueing` in [`forecast.rs`](../crates/sim/tests/forecast.rs) is a short form of the first case, for which forecasts have learnt such a line.
+Without the ceiling it leaves 18,451 transfers unanswered, and skips 36 leaders in a row. The rules, and what liars can do with them, are in [the controller's tests](../crates/validator/src/flow/tests.rs).
+
+**The first reproduction, rerun** on real processes, once each:
+
+| | unanswered | leaders skipped, all in a row | slowest outcome | still broken |
+|---|---|---|---|---|
+| `burst-shared` | none | 4, as the burst began | 4.5 s | B5, B14 |
+| `burst` | none | 4, as the burst began | 4.1 s | B5, B14 |
+| `slow-workers` | none | 11, while the workers were slow | 6.0 s | B5, B14 |
+
+No leader was skipped after that, and B3, B6, B8 and D17 held.
+
+**The cost.** No format changed. A backlog drains more slowly where the machines had room, also after a fault that was no overload but lost as many windows. The longest wait of a transfer, in forecasts of seeds 1 to 3:
+
+| | before | after |
+|---|---|---|
+| `burst` | 12 to 15 s | 14 to 21 s |
+| `slow-workers` | 28 to 29 s | 38 to 40 s |
+| `thin-links` | 45 to 58 s | 45 to 58 s |
+
+One seed each of eleven other forecasts with faults or liars, such as `loiter-jitter`, `relapse` and `hiccups`, gave the same figures before and after.
+A chain that was nearly idle before a burst starts from 250, however much it could carry, and stays small for up to two minutes.
+
+**What is left.** The first windows are lost before anyone can know the size that fails, and `a_sudden_overload_costs_no_two_leaders_in_a_row` shows it. These were tried on top of an earlier form of the ceiling, in forecasts of three seeds. None got below two in a row, so none was kept:
+
+| tried | leaders skipped in a row |
+|---|---|
+| `thin-links` with none of these | 6 to 10 |
+| a leader adds nothing to its block while its own send queue is 60 ms long | 5 to 11 |
+| no block is over 1.5 times the largest of late, and 250 | 8 to 11 |
+| both, and a ninety-sixth of the forwarders' credit for a rising load | 4 to 5 |
+| `slow-workers` with none of these | 12 to 13 |
+| reports may take the limit down to 50, and not 250 | 5 to 7 |
+| and workers that are behind twice in a row retreat from what they carried | 3 |
+
+On top of the ceiling as it is, the forwarders' credit for a rising load was made to shrink with the capacity. That left 6 in a row in `thin-links`, and helped neither burst.
+
+One leader can also be skipped later, when blocks have grown back to what the line carries: at 44 s in `thin-links`, seed 1, as before.
