@@ -18,11 +18,11 @@ Without the ceiling it leaves 18,451 transfers unanswered, and skips 36 leaders 
 
 | | unanswered | leaders skipped, all in a row | slowest outcome | still broken |
 |---|---|---|---|---|
-| `burst-shared` | none | 4, as the burst began | 4.5 s | B5, B14 |
-| `burst` | none | 4, as the burst began | 4.1 s | B5, B14 |
-| `slow-workers` | none | 11, while the workers were slow | 6.0 s | B5, B14 |
+| `burst-shared` | none | 4, as the burst began | 4.8 s | B5, B14 |
+| `burst` | none | 4, as the burst began | 4.7 s | B5, B14 |
+| `slow-workers` | none | 11, while the workers were slow | 5.9 s | B5, B14 |
 
-No leader was skipped after that, and B3, B6, B8 and D17 held.
+No leader was skipped after that, and B3, B6, B8 and D17 held. A run of each before the ceiling was forgotten with its backlog skipped as many, and its slowest outcome took 6.0 s.
 
 **The cost.** No format changed. A backlog drains more slowly where the machines had room, also after a fault that was no overload but lost as many windows. The longest wait of a transfer, in forecasts of seeds 1 to 3:
 
@@ -32,6 +32,7 @@ No leader was skipped after that, and B3, B6, B8 and D17 held.
 | `slow-workers` | 28 to 29 s | 38 to 40 s |
 | `thin-links` | 45 to 58 s | 45 to 58 s |
 
+`forecast-shared-steady` among 400 printed the very same before and after: no window is lost there. It was not run among 1,200.
 One seed each of eleven other forecasts with faults or liars, such as `loiter-jitter`, `relapse` and `hiccups`, gave the same figures before and after.
 A chain that was nearly idle before a burst starts from 250, however much it could carry, and stays small for up to two minutes.
 
