@@ -32,6 +32,9 @@ An old block now takes its seat before its room, or those who wait for seats wou
 **Tests.** The node's `one_who_floods_the_archive_or_sends_old_transfers_again_is_busy_alone` and `a_crowd_from_one_address_leaves_another_its_turns_at_the_line`, and the archive's
 `one_client_leaves_room_for_the_questions_of_another`. All fail without it. The gate has tests of its own.
 
+**On real processes,** one run of `greedy-clients` broke no promise. There the greedy client shares its address with all others. While it asked for old blocks on 300 connections, the checking client had no `busy` to 540 requests
+for blocks at the validators, and waited 0.7 s at most. Not all of those were for old blocks, and there was no control.
+
 **What it cost.** One address has five seats where it had eight, and half of the room. One that is turned away waits 3 s for that, where it was told at once. A proxy must send `X-Forwarded-For`, or all its clients are one address.
 
 **What no fix can give.** A crowd is told from one client only by its address. One that shares an address with 300 greedy connections gets a part in 301, and a crowd from many addresses gets as many parts.
