@@ -55,8 +55,16 @@ The guide's steps left an anchor with another ending behind, took a reboot to re
 | The config named one anchor in memory, then another, and was restored | The folder notes such an anchor too, and withdraws its word | `nor_does_one_in_memory_once_the_config_has_named_another` |
 | Of two anchors that both vouched, the one with the longer log was taken for the later. After a restore it need not be | Neither vouches. That costs a `confirm`, if one comes back into sight at a start in a stall | `nor_one_that_was_out_of_sight_while_another_followed_a_shorter_log` |
 
-The tests make the links as the file's owner. By reading, two things still rest on the machine's settings: with that one at 0 a stranger can keep an anchor that a move deleted, and put it back;
-and where FUSE has `user_allow_other`, a stranger's mount can pose as a file of ours, or hang a start.
+The tests make the links as the file's owner. The last one leaves the folder's note in place when it restores the log. A whole restore takes the note back too, so there the other anchor is found only if it has the usual name.
+
+**Attacked.** Two holes that rest on a machine's settings had been found by reading. Both were real.
+
+- **Where FUSE has `user_allow_other`,** a stranger's mount in `/dev/shm` could pose as an anchor of ours. In one run by hand, on one validator, it was rolled back with the disk, and the chain forked. One that never answered hung the start.
+  Such a mount is now passed over unasked, and that run stands: `nor_hang_it_with_a_mount_that_is_open_to_all`. By reading, one that is made just between that look and the next can still hang or fail that start, but holds no anchor.
+- **Where `fs.protected_hardlinks` is 0,** a stranger could keep the anchor that a move deleted, and put it back. The steps of a move now overwrite it first: `even_if_a_stranger_has_kept_a_link_to_each_and_puts_it_back` fails with `rm`.
+
+One more way to leave an anchor behind stays open. The config names it, the folder is emptied, the config is changed, and both are later restored. Nothing said where it was meanwhile, so it still vouches:
+`an_anchor_that_neither_the_config_nor_an_emptied_folder_names_…` is expected to fail. No fix has been tried. The argument below is for a move, and does not cover this.
 
 ## What stays open: a key that comes back
 
@@ -66,7 +74,7 @@ Those six read the same files and hear the same answers as after a kill of all w
 
 | | why it does not close it |
 |---|---|
-| peers record each start of a key | Two quorums of 60% need share only liars and those that moved. Here the six are a quorum by themselves. We put it in the model: with 19% lying and 3% moved it forks if 61% must record a start, and holds at 62%. But only 61% are sure to answer, and a move looks like a reboot, so silent liars could then keep a rebooted validator out for good (`peers_who_record_starts_…`). |
+| peers record each start of a key | Two quorums of 60% need share only liars and those that moved. Here the six are a quorum by themselves. We put it in the model: with 19% lying and 3% moved it forks if 61% must record a start, and holds at 62%, though not with 4% moved. But only 61% are sure to answer, and a move looks like a reboot, so silent liars beside a crashed fifth could then keep a rebooted validator out for good (`peers_who_record_starts_…`). |
 | peers show it its later votes | They do. Those who hold them are among the silent. |
 | a clean stop gives up the anchor | An upgrade of all would wait for operators, and a move after a crash would still leave it. |
 | an anchor expires | A move and its undoing can take less time than an outage that must need nobody, and safety would rest on a clock. |

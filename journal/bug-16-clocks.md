@@ -11,7 +11,7 @@ This is in the node and not in the state machine, so the simulator's wrong clock
 
 **The first case now.** The time is 0.8 s behind the truth at the end of the 50 s, and 0.5 s and 0.6 s later on, as it was before them.
 
-**What it cost.** If half the stake starts with slow clocks, putting them right [moves the time only late](#slow-clocks-that-are-put-right), unless they restart. So it is with machines that were all frozen in a way that their uptime does not show. `ClockWrong` fires for both.
+**What it cost.** If half the stake starts with slow clocks, putting them right [no longer moves the time](#slow-clocks-that-are-put-right): they must restart. So must machines that were all frozen in a way that their uptime does not show. `ClockWrong` fires for both.
 
 ## Still open: a start with wrong clocks, and a way back
 
@@ -38,14 +38,14 @@ Going back would also let most clocks, wrong at a start, date new payments into 
 
 ## Slow clocks that are put right
 
-The fix broke a promise: to one machine, slow clocks that are put right look the same as right ones that jump, so the time stayed behind for good. Two rules now bound that.
+The fix broke a promise: to one machine, slow clocks that are put right look the same as right ones that jump, so the time stays behind until they restart. Two rules were tried against that, and taken out again.
 
-- **A jump ahead is believed once it has lasted a thousand times its length.** A minute takes 17 hours, and ten years never come. `slow_clocks_that_are_put_right_together_are_believed_in_the_end` failed before.
-- **A clock that has been far behind the chain since the start gives way to a reading that is nearer.** That is a power cut of machines whose clocks have no battery, after which the time stood still.
-  `a_first_reading_from_before_the_chain_gives_way_to_a_nearer_one` failed before.
+**Attacked.** Each of them believed a false jump, in a test of `clock.rs` that failed with it. Neither ran on real processes.
 
-**What it cost.** A jump of half the stake's clocks does now move the chain's time, if it is left for that long while `ClockWrong` fires. The time is then ahead by a thousandth of how long it was left,
-and stands still for as much once the clocks are right. Clocks that drift by a thousandth have always done the same. Neither rule has run on real processes.
+| the rule | what it mended | why it lost |
+|---|---|---|
+| believe a jump ahead once it has lasted a thousand times its length | Clocks that were a minute slow were believed after 17 hours | So was a false jump of a minute: `no_jump_ahead_is_believed_for_having_lasted` |
+| a clock that has been far behind the chain since the start gives way to a nearer reading | A power cut of machines whose clocks have no battery | A jump could land as far ahead of the chain as the start was behind it, which from 1970 is decades. A right clock that was started a day before `start_ms` believed a jump of two days: `nor_because_the_clock_started_behind_the_chain` |
 
-**What stays open.** A step of a day is believed after nearly three years, or at a restart. Any rule that believes it sooner believes a false jump of a day as soon, and a time that is behind is mended by a restart, while one that is ahead is not.
-`clocks_that_were_a_day_slow_are_believed_within_a_month` is expected to fail.
+No rule can have both, for the two cases give the same readings. A time that is behind is mended by a restart, and one that is ahead is not.
+So `slow_clocks_that_are_put_right_together_are_believed_in_the_end` and `so_are_those_that_started_before_the_last_block` are expected to fail.

@@ -10,9 +10,6 @@ use tidewater_chain::UnixMs;
 const NEAR_MS: i128 = 10_000;
 /// A jump back that lasts this long is believed even against the chain. If that is wrong, it only holds the time still.
 const LONGEST_DOUBT: Duration = Duration::from_secs(3_600);
-/// A jump ahead is believed against the chain once it has lasted so many times its length. It may be most clocks being put
-/// right. If not, it does no more harm than clocks that drift by a thousandth, which nothing could show.
-const DOUBT_PER_JUMP: i128 = 1_000;
 
 /// What this machine's wall clock reads.
 pub fn wall_clock_ms() -> UnixMs {
@@ -28,8 +25,6 @@ pub(super) struct Clock {
     has_agreed: bool,
     /// Since which uptime the wall clock has been far behind what is believed.
     behind_since: Option<Duration>,
-    /// And since which it has been ahead of it.
-    ahead_since: Option<Duration>,
     is_in_doubt: bool,
 }
 
@@ -42,7 +37,6 @@ impl Clock {
             highest: setting,
             has_agreed: false,
             behind_since: None,
-            ahead_since: None,
             is_in_doubt: false,
         }
     }
@@ -53,13 +47,9 @@ impl Clock {
         let setting = wall - up;
         let is_far_back = setting + NEAR_MS < self.believed;
         self.behind_since = self.behind_since.or(Some(uptime)).filter(|_| is_far_back);
-        let ahead_since = self.ahead_since.unwrap_or(uptime);
-        let has_lasted = (setting - self.believed) * DOUBT_PER_JUMP <= up - ahead_since.as_millis() as i128;
-        // A first reading from long before the chain's time is worth less than any that is nearer to it.
-        let near = if self.has_agreed { NEAR_MS } else { NEAR_MS.max(chain - self.believed - up) };
         let is_borne_out = match self.behind_since {
             Some(since) => wall + NEAR_MS >= chain || uptime >= since + LONGEST_DOUBT,
-            None => setting <= self.highest || wall <= chain + near || has_lasted,
+            None => setting <= self.highest || wall <= chain + NEAR_MS,
         };
         if is_borne_out {
             (self.believed, self.highest, self.behind_since) = (setting, self.highest.max(setting), None);
@@ -67,7 +57,6 @@ impl Clock {
                 (self.highest, self.has_agreed) = (setting, true);
             }
         }
-        self.ahead_since = (setting > self.believed).then_some(ahead_since);
         self.report(setting - self.believed);
         UnixMs::try_from(self.believed + up).unwrap_or(0)
     }
@@ -146,38 +135,37 @@ mod tests {
         assert_eq!(errors(looks), [0, 0, -60, -60, 0]);
     }
 
-    /// Most clocks have drifted, or have stood still while their machines were moved, and the chain has followed them.
     #[test]
-    fn slow_clocks_that_are_put_right_together_are_believed_in_the_end() {
-        let [.., last] = errors([(0, -60, -60), (1, 0, -60), (DAY as u64, 0, -60)]);
-        assert!(last == 0, "the time stays behind");
+    fn no_jump_ahead_is_believed_for_having_lasted() {
+        assert_eq!(errors([(0, 0, 0), (1, 60, 0), (DAY as u64, 60, 0), (DECADE as u64, 60, 0)]), [0; 4]);
     }
 
     #[test]
-    fn a_jump_ahead_must_last_a_thousand_times_its_length_without_a_break() {
-        assert_eq!(errors([(0, 0, 0), (1, 60, 0), (60_000, 60, 0), (60_001, 60, 0)]), [0, 0, 0, 60]);
-        assert_eq!(errors([(0, 0, 0), (1, 60, 0), (59_000, 0, 0), (59_001, 60, 0), (99_999, 60, 0)]), [0; 5]);
-        assert_eq!(errors([(0, 0, 0), (1, 60, 0), (60_001, DAY, 0)]), [0; 3]);
-    }
-
-    /// After a power cut of all, machines whose clocks have no battery start long before the last block.
-    #[test]
-    fn a_first_reading_from_before_the_chain_gives_way_to_a_nearer_one() {
-        assert_eq!(errors([(0, -DECADE, -DAY), (1, 0, -DAY), (2, DECADE, -DAY)]), [-DECADE, 0, 0]);
+    fn nor_because_the_clock_started_behind_the_chain() {
+        // A right one does, if the chain is launched before its `start_ms`.
+        assert_eq!(errors([(0, 0, DAY), (1, 2 * DAY - 60, DAY)]), [0; 2]);
+        assert_eq!(errors([(0, -5 * DECADE, 0), (1, DECADE, 0), (2, 0, 0)]), [-5 * DECADE, -5 * DECADE, 0]);
         assert_eq!(errors([(0, -60, 0), (1, DAY, 0)]), [-60; 2]);
-        // A clock that the chain has agreed with is not to blame if the chain runs ahead.
         assert_eq!(errors([(0, 0, 0), (1, 100, 60)]), [0; 2]);
     }
 
     mod known_issues {
         use super::*;
 
-        /// It reads just what a right clock would that had jumped a day ahead.
+        /// Most clocks have drifted, or have stood still while their machines were moved, and the chain has followed them.
         #[test]
         #[should_panic(expected = "the time stays behind")]
-        fn clocks_that_were_a_day_slow_are_believed_within_a_month() {
-            let [.., last] = errors([(0, -DAY, -DAY), (1, 0, -DAY), (30 * DAY as u64, 0, -DAY)]);
+        fn slow_clocks_that_are_put_right_together_are_believed_in_the_end() {
+            let [.., last] = errors([(0, -60, -60), (1, 0, -60), (DAY as u64, 0, -60)]);
             assert!(last == 0, "the time stays behind");
+        }
+
+        /// After a power cut of all, machines whose clocks have no battery start long before the last block.
+        #[test]
+        #[should_panic(expected = "the time stays behind")]
+        fn so_are_those_that_started_before_the_last_block() {
+            let errors = errors([(0, -DECADE, -DAY), (1, 0, -DAY), (2, DECADE, -DAY)]);
+            assert!(errors == [-DECADE, 0, 0], "the time stays behind");
         }
     }
 }

@@ -235,12 +235,14 @@ fn a_false_confirmation_can_undo_what_over_a_fifth_knows_to_be_final() {
 }
 
 /// Why peers do not record each start of a key, to find out one that comes back to an anchor, or runs twice. It helps only if
-/// a start needs more stake than is sure to answer, and then silent liars can keep an honest validator from ever voting.
+/// a start needs more stake than is sure to answer, and then silent liars beside a crashed fifth keep an honest validator out.
 #[test]
 fn peers_who_record_starts_prevent_no_fork_unless_liars_can_block_a_start() {
     let forks = |recorded| search(&[3, 39, 39], Voucher::BlunderAfterStart(recorded), ENOUGH).forks;
     assert!(!forks(ENOUGH).is_empty());
     assert!(forks(ENOUGH + 1).is_empty());
+    // And each point more withstands only one more point of keys that come back.
+    assert!(!search(&[4, 39, 38], Voucher::BlunderAfterStart(ENOUGH + 1), ENOUGH).forks.is_empty());
 }
 
 /// The assumption is exact.

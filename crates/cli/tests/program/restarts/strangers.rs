@@ -125,3 +125,21 @@ fn nor_stop_a_start_by_mounting_something_there() {
         assert!(chain.folder.read("0.log").contains("the anchor has another name"));
     }
 }
+
+/// With `user_allow_other`, all may look at such a mount. It can then pose as any file, or like these never answer.
+#[test]
+fn nor_hang_it_with_a_mount_that_is_open_to_all() {
+    let mut chain = Chain::launched(1);
+    let name = chain.folder.anchor(0).display().to_string();
+    chain.kill(0..1);
+    chain.reboot(0..1);
+    let options = format!("rootmode=100000,user_id={NOBODY},group_id={NOBODY},allow_other");
+    let mount = |fd: u8, at: &str| {
+        format!("touch {at} && exec {fd}<> /dev/fuse && mount -ci -t fuse -o fd={fd},{options} none {at}")
+    };
+    let mounts = format!("{} && {}", mount(3, &name), mount(4, &format!("{name}.0")));
+    if start_in(&mut chain, 0, &["--mount"], &mounts) {
+        eventually("it starts", || chain.folder.read("0.log").contains("the anchor has another name"));
+        chain.await_operators(0..1);
+    }
+}
