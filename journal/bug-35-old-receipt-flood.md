@@ -33,7 +33,7 @@ An old block now takes its seat before its room, or those who wait for seats wou
 `one_client_leaves_room_for_the_questions_of_another`. All fail without it. The gate has tests of its own.
 
 **On real processes,** one run of `greedy-clients` broke no promise. There the greedy client shares its address with all others. While it asked for old blocks on 300 connections, the checking client had no `busy` to 540 requests
-for blocks at the validators, and waited 0.7 s at most. Not all of those were for old blocks, and there was no control.
+for blocks at the validators, and waited 0.7 s at most. But the control on `585631d` had none either, to 374, and waited 1.2 s at most. So that shows only that the gates do no harm.
 
 **What it cost.** One address has five seats where it had eight, and half of the room. One that is turned away waits 3 s for that, where it was told at once. A proxy must send `X-Forwarded-For`, or all its clients are one address.
 
