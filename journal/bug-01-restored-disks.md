@@ -65,6 +65,7 @@ The tests make the links as the file's owner. The last one leaves the folder's n
 
 One more way to leave an anchor behind stays open. The config names it, the folder is emptied, the config is changed, and both are later restored. Nothing said where it was meanwhile, so it still vouches:
 `an_anchor_that_neither_the_config_nor_an_emptied_folder_names_…` is expected to fail. No fix has been tried. The argument below is for a move, and does not cover this.
+With these changes the program's tests `restarts` pass, and `promises/run snapshot-fork` broke nothing, in one run.
 
 ## What stays open: a key that comes back
 

@@ -49,3 +49,4 @@ The fix broke a promise: to one machine, slow clocks that are put right look the
 
 No rule can have both, for the two cases give the same readings. A time that is behind is mended by a restart, and one that is ahead is not.
 So `slow_clocks_that_are_put_right_together_are_believed_in_the_end` and `so_are_those_that_started_before_the_last_block` are expected to fail.
+Without the two rules, `promises/run clocks` broke nothing, in one run.
