@@ -6,8 +6,8 @@ use tidewater_rotor::{Budget, Desk, Limits};
 
 use crate::context::Context;
 use crate::policy::peers::{
-    ANSWERS_PER_PEER_PER_S, QUESTION_PATIENCE, QUESTIONS_WAITING, WORD_PATIENCE, WORDS_PER_PEER_PER_S,
-    WORDS_WAITING, replies_per_s,
+    ANSWERS_PER_PEER_PER_S, QUESTION_PATIENCE, QUESTIONS_WAITING, SHARE_IN_ADVANCE, WORD_PATIENCE,
+    WORDS_PER_PEER_PER_S, WORDS_WAITING, replies_per_s,
 };
 use crate::{Ask, Hello, Message, Time};
 
@@ -19,13 +19,39 @@ pub(crate) enum Question {
     SnapshotFrom(Height),
 }
 
+/// A desk at which nobody gets more than an equal share for long. Turns alone would give those who ask without pause all that
+/// the others leave, and a machine at its limit has no such room.
+struct Rationed<T> {
+    desk: Desk<T>,
+    shares: Budget,
+}
+
+impl<T> Rationed<T> {
+    fn new(cx: &Context, limits: Limits) -> Self {
+        let peers = cx.committee().size();
+        let shares = Budget::new(peers, limits.to_all.div_ceil(peers as u64));
+        Self { desk: Desk::new(cx.committee(), limits), shares }
+    }
+
+    fn ask(&mut self, now: Time, peer: ValidatorId, request: T) {
+        if self.shares.allows(now + SHARE_IN_ADVANCE, peer) {
+            self.desk.ask(now, peer, request);
+        }
+    }
+
+    fn charge(&mut self, now: Time, peer: ValidatorId, datagrams: usize) {
+        self.desk.charge(now, peer, datagrams);
+        self.shares.charge(now, peer, datagrams);
+    }
+}
+
 pub(crate) struct Replies {
     /// Counts each peer's questions.
     asking: Budget,
     /// It is not the desk for repair, for the chain may hang on these just when that is used up.
-    questions: Desk<Question>,
+    questions: Rationed<Question>,
     /// Pongs and refusals.
-    words: Desk<Message>,
+    words: Rationed<Message>,
 }
 
 impl Replies {
@@ -37,8 +63,8 @@ impl Replies {
             Limits { to_one: WORDS_PER_PEER_PER_S, to_all, line: WORDS_WAITING, patience: WORD_PATIENCE };
         Self {
             asking: Budget::new(cx.committee().size(), ANSWERS_PER_PEER_PER_S),
-            questions: Desk::new(cx.committee(), questions),
-            words: Desk::new(cx.committee(), words),
+            questions: Rationed::new(cx, questions),
+            words: Rationed::new(cx, words),
         }
     }
 
@@ -58,11 +84,11 @@ impl Replies {
         cx: &mut Context,
         mut answer: impl FnMut(&mut Context, ValidatorId, Question),
     ) {
-        while let Some((peer, word)) = self.words.call(cx.now) {
+        while let Some((peer, word)) = self.words.desk.call(cx.now) {
             self.words.charge(cx.now, peer, 1);
             cx.effects.send(peer, word);
         }
-        while let Some((peer, question)) = self.questions.call(cx.now) {
+        while let Some((peer, question)) = self.questions.desk.call(cx.now) {
             let before = cx.effects.messages_sent();
             answer(cx, peer, question);
             self.questions.charge(cx.now, peer, cx.effects.messages_sent() - before);
@@ -70,13 +96,13 @@ impl Replies {
     }
 
     pub(crate) fn deadline(&self, now: Time) -> Option<Time> {
-        self.words.deadline(now).into_iter().chain(self.questions.deadline(now)).min()
+        self.words.desk.deadline(now).into_iter().chain(self.questions.desk.deadline(now)).min()
     }
 
     /// Forgets what has waited too long. To be called on every tick.
     pub(crate) fn expire(&mut self, now: Time) {
-        self.words.turn_away(now);
-        self.questions.turn_away(now);
+        self.words.desk.turn_away(now);
+        self.questions.desk.turn_away(now);
     }
 }
 
@@ -114,6 +140,23 @@ mod tests {
         assert_eq!(bench.cx.pace(), 40_000, "a larger stake would have a pace that these liars cannot reach");
         assert!(datagrams / 4 < 40_000 * 27 / 100, "{datagrams} datagrams in 4 s");
         assert_eq!(answered, 8);
+    }
+
+    #[test]
+    fn one_who_asks_without_pause_gets_an_equal_share_and_one_who_seldom_does_a_burst() {
+        let mut bench = Bench::new(&[1; 1_000]);
+        let mut ours = Replies::new(&bench.cx);
+        let mut given_in = |seconds: u32, peer| {
+            for _ in 0..seconds * 10 {
+                bench.wait(Duration::from_millis(100));
+                ours.on_question(bench.cx.now, peer, Question::OneRound(1));
+                ours.reply_briefly(bench.cx.now, peer, Message::Ready);
+                ours.serve(&mut bench.cx, |cx, peer, _| cx.effects.send(peer, Message::Ready));
+            }
+            bench.sent().len()
+        };
+        given_in(30, 1);
+        assert_eq!([given_in(10, 1), given_in(10, 2)], [100, 200]);
     }
 
     /// All probe us and ask us as often as a stall makes them, while 228 liars do both without pause.
