@@ -21,7 +21,28 @@
 The new limits made no stall among the honest worse. With `forecast-shared-heal` at a quarter of its validators, load, pace and machines, the slowest outcome took 555 ms, against 559 before.
 Before the turns were mended, in `forecast-crowded-stall` it took 1,704 ms, against 4,422. Each is one run, and none was among 1,200.
 
+## An equal share
+
+Turns gave liars all that the honest left unused, which is a quarter of the pace. So now no peer gets more than an equal share for long, though it may draw 16 s of that ahead. What it asks beyond is dropped.
+The test is `one_who_asks_without_pause_gets_an_equal_share_and_one_who_seldom_does_a_burst`.
+
+Among 40, with a pace and machines of 1,333, the p99 of twelve seeds went from 4.1 to 18.9 s down to 3.2 to 9.1 s, and the honest leaders skipped in all of them from 64 to 12. In one run of the table's forecast it did nothing: 2,799 ms before, and 2,960 after.
+
+**What it cost.** Among 1,200 a peer has 80 datagrams of answers at once from each validator, and then five a second. One who catches up spreads its questions by stake, so the largest validators may leave some unanswered. That was not run at size.
+
 ## What stays open
 
-Where a machine carries no more than the pace, liars still slow the chain: the p99 above misses its 2,000 ms. Among 40, with a pace and machines of 1,333, it is 5,528 ms and two honest leaders were skipped, where 1,437 transfers went unanswered before.
-The replies are still sent beside the pace, and counting them against it has not been tried. The liars' own machines are overrun too, with their votes, and the two causes have not been told apart.
+Where a machine carries no more than the pace, liars still slow the chain, and the p99 misses its 2,000 ms. These forecasts among those 40 tell the causes apart. They are from before the equal share, and before the changes for bugs 23 and 24.
+
+| | p99 over ten seeds |
+|---|---|
+| as it was | 2.0 to 8.7 s |
+| replies counted against the pace | 2.2 to 7.5 s |
+| all messages for one peer counted against it | 1.8 to 5.6 s |
+| liars' questions ignored altogether, which only a simulator can do | 1.8 to 3.9 s; over 2 s in 17 of 24 seeds |
+| liars who ask nothing, but withhold blocks, pieces and votes | 2.0 to 8.9 s |
+| machines without a limit | 0.9 to 1.2 s |
+
+So counting replies gains little, and was not kept. And no rule on replies can end it. The liars' questions overrun their own machines, so their votes and pieces come late. Every honest vote is then needed,
+and those machines have no room for the asks and the second round that follow. Their queues hold 1.5 s and know no priorities.
+Liars who hold most of the *keys* also have most of the equal shares.
