@@ -19,15 +19,19 @@ And answers and pongs [have an eighth of the pace each](bug-22-pestered.md). Tha
 **The tests.** `a_stall_among_1200_costs_under_half_of_the_full_load` in [`consensus`](../crates/validator/src/consensus/tests.rs) and `among_1200_the_probes_show_a_heal_…` in [`peers`](../crates/validator/src/peers/tests.rs) fail without the fix.
 `among_1200_a_stall_has_all_its_pongs_…` in [`replies.rs`](../crates/validator/src/replies.rs) is about the eighth.
 
-**Real processes,** 132 on six cores, one run each. [The lab's page](../docs/lab.md#stalls-and-the-fleets-faults-on-one-machine) has the commands.
+**The first reproduction,** with the fix for bug 23 as well, recovers on its own seed and five fresh ones: 53, 31, 41, 40, 53 and 46 blocks, and no transfer unanswered. Just before these fixes it made 15, and left 11 unanswered.
+Its machines still drop datagrams, and 39% is down, which is more than the two seconds are promised for. So outcomes take up to 6.1 s, and seeds 101 and 103 end with status 1, for a slot that was certified after 2.5 and 2.4 s; 101 also skips two leaders in a row.
+In `forecast-crowded-stall`, where nobody is down, the slowest outcome takes 966 ms, where it took 4,422. With this fix alone, 1,200 idle validators, five to a machine and a fifth dead, were split for 5 s and healed: 595 ms.
 
-| | before | after |
-|---|---|---|
-| `idle-stall`: urgent datagrams, of 1,480,000 allowed | 1,680,252 | 1,298,797 |
-| `idle-return`, which barely fits: final after the heal | 4,803 ms, and it fails | 915 ms |
-| the same: honest slots skipped | 15% | 3% |
+**Real processes,** 132 on six cores. [The lab's page](../docs/lab.md#stalls-and-the-fleets-faults-on-one-machine) has the commands. One run each.
 
-In the second run all 132 came back, and served every final block. Its load generator ran 11 ms late, so its times count as void.
+| | before | this fix | with that for bug 23 |
+|---|---|---|---|
+| `idle-stall`: urgent datagrams, of 1,480,000 allowed | 1,680,252 | 1,298,797 | 1,110,982 |
+| `idle-return`, which barely fits, with slots of 600 ms: final after the heal | 4,803 ms, and it fails | 915 ms; void, for the generator was 11 ms late | 1,499 ms |
+| the same: honest slots skipped | 15% | 3% | 7% |
+
+In the last run all 132 voted again within 26 s of their restart, and each served all 138 final blocks. The faults of six `fleet-*` scenarios passed among 20 validators at 1,000 transfers a second, where no votes go round.
 
 **The cost.** Fallback votes may wait up to 640 ms after a heal for the votes that they rest on, where it was 260. In a stall a peer is reported as silent after 1.4 s, where it was 0.8. No format changed.
 
