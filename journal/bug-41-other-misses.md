@@ -1,0 +1,50 @@
+# 41. The other misses of the two seconds
+
+[The audit](../docs/audit.md) found these. Catching up is mended in part, and the rest are **open**. [Late outcomes behind honest leaders](bug-41-late-outcomes.md) have a page of their own.
+
+## A region that was cut off, or paused
+
+**How it showed.** In `cut-off`, two far validators miss 40 s at 3,000 transfers a second, and told the last of those outcomes 4.2 s after the heal. In `pauses` it was 2.2 s.
+
+**The cause.** Their lines were nearly idle. They fetched 32 blocks to a round of three round trips, however small those were, and asked for later certificates only as their ledgers moved.
+Just after the heal they also asked each other. And each peer began by giving them the share that is safe beside full blocks.
+
+**The fix.** Small blocks are fetched 128 to a round. Their certificates are asked for together, of those who made the latest block final. A peer that sees no queue at once gives what its small blocks leave free ([flow.md](../docs/flow.md#catching-up)).
+
+**Tests.** `a_hundred_small_blocks_are_fetched_within_five_round_trips_of_the_heal` took up to 2.6 s without it, and takes up to 0.9. The share and the choice of peers have unit tests.
+
+**Rerun.** In three forecasts of that cut, the last block was held 3.6 to 4.2 s after the heal, and now 1.5 to 1.6 s.
+
+**The cost.** One who catches up may hold 12 full blocks' worth more, and asks for up to three answers of certificates at a time. A thin line under a light load may carry up to four times the usual share until its queue is seen.
+
+**What is left** is the size of the backlog, and no fix can bound that. In `scenarios/cut-off-region.toml` each of three validators lacks about 70 MB, and took 3.1 s before the fix. That test is still expected to fail.
+
+## Stake that returns to a long stretch
+
+One that was only cut off ends the stretch within 2 s. One that has *restarted* must first sit out the nine windows to [its fence](../docs/restarts.md#when-the-chain-moves-and-is-not-final). Leaders hurry through them, but each takes some round trips, and a liar's its whole time.
+In 16 simulated seeds that took 1.3 to 7.9 s, and in `relapse` 6.5 s. `a_validator_that_is_needed_ends_a_stretch_within_two_seconds` is expected to fail.
+
+No fix was tried. The fence cannot be nearer, so the only other way is to resume from the log whenever little is final. Three lying leaders in a row could then have a log trusted on a chain that does not need it, which matters if its anchor was rolled back too.
+Nor would that keep the two seconds, for one who resumes is no witness in the window in play, and its word is needed there.
+
+## A restart of all
+
+One restart in `kill-all`, which took 2.9 s on a busy machine:
+
+| | seconds |
+|---|---|
+| the process starts, and reads its disk | 0.8 |
+| links are made, and over 60% answer the hello | 0.5 |
+| it waits in case enough are voting without it | 0.6 |
+| it waits for far validators to resume (0.5), the lost windows are skipped, and the next block becomes final | 1.1 |
+
+In the simulator, where a start and a link take no time, 32 restarts of 32 were under 2 s. No fix was tried. It would take both waits, and they are what lets validators that start a moment apart all resume. Whoever is left out waits nine windows for its fence.
+
+**Two leaders in a row lose a slot,** because the first cannot go on with a window that it had begun, and the next has logged that it is about to begin. It does that a window early, so as never to wait for its disk. A later claim would make this rarer.
+It cannot end it, for the next leader really does sign slices while the last block before it is being voted on, and to sign them again would convict it.
+
+## Slow disks, and one lying leader
+
+Where every sync takes 900 ms, a vote leaves that much later, and a slot can need two. Ten simulated seeds of 5,000 had such a miss, of up to 2.3 s.
+
+A lying leader can use up its slot's deadline, and have its block certified by fallback votes only. [That takes up to 1,980 ms](../docs/flow.md#the-longest-slot), and the outcome then needs the next leader's block as well. Shorter deadlines would skip honest leaders who are far away. This was not traced anew.
