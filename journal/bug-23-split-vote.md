@@ -13,7 +13,34 @@ Among over 320 that rule could not simply go. The witnesses were a drawn panel, 
 - The oracle fails any split outside a schism, and any second word.
 
 **The tests.** `a_partition_lets_no_leader_halt_the_chain`, `nor_when_words_are_summed_by_collectors`, `a_partition_lets_no_leader_halt_a_chain_of_four_hundred`, `nor_does_one_that_restarts_in_the_first_window`, and those in `witnesses/tests.rs`.
+The first two fail if 40% decides, the fourth if the first window is not logged, and the test of long runs in `votor/tests/rules/ahead.rs` without that rule.
+
+**The reproductions, rerun.**
+
+| | before | after |
+|---|---|---|
+| [`forecast-split`](../scenarios/forecast-split.toml), seeds 1 to 12: a committee of 400, of which three large validators run | 6 halt for good | none; every slot is certified within 1,026 ms |
+| `promises/run split`, on real processes | 34.5 s with nothing final | 2.1 s at most, and every slot certified within 0.94 s |
+| `collectors-and-liars`, on 30 real processes with 6 collectors | not rerun | passes; none unanswered, every slot certified within 729 ms |
+
+In `split`, B5 is still broken to the letter: one slot had its outcome after 2.18 s. The liar led two windows in a row, which is [a limit of the protocol](../README.md#limits).
+Of 1,710 simulated seeds none failed.
 
 ## The cost
 
-Each validator signs once more in each slot. In a large committee it also checks one sum.
+Each validator signs once more in each slot. In a large committee it also checks one sum, and a collector makes one. `Witnessed` is 96 bytes longer, and `Words` is a new message.
+
+**Nothing makes up for a word.** With two fifths away, a witness that is slow, or sits out a window after a restart, now costs slots where the credible rule did not. Of 100 seeds with slow disks, 2 print the known miss, where 1 did.
+A restart in the chain's first window costs that window.
+
+Forecasts of `forecast-shared-steady`, one run each, at 48,000 a second. In none was a transfer unanswered, or an honest leader skipped.
+
+| | p50 / p99, ms | datagrams a transfer | slowest slot, ms |
+|---|---|---|---|
+| 1,200, seed 77 | 573 / 853 | 0.134 | 494 |
+| 1,200, with 19% `perjure` | 673 / 1,159 | 0.139 | 890 |
+| 400, with 19% `withhold-votes` and 20% crashed | 1,034 / 1,863 | 0.148 | 950 |
+| the same, before | 1,263 / 2,070 | 0.165 | 1,046 |
+
+**Bad words leave little margin.** When 19% of 1,200 begin to sign badly in one slot, every collector has to find them before anyone votes. On two workers under full load that slot's certificate came about 430 ms late, and a block may be 480 ms late.
+With a fifth down as well, or slower workers, an honest leader may lose its window; that was run only among 100, where it does not. Bans end after ten minutes, so the liars can then do it again.

@@ -65,6 +65,15 @@ fn a_partition_lets_no_leader_halt_a_chain_of_four_hundred() {
 }
 
 #[test]
+fn no_honest_leader_is_skipped_when_a_fifth_is_down_and_the_liars_begin_to_sign_their_words_badly() {
+    let mut scenario = scenario("baseline.toml");
+    (scenario.validators, scenario.rate, scenario.seconds, scenario.drain_seconds) = (100, 50.0, 12.0, 3.0);
+    (scenario.crash_percent, scenario.byzantine_percent, scenario.lie) = (20.0, 19.0, Some(Lie::Perjure));
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.passed() && forecast.honest_leaders_skipped_in_a_row == 0, "{forecast}");
+}
+
+#[test]
 fn links_that_are_too_thin_show() {
     let scenario = Scenario { rate: 2000.0, seconds: 2.0, drain_seconds: 2.0, ..scenario("baseline.toml") };
     let ample = play(scenario.clone(), 1000, 1).unwrap();

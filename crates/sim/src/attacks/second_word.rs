@@ -2,7 +2,7 @@
 
 use tidewater_chain::{Header, Window};
 use tidewater_scenario::lie::Lie;
-use tidewater_validator::{Command, Event, Message, Priority, Recipients, SealedHeader};
+use tidewater_validator::{Command, Event, Message, Phase, Priority, Recipients, SealedHeader};
 
 use super::{script, status, withhold};
 use crate::cluster::Cluster;
@@ -27,6 +27,10 @@ fn speak_once(window: Window, cut_after: Micros) {
         let cluster = Cluster::new(&plan);
         let mut world = World::new(&plan, &cluster, false);
         assert_eq!(world.run_until(if slot == 1 { 100 * MS } else { SECOND }), Ok(()));
+        // The hellos of the launch must be over, for the liar takes one for a restart.
+        while honest.clone().any(|host| status(&world, host).phase != Phase::Voting) {
+            assert_eq!(world.run_until(world.now + MS), Ok(()));
+        }
         let seals = [1, 2].map(|slices| {
             let header = Header { slot, slices, ..Header::GENESIS };
             Box::new(SealedHeader::new(header.id(&cluster.chain.id()), header, &*cluster.signer(0)))
@@ -67,5 +71,5 @@ fn nor_does_one_whose_log_lost_the_certificate_that_made_the_window_ready() {
 /// Nobody has voted yet, so it is like the chain's beginning.
 #[test]
 fn nor_does_one_that_restarts_in_the_first_window() {
-    speak_once(Window(1), 700 * MS);
+    speak_once(Window(1), 300 * MS);
 }
