@@ -19,8 +19,8 @@ This is one of the ways in which the two seconds were missed. [The others](bug-4
 **Tests.** Without the fix, `a_slot_has_its_outcome_within_two_seconds_though_every_vote_is_needed` fails in its first seed, and `windows_that_too_few_are_left_to_notarize_hold_up_no_outcome` finds waits of 0.9 to 1.7 s, which are now under 0.4.
 The first went through 2,045 seeds while it was expected to fail at once. That takes minutes, so `./test` plays 32 of them, and `and_so_in_two_thousand_draws` all. Each part also has a unit test.
 
-**Rerun.** The four seeds above pass. With the fix alone one of the 2,045 was still late, by 235 ms, of which each block's wait for a *credible* seal was a part. With [that rule gone](bug-23-split-vote.md) none is.
-Nor is any of 500 draws of each of the four seeds' faults. Of the 5,000 seeds from 96000000 none fails; one of their first 3,000 did.
+**Rerun.** The four seeds above pass, though 95009443, with syncs of 900 ms, is still printed as [a miss](bug-41-other-misses.md#slow-disks-and-one-lying-leader). With the fix alone one of the 2,045 was still late, by 235 ms, of which each block's wait for a *credible* seal was a part. With [that rule gone](bug-23-split-vote.md) none is.
+Nor is any of 500 draws of each of the four seeds' faults. Of the 5,000 seeds from 96000000 none fails, where one of the first 3,000 did. Nor does any of 6,000 from 97000000.
 
 **The cost.** A run of absent leaders takes a round of votes for each, where three took one. That is hidden while the window before them lasts, but not just after they fail, or on very slow disks.
 And an honest leader loses a window that too few were left to notarize, where its blocks used to become final late.

@@ -14,10 +14,11 @@ Just after the heal they also asked each other. And each peer began by giving th
 **Tests.** `a_hundred_small_blocks_are_fetched_within_five_round_trips_of_the_heal` took up to 2.6 s without it, and takes up to 0.9. The share and the choice of peers have unit tests.
 
 **Rerun.** In three forecasts of that cut, the last block was held 3.6 to 4.2 s after the heal, and now 1.5 to 1.6 s.
+**Real processes still miss:** `cut-off` took 3.1 s and `pauses` 2.1 s, in one run each, with eleven or twelve nodes on three cores. The blocks came late, not the work on them. Why they are slower than the forecast was not found.
 
 **The cost.** One who catches up may hold 12 full blocks' worth more, and asks for up to three answers of certificates at a time. A thin line under a light load may carry up to four times the usual share until its queue is seen.
 
-**What is left** is the size of the backlog, and no fix can bound that. In `scenarios/cut-off-region.toml` each of three validators lacks about 70 MB, and took 3.1 s before the fix. That test is still expected to fail.
+**What is left** beside that is the size of the backlog, and no fix can bound that. In `scenarios/cut-off-region.toml` each of three validators lacks about 70 MB, and took 3.1 s before the fix. That test is still expected to fail.
 
 ## Stake that returns to a long stretch
 
