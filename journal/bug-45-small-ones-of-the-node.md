@@ -18,7 +18,8 @@ Now the peer says so, in a sealed datagram of a new kind, and only if the old ad
 
 **A till was slow when most of its nodes were silent.** In `pauses` it took 16.6 s to a proven expiry. It waited out a whole request for a majority's heights, and after the last block it asked the next node in turn, silent or not.
 Now a till waits 2.4 s from the first height, and the proof of an expiry begins with the node that gave the last block. The test is `a_till_signs_soon_though_most_of_its_nodes_are_silent`, in both clients.
-`pauses` now keeps D46, narrowly: the longest of 235 payments, there and in two other runs, took 9.65 s. `slow-disks`, which missed it by 0.1 s, was not repeated.
+`pauses` now keeps D46, narrowly: the longest of 235 payments, there and in two other runs, took 9.65 s. `slow-disks` still breaks it: with syncs of 900 ms a no took 10.6 s, where it took 10.1.
+That was not traced, and has no test of its own. An expiry is counted in blocks, so it is listed with [the slow outcomes of such disks](../README.md#known-issues).
 The cost: if every honest node takes longer than that, a liar's old height makes the payment expire. That no is true.
 
 **Attacked.** The evidence's half of the test of shares fails without its fix. By reading, each share is first come, first served, so a crowd that asks for long proofs or for the genesis delays all bare proofs or the evidence.
