@@ -38,6 +38,8 @@ Forecasts of `forecast-shared-steady`, one run each, at 48,000 a second. In none
 | | p50 / p99, ms | datagrams a transfer | slowest slot, ms |
 |---|---|---|---|
 | 1,200, seed 77 | 573 / 853 | 0.134 | 494 |
+| seed 78 | 614 / 891 | 0.137 | 529 |
+| seed 79 | 593 / 876 | 0.139 | 509 |
 | 1,200, with 19% `perjure` | 673 / 1,159 | 0.139 | 890 |
 | 400, with 19% `withhold-votes` and 20% crashed | 1,034 / 1,863 | 0.148 | 950 |
 | the same, before | 1,263 / 2,070 | 0.165 | 1,046 |
