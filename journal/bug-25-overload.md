@@ -8,7 +8,7 @@
 **The cause.** The controller lowered the network's capacity only if pings showed queues. So only the halving in a stall shrank blocks, and the first final block ended that. The slow start then went back to the *largest* recent block,
 which was one that had begun the overload. And each lost window had all forwarders send again, with credit for four full blocks: in a forecast, the forwards alone were more than the line carried.
 
-**The fix** is [a ceiling](../docs/flow.md#after-an-overload) that each validator reports with its capacity. Windows that are lost though their leaders sent put it at 1.25 times the usual block, and it grows by 0.5% a slot while the backlog lasts.
+**The fix** is [a ceiling](../docs/flow.md#after-an-overload) that each validator reports with its capacity. Windows that are lost though their leaders sent put it at 1.25 times the usual block or a fifth of the one that failed, and it grows by 0.5% a slot while the backlog lasts.
 Leaders reckon their queues by it, so forwarders hold back too. Loss, lateness and stalls can all be feigned by liars, so none of them can begin it. That takes the windows of a quarter of the stake, or more turns than liars get.
 
 **The tests.** `a_backlog_does_not_bring_an_overload_back_on_a_line_that_drops_without_queueing` in [`forecast.rs`](../crates/sim/tests/forecast.rs) is a short form of the first case, for which forecasts have learnt such a line.
@@ -34,7 +34,7 @@ No leader was skipped after that, and B3, B6, B8 and D17 held. A run of each bef
 
 `forecast-shared-steady` among 400 printed the very same before and after: no window is lost there. It was not run among 1,200.
 One seed each of eleven other forecasts with faults or liars, such as `loiter-jitter`, `relapse` and `hiccups`, gave the same figures before and after.
-A chain that was nearly idle before a burst starts from 250, however much it could carry, and stays small for up to two minutes.
+These figures are from before the changes under "Attacked".
 
 **What is left.** The first windows are lost before anyone can know the size that fails, and `a_sudden_overload_costs_no_two_leaders_in_a_row` shows it. These were tried on top of an earlier form of the ceiling, in forecasts of three seeds. None got below two in a row, so none was kept:
 
@@ -51,3 +51,23 @@ A chain that was nearly idle before a burst starts from 250, however much it cou
 On top of the ceiling as it is, the forwarders' credit for a rising load was made to shrink with the capacity. That left 6 in a row in `thin-links`, and helped neither burst.
 
 One leader can also be skipped later, when blocks have grown back to what the line carries: at 44 s in `thin-links`, seed 1, as before.
+
+**Attacked.** In forecasts among 4 to 40, mostly of one seed each. At first the ceiling started from the usual block alone, and so a chain with room to spare was left unable to carry a load that it could:
+
+| transfers left unpaid | with no ceiling | at first | now |
+|---|---|---|---|
+| idle; 4 s at 20,000/s on links of 12 Mbit/s; then 2,000/s | none | 116,816 | none |
+| the same on a shared line of 100 Mbit/s that drops | not run | 83,893 | none |
+| idle; workers slow for 10 s; then 2,000/s | none | 17,324 | none |
+
+So it now keeps a fifth of the block that failed, and does not begin if the blocks were tiny or the machines explain the loss. The tests are `a_chain_that_had_room_to_spare_…` and `workers_that_were_slow_on_an_idle_chain_…`.
+That has a cost: after a burst of forty times what the line carries, a fifth was still too much, and 7 leaders were skipped in place of 4. A burst only a little over the limit, on an idle chain, may still leave blocks far smaller than they could be; that was not run.
+On real processes `burst`, `burst-shared` and `slow-workers` again broke only B5 and B14. Their slowest outcomes took 4.5, 4.4 and 8.8 s, the last as the workers turned slow.
+
+Two findings stay open, each with a test that is expected to fail:
+
+- **A partition that comes and goes** counts as an overload, and each further spell as a relapse. After three spells of six cuts, blocks held 745 under a load of 1,200, and transfers waited 108 s. With no ceiling they waited 13 s.
+- **Liars who drop pieces** hold the ceiling where an overload left it: waits of 112 s, against 50 s among liars who only censor. A wire that loses 8% holds it there too, for a validator's own blocks lose nothing, so every other loss looks new. Comparing with the median loss gave 78 s and hardly helped the wire, so it was not kept.
+
+Nothing was found with repeated bursts, a steady load just under or over the line, a committee of 4, long partitions of 38% or 39%, repeated restarts of 90%, or a fifth crashed among 19% who withhold blocks.
+Only read: liars and one honest leader who loses a window can begin a ceiling between them, which is then no lower than 1.25 times the usual block.

@@ -184,6 +184,14 @@ impl Assembler {
         }
     }
 
+    /// How much the slices of `slot` hold that have been heard of, if any has.
+    pub fn sent_bytes(&self, slot: Slot) -> Option<usize> {
+        let headers = self.slots.get(&slot)?.slices.values().map(|slice| &slice.signed.header);
+        headers
+            .map(|it| usize::from(it.needed) * usize::from(it.piece_bytes))
+            .reduce(|sum, bytes| sum + bytes)
+    }
+
     /// When the highest slice of `slot` so far was first heard of, and whether it is the last.
     pub fn latest_slice(&self, slot: Slot) -> Option<(Time, bool)> {
         let (_, slice) = self.slots.get(&slot)?.slices.last_key_value()?;

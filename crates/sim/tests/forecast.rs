@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use tidewater_scenario::expect::{Bounds, Judged};
+use tidewater_scenario::fault::{Fault, Timed, Who};
 use tidewater_scenario::lie::Lie;
 use tidewater_scenario::{Flags, Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
@@ -101,6 +102,29 @@ fn a_backlog_does_not_bring_an_overload_back_on_a_line_that_drops_without_queuei
     let skipped = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
     let has_bitten = forecast.to_string().contains("Machines dropped");
     assert!(has_bitten && forecast.unanswered == 0 && skipped < 20.0, "{forecast}");
+}
+
+#[test]
+fn a_chain_that_had_room_to_spare_carries_more_than_its_usual_load_after_an_overload() {
+    let load = [(6.0, 20.0), (2.0, 20_000.0), (8.0, 1000.0)].map(|(seconds, rate)| Step { seconds, rate });
+    let mut scenario = Scenario { validators: 8, load: load.to_vec(), ..scenario("burst-shared.toml") };
+    scenario.forecast.as_mut().unwrap().machine_mbit = Some(100);
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.to_string().contains("Machines dropped") && forecast.unanswered == 0, "{forecast}");
+}
+
+#[test]
+fn workers_that_were_slow_on_an_idle_chain_do_not_keep_blocks_small() {
+    let slow = |(at_s, us_per_transfer)| Timed {
+        at_s,
+        outside: false,
+        fault: Fault::Slow { validators: Who::All, us_per_transfer },
+    };
+    let faults = [(8.0, 200_000), (18.0, 0)].map(slow).to_vec();
+    let load = [20.0, 2000.0].map(|rate| Step { seconds: 20.0, rate }).to_vec();
+    let scenario = Scenario { validators: 8, load, faults, drain_seconds: 10.0, ..scenario("baseline.toml") };
+    let forecast = play(scenario, 1000, 2).unwrap();
+    assert!(forecast.honest_leaders_skipped_in_a_row >= 3 && forecast.unanswered == 0, "{forecast}");
 }
 
 #[test]

@@ -4,6 +4,8 @@
 
 use std::path::Path;
 
+use tidewater_scenario::fault::{Fault, Timed, Who};
+use tidewater_scenario::lie::Lie;
 use tidewater_scenario::{Flags, Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
 
@@ -23,6 +25,47 @@ fn a_sudden_overload_costs_no_two_leaders_in_a_row() {
     for forecast in forecasts(scenario("thin-links.toml")) {
         let skipped = forecast.honest_leaders_skipped_in_a_row;
         assert!(skipped < 2, "{skipped} leaders in a row were skipped");
+    }
+}
+
+fn last_p99_ms(forecast: &Forecast) -> f64 {
+    forecast.figures["by_step"].as_array().unwrap().last().unwrap()["p99_ms"].as_f64().unwrap_or(f64::MAX)
+}
+
+#[test]
+#[should_panic(expected = "after the last heal")]
+fn a_partition_that_comes_and_goes_is_not_taken_for_an_overload() {
+    let cut = Fault::Partition { sides: vec![Who::Percent(50.0), Who::Rest], one_way: false };
+    let flap = |at_s| [(at_s, cut.clone()), (at_s + 1.3, Fault::Heal)];
+    let faults = (4..16).flat_map(|turn| flap(f64::from(2 * turn)));
+    let faults = faults.map(|(at_s, fault)| Timed { at_s, outside: false, fault }).collect();
+    let load = [34.0, 10.0].map(|seconds| Step { seconds, rate: 1500.0 }).to_vec();
+    for forecast in forecasts(Scenario { validators: 8, load, faults, ..scenario("baseline.toml") }) {
+        let ms = last_p99_ms(&forecast);
+        assert!(ms <= 2000.0, "transfers wait {ms} ms after the last heal");
+    }
+}
+
+#[test]
+#[should_panic(expected = "among liars who drop pieces")]
+fn liars_who_drop_pieces_do_not_draw_out_an_overloads_backlog() {
+    let load = [(20.0, 900.0), (4.0, 4000.0), (30.0, 900.0), (10.0, 900.0)]
+        .map(|(seconds, rate)| Step { seconds, rate });
+    let forecast = Some(Machines { per_machine: 10, machine_mbit: Some(35), ..Machines::default() });
+    let scenario = Scenario {
+        validators: 10,
+        load: load.to_vec(),
+        byzantine_percent: 19.0,
+        forecast,
+        ..scenario("burst-shared.toml")
+    };
+    let [dropping, censoring] = [Lie::Mislead, Lie::Censor]
+        .map(|lie| forecasts(Scenario { lie: Some(lie), ..scenario.clone() }).map(|it| last_p99_ms(&it)));
+    for (ms, usual_ms) in dropping.zip(censoring) {
+        assert!(
+            ms <= usual_ms + 2000.0,
+            "transfers wait {ms} ms among liars who drop pieces, and {usual_ms} among others"
+        );
     }
 }
 

@@ -1,4 +1,4 @@
-//! After an overload, blocks stay near the size that the chain carried before it, and grow from there with care.
+//! After an overload, blocks start from the size that the chain carried, or well below the one that failed, and grow with care.
 //!
 //! A line that drops without queueing shows nothing to pings, and no machine is behind. All that shows is that leaders
 //! lose their windows. When smaller blocks have ended that, the backlog would bring it on again, for as long as it lasts.
@@ -8,8 +8,8 @@ use std::collections::{BTreeSet, VecDeque};
 use tidewater_chain::{Committee, Header, Height, MAX_BLOCK_TRANSFERS, ValidatorId};
 
 use crate::policy::flow::{
-    CEILING_BLOCKS, CEILING_GROWTH, CEILING_HEADROOM, FOLLOWED_PERCENT, GROWTH, LEAST_CAPACITY, LOST_WINDOWS,
-    RELAPSE_RETREAT, RETREAT, RISING_LOSS_PERCENT, SLACK_BLOCKS, USUAL_BLOCKS,
+    CEILING_BLOCKS, CEILING_GROWTH, CEILING_HEADROOM, FAILED_SHARE, FOLLOWED_PERCENT, GROWTH, LEAST_CAPACITY,
+    LOST_WINDOWS, RELAPSE_RETREAT, RETREAT, RISING_LOSS_PERCENT, SLACK_BLOCKS, USUAL_BLOCKS,
 };
 
 /// The windows that were lost though their leaders sent, for as long as they outnumber the others since the first.
@@ -17,6 +17,8 @@ use crate::policy::flow::{
 struct Streak {
     excess: u32,
     leaders: BTreeSet<ValidatorId>,
+    /// The most transfers that one of their skipped blocks was seen to hold.
+    failed: usize,
 }
 
 impl Streak {
@@ -58,19 +60,38 @@ impl Ceiling {
         let streak = self.streak.get_or_insert_default();
         streak.excess = streak.excess.saturating_sub(1);
         if streak.excess == 0 {
-            streak.leaders.clear();
+            *streak = Streak::default();
         }
     }
 
-    pub(super) fn on_window_lost(&mut self, committee: &Committee, leader: ValidatorId) {
+    /// The window lost a block of `failed` transfers or more, while our own machine could keep up with `host_capacity`.
+    pub(super) fn on_window_lost(
+        &mut self,
+        committee: &Committee,
+        leader: ValidatorId,
+        failed: usize,
+        host_capacity: f64,
+    ) {
+        let usual = self.usual();
         let Some(streak) = &mut self.streak else { return };
         streak.excess += 1;
         streak.leaders.insert(leader);
-        // A chain that has yet to pay anything is only being launched.
-        if streak.is_beyond_liars(committee) && !self.latest.is_empty() {
-            let below_failed = if self.blocks_left > 0 { self.limit * RELAPSE_RETREAT } else { self.limit };
-            self.limit = (self.usual() * CEILING_HEADROOM).min(below_failed).max(LEAST_CAPACITY.into());
-            (self.floor, self.streak) = (self.limit, None);
+        streak.failed = streak.failed.max(failed);
+        // A chain that has yet to pay anything is only being launched. And no limit would have saved a block that small.
+        if !streak.is_beyond_liars(committee)
+            || self.latest.is_empty()
+            || streak.failed <= LEAST_CAPACITY.into()
+        {
+            return;
+        }
+        // The usual size says little of a chain that had room to spare. Only a liar's block is over the limit.
+        let guess = (usual * CEILING_HEADROOM).max((streak.failed as f64).min(self.limit) * FAILED_SHARE);
+        let below_failed = if self.blocks_left > 0 { self.limit * RELAPSE_RETREAT } else { self.limit };
+        let limit = guess.min(below_failed).max(LEAST_CAPACITY.into());
+        self.streak = None;
+        // Otherwise the machines explain the loss, and their figures show when it is over.
+        if limit < host_capacity {
+            (self.limit, self.floor) = (limit, limit);
             (self.blocks_left, self.slack_blocks) = (CEILING_BLOCKS, 0);
         }
     }
