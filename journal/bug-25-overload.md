@@ -52,17 +52,19 @@ On top of the ceiling as it is, the forwarders' credit for a rising load was mad
 
 One leader can also be skipped later, when blocks have grown back to what the line carries: at 44 s in `thin-links`, seed 1, as before.
 
-**Attacked.** In forecasts among 4 to 40, mostly of one seed each. At first the ceiling started from the usual block alone, and so a chain with room to spare was left unable to carry a load that it could:
+**Attacked.** In forecasts among 4 to 400, mostly of one seed each. At first the ceiling started from the usual block alone, and so a chain with room to spare was left unable to carry a load that it could:
 
 | transfers left unpaid | with no ceiling | at first | now |
 |---|---|---|---|
 | idle; 4 s at 20,000/s on links of 12 Mbit/s; then 2,000/s | none | 116,816 | none |
 | the same on a shared line of 100 Mbit/s that drops | not run | 83,893 | none |
 | idle; workers slow for 10 s; then 2,000/s | none | 17,324 | none |
+| 400 validators on a shared line that drops: 700/s, 3 s at 20,000/s, then 1,000/s | not run | 20,800 | none |
 
 So it now keeps a fifth of the block that failed, and does not begin if the blocks were tiny or the machines explain the loss. The tests are `a_chain_that_had_room_to_spare_…` and `workers_that_were_slow_on_an_idle_chain_…`.
 That has a cost: after a burst of forty times what the line carries, a fifth was still too much, and 7 leaders were skipped in place of 4. A burst only a little over the limit, on an idle chain, may still leave blocks far smaller than they could be; that was not run.
 On real processes `burst`, `burst-shared` and `slow-workers` again broke only B5 and B14. Their slowest outcomes took 4.5, 4.4 and 8.8 s, the last as the workers turned slow.
+Among 400, 12 leaders were skipped both at first and now, the last about 16 s after the burst: small leaders must lose more windows before a ceiling begins. That is close to the 20 s that are allowed, and 1,200 were not run.
 
 Two findings stay open, each with a test that is expected to fail:
 
