@@ -69,6 +69,9 @@ and is still tried until then. The tests are `cells_that_…` and `labels_that_c
 `a_disk_that_is_out_for_long_costs_only_the_shares_that_are_remade_meanwhile`, and `shares_that_can_never_be_read_are_made_again_and_not_vouched_for_meanwhile`.
 It costs 8 s before a share with a bad sector is remade, and a read of that sector every 8 s until then.
 
+**Attacked.** A share that could be read again stopped being lacking while its new draft was half written. Its blocks were then dropped, and the update before that wrote into the same draft. So a sound share was replaced by a spoilt one,
+and vouched for. Blocks now stay while their share is in hand (`a_share_that_can_be_read_again_while_it_is_being_remade_is_not_spoilt`). The two tests of a moment's outage allowed half the shelf to be remade, and now allow none.
+
 ## What stays open
 
 Disks can still outrun it. Six validators with 160 MB of history, of whom four were emptied 3 s apart with no regard for "not whole", lost 3 volumes, where they had lost 25. On a machine with ten times more work than cores

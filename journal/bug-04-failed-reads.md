@@ -50,3 +50,7 @@ which is written first, and read only when the other cannot be. A spare that is 
 
 The tests are `a_label_of_which_neither_copy_can_ever_be_read_needs_no_operator` and `nor_does_a_watermark_beside_a_torn_tail`, which failed before, and `a_start_on_the_spares_has_every_vote_and_block_and_mends_both_files`.
 The second write is not synced. Its time has not been measured.
+
+**Attacked.** A backup without spares, copied over another folder, keeps that folder's spares. If `label` then failed at the first start, the foreign spare was written over it, though the log cannot be read without it.
+Such a spare is now refused, by the salt of `synced` (`the_spare_of_another_folder_does_not_take_the_place_of_a_label`). That cannot be seen if `synced` fails too.
+After a power cut `spare-synced` may be behind `synced`. Damage to the last vote then passes for a tear, as it does when `synced` is behind, and the anchor shows it (`a_spare_watermark_that_is_behind_hides_no_lost_vote_from_the_anchor`, which passed at once).

@@ -38,3 +38,15 @@ for blocks at the validators, and waited 0.7 s at most. But the control on `5856
 **What it cost.** One address has five seats where it had eight, and half of the room. One that is turned away waits 3 s for that, where it was told at once. A proxy must send `X-Forwarded-For`, or all its clients are one address.
 
 **What no fix can give.** A crowd is told from one client only by its address. One that shares an address with 300 greedy connections gets a part in 301, and a crowd from many addresses gets as many parts.
+
+## Attacked
+
+**Attacked.** Three things were found, in tests of the gate and in simulated time. None was run on real processes.
+
+- A gate remembered all who had left while it was full, and then went through them all for each. After 20,000 addresses, which one IPv6 /48 has, that held the API's thread for 4.7 s in a test build. They are now swept out (`those_who_have_left_a_full_gate_are_forgotten`).
+- While blocks were held only whole, questions took the whole line. No share of 16 was remade in 200 s beside searches, nor in 100 s beside questions for blocks, where all take 70 s alone. Now the stripe that a share waits for goes first in every other turn,
+  and a search scans one volume at a time: all 16 took 89 s and 99 s (`shares_are_remade_beside_searches_of_whole_blocks`). Clients' questions are slower for it.
+- **Still open:** four addresses that hardly read keep all the room, for each takes half of what is left. A smaller part would only raise that number, and one IPv6 /56 has 256 addresses. It takes closing the slowest readers, which has not been tried.
+  `four_addresses_that_hardly_read_leave_room_for_another` is expected to fail.
+
+Only read: `X-Forwarded-For` is believed from loopback alone, so a client can forge it only through a proxy that does not add to it. Gates cannot deadlock, for each wait but that at the line ends after 3 s, and the line waits for no other.

@@ -20,3 +20,7 @@ The second also found that a validator with over 60% of the stake never turned t
 
 **What it cost.** Up to 128 MiB while long proofs are asked for. A search without the index fetches up to five volumes, from two peers each: with full blocks that takes minutes, and shares the archive's budget with remaking.
 It has been run only with blocks of a third of that size, in simulated time.
+
+**Attacked.** When two clients asked the same long question, one began afresh each time, and its work was put aside over the other's. Eight tries did not end a search that takes three. They now share the work (`a_long_search_ends_though_another_asks_the_same`).
+A block that was coming whole, but slowly, was called `unavailable`, and is now `busy` (`a_block_that_is_slow_to_come_whole_is_not_unavailable`). Searches also [stopped remaking](bug-35-old-receipt-flood.md#attacked).
+The two first tests passed on `busy`, and now ask until they have the answer, and check it. That no search can say "absent" too early was only read.

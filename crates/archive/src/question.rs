@@ -73,6 +73,18 @@ impl Inquiry {
         (discriminant(self), counts)
     }
 
+    /// Whether a block that it waits for is on its way, which the stage does not show.
+    pub(crate) fn is_fed(&self, terms: &Terms, library: &Library) -> bool {
+        match self {
+            Self::Block(height) => library.is_flowing(terms.volume_of(*height)),
+            Self::Transfer { volumes, heights, .. } => {
+                let of_blocks = heights.iter().map(|&height| terms.volume_of(height));
+                volumes.iter().map(|it| it.0).chain(of_blocks).any(|volume| library.is_flowing(volume))
+            }
+            Self::Slot { .. } | Self::Proof { .. } => false,
+        }
+    }
+
     /// About how much memory it holds.
     pub(crate) fn bytes(&self) -> usize {
         let Self::Proof { headers, block, .. } = self else { return 0 };
@@ -90,8 +102,11 @@ impl Inquiry {
                     None => continue,
                 },
                 Self::Transfer { id, volumes, heights } => {
+                    // One volume at a time is scanned, so that this takes no more of the line than another question.
+                    let mut may_scan = true;
                     volumes.retain_mut(|(volume, passed)| {
-                        search(cx, library, (*volume, passed), id).map(|it| heights.extend(it)).is_none()
+                        let found = search(cx, library, (*volume, passed), id, &mut may_scan);
+                        found.map(|it| heights.extend(it)).is_none()
                     });
                     let Some(&height) = heights.last() else {
                         return volumes.is_empty().then_some(Answer::Absent);
@@ -139,13 +154,14 @@ fn search(
     library: &mut Library,
     (volume, passed): (Volume, &mut usize),
     id: &TransferId,
+    may_scan: &mut bool,
 ) -> Option<Vec<Height>> {
     let manifest = &library.catalogue(cx, volume)?.manifest;
     let (before, mut heights) = (block_stripes(&manifest.headers).len(), Vec::new());
     for stripe in index::stripes_for(&manifest.first_keys, id).map(|stripe| (before + stripe) as u8) {
         let Some(keys) = library.stripe(cx, volume, stripe) else {
             // Nobody holds the index whole. It is still asked for meanwhile, for it is far the shorter way.
-            let must_scan = library.is_held_only_whole(cx, volume, stripe);
+            let must_scan = library.is_held_only_whole(cx, volume, stripe) && std::mem::take(may_scan);
             return must_scan.then(|| scan(cx, library, &manifest.headers, passed, id)).flatten();
         };
         heights.extend(index::places(&keys, id).map(|place| manifest.headers[usize::from(place)].height));

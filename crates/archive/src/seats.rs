@@ -3,6 +3,7 @@
 //! They are taken up in the order in which they come. Only the API knows who asks, so that is where clients take turns.
 
 use std::collections::VecDeque;
+use std::iter::repeat_n;
 
 use tidewater_rotor::Time;
 
@@ -20,11 +21,12 @@ use crate::{Answer, Output, Question};
 const UNFINISHED_BYTES: usize = 64 << 20;
 const LEAST_UNFINISHED_BYTES: usize = 1 << 20;
 
+/// All who ask the same share one, or the work of one would be put aside over that of another.
 struct Seat {
-    ticket: u64,
+    /// Each after when it is given up.
+    tickets: VecDeque<(Time, u64)>,
     question: Question,
     inquiry: Inquiry,
-    gives_up_at: Time,
     /// When it last came nearer to its answer.
     moved_at: Time,
 }
@@ -54,7 +56,11 @@ impl Seats {
 
     /// Whether a question waits though a seat is free.
     pub(crate) fn is_due(&self) -> bool {
-        !self.waiting.is_empty() && self.taken.len() < MAX_QUESTIONS
+        !self.waiting.is_empty() && self.free() > 0
+    }
+
+    fn free(&self) -> usize {
+        MAX_QUESTIONS - self.taken.iter().map(|seat| seat.tickets.len()).sum::<usize>()
     }
 
     pub(crate) fn turn(&mut self, cx: &mut Context, library: &mut Library) {
@@ -62,13 +68,20 @@ impl Seats {
         for mut seat in std::mem::take(&mut self.taken) {
             let before = seat.inquiry.stage();
             let answer = seat.inquiry.pursue(cx, library);
-            if seat.inquiry.stage() != before {
+            if seat.inquiry.stage() != before || seat.inquiry.is_fed(cx.terms, library) {
                 seat.moved_at = cx.now;
             }
-            match answer {
-                Some(answer) => cx.out.push(Output::Answer(seat.ticket, answer)),
-                None if cx.now < seat.gives_up_at => self.taken.push(seat),
-                None => self.put_aside(cx, seat),
+            let is_answered = answer.is_some();
+            let count = seat.tickets.partition_point(|it| is_answered || cx.now >= it.0);
+            // Peers are to blame only if it has been stuck for the last half of its time.
+            let is_stuck = cx.now >= seat.moved_at + PATIENCE / 2;
+            let answer = answer.unwrap_or(if is_stuck { Answer::Unavailable } else { Answer::Busy });
+            let answers = seat.tickets.drain(..count).zip(repeat_n(answer, count));
+            cx.out.extend(answers.map(|((_, ticket), answer)| Output::Answer(ticket, answer)));
+            if !seat.tickets.is_empty() {
+                self.taken.push(seat);
+            } else if !is_answered {
+                self.unfinished.insert(cx.now, seat.question, seat.inquiry);
             }
         }
         self.unfinished.sweep(cx.now, RESPITE);
@@ -77,26 +90,18 @@ impl Seats {
     }
 
     fn take_up(&mut self, cx: &mut Context) {
-        let count = QUESTIONS_PER_TURN.min(MAX_QUESTIONS - self.taken.len()).min(self.waiting.len());
+        let count = QUESTIONS_PER_TURN.min(self.free()).min(self.waiting.len());
         for (_, ticket, question) in self.waiting.drain(..count) {
+            let ticket = (cx.now + PATIENCE, ticket);
+            if let Some(seat) = self.taken.iter_mut().find(|seat| seat.question == question) {
+                seat.tickets.push_back(ticket);
+                continue;
+            }
             let begun = self.unfinished.remove(question);
             let inquiry = begun.unwrap_or_else(|| Inquiry::new(cx.terms, cx.disk.first(), question));
-            self.taken.push(Seat {
-                ticket,
-                question,
-                inquiry,
-                gives_up_at: cx.now + PATIENCE,
-                moved_at: cx.now,
-            });
+            self.taken.push(Seat { tickets: [ticket].into(), question, inquiry, moved_at: cx.now });
         }
         let stale = self.waiting.partition_point(|it| cx.now >= it.0 + QUESTION_PATIENCE);
         cx.out.extend(self.waiting.drain(..stale).map(|(_, ticket, _)| Output::Answer(ticket, Answer::Busy)));
-    }
-
-    /// Peers are to blame only if it has been stuck for the last half of its time.
-    fn put_aside(&mut self, cx: &mut Context, seat: Seat) {
-        let answer = if cx.now < seat.moved_at + PATIENCE / 2 { Answer::Busy } else { Answer::Unavailable };
-        cx.out.push(Output::Answer(seat.ticket, answer));
-        self.unfinished.insert(cx.now, seat.question, seat.inquiry);
     }
 }

@@ -20,6 +20,8 @@ use crate::asker::Asker;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A connection has one request at a time, but a stream of transfers can set many questions going.
 const MOST_WAITING: usize = 16;
+/// How often those who have left are looked for.
+const ARRIVALS_PER_SWEEP: usize = 256;
 
 #[derive(Clone)]
 pub(crate) struct Gate(Arc<Mutex<State>>);
@@ -31,8 +33,9 @@ struct State {
     /// By origin, as are the next two.
     held: BTreeMap<u16, usize>,
     /// One item for each of `lines`.
-    origins: Turns<()>,
+    origins: Turns<u16>,
     lines: BTreeMap<u16, Turns<Waiting>>,
+    arrivals: usize,
 }
 
 struct Waiting {
@@ -56,7 +59,8 @@ fn equal_turns<T>() -> Turns<T> {
 impl Gate {
     pub(crate) fn new(capacity: usize, portion: usize) -> Self {
         let (held, lines) = Default::default();
-        Self(Arc::new(Mutex::new(State { free: capacity, portion, held, origins: equal_turns(), lines })))
+        let state = State { free: capacity, portion, held, origins: equal_turns(), lines, arrivals: 0 };
+        Self(Arc::new(state.into()))
     }
 
     /// So much, if the asker may have it now.
@@ -107,27 +111,44 @@ impl State {
         })
     }
 
+    /// Otherwise they would pile up for as long as nothing is free, and each turn looks at them all.
+    fn forget_those_who_left(&mut self) {
+        // Only a charge makes `Turns` forget an empty line.
+        self.lines.retain(|_, line| {
+            line.pop_stale(|it| it.bell.is_closed());
+            line.charge(0, 0);
+            !line.is_empty()
+        });
+        self.origins.pop_stale(|origin| !self.lines.contains_key(origin));
+        self.origins.charge(0, 0);
+    }
+
     fn line_up(&mut self, Asker { origin, connection }: Asker, waiting: Waiting) {
+        self.arrivals += 1;
+        if self.arrivals.is_multiple_of(ARRIVALS_PER_SWEEP) {
+            self.forget_those_who_left();
+        }
         let line = self.lines.entry(origin).or_insert_with(|| {
-            self.origins.push(origin, ());
+            self.origins.push(origin, origin);
             equal_turns()
         });
-        line.pop_stale(|it| it.bell.is_closed());
         line.push(connection, waiting);
     }
 
     /// Takes a portion for the one whose turn it is.
     fn next(&mut self) -> Option<(u16, usize, oneshot::Sender<Pass>)> {
         while self.free >= self.portion {
-            let (origin, ()) =
-                self.origins.pop(|it| may_take(self.held.get(&it), self.free, self.portion))?;
+            let (origin, _) = self.origins.pop(|it| may_take(self.held.get(&it), self.free, self.portion))?;
             let mut line = self.lines.remove(&origin)?;
-            let next = std::iter::from_fn(|| line.pop(|_| true)).find(|(_, it)| !it.bell.is_closed());
-            let Some((connection, Waiting { cost, bell })) = next else { continue };
+            line.pop_stale(|it| it.bell.is_closed());
+            let Some((connection, Waiting { cost, bell })) = line.pop(|_| true) else {
+                self.forget_those_who_left();
+                continue;
+            };
             line.charge(connection, cost);
             if !line.is_empty() {
                 self.lines.insert(origin, line);
-                self.origins.push(origin, ());
+                self.origins.push(origin, origin);
             }
             self.origins.charge(origin, cost);
             return self.take(origin, self.portion).then_some((origin, self.portion, bell));
@@ -201,6 +222,19 @@ mod tests {
         assert!((0.45..0.55).contains(&part), "{part} beside another address");
         let part = part_of_first(crowd.take(10).collect(), 10).await;
         assert!((0.09..0.11).contains(&part), "{part} among ten");
+    }
+
+    /// Each turn looks at all that are remembered, and on the API's only thread.
+    #[test]
+    fn those_who_have_left_a_full_gate_are_forgotten() {
+        let gate = Gate::new(1, 1);
+        let _held = gate.try_take(Asker::default(), 1);
+        for number in 0..2_000 {
+            for asker in [Asker { origin: number, connection: 0 }, Asker { origin: 0, connection: number }] {
+                assert!(asker.scope(gate.wait(1)).now_or_never().is_none());
+            }
+        }
+        assert!(gate.0.lock().lines.len() <= ARRIVALS_PER_SWEEP, "all are remembered");
     }
 
     #[test]

@@ -60,3 +60,22 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Unsent<T> {
         self.bytes.as_ref()
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use std::iter::from_fn;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    /// Each asks for full blocks as JSON, and reads just enough not to be closed.
+    #[test]
+    #[should_panic(expected = "another client is turned away")]
+    fn four_addresses_that_hardly_read_leave_room_for_another() {
+        let room = Room::new();
+        let hoard = async || Vec::from_iter(from_fn(|| room.try_reserve()?.resize(10 << 20)));
+        let _held = [1, 2, 3, 4].map(|origin| Asker { origin, connection: 0 }.scope(hoard()).now_or_never());
+        assert!(room.try_reserve().is_some(), "another client is turned away");
+    }
+}

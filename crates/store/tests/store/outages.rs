@@ -367,3 +367,43 @@ fn a_start_on_the_spares_has_every_vote_and_block_and_mends_both_files() {
     }
     assert_nothing_is_lost(&world, &expected, "without the spares");
 }
+
+/// As when a backup from before there were spares is copied over a folder that has been made since.
+#[test]
+fn the_spare_of_another_folder_does_not_take_the_place_of_a_label() {
+    let ((world, backup, expected), other) = (after_a_power_cut(None), World::new(1, 3));
+    drop(other.open());
+    backup.restore_alone(&world);
+    for name in ["spare-label", "spare-synced"] {
+        fs::copy(other.path(name), world.path(name)).unwrap();
+    }
+    let label = fs::read(world.path("label")).unwrap();
+    [0, PAGE_BYTES].into_iter().for_each(|page| spoil(&world.path("label"), page));
+    start_unwell(&world, &expected);
+    heal(&world.path(""));
+    assert!(fs::read(world.path("label")).unwrap() == label, "a sound label is overwritten");
+    assert_nothing_is_lost(&world, &expected, "with the label back");
+}
+
+/// The spare may be behind after a power cut, as `synced` may. Damage to the last vote then looks like a tear.
+#[test]
+fn a_spare_watermark_that_is_behind_hides_no_lost_vote_from_the_anchor() {
+    let (anchor, mut world) = (memory(), World::new(1, 3));
+    world.owner = Some(Owner { validator: 0, anchor: anchor.path().join("anchor") });
+    let mut store = world.open();
+    append(&mut store, &[Record::Trust]);
+    store.log.sync().unwrap();
+    let spare = Backup::of(&world, &["spare-synced"]);
+    append(&mut store, &[Record::Vote(world.vote(1))]);
+    store.log.sync().unwrap();
+    drop(store);
+    spare.restore();
+    let (offset, file) = place_of(&world, &world.vote(1));
+    flip(&file, offset);
+    spoil(&world.path("synced"), 0);
+    for _ in 0..2 {
+        let recovered = world.open().recovered;
+        assert!(recovered.votes.is_empty() && recovered.fence.is_none() && !recovered.is_anchored);
+        heal(&world.path(""));
+    }
+}
