@@ -22,7 +22,7 @@ The 1,500 connections take 305 MB where they took 818, and at most 387 MB in the
 All pages had to come within one request's time, and one `busy` lost them. And a follower that had lost a block's rows asked for its slot's proof to learn the height, so deep in a stretch it never mended that block.
 
 **The fix.** Submits, look-ups and statements take `descendants` too, and both clients ask for 128. At a gap they fetch the whole proof of that height, from that node first and then from all, so an honest node ends any walk on which a liar leads them.
-A gap ends a statement's page, or one page could make a client hold a stretch 500 times. In Rust a request has time for as long as pages come, and a page that is `busy` is asked for again.
+A gap ends a statement's page, or one page could make a client hold a stretch 500 times. In Rust a request has time for as long as pages come from its node, and a page that is `busy` is asked for again.
 A server keeps the last long proof that it has read, so one that takes longer to read than an asker waits is there at the next try.
 A follower learns how far the chain has come from the last descendant alone. To mend a block it takes a source's word for the height, since the block itself shows whether that is true.
 
@@ -31,6 +31,15 @@ A follower learns how far the chain has come from the last descendant alone. To 
 
 **The cost.** Neither client can talk to older nodes. While no honest node answers, a liar can keep a client reading true headers, up to the whole chain; in TypeScript `timeoutMs` ends that.
 The kept proof takes 35 MB for each day of its stretch. A stretch still costs time: for each of its blocks, a follower or a client hashes all the later headers. A follower gives the proofs of blocks that it has dropped only if they come within one request's time; its sources give them always.
+
+**Attacked.** By reading, no false answer passes: whatever the pages give is checked whole, and against what was asked. Three things broke.
+
+- A liar could name height 0, whose proof no honest node gives. The client then read the chain from it, though an honest node answered. Both clients and the follower now refuse that: `a_liar_cannot_lead_a_client_to_the_genesis`, and its like in TypeScript.
+- In Rust anyone's pages gave every request more time, and a walk that failed was begun again. So with a liar, a silent node and an honest one, a question was still open after 90 s, where a request had 3 s.
+  Now only a node's own pages count: `the_pages_of_one_liar_buy_another_no_time`.
+- A stream of transfers broke off at a proof of 12,000 descendants. It now takes `descendants` too, and that case passes. `so_do_the_proofs_in_a_stream_of_transfers` is a shorter form of it.
+
+The server's kept proof was only read. The time that a follower takes over a stretch still grows with the square of its length.
 
 ## The first fix, attacked
 

@@ -28,6 +28,8 @@ Nobody waits for a source that stands still below a block.
 
 **The first case now.** `reboot-all` keeps B4 and D38, with 2.4 s at most. It costs nothing that we know of.
 
+**Attacked.** Only read, and nothing was found. Such a source moves the frontier only by a proof, and never counts towards the half that must have answered.
+
 ## Can a node know that its disk is old?
 
 Not after a reboot. A disk that is put back as it was at some moment is, byte for byte, the disk of a node that lost its power at that moment. Only others could tell the two apart, and B4 asks for that node's blocks even when nobody else can be reached.

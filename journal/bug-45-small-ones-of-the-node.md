@@ -19,8 +19,19 @@ Now the peer says so, in a sealed datagram of a new kind, and only if the old ad
 **A till was slow when most of its nodes were silent.** In `pauses` it took 16.6 s to a proven expiry. It waited out a whole request for a majority's heights, and after the last block it asked the next node in turn, silent or not.
 Now a till waits 2.4 s from the first height, and the proof of an expiry begins with the node that gave the last block. The test is `a_till_signs_soon_though_most_of_its_nodes_are_silent`, in both clients.
 `pauses` now keeps D46, narrowly: the longest of 235 payments, there and in two other runs, took 9.65 s. `slow-disks` still breaks it: with syncs of 900 ms a no took 10.6 s, where it took 10.1.
-That was not traced, and has no test of its own. An expiry is counted in blocks, so it is listed with [the slow outcomes of such disks](../README.md#known-issues).
-The cost: if every honest node takes longer than that, a liar's old height makes the payment expire. That no is true.
+The cost: if every honest node takes longer than 2.4 s, a liar's old height makes the payment expire. That no is true.
 
 **Attacked.** The evidence's half of the test of shares fails without its fix. By reading, each share is first come, first served, so a crowd that asks for long proofs or for the genesis delays all bare proofs or the evidence.
 And a slot's outcome and a receipt carry the same proofs with no share. Neither was tried.
+
+*Taken* was only read. It is sealed with its kind, so a stranger can neither make one nor turn another datagram into one. A lying peer can send one, which changes only words, and `tidewater status` now allows for that.
+It needs no version: those are for what the other end must understand, and an older build drops it and loses only the word `rival`.
+
+## What stays open
+
+**A liar's old height, at a till whose honest nodes are slow.** `an_old_height_loses_to_slow_honest_ones_at_a_till_too` shows it in Rust, and TypeScript has the same rule. Before the fix, the honest had to take over 9.6 s, or 15 s in TypeScript.
+For 2.4 s, a liar beside slow nodes looks just like an honest node beside silent ones. Only a clock could tell them apart, and a block's time will not do: it lags for a minute after a stall, and its leader's reading is a liar's to choose.
+The fix stays, for the old bug needed no liar, and held up every payment for 9.6 s while most nodes were silent. This one gives a true no, and only while all honest nodes are that slow.
+
+**Slow syncs.** Another run of `slow-disks` had one no of 10.5 s, and others of 8.3 to 9.8 s. With syncs of 900 ms a window takes 2.7 s, which is three syncs, though no slot is skipped. So a till's twelve blocks take 8.1 s,
+and the client's start, its checks and the age of its height are the rest. A forecast has the same pace: `slow_syncs_leave_a_till_half_of_its_ten_seconds`. Fewer blocks would make more good payments expire, and fewer syncs were not tried.

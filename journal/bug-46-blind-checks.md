@@ -19,6 +19,9 @@
 
 **What it cost.** Nothing in a validator. Seeds that have a crash play differently, for half of them now have reboots.
 
+**Attacked.** Any block that a validator served ended its run of `busy`, so it could refuse one block for ever. The checker now also counts each question alone: `nor_for_one_block_while_it_serves_others`.
+The audit's asking again excuses nothing, for each answer is in the record.
+
 ## What stays open
 
 Timing outcomes found [a miss of the two seconds](bug-41-late-outcomes.md). For a short while the oracle allowed 2 s more because of it. It no longer does.

@@ -52,6 +52,8 @@ export class Stretches {
   async complete(api: Api, proof: unknown): Promise<unknown> {
     const { height } = gapIn(proof) ?? {};
     if (height === undefined) return proof;
+    // No honest node gives that proof, so none would end the walk.
+    ensure(height > 0, "WrongBlock", "the proof is of the genesis");
     const fetch = () => this.validators.fork(api.url).ask((api) => this.#fetch(api, height), api.signal);
     return this.#fromKept(height) ?? (this.#kept = await fetch());
   }

@@ -71,6 +71,20 @@ test("no stretch without finality shuts a client out", async (context) => {
   assert.equal((await client.block(DESCENDANTS - 200))!.proof.descendants.length, 201);
 });
 
+test("a liar cannot lead a client to the genesis, whose proof no honest node gives", async (context) => {
+  const proof = { header: { ...headers[0], height: 0 }, descendants: [headers.at(-1)], finality };
+  let pages = 0;
+  const liar = await serve(context, (request, response) => {
+    if (request.url!.startsWith("/v1/blocks")) pages++;
+    response.setHeader("content-type", "application/json");
+    response.end(JSON.stringify({ status: "final", proof }));
+  });
+  const found = new AbortController();
+  const client = new Client(chain, [liar], { onFailure: (_, failure) => found.abort(failure) });
+  await assert.rejects(client.slot(1, found.signal));
+  assert.equal(pages, 0);
+});
+
 test("a forged header in a page is found", async (context) => {
   const [liar, found] = [await node(context, DESCENDANTS - 5_000), new AbortController()];
   const client = new Client(chain, [liar], { onFailure: (_, failure) => found.abort(failure) });

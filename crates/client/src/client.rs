@@ -174,15 +174,11 @@ impl Client {
         Ok(*receipt)
     }
 
-    /// If `validator` has left a gap in `proof`, puts the whole proof of that height in its place. The caller must still see
-    /// that it proves what was asked.
+    /// If `validator`, one of this client's, has left a gap in `proof`, puts the whole proof of that height in its place. The
+    /// caller must still see that it proves what was asked.
     ///
     /// The others are asked too, again and again, so a liar can keep us reading headers only while no honest one answers.
-    pub(crate) async fn complete(
-        &self,
-        validator: &Endpoint,
-        proof: &mut FinalityProof,
-    ) -> Result<(), Fault> {
+    pub async fn complete(&self, validator: &Endpoint, proof: &mut FinalityProof) -> Result<(), Fault> {
         if !has_gap(proof) {
             return Ok(());
         }

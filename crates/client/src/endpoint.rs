@@ -67,7 +67,7 @@ impl std::fmt::Display for Endpoint {
 
 impl Endpoint {
     /// The same validator, which leaves a gap in a long proof of a receipt or a slot. No answer is then too long, and
-    /// [`crate::Stretches`] gets the rest.
+    /// [`crate::Client::complete`] gets the rest.
     pub fn abridged(self) -> Self {
         Self { is_abridged: true, ..self }
     }
@@ -189,7 +189,7 @@ impl Endpoint {
     /// Opens a full-duplex stream: transfers go in, and their outcomes come out as they happen.
     pub async fn submit_stream(&self) -> Result<(Submitter, Lines<StreamEvent>), Fault> {
         let (submitter, body) = Submitter::new();
-        let request = Request::post(format!("{}/v1/transfers/stream", self.url));
+        let request = Request::post(self.with_proof(format!("{}/v1/transfers/stream", self.url)));
         Ok((submitter, Lines::new(self.send(request.header(CONTENT_TYPE, NDJSON), body).await?)))
     }
 

@@ -92,7 +92,7 @@ impl Roster {
         let (mut waiting, mut asked, mut faults) = (self.in_turn(), FuturesUnordered::new(), Vec::new());
         loop {
             if let Some((place, endpoint)) = waiting.next() {
-                let answer = self.stretches.within(timing.request, question(endpoint));
+                let answer = self.stretches.within(endpoint, timing.request, question(endpoint));
                 asked.push(async move { (place, answer.await) });
             }
             match timeout(timing.patience, asked.next()).await {
@@ -122,7 +122,8 @@ impl Roster {
         let question = &question;
         let ask = |place: usize, pause: Option<Duration>| async move {
             OptionFuture::from(pause.map(sleep)).await;
-            (place, self.stretches.within(timing.request, question(&self.endpoints[place])).await)
+            let endpoint = &self.endpoints[place];
+            (place, self.stretches.within(endpoint, timing.request, question(endpoint)).await)
         };
         let (mut waiting, mut asked) = (self.in_turn(), FuturesUnordered::new());
         let (first, slow_at) = (self.preferred(), Instant::now() + timing.patience);
@@ -184,7 +185,7 @@ impl Roster {
     ) -> Result<Vec<T>, Faults> {
         let (mut asked, mut answers, mut faults) = (FuturesUnordered::new(), BTreeMap::new(), Vec::new());
         for (place, endpoint) in self.in_turn() {
-            let answer = self.stretches.within(timing.request, question(endpoint));
+            let answer = self.stretches.within(endpoint, timing.request, question(endpoint));
             asked.push(async move { (place, answer.await) });
         }
         let mut deadline = None;

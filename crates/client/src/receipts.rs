@@ -14,6 +14,8 @@ const BLOCKS_KEPT: usize = 1024;
 /// Checks the `block` and `final` lines of a submit stream: a block's certificates once, and then only a Merkle
 /// path for each transfer.
 ///
+/// A proof from an [abridged](crate::Endpoint::abridged) endpoint must first be [completed](crate::Client::complete).
+///
 /// An `expired` line carries no proof. [`crate::Client::audit`] checks one.
 pub struct Receipts {
     verifier: Arc<dyn Verifier>,

@@ -30,32 +30,36 @@ struct Stretch {
     floor: Height,
 }
 
-/// Fetches blocks with their whole proofs, however long those are. The caller must still check them.
-///
-/// It keeps the last stretch of each validator apart, so that a liar neither holds up nor spoils another's.
 #[derive(Debug, Default)]
-pub struct Stretches {
-    kept: Mutex<HashMap<String, Arc<tokio::sync::Mutex<Stretch>>>>,
+struct Walks {
+    kept: tokio::sync::Mutex<Stretch>,
     /// How many pages of true headers have come.
     pages: AtomicU64,
 }
 
+/// Fetches blocks with their whole proofs, however long those are. The caller must still check them.
+///
+/// It keeps the last stretch of each validator apart, so that a liar neither holds up nor spoils another's.
+#[derive(Debug, Default)]
+pub struct Stretches(Mutex<HashMap<String, Arc<Walks>>>);
+
 impl Stretches {
-    /// Gives `work` another `limit` for as long as pages come, since no one limit is enough for every stretch.
+    /// Gives `work` another `limit` for as long as pages come from `validator`, since no one limit is enough for every stretch.
     ///
     /// A liar can prove any old block through the whole chain. So `work` must end once another has given the same proof, and
     /// must keep asking the others for it.
     pub async fn within<T>(
         &self,
+        validator: &Endpoint,
         limit: Duration,
         work: impl Future<Output = Result<T, Fault>>,
     ) -> Result<T, Fault> {
-        let mut work = pin!(work);
+        let (mut work, walks) = (pin!(work), self.walks_at(validator));
         loop {
-            let before = self.pages.load(Relaxed);
+            let before = walks.pages.load(Relaxed);
             match timeout(limit, &mut work).await {
                 Ok(answer) => return answer,
-                Err(_) if self.pages.load(Relaxed) == before => return Err(Fault::TimedOut),
+                Err(_) if walks.pages.load(Relaxed) == before => return Err(Fault::TimedOut),
                 Err(_) => {}
             }
         }
@@ -105,11 +109,15 @@ impl Stretches {
         proof: FinalityProof,
     ) -> Result<FinalityProof, Fault> {
         let Some(mut end) = beyond_gap(&proof, height) else { return Ok(proof) };
+        if height == 0 {
+            // No honest node gives that proof, so none would end the walk.
+            return Err(Fault::Wrong("the proof is of the genesis"));
+        }
         end.verify(verifier)?;
         let last = end.header;
 
-        let kept = self.kept.lock().entry(validator.to_string()).or_default().clone();
-        let mut kept = kept.lock().await;
+        let walks = self.walks_at(validator);
+        let mut kept = walks.kept.lock().await;
         // A walk that is given up is forgotten, and one that passes the floor begins anew. Otherwise a liar could fill our memory
         // with the whole chain, a little at each turn.
         let Stretch { mut headers, floor } = Some(mem::take(&mut *kept))
@@ -130,11 +138,15 @@ impl Stretches {
                 check_ancestors(&lowest, &below, verifier)?;
                 headers.extend(below);
             }
-            self.pages.fetch_add(1, Relaxed);
+            walks.pages.fetch_add(1, Relaxed);
         }
         let descendants = headers[..(headers[0].height - height) as usize].iter().rev().copied().collect();
         *kept = Stretch { headers, floor };
         Ok(FinalityProof { header: proof.header, descendants, finality: end.finality })
+    }
+
+    fn walks_at(&self, validator: &Endpoint) -> Arc<Walks> {
+        self.0.lock().entry(validator.to_string()).or_default().clone()
     }
 }
 

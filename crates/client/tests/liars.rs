@@ -420,3 +420,21 @@ async fn a_till_signs_soon_though_most_of_its_nodes_are_silent() {
     let signed = till.sign(&key, account_key(1).address(), 1, Reference([0; 16]));
     tokio::time::timeout(patience * 20, signed).await.expect("the till waits for the silent").unwrap();
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The honest are slow, but answer well within a request's time.
+    #[tokio::test]
+    #[should_panic(expected = "it signs by the liar's height")]
+    async fn an_old_height_loses_to_slow_honest_ones_at_a_till_too() {
+        let stale = Conduct { height: |_| 1, ..Conduct::default() };
+        let honest = Conduct { delay: Duration::from_secs(20), ..Conduct::default() };
+        let till = client(&[stale, honest, honest]).await.at_till();
+        let (patience, long) = (Duration::from_millis(100), Duration::from_secs(600));
+        let till = till.with_timing(Timing { patience, request: long, submit: long });
+        let signed =
+            till.sign(&account_key(0), account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
+        assert!(signed.payment.expires >= HEIGHT + 12, "it signs by the liar's height");
+    }
+}

@@ -97,3 +97,15 @@ fn liars_questions_do_not_slow_machines_that_carry_no_more_than_the_pace() {
         assert!(forecast.p99_ms <= 2000, "the p99 is {} ms", forecast.p99_ms);
     }
 }
+
+/// A till's no comes after twelve blocks. The other half of its ten seconds is for the client's own work.
+#[test]
+#[should_panic(expected = "twelve blocks take")]
+fn slow_syncs_leave_a_till_half_of_its_ten_seconds() {
+    let forecast = Some(Machines { sync_ms: Some(900), ..Machines::default() });
+    let load = vec![Step { seconds: 30.0, rate: 20.0 }];
+    for forecast in forecasts(Scenario { validators: 9, load, forecast, ..scenario("thin-links.toml") }) {
+        let took_ms = 12.0 * forecast.figures["block_interval_mean_ms"].as_f64().unwrap();
+        assert!(took_ms <= 5000.0, "twelve blocks take {took_ms} ms");
+    }
+}

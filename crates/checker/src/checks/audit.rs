@@ -69,16 +69,18 @@ pub(super) fn check(case: &Case) {
 }
 
 /// An honest validator that has had time to catch up serves every block, and every receipt, that has been final for a while.
-/// It may be busy, but not for as long again without serving any.
+/// It may be busy, but not for as long again without serving any, or at one question.
 fn check_refusals(case: &Case) {
     let Case { record, timeline, findings, .. } = case;
     let seen = case.witness.seen();
     let (mut excused, mut busy_since) = (0, BTreeMap::new());
     for request in record.log.requests().filter(|request| record.is_honest(request.validator)) {
-        if request.purpose == Purpose::Audit
-            && matches!(request.answer, Answer::Block(_) | Answer::Receipt(_))
-        {
-            busy_since.remove(&request.validator);
+        let (at_all, at_this) = ((request.validator, None), (request.validator, Some(&request.path)));
+        if request.purpose == Purpose::Audit && !request.answer.is_problem("busy") {
+            busy_since.remove(&at_this);
+            if matches!(request.answer, Answer::Block(_) | Answer::Receipt(_)) {
+                busy_since.remove(&at_all);
+            }
         }
         let Some(height) = refused_block(request).or_else(|| refused_receipt(case, request)) else {
             continue;
@@ -93,7 +95,9 @@ fn check_refusals(case: &Case) {
         let is_due = settled && could_fetch && height <= seen.height_at(since_us);
         let mut is_briefly_busy = || {
             request.answer.is_problem("busy")
-                && since_us < *busy_since.entry(request.validator).or_insert(request.at_us)
+                && [at_all, at_this]
+                    .iter()
+                    .all(|it| since_us < *busy_since.entry(*it).or_insert(request.at_us))
         };
         if is_due && !is_briefly_busy() {
             findings.violate(

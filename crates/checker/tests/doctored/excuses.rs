@@ -146,6 +146,21 @@ fn a_validator_is_not_excused_for_being_busy_without_end() {
 }
 
 #[test]
+fn nor_for_one_block_while_it_serves_others() {
+    breaks(&["rebuildable"], |run| {
+        for second in 0..30 {
+            run.ask(AUDIT_MS + 1_000 * second, 2, "/v1/blocks/3", json!({"code": "busy"}));
+            run.ask(
+                AUDIT_MS + 1_000 * second,
+                2,
+                "/v1/blocks/1?transfers=false",
+                json!({"proof": run.chain[0].1}),
+            );
+        }
+    });
+}
+
+#[test]
 fn but_it_is_for_under_ten_seconds() {
     breaks(&[], |run| {
         for second in 0..10 {

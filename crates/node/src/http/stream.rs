@@ -6,11 +6,11 @@ use std::time::Instant;
 
 use axum::Extension;
 use axum::body::{Body, Bytes};
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::response::Response;
 use futures_util::StreamExt;
 use futures_util::stream::unfold;
-use tidewater_api::{HEARTBEAT_INTERVAL, Inclusion, NDJSON, Rejection, StreamEvent, write_line};
+use tidewater_api::{HEARTBEAT_INTERVAL, Inclusion, NDJSON, ProofQuery, Rejection, StreamEvent, write_line};
 use tidewater_chain::{Height, Transfer};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
@@ -32,13 +32,14 @@ const HEADER_BYTES: usize = 450;
 ///
 /// Send one transfer a line, and read the answers while you send. Every line that is not blank gets one `final`,
 /// `expired` or `rejected`. The answer ends when the input has ended and all of it is answered.
-#[utoipa::path(post, path = "/v1/transfers/stream", tag = "transfers",
+#[utoipa::path(post, path = "/v1/transfers/stream", tag = "transfers", params(ProofQuery),
     request_body(content = Transfer, content_type = NDJSON),
     responses((status = 200, description = "One event a line", body = StreamEvent, content_type = NDJSON)))]
 pub(super) async fn submit_many(
     State(api): Shared,
     Extension(caller): Extension<Arc<Caller>>,
     Extension(alongside): Extension<Alongside>,
+    Query(form): Query<ProofQuery>,
     body: Body,
 ) -> Response {
     let (client, answers) = mpsc::unbounded_channel();
@@ -55,7 +56,7 @@ pub(super) async fn submit_many(
 
     let mut heartbeat = interval(HEARTBEAT_INTERVAL);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let output = Output { api, answers, heartbeat, proven: None };
+    let output = Output { api, answers, heartbeat, form, proven: None };
     streaming(NDJSON, unfold(output, async |mut output| Some((output.next_chunk().await?, output))))
 }
 
@@ -134,6 +135,7 @@ struct Output {
     api: Arc<Api>,
     answers: mpsc::UnboundedReceiver<Answer>,
     heartbeat: Interval,
+    form: ProofQuery,
     /// The block whose proof was sent last.
     proven: Option<Height>,
 }
@@ -156,10 +158,13 @@ impl Output {
         let (mut next, mut final_at, mut names) = (Some(first), None, Vec::new());
         while let Some(mut answer) = next {
             chunk.seats.extend(answer.seat.take());
-            // Only a long proof needs room.
-            if let Outcome::Final(Placed { proof, .. }) = &answer.outcome
+            if let Outcome::Final(Placed { proof, .. }) = &mut answer.outcome
                 && self.proven != Some(proof.header.height)
             {
+                if self.form.descendants.is_some() {
+                    self.form.abridge(Arc::make_mut(proof));
+                }
+                // Only a long proof needs room.
                 match self.api.room.take(proof.descendants.len() * HEADER_BYTES) {
                     Ok(room) => chunk.room.extend(room),
                     Err(code) => answer.outcome = Outcome::rejected(code),
