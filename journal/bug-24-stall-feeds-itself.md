@@ -37,3 +37,9 @@ In the last run all 132 voted again within 26 s of their restart, and each serve
 
 **The end of a long stretch was quadratic,** which the same reading had suspected. Each block's proof lists all the later headers, and it was made afresh for each: 1.9 s of the core thread for 6,000 blocks, which are 40 minutes, and 10.6 s for 12,000.
 The blocks of a stretch now [share one list](../crates/chain/src/receipt.rs), and only a block with transfers has it copied: 0.1 s and 0.3 s. The test is `a_stretch_is_listed_once_…` in [`held`](../crates/validator/src/blocks/held/tests.rs).
+
+**Attacked.** The forecast was run again with the later fixes, on seeds 1, 101, 103 and 701 to 705. All recover, with 38 to 51 blocks, but three end with status 1. Seeds 103 and 704 certify a slot after 2,011 and 2,338 ms,
+704 skips two leaders in a row, and 705 leaves one transfer unanswered. The two late slots come 9 s and more after the heal. The cause is the machines' limit, with every vote needed: without it those three
+certify every slot within 642 ms and answer all. With it and no partition, they still drop 1.4 to 2.1 million datagrams, and take up to 1,983 ms. So that running chain does not quite fit its machines. It is not mended.
+`idle-stall` has its limit on a slot's certificate again, and `audit_all` a test on a doctored record. That audit asks each validator for every header and proof, and a restarted one for eight whole blocks.
+Only read, and nothing found: lost turns of the round, a restart in a stall among over 128, and the shared proofs.

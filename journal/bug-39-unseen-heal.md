@@ -12,5 +12,22 @@ Now let the same network heal just as that slot begins, and let its leader be a 
 **The tests** are in [`unseen_heal.rs`](../crates/sim/src/attacks/unseen_heal.rs). `slots_take_two_seconds_at_once_after_a_heal_that_pings_do_not_show` is the first reproduction. It failed before, and now passes on its 24 seeds.
 `but_not_if_the_fault_has_outlasted_the_last_resort` shows the limit. That test, and the three about how grown timeouts go back, set `last_resort` to zero, for otherwise none would grow in their time.
 
-**The cost.** A fault that delays only pieces or seals, or a slow network whose pings look prompt only thanks to liars, now stops the chain for ten minutes before timeouts begin to grow. No format changed.
+**The cost.** A fault that delays only pieces or seals, or [a slow part of the network that liars hide](#what-stays-open), now stops the chain for ten minutes before timeouts begin to grow. No format changed.
 We looked for an ordinary fault of that kind, and found none. Forecasts of 20 validators for 60 s, with round trips of 330, 360 and 390 ms between ten regions, and syncs of 3, 150 and 400 ms, made the same number of blocks before and after: 97 to 146.
+
+**Attacked.** The fix let liars halt a network that was merely slow. The lines of 39% of the stake were given 600 ms more each way, and a liar of 19% answered pings promptly and backed no block. The other 42% saw 60% prompt,
+so their timeouts never grew: no block in 300 s, where a `last_resort` of 10 s gave over 100. Now pings are prompt only if under 20% of the stake is voting and fails to answer promptly. Liars alone are too few to feign that after a heal.
+`a_liar_neither_hides_a_slow_fifth_…` in [`prompt_liar.rs`](../crates/sim/src/attacks/prompt_liar.rs) failed without it. It also has the liar answer no ping after the heal, where votes go round and probes pause, among seven validators.
+The cost: while liars answer no ping, a heal shows only when nearly all others have, as it did already with a fifth down.
+With 19% withholding and a fifth down, `last_resort` made little or no difference under syncs of 1.5 s, losses of 40 and 60%, or random delays of up to 6 s.
+Only read: among 1,200 probes begin after 660 ms and go round in 760, which leaves a silent leader's slot after a heal next to no margin.
+
+## What stays open
+
+Each has a test in `prompt_liar.rs` that is expected to fail.
+
+- **Under a fifth is slow, and others are down.** Say 19% is slow and 20% down. Pings then show just what they would on a healed network whose liars answer late. The chain stands until the last resort, which is the fix's doing.
+- **Liars back their own blocks.** Each that is final begins the 10 s and the ten minutes afresh, and shrinks what has grown. In the last minute of four, with 39% slow, no honest leader's block was final in two runs of four.
+  With a `last_resort` of 10 s, and without the rule above, that was so in all four. So this is older than the fix.
+
+Not tried: waiting longer only for the words of a block that is held and sealed. A silent leader could not use that up.

@@ -39,6 +39,8 @@ fn kind(message: &Message) -> u8 {
 pub(super) struct Network {
     /// Hosts lie on a line, in microseconds.
     places: Vec<Micros>,
+    /// What each host's own line adds, either way, until the healing.
+    pub(super) detours: Vec<Micros>,
     pub(super) cuts: Vec<u64>,
     pub(super) weather: Weather,
 }
@@ -50,10 +52,11 @@ fn happens(percent: u32, rng: &mut impl Rng) -> bool {
 impl Network {
     pub(super) fn new(hosts: usize, diameter: Micros, rng: &mut impl Rng) -> Self {
         let places = (0..hosts).map(|_| rng.random_range(0..=diameter)).collect();
-        Self { places, cuts: vec![0; hosts], weather: Weather::default() }
+        Self { places, detours: vec![0; hosts], cuts: vec![0; hosts], weather: Weather::default() }
     }
 
     pub(super) fn heal(&mut self) {
+        self.detours.fill(0);
         self.cuts.fill(0);
         self.weather = Weather::default();
     }
@@ -62,7 +65,7 @@ impl Network {
     pub(super) fn transit(&self, from: HostId, to: HostId, rng: &mut impl Rng) -> Option<(Micros, Micros)> {
         let wire = self.places[from].abs_diff(self.places[to]) + rng.random_range(50..2 * MS);
         let delay = if happens(self.weather.slow_links_percent, rng) { self.delay(rng) } else { 0 };
-        (self.cuts[from] >> to & 1 == 0).then_some((wire, delay))
+        (self.cuts[from] >> to & 1 == 0).then_some((wire, delay + self.detours[from] + self.detours[to]))
     }
 
     /// Whether a datagram arrives with its run, and after what further delay it, or a copy, arrives alone.

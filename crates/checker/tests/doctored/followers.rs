@@ -51,3 +51,17 @@ fn a_followers_balance_is_checked_and_it_must_be_audited() {
     });
     breaks(&["record_is_whole"], |run| run.followers = 1);
 }
+
+/// Four honest validators and forty followers run.
+#[test]
+fn the_audit_may_stop_at_forty_unless_it_is_to_ask_all() {
+    let lacking = &["record_is_whole"][..];
+    for (audit_all, asked, broken) in
+        [(false, 35, lacking), (false, 36, &[]), (true, 39, lacking), (true, 40, &[])]
+    {
+        breaks(broken, |run| {
+            (run.followers, run.audit_all) = (40, audit_all);
+            (FOLLOWER..FOLLOWER + asked).for_each(|follower| run.audit_one(follower));
+        });
+    }
+}

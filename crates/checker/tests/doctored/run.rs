@@ -28,6 +28,7 @@ pub(crate) struct Run {
     /// By height, from the genesis block.
     pub blocks: Vec<Block>,
     pub followers: usize,
+    pub audit_all: bool,
     pub log: Vec<Value>,
     pub load: Vec<(Transfer, Reply)>,
     /// The blocks of the audit, and of the restarted validator, each with its proof.
@@ -62,6 +63,7 @@ impl Run {
             forge,
             blocks,
             followers: 0,
+            audit_all: false,
             log: Vec::new(),
             load: Vec::new(),
             restarted: chain[..1].to_vec(),
@@ -188,10 +190,8 @@ impl Run {
         let validators: Vec<_> = (0..VALIDATORS)
             .map(|id| json!({"stake": stake(id), "lie": (id == LIAR).then_some("mix")}))
             .collect();
-        write(
-            "run.json",
-            json!({"validators": validators, "followers": self.followers}).to_string().as_bytes(),
-        );
+        let run = json!({"validators": validators, "followers": self.followers, "audit_all": self.audit_all});
+        write("run.json", run.to_string().as_bytes());
         write("genesis.json", self.forge.genesis.to_string().as_bytes());
         write("accounts.bin", &self.forge.accounts);
         write(

@@ -11,7 +11,7 @@ use crate::policy::consensus::{MAX_STRETCH_STEPS, TIMEOUT_GROWTH};
 
 #[derive(Debug, Default)]
 pub(super) struct Stretch {
-    /// Whether enough for a certificate answered promptly, when last probed.
+    /// Whether enough for a certificate answered promptly, and under a fifth did not, when last probed.
     is_prompt: bool,
     /// Whether our own workers have lately kept a job waiting for a slot. Pings do not show that, so it counts as slow ones do.
     is_busy: bool,
