@@ -18,7 +18,7 @@ We looked for an ordinary fault of that kind, and found none. Forecasts of 20 va
 **Attacked.** The fix let liars halt a network that was merely slow. The lines of 39% of the stake were given 600 ms more each way, and a liar of 19% answered pings promptly and backed no block. The other 42% saw 60% prompt,
 so their timeouts never grew: no block in 300 s, where a `last_resort` of 10 s gave over 100. Now pings are prompt only if under 20% of the stake is voting and fails to answer promptly. Liars alone are too few to feign that after a heal.
 `a_liar_neither_hides_a_slow_fifth_…` in [`prompt_liar.rs`](../crates/sim/src/attacks/prompt_liar.rs) failed without it. It also has the liar answer no ping after the heal, where votes go round and probes pause, among seven validators.
-The cost: while liars answer no ping, a heal shows only when nearly all others have, as it did already with a fifth down.
+With it, 24 fresh crawls and 100 fresh seeds pass. The cost: while liars answer no ping, a heal shows only when nearly all others have, as it did already with a fifth down.
 With 19% withholding and a fifth down, `last_resort` made little or no difference under syncs of 1.5 s, losses of 40 and 60%, or random delays of up to 6 s.
 Only read: among 1,200 probes begin after 660 ms and go round in 760, which leaves a silent leader's slot after a heal next to no margin.
 
