@@ -231,7 +231,7 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [32. A crowd stopped a follower that was far behind](bug-32-crowded-follower.md): catching up waits for the API
 - [33. Disks filled after an absence](bug-33-disks-fill.md): the shares that are waited for go first
 - [34. A node refused final blocks that it held](bug-34-refused-blocks.md): what proves itself is given at any time
-- [35. One old receipt, asked for without pause, stopped the archivist](bug-35-old-receipt-flood.md): the block is hashed once, and clients take turns by address
+- [35. One old receipt, asked for without pause, stopped the archivist](bug-35-old-receipt-flood.md): the block is hashed once, clients take turns by address, and those who hoard room are closed
 - [36. One validator took its peers' archives and disks](bug-36-greedy-peers.md): turns there too, and headers without their blocks
 - [37. A damaged block stayed `unavailable`](bug-37-damaged-block-unavailable.md): the oldest of those wanted gives way
 - [39. A heal that pings do not show](bug-39-unseen-heal.md): timeouts grow blindly only after ten minutes

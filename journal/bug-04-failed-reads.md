@@ -52,5 +52,8 @@ The tests are `a_label_of_which_neither_copy_can_ever_be_read_needs_no_operator`
 The second write is not synced. Its time has not been measured.
 
 **Attacked.** A backup without spares, copied over another folder, keeps that folder's spares. If `label` then failed at the first start, the foreign spare was written over it, though the log cannot be read without it.
-Such a spare is now refused, by the salt of `synced` (`the_spare_of_another_folder_does_not_take_the_place_of_a_label`). That cannot be seen if `synced` fails too.
+Such a spare is now refused (`the_spare_of_another_folder_does_not_take_the_place_of_a_label`). At first that went by the salt of `synced`, and took a failed read for consent: the label was still overwritten if `synced` failed too,
+or was the other folder's as well. Now the spare must prove itself, by a sound frame near the end of every file of the log. `nor_does_it_if_the_watermark_cannot_be_read_either`, `nor_does_it_if_the_backup_had_no_watermark`
+and `a_foreign_spare_is_refused_though_part_of_the_log_is_as_foreign` failed before. It costs a start without its label a search in each file, and up to a read of the whole log if the spare is foreign. Neither has been timed.
+If the last 12 MiB of a file are lost together with the label, the start needs the operator.
 After a power cut `spare-synced` may be behind `synced`. Damage to the last vote then passes for a tear, as it does when `synced` is behind, and the anchor shows it (`a_spare_watermark_that_is_behind_hides_no_lost_vote_from_the_anchor`, which passed at once).

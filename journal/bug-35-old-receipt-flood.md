@@ -46,7 +46,22 @@ for blocks at the validators, and waited 0.7 s at most. But the control on `5856
 - A gate remembered all who had left while it was full, and then went through them all for each. After 20,000 addresses, which one IPv6 /48 has, that held the API's thread for 4.7 s in a test build. They are now swept out (`those_who_have_left_a_full_gate_are_forgotten`).
 - While blocks were held only whole, questions took the whole line. No share of 16 was remade in 200 s beside searches, nor in 100 s beside questions for blocks, where all take 70 s alone. Now the stripe that a share waits for goes first in every other turn,
   and a search scans one volume at a time: all 16 took 89 s and 99 s (`shares_are_remade_beside_searches_of_whole_blocks`). Clients' questions are slower for it.
-- **Still open:** four addresses that hardly read keep all the room, for each takes half of what is left. A smaller part would only raise that number, and one IPv6 /56 has 256 addresses. It takes closing the slowest readers, which has not been tried.
-  `four_addresses_that_hardly_read_leave_room_for_another` is expected to fail.
+- Four addresses that hardly read kept all the room, for each took half of what was left. [That is mended below](#hoarders).
 
 Only read: `X-Forwarded-For` is believed from loopback alone, so a client can forge it only through a proxy that does not add to it. Gates cannot deadlock, for each wait but that at the line ends after 3 s, and the line waits for no other.
+
+## Hoarders
+
+**Cause.** An answer holds its room until it is read, and a client that read a little every 20 s was never closed. A smaller part for each address would only take more addresses, and one IPv6 /56 has 256.
+
+**The fix.** [Two rules](../docs/node.md#gates). The last quarter of the room is for addresses that hold none, so four hoarders delay nobody. Against more, the room is taken back: while another address needs it,
+those that hold most lose their slowest connections. The socket says who is slow, so an answer that waits for the line is never held against its client.
+
+**Tests.** `four_addresses_that_hardly_read_leave_room_for_another` now passes, by the first rule alone. These fail without the second: `a_slow_client_gets_whole_blocks_beside_hoarders_who_keep_coming_back` (500 kB/s, beside 4, 12 and 30 addresses
+with 16 connections each), `slow_readers_stay_until_another_needs_the_room_and_then_only_the_slowest_goes`, `one_who_was_refused_finds_room_when_it_comes_back`, and on real sockets
+`connections_that_read_nothing_are_closed_for_one_that_waits_for_room`. `those_who_read_at_a_fair_pace_are_not_closed_for_others` guards the other side. None has a limit on the line, and nothing was run on real processes or behind the proxy.
+
+**What it cost.** An address that holds room already finds 192 MiB where it found 256. While the room is short, an honest client under 1 MB/s can be cut off, if no address holds more portions and none of those that hold as many is slower.
+
+**What is left,** by reading only. Hoarders that read at 1 MB/s keep each full block's room for 10 s. While such an address holds most, nobody is closed, and others may be `busy` until it has read its blocks.
+Clients that share an address close nobody for each other.

@@ -2,7 +2,8 @@
 //!
 //! Those who wait are let in by [`Turns`], first among addresses and then among the connections of one. So a client gains
 //! nothing by asking more often, or on more connections. But turns help only if something comes free, and a client can hold
-//! on to it. So an address gets no more while it holds more than is left.
+//! on to it. So an address gets no more while it holds more than is left. Enough addresses still get all, and then the gate can
+//! only say [who is in the way](Gate::in_the_way).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +31,11 @@ struct State {
     free: usize,
     /// What each gets who has waited.
     portion: usize,
+    /// How much is only for addresses that hold nothing.
+    kept: usize,
+    /// The least that an address held which was refused, since it was last asked who is in the way.
+    least_refused: Option<usize>,
+    held_by_asker: BTreeMap<Asker, usize>,
     /// By origin, as are the next two.
     held: BTreeMap<u16, usize>,
     /// One item for each of `lines`.
@@ -47,7 +53,7 @@ struct Waiting {
 /// What one asker holds, until this is dropped.
 pub(crate) struct Pass {
     gate: Gate,
-    origin: u16,
+    asker: Asker,
     amount: usize,
 }
 
@@ -58,15 +64,24 @@ fn equal_turns<T>() -> Turns<T> {
 
 impl Gate {
     pub(crate) fn new(capacity: usize, portion: usize) -> Self {
-        let (held, lines) = Default::default();
-        let state = State { free: capacity, portion, held, origins: equal_turns(), lines, arrivals: 0 };
+        let (kept, least_refused, held_by_asker, held, lines, arrivals) = Default::default();
+        let (free, origins) = (capacity, equal_turns());
+        let state =
+            State { free, portion, kept, least_refused, held_by_asker, held, origins, lines, arrivals };
         Self(Arc::new(state.into()))
+    }
+
+    /// Keeps the last so much for addresses that hold nothing.
+    pub(crate) fn keeping(self, kept: usize) -> Self {
+        self.0.lock().kept = kept;
+        self
     }
 
     /// So much, if the asker may have it now.
     pub(crate) fn try_take(&self, asker: Asker, amount: usize) -> Option<Pass> {
-        let is_taken = self.0.lock().take(asker.origin, amount);
-        is_taken.then(|| Pass { gate: self.clone(), origin: asker.origin, amount })
+        let mut state = self.0.lock();
+        let kept = state.kept;
+        state.take(asker, amount, kept).then(|| Pass { gate: self.clone(), asker, amount })
     }
 
     /// Waits for a portion, but not for long.
@@ -85,21 +100,41 @@ impl Gate {
         pass.await.expect("only those who have left are passed over")
     }
 
+    /// How much a portion lacks, and what each connection holds of the addresses that hold most. But it names them only if an
+    /// address with less than half as much waits, or has been refused since the last call.
+    ///
+    /// Addresses are compared in whole portions, so that those with one answer each are equals.
+    pub(crate) fn in_the_way(&self) -> (usize, BTreeMap<Asker, usize>) {
+        let mut state = self.0.lock();
+        state.forget_those_who_left();
+        let refused = state.least_refused.take();
+        let State { held, portion, .. } = &*state;
+        let portions = |origin: &u16| held.get(origin).map_or(0, |it| it.div_ceil(*portion));
+        let least = state.lines.keys().map(portions).chain(refused.map(|it| it.div_ceil(*portion))).min();
+        let most = held.keys().map(portions).max().filter(|&most| least.is_some_and(|it| 2 * it < most));
+        let holders = state.held_by_asker.iter().filter(|(it, _)| Some(portions(&it.origin)) == most);
+        (portion.saturating_sub(state.free), holders.map(|(&asker, &amount)| (asker, amount)).collect())
+    }
+
     fn admit(&self) {
         loop {
-            let Some((origin, amount, bell)) = self.0.lock().next() else { return };
+            let Some((asker, amount, bell)) = self.0.lock().next() else { return };
             // If it has left just now the pass is dropped, which takes the lock.
-            let _ = bell.send(Pass { gate: self.clone(), origin, amount });
+            let _ = bell.send(Pass { gate: self.clone(), asker, amount });
         }
     }
 }
 
 impl State {
-    fn take(&mut self, origin: u16, amount: usize) -> bool {
-        let may = may_take(self.held.get(&origin), self.free, amount);
+    fn take(&mut self, asker: Asker, amount: usize, kept: usize) -> bool {
+        let held = self.held.get(&asker.origin);
+        let may = may_take(held, self.free, amount, kept);
         if may {
             self.free -= amount;
-            *self.held.entry(origin).or_default() += amount;
+            *self.held.entry(asker.origin).or_default() += amount;
+            *self.held_by_asker.entry(asker).or_default() += amount;
+        } else {
+            self.least_refused = self.least_refused.into_iter().chain([*held.unwrap_or(&0)]).min();
         }
         may
     }
@@ -136,9 +171,10 @@ impl State {
     }
 
     /// Takes a portion for the one whose turn it is.
-    fn next(&mut self) -> Option<(u16, usize, oneshot::Sender<Pass>)> {
+    fn next(&mut self) -> Option<(Asker, usize, oneshot::Sender<Pass>)> {
         while self.free >= self.portion {
-            let (origin, _) = self.origins.pop(|it| may_take(self.held.get(&it), self.free, self.portion))?;
+            let (origin, _) =
+                self.origins.pop(|it| may_take(self.held.get(&it), self.free, self.portion, self.kept))?;
             let mut line = self.lines.remove(&origin)?;
             line.pop_stale(|it| it.bell.is_closed());
             let Some((connection, Waiting { cost, bell })) = line.pop(|_| true) else {
@@ -151,21 +187,28 @@ impl State {
                 self.origins.push(origin, origin);
             }
             self.origins.charge(origin, cost);
-            return self.take(origin, self.portion).then_some((origin, self.portion, bell));
+            let asker = Asker { origin, connection };
+            return self.take(asker, self.portion, self.kept).then_some((asker, self.portion, bell));
         }
         None
     }
 }
 
-fn may_take(held: Option<&usize>, free: usize, amount: usize) -> bool {
-    amount <= free && held.is_none_or(|&held| held <= free)
+fn may_take(held: Option<&usize>, free: usize, amount: usize, kept: usize) -> bool {
+    amount <= free && held.is_none_or(|&held| held <= free && amount + kept <= free)
+}
+
+fn lessen<K: Ord + Copy>(held: &mut BTreeMap<K, usize>, holder: K, amount: usize) {
+    let left = held.remove(&holder).map(|held| held - amount).filter(|&left| left > 0);
+    held.extend(left.map(|left| (holder, left)));
 }
 
 impl Pass {
-    /// Makes it `amount`, if the asker may have that now. It always may have less.
+    /// Makes it `amount`, if the asker may have that now. It always may have less. A pass may grow into what is kept,
+    /// for it may be its address's only one.
     pub(crate) fn resize(mut self, amount: usize) -> Option<Self> {
         match amount.checked_sub(self.amount) {
-            Some(more @ 1..) => self.gate.0.lock().take(self.origin, more).then_some(())?,
+            Some(more @ 1..) => self.gate.0.lock().take(self.asker, more, 0).then_some(())?,
             _ => self.give_back(self.amount - amount),
         }
         self.amount = amount;
@@ -175,8 +218,8 @@ impl Pass {
     fn give_back(&self, amount: usize) {
         let mut state = self.gate.0.lock();
         state.free += amount;
-        let left = state.held.remove(&self.origin).map(|held| held - amount).filter(|&left| left > 0);
-        state.held.extend(left.map(|left| (self.origin, left)));
+        lessen(&mut state.held, self.asker.origin, amount);
+        lessen(&mut state.held_by_asker, self.asker, amount);
         drop(state);
         self.gate.admit();
     }

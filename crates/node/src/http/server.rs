@@ -21,7 +21,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::yield_now;
 use tokio_io_timeout::TimeoutStream;
 
+use super::backlog::{Backlogs, Watched};
 use super::floor::{Connection, Errand, Floor};
+use super::room::Room;
 use crate::asker::Asker;
 use crate::desk::{Caller, Desk, Seats};
 use crate::halt::Halt;
@@ -84,11 +86,15 @@ impl Server {
             runtime.thread_name("http-read").max_blocking_threads(READ_THREADS);
             runtime.thread_keep_alive(READ_THREAD_LIFETIME).enable_all().build()?.block_on(async {
                 let (node, seats) = (Arc::new(node), Seats::default());
-                let router = super::router(node.clone(), Desk::open(&node, notices, seats.clone()));
+                let (room, backlogs, metrics) = (Room::new(), Backlogs::default(), node.metrics.clone());
+                let router =
+                    super::router(node.clone(), Desk::open(&node, notices, seats.clone()), room.clone());
+                let count_closed = move |count| metrics.count_drops("connections", count);
+                tokio::spawn(room.close_hoarders(backlogs.clone(), count_closed));
                 let (arrive, arrivals) = mpsc::channel(ARRIVALS_PER_ROUND);
                 tokio::spawn(Floor::new(connection_limit(), seats, node.metrics.clone()).serve(arrivals));
                 tokio::spawn(node.keep_vigil());
-                tokio::spawn(accept(TcpListener::from_std(socket)?, router, arrive));
+                tokio::spawn(accept(TcpListener::from_std(socket)?, router, backlogs, arrive));
                 let _ = stopped.await;
                 Ok(())
             })
@@ -112,13 +118,17 @@ impl Drop for Server {
     }
 }
 
-async fn accept(listener: TcpListener, router: Router, arrive: mpsc::Sender<Connection>) {
+async fn accept(listener: TcpListener, router: Router, backlogs: Backlogs, arrive: mpsc::Sender<Connection>) {
     for number in (0..=u16::MAX).cycle() {
         let Ok(arrival) = arrive.reserve().await else { return };
         let Ok((socket, peer)) = listener.accept().await else {
             tokio::time::sleep(PAUSE_AFTER_ERROR).await;
             continue;
         };
+        let _ = socket.set_nodelay(true);
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
+        let socket = backlogs.watch(socket);
         let (caller, errand) = (Arc::<Caller>::default(), Arc::<Mutex<Errand>>::default());
         let work = converse((socket, peer.ip(), number), router.clone(), caller.clone(), errand.clone());
         arrival.send(Connection { caller, errand, work: Box::pin(Asker::default().scope(work)) });
@@ -153,14 +163,11 @@ fn client_address(peer: IpAddr, headers: &HeaderMap) -> IpAddr {
 
 /// Errors here are the client's own affair: it has left, or does not speak HTTP.
 async fn converse(
-    (socket, peer, number): (TcpStream, IpAddr, u16),
+    (socket, peer, number): (Watched<TcpStream>, IpAddr, u16),
     router: Router,
     caller: Arc<Caller>,
     errand: Arc<Mutex<Errand>>,
 ) {
-    let _ = socket.set_nodelay(true);
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let (router, (alongside, mut side_work)) = (TowerToHyperService::new(router), mpsc::unbounded_channel());
@@ -196,5 +203,48 @@ async fn converse(
         biased;
         _ = http => {}
         () = beside => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::http::StatusCode;
+    use axum::routing::get;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// Says whether it is served, and leaves the answer unread.
+    async fn ask(address: SocketAddr, client: u8) -> (bool, TcpStream) {
+        let (mut socket, mut status) = (TcpStream::connect(address).await.unwrap(), [0; 12]);
+        let request = format!("GET / HTTP/1.1\r\nhost: x\r\nx-forwarded-for: 192.0.2.{client}\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket.read_exact(&mut status).await.unwrap();
+        (status.ends_with(b"200"), socket)
+    }
+
+    /// The room's own tests have neither real sockets nor the floor.
+    #[tokio::test]
+    async fn connections_that_read_nothing_are_closed_for_one_that_waits_for_room() {
+        static BLOCK: [u8; 10 << 20] = [0; 10 << 20];
+        let (room, backlogs) = (Room::new(), Backlogs::default());
+        let (closed, count) = tokio::sync::watch::channel(0);
+        let count_closed = move |more| closed.send_modify(|it| *it += more);
+        tokio::spawn(room.clone().close_hoarders(backlogs.clone(), count_closed));
+        let block = async move || {
+            let reserved = room.reserve().await.map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
+            room.hold(&BLOCK, Some(reserved)).map_err(|_| StatusCode::TOO_MANY_REQUESTS)
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, (arrive, arrivals)) = (listener.local_addr().unwrap(), mpsc::channel(1));
+        tokio::spawn(Floor::new(100, Seats::default(), Arc::default()).serve(arrivals));
+        tokio::spawn(accept(listener, Router::new().route("/", get(block)), backlogs, arrive));
+
+        let mut hoarders = Vec::new();
+        for client in 1..=25 {
+            hoarders.push(ask(address, client).await);
+        }
+        while !ask(address, 0).await.0 {}
+        assert!(*count.borrow() > 0, "it had to wait for the write timeout");
     }
 }

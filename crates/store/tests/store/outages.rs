@@ -371,18 +371,59 @@ fn a_start_on_the_spares_has_every_vote_and_block_and_mends_both_files() {
 /// As when a backup from before there were spares is copied over a folder that has been made since.
 #[test]
 fn the_spare_of_another_folder_does_not_take_the_place_of_a_label() {
+    keeps_its_label_beside_a_foreign_spare(|_, _| ());
+}
+
+#[test]
+fn nor_does_it_if_the_watermark_cannot_be_read_either() {
+    keeps_its_label_beside_a_foreign_spare(|world, _| spoil(&world.path("synced"), 0));
+}
+
+#[test]
+fn nor_does_it_if_the_backup_had_no_watermark() {
+    keeps_its_label_beside_a_foreign_spare(|world, other| {
+        fs::copy(other.path("synced"), world.path("synced")).unwrap();
+    });
+}
+
+fn keeps_its_label_beside_a_foreign_spare(besides: impl FnOnce(&World, &World)) {
     let ((world, backup, expected), other) = (after_a_power_cut(None), World::new(1, 3));
     drop(other.open());
     backup.restore_alone(&world);
     for name in ["spare-label", "spare-synced"] {
         fs::copy(other.path(name), world.path(name)).unwrap();
     }
+    besides(&world, &other);
     let label = fs::read(world.path("label")).unwrap();
     [0, PAGE_BYTES].into_iter().for_each(|page| spoil(&world.path("label"), page));
     start_unwell(&world, &expected);
     heal(&world.path(""));
     assert!(fs::read(world.path("label")).unwrap() == label, "a sound label is overwritten");
     assert_nothing_is_lost(&world, &expected, "with the label back");
+}
+
+/// The other folder's log was longer, so the backup has not replaced all its files.
+#[test]
+fn a_foreign_spare_is_refused_though_part_of_the_log_is_as_foreign() {
+    let (mut world, mut other) = (World::new(1, 3), World::new(1, 3));
+    (world.limits.segment_bytes, other.limits.segment_bytes) = (16 << 20, 16 << 20);
+    world.advance(&mut world.open(), 1);
+    let (mut store, part) = (other.open(), World::new(1, 420).copy_of(1));
+    while other.files_in("log").len() < 2 {
+        append(&mut store, &part[..part.len() - 1]);
+    }
+    append(&mut store, &[Record::Trust]);
+    drop(store);
+    for name in ["spare-label", "spare-synced", "log/00000001"] {
+        fs::copy(other.path(name), world.path(name)).unwrap();
+    }
+    let label = fs::read(world.path("label")).unwrap();
+    for name in ["label", "synced"] {
+        [0, PAGE_BYTES].into_iter().for_each(|page| spoil(&world.path(name), page));
+    }
+    drop(world.try_open());
+    heal(&world.path(""));
+    assert!(fs::read(world.path("label")).unwrap() == label, "a sound label is overwritten");
 }
 
 /// The spare may be behind after a power cut, as `synced` may. Damage to the last vote then looks like a tear.
