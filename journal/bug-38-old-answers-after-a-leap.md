@@ -24,3 +24,4 @@ It has been run only with blocks of a third of that size, in simulated time.
 **Attacked.** When two clients asked the same long question, one began afresh each time, and its work was put aside over the other's. Eight tries did not end a search that takes three. They now share the work (`a_long_search_ends_though_another_asks_the_same`).
 A block that was coming whole, but slowly, was called `unavailable`, and is now `busy` (`a_block_that_is_slow_to_come_whole_is_not_unavailable`). Searches also [stopped remaking](bug-35-old-receipt-flood.md#attacked).
 The two first tests passed on `busy`, and now ask until they have the answer, and check it. That no search can say "absent" too early was only read.
+So was this: any chunk of a whole stripe counts as its coming, so a liar can have a block called `busy` that would be `unavailable`. Neither says anything of the chain.
