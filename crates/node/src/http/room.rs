@@ -116,7 +116,7 @@ mod tests {
             let (room, (ours, mut theirs)) = (self.0.clone(), duplex(kb_per_s * 100));
             let mut socket = self.1.watch(ours);
             let send = async move {
-                let block = room.hold(&BLOCK, Some(room.reserve().await.ok()?)).ok()?;
+                let block = room.hold(BLOCK.as_slice(), Some(room.reserve().await.ok()?)).ok()?;
                 socket.write_all(&block).await.ok()?;
                 socket.flush().await.ok()
             };

@@ -233,7 +233,7 @@ mod tests {
         tokio::spawn(room.clone().close_hoarders(backlogs.clone(), count_closed));
         let block = async move || {
             let reserved = room.reserve().await.map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
-            room.hold(&BLOCK, Some(reserved)).map_err(|_| StatusCode::TOO_MANY_REQUESTS)
+            room.hold(BLOCK.as_slice(), Some(reserved)).map_err(|_| StatusCode::TOO_MANY_REQUESTS)
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, (arrive, arrivals)) = (listener.local_addr().unwrap(), mpsc::channel(1));
