@@ -246,3 +246,4 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [45. Small ones of the node, with a part of 44](bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line
 - [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went
 - [47. Documents that were false](bug-47-false-documents.md): thirteen statements, and two more
+- [48. A starting node kept its clients waiting](bug-48-starting-port.md): the port opens last

@@ -3,7 +3,7 @@
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | Under floods, `wait_ms=3000` took 5 s | The first verdict had 10 s, whatever the wait | It has the wait, and at least 0.9 s. Then the answer is `busy` | `a_transfer_that_is_not_judged_in_time_is_answered_when_its_wait_ends` |
-| A follower that waited for a snapshot took connections and answered none | Its port was opened first | It is only tried first, and opened when there is someone to answer | `a_follower_that_waits_for_a_snapshot_refuses_clients_and_stops_cleanly` |
+| A follower that waited for a snapshot took connections and answered none | Its port was opened first | It is [opened when there is someone to answer](bug-48-starting-port.md) | `a_follower_that_waits_for_a_snapshot_refuses_clients_and_stops_cleanly` |
 | SIGTERM during a start killed by the signal | Signals were caught only after the start | They are caught first, and the start has a thread of its own | the same, and `a_validator_that_is_starting_stops_cleanly` |
 | (44) 32 streams of bare proofs drew 40 MB/s, and `/v1/evidence` had no limit | Neither had a share of the line | Proofs have a quarter of `api_blocks_mb_per_s`, and the evidence shares that of the genesis | `bare_proofs_and_the_evidence_keep_to_a_share_of_the_line` |
 

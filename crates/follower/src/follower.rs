@@ -74,8 +74,7 @@ impl Follower {
             retain_blocks.is_none_or(|blocks| blocks >= least),
             "a follower needs two replay windows of blocks, to refuse replays and to know what has expired; retain at least {least}"
         );
-        // A port that is taken shows at once. But it stays shut until there is someone to answer, which a snapshot can put off for long.
-        drop(Listener::bind(api)?);
+        let listener = Listener::bind(api)?;
         let mut store = tidewater_store::open(&data_dir, chain.clone(), &accounts, rand::random())?;
         ensure!(
             store.recovered.fence.is_none(),
@@ -86,7 +85,6 @@ impl Follower {
         if from_snapshot && was_empty {
             leap(&mut store, &chain, &sources)?;
         }
-        let listener = Listener::bind(api)?;
         let (archive, height) = (store.archive.clone(), store.ledger.tip().height);
         let index = Arc::new(Index::open(
             data_dir.join("statements"),

@@ -16,6 +16,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::yield_now;
@@ -30,6 +31,8 @@ use crate::halt::Halt;
 use crate::service::{Notices, Service};
 
 const MAX_CONNECTIONS: u64 = 8192;
+/// The usual 128 is too short for clients that all fail over at once.
+const BACKLOG: i32 = 4096;
 /// How many connections are taken in for each round of the floor: about as many as it can serve in one.
 const ARRIVALS_PER_ROUND: usize = 16;
 /// Clients must never use up the file descriptors that the log needs.
@@ -48,22 +51,32 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
 const READ_THREADS: usize = 4;
 const READ_THREAD_LIFETIME: Duration = Duration::from_secs(365 * 86_400);
 
-/// The API's port, taken before the slow part of a start so that a clash shows at once.
-pub struct Listener(std::net::TcpListener);
+/// The API's port, taken before the slow part of a start so that a clash shows at once. It refuses connections until the
+/// server starts, so that clients turn to another node and do not hang.
+pub struct Listener {
+    socket: Socket,
+    address: SocketAddr,
+}
 
 impl Listener {
     /// Takes the port.
     pub fn bind(address: SocketAddr) -> Result<Self> {
-        let socket = std::net::TcpListener::bind(address).with_context(|| {
-            format!(
-                "cannot serve HTTP on {address}; stop whatever uses the port, or change `api` in the config"
-            )
-        })?;
-        // The standard library's backlog of 128 is too short for clients that all fail over at once.
-        rustix::net::listen(&socket, 4096)?;
-        socket.set_nonblocking(true)?;
-        Ok(Self(socket))
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        // Else the connections of the last run would keep the port for a minute.
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into()).with_context(|| cannot_serve(address))?;
+        Ok(Self { socket, address })
     }
+
+    fn open(self) -> Result<std::net::TcpListener> {
+        self.socket.listen(BACKLOG).with_context(|| cannot_serve(self.address))?;
+        self.socket.set_nonblocking(true)?;
+        Ok(self.socket.into())
+    }
+}
+
+fn cannot_serve(address: SocketAddr) -> String {
+    format!("cannot serve HTTP on {address}; stop whatever uses the port, or change `api` in the config")
 }
 
 /// Serves the API on one thread. Dropping it closes every connection.
@@ -74,12 +87,8 @@ pub struct Server {
 
 impl Server {
     /// Starts the thread.
-    pub fn start(
-        Listener(socket): Listener,
-        node: Service,
-        notices: Notices,
-        halt: &Arc<Halt>,
-    ) -> Result<Self> {
+    pub fn start(listener: Listener, node: Service, notices: Notices, halt: &Arc<Halt>) -> Result<Self> {
+        let socket = listener.open()?;
         let (address, (stop, stopped)) = (socket.local_addr()?, oneshot::channel());
         let thread = halt.spawn("http", move || {
             let mut runtime = tokio::runtime::Builder::new_current_thread();

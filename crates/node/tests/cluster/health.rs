@@ -1,5 +1,6 @@
 //! What a validator says of itself, and what it serves, when it cannot do its part.
 
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -7,7 +8,7 @@ use tidewater_api::{Code, Phase, TransferStatus};
 use tidewater_node::Hooks;
 use tidewater_validator::{Command, Event, Machine, Message, Time, Validator};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, unshared_socket};
 
 /// A validator that misses some events while a switch is on.
 struct Deprived {
@@ -53,6 +54,20 @@ async fn one_whose_disk_hangs_is_not_healthy_and_its_peers_find_it_silent() {
     assert!(health.code() == Code::Unavailable && String::from_utf8_lossy(health.0.body()).contains("disk"));
     cluster.wait_for(1, |status| status.silent == [0]).await;
     hangs.store(false, SeqCst);
+    cluster.wait_for(0, |status| status.healthy).await;
+}
+
+/// The hook runs in the middle of the start, which a slow disk can draw out.
+#[tokio::test]
+async fn it_takes_no_connection_before_it_can_answer() {
+    let mut cluster = Cluster::new(1);
+    let api = unshared_socket().local_addr().unwrap();
+    cluster.configs[0].api = api;
+    let knock = move |validator, _, _| {
+        assert!(TcpStream::connect(api).is_err(), "a client would hang until the start has ended");
+        Box::new(validator) as Box<dyn Machine>
+    };
+    cluster.start_with(0, Hooks { machine: Some(Box::new(knock)), ..Hooks::default() });
     cluster.wait_for(0, |status| status.healthy).await;
 }
 
