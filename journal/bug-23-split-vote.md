@@ -44,5 +44,23 @@ Forecasts of `forecast-shared-steady`, one run each, at 48,000 a second. In none
 | 400, with 19% `withhold-votes` and 20% crashed | 1,034 / 1,863 | 0.148 | 950 |
 | the same, before | 1,263 / 2,070 | 0.165 | 1,046 |
 
-**Bad words leave little margin.** When 19% of 1,200 begin to sign badly in one slot, every collector has to find them before anyone votes. On two workers under full load that slot's certificate came about 430 ms late, and a block may be 480 ms late.
-With a fifth down as well, or slower workers, an honest leader may lose its window; that was run only among 100, where it does not. Bans end after ten minutes, so the liars can then do it again.
+Those ran before collectors tried words as they come, which costs a collector among 1,200 up to 15 more pairings a slot. `perjure` then struck a window's first slot.
+
+## What stays open
+
+**Bad words can cost an honest leader its window.** When 19% of 1,200 begin to sign badly in one slot, every collector has to find them before anyone votes. That is 0.9 s of a processor, and a block may be 480 ms late.
+Forecasts with a fifth down as well, at 50 transfers a second:
+
+| workers | search begins at 60% | at the first bad 48 |
+|---|---|---|
+| 1,200 with two, seed 2 | certified after 1,002 ms | 886 ms |
+| the same, each up to twice as slow | the window is lost | 1,177 ms |
+| 100 with two, 12 times as slow, seeds 4 and 5 | both lose the window | one does |
+| 150, 8 times as slow, seeds 1 to 3 | two lose it with two workers. With four, every slot is certified within 942 ms | not run |
+
+So the earlier search gives about 0.1 s, and mends it only in part: liars who hold their words back should win some of that again. Collectors would have to share the search, by sending each other sums of parts of the committee. That is not built.
+Only collectors ban, and all 48 seats change in 77 s. So by the code, liars can strike again that soon, and not only when the bans end after ten minutes. That was not run, and nor was full load with a fifth down.
+
+**Attacked.** Run: bad words, as above, and the five planted bugs of the witnesses, which the validator's unit tests all catch. Two checks had become looser, and are mended: the oracle excused a restored disk for losing only its record of the first window,
+even if it resumed far beyond that; and the test of a split no longer required evidence during the stall. Only read, with no fault found: the domains of words and votes, replayed and forged sums, signatures that cancel, who is banned, the followed rule,
+fences, mixed `vote_collectors`, and long runs of skips, whose model has skip certificates only. Also only read: a damaged certificate in a log is passed over, and could shorten a witness's reach when it resumes.

@@ -30,6 +30,8 @@ pub struct WordsChecked {
 pub(crate) enum Finding {
     /// A good sum, of enough of the stake.
     Decided(Aggregate),
+    /// These words add up, but are too few.
+    Short(Vec<Word>),
     /// These words do not add up, and it takes a search to say why.
     Spoilt(Vec<Word>),
     /// What is `good` adds up, as long as it stays together.
@@ -47,14 +49,15 @@ impl WordCheck {
     pub(crate) fn run(self, verifier: &dyn Verifier) -> WordsChecked {
         let (block, chain) = (self.block, verifier.chain());
         let (digest, committee) = (word_digest(&chain.id(), block), chain.committee(block.slot));
-        let is_good = |sum: &Aggregate| {
+        let is_enough = |sum: &Aggregate| {
             sum.signers.fits(committee.size())
                 && committee.reaches(committee.stake_of(&sum.signers), quorum::CERTIFICATE)
-                && verifier.check_attested(&digest, sum)
         };
+        let is_good = |sum: &Aggregate| verifier.check_attested(&digest, sum);
         let finding = match self.task {
             Task::Sum(words) => match add_up(verifier, &words).filter(is_good) {
-                Some(sum) => Finding::Decided(sum),
+                Some(sum) if is_enough(&sum) => Finding::Decided(sum),
+                Some(_) => Finding::Short(words),
                 None => Finding::Spoilt(words),
             },
             Task::Search(mut words) => {
@@ -64,7 +67,7 @@ impl WordCheck {
                 words.retain(|(witness, _)| !forgers.contains(witness));
                 Finding::Searched { good: words, forgers }
             }
-            Task::Offer(_, sum) if is_good(&sum) => Finding::Decided(sum),
+            Task::Offer(_, sum) if is_enough(&sum) && is_good(&sum) => Finding::Decided(sum),
             Task::Offer(from, _) => Finding::Forged(from),
         };
         WordsChecked { block, finding }
@@ -76,7 +79,7 @@ impl WordsChecked {
         match &self.finding {
             Finding::Searched { forgers, .. } => forgers,
             Finding::Forged(forger) => std::slice::from_ref(forger),
-            Finding::Decided(_) | Finding::Spoilt(_) => &[],
+            Finding::Decided(_) | Finding::Short(_) | Finding::Spoilt(_) => &[],
         }
     }
 }

@@ -1,5 +1,5 @@
 //! No vote is cast until some collector has a good sum of words. All the liars spoil it in the same slot, so that the search
-//! for them is as long as it can be. They pick an honest leader's.
+//! for them is as long as it can be. They pick an honest leader's, and not its first, which has time to spare.
 
 use tidewater_chain::{Hash, ValidatorId, Window};
 use tidewater_validator::Message;
@@ -16,6 +16,7 @@ impl Tactic for Perjure {
         let plot = &scene.plot;
         if let Message::Witnessed(seal, signature) = &mut message
             && Window::of(seal.header.slot) >= FROM
+            && !Window::starts_at(seal.header.slot)
             && !plot.is_liar(plot.chain().leader(seal.header.slot))
         {
             **signature = plot.signer.attest(&Hash::ZERO);

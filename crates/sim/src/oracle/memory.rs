@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_chain::{Certificate, Claim, Recovered, Slot, Stake, ValidatorId, Vote};
+use tidewater_chain::{Certificate, Claim, Recovered, Slot, Stake, ValidatorId, Vote, Window};
 use tidewater_validator::{Message, Status, Time, Validator, Welcome};
 
 use super::{Verdict, require};
@@ -23,8 +23,8 @@ struct Life {
     heard: BTreeMap<(ValidatorId, Vote), u64>,
     /// Its votes that its log should have, and lacks.
     lost: Vec<Vote>,
-    /// Whether its log lacks a window that it had begun to lead.
-    lost_window: bool,
+    /// The first slot of the last window that it had begun, if its log lacks that.
+    lost_window: Option<Slot>,
     nonce: Option<u128>,
     /// The answers of peers that held one of those.
     telling: Vec<(ValidatorId, Welcome)>,
@@ -85,7 +85,7 @@ impl<'a> Memory<'a> {
             |vote: &Vote| vote.slot() > tip && log.fence.is_some_and(|fence| vote.slot() >= fence);
         let lost =
             cast.filter(vouched_for).filter(|&vote| !log.votes.iter().any(|it| binds_as(it.vote, vote)));
-        let lost_window = self.led[usize::from(id)] > log.led;
+        let lost_window = Some(self.led[usize::from(id)]).filter(|&led| led > log.led);
         self.starts += 1;
         self.lives[usize::from(id)] =
             Life { start: self.starts, lost: lost.collect(), lost_window, ..Life::default() };
@@ -195,7 +195,8 @@ impl<'a> Memory<'a> {
             "old disk",
             "{id} trusts its log, though {holders:?} have all along held some of {lost:?}"
         );
-        if !lost.is_empty() || *lost_window {
+        // Every witness begins the chain's first window, so losing that excuses only one who takes part in it again.
+        if !lost.is_empty() || lost_window.is_some_and(|slot| slot > 1 || Window::of(first) == Window(1)) {
             paths.reach("old disk: trusted by a blunder, and excused");
             self.excused.insert(id);
         }

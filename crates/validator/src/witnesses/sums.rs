@@ -13,7 +13,7 @@ use crate::word_check::{Finding, Task, Word, WordCheck};
 #[derive(Debug, Default)]
 pub(super) struct Sums {
     sum: Option<Aggregate>,
-    /// Words that nobody has looked at, and those that a search has passed.
+    /// Words that nobody has looked at, and those that a sum or a search has passed.
     unchecked: Heap,
     good: Heap,
     is_summing: bool,
@@ -92,6 +92,10 @@ impl Sums {
                 *self = Self { sum: Some(sum), ..Self::default() };
                 return true;
             }
+            Finding::Short(words) => {
+                self.is_summing = false;
+                self.good.add(cx, &words);
+            }
             Finding::Spoilt(words) => {
                 (self.is_summing, self.is_wary) = (false, true);
                 self.unchecked.add(cx, &words);
@@ -108,10 +112,15 @@ impl Sums {
     }
 
     fn check_words(&mut self, cx: &mut Context, block: BlockId) {
-        let trusted = if self.is_wary { &mut self.good } else { &mut self.unchecked };
-        if !self.is_summing && cx.committee().reaches(trusted.stake, quorum::CERTIFICATE) {
+        let decides = |stake| cx.committee().reaches(stake, quorum::CERTIFICATE);
+        // Words are tried as they come, so that a search need not wait for the farthest witnesses, nor go through the nearest.
+        let is_due =
+            self.unchecked.words.len() >= WORDS_SEARCHED || decides(self.good.stake + self.unchecked.stake);
+        let is_enough = decides(self.good.stake);
+        if !self.is_summing && (is_enough || (is_due && !self.is_wary)) {
             self.is_summing = true;
-            run(cx, block, Task::Sum(std::mem::take(trusted).words));
+            let heap = if is_enough { &mut self.good } else { &mut self.unchecked };
+            run(cx, block, Task::Sum(std::mem::take(heap).words));
         }
         while self.is_wary && !self.is_summing && self.searches < WORD_SEARCHES && self.unchecked.stake > 0 {
             self.searches += 1;

@@ -286,6 +286,21 @@ fn bad_words_are_thrown_out_and_the_leader_sends_all_the_sum_of_the_rest() {
 }
 
 #[test]
+fn the_search_for_bad_words_does_not_wait_for_three_fifths_and_what_has_added_up_is_kept() {
+    let mut leader = Voter::among_collectors(200, true);
+    let others = leader.others();
+    let (near, liar, far) = (&others[..48], others[48], &others[49..121]);
+    leader.hear(A, near.iter().copied());
+    assert_eq!(leader.work(), (Vec::new(), Vec::new()));
+    leader.take(liar, Testimony::Word(signature(&leader.0, liar, B)));
+    leader.hear(A, far[..47].iter().copied());
+    assert_eq!(leader.work(), (vec![liar], Vec::new()));
+    leader.hear(A, far[47..].iter().copied());
+    let whole = leader.sum(A, &[near, far].concat());
+    assert!(matches!(&leader.work().1[..], [(_, Message::Words(_, sum))] if **sum == whole));
+}
+
+#[test]
 fn a_sum_clears_a_block_and_is_passed_on_but_no_false_one_does_or_keeps_it_out() {
     let mut voter = Voter::among_collectors(10, false);
     let others = voter.others();
