@@ -66,10 +66,24 @@ That has a cost: after a burst of forty times what the line carries, a fifth was
 On real processes `burst`, `burst-shared` and `slow-workers` again broke only B5 and B14. Their slowest outcomes took 4.5, 4.4 and 8.8 s, the last as the workers turned slow.
 Among 400, 12 leaders were skipped both at first and now, the last about 16 s after the burst: small leaders must lose more windows before a ceiling begins. That is close to the 20 s that are allowed, and 1,200 were not run.
 
-Two findings stay open, each with a test that is expected to fail:
-
-- **A partition that comes and goes** counts as an overload, and each further spell as a relapse. After three spells of six cuts, blocks held 745 under a load of 1,200, and transfers waited 108 s. With no ceiling they waited 13 s.
-- **Liars who drop pieces** hold the ceiling where an overload left it: waits of 112 s, against 50 s among liars who only censor. A wire that loses 8% holds it there too, for a validator's own blocks lose nothing, so every other loss looks new. Comparing with the median loss gave 78 s and hardly helped the wire, so it was not kept.
-
 Nothing was found with repeated bursts, a steady load just under or over the line, a committee of 4, long partitions of 38% or 39%, repeated restarts of 90%, or a fifth crashed among 19% who withhold blocks.
 Only read: liars and one honest leader who loses a window can begin a ceiling between them, which is then no lower than 1.25 times the usual block.
+
+## What the ceiling broke
+
+The attack also found two bugs that the ceiling had brought.
+
+**A partition that comes and goes** counted as an overload, and each further spell as a relapse. After three spells of six cuts, blocks held 745 under a load of 1,200, and transfers waited 108 s. With no ceiling they waited 13 s.
+Lost windows alone cannot tell the two apart, but [the pings can](../docs/flow.md#telling-a-partition-from-an-overload), and a partition now wipes the count. After twelve cuts of 1.3 s, the p99 is back at 0.8 s within 3 s of the last heal (seeds 1 and 2).
+`a_partition_that_comes_and_goes_…` in [`forecast.rs`](../crates/sim/tests/forecast.rs) holds it to 2 s on 24 seeds. The case of three spells was not rerun. The pings are a sample, so a cut that is much shorter, or leaves barely two fifths silent, can be missed. That was not run.
+
+**Liars who drop pieces, or a wire that loses 8%,** held the ceiling where an overload left it: waits of 112 s, against 50 s among liars who only censor. A loss counted as new if *any* recent block had lost less, and a validator's own blocks lose nothing.
+Now it must be well over what an eighth of them lost, and over the last one's, so that a loss which stays is answered once. On the wire, 30 s after a burst of 4 s, the p99 is 1.8 s (seed 1). The case of 112 s was rerun only in the test's shorter form.
+
+This is **mended in part**. `liars_who_drop_pieces_do_not_draw_out_…` now holds for seeds 1 to 13, and is still expected to fail: in seed 14 transfers waited 11.6 s, against 4.2 s among censors. Why was not found.
+And liars who keep their losses rare make each look new, and `liars_who_feign_a_loss_only_now_and_then_…` shows that on the rule alone. These were tried or weighed:
+
+- No retreat for loss at all. With a backlog long enough for blocks to grow back to what the line carries, ten more windows were lost, and none with the rule.
+- A retreat only for more loss than liars can cause. A step too far first showed as 17%, which is less than they can.
+
+**The cost.** No format changed. Among steady losses, a step too far is noticed later. In forecasts of `burst-shared`, `burst` and `slow-workers`, seeds 1 to 3, every transfer was answered, and no window was lost later than 5 s after the fault's end. Real processes were not run.

@@ -4,7 +4,6 @@
 
 use std::path::Path;
 
-use tidewater_scenario::fault::{Fault, Timed, Who};
 use tidewater_scenario::lie::Lie;
 use tidewater_scenario::{Flags, Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
@@ -30,20 +29,6 @@ fn a_sudden_overload_costs_no_two_leaders_in_a_row() {
 
 fn last_p99_ms(forecast: &Forecast) -> f64 {
     forecast.figures["by_step"].as_array().unwrap().last().unwrap()["p99_ms"].as_f64().unwrap_or(f64::MAX)
-}
-
-#[test]
-#[should_panic(expected = "after the last heal")]
-fn a_partition_that_comes_and_goes_is_not_taken_for_an_overload() {
-    let cut = Fault::Partition { sides: vec![Who::Percent(50.0), Who::Rest], one_way: false };
-    let flap = |at_s| [(at_s, cut.clone()), (at_s + 1.3, Fault::Heal)];
-    let faults = (4..16).flat_map(|turn| flap(f64::from(2 * turn)));
-    let faults = faults.map(|(at_s, fault)| Timed { at_s, outside: false, fault }).collect();
-    let load = [34.0, 10.0].map(|seconds| Step { seconds, rate: 1500.0 }).to_vec();
-    for forecast in forecasts(Scenario { validators: 8, load, faults, ..scenario("baseline.toml") }) {
-        let ms = last_p99_ms(&forecast);
-        assert!(ms <= 2000.0, "transfers wait {ms} ms after the last heal");
-    }
 }
 
 #[test]

@@ -8,8 +8,9 @@ use std::collections::{BTreeSet, VecDeque};
 use tidewater_chain::{Committee, Header, Height, MAX_BLOCK_TRANSFERS, ValidatorId};
 
 use crate::policy::flow::{
-    CEILING_BLOCKS, CEILING_GROWTH, CEILING_HEADROOM, FAILED_SHARE, FOLLOWED_PERCENT, GROWTH, LEAST_CAPACITY,
-    LOST_WINDOWS, RELAPSE_RETREAT, RETREAT, RISING_LOSS_PERCENT, SLACK_BLOCKS, USUAL_BLOCKS,
+    CEILING_BLOCKS, CEILING_GROWTH, CEILING_HEADROOM, FAILED_SHARE, FAMILIAR_LOSS_BLOCKS,
+    FAMILIAR_LOSS_SPREAD, FOLLOWED_PERCENT, GROWTH, LEAST_CAPACITY, LOST_WINDOWS, RELAPSE_RETREAT, RETREAT,
+    RISING_LOSS_PERCENT, SLACK_BLOCKS, USUAL_BLOCKS,
 };
 
 /// The windows that were lost though their leaders sent, for as long as they outnumber the others since the first.
@@ -64,6 +65,13 @@ impl Ceiling {
         }
     }
 
+    /// A partition explains the windows that were lost, and no size would have saved them.
+    pub(super) fn on_cut(&mut self) {
+        if let Some(streak) = &mut self.streak {
+            *streak = Streak::default();
+        }
+    }
+
     /// The window lost a block of `failed` transfers or more, while our own machine could keep up with `host_capacity`.
     pub(super) fn on_window_lost(
         &mut self,
@@ -101,12 +109,9 @@ impl Ceiling {
         if std::mem::replace(&mut self.height, tip.height) == tip.height {
             return;
         }
-        // A bad wire loses as much whatever the size.
-        let is_rising =
-            |&(_, earlier): &(u32, u8)| lost_percent.saturating_sub(earlier) >= RISING_LOSS_PERCENT;
         let wanted = match self.blocks_left {
             0 => self.limit * GROWTH,
-            _ if self.latest.iter().any(is_rising) => (self.limit * RETREAT).max(self.floor),
+            _ if self.is_new(lost_percent) => (self.limit * RETREAT).max(self.floor),
             _ => self.limit * CEILING_GROWTH,
         };
         self.limit = wanted.min(MAX_BLOCK_TRANSFERS as f64);
@@ -123,6 +128,17 @@ impl Ceiling {
 
     pub(super) fn limit(&self) -> f64 {
         self.limit
+    }
+
+    /// A bad wire and liars lose as much whatever the size, and blocks have become final despite them. So a loss says
+    /// something of the size only if it is well over what has often been lost, and the last look has not answered it.
+    fn is_new(&self, lost_percent: u8) -> bool {
+        let mut losses = Vec::from_iter(self.latest.iter().map(|&(_, lost)| lost));
+        let last = losses.first().copied().unwrap_or(0);
+        losses.sort_unstable();
+        let familiar = losses.iter().rev().nth(FAMILIAR_LOSS_BLOCKS - 1).copied().unwrap_or(0);
+        let known = (f64::from(familiar) * FAMILIAR_LOSS_SPREAD).max(last.into());
+        f64::from(lost_percent) >= known + f64::from(RISING_LOSS_PERCENT)
     }
 
     /// The median, which neither liars' blocks move nor the few large ones that got through as the overload began.
