@@ -30,6 +30,19 @@ Among 40, with a pace and machines of 1,333, the p99 of twelve seeds went from 4
 
 **What it cost.** Among 1,200 a peer has 80 datagrams of answers at once from each validator, and then five a second. One who catches up spreads its questions by stake, so the largest validators may leave some unanswered. That was not run at size.
 
+**Attacked.** The equal share hid a fault that had come with [the fix for bug 23](bug-23-split-vote.md). A leader asked all whose word it lacked every 140 ms, for each open slot, and those questions go ahead of its own pieces.
+They lengthened the very queue that its seal was waiting in. Now it asks all once, and then only three at a time until 40% have spoken. The test is `a_leader_that_few_have_answered_…`.
+A leader whose seal and first question are both lost to most now spreads the seal more slowly. These are forecasts among those 40, and none was run among 1,200 or on real processes.
+
+| median p99, and honest leaders skipped in all | before bug 23's fix | with it and the equal share | now |
+|---|---|---|---|
+| twelve seeds | 3.5 s, 9 | 4.2 s, 12 | 2.9 s, 7 |
+| the same with five collectors | 9.5 s, 57 | 13.0 s, 109 | 8.5 s, 95 |
+| six seeds in which the liars hold 28 of the 40 keys | 6.0 s, 23 | 8.9 s, 99 | 12.4 s, 101 |
+
+**The last row is still worse than it was,** and thousands of transfers go unanswered there. We did not find why: it stays so without the equal share, without the relays' shared pace, and without any asking for words.
+The share is a ceiling for each key, so many keys do get more replies than one of the same stake, though never more than turns by stake gave them. A ceiling by stake would leave a small honest validator without its pongs.
+
 ## What stays open
 
 Where a machine carries no more than the pace, liars still slow the chain, and the p99 misses its 2,000 ms. These forecasts among those 40 tell the causes apart. They are from before the equal share, and before the changes for bugs 23 and 24.

@@ -24,3 +24,5 @@ Honest leaders then made smaller blocks, and some were skipped.
 The p99 that is left is the time of the liars' own windows. This was not run on real processes.
 
 **What it cost.** While a liar uses a relay's whole pace, the pieces of an honest leader who has begun early wait until the liar's window is over. And one who needs a block that over 40% gave up on may have to fetch it.
+
+**Attacked.** With the liars in 28 of 40 keys, at 1,000 a second for 30 s, none of nine seeds of `smother` had a smaller block or an honest leader skipped. The rest was only read: no new liar was written, and it was not run at full load.

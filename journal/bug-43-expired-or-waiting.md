@@ -23,6 +23,9 @@ The waits are mended. The expiry is [open](#what-stays-open).
 **Seed 61001950** was of another kind. The oracle takes a block that [had to be empty](unsettled-blocks.md) for one with room, and there it is wrong. We left it so, for it errs on the strict side,
 and only where five such blocks close over a second after the heal. Nothing has then been final for over two seconds, which is a miss of its own.
 
+**Attacked.** That seed was played again on 7d778ba, where it fails. Its last final block was in slot 46, and slots 229 to 234 all closed before another was final, so they did have to be empty. Nothing was final for over 7 s after the heal.
+The forwarder's three mends were only read.
+
 ## What stays open
 
 While over a fifth is away, liars can keep a chain [certified but not final](../docs/protocol.md#a-chain-that-is-certified-but-not-final). Its blocks take heights, and a transfer lasts 150. In `relapse` at a light load, 4 of 24 seeds had transfers expire, up to 4,580 of 8,000.

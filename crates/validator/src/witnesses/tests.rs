@@ -336,6 +336,21 @@ fn a_leader_sums_whatever_its_tuning_and_asks_for_each_word_that_it_lacks() {
 }
 
 #[test]
+fn a_leader_that_few_have_answered_asks_all_once_and_again_only_when_two_fifths_have() {
+    let mut leader = Voter::among_collectors(100, true);
+    leader.1.durable = Window(1);
+    let others = leader.others();
+    let asked = [1, 39, 39, 41, 41].map(|witnesses| {
+        leader.hear(A, others[..witnesses].iter().copied());
+        let Voter(bench, ours) = &mut leader;
+        bench.wait(bench.cx.timing.patience);
+        ours.pace(&mut bench.cx, view!(bench));
+        leader.work().1[0].0
+    });
+    assert_eq!(asked, [98, GOSSIP_PEERS, GOSSIP_PEERS, 58, 58]);
+}
+
+#[test]
 fn a_word_goes_to_the_collectors_and_is_given_again_to_one_who_asks_but_not_before() {
     let mut voter = Voter::among_collectors(10, false);
     voter.hear(A, voter.others().into_iter().take(1));
