@@ -44,7 +44,7 @@ Forecasts of `forecast-shared-steady`, one run each, at 48,000 a second. In none
 | 400, with 19% `withhold-votes` and 20% crashed | 1,034 / 1,863 | 0.148 | 950 |
 | the same, before | 1,263 / 2,070 | 0.165 | 1,046 |
 
-Those ran before collectors tried words as they come, which costs a collector among 1,200 up to 15 more pairings a slot. `perjure` then struck a window's first slot.
+Those ran before collectors tried words as they come, which costs a collector among 1,200 up to 15 more pairings a slot. Among 400 at full load that moved the median from 572 to 573 ms, and not the p99. `perjure` then struck a window's first slot.
 
 ## What stays open
 
@@ -61,6 +61,6 @@ Forecasts with a fifth down as well, at 50 transfers a second:
 So the earlier search gives about 0.1 s, and mends it only in part: liars who hold their words back should win some of that again. Collectors would have to share the search, by sending each other sums of parts of the committee. That is not built.
 Only collectors ban, and all 48 seats change in 77 s. So by the code, liars can strike again that soon, and not only when the bans end after ten minutes. That was not run, and nor was full load with a fifth down.
 
-**Attacked.** Run: bad words, as above, and the five planted bugs of the witnesses, which the validator's unit tests all catch. Two checks had become looser, and are mended: the oracle excused a restored disk for losing only its record of the first window,
+**Attacked.** Run: bad words, as above, and the five planted bugs of the witnesses, which the validator's unit tests all catch. `two-fifths-decide` and `witness-speaks-again` also fail their aimed simulated tests. Two checks had become looser, and are mended: the oracle excused a restored disk for losing only its record of the first window,
 even if it resumed far beyond that; and the test of a split no longer required evidence during the stall. Only read, with no fault found: the domains of words and votes, replayed and forged sums, signatures that cancel, who is banned, the followed rule,
 fences, mixed `vote_collectors`, and long runs of skips, whose model has skip certificates only. Also only read: a damaged certificate in a log is passed over, and could shorten a witness's reach when it resumes.
