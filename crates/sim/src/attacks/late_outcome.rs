@@ -15,8 +15,11 @@ use crate::{HostId, MS, Micros, SECOND, play};
 /// The seed that drew a partition, and then a restart of all with over a third of the stake on old disks.
 const PLAN: u64 = 91_002_761;
 
-/// These draw its leaders and delays anew. About one in 200 was late, and the first was.
+/// These draw its leaders and delays anew. Which of them are late changes with any change of timing.
 const SEEDS: Range<u64> = 91_002_955..91_005_000;
+
+/// Those that were late when all absent leaders were skipped at once, and nobody joined.
+const LATE: [u64; 5] = [91_003_131, 91_003_587, 91_004_227, 91_004_382, 91_004_461];
 
 fn none_is_late(seeds: impl Iterator<Item = u64>) {
     for seed in seeds {
@@ -27,7 +30,7 @@ fn none_is_late(seeds: impl Iterator<Item = u64>) {
 
 #[test]
 fn a_slot_has_its_outcome_within_two_seconds_though_every_vote_is_needed() {
-    none_is_late(SEEDS.take(32));
+    none_is_late(SEEDS.take(32).chain(LATE));
 }
 
 #[test]

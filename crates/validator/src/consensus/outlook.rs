@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Claim, Slot, ValidatorId, Vote, Window, quorum};
+use tidewater_chain::{Claim, Signers, Slot, ValidatorId, Vote, Window, quorum};
 use tidewater_votor::Votor;
 
 use crate::Time;
@@ -75,8 +75,12 @@ impl Outlook<'_> {
         let committee = cx.committee();
         committee.reaches(self.votor.skip_stake(slot), quorum::SOME_HONEST) && {
             let skippers = self.votor.voters(&Vote::Skip(slot));
-            let is_left =
-                |&id: &ValidatorId| !skippers.contains(id) && peers.presence().is_expected(cx.now, id, slot);
+            // Collectors' certificates leave out the farthest voters, so not all who have just gone unheard are gone.
+            let silent = Signers::from_iter(peers.silent(cx, cx.now, self.progress.is_stalled(cx.now)));
+            let is_left = |&id: &ValidatorId| {
+                !skippers.contains(id)
+                    && (!silent.contains(id) || peers.presence().is_expected(cx.now, id, slot))
+            };
             let left = committee.ids().filter(is_left).map(|id| committee.stake(id)).sum();
             !committee.reaches(left, quorum::CERTIFICATE)
         }
