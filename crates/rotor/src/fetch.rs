@@ -14,9 +14,6 @@ use tidewater_chain::{Batch, BlockId, Hash, Header, MAX_BLOCK_TRANSFERS, Signers
 use crate::attempt::{Attempt, Ending};
 use crate::{BlockReply, BlockRequest, Time, Urn, segment};
 
-/// Segments of 41 KB under way, from all peers. 50 MB/s across 200 ms takes 250.
-const MAX_SEGMENTS: usize = 480;
-
 /// How often a fetch that lacks sources asks further peers.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(150);
 
@@ -258,14 +255,14 @@ impl Fetch {
         free.into_iter().chain(passed_over.into_iter().map(|(_, peer)| peer)).take(count).collect()
     }
 
-    /// Asks again for what a late segment lacks, or gives up on its source.
+    /// Asks again for what a late segment lacks, or gives up on its source. Returns how many it has given up.
     pub(crate) fn chase(
         &mut self,
         now: Time,
         block: BlockId,
         stallers: &mut Stallers,
         requests: &mut Requests,
-    ) {
+    ) -> usize {
         let mut stalled = Vec::new();
         for (index, attempts) in self.wanted() {
             attempts.retain_mut(|attempt| {
@@ -280,10 +277,11 @@ impl Fetch {
                 again
             });
         }
-        for source in stalled {
+        for &source in &stalled {
             self.sources.remove(&source);
             stallers.insert(source, now);
         }
+        stalled.len()
     }
 
     /// The sources to use, the best first.
@@ -297,11 +295,11 @@ impl Fetch {
     }
 
     /// Hands segments to the first of `sources` that are within their quotas: those that nobody has been asked for, and then up to
-    /// `spare` that others have.
+    /// `spare` that others have. Of all fetches together, no more than `most` are under way.
     pub(crate) fn assign(
         &mut self,
         now: Time,
-        (want, spare): (&Want, usize),
+        (want, spare, most): (&Want, usize, usize),
         sources: impl Iterator<Item = (ValidatorId, Source, usize)>,
         load: &mut Tally,
         requests: &mut Requests,
@@ -314,7 +312,7 @@ impl Fetch {
         let racing = self.segments.iter().map(|segment| segment.attempts().len().saturating_sub(1));
         let mut spare = spare.saturating_sub(racing.sum());
         for (source, Source { round_trip, .. }, quota) in sources {
-            let room = MAX_SEGMENTS.saturating_sub(load.values().sum());
+            let room = most.saturating_sub(load.values().sum());
             let busy = load.entry(source).or_default();
             let room = room
                 .min(quota.saturating_sub(*busy))

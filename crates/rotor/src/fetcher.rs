@@ -61,7 +61,7 @@ impl Fetcher {
         let (mut load, mut duties) = (Tally::new(), Tally::new());
         for (&block, fetch) in &mut self.fetches {
             fetch.involved().for_each(|peer| *duties.entry(peer).or_default() += 1);
-            fetch.chase(now, block, &mut self.stallers, &mut requests);
+            self.quotas.on_stalled(fetch.chase(now, block, &mut self.stallers, &mut requests));
             fetch.under_way().for_each(|source| *load.entry(source).or_default() += 1);
         }
         if self.fetches.is_empty() {
@@ -79,7 +79,13 @@ impl Fetcher {
             let fetch = self.fetches.entry(want.block).or_default();
             let sources = fetch.rank_sources(now, &self.stallers);
             let sources = sources.into_iter().map(|(peer, source)| (peer, source, self.quotas.of(now, peer)));
-            fetch.assign(now, (want, spare), sources, &mut load, &mut requests);
+            fetch.assign(
+                now,
+                (want, spare, self.quotas.of_all(want.spare_segments > 0)),
+                sources,
+                &mut load,
+                &mut requests,
+            );
         }
         requests
     }
