@@ -241,7 +241,6 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): all leaders share one pace at a relay
 - [43. Funded transfers waited, or expired](bug-43-expired-or-waiting.md): three ways to wait, mended; fewer blocks in a stretch, tried and left
 - [41. The other misses of the two seconds](bug-41-other-misses.md): catching up is mended in part; why the rest stay
-- [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): shown again, and open
 - [44. A stranger could pass for a validator's address](bug-44-steering.md): a secret in the key
 - [45. Small ones of the node, with a part of 44](bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line
 - [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went

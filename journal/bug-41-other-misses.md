@@ -14,11 +14,24 @@ Just after the heal they also asked each other. And each peer began by giving th
 **Tests.** `a_hundred_small_blocks_are_fetched_within_five_round_trips_of_the_heal` took up to 2.6 s without it, and takes up to 0.9. The share and the choice of peers have unit tests.
 
 **Rerun.** In three forecasts of that cut, the last block was held 3.6 to 4.2 s after the heal, and now 1.5 to 1.6 s.
-**Real processes still miss:** `cut-off` took 3.1 s and `pauses` 2.1 s, in one run each, with eleven or twelve nodes on three cores. The blocks came late, not the work on them. Why they are slower than the forecast was not found.
+**Real processes still miss:** `cut-off` took 3.1 s and `pauses` 2.1 s, in one run each, with eleven or twelve nodes on three cores. The blocks came late, not the work on them.
+Two later runs of `cut-off` took 4.0 s. One, on cores that were shared, logged the peers' shares. Busy cores made round trips differ by 3 to 10 ms, which reads as a queue. So peers mostly gave the usual share, and refused the rest. It has not been run with a core for each node.
 
 **The cost.** One who catches up may hold 12 full blocks' worth more, and asks for up to three answers of certificates at a time. A thin line under a light load may carry up to four times the usual share until its queue is seen.
 
 **What is left** beside that is the size of the backlog, and no fix can bound that. In `scenarios/cut-off-region.toml` each of three validators lacks about 70 MB, and took 3.1 s before the fix. That test is still expected to fail.
+
+**Attacked.** The fix made it far worse on thin lines, and that is mended. Peers see no queue when it is the *asker's* line that is full. It asked for up to 20 MB at a time, segments came late or in part, and it asked for them again without end.
+In forecasts of 20 validators, with a continent cut off for 25 s:
+
+| line, and transfers a second | left unanswered at 585631d | with the fix | now | all is fetched after |
+|---|---|---|---|---|
+| 50 Mbit/s, 3,750 | 0 | 30,039 | 0 | 9 s |
+| 20 Mbit/s, 1,500 | 3,776 | 11,895 | 0 | 13 s |
+| 10 Mbit/s, 750 | 5,454 | 6,022 | 0 | 24 s |
+
+Now it keeps fewer segments under way for each that stalls. Blocks that are wanted for a vote are not held back. At 1,000 Mbit/s the forecast's figures are the same as before, also with 19% who offer blocks and do not serve them.
+`one_who_comes_back_over_a_thin_line_asks_for_no_more_than_it_carries` plays `scenarios/thin-return.toml`, which left 6,692 transfers unanswered before. This was not run on real processes.
 
 ## Stake that returns to a long stretch
 
@@ -39,7 +52,7 @@ One restart in `kill-all`, which took 2.9 s on a busy machine:
 | it waits in case enough are voting without it | 0.6 |
 | it waits for far validators to resume (0.5), the lost windows are skipped, and the next block becomes final | 1.1 |
 
-In the simulator, where a start and a link take no time, 32 restarts of 32 were under 2 s. No fix was tried. It would take both waits, and they are what lets validators that start a moment apart all resume. Whoever is left out waits nine windows for its fence.
+In the simulator, where a start and a link take no time, 32 restarts of 32 were under 2 s. No fix was tried. The time to read the disk grew with the log, from 0.1 s at height 25 to 0.8 s at 140, with eleven nodes on three cores. A fix would take both waits, and they are what lets validators that start a moment apart all resume. Whoever is left out waits nine windows for its fence.
 
 **Two leaders in a row lose a slot,** because the first cannot go on with a window that it had begun, and the next has logged that it is about to begin. It does that a window early, so as never to wait for its disk. A later claim would make this rarer.
 It cannot end it, for the next leader really does sign slices while the last block before it is being voted on, and to sign them again would convict it.
