@@ -29,6 +29,8 @@ pub(crate) struct Attempt {
     pub(crate) source: ValidatorId,
     /// When it was first asked.
     pub(crate) at: Time,
+    /// Its source has said, too late, that it is busy.
+    pub(crate) is_refused: bool,
     partial: Partial,
     round_trip: Duration,
     due: Time,
@@ -44,7 +46,15 @@ impl Attempt {
         segment: u8,
     ) -> Self {
         let partial = Partial::new(header, usize::from(segment));
-        Self { source, at: now, partial, round_trip, due: now + round_trip + SEGMENT_SLACK, chases: 0 }
+        Self {
+            source,
+            at: now,
+            is_refused: false,
+            partial,
+            round_trip,
+            due: now + round_trip + SEGMENT_SLACK,
+            chases: 0,
+        }
     }
 
     /// The request for what has not come.
@@ -61,7 +71,11 @@ impl Attempt {
             BlockReply::Busy { .. } if now <= self.at + self.round_trip + CHASE_SLACK => {
                 return Some(Ending::Refused);
             }
-            BlockReply::Busy { .. } | BlockReply::Header(_) | BlockReply::Ancestors(_) => return None,
+            BlockReply::Busy { .. } => {
+                self.is_refused = true;
+                return None;
+            }
+            BlockReply::Header(_) | BlockReply::Ancestors(_) => return None,
         }
         // The round trip is over, however long the source made it seem.
         self.round_trip = self.round_trip.min(now - self.at);

@@ -109,6 +109,11 @@ impl Fetch {
         self.sources.keys().chain(self.asked.keys()).copied()
     }
 
+    /// Whether the block is at most an eighth full. Many such are fetched at once, and a chain on thin lines makes no others.
+    pub(crate) fn is_small(&self) -> bool {
+        self.header.is_some_and(|header| header.transfers as usize <= MAX_BLOCK_TRANSFERS / 8)
+    }
+
     pub(crate) fn under_way(&self) -> impl Iterator<Item = ValidatorId> {
         self.segments.iter().flat_map(Segment::attempts).map(|attempt| attempt.source)
     }
@@ -255,7 +260,8 @@ impl Fetch {
         free.into_iter().chain(passed_over.into_iter().map(|(_, peer)| peer)).take(count).collect()
     }
 
-    /// Asks again for what a late segment lacks, or gives up on its source. Returns how many it has given up.
+    /// Asks again for what a late segment lacks, or gives up on its source. Returns how many were given up that may have
+    /// been sent.
     pub(crate) fn chase(
         &mut self,
         now: Time,
@@ -272,16 +278,16 @@ impl Fetch {
                 let again = attempt.renew(now);
                 match again {
                     true => requests.push(attempt.request(block, index)),
-                    false => stalled.push(attempt.source),
+                    false => stalled.push((attempt.source, attempt.is_refused)),
                 }
                 again
             });
         }
-        for &source in &stalled {
+        for &(source, _) in &stalled {
             self.sources.remove(&source);
             stallers.insert(source, now);
         }
-        stalled.len()
+        stalled.iter().filter(|(_, is_refused)| !is_refused).count()
     }
 
     /// The sources to use, the best first.

@@ -61,7 +61,8 @@ impl Fetcher {
         let (mut load, mut duties) = (Tally::new(), Tally::new());
         for (&block, fetch) in &mut self.fetches {
             fetch.involved().for_each(|peer| *duties.entry(peer).or_default() += 1);
-            self.quotas.on_stalled(fetch.chase(now, block, &mut self.stallers, &mut requests));
+            let stalled = fetch.chase(now, block, &mut self.stallers, &mut requests);
+            self.quotas.on_stalled(if fetch.is_small() { stalled } else { 0 });
             fetch.under_way().for_each(|source| *load.entry(source).or_default() += 1);
         }
         if self.fetches.is_empty() {
@@ -77,15 +78,11 @@ impl Fetcher {
         let racing = bodies.clone().map(|want| (want, want.spare_segments)).filter(|&(_, spare)| spare > 0);
         for (want, spare) in bodies.map(|want| (want, 0)).chain(racing) {
             let fetch = self.fetches.entry(want.block).or_default();
+            // Liars can be most of the sources of a block that is raced for, and must not hold that back.
+            let most = self.quotas.of_all(fetch.is_small() && want.spare_segments == 0);
             let sources = fetch.rank_sources(now, &self.stallers);
             let sources = sources.into_iter().map(|(peer, source)| (peer, source, self.quotas.of(now, peer)));
-            fetch.assign(
-                now,
-                (want, spare, self.quotas.of_all(want.spare_segments > 0)),
-                sources,
-                &mut load,
-                &mut requests,
-            );
+            fetch.assign(now, (want, spare, most), sources, &mut load, &mut requests);
         }
         requests
     }

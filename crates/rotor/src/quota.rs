@@ -4,7 +4,7 @@
 //! after a rest that is the longer the less it gives, and one that delivers is asked for more.
 //!
 //! No source knows when it is our own line that is full. Then segments come late or in part, and are asked for again, until
-//! none comes whole. So each that stalls makes us ask for fewer in all.
+//! none comes whole. So each that stalls makes us ask for fewer in all, if it is of a small block.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -46,9 +46,8 @@ pub(crate) struct Quotas {
 }
 
 impl Quotas {
-    /// A block that is urgent is never held back, for there liars can be most of the sources.
-    pub(crate) fn of_all(&self, is_urgent: bool) -> usize {
-        MOST_OF_ALL - if is_urgent { 0 } else { self.restraint }
+    pub(crate) fn of_all(&self, is_restrained: bool) -> usize {
+        MOST_OF_ALL - if is_restrained { self.restraint } else { 0 }
     }
 
     pub(crate) fn on_stalled(&mut self, segments: usize) {
