@@ -26,7 +26,7 @@ In forecasts of 20 validators, with a continent cut off for 25 s:
 
 | line, and transfers a second | left unanswered at 585631d | with the fix | now | all is fetched after |
 |---|---|---|---|---|
-| 50 Mbit/s, 3,750 | 0 | 30,039 | 0 | 9 s |
+| 50 Mbit/s, 3,750 | 0 | 30,039 | 0 | 8 s |
 | 20 Mbit/s, 1,500 | 3,776 | 11,895 | 0 | 13 s |
 | 10 Mbit/s, 750 | 5,454 | 6,022 | 0 | 24 s |
 
