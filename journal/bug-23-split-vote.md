@@ -63,4 +63,18 @@ Only collectors ban, and all 48 seats change in 77 s. So by the code, liars can 
 
 **Attacked.** Run: bad words, as above, and the five planted bugs of the witnesses, which the validator's unit tests all catch. `two-fifths-decide` and `witness-speaks-again` also fail their aimed simulated tests. Two checks had become looser, and are mended: the oracle excused a restored disk for losing only its record of the first window,
 even if it resumed far beyond that; and the test of a split no longer required evidence during the stall. Only read, with no fault found: the domains of words and votes, replayed and forged sums, signatures that cancel, who is banned, the followed rule,
-fences, mixed `vote_collectors`, and long runs of skips, whose model has skip certificates only. Also only read: a damaged certificate in a log is passed over, and could shorten a witness's reach when it resumes.
+fences, mixed `vote_collectors`, and long runs of skips, whose model has skip certificates only.
+
+## A certificate that rots
+
+**How it showed.** By reading, and then in the store's tests: with one bit flipped in a synced certificate, the log came back without it and still had its fence. A witness's reach rests on its certificates,
+so one that resumed from there could speak again where it had spoken. The second word itself was not run, for the simulator's disks hold whole records.
+
+**The cause.** The store took certificates for facts that peers can give again, and passed over a damaged one.
+
+**The fix.** They are pledges, so damage to one costs the fence. Damage does not show before a fence, nor in a tail that was left unjudged, so those that still matter are written again after either.
+
+**The tests.** `nor_does_one_lose_a_certificate`, `not_even_one_that_led_to_a_fence` and `nor_does_damage_to_its_last_certificate`. Each was seen to fail.
+
+**The cost.** A flipped bit in a certificate since the checkpoint now makes a validator wait for a fence, as one in a vote or in any frame's head did.
+By reading, it can still go unseen in a certificate that an earlier release wrote, or if a crash came between a fence and those copies.

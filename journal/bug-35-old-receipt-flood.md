@@ -63,5 +63,5 @@ with 16 connections each), `slow_readers_stay_until_another_needs_the_room_and_t
 
 **What it cost.** An address that holds room already finds 192 MiB where it found 256. While the room is short, an honest client under 1 MB/s can be cut off, if no address holds more portions and none of those that hold as many is slower.
 
-**What is left,** by reading only. Hoarders that read at 1 MB/s keep each full block's room for 10 s. While such an address holds most, nobody is closed, and others may be `busy` until it has read its blocks.
-Clients that share an address close nobody for each other.
+**What is left.** Hoarders that read at 1 MB/s keep each full block's room for 10 s. While such an address holds most, nobody is closed, and others may be `busy` until it has read its blocks.
+`a_hoarder_who_reads_at_a_fair_pace_shields_no_slower_ones` shows that, and is expected to fail. By reading, clients that share an address close nobody for each other.

@@ -31,7 +31,7 @@ In forecasts of 20 validators, with a continent cut off for 25 s:
 | 10 Mbit/s, 750 | 5,454 | 6,022 | 0 | 24 s |
 
 Now it keeps fewer segments of small blocks under way for each that stalls, unless it was refused. Blocks that are wanted for a vote are not held back, nor large ones: a first form that counted every stall made `cut-off-region` four times slower. At 1,000 Mbit/s the forecast's figures are the same as before, also with 19% who offer blocks and do not serve them.
-`one_who_comes_back_over_a_thin_line_asks_for_no_more_than_it_carries` plays `scenarios/thin-return.toml`, which left 6,692 transfers unanswered before. It still misses the two seconds there, with 3.1 s. This was not run on real processes.
+`one_who_comes_back_over_a_thin_line_asks_for_no_more_than_it_carries` plays `scenarios/thin-return.toml`, which left 6,692 transfers unanswered before. It still misses the two seconds there, with 3.1 s, so `one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds` is expected to fail. This was not run on real processes.
 
 ## Stake that returns to a long stretch
 
@@ -52,7 +52,7 @@ One restart in `kill-all`, which took 2.9 s on a busy machine:
 | it waits in case enough are voting without it | 0.6 |
 | it waits for far validators to resume (0.5), the lost windows are skipped, and the next block becomes final | 1.1 |
 
-In the simulator, where a start and a link take no time, 32 restarts of 32 were under 2 s. No fix was tried. The time to read the disk grew with the log, from 0.1 s at height 25 to 0.8 s at 140, with eleven nodes on three cores. A fix would take both waits, and they are what lets validators that start a moment apart all resume. Whoever is left out waits nine windows for its fence.
+In the simulator, where a start and a link take no time, 32 restarts of 32 were under 2 s. No fix was tried. The time to read the disk grew with the log, from 0.1 s at height 25 to 0.8 s at 140, with eleven nodes on three cores. `a_start_reads_no_more_of_a_longer_log` counts the reads, and is expected to fail. A fix would take both waits, and they are what lets validators that start a moment apart all resume. Whoever is left out waits nine windows for its fence.
 
 **Two leaders in a row lose a slot,** because the first cannot go on with a window that it had begun, and the next has logged that it is about to begin. It does that a window early, so as never to wait for its disk. A later claim would make this rarer.
 It cannot end it, for the next leader really does sign slices while the last block before it is being voted on, and to sign them again would convict it.

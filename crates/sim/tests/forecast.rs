@@ -355,5 +355,5 @@ fn liars_who_lead_in_a_row_make_no_honest_block_smaller() {
 #[test]
 fn one_who_comes_back_over_a_thin_line_asks_for_no_more_than_it_carries() {
     let forecast = play(Scenario { validators: 10, ..scenario("thin-return.toml") }, 50, 2).unwrap();
-    assert_eq!(forecast.unanswered, 0, "{forecast}");
+    assert!(forecast.unanswered == 0 && forecast.honest_leaders_skipped_in_a_row < 2, "{forecast}");
 }

@@ -107,3 +107,23 @@ fn badly_signed_words_cost_no_honest_leader_its_window_on_two_workers() {
         assert!(forecast.honest_leaders_skipped_in_a_row == 0, "an honest leader was skipped");
     }
 }
+
+#[test]
+#[should_panic(expected = "was certified only after")]
+fn one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds() {
+    for forecast in forecasts(scenario("thin-return.toml")) {
+        assert!(forecast.violations.is_empty(), "{:?}", forecast.violations);
+    }
+}
+
+/// No promise covers this, for 39% is down. With no limit on the machines, these slots take under a second.
+#[test]
+#[should_panic(expected = "a slot was certified after")]
+fn machines_at_their_limit_certify_within_two_seconds_though_every_vote_is_needed() {
+    let forecast =
+        Some(Machines { per_machine: 10, machine_datagrams_per_s: Some(6_000), ..Machines::default() });
+    let scenario = Scenario { validators: 40, forecast, ..scenario("forecast-stall-feeds-itself.toml") };
+    for ms in forecasts(scenario).map(|it| it.slot_certified_max_ms) {
+        assert!(ms <= 2000, "a slot was certified after {ms} ms");
+    }
+}

@@ -49,6 +49,8 @@ impl Entry {
     pub(crate) fn kind(&self) -> Kind {
         match self {
             Self::Vote(_) | Self::Leading(_) | Self::Fence(_) | Self::Revocation => Kind::Pledge,
+            // A witness's words are not logged, and these say how far it may have spoken.
+            Self::Certificate(_) => Kind::Pledge,
             _ => Kind::Fact,
         }
     }

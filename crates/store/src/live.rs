@@ -76,11 +76,9 @@ impl Live {
     }
 
     /// Keeps the last copy of each, for an earlier one may have been lost.
-    pub(crate) fn forget_repeated_votes(&mut self) {
-        let mut seen = BTreeSet::new();
-        self.votes.reverse();
-        self.votes.retain(|vote| seen.insert(encode(vote)));
-        self.votes.reverse();
+    pub(crate) fn forget_repeated_pledges(&mut self) {
+        keep_last_copies(&mut self.votes);
+        keep_last_copies(&mut self.certificates);
     }
 
     /// Forgets what the final block in slot `tip` has made obsolete.
@@ -97,4 +95,11 @@ impl Live {
             && self.evidence.iter().filter(|held| held.culprit(chain) == culprit).count()
                 < MAX_EVIDENCE_PER_CULPRIT
     }
+}
+
+fn keep_last_copies(items: &mut Vec<impl BorshSerialize>) {
+    let mut seen = BTreeSet::new();
+    items.reverse();
+    items.retain(|item| seen.insert(encode(item)));
+    items.reverse();
 }

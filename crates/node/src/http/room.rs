@@ -196,4 +196,21 @@ mod tests {
             assert!(reader.await.unwrap());
         }
     }
+
+    mod known_issues {
+        use super::*;
+
+        /// It holds two blocks, and each of the others only one.
+        #[tokio::test(start_paused = true)]
+        #[should_panic(expected = "another client is turned away")]
+        async fn a_hoarder_who_reads_at_a_fair_pace_shields_no_slower_ones() {
+            let scene = Scene::new();
+            for connection in 0..2 {
+                tokio::spawn(scene.fetch(Asker { origin: 100, connection }, 1_100));
+            }
+            scene.fill(|_| 2);
+            sleep(Duration::from_secs(4)).await;
+            assert!(scene.fetch(Asker::default(), 10_000).await, "another client is turned away");
+        }
+    }
 }

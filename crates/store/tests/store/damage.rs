@@ -1,12 +1,12 @@
 //! Damage to synced bytes may cost blocks or the fence, but never gives a wrong answer.
 
-use std::fs;
+use std::{fs, slice};
 
 use proptest::prelude::*;
-use tidewater_chain::Record;
+use tidewater_chain::{Claim, Record, Recovered};
 use tidewater_store::Error;
 
-use crate::world::{Backup, World, append, flip};
+use crate::world::{Backup, World, append, certificate, flip};
 
 #[test]
 fn no_flipped_bit_loses_a_vote_in_silence() {
@@ -32,6 +32,36 @@ fn no_flipped_bit_loses_a_vote_in_silence() {
             drop(store);
             world.check(&world.open(), 2);
         }
+    }
+}
+
+/// A witness's words are not logged. Its certificates say how far it may have spoken, so one that resumed without them could
+/// speak twice.
+#[test]
+fn nor_does_one_lose_a_certificate() {
+    loses_no_certificate_in_silence(&[]);
+}
+
+/// A fence makes up for all damage before it, also for what comes later.
+#[test]
+fn not_even_one_that_led_to_a_fence() {
+    loses_no_certificate_in_silence(&[Record::Fence(9)]);
+}
+
+fn loses_no_certificate_in_silence(later: &[Record]) {
+    let (world, skip) = (World::new(0, 0), certificate(Claim::Skip(8)));
+    let mut store = world.open();
+    append(&mut store, &[Record::Certificate(skip.clone())]);
+    append(&mut store, later);
+    store.log.sync().unwrap();
+    drop(store);
+    let backup = Backup::of(&world, &["synced", "heights", "log/00000000"]);
+
+    for offset in 0..world.log_bytes() {
+        backup.restore();
+        flip(&world.segment(), offset);
+        let Recovered { fence, certificates, .. } = world.open().recovered;
+        assert!(fence.is_none() || certificates == slice::from_ref(&skip), "byte {offset}");
     }
 }
 

@@ -6,12 +6,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewater_chain::{Record, Recovered, SignedVote, Vote};
+use tidewater_chain::{Claim, Record, Recovered, SignedVote, Vote};
 use tidewater_store::Owner;
 
 use crate::bad_sectors::{PAGE_BYTES, during_outage, heal, spoil};
 use crate::pruning::{advance_dropping, with_small_files};
-use crate::world::{Backup, World, append, eventually, flip};
+use crate::world::{Backup, World, append, certificate, eventually, flip};
 
 const TIP: u64 = 5;
 
@@ -220,6 +220,27 @@ fn damage_to_the_last_vote_of_an_unjudged_tail_does_not_pass_for_a_tear() {
     let expected = world.open().recovered;
     assert!(expected.fence.is_some() && expected.votes == [world.vote(1), world.vote(2)]);
     flip(&file, place);
+    let recovered = world.open().recovered;
+    assert!(recovered.fence.is_none() || recovered == expected);
+}
+
+/// A start that has read it may bear witness beyond it.
+#[test]
+fn nor_does_damage_to_its_last_certificate() {
+    let (world, skip) = (World::new(1, 3), certificate(Claim::Skip(40)));
+    world.advance(&mut world.open(), 1);
+    let (watermark, mut store) = (Backup::of(&world, &["synced"]), world.open());
+    append(&mut store, &[Record::Certificate(skip.clone())]);
+    store.log.sync().unwrap();
+    drop(store);
+    watermark.restore();
+    let place = fs::read(world.segment()).unwrap().iter().rposition(|&byte| byte == 40).unwrap();
+    spoil(&world.segment(), place);
+    drop(world.open());
+    heal(&world.path(""));
+    let expected = world.open().recovered;
+    assert!(expected.fence.is_some() && expected.certificates == [skip]);
+    flip(&world.segment(), place);
     let recovered = world.open().recovered;
     assert!(recovered.fence.is_none() || recovered == expected);
 }
@@ -446,5 +467,21 @@ fn a_spare_watermark_that_is_behind_hides_no_lost_vote_from_the_anchor() {
         let recovered = world.open().recovered;
         assert!(recovered.votes.is_empty() && recovered.fence.is_none() && !recovered.is_anchored);
         heal(&world.path(""));
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// An outage that begins after so many calls tells whether a start makes more. Checkpoints come far later than these heights.
+    #[test]
+    #[should_panic(expected = "a start at height 140 reads more")]
+    fn a_start_reads_no_more_of_a_longer_log() {
+        for height in [25, 140] {
+            let world = World::new(height, 2);
+            world.advance(&mut world.open(), height);
+            let reads_more = during_outage(&world.path("log"), 3000..3001, || drop(world.try_open()));
+            assert!(!reads_more, "a start at height {height} reads more");
+        }
     }
 }
