@@ -40,7 +40,7 @@ A leader whose seal and first question are both lost to most now spreads the sea
 | the same with five collectors | 9.5 s, 57 | 13.0 s, 109 | 8.5 s, 95 |
 | six seeds in which the liars hold 28 of the 40 keys | 6.0 s, 23 | 8.9 s, 99 | 12.4 s, 101 |
 
-**The last row is still worse than it was,** and thousands of transfers go unanswered there. We did not find why: it stays so without the equal share, without the relays' shared pace, and without any asking for words.
+**The last row is still worse than it was,** and thousands of transfers go unanswered there. [The cause is below](#liars-with-most-of-the-keys).
 The share is a ceiling for each key, so many keys do get more replies than one of the same stake, though never more than turns by stake gave them. A ceiling by stake would leave a small honest validator without its pongs.
 
 ## What stays open
@@ -59,3 +59,32 @@ Where a machine carries no more than the pace, liars still slow the chain, and t
 So counting replies gains little, and was not kept. And no rule on replies can end it. The liars' questions overrun their own machines, so their votes and pieces come late. Every honest vote is then needed,
 and those machines have no room for the asks and the second round that follow. Their queues hold 1.5 s and know no priorities.
 Liars who hold most of the *keys* also have most of the equal shares.
+
+### Liars with most of the keys
+
+With the 19% in 28 of the 40 keys, a few honest machines carry most of the relaying, and half the seeds left transfers unanswered even before. [The fix for bug 23](bug-23-split-vote.md) gave them two more things to send:
+
+- The leader sends its sum of words to all, even where every word has gone to all.
+- Words that are 260 ms late are asked for every 140 ms, of up to 32 peers. Where words go to all, everyone asks. Words that wait in a queue look lost, so this is a recovery that adds load.
+
+Either is enough to keep the chain from recovering, which is why switching off one at a time showed nothing. These are seeds 1 to 12 of the test's scenario, each with 3,000 transfers, from one build with switches.
+The six seeds in the table further up were set up separately, and their figures differ.
+
+| | median p99 of those answered | honest leaders skipped | unanswered | seeds with any unanswered |
+|---|---|---|---|---|
+| before the fix for bug 23 (585631d) | 7.5 s | 130 | 4,387 | 6 |
+| now | 13.0 s | 209 | 13,794 | 12 |
+| nine other changes since then switched off together | 8.7 s | 209 | 15,643 | 12 |
+| a vote after 320 ms, once an honest witness has spoken | 16.4 s | 182 | 8,323 | 9 |
+| no sum | 9.7 s | 207 | 12,236 | 11 |
+| no asking | 15.9 s | 183 | 8,781 | 9 |
+| **no sum, and no asking** | 7.4 s | 91 | 1,996 | 3 |
+| the sum is not sent, and each asks three at a time | 11.7 s | 134 | 3,296 | 4 |
+| the sum is not sent, and each asks as now once, then three at a time | 11.0 s | 193 | 6,206 | 9 |
+
+The nine are the equal share, the relays' shared pace, relaying nothing for a lost slot, the forwarder's resending, the two rules for skipping ahead, the growth of timeouts, the ceiling, and the larger share for catching up.
+
+**It is not mended.** The last two rows were tries. The better one only gets back to where it was, and both give something up. The leader's sum is what serves peers whose `vote_collectors` differs from its own.
+And one who asks three at a time finds a lost word more slowly, while every word may be needed. Neither cost was measured. A mend has to tell a queue from a loss before it asks.
+
+The test, expected to fail, is `liars_with_most_of_the_keys_leave_no_transfer_unanswered_on_such_machines`. Its first seed leaves 814 unanswered, where 585631d left none.

@@ -5,7 +5,7 @@
 use std::path::Path;
 
 use tidewater_scenario::lie::Lie;
-use tidewater_scenario::{Flags, Machines, Scenario, Step};
+use tidewater_scenario::{Flags, Group, Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
 
 fn scenario(name: &str) -> Scenario {
@@ -71,15 +71,40 @@ fn a_long_stretch_that_is_not_final_only_delays_transfers() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the p99 is")]
-fn liars_questions_do_not_slow_machines_that_carry_no_more_than_the_pace() {
+/// A third of `pester`, on machines that carry no more than the pace.
+fn pestered_at_the_limit() -> Scenario {
     let forecast = Some(Machines { machine_datagrams_per_s: Some(1_333), ..Machines::default() });
     let mut scenario =
         Scenario { validators: 40, rate: 100.0, seconds: 30.0, forecast, ..scenario("pester.toml") };
     scenario.tuning.insert("send_datagrams_per_s".into(), 1_333.into());
-    for forecast in forecasts(scenario) {
+    scenario
+}
+
+#[test]
+#[should_panic(expected = "the p99 is")]
+fn liars_questions_do_not_slow_machines_that_carry_no_more_than_the_pace() {
+    for forecast in forecasts(pestered_at_the_limit()) {
         assert!(forecast.p99_ms <= 2000, "the p99 is {} ms", forecast.p99_ms);
+    }
+}
+
+#[test]
+#[should_panic(expected = "transfers went unanswered")]
+fn liars_with_most_of_the_keys_leave_no_transfer_unanswered_on_such_machines() {
+    let liars = Group {
+        name: "liars".into(),
+        count: 28,
+        stake_percent: 19.0,
+        region: None,
+        stake_zipf: None,
+        lie: Some(Lie::Pester),
+        retain_blocks: None,
+        lives: Vec::new(),
+    };
+    for forecast in
+        forecasts(Scenario { groups: vec![liars], byzantine_percent: 0.0, ..pestered_at_the_limit() })
+    {
+        assert!(forecast.unanswered == 0, "{} transfers went unanswered", forecast.unanswered);
     }
 }
 
