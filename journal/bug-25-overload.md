@@ -87,3 +87,28 @@ And liars who keep their losses rare make each look new, and `liars_who_feign_a_
 - A retreat only for more loss than liars can cause. A step too far first showed as 17%, which is less than they can.
 
 **The cost.** No format changed. Among steady losses, a step too far is noticed later. In forecasts of `burst-shared`, `burst` and `slow-workers`, seeds 1 to 3, every transfer was answered, and no window was lost later than 5 s after the fault's end. Real processes were not run.
+
+## Faults that were no overload
+
+**How it showed.** The promise check's `chaos@851194` has pauses, kills, cuts and an 18% `withholding` liar, at 500 transfers a second. With the ceiling, blocks stayed at about 250, and 11,354 to 16,005 funded transfers expired. Without it none did.
+Its `only` kept the judge from saying so. After the two mends above, 9,158 still expired in one run of two.
+
+**The cause.** Every window that was lost though its leader sent counted, however small its block, and one block of over 250 among them was enough. A liar loses its own, so two more from any fault began a ceiling.
+That left room for the usual load and the liar's windows, and none for the backlog.
+
+**The fix.** A window counts only if its skipped block was seen to hold more than the usual one. An overload loses blocks because they are large, and other faults lose whatever is in flight.
+
+**The test.** `cuts_and_a_liar_who_withholds_leave_no_transfer_to_expire` in [`forecast.rs`](../crates/sim/tests/forecast.rs) cuts off 30% again and again at 1,000 transfers a second, on six seeds.
+With the ceiling of `a14fd44` it fails with 7,680 expired. With the two mends above alone, the same forecast left 19 to 709 in four seeds of five. The rule itself is in [the controller's tests](../crates/validator/src/flow/tests.rs).
+
+**Rerun** on real processes: `chaos@851194` paid all 54,918, twice. `burst-shared` and `burst` paid all and broke only B5 and B14, as before, with slowest outcomes of 4.3 and 4.6 s.
+
+**The cost.** No format changed. An overload that is only a little over the usual load is noticed later. In forecasts of 1,400/s and then 1,900/s on the shared line, 10 and 21% of the slots were skipped in place of 8%, and all was paid.
+Four sharper overloads, among 8 to 20 and one with liars, gave the same figures as before on two seeds each. Large committees were not run.
+
+**Attacked.** In forecasts among eight, with transfers that live 45 blocks. Of 24 random runs of kills and cuts with that liar, transfers expired in six before this fix, and in one after it (42 transfers).
+So it is **mended in part**: faults that stop the chain again and again build a backlog, and then lose large blocks too. When 42% were cut off for 0.8 s in every 1.3 s, up to 136 expired, and up to 1,568 when all were cut off from each other. Before the ceiling none did.
+`short_cuts_that_stop_the_chain_…` is expected to fail. These were tried or weighed:
+
+- Asking the pings for proof that a line drops. On the shared line nearly all of them came back while blocks were lost.
+- Letting a small lost block count against an overload. That skipped more slots in the mild overload, and did not mend those cuts.

@@ -5,7 +5,7 @@ use std::path::Path;
 use tidewater_scenario::expect::{Bounds, Judged};
 use tidewater_scenario::fault::{Fault, Timed, Who};
 use tidewater_scenario::lie::Lie;
-use tidewater_scenario::{Flags, Machines, Scenario, Step};
+use tidewater_scenario::{Flags, Group, Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
 
 fn scenario(name: &str) -> Scenario {
@@ -141,6 +141,52 @@ fn a_partition_that_comes_and_goes_is_not_taken_for_an_overload() {
     for forecast in forecasts(Scenario { validators: 8, load, faults, ..scenario("baseline.toml") }) {
         let ms = last_p99_ms(&forecast);
         assert!(ms <= 2000.0, "transfers wait {ms} ms after the last heal");
+    }
+}
+
+/// Among eight, of whom one withholds, `side` is cut off for 0.8 s in every 1.3 s. Transfers live for 18 s.
+fn short_cuts(side: Who) -> Scenario {
+    let group = |(name, count, stake_percent, lie): (&str, _, _, _)| Group {
+        name: name.into(),
+        count,
+        stake_percent,
+        lie,
+        region: None,
+        stake_zipf: None,
+        retain_blocks: None,
+        lives: Vec::new(),
+    };
+    let liar = ("liar", 1, 18.0, Some(Lie::Withholding));
+    let groups = [("a", 1, 10.0, None), ("b", 1, 9.0, None), ("c", 2, 30.0, None), liar].map(group).to_vec();
+    let cut = Fault::Partition { sides: vec![side, Who::Rest], one_way: false };
+    let flap = |at_s| [(at_s, cut.clone()), (at_s + 0.8, Fault::Heal)];
+    let faults = (0..17).flat_map(|turn| flap(8.0 + 1.3 * f64::from(turn)));
+    let faults = faults.map(|(at_s, fault)| Timed { at_s, outside: false, fault }).collect();
+    let mut scenario = Scenario { validators: 8, groups, faults, ..scenario("baseline.toml") };
+    (scenario.accounts, scenario.rate, scenario.seconds, scenario.drain_seconds) =
+        (10_000, 1000.0, 60.0, 10.0);
+    (scenario.replay_window, scenario.expiry_blocks) = (48, 45);
+    scenario
+}
+
+fn assert_nothing_expires(scenario: Scenario) {
+    for forecast in forecasts(scenario).take(6) {
+        assert!(forecast.unanswered == 0, "{} transfers expired", forecast.unanswered);
+    }
+}
+
+#[test]
+fn cuts_and_a_liar_who_withholds_leave_no_transfer_to_expire() {
+    assert_nothing_expires(short_cuts(Who::Group("c".into())));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "transfers expired")]
+    fn short_cuts_that_stop_the_chain_leave_no_transfer_to_expire() {
+        assert_nothing_expires(short_cuts(Who::Percent(42.0)));
     }
 }
 

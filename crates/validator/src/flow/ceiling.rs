@@ -13,7 +13,7 @@ use crate::policy::flow::{
     RISING_LOSS_PERCENT, SLACK_BLOCKS, USUAL_BLOCKS,
 };
 
-/// The windows that were lost though their leaders sent, for as long as they outnumber the others since the first.
+/// The windows that lost an unusually large block, for as long as they outnumber those that were kept since the first.
 #[derive(Debug, Default)]
 struct Streak {
     excess: u32,
@@ -81,15 +81,18 @@ impl Ceiling {
         host_capacity: f64,
     ) {
         let usual = self.usual();
+        // Crashes, cuts and liars cost windows whatever their size. While a ceiling holds, it is the usual block that
+        // can be too large, and a skipped one is seen only in part.
+        let harmless = if self.blocks_left > 0 { usual.min(self.limit / 2.0) } else { usual };
+        if failed as f64 <= harmless.max(LEAST_CAPACITY.into()) {
+            return;
+        }
         let Some(streak) = &mut self.streak else { return };
         streak.excess += 1;
         streak.leaders.insert(leader);
         streak.failed = streak.failed.max(failed);
-        // A chain that has yet to pay anything is only being launched. And no limit would have saved a block that small.
-        if !streak.is_beyond_liars(committee)
-            || self.latest.is_empty()
-            || streak.failed <= LEAST_CAPACITY.into()
-        {
+        // A chain that has yet to pay anything is only being launched.
+        if !streak.is_beyond_liars(committee) || self.latest.is_empty() {
             return;
         }
         // The usual size says little of a chain that had room to spare. Only a liar's block is over the limit.
