@@ -59,6 +59,27 @@ It cannot end it, for the next leader really does sign slices while the last blo
 
 ## Slow disks, and one lying leader
 
-Where every sync takes 900 ms, a vote leaves that much later, and a slot can need two. Ten simulated seeds of 5,000 had such a miss, of up to 2.3 s.
+Where every sync takes 900 ms, a vote leaves that much later, and a slot can need two. Ten simulated seeds of 5,000 had such a miss. Each had waited up to 2.3 s when the oracle stopped it, which does not bound the whole wait.
 
 A lying leader can use up its slot's deadline, and have its block certified by fallback votes only. [That takes up to 1,980 ms](../docs/flow.md#the-longest-slot), and the outcome then needs the next leader's block as well. Shorter deadlines would skip honest leaders who are far away. This was not traced anew.
+
+## A word that waits for two syncs
+
+**How it showed.** Seed 96000875 fails "honest leaders" on 014f945, even with the allowance for its syncs of 900 ms. Validator 6 loses slots 37 to 40, and the outcome of slot 37 takes 3.9 s. The seed passes on 585631d, but any change shifts a seed.
+
+**The cause.** Liars with 17% withhold their words and a fifth does not vote, so all the other 63% are needed. The two windows before that leader's have absent leaders.
+
+| at, in seconds | |
+|---|---|
+| 18.9 | The first of those windows is certified as skipped, and most vote to skip the second. Validators 4 and 10, with 11%, do not. They have had a break in hearing 60% of the stake, and call nobody absent until 0.8 s after that. |
+| 19.1 to 19.2 | All vote in slot 28, the last before those windows. The others' [reach](../docs/witnesses.md#restarts) moves to slot 40. That of these two moves only to slot 36, and each begins a sync for it. |
+| 19.6 to 19.7 | The two vote to skip, so their reach moves on. But `Witnesses::extend_reach` follows one sync at a time, and takes no note of this vote's. |
+| 20.0 to 20.1 | Slot 37 is sealed, and 52% speak for it. The two see their first sync end, and begin another. |
+| 20.9 | The slot times out. The last word that is needed comes at 21.0, though its witness's log had reached far enough since 20.5. |
+
+[Skipping one absent leader at a time](bug-41-late-outcomes.md) probably makes this likelier, for the second window's votes now come a sync later. That was not measured.
+
+**A lead.** Keep each reach that is being synced with its own sync, and not only the first. A word would still wait until the log covers it, so a restart would sit out no more and no less.
+A trial that did so for this one window made the seed pass, with the allowance for disks. It has had no other seeds and no attack, and is not in the code. A witness that is later still would miss the deadline by its one sync.
+
+**Test.** `witnesses_on_slow_disks_who_skip_ahead_late_cost_no_honest_leader_its_window` plays the seed, and is expected to fail. If it passes after another change, see whether the seed has only moved.
