@@ -195,7 +195,7 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 
 ## The bugs
 
-They are numbered by their harm, worst first. Those that are still open are among [the known issues](../README.md#known-issues).
+The first 47 are numbered by their harm, worst first. Those that are still open are among [the known issues](../README.md#known-issues).
 
 - [1. Restored disks forked the chain](bug-01-restored-disks.md): an anchor outside the data folder, and no trust on answers alone
 - [2. A validator on its own intact disk waited for an operator](bug-02-intact-disk.md): the anchor vouches for it, and what that costs a vote
@@ -219,8 +219,8 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [20. One key took the whole share for catching up](bug-20-drained-share.md): requests wait, and are served by stake
 - [21. A datagram of 52 bytes cost a megabyte](bug-21-false-lengths.md): no room on the word of a length
 - [22. Liars' questions buried honest votes](bug-22-pestered.md): answers have a part of the pace, and what stays open
-- [24. A stall fed itself](bug-24-stall-feeds-itself.md): votes go round in turn
 - [23. A split vote outlasted the heal](bug-23-split-vote.md): everyone is a witness, and collectors sum the words
+- [24. A stall fed itself](bug-24-stall-feeds-itself.md): votes go round in turn
 - [25. An overload outlasted its load](bug-25-overload.md): nothing remembered the size that had failed; its first seconds are still open
 - [26. A validator on a busy machine never caught up](bug-26-slow-catch-up.md): no more old certificates are asked for until the last are checked
 - [27. Machines that freeze again and again](bug-27-repeated-pauses.md): each pause began the wait for a dead leader afresh
@@ -234,13 +234,13 @@ They are numbered by their harm, worst first. Those that are still open are amon
 - [35. One old receipt, asked for without pause, stopped the archivist](bug-35-old-receipt-flood.md): the block is hashed once, clients take turns by address, and those who hoard room are closed
 - [36. One validator took its peers' archives and disks](bug-36-greedy-peers.md): turns there too, and headers without their blocks
 - [37. A damaged block stayed `unavailable`](bug-37-damaged-block-unavailable.md): the oldest of those wanted gives way
-- [39. A heal that pings do not show](bug-39-unseen-heal.md): timeouts grow blindly only after ten minutes
 - [38. One that had leapt lacked old answers](bug-38-old-answers-after-a-leap.md): a question keeps its work, and can do without the index
+- [39. A heal that pings do not show](bug-39-unseen-heal.md): timeouts grow blindly only after ten minutes
 - [40. A lost slice among few](bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
 - [41. Outcomes that are late behind honest leaders](bug-41-late-outcomes.md): votes that were spent ahead
+- [41. The other misses of the two seconds](bug-41-other-misses.md): catching up is mended in part; why the rest stay
 - [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): all leaders share one pace at a relay
 - [43. Funded transfers waited, or expired](bug-43-expired-or-waiting.md): three ways to wait, mended; fewer blocks in a stretch, tried and left
-- [41. The other misses of the two seconds](bug-41-other-misses.md): catching up is mended in part; why the rest stay
 - [44. A stranger could pass for a validator's address](bug-44-steering.md): a secret in the key
 - [45. Small ones of the node, with a part of 44](bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line
 - [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went

@@ -42,6 +42,6 @@ The blocks of a stretch now [share one list](../crates/chain/src/receipt.rs), an
 704 skips two leaders in a row, and 705 leaves one transfer unanswered. The two late slots come 9 s and more after the heal. The cause is the machines' limit, with every vote needed: without it those three
 certify every slot within 642 ms and answer all. With it and no partition, they still drop 1.4 to 2.1 million datagrams, and take up to 1,983 ms. So that running chain does not quite fit its machines. It is not mended, and no promise covers it.
 Among 40, `machines_at_their_limit_certify_within_two_seconds_…` is expected to fail. With 6,000 datagrams a second for ten validators, four seeds take 2.3 to 3.2 s and make 8 to 15 blocks; with 9,000 they take 0.8 s at most, and with 4,000 the chain does not launch.
-`idle-stall` has a limit on a slot's certificate again, which a forecast meets with 1,199 ms. A real run of it, on cores that were far overloaded by other work, did not launch.
+`idle-stall` has a limit on a slot's certificate again, which a forecast meets with 1,199 ms. A real run of it, on cores that were far overloaded by other work, did not launch. On six idle ones it passed on `c711b68`, with 959 ms, and so did all six faults of the fleet.
 `audit_all` has a test on a doctored record. That audit asks each validator for every header and proof, and a restarted one for eight whole blocks.
 Only read, and nothing found: lost turns of the round, a restart in a stall among over 128, and the shared proofs.
