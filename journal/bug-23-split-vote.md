@@ -46,6 +46,7 @@ Forecasts of `forecast-shared-steady`, one run each, at 48,000 a second. In none
 | the same, before | 1,263 / 2,070 | 0.165 | 1,046 |
 
 Those ran before collectors tried words as they come, which costs a collector among 1,200 up to 15 more pairings a slot. Among 400 at full load that moved the median from 572 to 573 ms, and not the p99. `perjure` then struck a window's first slot.
+On `014f945`, seeds 77 and 78 among 1,200 gave 572 / 851 and 614 / 892, and met all their limits.
 
 ## What stays open
 

@@ -45,3 +45,12 @@ Among 40, `machines_at_their_limit_certify_within_two_seconds_…` is expected t
 `idle-stall` has a limit on a slot's certificate again, which a forecast meets with 1,199 ms. A real run of it, on cores that were far overloaded by other work, did not launch. On six idle ones it passed on `c711b68`, with 959 ms, and so did all six faults of the fleet.
 `audit_all` has a test on a doctored record. That audit asks each validator for every header and proof, and a restarted one for eight whole blocks.
 Only read, and nothing found: lost turns of the round, a restart in a stall among over 128, and the shared proofs.
+
+## What stays open
+
+**`idle-return` failed at its own size.** On `014f945`, 300 idle validators on 32 cores made no block in the four and a half minutes that the lab waits. It ran once, so its partition and its kill of all were not reached.
+They took half a minute to hear 60% of the stake. Then all voted, but validator 1 heard between 9% and 86% of the stake, by turns. The machine's load was in the hundreds.
+On `585631d`, before this fix and the words, the same launch made two blocks in its first 85 s, and was then stopped by hand. So both stall, and it is not known whether the new code is worse.
+An earlier run of 300 on 32 cores did launch, on `136a673`. That build has not been tried on this machine. **The cause has not been traced,** and nor is it known whether a running chain of 300 fits there.
+
+`a_launch_on_machines_that_are_too_small_is_only_slow` is expected to fail. It has the same symptom among 40, but for want of datagrams, so it may not have the same cause.

@@ -152,3 +152,13 @@ fn machines_at_their_limit_certify_within_two_seconds_though_every_vote_is_neede
         assert!(ms <= 2000, "a slot was certified after {ms} ms");
     }
 }
+
+/// Machines that are too small should make the chain slow, and not stop it. Nobody is down, and nobody lies.
+#[test]
+#[should_panic(expected = "a minute late with their first final blocks")]
+fn a_launch_on_machines_that_are_too_small_is_only_slow() {
+    let forecast =
+        Some(Machines { per_machine: 10, machine_datagrams_per_s: Some(4_000), ..Machines::default() });
+    let crowded = scenario("forecast-stall-feeds-itself.toml");
+    forecasts(Scenario { validators: 40, faults: Vec::new(), forecast, ..crowded }).for_each(drop);
+}
