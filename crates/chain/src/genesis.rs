@@ -63,6 +63,10 @@ fn first_protocol() -> u16 {
 pub struct Parameters {
     /// The time from one block to the next.
     pub slot_ms: u32,
+    // Off by default. Among 1,200 at full load, a cap of 400 cuts the busiest relay's upload from 2.4 to 0.84 Gbit/s
+    // (computed, not measured). It is off because a cap gives weight to the number of validators, so silent small ones, or an
+    // attacker with many keys, cost more slices. Set it when the largest validators' lines cannot carry their share. See
+    // journal/slices.md.
     /// No relay carries more than this percentage of an equal share of the pieces. `None` follows stake alone.
     pub relay_cap_percent: Option<u32>,
     /// An account holds nothing, or at least this much. So there are never more accounts than the supply divided by it.

@@ -47,6 +47,8 @@ yet, so do not pay again. Once a transfer has left, 1 means only that it is prov
 #[derive(Parser)]
 #[command(name = "tidewater", version, after_help = EXAMPLES)]
 struct Cli {
+    // Off by default, for people read text. Turn it on in scripts, which then need not parse prose. It has nothing to measure,
+    // and no page in the journal.
     /// Print results and errors as JSON
     #[arg(long, global = true, display_order = 100)]
     json: bool,

@@ -21,6 +21,8 @@ use crate::verify::date;
 pub(crate) struct Balance {
     /// The account
     address: Address,
+    // Off by default. It makes a balance as hard to forge as a receipt; what the check costs was not measured. It is off
+    // because the answer is up to a minute old. Turn it on when you do not trust the node. See journal/snapshots.md.
     /// Take it from the latest certified snapshot, up to a minute ago, and check its proof
     #[arg(long)]
     proven: bool,

@@ -59,6 +59,9 @@ impl Client {
         Self { timing, ..self }
     }
 
+    // Off by default. It brings a proven no in about 5 s, where that takes a minute. It is off because a good payment that is
+    // held up so long expires too: none of 713 did beside liars, but 8 of 99 on an overloaded chain. Turn it on where a payer
+    // is waiting. See journal/till.md.
     /// The same client for a till, where a payer waits for a yes or a no.
     ///
     /// [`Self::sign`] gives a transfer only [`crate::TILL_VALIDITY`], and [`Self::submit`] does not stop at a refusal, which

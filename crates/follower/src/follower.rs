@@ -35,8 +35,14 @@ pub struct Config {
     pub accounts: PathBuf,
     /// The folder for the chain and its indexes.
     pub data_dir: PathBuf,
+    // Off by default. It saves the disk of older blocks, up to 0.9 TB a day; a follower's saving was not measured. It is off
+    // because old receipts then depend on the sources, and an old transfer's absence is `unavailable`. Set it when the disk
+    // cannot hold the chain. See journal/follower.md, "Keeping less".
     /// How many of the latest blocks stay on this disk. `None` is all. Older ones are fetched when they are asked for.
     pub retain_blocks: Option<Height>,
+    // Off by default. It spares fetching the whole chain: two million accounts came in 1.7 s, in one run on loopback. It is
+    // off because statements then lack all that came before. Turn it on to join an old chain, if no account of yours was paid
+    // earlier. See journal/snapshots.md, "For a follower".
     /// Whether to begin at the latest certified snapshot, and not at the genesis, if the folder holds no chain yet.
     pub from_snapshot: bool,
     /// Where to serve HTTP.

@@ -30,6 +30,9 @@ pub struct Scenario {
     pub follower_cores: Option<NonZeroUsize>,
     /// How many accounts the load draws from.
     pub accounts: u64,
+    // Off by default, for the usual load is among accounts that exist. It shows what a growing ledger costs: 57,294 transfers
+    // a second against 59,278, in one run each. Turn it on to test growth or snapshots. See BENCHMARKS.md, and
+    // journal/ledger.md for the ledger.
     /// Whether each of the load's transfers opens its receiver's account.
     pub new_receivers: bool,
     /// Transfers a second, unless there are `load` steps.
@@ -42,6 +45,8 @@ pub struct Scenario {
     pub clients: Option<u64>,
     /// Whether a client knows more than one validator. If so, it leaves a slow one, and its waits do not show that.
     pub failover: bool,
+    // Off by default, for it is the easier workload. It took the p99 of `junk-funded` from 2,763 to 1,534 ms. Turn it on to
+    // see what the shipped clients would, beside liars who stall their own. See journal/starved-merchants.md.
     /// Whether a client whose home validator lies chooses validators as the shipped clients do. All others keep to their
     /// homes, so that one which is slow for its own clients shows.
     pub leave_liars: bool,
@@ -53,8 +58,13 @@ pub struct Scenario {
     pub replay_window: u64,
     /// How many of the latest blocks each validator keeps whole.
     pub retain_blocks: u64,
+    // Off by default, for it adds load, and most runs drop no block. It times the archive: the slowest of 257 full blocks took
+    // 736 ms. Turn it on beside a small `retain_blocks`. See journal/archive.md.
     /// Whether dropped blocks are asked for during the load, and timed.
     pub read_archive: bool,
+    // Off by default, for the audit then grows with the committee; by how much was not measured. It finds a validator that
+    // fell out among those that a sample would miss. Turn it on when over 40 must all come back. See
+    // journal/bug-24-stall-feeds-itself.md.
     /// Whether the audit asks every honest validator, however many they are.
     pub audit_all: bool,
     /// The genesis's cap on a relay's share.

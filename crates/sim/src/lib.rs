@@ -72,6 +72,8 @@ pub struct Options {
     /// How many run at once [default: one on each core]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
+    // This and `digest` are off by default, for they replace the usual summary, and have no gain to measure. Trace a seed that
+    // has failed. Compare digests to show that a change altered no behaviour. See journal/simulator.md for the simulator.
     /// Print each seed's plan and all that happens in it
     #[arg(long)]
     pub trace: bool,

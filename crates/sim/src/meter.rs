@@ -8,6 +8,9 @@ use std::cell::Cell;
 
 use super::Micros;
 
+// Off by default. It catches an event that is too slow: a planted scan failed 11 of 16 seeds. It is off because it needs a build
+// of its own, in which 500 seeds took 167 s of processor, against 103. Turn it on, with `tools/metered-lab`, after a change to
+// a loop on the core thread. See journal/sieges-and-slow-events.md.
 pub(super) const IS_BUILT_IN: bool = option_env!("TIDEWATER_METERED").is_some();
 
 /// A few times what a step really takes, as on a busy machine whose queues no longer fit its caches.

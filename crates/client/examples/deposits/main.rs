@@ -13,6 +13,9 @@ use crate::books::Books;
 
 #[tokio::main]
 async fn main() -> Result<()> {
+    // `--blocks` is off by default. With it no node can leave a deposit out. It is off because it reads every block, 10 MB/s
+    // at full load; the two ways were not timed against each other. Turn it on if you run no follower of your own. See
+    // journal/follower.md.
     let (flags, arguments): (Vec<_>, Vec<_>) = std::env::args().skip(1).partition(|it| it == "--blocks");
     let [genesis, account, books, nodes] = arguments.as_slice() else {
         bail!("usage: deposits [--blocks] GENESIS ADDRESS BOOKS URL[,URL...]");
