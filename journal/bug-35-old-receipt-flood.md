@@ -55,13 +55,17 @@ Only read: `X-Forwarded-For` is believed from loopback alone, so a client can fo
 **Cause.** An answer holds its room until it is read, and a client that read a little every 20 s was never closed. A smaller part for each address would only take more addresses, and one IPv6 /56 has 256.
 
 **The fix.** [Two rules](../docs/node.md#gates). The last quarter of the room is for addresses that hold none, so four hoarders delay nobody. Against more, the room is taken back: while another address needs it,
-those that hold most lose their slowest connections. The socket says who is slow, so an answer that waits for the line is never held against its client.
+slow connections are closed, first those of the addresses that hold most. The socket says who is slow, so an answer that waits for the line is never held against its client.
 
 **Tests.** `four_addresses_that_hardly_read_leave_room_for_another` now passes, by the first rule alone. These fail without the second: `a_slow_client_gets_whole_blocks_beside_hoarders_who_keep_coming_back` (500 kB/s, beside 4, 12 and 30 addresses
 with 16 connections each), `slow_readers_stay_until_another_needs_the_room_and_then_only_the_slowest_goes`, `one_who_was_refused_finds_room_when_it_comes_back`, and on real sockets
 `connections_that_read_nothing_are_closed_for_one_that_waits_for_room`. `those_who_read_at_a_fair_pace_are_not_closed_for_others` guards the other side. None has a limit on the line, and nothing was run on real processes or behind the proxy.
 
-**What it cost.** An address that holds room already finds 192 MiB where it found 256. While the room is short, an honest client under 1 MB/s can be cut off, if no address holds more portions and none of those that hold as many is slower.
+**What it cost.** An address that holds room already finds 192 MiB where it found 256. While the room is short, an honest client under 1 MB/s can be cut off, if no slow one's address holds more portions and none of those that hold as many is slower.
 
-**What is left.** Hoarders that read at 1 MB/s keep each full block's room for 10 s. While such an address holds most, nobody is closed, and others may be `busy` until it has read its blocks.
-`a_hoarder_who_reads_at_a_fair_pace_shields_no_slower_ones` shows that, and is expected to fail. By reading, clients that share an address close nobody for each other.
+**A fair reader shielded slow ones.** At first only the addresses that held most could be closed. So while one of those read at 1 MB/s nobody was, and others were `busy`. Now any address can be that holds over twice as much as one that waits.
+`a_hoarder_who_reads_at_a_fair_pace_shields_no_slower_ones` failed before, and `a_slow_reader_that_holds_more_goes_before_slower_ones` keeps the order.
+The cost is that a hoarder's new connection, which is not slow for its first second, no longer shields an honest slow reader either. We tried one at 500 kB/s in simulated time, beside 2 to 30 hoarding addresses and 1, 3 or 10 newcomers a second.
+It was cut off in 15 of 36 cases, and in 13 before. Twelve of those are the ones with 10 newcomers, who fill the room by themselves.
+
+**What is left.** Hoarders that all read at 1 MB/s keep each full block's room for 10 s, and others take turns with them. By reading, clients that share an address close nobody for each other.

@@ -57,6 +57,12 @@ pub(crate) struct Pass {
     amount: usize,
 }
 
+/// What a connection holds that is in the way.
+pub(crate) struct Holding {
+    pub(crate) amount: usize,
+    pub(crate) portions_of_address: usize,
+}
+
 /// Clients have no stakes, so all count the same.
 fn equal_turns<T>() -> Turns<T> {
     Turns::new(Arc::default())
@@ -100,20 +106,22 @@ impl Gate {
         pass.await.expect("only those who have left are passed over")
     }
 
-    /// How much a portion lacks, and what each connection holds of the addresses that hold most. But it names them only if an
-    /// address with less than half as much waits, or has been refused since the last call.
+    /// How much a portion lacks, and the connections of each address that holds over twice as much as another which waits, or
+    /// has been refused since the last call.
     ///
     /// Addresses are compared in whole portions, so that those with one answer each are equals.
-    pub(crate) fn in_the_way(&self) -> (usize, BTreeMap<Asker, usize>) {
+    pub(crate) fn in_the_way(&self) -> (usize, BTreeMap<Asker, Holding>) {
         let mut state = self.0.lock();
         state.forget_those_who_left();
         let refused = state.least_refused.take();
         let State { held, portion, .. } = &*state;
         let portions = |origin: &u16| held.get(origin).map_or(0, |it| it.div_ceil(*portion));
         let least = state.lines.keys().map(portions).chain(refused.map(|it| it.div_ceil(*portion))).min();
-        let most = held.keys().map(portions).max().filter(|&most| least.is_some_and(|it| 2 * it < most));
-        let holders = state.held_by_asker.iter().filter(|(it, _)| Some(portions(&it.origin)) == most);
-        (portion.saturating_sub(state.free), holders.map(|(&asker, &amount)| (asker, amount)).collect())
+        let holders = state.held_by_asker.iter().filter_map(|(&asker, &amount)| {
+            let portions_of_address = portions(&asker.origin);
+            (2 * least? < portions_of_address).then_some((asker, Holding { amount, portions_of_address }))
+        });
+        (portion.saturating_sub(state.free), holders.collect())
     }
 
     fn admit(&self) {

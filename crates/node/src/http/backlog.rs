@@ -2,6 +2,7 @@
 //!
 //! Only the socket can tell. An answer also holds its room while it waits for the line, and the client is not to blame for that.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
@@ -15,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
 use crate::asker::Asker;
+use crate::gate::Holding;
 
 /// A client that keeps up 1 MB/s is never slow. A room that is full of such comes free about as fast as the line can fill it.
 const TIME_PER_BYTE: Duration = Duration::from_micros(1);
@@ -40,13 +42,16 @@ impl Backlogs {
         Watched { socket, backlogs: self.clone(), number: NEXT.fetch_add(1, Relaxed), has_backlog: false }
     }
 
-    /// Closes those of `holders` that are slow, the slowest first, until what they held is more than is `lacking`. Says how many.
-    pub(super) fn close_slowest(&self, holders: BTreeMap<Asker, usize>, lacking: usize) -> usize {
+    /// Closes those of `holders` that are slow, until what they held is more than is `lacking`. Says how many.
+    ///
+    /// Addresses that hold more go first, and of their connections the slowest.
+    pub(super) fn close_slowest(&self, holders: BTreeMap<Asker, Holding>, lacking: usize) -> usize {
         let (mut backlogs, now) = (self.0.lock(), Instant::now());
         let slow = backlogs.iter().filter(|(_, it)| it.slow_from < now);
         let mut slow = Vec::from_iter(slow.filter_map(|(&number, it)| {
             let bytes_per_s = u128::from(it.taken_bytes) * 1000 / (now - it.began).as_millis();
-            Some((bytes_per_s, number, *holders.get(&it.asker)?))
+            let Holding { amount, portions_of_address } = *holders.get(&it.asker)?;
+            Some(((Reverse(portions_of_address), bytes_per_s), number, amount))
         }));
         slow.sort_unstable();
         let mut freed = 0;

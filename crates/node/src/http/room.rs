@@ -26,8 +26,8 @@ impl Room {
         Self(Gate::new(MAX_UNSENT_BYTES, RESERVED_BYTES).keeping(MAX_UNSENT_BYTES / 4))
     }
 
-    /// A client may read as slowly as it likes, until others need the room. Then the addresses that hold most lose their
-    /// slowest connections, and only as many as it takes. It tells `on_closed` how many.
+    /// A client may read as slowly as it likes, until others need the room. Then slow connections are closed, first those of
+    /// the addresses that hold most, and only as many as it takes. It tells `on_closed` how many.
     pub(super) async fn close_hoarders(self, backlogs: Backlogs, on_closed: impl Fn(usize)) {
         loop {
             sleep(HOARDING_CHECK).await;
@@ -197,20 +197,27 @@ mod tests {
         }
     }
 
-    mod known_issues {
-        use super::*;
-
-        /// It holds two blocks, and each of the others only one.
-        #[tokio::test(start_paused = true)]
-        #[should_panic(expected = "another client is turned away")]
-        async fn a_hoarder_who_reads_at_a_fair_pace_shields_no_slower_ones() {
-            let scene = Scene::new();
-            for connection in 0..2 {
-                tokio::spawn(scene.fetch(Asker { origin: 100, connection }, 1_100));
-            }
-            scene.fill(|_| 2);
-            sleep(Duration::from_secs(4)).await;
-            assert!(scene.fetch(Asker::default(), 10_000).await, "another client is turned away");
+    /// It holds two blocks, and each of the others only one.
+    #[tokio::test(start_paused = true)]
+    async fn a_hoarder_who_reads_at_a_fair_pace_shields_no_slower_ones() {
+        let scene = Scene::new();
+        for connection in 0..2 {
+            tokio::spawn(scene.fetch(Asker { origin: 100, connection }, 1_100));
         }
+        scene.fill(|_| 2);
+        sleep(Duration::from_secs(4)).await;
+        assert!(scene.fetch(Asker::default(), 10_000).await, "another client is turned away");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_reader_that_holds_more_goes_before_slower_ones() {
+        let scene = Scene::new();
+        let greedy =
+            [0, 1].map(|connection| tokio::spawn(scene.fetch(Asker { origin: 100, connection }, 200)));
+        let fetch = |origin| tokio::spawn(scene.fetch(Asker { origin, connection: 0 }, 100));
+        let modest = Vec::from_iter((1..=23).map(fetch));
+        sleep(Duration::from_secs(4)).await;
+        assert!(scene.fetch(Asker::default(), 10_000).await, "another client is turned away");
+        assert!(greedy.iter().any(JoinHandle::is_finished) && !modest.iter().any(JoinHandle::is_finished));
     }
 }
