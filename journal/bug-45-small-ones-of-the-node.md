@@ -27,11 +27,26 @@ And a slot's outcome and a receipt carry the same proofs with no share. Neither 
 *Taken* was only read. It is sealed with its kind, so a stranger can neither make one nor turn another datagram into one. A lying peer can send one, which changes only words, and `tidewater status` now allows for that.
 It needs no version: those are for what the other end must understand, and an older build drops it and loses only the word `rival`.
 
+## A liar's old height, payment after payment
+
+**How it showed.** Since a till waits only 2.4 s, a liar beside slow honest nodes could have it sign every transfer by an old height. Before that fix, the honest had to take over 9.6 s, or 15 s in TypeScript.
+
+**The fix.** A till that has signed without a majority [hears the rest out](../crates/client/src/heights.rs) in the background. If one proves more than the chain can have grown since, and three blocks more, the early answers were old.
+Their nodes' word then never again cuts the wait short.
+
+**The tests.** `a_till_does_not_go_on_signing_by_one_whose_height_has_proved_old`, and its like in TypeScript. Both failed before.
+
+**The cost.** One more question to each node, for each payment that is signed without a majority. An honest node that was behind is doubted too, for the client's life: while only such nodes answer, signing takes a whole request's time.
+In Node.js an open request keeps a script from ending, so there the first payment is not looked into.
+
 ## What stays open
 
-**A liar's old height, at a till whose honest nodes are slow.** `an_old_height_loses_to_slow_honest_ones_at_a_till_too` shows it in Rust, and TypeScript has the same rule. Before the fix, the honest had to take over 9.6 s, or 15 s in TypeScript.
-For 2.4 s, a liar beside slow nodes looks just like an honest node beside silent ones. Only a clock could tell them apart, and a block's time will not do: it lags for a minute after a stall, and its leader's reading is a liar's to choose.
-The fix stays, for the old bug needed no liar, and held up every payment for 9.6 s while most nodes were silent. This one gives a true no, and only while all honest nodes are that slow.
+**A new till's first payments.** `an_old_height_loses_to_slow_honest_ones_at_a_till_too` shows it in Rust. The liar is found out only when an honest node has answered the second question, and the program remembers nothing between runs.
+Nor is a liar found out whose height is older by less than the honest take, and 3.6 s. That is enough to make a payment expire. We read this off the rule, and did not run it.
+
+For 2.4 s, a liar beside slow nodes looks just like an honest node beside silent ones. And a late, higher answer may be a liar's too, so to wait for whoever was late last time would let one liar beside one silent node hold up every sale.
+Only a clock could tell them apart, and a block's time will not do: it lags for a minute after a stall, and liars can put it out by more than a till's transfer lives.
+The short wait stays, for the old bug needed no liar, and held up every payment for 9.6 s while most nodes were silent. This one gives a true no, and only while all honest nodes are that slow.
 
 **Slow syncs.** Another run of `slow-disks` had one no of 10.5 s, and others of 8.3 to 9.8 s. With syncs of 900 ms a window takes 2.7 s, which is three syncs, though no slot is skipped. So a till's twelve blocks take 8.1 s,
 and the client's start, its checks and the age of its height are the rest. A forecast has the same pace: `slow_syncs_leave_a_till_half_of_its_ten_seconds`. Fewer blocks would make more good payments expire, and fewer syncs were not tried.

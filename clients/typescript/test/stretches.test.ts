@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
 import { POSSESSION_TAG, VOTE_TAG } from "../src/crypto.js";
 import { UnprovenEntry, Vote, type Header } from "../src/formats.js";
@@ -25,9 +26,14 @@ const headers: Header[] = [{ ...sample.block.header, slot: 1, height: 1, transfe
 for (let height = 2; height <= DESCENDANTS + 1; height++) {
   headers.push({ ...headers[0]!, slot: height, height, parent: chain.blockId(headers.at(-1)!) });
 }
-const end = chain.blockId(headers.at(-1)!);
-const votes = { signers: "01", signature: sign(chain.message("vote", Vote.bytes({ notar: end })), VOTE_TAG) };
-const finality = { one_round: { claim: { fast_final: end }, votes, fallback_votes: null } };
+const { finality } = finalAlone(headers.at(-1)!);
+
+function finalAlone(header: Header) {
+  const id = chain.blockId(header);
+  const votes = { signers: "01", signature: sign(chain.message("vote", Vote.bytes({ notar: id })), VOTE_TAG) };
+  const finality = { one_round: { claim: { fast_final: id }, votes, fallback_votes: null } };
+  return { header, descendants: [], finality };
+}
 
 /** It is busy at every third request for a block, and alters the header at the height `forged`. */
 function node(context: TestContext, forged?: number): Promise<string> {
@@ -89,4 +95,26 @@ test("a forged header in a page is found", async (context) => {
   const [liar, found] = [await node(context, DESCENDANTS - 5_000), new AbortController()];
   const client = new Client(chain, [liar], { onFailure: (_, failure) => found.abort(failure) });
   await assert.rejects(client.slot(1, found.signal), /BrokenChain/);
+});
+
+test("a till does not go on signing by one whose height has proved old", { timeout: 60_000 }, async (context) => {
+  const giving = (delayMs: number, height: () => number) =>
+    serve(context, async (request, response) => {
+      await sleep(delayMs);
+      const header = headers[Number(/^\/v1\/blocks\/(\d+)/.exec(request.url!)?.[1]) - 1];
+      response.setHeader("content-type", "application/json");
+      response.end(JSON.stringify(header ? { proof: finalAlone(header) } : { height: height() }));
+    });
+  let height = 0;
+  const [stale, honest] = [await giving(0, () => 0), () => giving(200, () => height)];
+  for (const others of [[await honest(), await honest()], [await honest()]]) {
+    const till = new Client(chain, [stale, ...others], { till: true, patienceMs: 20 });
+    for (let good = 0; good < 5;) {
+      // Far enough that no height which it has seen before will do.
+      height += 100;
+      const { payment } = await till.sign(new Account(vectors.keys.account_seed), { receiver: shop, amount: 1n });
+      good = payment.expires >= height + 12 ? good + 1 : 0;
+      await sleep(100, undefined, { signal: context.signal });
+    }
+  }
 });

@@ -1,7 +1,7 @@
 //! Questions about the chain, with checked answers.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidewater_api::{Account, Code, SlotStatus, Status, TransferStatus};
 use tidewater_chain::{
@@ -74,20 +74,6 @@ impl Client {
     /// The chain.
     pub fn chain(&self) -> &Chain {
         self.verifier.chain()
-    }
-
-    /// A height that the chain is proven to have reached. An old height has a good proof too, so this asks every
-    /// validator, and takes the best of a majority.
-    pub async fn height(&self) -> Result<Height, Error> {
-        Ok(self.heights().await?.into_iter().map(|(height, _)| height).fold(0, Height::max))
-    }
-
-    /// The proven heights of a majority, or of all that answer, each with when it came.
-    pub(crate) async fn heights(&self) -> Result<Vec<(Height, Instant)>, Error> {
-        let question = async |validator| Ok((self.height_from(validator).await?, Instant::now()));
-        // An old height costs a till no more than a proven no, and so does a long wait.
-        let grace = self.at_till.then_some(self.timing.patience * 2);
-        self.roster.survey(&self.timing, grace, &question).await.map_err(Error::Unanswered)
     }
 
     /// An account's balance, as it is now, on one validator's word. To know that you were paid, use a receipt or

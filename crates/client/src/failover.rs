@@ -38,14 +38,21 @@ pub(crate) struct Roster {
     preferred: AtomicUsize,
     /// Whether that is still only the first on the list.
     is_untried: AtomicBool,
+    /// By place, whether it has once misled us with an answer that was out of date.
+    has_misled: Arc<[AtomicBool]>,
     /// A request that waits for a long proof is not out of time.
     pub(crate) stretches: Arc<Stretches>,
 }
 
 impl Roster {
     pub(crate) fn new(endpoints: Vec<Endpoint>) -> Self {
-        let endpoints = endpoints.into_iter().map(Endpoint::abridged).collect();
-        Self { endpoints, preferred: AtomicUsize::new(0), is_untried: true.into(), stretches: Arc::default() }
+        Self {
+            has_misled: endpoints.iter().map(|_| false.into()).collect(),
+            endpoints: endpoints.into_iter().map(Endpoint::abridged).collect(),
+            preferred: AtomicUsize::new(0),
+            is_untried: true.into(),
+            stretches: Arc::default(),
+        }
     }
 
     /// The same validators, with a preference that goes its own way from now on.
@@ -54,14 +61,29 @@ impl Roster {
             endpoints: self.endpoints.clone(),
             preferred: self.preferred().into(),
             is_untried: false.into(),
+            has_misled: self.has_misled.clone(),
             stretches: self.stretches.clone(),
         }
     }
 
     /// A fork that begins with `validator`.
     pub(crate) fn fork_at(&self, validator: &Endpoint) -> Self {
-        let place = self.endpoints.iter().position(|it| it.to_string() == validator.to_string());
-        Self { preferred: place.unwrap_or(self.preferred()).into(), ..self.fork() }
+        Self { preferred: self.place_of(validator).unwrap_or(self.preferred()).into(), ..self.fork() }
+    }
+
+    fn place_of(&self, validator: &Endpoint) -> Option<usize> {
+        self.endpoints.iter().position(|it| it.to_string() == validator.to_string())
+    }
+
+    /// From now on no survey ends early on the word of `validator`. That is for good, or a liar would mislead us by turns.
+    pub(crate) fn doubt(&self, validator: &Endpoint) {
+        if let Some(place) = self.place_of(validator) {
+            self.has_misled[place].store(true, Ordering::Relaxed);
+        }
+    }
+
+    pub(crate) fn is_majority(&self, count: usize) -> bool {
+        2 * count > self.endpoints.len()
     }
 
     pub(crate) fn preferred(&self) -> usize {
@@ -173,7 +195,8 @@ impl Roster {
     /// left to answer.
     ///
     /// A liar can always be the quickest, so a few answers end the wait only after the `grace`, if there is one. Exactly half
-    /// end it after [`Timing::patience`], for one validator of two may be paused.
+    /// end it after [`Timing::patience`], for one validator of two may be paused. Neither holds if all who have answered are
+    /// [in doubt](Self::doubt).
     ///
     /// A new client goes on with one that answered. After that a survey moves nobody, or a liar that had lost its place would
     /// win it back with a quick answer that costs it nothing.
@@ -189,7 +212,7 @@ impl Roster {
             asked.push(async move { (place, answer.await) });
         }
         let mut deadline = None;
-        while 2 * answers.len() <= self.endpoints.len() {
+        while !self.is_majority(answers.len()) {
             let next = match deadline {
                 Some(deadline) => timeout_at(deadline, asked.next()).await.unwrap_or(None),
                 None => asked.next().await,
@@ -200,7 +223,7 @@ impl Roster {
                 None => break,
             }
             let wait = match answers.len() {
-                0 => None,
+                _ if answers.keys().all(|place| self.has_misled[*place].load(Ordering::Relaxed)) => None,
                 count if 2 * count == self.endpoints.len() => Some(timing.patience),
                 _ => grace,
             };

@@ -35,6 +35,7 @@ mod endpoint;
 mod error;
 mod expiry;
 mod failover;
+mod heights;
 mod reader;
 mod receipts;
 mod statements;

@@ -36,8 +36,7 @@ impl Client {
     ) -> Result<Transfer, Error> {
         check_receiver(&receiver)?;
         let heights = self.heights().await?.into_iter();
-        let expires =
-            heights.map(|(height, came)| height + self.validity(came.elapsed())).fold(0, Height::max);
+        let expires = heights.map(|it| it.height + self.validity(it.came.elapsed())).fold(0, Height::max);
         Ok(key.sign(
             &self.chain().id(),
             Payment { sender: key.address(), receiver, amount, reference, expires },
@@ -46,10 +45,9 @@ impl Client {
 
     /// How far above a height of this `age` a transfer expires. Every validity allows for one silent validator already.
     fn validity(&self, age: Duration) -> Height {
-        let blocks_in = |time: Duration| (time.as_millis() / self.chain().slot_time().as_millis()) as Height;
         let wanted =
-            if self.at_till { blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
-        (wanted + blocks_in(age.saturating_sub(self.timing.patience)))
+            if self.at_till { self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
+        (wanted + self.blocks_in(age.saturating_sub(self.timing.patience)))
             .min(self.chain().replay_window() * 3 / 4)
     }
 

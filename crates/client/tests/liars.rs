@@ -421,6 +421,27 @@ async fn a_till_signs_soon_though_most_of_its_nodes_are_silent() {
     tokio::time::timeout(patience * 20, signed).await.expect("the till waits for the silent").unwrap();
 }
 
+#[tokio::test]
+async fn a_till_does_not_go_on_signing_by_one_whose_height_has_proved_old() {
+    let stale = Conduct { height: |_| 1, ..Conduct::default() };
+    let honest = Conduct { delay: Duration::from_millis(500), ..Conduct::default() };
+    let (patience, long) = (Duration::from_millis(20), Duration::from_secs(600));
+    for validators in [&[stale, honest, honest][..], &[stale, honest]] {
+        let till = client(validators).await.at_till();
+        let (till, key) =
+            (till.with_timing(Timing { patience, request: long, submit: long }), account_key(0));
+        let five_good_in_a_row = async {
+            let mut good = 0;
+            while good < 5 {
+                let signed = till.sign(&key, account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
+                good = if signed.payment.expires >= HEIGHT + 12 { good + 1 } else { 0 };
+            }
+        };
+        let limit = Duration::from_secs(60);
+        tokio::time::timeout(limit, five_good_in_a_row).await.expect("it keeps signing by the liar's height");
+    }
+}
+
 mod known_issues {
     use super::*;
 
