@@ -12,4 +12,15 @@
 
 **What it cost.** A crowd can slow catching up to the pace of the API.
 
-**Attacked,** by reading only. All that a validator fetches to catch up is in the class that waits. Blocks that it holds already do not wait, so a stretch of over 16,384 that becomes final at once still relies on the API's pace. That was not tried.
+**Attacked,** by reading only. All that a validator fetches to catch up is in the class that waits. Blocks that it holds already did not wait.
+
+## A long stretch that becomes final at once
+
+**How it showed.** An independent reader of the API followed that lead. When over 16,384 blocks became final at once, which is a stretch of nearly two hours, and the API was slower than the core, the validator stopped with the same words.
+That was shown on the real channel, and not on real processes.
+
+**The fix.** A full channel makes the core wait. It is fatal only if the API takes nothing in 10,000 pauses of a millisecond.
+
+**Test.** `a_long_stretch_that_becomes_final_at_once_waits_for_a_slow_api` fails without the wait.
+
+**What it cost.** While the core waits it does not vote. An API that is really stuck stops the node ten seconds later.

@@ -63,7 +63,7 @@ with 16 connections each), `slow_readers_stay_until_another_needs_the_room_and_t
 
 **What it cost.** An address that holds room already finds 192 MiB where it found 256. While the room is short, an honest client under 1 MB/s can be cut off, if no slow one's address holds more portions and none of those that hold as many is slower.
 
-**A fair reader shielded slow ones.** At first only the addresses that held most could be closed. So while one of those read at 1 MB/s nobody was, and others were `busy`. Now any address can be that holds over twice as much as one that waits.
+**A fair reader shielded slow ones,** as an independent attacker found. At first only the addresses that held most could be closed. So while one of those read at 1 MB/s nobody was, and others were `busy`. Now any address can be that holds over twice as much as one that waits.
 `a_hoarder_who_reads_at_a_fair_pace_shields_no_slower_ones` failed before, and `a_slow_reader_that_holds_more_goes_before_slower_ones` keeps the order.
 The cost is that a hoarder's new connection, which is not slow for its first second, no longer shields an honest slow reader either. We tried one at 500 kB/s in simulated time, beside 2 to 30 hoarding addresses and 1, 3 or 10 newcomers a second.
 It was cut off in 15 of 36 cases, and in 13 before. Twelve of those are the ones with 10 newcomers, who fill the room by themselves.
