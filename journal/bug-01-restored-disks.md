@@ -63,9 +63,21 @@ The tests make the links as the file's owner. The last one leaves the folder's n
   Such a mount is now passed over unasked, and that run stands: `nor_hang_it_with_a_mount_that_is_open_to_all`. By reading, one that is made just between that look and the next can still hang or fail that start, but holds no anchor.
 - **Where `fs.protected_hardlinks` is 0,** a stranger could keep the anchor that a move deleted, and put it back. The steps of a move now overwrite it first: `even_if_a_stranger_has_kept_a_link_to_each_and_puts_it_back` fails with `rm`.
 
-One more way to leave an anchor behind stays open. The config names it, the folder is emptied, the config is changed, and both are later restored. Nothing said where it was meanwhile, so it still vouches:
-`an_anchor_that_neither_the_config_nor_an_emptied_folder_names_…` is expected to fail. No fix has been tried. The argument below is for a move, and does not cover this.
 With these changes the program's tests `restarts` pass, and `promises/run snapshot-fork` broke nothing, in one run.
+
+## An emptied folder and a changed config
+
+The config names an anchor, the folder is emptied, the config is changed, and both are later restored. The folder's note had gone with it, so nothing said where that anchor was meanwhile, and it still vouched. An attacker of the anchor had found that.
+
+Now a start also leaves a link to a named anchor in `/dev/shm`, under the path of the data folder. A later start on that path withdraws the word of each anchor that it finds so, whatever its folder holds.
+The store's `an_anchor_that_neither_the_config_nor_an_emptied_folder_names_…` failed before. The program's `not_even_if_the_folder_was_emptied_too` does the same with a device.
+The cost: one start with a wrong config, on an emptied folder, now costs the right folder its anchor until it next votes. And until a reboot, a former anchor that can be read and not written stops a start.
+
+Two cases stay open:
+
+- **The config names another folder too** (`an_anchor_vouches_for_no_copy_once_…`, expected to fail). Links for the key alone would close that. But the lab and the tests run several chains of one genesis on a machine, and tell them apart only
+  by their folders and anchors, so each would withdraw or lock out the others. They would first need memory of their own. That was not built.
+- **The anchor is on a device, and the machine reboots** before the start on the emptied folder. Nothing on it then names the device, so that start is a move, as below.
 
 ## What stays open: a key that comes back
 

@@ -35,7 +35,14 @@ A second name for the anchor's file did the same as taking its name ([bug 1](bug
 
 **Memory that is full** at a start used to leave the validator without an anchor until its next. It now keeps the empty file, which says nothing, and each sync tries again: `memory_that_was_full_at_the_start_takes_the_anchor_once_it_has_room`.
 A stranger who never lets go, or who uses up the files too, remains [a known issue](../README.md#known-issues). Only another place can help, and [the config can name one](../docs/operating.md#the-anchor). We have no default for it:
-`/run` needs root, and `/run/user` goes at a logout. The kernel's keyring has a quota for each user, but no lock, and each user namespace has its own. We did not try that.
+
+| place | why not |
+|---|---|
+| the times of the empty file, which take no room | Tried by hand. They outlast full memory, but a stranger who uses up the files leaves no file to put them on |
+| System V shared memory | Tried by hand. One user took all 4,096 segments, and another then got none |
+| a disk, bound to the boot | A snapshot that is rolled back without a reboot takes it along, and the chain can fork |
+| `/run` | It needs root |
+| `/run/user`, or the kernel's keyring | Each has a quota for each user. But a start in another namespace or unit may not see it, and would leave that anchor behind. That risks a fork to spare a `confirm`. Not tried |
 
 **Exactly 60% stays open.** The check from outside found it in `backup-fork`, where 19% lie and 21% are restored. The other 60% could make certificates, but those of them who restart wait for answers from *over* 60%, and so for ever.
 `an_intact_disk_resumes_while_the_liars_and_the_lost_logs_have_exactly_two_fifths` is expected to fail.

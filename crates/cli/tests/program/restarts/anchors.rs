@@ -94,6 +94,19 @@ fn nor_does_one_on_a_device_that_the_config_no_longer_names() {
     chain.await_operators(0..1);
 }
 
+/// The folder's note of the device goes with all else.
+#[test]
+fn not_even_if_the_folder_was_emptied_too() {
+    let (mut chain, _places) = stopped_with_a_device();
+    chain.each(0..1, "cp usual.toml v#/validator.toml && rm -r v#/data/*");
+    chain.start(0..1);
+    chain.lack_logs(0..1);
+    chain.kill(0..1);
+    chain.each(0..1, "rm -r v#/data/* && cp -a copy#/. v#/data && cp named.toml v#/validator.toml");
+    chain.start(0..1);
+    chain.await_operators(0..1);
+}
+
 #[test]
 fn nor_one_that_the_config_named_in_memory() {
     let (mut chain, memory) = (Chain::prepare(1), tempfile::tempdir_in("/dev/shm").unwrap());
