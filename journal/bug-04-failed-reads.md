@@ -56,4 +56,8 @@ Such a spare is now refused (`the_spare_of_another_folder_does_not_take_the_plac
 or was the other folder's as well. Now the spare must prove itself, by a sound frame near the end of every file of the log. `nor_does_it_if_the_watermark_cannot_be_read_either`, `nor_does_it_if_the_backup_had_no_watermark`
 and `a_foreign_spare_is_refused_though_part_of_the_log_is_as_foreign` failed before. It costs a start without its label a search in each file, and up to a read of the whole log if the spare is foreign. Neither has been timed.
 If the last 12 MiB of a file are lost together with the label, the start needs the operator.
+
+An attacker of that mend found that the search began 12 MiB before a file's end, so a shorter file passed on the frames of the one before it. If that was the other folder's, the label was still overwritten: `so_it_is_if_a_short_file_of_ours_follows_a_foreign_one` failed.
+Now a head must begin in the file itself, or a sound frame reach into it. So the operator is needed too if the label is lost while the last file holds nothing but the end of a torn frame.
+
 After a power cut `spare-synced` may be behind `synced`. Damage to the last vote then passes for a tear, as it does when `synced` is behind, and the anchor shows it (`a_spare_watermark_that_is_behind_hides_no_lost_vote_from_the_anchor`, which passed at once).

@@ -447,6 +447,25 @@ fn a_foreign_spare_is_refused_though_part_of_the_log_is_as_foreign() {
     assert!(fs::read(world.path("label")).unwrap() == label, "a sound label is overwritten");
 }
 
+/// The backup has dropped its first file, so the other folder's is still there, and ends just before the backup's short one.
+#[test]
+fn so_it_is_if_a_short_file_of_ours_follows_a_foreign_one() {
+    let (mut world, mut other) = (World::new(8, 3), World::new(8, 3));
+    for it in [&mut world, &mut other] {
+        it.limits.segment_bytes = 2 * PAGE_BYTES as u64;
+        it.advance(&mut it.open(), 8);
+        assert_eq!(it.files_in("log").len(), 2);
+    }
+    for name in ["spare-label", "spare-synced", "log/00000000"] {
+        fs::copy(other.path(name), world.path(name)).unwrap();
+    }
+    let label = fs::read(world.path("label")).unwrap();
+    [0, PAGE_BYTES].into_iter().for_each(|page| spoil(&world.path("label"), page));
+    drop(world.try_open());
+    heal(&world.path(""));
+    assert!(fs::read(world.path("label")).unwrap() == label, "a sound label is overwritten");
+}
+
 /// The spare may be behind after a power cut, as `synced` may. Damage to the last vote then looks like a tear.
 #[test]
 fn a_spare_watermark_that_is_behind_hides_no_lost_vote_from_the_anchor() {
