@@ -246,3 +246,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went
 - [47. Documents that were false](bug-47-false-documents.md): thirteen statements, and two more
 - [48. A starting node kept its clients waiting](bug-48-starting-port.md): the port opens last
+- [57. A leader could forget the window at its fence](bug-57-claim-before-a-fence.md): the claim is written again after the fence

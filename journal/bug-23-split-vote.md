@@ -79,4 +79,7 @@ so one that resumed from there could speak again where it had spoken. The second
 **The tests.** `nor_does_one_lose_a_certificate`, `not_even_one_that_led_to_a_fence` and `nor_does_damage_to_its_last_certificate`. Each was seen to fail.
 
 **The cost.** A flipped bit in a certificate since the checkpoint now makes a validator wait for a fence, as one in a vote or in any frame's head did.
-By reading, it can still go unseen in a certificate that an earlier release wrote, or if a crash came between a fence and those copies.
+
+**Attacked.** Two holes had been found by reading. Both were real: one flipped bit still lost a certificate in silence if a crash had come between a fence and the copies, or if an earlier release had written it.
+A start now writes the copies again if any is missing, and only then. `nor_either_if_a_crash_came_just_after_the_fence` and `nor_a_certificate_that_an_earlier_release_wrote_as_no_pledge` failed before.
+One that has rotted before the upgrade is still passed over, but it bounded only that release's words, which were not signed. The fix had also missed [a leader's claim, and damage between that crash and the next start](bug-57-claim-before-a-fence.md).

@@ -75,6 +75,12 @@ impl Live {
         self.reach.keys().next().copied()
     }
 
+    /// The pledges that still bind us beyond a fence: the certificates that bound our words, and a claim to the window there.
+    /// That comes last, even if it is to no window, and so shows that a copy of them is whole.
+    pub(crate) fn lasting_pledges(&self) -> Vec<Entry> {
+        self.certificates.iter().cloned().map(Entry::Certificate).chain([Entry::Leading(self.led)]).collect()
+    }
+
     /// Keeps the last copy of each, for an earlier one may have been lost.
     pub(crate) fn forget_repeated_pledges(&mut self) {
         keep_last_copies(&mut self.votes);

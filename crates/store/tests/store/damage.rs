@@ -65,6 +65,86 @@ fn loses_no_certificate_in_silence(later: &[Record]) {
     }
 }
 
+/// A leader claims the window at its fence before it has passed that. One that forgot this would lead the window again.
+#[test]
+fn nor_the_claim_to_the_window_at_a_fence() {
+    let world = World::new(0, 0);
+    append(&mut world.open(), &[Record::Leading(9), Record::Fence(9)]);
+    vouches_only_with(&world, |recovered| recovered.led == 9);
+}
+
+/// A log for each kind of pledge that outlasts a fence. A crash has left the fence, and nothing after it.
+fn torn_after_a_fence() -> [World; 2] {
+    let plain = World::new(0, 0);
+    let before = plain.log_bytes();
+    append(&mut plain.open(), &[Record::Fence(9)]);
+    let fence_bytes = plain.log_bytes() - before;
+    [Record::Certificate(certificate(Claim::Skip(8))), Record::Leading(9)].map(|record| {
+        let world = World::new(0, 0);
+        let mut store = world.open();
+        append(&mut store, &[record]);
+        store.log.sync().unwrap();
+        let end = world.log_bytes() + fence_bytes;
+        append(&mut store, &[Record::Fence(9)]);
+        drop(store);
+        fs::write(world.segment(), &fs::read(world.segment()).unwrap()[..end]).unwrap();
+        world
+    })
+}
+
+#[test]
+fn nor_either_if_a_crash_came_just_after_the_fence() {
+    for world in torn_after_a_fence() {
+        let expected = world.open().recovered;
+        assert_eq!(expected.fence, Some(9));
+        vouches_only_with(&world, |recovered| *recovered == expected);
+    }
+}
+
+#[test]
+fn not_even_if_the_damage_comes_before_the_next_start() {
+    for world in torn_after_a_fence() {
+        let backup = Backup::of(&world, &["synced", "heights", "log/00000000"]);
+        let (bytes, expected) = (world.log_bytes(), world.open().recovered);
+        for offset in 0..bytes {
+            backup.restore();
+            flip(&world.segment(), offset);
+            for recovered in [(); 2].map(|()| world.open().recovered) {
+                assert!(recovered.fence != Some(9) || recovered == expected, "byte {offset}");
+            }
+        }
+    }
+}
+
+#[test]
+fn nor_a_certificate_that_an_earlier_release_wrote_as_no_pledge() {
+    let (world, skip) = (World::new(0, 0), certificate(Claim::Skip(8)));
+    let at = world.log_bytes();
+    append(&mut world.open(), &[Record::Certificate(skip.clone())]);
+    let (mut log, label) = (fs::read(world.segment()).unwrap(), fs::read(world.path("label")).unwrap());
+    let seed = u64::from_le_bytes(label[32..40].try_into().unwrap()) ^ at as u64;
+    log[at + 3] = 2;
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&log[at..at + 24], seed);
+    log[at + 24..at + 32].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(world.segment(), log).unwrap();
+    let expected = world.open().recovered;
+    assert!(expected.fence.is_some() && expected.certificates == [skip]);
+    vouches_only_with(&world, |recovered| *recovered == expected);
+}
+
+/// Starts once, and sees that another start writes nothing more. Then flips a bit in each byte of the log in turn.
+fn vouches_only_with(world: &World, is_whole: impl Fn(&Recovered) -> bool) {
+    let [first, second] = [(); 2].map(|()| (world.open().recovered.fence, world.log_bytes()));
+    assert_eq!(first, second);
+    let backup = Backup::of(world, &["synced", "heights", "log/00000000"]);
+    for offset in 0..world.log_bytes() {
+        backup.restore();
+        flip(&world.segment(), offset);
+        let recovered = world.open().recovered;
+        assert!(recovered.fence.is_none() || is_whole(&recovered), "byte {offset}");
+    }
+}
+
 #[test]
 fn a_log_cut_short_of_its_last_sync_has_no_fence_until_it_gets_a_new_one() {
     let world = World::new(2, 1);
