@@ -11,11 +11,11 @@ This is in the node and not in the state machine, so the simulator's wrong clock
 
 **The first case now.** The time is 0.8 s behind the truth at the end of the 50 s, and 0.5 s and 0.6 s later on, as it was before them.
 
-**What it cost.** If half the stake starts with slow clocks, putting them right [no longer moves the time](#slow-clocks-that-are-put-right): they must restart. So must machines that were all frozen in a way that their uptime does not show. `ClockWrong` fires for both.
+**What it cost.** If half the stake starts with slow clocks, putting them right [no longer moves the time](#slow-clocks-that-are-put-right): they must [be told to believe it](#a-restart-made-a-jump-believed). So must machines that were all frozen in a way that their uptime does not show. `ClockWrong` fires for both.
 
 ## Still open: a start with wrong clocks, and a way back
 
-At a start, a clock that is ten years fast looks the same as a chain that has stood for ten years. So half the stake that starts so still makes the time leap.
+At the first start after a boot, a clock that is ten years fast looks the same as a chain that has stood for ten years. So half the stake that starts so still makes the time leap.
 
 We modelled the mirror of the leap: a window is for going back if its leader's clock is over ten minutes below the time, skipped windows count against, and at a support of 24 the time goes to the *latest* reading
 among the supporters, so that a liar cannot choose the place. It is as safe from liars as the leap is. In a million windows with 20% lying and 20% crashed, the support never passed 9. From ten years ahead it came back in 38 s, and with those
@@ -28,17 +28,26 @@ Going back would also let most clocks, wrong at a start, date new payments into 
 **Attacked.** A clock that was fast at the start, and was then put right, was believed if it later jumped that far again. Now the first reading stops counting once the chain agrees with another
 (`a_first_reading_that_proved_wrong_excuses_no_later_jump`).
 
-**Can a start be bounded?** Not without another wrong date. We went through these, and built none:
+**Can that start be bounded?** Not without another wrong date. We went through these, and built none:
 
 | | why not |
 |---|---|
 | believe a start only so far beyond the last block | A chain that has stood for longer, or is launched late, is then misdated. And each restart goes that far again. |
 | ask the peers | After a restart of all they know no more. Where they have kept running, they are the leaders who oppose the leap. |
-| keep the doubt across restarts, until a reboot | It would stop a crash or an upgrade from making a jump believed, but not a reboot. And a restart is the one way for an operator to say that a jump was right. |
+
+## A restart made a jump believed
+
+Any start used to believe its clock, so a crash or an upgrade while the clocks were wrong undid the fix. That was a known issue, which an attacker of restarts took up. Now the data folder notes the highest setting that has been believed in this boot, and a start believes none beyond it.
+It does believe a lower one, or a clock that was fast at the first start could not be put right by a restart. An operator says that a jump was right by deleting the note, `clock`, and restarting.
+
+`nor_does_it_after_a_restart_unless_its_operator_says_that_it_is_right` has a real validator. Before the fix it proposed a leap of ten years.
+
+The cost: a restart alone no longer mends a time that is behind, as in the next section, or after a virtual machine has been saved and restored with its validator stopped. That time can be mended, and one that is ahead cannot.
+A start that cannot read the note warns, and believes its clock.
 
 ## Slow clocks that are put right
 
-The fix broke a promise: to one machine, slow clocks that are put right look the same as right ones that jump, so the time stays behind until they restart. Two rules were tried against that, and taken out again.
+The fix broke a promise: to one machine, slow clocks that are put right look the same as right ones that jump, so the time stays behind until their operators step in. Two rules were tried against that, and taken out again.
 
 **Attacked.** Each of them believed a false jump, in a test of `clock.rs` that failed with it. Neither ran on real processes.
 
@@ -47,6 +56,6 @@ The fix broke a promise: to one machine, slow clocks that are put right look the
 | believe a jump ahead once it has lasted a thousand times its length | Clocks that were a minute slow were believed after 17 hours | So was a false jump of a minute: `no_jump_ahead_is_believed_for_having_lasted` |
 | a clock that has been far behind the chain since the start gives way to a nearer reading | A power cut of machines whose clocks have no battery | A jump could land as far ahead of the chain as the start was behind it, which from 1970 is decades. A right clock that was started a day before `start_ms` believed a jump of two days: `nor_because_the_clock_started_behind_the_chain` |
 
-No rule can have both, for the two cases give the same readings. A time that is behind is mended by a restart, and one that is ahead is not.
+No rule can have both, for the two cases give the same readings. A time that is behind is mended by operators, and one that is ahead is not.
 So `slow_clocks_that_are_put_right_together_are_believed_in_the_end` and `so_are_those_that_started_before_the_last_block` are expected to fail.
 Without the two rules, `promises/run clocks` broke nothing, in one run.

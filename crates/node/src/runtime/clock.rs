@@ -2,22 +2,75 @@
 //!
 //! Most validators may share a source of time, and a chain's time that has leapt ahead never comes back. `docs/time.md` has the cases.
 
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
+use std::{fs, io};
 
 use tidewater_chain::UnixMs;
+
+use crate::vigil::uptime;
 
 /// A clock agrees with the chain if it is this near the last final block's time.
 const NEAR_MS: i128 = 10_000;
 /// A jump back that lasts this long is believed even against the chain. If that is wrong, it only holds the time still.
 const LONGEST_DOUBT: Duration = Duration::from_secs(3_600);
 
+/// The file in the data folder that has the boot's id, and the highest setting that has been believed in that boot.
+const NOTE: &str = "clock";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// The two clocks are not read at one instant, so the setting wavers by less than this.
+const NOTED_WITHIN_MS: u128 = 1_000;
+
 /// What this machine's wall clock reads.
 pub fn wall_clock_ms() -> UnixMs {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as UnixMs
 }
 
+/// A [`Clock`] that outlasts the process, so that no crash or upgrade makes a jump believed. The uptime ends at a reboot, and so
+/// does this. An operator says that a jump was right by deleting the note.
+pub(crate) struct KeptClock {
+    clock: Clock,
+    wall_clock: fn() -> UnixMs,
+    note: PathBuf,
+    boot: Option<String>,
+    noted: Option<i128>,
+}
+
+impl KeptClock {
+    pub(crate) fn open(data_dir: &Path, wall_clock: fn() -> UnixMs) -> Self {
+        let (note, boot) = (data_dir.join(NOTE), fs::read_to_string(BOOT_ID).ok());
+        let text = fs::read_to_string(&note).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::warn!(path = %note.display(), %error, "the clock's note cannot be read, so the clock is believed");
+            }
+            String::new()
+        });
+        let noted = boot.as_ref().and_then(|boot| text.strip_prefix(boot)?.strip_suffix('\n')?.parse().ok());
+        let mut clock = Clock::new(wall_clock(), uptime());
+        noted.into_iter().for_each(|highest| clock.recall(highest));
+        Self { clock, wall_clock, note, boot, noted }
+    }
+
+    /// The time, when the last final block is dated `chain_ms`. It writes only at a boot's first start, and after a jump.
+    pub(super) fn read(&mut self, chain_ms: UnixMs) -> UnixMs {
+        let (now, highest) = (self.clock.read((self.wall_clock)(), uptime(), chain_ms), self.clock.highest);
+        if let Some(boot) = &self.boot
+            && self.noted.is_none_or(|noted| noted.abs_diff(highest) > NOTED_WITHIN_MS)
+        {
+            self.noted = Some(highest);
+            // No sync, for a power cut ends the boot.
+            let draft = self.note.with_extension("new");
+            let written = fs::write(&draft, format!("{boot}{highest}\n"));
+            if let Err(error) = written.and_then(|()| fs::rename(&draft, &self.note)) {
+                tracing::warn!(path = %self.note.display(), %error, "the clock's note cannot be written");
+            }
+        }
+        now
+    }
+}
+
 /// A **setting** is the wall clock less the uptime. Only a jump changes it: both run on in a suspend, and are slewed alike.
-pub(super) struct Clock {
+struct Clock {
     believed: i128,
     /// The highest setting that has been believed, so that a clock which is put right after a jump back is believed again.
     highest: i128,
@@ -29,8 +82,8 @@ pub(super) struct Clock {
 }
 
 impl Clock {
-    /// There is nothing to hold the first reading against: the chain may have stood for any length of time.
-    pub(super) fn new(wall_ms: UnixMs, uptime: Duration) -> Self {
+    /// There is nothing to hold a boot's first reading against: the chain may have stood for any length of time.
+    fn new(wall_ms: UnixMs, uptime: Duration) -> Self {
         let setting = i128::from(wall_ms) - uptime.as_millis() as i128;
         Self {
             believed: setting,
@@ -41,8 +94,13 @@ impl Clock {
         }
     }
 
+    /// Goes on from an earlier start in this boot. A jump back is believed, for that start's clock may have been the wrong one.
+    fn recall(&mut self, highest: i128) {
+        (self.believed, self.highest) = (self.believed.min(highest), highest);
+    }
+
     /// The time, when the wall clock reads `wall_ms` and the last final block is dated `chain_ms`.
-    pub(super) fn read(&mut self, wall_ms: UnixMs, uptime: Duration, chain_ms: UnixMs) -> UnixMs {
+    fn read(&mut self, wall_ms: UnixMs, uptime: Duration, chain_ms: UnixMs) -> UnixMs {
         let (wall, chain, up) = (i128::from(wall_ms), i128::from(chain_ms), uptime.as_millis() as i128);
         let setting = wall - up;
         let is_far_back = setting + NEAR_MS < self.believed;
@@ -66,7 +124,8 @@ impl Clock {
         match (std::mem::replace(&mut self.is_in_doubt, is_in_doubt), is_in_doubt) {
             (false, true) => tracing::warn!(
                 seconds,
-                "the clock has jumped, and blocks are dated as if it had not; set it right, or if it is right, restart"
+                "the clock has jumped, and blocks are dated as if it had not; set it right, or if it is right, delete \
+                 `{NOTE}` in the data folder and restart"
             ),
             (true, false) => tracing::info!("blocks are dated by the clock again"),
             _ => {}
@@ -147,6 +206,35 @@ mod tests {
         assert_eq!(errors([(0, -5 * DECADE, 0), (1, DECADE, 0), (2, 0, 0)]), [-5 * DECADE, -5 * DECADE, 0]);
         assert_eq!(errors([(0, -60, 0), (1, DAY, 0)]), [-60; 2]);
         assert_eq!(errors([(0, 0, 0), (1, 100, 60)]), [0; 2]);
+    }
+
+    /// By how many half days it is ahead of the truth after each of these starts, in a stall.
+    fn kept_errors<const N: usize>(dir: &Path, starts: [fn() -> UnixMs; N]) -> [i64; N] {
+        let chain_ms = wall_clock_ms() - DAY as u64 * 1000;
+        starts.map(|wall| {
+            (KeptClock::open(dir, wall).read(chain_ms) as i64 - wall_clock_ms() as i64) / 1000 / (DAY / 2)
+        })
+    }
+
+    const RIGHT: fn() -> UnixMs = wall_clock_ms;
+    const FAST: fn() -> UnixMs = || wall_clock_ms() + DECADE as u64 * 1000;
+    const SLOW: fn() -> UnixMs = || wall_clock_ms() - DECADE as u64 * 1000;
+
+    #[test]
+    fn a_start_believes_no_jump_ahead_but_a_clock_that_has_been_put_right() {
+        let signs = |starts| kept_errors(tempfile::tempdir().unwrap().path(), starts).map(i64::signum);
+        assert_eq!(signs([RIGHT, FAST, RIGHT]), [0; 3]);
+        assert_eq!(signs([FAST, RIGHT, RIGHT]), [1, 0, 0]);
+        assert_eq!(signs([RIGHT, SLOW, RIGHT]), [0, -1, 0]);
+    }
+
+    #[test]
+    fn the_note_of_another_boot_says_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        kept_errors(dir.path(), [SLOW]);
+        let note = dir.path().join(NOTE);
+        fs::write(&note, format!("another{}", fs::read_to_string(&note).unwrap())).unwrap();
+        assert_eq!(kept_errors(dir.path(), [RIGHT]), [0]);
     }
 
     mod known_issues {

@@ -23,3 +23,22 @@ async fn a_clock_that_jumps_ten_years_dates_no_block() {
     let time = cluster.get(0, &format!("/v1/blocks/{height}")).await.json::<FinalBlock>().proof.header.time;
     assert!(time.leader_ms.abs_diff(wall_clock_ms()) < DECADE_MS / 2, "it is on its way to a leap: {time:?}");
 }
+
+#[tokio::test]
+async fn nor_does_it_after_a_restart_unless_its_operator_says_that_it_is_right() {
+    let mut cluster = Cluster::with(1, Parameters { start_ms: wall_clock_ms(), ..Parameters::default() });
+    cluster.start(0);
+    cluster.wait_for(0, |status| status.healthy && status.height > 1).await;
+    for is_vouched_for in [false, false, true] {
+        cluster.stop(0);
+        if is_vouched_for {
+            std::fs::remove_file(cluster.configs[0].data_dir.join("clock")).unwrap();
+        }
+        cluster.start_with(0, Hooks { wall_clock: Some(|| wall_clock_ms() + DECADE_MS), ..Hooks::default() });
+        let before = cluster.wait_for(0, |status| status.healthy).await.height;
+        let height = cluster.wait_for(0, |status| status.height > before + 4).await.height;
+        let block = cluster.get(0, &format!("/v1/blocks/{height}")).await.json::<FinalBlock>();
+        let time = block.proof.header.time;
+        assert_eq!(time.leader_ms > wall_clock_ms() + DECADE_MS / 2, is_vouched_for, "{time:?}");
+    }
+}
