@@ -70,7 +70,7 @@ With these changes the program's tests `restarts` pass, and `promises/run snapsh
 The config names an anchor, the folder is emptied, the config is changed, and both are later restored. The folder's note had gone with it, so nothing said where that anchor was meanwhile, and it still vouched. An attacker of the anchor had found that.
 
 Now a start also leaves a link to a named anchor in `/dev/shm`, under the path of the data folder. A later start on that path withdraws the word of each anchor that it finds so, whatever its folder holds.
-The store's `an_anchor_that_neither_the_config_nor_an_emptied_folder_names_…` failed before. The program's `not_even_if_the_folder_was_emptied_too` does the same with a device.
+The store's `an_anchor_that_neither_the_config_nor_an_emptied_folder_names_…` failed before. So did the program's `not_even_if_the_folder_was_emptied_too`, which has a device.
 The cost: one start with a wrong config, on an emptied folder, now costs the right folder its anchor until it next votes. And until a reboot, a former anchor that can be read and not written stops a start.
 
 Two cases stay open:
