@@ -175,6 +175,7 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 - [Sieges and slow events](sieges-and-slow-events.md): what the seeds had missed
 - [The checker](checker.md): a judge that shares no code
 - [Fuzzing](fuzzing.md): every decoder
+- [What readers suspected of votes, restarts and stalls](suspected-votes.md): six suspicions, and one that is still undecided
 - [The lab's crates](lab-crates.md): imports that run one way, and the check that keeps them so
 
 ## Measuring
