@@ -20,3 +20,4 @@ A voter has executed the block already, so it should take it as final long befor
 
 It was tried in the simulator: a minute without finality, syncs of 900 ms, two of five validators that take 300 ms over each final block, and then a crash of two others. In 24 seeds nobody leapt, so that shows nothing either way.
 In each, a slot waited 2.0 to 2.2 s and the oracle objected. Those delays were put in by hand, outside the plan that it judges by, and its objection was not looked into.
+A second try had a stretch of 150 s, and had all retain only four blocks. The slow two fell some 200 blocks behind, and in 8 seeds still neither leapt. The oracle had no objection in the 45 s that it watched after the stretch.
