@@ -39,7 +39,7 @@ fn a_folder_whose_label_is_lost_is_set_aside_and_vouches_for_nothing() {
     append(&mut world.open(), &[Record::Vote(world.vote(2))]);
     let before = world.open().recovered;
     assert!(before.fence.is_some() && before.votes.contains(&world.vote(2)));
-    fs::write(world.path("label"), []).unwrap();
+    ["label", "spare-label"].iter().for_each(|name| fs::write(world.path(name), []).unwrap());
     for _start in 0..2 {
         let store = world.open();
         assert_eq!(store.recovered.fence, None);
@@ -48,6 +48,23 @@ fn a_folder_whose_label_is_lost_is_set_aside_and_vouches_for_nothing() {
     }
     assert!(world.path("unreadable-1/log").read_dir().unwrap().next().is_some());
     assert!(!world.path("unreadable-2").exists());
+}
+
+/// Its two copies lie side by side, in one file.
+#[test]
+fn a_label_that_is_lost_beside_a_sound_spare_costs_nothing() {
+    let world = World::new(2, 1);
+    world.checkpoint_at(1);
+    append(&mut world.open(), &[Record::Vote(world.vote(2))]);
+    let (before, label) = (world.open().recovered, fs::read(world.path("label")).unwrap());
+    for lost in [Some(vec![0; label.len()]), Some(Vec::new()), None] {
+        fs::remove_file(world.path("label")).unwrap();
+        lost.into_iter().for_each(|bytes| fs::write(world.path("label"), bytes).unwrap());
+        let store = world.open();
+        assert_eq!(store.recovered, before);
+        world.check(&store, 1);
+        assert!(fs::read(world.path("label")).unwrap() == label);
+    }
 }
 
 /// Spells out the label's layout, which no version may change.

@@ -5,7 +5,7 @@ use std::fs;
 use tidewater_chain::{Height, Record};
 use tidewater_store::{Error, Opened};
 
-use crate::world::{World, append, eventually, locate};
+use crate::world::{World, append, eventually, flip, locate};
 
 pub(crate) fn with_small_files(height: Height) -> World {
     let mut world = World::new(height, 12);
@@ -177,5 +177,42 @@ fn the_replay_window_of_a_leap_outlasts_restarts_and_later_checkpoints() {
         // It goes into snapshots, so it must be just as at one who never restarted.
         world.advance(&mut source, height);
         assert_eq!(store.ledger.snapshot().spent(), source.ledger.snapshot().spent());
+    }
+}
+
+/// A leap leaves only its own checkpoint. Without that the chain starts from the genesis, far behind, and leaps again.
+#[test]
+fn one_flipped_bit_in_the_checkpoint_of_a_leap_costs_none_of_the_blocks_that_it_left_behind() {
+    let (world, other) = (with_small_files(1300), World::new(800, 12));
+    let (mut store, mut source) = (world.open(), other.open());
+    advance_dropping(&world, &mut store, 700, 300);
+    other.advance(&mut source, 750);
+    store.log.leap(source.ledger.snapshot(), None).unwrap();
+    drop(store);
+    flip(&world.files_in("checkpoints")[0], 9);
+    let mut store = world.open();
+    other.advance(&mut source, 800);
+    store.log.leap(source.ledger.snapshot(), None).unwrap();
+    drop(store);
+    advance_dropping(&world, &mut world.open(), 1300, 1300);
+    let archive = world.open().archive;
+    for height in 1..=800 {
+        let due = (400..=700).contains(&height).then(|| world.block(height).body().transfers().to_vec());
+        assert!(archive.transfers(height).ok().flatten() == due, "{height}");
+    }
+}
+
+#[test]
+fn nor_does_one_in_a_block_cost_those_after_it() {
+    let (world, other) = (World::new(50, 12), World::new(50, 12));
+    world.advance(&mut world.open(), 30);
+    flip(&world.segment(), world.place_of(10));
+    let (mut store, mut source) = (world.open(), other.open());
+    assert_eq!(store.archive.height(), 9);
+    other.advance(&mut source, 50);
+    store.log.leap(source.ledger.snapshot(), None).unwrap();
+    for height in (1..=30).filter(|&height| height != 10) {
+        let transfers = store.archive.transfers(height).ok().flatten();
+        assert!(transfers.as_deref() == Some(world.block(height).body().transfers()), "{height}");
     }
 }
