@@ -248,3 +248,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [47. Documents that were false](bug-47-false-documents.md): thirteen statements, and two more
 - [48. A starting node kept its clients waiting](bug-48-starting-port.md): the port opens last
 - [57. A leader could forget the window at its fence](bug-57-claim-before-a-fence.md): the claim is written again after the fence
+- [62. One wrong bit in its index hid deposits](bug-62-list-of-tables.md): a checksum that the database never reads
+- [63. A flipped bit, and then a leap, gave up sound blocks](bug-63-unreached-blocks.md): the log is searched after damage too
+- [64. A lost label cost the whole folder](bug-64-lost-label.md): its spare was sound, and was not read
+- [65. Dropping stopped, or fell behind](bug-65-dropping-stops.md): a lost row and short volumes; a lost volume is still open
+- [66. A follower's index took descriptors and room](bug-66-greedy-index.md): limits on both

@@ -9,7 +9,7 @@ the share is made again from the log first.
 
 **Tests.** `a_read_that_fails_for_a_moment_spoils_no_share` is the first reproduction, and also fails the log's reads. The share now ends as that of a sound disk, byte for byte. The planted bug is `dropped-unread`.
 
-**What it cost.** An update hashes the cells that it copies, and each drop reads the volume's rows. Dropping waits while a row is being mended.
+**What it cost.** An update hashes the cells that it copies, and dropping waited while a row was being mended, which [could be for ever](bug-65-dropping-stops.md).
 
 **Attacked.** By reading, no cell reaches a share unchecked. But a certificate whose own page could not be read counted as none, so its block could be dropped with a share that lacked it.
 The store now tells the two apart (`a_certificate_that_cannot_be_read_is_not_taken_for_none`). The archivist writes into the share those that it could read, and tries the rest every 8 s

@@ -12,7 +12,7 @@ use tidewater_rotor::Time;
 
 use crate::context::{Context, Terms};
 use crate::policy::{BUSY_TICK, TIMEOUT};
-use crate::{Message, Volume, Word};
+use crate::{Message, Volume, Word, volume_blocks};
 
 /// How many are called in one tick: 1,200 in 1.5 s.
 const CALLS_PER_TICK: usize = 16;
@@ -35,10 +35,22 @@ fn pause(terms: &Terms) -> Duration {
     TIMEOUT / 2 + PAUSE_PER_PEER * terms.committee().size() as u32
 }
 
+/// How long it takes to call all.
+fn calling_time(terms: &Terms) -> Duration {
+    BUSY_TICK * terms.committee().size().div_ceil(CALLS_PER_TICK) as u32
+}
+
 impl Roll {
     /// How long a round takes, with its pause.
     pub(crate) fn round_time(terms: &Terms) -> Duration {
-        BUSY_TICK * terms.committee().size().div_ceil(CALLS_PER_TICK) as u32 + pause(terms)
+        calling_time(terms) + pause(terms)
+    }
+
+    /// How many more volumes end before all have answered, so that their rolls must be called alongside. None if this one
+    /// has not been enough, for those who lack a share go by which one we keep calling for.
+    pub(crate) fn volumes_alongside(&self, terms: &Terms) -> Volume {
+        let lasts = terms.chain.slot_time() * volume_blocks(&terms.chain) as u32;
+        if self.round > 1 { 0 } else { (calling_time(terms) + TIMEOUT / 2).div_duration_f64(lasts) as Volume }
     }
 
     /// Calls the next few, if it is time. Each round calls all, for a word may have changed.

@@ -30,3 +30,16 @@ fn blocks_are_dropped_while_just_over_a_fifth_is_silent() {
     world.run_for(60.0);
     assert!(world.members[2].disk.first > 1, "nothing is dropped");
 }
+
+/// Validator 0 has two blocks of a volume of which no share is left. The later volumes are all well.
+#[test]
+#[should_panic(expected = "nothing more is dropped")]
+fn a_volume_that_is_lost_does_not_stop_the_dropping_of_later_ones() {
+    let mut world = World::archived(&[1; 5], &[100; 8]);
+    world.members.iter_mut().for_each(|member| drop(member.disk.files.remove(&0)));
+    world.members[0].disk.first = 1;
+    world.members[0].disk.leap(2, 4);
+    (0..5).for_each(|id| world.start(id));
+    world.run_for(300.0);
+    assert!(world.members[0].disk.first > 8, "nothing more is dropped");
+}
