@@ -141,6 +141,7 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 - [The coded archive](archive.md): shares of old blocks, and why they need no certificate
 - [Certified snapshots](snapshots.md): joining an old chain, and proving a balance
 - [The archive, snapshots and time, attacked](years-attacked.md): how a leap lost blocks, and what else was tried
+- [What was only suspected of disks and the archive](suspected-disks.md): twelve leads, and readers who fill a thin line
 
 ## Restarts
 

@@ -1,5 +1,7 @@
 //! Bugs that are open. Each test asserts what should hold, and is expected to fail. The README lists them.
 
+use tidewater_archive::{Message, Parcel};
+
 use crate::world::World;
 
 /// The fourth disk goes before the first has its shares again. On an old chain, days between disks are as few as a second is here.
@@ -42,4 +44,20 @@ fn a_volume_that_is_lost_does_not_stop_the_dropping_of_later_ones() {
     (0..5).for_each(|id| world.start(id));
     world.run_for(300.0);
     assert!(world.members[0].disk.first > 8, "nothing more is dropped");
+}
+
+/// A peer keeps asking for cells, as it does for clients who read old blocks. The line carries 30 Mbit/s.
+#[test]
+#[should_panic(expected = "live blocks have no room")]
+fn old_blocks_give_way_at_the_first_sign_of_a_queue() {
+    let mut world = World::archived(&[1; 5], &[24_000; 4]);
+    world.members[3].outlook.has_queues = true;
+    world
+        .nagging
+        .push_back((0, Message::Want { parcel: Parcel::Cell(0, 0), from: 0, words: vec![u64::MAX; 8] }));
+    world.run_for(1.0);
+    world.members[3].sent_bytes = 0;
+    world.run_for(1.0);
+    assert!(world.members[3].sent_bytes > 0);
+    assert!(world.members[3].sent_bytes < 30_000_000 / 8, "live blocks have no room");
 }
