@@ -237,10 +237,10 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [36. One validator took its peers' archives and disks](bug-36-greedy-peers.md): turns there too, and headers without their blocks
 - [37. A damaged block stayed `unavailable`](bug-37-damaged-block-unavailable.md): the oldest of those wanted gives way
 - [38. One that had leapt lacked old answers](bug-38-old-answers-after-a-leap.md): a question keeps its work, and can do without the index
-- [39. A heal that pings do not show](bug-39-unseen-heal.md): timeouts grow blindly only after ten minutes
+- [39. A heal that pings do not show](bug-39-unseen-heal.md): timeouts grow blindly only after ten minutes, but at once for overdue words
 - [40. A lost slice among few](bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
 - [41. Outcomes that are late behind honest leaders](bug-41-late-outcomes.md): votes that were spent ahead
-- [41. The other misses of the two seconds](bug-41-other-misses.md): catching up is mended in part; why the rest stay
+- [41. The other misses of the two seconds](bug-41-other-misses.md): catching up and restarts are mended in part; why the rest stay
 - [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): all leaders share one pace at a relay
 - [43. Funded transfers waited, or expired](bug-43-expired-or-waiting.md): three ways to wait, mended; fewer blocks in a stretch, tried and left
 - [44. A stranger could pass for a validator's address](bug-44-steering.md): a secret in the key

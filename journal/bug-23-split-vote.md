@@ -48,9 +48,9 @@ Forecasts of `forecast-shared-steady`, one run each, at 48,000 a second. In none
 Those ran before collectors tried words as they come, which costs a collector among 1,200 up to 15 more pairings a slot. Among 400 at full load that moved the median from 572 to 573 ms, and not the p99. `perjure` then struck a window's first slot.
 On `014f945`, seeds 77 and 78 among 1,200 gave 572 / 851 and 614 / 892, and met all their limits.
 
-## What stays open
+## Badly signed words
 
-**Bad words can cost an honest leader its window.** When 19% of 1,200 begin to sign badly in one slot, every collector has to find them before anyone votes. That is 0.9 s of a processor, and a block may be 480 ms late.
+**How it showed.** Whoever attacked the fix found that bad words could cost an honest leader its window. When 19% of 1,200 begin to sign badly in one slot, every collector had to find them before anyone voted. That is 0.9 s of a processor, and a block may be 480 ms late.
 Forecasts with a fifth down as well, at 50 transfers a second:
 
 | workers | search begins at 60% | at the first bad 48 |
@@ -60,8 +60,15 @@ Forecasts with a fifth down as well, at 50 transfers a second:
 | 100 with two, 12 times as slow, seeds 4 and 5 | both lose the window | one does |
 | 150, 8 times as slow, seeds 1 to 3 | two lose it with two workers. With four, every slot is certified within 942 ms | not run |
 
-So the earlier search gives about 0.1 s, and mends it only in part: liars who hold their words back should win some of that again. Collectors would have to share the search, by sending each other sums of parts of the committee. That is not built.
-Only collectors ban, and all 48 seats change in 77 s. So by the code, liars can strike again that soon, and not only when the bans end after ten minutes. That was not run, and nor was full load with a fifth down.
+So the earlier search gave about 0.1 s, and mended it only in part. Only collectors ban, and all 48 seats change in 77 s, so liars can strike again that soon.
+
+**The fix** does not wait for the search. A word that comes from its witness needs no signature, so the leader [calls on all to speak up](../docs/witnesses.md#bad-signatures), and that slot goes as in a small committee. No witness says anything that it had not said.
+
+**The tests.** `badly_signed_words_cost_no_honest_leader_its_window_on_two_workers` was expected to fail, and now passes on all its 24 seeds. `perjure` also calls in its own slots now. The call and the answer have unit tests.
+
+**Rerun,** among 1,200 on five continents with a fifth down, two workers each up to twice as slow, seed 2: the slowest slot was certified after 874 ms, and after 970 on `26fd262`. Neither lost a window. Full load with a fifth down was not run.
+
+**The cost.** `SpeakUp` is a new message. In a slot that needs it, each of 1,200 sends and receives about 0.4 MB more. A lying leader can call in each of its slots, and those whose sum takes over 260 ms then answer.
 
 **Attacked.** Run: bad words, as above, and the five planted bugs of the witnesses, which the validator's unit tests all catch. `two-fifths-decide` and `witness-speaks-again` also fail their aimed simulated tests. Two checks had become looser, and are mended: the oracle excused a restored disk for losing only its record of the first window,
 even if it resumed far beyond that; and the test of a split no longer required evidence during the stall. Only read, with no fault found: the domains of words and votes, replayed and forged sums, signatures that cancel, who is banned, the followed rule,

@@ -1,6 +1,6 @@
 # 41. The other misses of the two seconds
 
-[The audit](../docs/audit.md) found these. Catching up is mended in part, and the rest are **open**. [Late outcomes behind honest leaders](bug-41-late-outcomes.md) have a page of their own.
+[The audit](../docs/audit.md) found these. A word that waited for two syncs is mended. Catching up and the two kinds of restart are mended in part, and the rest are **open**. [Late outcomes behind honest leaders](bug-41-late-outcomes.md) have a page of their own.
 
 ## A region that was cut off, or paused
 
@@ -38,8 +38,21 @@ Now it keeps fewer segments of small blocks under way for each that stalls, unle
 One that was only cut off ends the stretch within 2 s. One that has *restarted* must first sit out the nine windows to [its fence](../docs/restarts.md#when-the-chain-moves-and-is-not-final). Leaders hurry through them, but each takes some round trips, and a liar's its whole time.
 In 16 simulated seeds that took 1.3 to 7.9 s, and in `relapse` 6.5 s. `a_validator_that_is_needed_ends_a_stretch_within_two_seconds` is expected to fail.
 
-No fix was tried. The fence cannot be nearer, so the only other way is to resume from the log whenever little is final. Three lying leaders in a row could then have a log trusted on a chain that does not need it, which matters if its anchor was rolled back too.
-Nor would that keep the two seconds, for one who resumes is no witness in the window in play, and its word is needed there.
+**The fix, in part.** The fence cannot be nearer. But a log that its anchor vouches for need not wait for it, so such a validator now resumes once it holds eleven certified blocks that are not final.
+It is no witness in the window in play, but its final vote is what is lacking. [The model check](../spec/README.md#trusting-a-log) already lets a trusted log resume at any moment, and what makes a log trusted has not changed.
+
+| it resumes | of those 16 seeds, over 2 s | the 14 whose stretch was 4 s old or more | the two whose stretch was 1 s old |
+|---|---|---|---|
+| never | 13 | 1.3 to 6.0 s | 5.3 and 7.9 s |
+| **at eleven blocks** | 2 | 0.2 to 1.1 s | 3.9 and 4.2 s |
+| at six | 1 | 0.2 to 0.4 s | 1.9 and 2.2 s |
+
+`one_whose_log_is_anchored_ends_a_stretch_of_eleven_blocks_within_two_seconds` shows it. The test of the ten seconds now also plays each seed with a reboot, so that the fence is still waited for. `relapse` was not rerun on real processes.
+
+**The cost.** Three lying leaders in a row can have a trusted log used on a chain that does not need it. That matters only if its anchor was rolled back too, which already counts as lying. Whoever resumes votes to skip the window that it sits out.
+
+**What is left.** To keep the two seconds in a young stretch it would have to resume at five blocks or fewer, and one lying leader's four and the next one's first look just like that. A rolled-back anchor would then be believed in most restarts among liars, and safety wins.
+After a reboot there is no anchor, and only the fence is safe.
 
 ## A restart of all
 
@@ -52,10 +65,21 @@ One restart in `kill-all`, which took 2.9 s on a busy machine:
 | it waits in case enough are voting without it | 0.6 |
 | it waits for far validators to resume (0.5), the lost windows are skipped, and the next block becomes final | 1.1 |
 
-In the simulator, where a start and a link take no time, 32 restarts of 32 were under 2 s. No fix was tried. The time to read the disk grew with the log, from 0.1 s at height 25 to 0.8 s at 140, with eleven nodes on three cores. `a_start_reads_no_more_of_a_longer_log` counts the reads, and is expected to fail. A fix would take both waits, and they are what lets validators that start a moment apart all resume. Whoever is left out waits nine windows for its fence.
+In the simulator, where a start and a link take no time, 32 restarts of 32 were under 2 s. No fix was tried for these times. The time to read the disk grew with the log, from 0.1 s at height 25 to 0.8 s at 140, with eleven nodes on three cores. `a_start_reads_no_more_of_a_longer_log` counts the reads, and is expected to fail. A fix would take both waits, and they are what lets validators that start a moment apart all resume. Whoever is left out waits nine windows for its fence.
 
-**Two leaders in a row lose a slot,** because the first cannot go on with a window that it had begun, and the next has logged that it is about to begin. It does that a window early, so as never to wait for its disk. A later claim would make this rarer.
-It cannot end it, for the next leader really does sign slices while the last block before it is being voted on, and to sign them again would convict it.
+**Two leaders in a row can lose a slot,** because the first cannot go on with a window that it had begun, and the next has logged that it is about to begin. It did that a whole window early, so as never to wait for its disk.
+One whose syncs take 40 ms at most now waits until the window before is half over. Seven validators were restarted together at 32 moments, 50 ms apart, from 13 s on:
+
+| the next window is claimed | two leaders lost a slot in |
+|---|---|
+| when the one before is ready | 26 |
+| **with the vote in that one's second slot** | 12 |
+| with the vote in its third | 6 |
+
+The last leaves no time to spare before the leader is due to begin, and was left. `a_quick_disk_has_us_claim_the_next_window_only_when_…` tests the rule. It costs no sync, for the claim shares the vote's.
+
+No claim can end it. The next leader really does sign slices while the last block before it is being voted on, and to sign them again would convict it. It would have to wait for that block's certificate, which costs most of a slot in every window.
+The test that is expected to fail restarts all after 3 s, and meets a second cause: one that has just started has yet to time a sync, and claims three windows ahead in case its disk is slow.
 
 ## Slow disks, and one lying leader
 
@@ -73,13 +97,14 @@ A lying leader can use up its slot's deadline, and have its block certified by f
 |---|---|
 | 18.9 | The first of those windows is certified as skipped, and most vote to skip the second. Validators 4 and 10, with 11%, do not. They have had a break in hearing 60% of the stake, and call nobody absent until 0.8 s after that. |
 | 19.1 to 19.2 | All vote in slot 28, the last before those windows. The others' [reach](../docs/witnesses.md#restarts) moves to slot 40. That of these two moves only to slot 36, and each begins a sync for it. |
-| 19.6 to 19.7 | The two vote to skip, so their reach moves on. But `Witnesses::extend_reach` follows one sync at a time, and takes no note of this vote's. |
+| 19.6 to 19.7 | The two vote to skip, so their reach moves on. But `Witnesses::extend_reach` followed one sync at a time, and took no note of this vote's. |
 | 20.0 to 20.1 | Slot 37 is sealed, and 52% speak for it. The two see their first sync end, and begin another. |
 | 20.9 | The slot times out. The last word that is needed comes at 21.0, though its witness's log had reached far enough since 20.5. |
 
 [Skipping one absent leader at a time](bug-41-late-outcomes.md) probably makes this likelier, for the second window's votes now come a sync later. That was not measured.
 
-**A lead.** Keep each reach that is being synced with its own sync, and not only the first. A word would still wait until the log covers it, so a restart would sit out no more and no less.
-A trial that did so for this one window made the seed pass, with the allowance for disks. It has had no other seeds and no attack, and is not in the code. A witness that is later still would miss the deadline by its one sync.
+**The fix.** Each reach that is being synced is kept with its own sync. A word still waits until the log covers it, so a restart sits out no more and no less. A witness that is later still can miss the deadline by its one sync, like [any vote on such a disk](#slow-disks-and-one-lying-leader).
 
-**Test.** `witnesses_on_slow_disks_who_skip_ahead_late_cost_no_honest_leader_its_window` plays the seed, and is expected to fail. If it passes after another change, see whether the seed has only moved.
+**Tests.** `witnesses_on_slow_disks_who_skip_ahead_late_cost_no_honest_leader_its_window` plays the seed. It was expected to fail, and now passes unchanged. Any change can move a seed, so `a_reach_that_moves_on_during_a_sync_waits_for_its_own_sync_and_no_other` tests the rule itself.
+
+**The cost.** At most one more sync in a window, where no vote asks for one.

@@ -48,5 +48,9 @@ For 2.4 s, a liar beside slow nodes looks just like an honest node beside silent
 Only a clock could tell them apart, and a block's time will not do: it lags for a minute after a stall, and liars can put it out by more than a till's transfer lives.
 The short wait stays, for the old bug needed no liar, and held up every payment for 9.6 s while most nodes were silent. This one gives a true no, and only while all honest nodes are that slow.
 
-**Slow syncs.** Another run of `slow-disks` had one no of 10.5 s, and others of 8.3 to 9.8 s. With syncs of 900 ms a window takes 2.7 s, which is three syncs, though no slot is skipped. So a till's twelve blocks take 8.1 s,
-and the client's start, its checks and the age of its height are the rest. A forecast has the same pace: `slow_syncs_leave_a_till_half_of_its_ten_seconds`. Fewer blocks would make more good payments expire, and fewer syncs were not tried.
+**Slow syncs** are mended in part. In `slow-disks` a no took up to 11.9 s. With syncs of 900 ms a window took three of them, though no slot was skipped, so a till's twelve blocks took 8.1 s.
+A window's first block closed late, and the rest followed a slot apart, so their votes needed a sync more. A leader whose syncs outlast a slot now closes those as if the first had been on time.
+Twelve blocks take 5.6 s in a forecast, and `a_window_takes_two_slow_syncs_and_not_three` holds that. The cost: on such disks the later blocks of a window are open only briefly, and heights pass faster, though never faster than on quick ones.
+
+In one rerun of `slow-disks`, on a machine with several times more work than cores, the Rust client's slowest no took 7.3 s, and the TypeScript client's 10.1 s. So D46 was still broken, in one payment of 83.
+`slow_syncs_leave_a_till_half_of_its_ten_seconds` is still expected to fail. It would take under two syncs a window, but the final votes of one window begin a sync just before the first vote of the next is cast. Fewer blocks would make more good payments expire.

@@ -31,7 +31,7 @@ fn kind(message: &Message) -> u8 {
         Message::RepairedPiece(_) | Message::Block(_) | Message::Finality(_) => 3,
         Message::Hello(_) | Message::Welcome(_) => 4,
         Message::Forward { .. } | Message::Taken { .. } => 5,
-        Message::Witnessed(..) | Message::Words(..) | Message::Seal(_) => 6,
+        Message::Witnessed(..) | Message::Words(..) | Message::Seal(_) | Message::SpeakUp(_) => 6,
         _ => 7,
     }
 }

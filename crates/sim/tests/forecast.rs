@@ -371,6 +371,30 @@ fn slow_disks_slow_the_chain_and_cost_no_leader_its_window() {
     }
 }
 
+/// Among 1,200 there are twelve times as many liars to find, and here the workers are also a third slower.
+#[test]
+fn badly_signed_words_cost_no_honest_leader_its_window_on_two_workers() {
+    let forecast = Some(Machines { slowdown: 16, ..Machines::default() });
+    let mut scenario = Scenario { forecast, workers: Some(2), ..scenario("baseline.toml") };
+    (scenario.validators, scenario.rate, scenario.seconds, scenario.drain_seconds) = (100, 50.0, 8.0, 2.0);
+    (scenario.crash_percent, scenario.byzantine_percent, scenario.lie) = (20.0, 19.0, Some(Lie::Perjure));
+    let options = Options { threads: 2.try_into().ok(), ..Options::default() };
+    for forecast in
+        (1..=24).map(|seed| forecast::run(Scenario { seed, ..scenario.clone() }, &options).unwrap())
+    {
+        assert!(forecast.honest_leaders_skipped_in_a_row == 0, "an honest leader was skipped");
+    }
+}
+
+#[test]
+fn a_window_takes_two_slow_syncs_and_not_three() {
+    let scenario = Scenario { validators: 9, rate: 20.0, seconds: 30.0, ..scenario("baseline.toml") };
+    let options = Options { sync_ms: Some(900), threads: 1.try_into().ok(), ..Options::default() };
+    let forecast = forecast::run(scenario, &options).unwrap();
+    let syncs = 4.0 * forecast.figures["block_interval_mean_ms"].as_f64().unwrap() / 900.0;
+    assert!(syncs < 2.5, "a window takes {syncs} syncs");
+}
+
 #[test]
 fn validators_that_saw_different_leaders_fail_still_make_blocks_final() {
     let [discord, hiccups] = ["discord.toml", "hiccups.toml"].map(|name| {

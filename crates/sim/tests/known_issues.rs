@@ -120,19 +120,6 @@ fn slow_syncs_leave_a_till_half_of_its_ten_seconds() {
     }
 }
 
-/// Among 1,200 there are twelve times as many liars to find, and here the workers are also a third slower.
-#[test]
-#[should_panic(expected = "an honest leader was skipped")]
-fn badly_signed_words_cost_no_honest_leader_its_window_on_two_workers() {
-    let forecast = Some(Machines { slowdown: 16, ..Machines::default() });
-    let mut scenario = Scenario { forecast, workers: Some(2), ..scenario("baseline.toml") };
-    (scenario.validators, scenario.rate, scenario.seconds, scenario.drain_seconds) = (100, 50.0, 8.0, 2.0);
-    (scenario.crash_percent, scenario.byzantine_percent, scenario.lie) = (20.0, 19.0, Some(Lie::Perjure));
-    for forecast in forecasts(scenario) {
-        assert!(forecast.honest_leaders_skipped_in_a_row == 0, "an honest leader was skipped");
-    }
-}
-
 #[test]
 #[should_panic(expected = "was certified only after")]
 fn one_who_comes_back_over_a_thin_line_has_its_certificates_within_two_seconds() {

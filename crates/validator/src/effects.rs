@@ -51,6 +51,11 @@ impl Effects {
         self.last_wait.is_some_and(|wait| wait <= limit)
     }
 
+    /// Whether it has lately been seen not to.
+    pub(crate) fn syncs_outlast(&self, limit: Duration) -> bool {
+        self.last_wait.is_some_and(|wait| wait > limit)
+    }
+
     pub(crate) fn push(&mut self, command: Command) {
         self.commands.push(command);
     }

@@ -116,6 +116,8 @@ pub enum Message {
     Snapshot(tidewater_snapshot::Message),
     /// The words of 60% of the stake for one block, summed. Anyone may pass it on.
     Words(Box<SealedHeader>, Box<Aggregate>),
+    /// From this slot's leader: badly signed words are holding up the sum, so each witness is to give its word to all.
+    SpeakUp(Slot),
 }
 
 /// A [`Seal`] as it travels. With the header, one who lacks the block can ask for its transfers at once.
@@ -294,7 +296,7 @@ impl Message {
         match self {
             Self::Votes(_) | Self::Ready | Self::Certificate(_) | Self::Ask(_) => Priority::Urgent,
             Self::Ping(_) | Self::Pong { .. } | Self::Echo { .. } | Self::WantOneRound(_) => Priority::Urgent,
-            Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) => Priority::Urgent,
+            Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) | Self::SpeakUp(_) => Priority::Urgent,
             Self::Witnessed(..) | Self::Words(..) | Self::Seal(_) | Self::Report(_) => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,

@@ -225,7 +225,7 @@ impl Liar<'_> {
             }
         };
         let echo = Message::Echo { slot, slice: small as u8 };
-        vec![request, Message::Returning(slot), Message::WantOneRound(slot), echo]
+        vec![request, Message::Returning(slot), Message::WantOneRound(slot), Message::SpeakUp(slot), echo]
     }
 
     /// Answers one of the last hellos or requests for a block.

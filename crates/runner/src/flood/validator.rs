@@ -109,7 +109,8 @@ impl Flooder {
         let carried = replays.clone().flat_map(|message| match message {
             Message::Piece(piece) => vec![Message::RepairedPiece(piece.clone())],
             Message::Witnessed(seal, _) | Message::Words(seal, _) => {
-                vec![Message::Seal(seal.clone()), Message::word(&self.chain_id, **seal, &*self.signer)]
+                let word = Message::word(&self.chain_id, **seal, &*self.signer);
+                vec![Message::Seal(seal.clone()), word, Message::SpeakUp(seal.header.slot)]
             }
             _ => Vec::new(),
         });

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use super::mute_liar;
+use crate::SECOND;
 use crate::cluster::Cluster;
 use crate::faults::Fault;
 use crate::plan::Plan;
 use crate::world::World;
-use crate::{SECOND, play};
 
 /// Exactly 60% have their logs. That makes a certificate, but one who restarts waits for answers from more.
 #[test]
@@ -38,13 +38,4 @@ fn a_restart_of_all_costs_no_two_leaders_in_a_row() {
             assert!(leaders.len() < 2, "two leaders in a row lost a slot, before {}", header.slot);
         }
     }
-}
-
-/// Syncs take 900 ms and every word is needed. Two witnesses are late to skip an absent leader's window, and their words in
-/// the next wait for the sync that was under way and then for another. Any change of timing can make this seed pass.
-#[test]
-#[should_panic(expected = "slot 37 of 6 is skipped")]
-fn witnesses_on_slow_disks_who_skip_ahead_late_cost_no_honest_leader_its_window() {
-    let plan = Plan { allows_for_disks: true, ..Plan::draw(96_000_875) };
-    assert_eq!(play(&plan, false).0, Ok(()));
 }

@@ -1,9 +1,11 @@
 //! The lines of some honest validators turn slow. To the others 60% still answers pings promptly, for a liar makes up the
 //! number. But it backs no honest leader's block, so the slow are needed, and timeouts must grow.
 
+use std::sync::mpsc;
+
 use tidewater_chain::Slot;
 use tidewater_scenario::lie::Lie;
-use tidewater_validator::{Message, Tuning};
+use tidewater_validator::{Command, Message, Priority, Recipients, Tuning};
 
 use super::{blind_oracle, longest_window, script, status, withhold};
 use crate::cluster::Cluster;
@@ -76,27 +78,55 @@ fn a_liar_neither_hides_a_slow_fifth_nor_feigns_one_after_the_heal() {
     }
 }
 
-mod known_issues {
-    use super::*;
+fn assert_honest_blocks(seed: u64, slow: u64, leads: bool) {
+    let plan = plan(seed, slow, Tuning::default());
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    assert!(gets_honest_blocks(&mut world, &cluster, leads), "no honest leader's block is final");
+}
 
-    fn assert_honest_blocks(seed: u64, slow: u64, leads: bool) {
-        let plan = plan(seed, slow, Tuning::default());
+/// Pings show just what they would if the slow were the liars, and the network had healed.
+#[test]
+fn nor_does_it_hide_under_a_fifth_beside_a_fifth_that_is_down() {
+    assert_honest_blocks(0, 64, false);
+}
+
+/// Each of them begins the ten seconds afresh, and shrinks the timeouts that have grown.
+#[test]
+fn a_liars_own_final_blocks_do_not_keep_timeouts_short() {
+    (0..3).for_each(|seed| assert_honest_blocks(seed, 129, true));
+}
+
+#[test]
+fn nor_do_they_where_it_hides_under_a_fifth() {
+    assert_honest_blocks(1, 64, true);
+}
+
+/// The wait for words has grown by the healing. The liar then sends its blocks to all, and their seals to so few that the words
+/// must be asked for, or to nobody. The oracle times each slot.
+#[test]
+fn a_liar_cannot_use_up_the_wait_for_words_after_the_heal() {
+    for (seed, shown) in [(0, &[][..]), (2, &[1]), (3, &[1, 3])] {
+        let plan = plan(seed, 64, Tuning::default());
         let cluster = Cluster::new(&plan);
         let mut world = World::new(&plan, &cluster, false);
-        assert!(gets_honest_blocks(&mut world, &cluster, leads), "no honest leader's block is final");
-    }
-
-    /// Pings show just what they would if the slow were the liars, and the network had healed.
-    #[test]
-    #[should_panic(expected = "no honest leader's block is final")]
-    fn nor_does_it_hide_under_a_fifth_beside_a_fifth_that_is_down() {
-        assert_honest_blocks(0, 64, false);
-    }
-
-    /// Each of them begins the wait for longer timeouts afresh, and shrinks those that have grown.
-    #[test]
-    #[should_panic(expected = "no honest leader's block is final")]
-    fn a_liars_own_final_blocks_do_not_keep_timeouts_short() {
-        (0..3).for_each(|seed| assert_honest_blocks(seed, 129, true));
+        assert!(gets_honest_blocks(&mut world, &cluster, true));
+        let (seals, kept) = mpsc::channel();
+        let keep_seals = move |_, _: &_, message: Message| match message.seal() {
+            Some(&seal) => seals.send(seal).ok().and(None),
+            None => withhold(message, |_| false),
+        };
+        let show = move |_, _: &_, _: &_, out: &mut Vec<Command>| {
+            let messages = kept.try_iter().map(Box::new).map(Message::Seal).collect();
+            out.push(Command::Send {
+                to: Recipients::Many(shown.into()),
+                priority: Priority::Urgent,
+                messages,
+            });
+        };
+        script(&mut world, 0, Box::new(keep_seals), Box::new(show));
+        while world.now < HEALS_AT + 30 * SECOND {
+            assert_eq!(world.run_until(HEALS_AT + 30 * SECOND), Ok(()), "in seed {seed}");
+        }
     }
 }

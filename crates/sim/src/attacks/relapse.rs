@@ -58,7 +58,22 @@ fn and_if_each_takes_a_quarter_of_a_millisecond() {
 
 /// Plays until the 2% restart, with a liar that answers hellos and keeps the chain moving, but sends no final vote.
 fn in_a_stretch<T>(seed: u64, returns_at: Micros, then: impl FnOnce(&mut World) -> T) -> T {
-    let plan = Plan { lie: Some(Lie::WithholdRepair), heal_at: RETURNS_AT, ..plan(seed, returns_at) };
+    with_reboots(0, seed, returns_at, then)
+}
+
+/// The same. One who has rebooted has no anchor, and so must wait for its fence.
+fn with_reboots<T>(
+    reboot_percent: u32,
+    seed: u64,
+    returns_at: Micros,
+    then: impl FnOnce(&mut World) -> T,
+) -> T {
+    let plan = Plan {
+        lie: Some(Lie::WithholdRepair),
+        heal_at: RETURNS_AT,
+        reboot_percent,
+        ..plan(seed, returns_at)
+    };
     let cluster = Cluster::new(&plan);
     let mut world = World::new(&plan, &cluster, false);
     assert_eq!(world.run_until(2 * SECOND), Ok(()));
@@ -83,12 +98,21 @@ fn await_finality(world: &mut World) -> Micros {
     (0..20 * SECOND).step_by(10 * MS as usize).find(is_final).expect("within 20 s")
 }
 
-/// It must sit out nine windows, however early or late in the stretch it comes back.
+/// It may have to sit out nine windows, however early or late in the stretch it comes back.
 #[test]
 fn a_validator_that_is_needed_passes_its_fence_within_ten_seconds() {
-    let time = |seed| in_a_stretch(seed, (3 + seed % 8 * 3) * SECOND, await_finality);
-    let times = Vec::from_iter((0..16).map(time));
-    assert!(times.iter().all(|&time| time < 10 * SECOND), "{times:?}");
+    for reboot_percent in [0, 100] {
+        let time = |seed| with_reboots(reboot_percent, seed, (3 + seed % 8 * 3) * SECOND, await_finality);
+        let times = Vec::from_iter((0..16).map(time));
+        assert!(times.iter().all(|&time| time < 10 * SECOND), "{times:?}");
+    }
+}
+
+#[test]
+fn one_whose_log_is_anchored_ends_a_stretch_of_eleven_blocks_within_two_seconds() {
+    let times =
+        Vec::from_iter((0..6).map(|seed| in_a_stretch(seed, (9 + seed * 3) * SECOND, await_finality)));
+    assert!(times.iter().all(|&time| time <= 2 * SECOND), "{times:?}");
 }
 
 /// Had they stopped to catch up, the leader of the moment would lose the rest of its window.
@@ -112,7 +136,7 @@ fn those_who_hold_a_stretch_vote_and_serve_while_their_ledgers_work_through_it()
 mod known_issues {
     use super::{SECOND, await_finality, in_a_stretch};
 
-    /// Its fence is nine windows away, and each takes some round trips however the leaders hurry.
+    /// It waits until the stretch is longer than two lying leaders could make it, or for its fence.
     #[test]
     #[should_panic(expected = "the stretch went on")]
     fn a_validator_that_is_needed_ends_a_stretch_within_two_seconds() {

@@ -38,7 +38,9 @@ impl Traffic {
     fn of(message: &Message) -> Self {
         match message {
             Message::Votes(_) | Message::Ready | Message::Returning(_) | Message::Report(_) => Self::Votes,
-            Message::Witnessed(..) | Message::Words(..) | Message::Seal(_) => Self::Witnesses,
+            Message::Witnessed(..) | Message::Words(..) | Message::Seal(_) | Message::SpeakUp(_) => {
+                Self::Witnesses
+            }
             Message::Certificate(_) => Self::Certificates,
             Message::Relay { .. } => Self::Leader,
             Message::Piece(_) => Self::Relay,

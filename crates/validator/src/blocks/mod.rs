@@ -150,6 +150,7 @@ impl Blocks {
         Arriving {
             is_hopeless: self.executor.incoming(slot).is_some_and(Incoming::is_void),
             latest_slice: self.receiver.assembler().latest_slice(slot),
+            are_words_overdue: false,
         }
     }
 }

@@ -17,6 +17,8 @@ pub(crate) struct Arriving {
     pub(crate) is_hopeless: bool,
     /// When its highest slice was first heard of, and whether that is the last.
     pub(crate) latest_slice: Option<(Time, bool)>,
+    /// We hold it and lack only its words, which a healthy network would have brought by now.
+    pub(crate) are_words_overdue: bool,
 }
 
 #[derive(Clone, Copy)]

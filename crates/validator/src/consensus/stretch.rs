@@ -4,10 +4,13 @@
 //! please, and some faults spare them. So there are two stretches, for while pings are prompt and for while they are not.
 //! A timeout adds to the one that was in force, so no coming and going keeps both short. The first grows only as a last resort,
 //! for nothing would show the end of its fault.
+//!
+//! Liars' prompt answers can also hide slow validators whose words are needed. So while pings are prompt a third stretch is for a
+//! block whose words are overdue. That may grow at once: words are not overdue on a healthy network, so a heal ends its use.
 
 use tidewater_chain::{Signers, ValidatorId};
 
-use crate::policy::consensus::{MAX_STRETCH_STEPS, TIMEOUT_GROWTH};
+use crate::policy::consensus::{MAX_STRETCH_STEPS, STEPS_FOR_WORDS, TIMEOUT_GROWTH};
 
 #[derive(Debug, Default)]
 pub(super) struct Stretch {
@@ -15,8 +18,11 @@ pub(super) struct Stretch {
     is_prompt: bool,
     /// Whether our own workers have lately kept a job waiting for a slot. Pings do not show that, so it counts as slow ones do.
     is_busy: bool,
+    /// See [`super::Arriving::are_words_overdue`].
+    are_words_overdue: bool,
     steps_if_prompt: u8,
     steps_if_slow: u8,
+    steps_for_words: u8,
     /// All who have been among those enough, since timeouts began to grow or they first left.
     answered: Signers,
     /// Those who have left after they had answered.
@@ -26,7 +32,7 @@ pub(super) struct Stretch {
 impl Stretch {
     /// Whether it matters how pings come back.
     pub(super) fn is_on(&self) -> bool {
-        self.steps_if_prompt > 0 || self.steps_if_slow > 0
+        self.steps_if_prompt > 0 || self.steps_if_slow > 0 || self.steps_for_words > 0
     }
 
     /// Whether nothing that we can see at present is slow.
@@ -38,9 +44,17 @@ impl Stretch {
         self.is_busy = is_busy;
     }
 
+    pub(super) fn set_words_overdue(&mut self, are_overdue: bool) {
+        self.are_words_overdue = are_overdue;
+    }
+
     /// The factor, as it would be after so many `timely` windows.
     pub(super) fn factor_after(&self, timely: u8) -> f64 {
-        let steps = if self.seems_well() { self.steps_if_prompt } else { self.steps_if_slow };
+        let steps = match self.seems_well() {
+            true if self.are_words_overdue => self.steps_if_prompt.max(self.steps_for_words),
+            true => self.steps_if_prompt,
+            false => self.steps_if_slow,
+        };
         TIMEOUT_GROWTH.powi(steps.saturating_sub(timely).into())
     }
 
@@ -49,7 +63,14 @@ impl Stretch {
         *steps = (*steps + 1).min(MAX_STRETCH_STEPS);
     }
 
+    pub(super) fn grow_for_words(&mut self) {
+        if self.seems_well() && self.are_words_overdue {
+            self.steps_for_words = (self.steps_for_words + STEPS_FOR_WORDS).min(MAX_STRETCH_STEPS);
+        }
+    }
+
     pub(super) fn shrink(&mut self) {
+        self.steps_for_words = self.steps_for_words.saturating_sub(1);
         self.steps_if_prompt = self.steps_if_prompt.saturating_sub(1);
         self.steps_if_slow = if self.seems_well() { 0 } else { self.steps_if_slow.saturating_sub(1) };
         self.forget_if_off();
@@ -59,7 +80,7 @@ impl Stretch {
     pub(super) fn on_probe(&mut self, prompt: Option<Signers>) {
         self.is_prompt = prompt.is_some();
         if prompt.iter().flat_map(Signers::iter).filter(|&it| self.answered.insert(it)).count() > 0 {
-            self.steps_if_prompt = 0;
+            (self.steps_if_prompt, self.steps_for_words) = (0, 0);
         }
     }
 
@@ -139,5 +160,25 @@ mod tests {
         assert!(stretch.factor_after(0) > 2.0);
         stretch.on_probe(Some((0..4).collect()));
         assert!(stretch.factor_after(0) > 2.0);
+    }
+
+    /// One who has restarted votes a window before it is a witness, and those words would be waited for in vain.
+    #[test]
+    fn the_stretch_for_words_is_only_for_overdue_ones_and_ends_when_a_validator_returns() {
+        let mut stretch = Stretch::default();
+        stretch.on_probe(Some((0..3).collect()));
+        let is_longer = |stretch: &mut Stretch| {
+            [false, true].map(|are_overdue| {
+                stretch.set_words_overdue(are_overdue);
+                stretch.factor_after(0) > 1.0
+            })
+        };
+        stretch.grow_for_words();
+        assert_eq!(is_longer(&mut stretch), [false, false]);
+        stretch.grow_for_words();
+        stretch.on_swift_finality();
+        assert_eq!(is_longer(&mut stretch), [false, true]);
+        stretch.on_probe(Some((0..4).collect()));
+        assert_eq!(is_longer(&mut stretch), [false, false]);
     }
 }

@@ -38,6 +38,8 @@ pub(crate) struct Leader {
     claimed: BTreeMap<Window, u64>,
     /// No window's first block closes sooner.
     earliest_close: Time,
+    /// When the open block would be due, if none of its window had been late.
+    on_cadence: Time,
 }
 
 /// Taking transfers in.
@@ -53,6 +55,7 @@ impl Leader {
             begun: Window::of(led),
             claimed: BTreeMap::new(),
             earliest_close: Time::ZERO,
+            on_cadence: Time::ZERO,
         }
     }
 
@@ -204,8 +207,13 @@ impl Leader {
             // What we have left out now goes to the next leader, and we may be that too.
             self.intake.forget_taken();
         } else {
-            self.builder =
-                Some(self.begin_block(cx, peers, next, builder.next_close(cx.now), limit).following(cx.now));
+            self.on_cadence += cx.timing.slot;
+            // Where syncs outlast a slot every window begins late, and blocks that close together share their votes' sync.
+            let close_at = match cx.effects.syncs_outlast(cx.timing.slot) {
+                true => self.on_cadence.max(cx.now + cx.timing.shortest_block),
+                false => builder.next_close(cx.now),
+            };
+            self.builder = Some(self.begin_block(cx, peers, next, close_at, limit).following(cx.now));
         }
     }
 
@@ -213,7 +221,8 @@ impl Leader {
     /// next, once that is durable.
     ///
     /// The windows before ours can be skipped faster than a slow disk syncs, so there we claim all that could come up at
-    /// once. Otherwise we do not, for a restart costs every window that is claimed.
+    /// once. Otherwise we do not, for a restart costs every window that is claimed. A quick disk leaves even the next until
+    /// the present one is half over.
     pub(crate) fn claim(&mut self, cx: &mut Context, view: View, from: Slot) -> Option<Window> {
         let current = view.votor().ready_window();
         let coming = [current, view.next_live_window(cx, current)];
@@ -222,14 +231,18 @@ impl Leader {
             window > self.begun && cx.leader(window) == cx.me && may_lead(view, from, window.first())
         };
         self.claimed.retain(|&window, _| window >= current);
-        for window in (0..=ahead).map(|count| current.plus(count)).chain(coming) {
+        let middle = current.first() + 1;
+        let is_next_due = !cx.effects.syncs_within(cx.timing.jitter)
+            || view.votor().first_vote(middle).is_some()
+            || view.votor().is_certified(middle);
+        for window in (0..=ahead).map(|count| current.plus(count)).chain(is_next_due.then_some(coming[1])) {
             if is_ours(cx, window) {
                 let record = Record::Leading(window.first());
                 self.claimed.entry(window).or_insert_with(|| cx.effects.write_durably(record));
             }
         }
         let window = coming.into_iter().find(|&window| is_ours(cx, window))?;
-        cx.effects.is_synced(self.claimed[&window]).then_some(window)
+        cx.effects.is_synced(*self.claimed.get(&window)?).then_some(window)
     }
 
     /// Begins when the window before ours is due to end, which is when forwarders turn to us, or else once ours is ready.
@@ -253,6 +266,7 @@ impl Leader {
         // After a skipped window the cadence is already lost, and those who are waiting want a block soon.
         let cadence = turn.map_or(Time::ZERO, |turn| turn.min(cx.now) + cx.timing.slot);
         let close_at = cadence.max(self.earliest_close).max(cx.now + cx.timing.shortest_block);
+        self.on_cadence = close_at;
         Some(self.begin_block(cx, view.peers, (window.first(), footing(view, window)), close_at, limit))
     }
 

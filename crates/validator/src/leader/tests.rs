@@ -89,6 +89,29 @@ fn only_a_slow_disk_has_us_claim_beyond_the_next_window() {
 }
 
 #[test]
+fn a_quick_disk_has_us_claim_the_next_window_only_when_the_present_one_is_half_over() {
+    for (sync_ms, claims) in [(40, [false, false, true]), (41, [true, false, false])] {
+        let test = TestChain::new(&[1; 5]);
+        let leads = |window| test.chain.leader(Window(window).first());
+        let next = (2..).find(|&it| leads(it) != leads(it - 1)).unwrap();
+        let (me, begins) = (leads(next), Window(next - 1).first());
+        let mut bench = Bench::of(test, me);
+        let mut ours = Leader::new(&bench.cx, Relays::new(bench.cx.committee(), None), 0, 0);
+        (1..begins).for_each(|slot| bench.certify(Claim::Skip(slot)));
+        bench.cx.effects.cast(bench.cx.signer.sign_vote(Vote::Skip(1)));
+        bench.cx.effects.begin(bench.cx.now + Duration::from_millis(sync_ms));
+        bench.cx.effects.on_synced(1);
+        let claimed = [0, 1, 2].map(|place| {
+            ours.claim(&mut bench.cx, view!(bench), 1);
+            let has_claimed = bench.written().contains(&Record::Leading(Window(next).first()));
+            bench.certify(Claim::Skip(begins + place));
+            has_claimed
+        });
+        assert_eq!(claimed, claims);
+    }
+}
+
+#[test]
 fn a_block_holds_only_what_can_be_paid_and_nothing_twice() {
     let mut first = First::new(0);
     let First(bench, ours) = &mut first;

@@ -56,6 +56,11 @@ impl Sums {
         self.sum.as_ref()
     }
 
+    /// Whether we lack the sum, and have met bad words on the way to it.
+    pub(super) fn is_spoilt(&self) -> bool {
+        self.is_wary
+    }
+
     /// Takes each witness's word once at most.
     pub(super) fn on_word(&mut self, cx: &mut Context, block: BlockId, word: Word) {
         if self.sum.is_none() {

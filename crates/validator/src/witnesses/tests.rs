@@ -6,6 +6,7 @@ use tidewater_chain::{Claim, Header, Signer, Vote};
 use super::*;
 use crate::testing::Bench;
 use crate::view::view;
+use crate::word_check::Finding;
 use crate::{Command, Job};
 
 const A: Header = Header { slot: 1, height: 1, slices: 1, ..Header::GENESIS };
@@ -358,4 +359,101 @@ fn a_word_goes_to_the_collectors_and_is_given_again_to_one_who_asks_but_not_befo
     voter.1.begin_at(1);
     voter.hear(A, voter.others().into_iter().take(1));
     assert_eq!(voter.work().1, [(1, voter.1.answer(A.slot).unwrap())]);
+}
+
+#[test]
+fn a_reach_that_moves_on_during_a_sync_waits_for_its_own_sync_and_no_other() {
+    let mut voter = voter_of_the_first_window();
+    voter.1.begin_at(1);
+    let extend_reach = |Voter(bench, ours): &mut Voter| {
+        ours.extend_reach(&mut bench.cx, bench.consensus.votor());
+        let sync = bench.cx.effects.sync();
+        bench.commands();
+        sync
+    };
+    let first = extend_reach(&mut voter);
+    Window(2).slots().for_each(|slot| voter.0.certify(Claim::Skip(slot)));
+    let second = extend_reach(&mut voter);
+    let blocks = [2, 3].map(|window| Header { slot: Window(window).first(), ..A });
+    for block in blocks {
+        let Voter(bench, ours) = &mut voter;
+        let seal = sealed_by(bench, bench.test.chain.leader(block.slot), block);
+        ours.on_seal(&mut bench.cx, view!(bench), 1, seal, Testimony::None).unwrap();
+    }
+    let words = [first - 1, first, second].map(|sync| {
+        let Voter(bench, ours) = &mut voter;
+        bench.cx.effects.on_synced(sync);
+        ours.bear_witness(&mut bench.cx, view!(bench));
+        voter.witnessed()
+    });
+    assert_eq!(words, [&[], &blocks[..1], &blocks[1..]]);
+}
+
+#[test]
+fn words_are_overdue_only_for_the_one_sealed_block_if_we_hold_it_and_they_should_have_come() {
+    for (seals, waited_ms, are_overdue) in [
+        (&[A][..], 620, true),
+        (&[A], 619, false),
+        (&[], 620, false),
+        (&[B], 620, false),
+        (&[A, B], 620, false),
+    ] {
+        let mut voter = Voter::new();
+        voter.0.wait(Duration::from_secs(1));
+        seals.iter().for_each(|&block| voter.hear(block, [1]));
+        assert!(!voter.may_vote_after(waited_ms));
+        assert_eq!(voter.1.judge(&voter.0.cx, &voter.0.blocks, A.slot).are_words_overdue, are_overdue);
+    }
+}
+
+impl Voter {
+    /// What it sends to all nine others on a tick `ms` later. Its workers are busy, and finish nothing.
+    fn says_to_all_after(&mut self, ms: u64) -> Vec<Message> {
+        let Self(bench, ours) = self;
+        bench.commands();
+        bench.wait(Duration::from_millis(ms));
+        ours.pace(&mut bench.cx, view!(bench));
+        let to_all = |command| match command {
+            Command::Send { to, messages, .. } if to.as_slice().len() == 9 => messages,
+            _ => Vec::new(),
+        };
+        bench.commands().into_iter().flat_map(to_all).collect()
+    }
+}
+
+#[test]
+fn a_leader_calls_once_for_words_to_all_and_only_if_bad_ones_hold_up_its_sum() {
+    for is_spoilt in [false, true] {
+        let mut leader = Voter::among_collectors(10, true);
+        leader.hear(A, leader.others().into_iter().take(6));
+        if is_spoilt {
+            let Voter(bench, ours) = &mut leader;
+            let (block, finding) = (A.id(&bench.cx.chain.id()), Finding::Spoilt(Vec::new()));
+            ours.on_checked(&mut bench.cx, &bench.peers, WordsChecked { block, finding });
+        }
+        let call = Vec::from_iter(is_spoilt.then_some(Message::SpeakUp(A.slot)));
+        assert_eq!([39, 1, 20].map(|ms| leader.says_to_all_after(ms)), [Vec::new(), call, Vec::new()]);
+    }
+}
+
+#[test]
+fn a_witness_speaks_up_once_if_the_leader_calls_and_no_sum_comes_and_only_with_a_word_that_it_has_given() {
+    for (is_leaders, has_sum, is_witness, words) in
+        [(true, false, true, 1), (false, false, true, 0), (true, true, true, 0), (true, false, false, 0)]
+    {
+        let mut voter = Voter::among_collectors(10, false);
+        let (leader, others) = (voter.0.cx.chain.leader(A.slot), voter.others());
+        voter.1.begin_at(if is_witness { A.slot } else { A.slot + 1 });
+        voter.hear(A, [leader]);
+        if has_sum {
+            voter.take(leader, Testimony::Sum(voter.sum(A, &others)));
+            voter.work();
+        }
+        let caller = others.into_iter().find(|&it| (it == leader) == is_leaders).unwrap();
+        let said = [259, 1, 20].map(|ms| {
+            voter.1.on_speak_up(&voter.0.cx, caller, A.slot);
+            voter.says_to_all_after(ms).len()
+        });
+        assert_eq!(said, [0, words, 0]);
+    }
 }
