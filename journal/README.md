@@ -254,3 +254,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [64. A lost label cost the whole folder](bug-64-lost-label.md): its spare was sound, and was not read
 - [65. Dropping stopped, or fell behind](bug-65-dropping-stops.md): a lost row and short volumes; a lost volume is still open
 - [66. A follower's index took descriptors and room](bug-66-greedy-index.md): limits on both
+- [74. A restart forgot that a sync had failed](bug-74-failed-sync.md): the log's tail is read from the disk, and not from the cache

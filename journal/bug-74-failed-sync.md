@@ -1,0 +1,14 @@
+# 74. A restart forgot that a sync had failed
+
+**How it showed.** An independent tester of the operator's tools put six validators on ext4 over thin disks, and let the pool fill. All stopped, rightly. Room was made, and they restarted and gave receipts.
+After a clean stop and a remount, block 15 was on no disk. Nobody gave it or any later block, and the chain stood for good. That was so in three runs of three, and in neither of two with a remount before the first restart.
+
+**The cause.** When Linux cannot write a page, it tells one sync, and keeps the page in its cache as if it were clean. The next start synced with success, read the log's tail from the cache, and took it for durable.
+A checkpoint had the same hole, which we found by reading. Its thread opened the log afresh to sync it, and a file that is opened after the error has been told never hears of it.
+
+**The fix.** A start syncs the tail, has the kernel forget it, and only then reads it. So what never reached the disk is seen to be torn. The log's own thread syncs before a checkpoint.
+
+**The tests.** The store's [`failed_syncs`](../crates/store/tests/store/failed_syncs.rs), which stand in for the kernel. Each failed without its half of the fix.
+
+**The cost.** A start reads up to 16 MiB of the log, and its tail, from the disk and not from memory. A checkpoint costs the log's thread one sync. Neither was timed.
+Forgetting is advice to the kernel: a page that another process has mapped stays.
