@@ -1,12 +1,14 @@
 //! Reading and writing files, with errors that name them.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, BufReader, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tempfile::Builder;
 use tidewater_chain::Chain;
 
 use crate::output::{escaped, spinner};
@@ -40,12 +42,15 @@ pub(crate) fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
     create(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
 }
 
-/// Writes a new file durably. It never replaces one, which might be somebody's only proof of payment.
+/// Writes a new file durably. It never replaces one, which might be somebody's only proof of payment. And it appears only
+/// once it is whole, for a part of it would stand in the way of the next attempt.
 pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<()> {
     let write = || {
-        let mut file = File::create_new(path)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
+        let usual = Permissions::from_mode(0o666);
+        let mut draft = Builder::new().prefix(".draft-").permissions(usual).tempfile_in(folder_of(path))?;
+        draft.write_all(bytes)?;
+        draft.as_file().sync_all()?;
+        draft.persist_noclobber(path)?;
         File::open(folder_of(path))?.sync_all()
     };
     write().with_context(|| format!("cannot create {}; choose another path", path.display()))
@@ -58,4 +63,26 @@ pub(crate) fn sync(path: &Path) -> io::Result<()> {
 
 pub(crate) fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A kill or a full disk would leave what a reader can see meanwhile.
+    #[test]
+    fn a_new_file_appears_whole_or_not_at_all() {
+        let (dir, bytes) = (tempfile::tempdir().unwrap(), vec![7; 8 << 20]);
+        for path in (0..8).map(|name| dir.path().join(name.to_string())) {
+            std::thread::scope(|scope| {
+                let writer = scope.spawn(|| create(&path, &bytes).unwrap());
+                while !writer.is_finished() {
+                    assert!(path.metadata().ok().is_none_or(|it| it.len() == bytes.len() as u64));
+                }
+            });
+            create(&path, b"another").unwrap_err();
+            assert!(fs::read(&path).unwrap() == bytes);
+        }
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 8);
+    }
 }

@@ -1,0 +1,11 @@
+# 75. An empty receipt kept a payment from being finished
+
+**How it showed.** An independent tester of the clients filled the disk, or killed the program, as it wrote a receipt. That left an empty file, so `submit` gave status 3 for ever, and advised a look at that file and a new name. The money had moved.
+
+**The cause.** The file was made under its own name, and then written.
+
+**The fix.** Every file that the program creates in this way is written and synced as a draft, and then given its name if that is free. So a pending transfer is never cut short either.
+
+**The test.** `a_new_file_appears_whole_or_not_at_all` failed before.
+
+**The cost.** A kill can leave a draft behind. The file system must have hard links, or a rename that does not replace.
