@@ -131,6 +131,11 @@ class Proxy(unittest.TestCase):
         eager.set_alpn_protocols(["h2", "http/1.1"])
         self.assertEqual(self.connect(context=eager).sock.selected_alpn_protocol(), "http/1.1")
 
+    def test_nor_is_http_2_when_a_client_begins_it_unasked(self):
+        wire = self.connect().sock
+        wire.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0]))
+        self.assertEqual(wire.recv(12), b"HTTP/1.1 400")
+
     @unittest.skipUnless(has_ipv6(), "this machine has no IPv6")
     def test_ipv6_is_served(self):
         self.assertEqual(ask(self.connect("::1", host="::1")).status, 200)
