@@ -94,5 +94,5 @@ counters! {
     Fenced "fenced" "Starts after which we sat out the windows that we might have voted in.",
     ResumedFromLog "resumed_from_log" "Starts after which we trusted our log: the chain needed us, or too few voters answered.",
     Confirmed "confirmed" "Times that our operator confirmed that the disk is no copy.",
-    OldDisk "old_disk" "Starts on which a peer showed a vote of ours that our log lacked.",
+    OldDisk "old_disk" "Times that a peer or the anchor showed that our log lacks what we have signed.",
 }

@@ -23,6 +23,8 @@ fn one_copy_among_intact_disks_votes_again_at_its_fence() {
     chain.start(0..5);
     chain.goes_on();
     assert!(!chain.folder.read("4.log").contains("resumed from its log"));
+    let has_alert = |id| !chain.get(id, "/metrics").contains("\ntidewater_old_disk_total 0");
+    assert_eq!([0, 4].map(has_alert), [false, true]);
 }
 
 #[test]
