@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rand::Rng;
 use tidewater_chain::{Batch, Block, Height, Slot, Transfer, TransferId, ValidatorId, Window};
 use tidewater_ledger::{Forwarded, Ledger};
 
@@ -88,9 +87,8 @@ impl Forwarder {
         self.outbox.on_final(block);
     }
 
-    /// Forgets every transfer, for a leap has passed over blocks that may hold them.
-    pub(crate) fn on_leap(&mut self, cx: &mut Context) {
-        self.outbox = Outbox::new(cx.rng.random());
+    pub(crate) fn on_leap(&mut self, ledger: &Ledger) {
+        self.outbox.on_leap(ledger);
     }
 
     /// `queue` is how long our next transfer would wait at `from`.

@@ -267,6 +267,17 @@ impl Outbox {
         self.finals_by_block.push_front(finals);
     }
 
+    /// Forgets in silence all that the blocks which a leap has passed over may hold.
+    pub(super) fn on_leap(&mut self, ledger: &Ledger) {
+        self.pending.retain(|id, Pending { transfer: Transfer { payment, .. }, stage, .. }| {
+            let is_open = payment.expires > ledger.tip().height && !ledger.is_spent(id, payment.expires);
+            if !is_open {
+                self.tally.subtract(payment, *stage);
+            }
+            is_open
+        });
+    }
+
     fn remove(&mut self, id: &TransferId) -> bool {
         let removed = self.pending.swap_remove(id);
         removed.inspect(|pending| self.tally.subtract(&pending.transfer.payment, pending.stage)).is_some()

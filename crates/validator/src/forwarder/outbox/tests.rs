@@ -131,3 +131,18 @@ fn a_review_looks_at_only_so_many_and_passes_none_over() {
     }
     assert_eq!((desk.outbox.len(), desk.missing()), (1, 1));
 }
+
+/// Those that have expired may have been paid in a block that was passed over, so nobody is told that they have.
+#[test]
+fn a_leap_keeps_the_transfers_that_can_still_be_paid() {
+    let mut desk = Desk::new();
+    desk.submit(3, 1, 100);
+    desk.submit(2, 1, 1);
+    let paid = desk.transfer([0, 1], 1, 100);
+    desk.outbox.insert(paid.id(&desk.test.chain.id()), paid, 0);
+    desk.references -= 1;
+    desk.pay_elsewhere([0, 1], 1);
+    desk.outbox.on_leap(&desk.ledger);
+    assert_eq!((desk.missing(), desk.outbox.promised_by(&paid.payment.sender)), (3, 3));
+    assert_eq!(desk.outbox.review(&desk.ledger), []);
+}
