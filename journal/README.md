@@ -255,3 +255,9 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [65. Dropping stopped, or fell behind](bug-65-dropping-stops.md): a lost row and short volumes; a lost volume is still open
 - [66. A follower's index took descriptors and room](bug-66-greedy-index.md): limits on both
 - [74. A restart forgot that a sync had failed](bug-74-failed-sync.md): the log's tail is read from the disk, and not from the cache
+- [73. A stranger's dust stopped an account's statements](bug-73-twin-address.md): the index is keyed by a hash
+- [75. An empty receipt kept a payment from being finished](bug-75-empty-receipt.md): files appear whole or not at all
+- [76. HTTP/2 got round the proxy's limit on connections](bug-76-proxy-http2.md): the proxy no longer speaks it unasked
+- [77. Builds with different messages spoke the same version](bug-77-link-versions.md): the link versions are now 3 and 4
+- [78. Two alerts were wrong after a restore or a new disk](bug-78-two-alerts.md): `OldDisk` was silent, and `NotDropping` was not
+- [79. A leap dropped transfers that had been accepted](bug-79-leap-drops-transfers.md): it keeps those that can still be paid

@@ -1,7 +1,10 @@
 //! Which versions of the protocol a validator speaks on its links.
 //!
-//! 1. The messages of `tidewater_validator::Message`, on links that follow a peer to another address.
-//! 2. Introductions, by which two validators find each other through a third.
+//! 3. The messages of `tidewater_validator::Message`, on links that follow a peer to another address.
+//! 4. Introductions, by which two validators find each other through a third.
+//!
+//! Versions 1 and 2 had other messages. A change to any message needs a new version, or two builds would link up and then
+//! drop each other's in silence.
 //!
 //! The hello, the welcome and the refusal are the same in every version, so any two builds can at least tell that they differ.
 
@@ -10,7 +13,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The first version with introductions.
-pub(crate) const INTRODUCTIONS: u16 = 2;
+pub(crate) const INTRODUCTIONS: u16 = 4;
 
 /// A range of versions. A link uses the newest that both its ends speak.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,7 +26,7 @@ pub struct Versions {
 
 impl Versions {
     /// All that this build can speak.
-    pub const BUILT: Self = Self { oldest: 1, newest: 2 };
+    pub const BUILT: Self = Self { oldest: 3, newest: 4 };
 
     /// Whether this is some of [`Self::BUILT`], and nothing else.
     pub fn are_built(self) -> bool {

@@ -210,10 +210,10 @@ fn a_validator_that_moves_is_followed_and_found_by_a_peer_that_restarts_later() 
 #[test]
 fn following_and_finding_need_no_introductions() {
     let mut world = World::empty();
-    world.start(speaking(A, 1, 1), elsewhere(1), Gate::Symmetric);
-    world.start(speaking(B, 1, 1), published(B), Gate::Open);
+    world.start(speaking(A, 3, 3), elsewhere(1), Gate::Symmetric);
+    world.start(speaking(B, 3, 3), published(B), Gate::Open);
     world.mends_within_ms(2000);
-    world.restart(speaking(B, 1, 1), published(B), Gate::Open);
+    world.restart(speaking(B, 3, 3), published(B), Gate::Open);
     world.mends_within_ms(2000);
 }
 
@@ -493,21 +493,27 @@ fn a_validator_that_sends_from_another_address_than_it_listens_on_is_reached_whe
     }
 }
 
+/// Their messages differ, so a link would only make both seem healthy while neither counts the other's words.
+#[test]
+fn no_version_of_a_build_with_the_earlier_witnesses_is_spoken() {
+    assert!((1..=2).all(|version| Endpoint::new(speaking(A, version, version)).is_err()));
+}
+
 #[test]
 fn a_link_uses_the_newest_version_that_both_speak_and_none_is_a_named_trouble() {
     let mut world = World::linked();
-    world.restart(speaking(A, 1, 1), published(A), Gate::Open);
+    world.restart(speaking(A, 3, 3), published(A), Gate::Open);
     world.mends_within_ms(1000);
     let versions = world.host(B).endpoint.survey(Duration::ZERO).versions;
-    assert_eq!(versions, [(1, vec![0]), (2, vec![2, 3, 4, 5])].into());
-    world.restart(speaking(B, 2, 2), published(B), Gate::Open);
+    assert_eq!(versions, [(3, vec![0]), (4, vec![2, 3, 4, 5])].into());
+    world.restart(speaking(B, 4, 4), published(B), Gate::Open);
     world.run_ms(8000);
     assert_eq!(world.deaf(), [(A, B), (B, A)]);
-    for (id, other, version) in [(A, B, 2), (B, A, 1)] {
+    for (id, other, version) in [(A, B, 4), (B, A, 3)] {
         let theirs = Versions { oldest: version, newest: version };
         assert_eq!(world.causes(id), [(other, Cause::WrongVersion(theirs))]);
     }
-    assert!(Endpoint::new(speaking(A, 2, 3)).is_err() && Endpoint::new(speaking(A, 2, 1)).is_err());
+    assert!(Endpoint::new(speaking(A, 4, 5)).is_err() && Endpoint::new(speaking(A, 4, 3)).is_err());
 }
 
 #[test]
