@@ -261,3 +261,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [77. Builds with different messages spoke the same version](bug-77-link-versions.md): the link versions are now 3 and 4
 - [78. Two alerts were wrong after a restore or a new disk](bug-78-two-alerts.md): `OldDisk` was silent, and `NotDropping` was not
 - [79. A leap dropped transfers that had been accepted](bug-79-leap-drops-transfers.md): it keeps those that can still be paid
+- [72. Three small ones among peers](bug-72-small-ones-of-the-peers.md): an empty catalogue, forged refusals, and a group's address

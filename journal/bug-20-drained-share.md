@@ -21,3 +21,18 @@ With 19% in six keys, the first three catch up in up to 14,430 ms, and the longe
   Leads are now counted from whoever takes the turn. The test is `what_nobody_else_could_have_taken_is_not_held_against_a_peer`.
 
 In `forecast-drain` all nine then catch up in up to 6,934 ms.
+
+## Liars who queue in rounds
+
+An independent reader of the budgets found a third hole. A validator lost its place whenever it had nothing waiting. So 228 keys that all joined the line at once were always before one that seldom asked, and it was turned away
+before they had been served. It now keeps its place while it is away: the time at which it was last served or ahead. `liars_who_queue_in_rounds_keep_out_nobody_who_seldom_asks` failed before, and now has all 20 requests answered.
+That costs 16 bytes for each validator at each desk. It was shown on the desk alone, and not on real processes.
+
+## What stays open
+
+**A very small validator cannot catch up beside liars who drain the share.** The same reader found it. In [`forecast-drain-small`](../scenarios/forecast-drain-small.toml) one with 0.02% of the stake, among eight, gets its due beside a liar's 19%:
+a thousandth of each peer's share for catching up. That is less than the chain grows by. It needs a second with no liar, and has not caught up after 30 s with one.
+The test is `a_very_small_validator_catches_up_beside_liars_who_drain_the_share`, which is expected to fail.
+
+No fix was tried. A floor for each key would let many small keys gain over one large one, which is the bug above. By arithmetic, a validator with an average stake gets five whole shares if it asks all its peers, in a committee of any size.
+So this takes a stake that is a small part of the average.

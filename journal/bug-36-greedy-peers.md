@@ -18,3 +18,6 @@ One key could fill the 128 places of those who wait for a read, and others' requ
 `a_flooder_does_not_take_all_the_places_of_those_who_wait_for_a_read`.
 With four reads under way, the liars' blocks overdrew the disk's budget for about as long as a request can wait, and 4 to 9 of 50 honest requests were turned away. With three, none is.
 By reading, a request for old certificates is still charged as one read, however long a stretch without any it passes over.
+
+**Faster disks.** An independent reader of the budgets ran that test with reads of 7 and 11 ms too, where it had only 17. Three of 50 honest requests were then turned away, for one had to outwait the paying for four blocks.
+A request for the disk now waits for up to 150 ms, where it was 100, and none is. So a source's *busy* can come 50 ms later.

@@ -10,15 +10,18 @@ use crate::{Stake, ValidatorId};
 /// asks and among however many keys a stake is split.
 ///
 /// Whatever one is given is compared with what it would have got, had that been shared by stake among all who are asking.
-/// The one that is least ahead goes next. Nothing is saved up by waiting or by staying away.
+/// The one that is least ahead goes next. Nothing is saved up by waiting or by staying away, but a place among equals.
 #[derive(Debug, Clone)]
 pub struct Turns<T> {
     stakes: Arc<[Stake]>,
     /// Of those that wait or are ahead.
     lines: BTreeMap<ValidatorId, Line<T>>,
     waiting: usize,
-    /// Counts the items that have come.
-    arrivals: u64,
+    /// Counts the items that have come, and the times that leads have changed.
+    clock: u64,
+    /// A validator keeps its place while it is away. Otherwise one who seldom asks could find a crowd before it each time, and
+    /// be turned away before that had been served.
+    places: Vec<Place>,
     /// Whether the last turn went to a larger stake past one that had waited longer.
     has_overtaken: bool,
 }
@@ -29,14 +32,28 @@ struct Line<T> {
     stake: Stake,
     /// How far ahead it is, in cost for each unit of its stake.
     lead: f64,
-    /// The count of arrivals since which it has waited, and has been neither served nor ahead.
-    since: u64,
+    place: Place,
+}
+
+/// Among those who are equally far ahead, the least goes first. For one who is no validator, it begins when it comes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    /// When it was last served or ahead, and the bits of that lead, for many leads can end at once.
+    ahead_at: u64,
+    last_lead: u64,
+}
+
+impl Place {
+    fn at(clock: u64) -> Self {
+        Self { ahead_at: clock, last_lead: 0 }
+    }
 }
 
 impl<T> Turns<T> {
     /// For validators with these `stakes`. Any other counts for the least that there can be.
     pub fn new(stakes: Arc<[Stake]>) -> Self {
-        Self { stakes, lines: BTreeMap::new(), waiting: 0, arrivals: 0, has_overtaken: false }
+        let places = vec![Place::default(); stakes.len()];
+        Self { stakes, lines: BTreeMap::new(), waiting: 0, clock: 0, places, has_overtaken: false }
     }
 
     /// Whether nothing waits.
@@ -64,13 +81,13 @@ impl<T> Turns<T> {
     pub fn pop(&mut self, is_eligible: impl Fn(ValidatorId) -> bool) -> Option<(ValidatorId, T)> {
         let waiting = self.lines.iter().filter(|(peer, line)| !line.items.is_empty() && is_eligible(**peer));
         // Numbers that are not negative are in the order of their bits.
-        let (&oldest, _) = waiting.clone().min_by_key(|(_, it)| (it.lead.to_bits(), it.since))?;
-        let (&largest, _) = waiting.min_by_key(|(_, it)| (it.lead.to_bits(), Reverse(it.stake), it.since))?;
+        let (&oldest, _) = waiting.clone().min_by_key(|(_, it)| (it.lead.to_bits(), it.place))?;
+        let (&largest, _) = waiting.min_by_key(|(_, it)| (it.lead.to_bits(), Reverse(it.stake), it.place))?;
         let peer = if self.has_overtaken { oldest } else { largest };
         self.has_overtaken = peer != oldest;
         let line = self.lines.get_mut(&peer)?;
         let (item, lead) = (line.items.pop_front()?, line.lead);
-        line.since = self.arrivals;
+        line.place = Place::at(self.clock);
         self.waiting -= 1;
         // Nobody who could take this turn is behind it. Were it ahead all the same, it would run up a debt for what nobody
         // else could have had, and get nothing while it paid that off.
@@ -105,9 +122,13 @@ impl<T> Turns<T> {
 
     /// Takes `due` off every lead.
     fn advance(&mut self, due: f64) {
-        self.lines.retain(|_, line| {
+        self.clock += 1;
+        self.lines.retain(|&peer, line| {
             if line.lead > 0.0 {
-                line.since = self.arrivals;
+                line.place = Place { ahead_at: self.clock, last_lead: line.lead.to_bits() };
+            }
+            if let Some(kept) = self.places.get_mut(usize::from(peer)) {
+                *kept = line.place;
             }
             line.lead = if line.lead > due { line.lead - due } else { 0.0 };
             line.lead > 0.0 || !line.items.is_empty()
@@ -116,18 +137,19 @@ impl<T> Turns<T> {
 
     fn line_for_item(&mut self, peer: ValidatorId) -> &mut VecDeque<T> {
         self.waiting += 1;
-        let arrivals = self.arrivals;
-        self.arrivals += 1;
+        self.clock += 1;
+        let (place, is_validator) = (Place::at(self.clock), usize::from(peer) < self.places.len());
         let line = self.line(peer);
-        if line.items.is_empty() {
-            line.since = arrivals;
+        if line.items.is_empty() && !is_validator {
+            line.place = place;
         }
         &mut line.items
     }
 
     fn line(&mut self, peer: ValidatorId) -> &mut Line<T> {
         let stake = self.stakes.get(usize::from(peer)).map_or(1, |&stake| stake.max(1));
-        self.lines.entry(peer).or_insert(Line { items: VecDeque::new(), stake, lead: 0.0, since: 0 })
+        let place = self.places.get(usize::from(peer)).copied().unwrap_or_default();
+        self.lines.entry(peer).or_insert(Line { items: VecDeque::new(), stake, lead: 0.0, place })
     }
 }
 

@@ -3,6 +3,7 @@
 mod common;
 
 use std::{
+    collections::BTreeSet,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     time::Duration,
 };
@@ -326,6 +327,26 @@ fn forged_sessions_cost_a_probe_a_second_and_displace_nothing() {
     }
     assert_eq!(world.recording.len() - before, 2 * 10, "each probe has its ack");
     assert!(world.works() && world.endpoints[0].handshakes() == 1);
+}
+
+/// A refusal has no stamp, so whoever overhears a session's name can forge one. The link is far, and an ack comes only after
+/// the probe has been repeated.
+#[test]
+fn forged_refusals_cost_a_handshake_only_every_five_seconds() {
+    let mut world = World::linked();
+    world.wait_ms(10_000);
+    let before = world.recording.len();
+    for _ in 0..200 {
+        let overheard = world.seal(A, b"vote");
+        _ = world.receive(A, &[&[REFUSAL, B as u8, 0], &overheard[3..11], &[0; 20]].concat());
+        world.hop();
+        world.wait_ms(150);
+    }
+    let hellos = world.recording[before..].iter().filter(|(_, datagram)| datagram[0] == HELLO);
+    let begun = BTreeSet::from_iter(hellos.map(|(_, hello)| &hello[3..51])).len();
+    assert!((1..=6).contains(&begun), "{begun} handshakes were begun in 30 s");
+    world.settle();
+    assert!(world.works());
 }
 
 #[derive(Clone, Debug)]

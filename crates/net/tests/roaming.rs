@@ -393,6 +393,18 @@ fn a_liar_cannot_steer_its_messages_to_a_victim() {
     assert!(world.strays_to(victim).all(|packet| packet.datagram[0] != DATA));
 }
 
+/// A socket of both families sends to the second as it does to the first.
+#[test]
+fn a_liar_cannot_have_a_group_called_however_it_writes_the_address() {
+    for group in ["224.0.0.1:7000", "[::ffff:224.0.0.1]:7000", "[ff02::1]:7000"] {
+        let (mut world, mut lying, group) = (World::linked(), config(LIAR), group.parse().unwrap());
+        (lying.peers[LIAR].addresses, lying.peers[LIAR].is_pinned) = (vec![group], true);
+        world.restart(lying, published(LIAR), Gate::Open);
+        world.mends_within_ms(1000);
+        assert_eq!(world.strays_to(group).count(), 0, "datagrams went to {group}");
+    }
+}
+
 #[test]
 fn a_liar_cannot_make_a_go_between_flood_a_validator() {
     let mut world = World::linked();

@@ -110,6 +110,27 @@ fn liars_who_overstate_their_copies_hold_up_no_share() {
     assert_eq!(stripped(&mut world, 16), [0; 0]);
 }
 
+/// No chunk is missing of a catalogue of no bytes, so its source would never be late.
+#[test]
+fn liars_who_say_that_a_catalogue_is_empty_cost_no_more_than_those_who_do_not_send_it() {
+    let silent: fn(&mut Vec<Message>) =
+        |all| all.retain(|it| !matches!(it, Message::Chunk { parcel: Parcel::Catalogue(_), .. }));
+    let empty: fn(&mut Vec<Message>) = |all| {
+        if let Some(&Message::Chunk { parcel: parcel @ Parcel::Catalogue(_), .. }) = all.first() {
+            *all = vec![Message::Chunk { parcel, total: 0, index: 0, bytes: Default::default() }];
+        }
+    };
+    let [usual, took] = [silent, empty].map(|lie| {
+        let mut world = with_liars(&[0; 160], |_| false);
+        world.members[LIARS].iter_mut().for_each(|liar| liar.lie = lie);
+        let (shares, began) = (world.members[VICTIM].disk.files.len(), world.now);
+        world.replace_disk(VICTIM);
+        world.run_until(|world| world.members[VICTIM].disk.files.len() == shares);
+        world.now - began
+    });
+    assert!(took <= usual, "its shares took {took:?}, and {usual:?} beside silent liars");
+}
+
 /// One honest validator's catalogues are as bare as the liars', and at first only those are heard. The blocks that have no
 /// proof yet are all held in memory.
 #[test]
