@@ -248,6 +248,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went
 - [47. Documents that were false](bug-47-false-documents.md): thirteen statements, and two more
 - [48. A starting node kept its clients waiting](bug-48-starting-port.md): the port opens last
+- [53. Catching up on short volumes took a roll call for each](bug-53-short-volumes.md): their rolls are called together
 - [57. A leader could forget the window at its fence](bug-57-claim-before-a-fence.md): the claim is written again after the fence
 - [62. One wrong bit in its index hid deposits](bug-62-list-of-tables.md): a checksum that the database never reads
 - [63. A flipped bit, and then a leap, gave up sound blocks](bug-63-unreached-blocks.md): the log is searched after damage too

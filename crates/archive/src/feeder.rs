@@ -37,10 +37,11 @@ impl Feeder {
             (self.fed, self.proven, self.searched) = (self.fed.max(tip), tip, None);
             self.unproven = self.unproven.min(self.fed - tip);
         }
-        // The next volume is asked about early, so that its catalogue is here in time.
+        // The next volume is asked about early, so that its catalogue is here in time. Short ones are asked about together,
+        // or each would wait for a roll call of its own.
         for ahead in self.fed + 1..=self.fed + 2 * BLOCKS_AHEAD {
             if !self.is_dropped(cx, library, cx.terms.volume_of(ahead)) {
-                break;
+                continue;
             } else if ahead <= self.fed + BLOCKS_AHEAD {
                 library.transfers(cx, ahead);
             } else {
