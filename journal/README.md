@@ -222,7 +222,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [21. A datagram of 52 bytes cost a megabyte](bug-21-false-lengths.md): no room on the word of a length
 - [22. Liars' questions buried honest votes](bug-22-pestered.md): answers have a part of the pace, and what stays open
 - [23. A split vote outlasted the heal](bug-23-split-vote.md): everyone is a witness, and collectors sum the words
-- [24. A stall fed itself](bug-24-stall-feeds-itself.md): votes go round in turn
+- [24. A stall fed itself](bug-24-stall-feeds-itself.md): votes go round in turn, and crowded machines repeat things less often
 - [25. An overload outlasted its load](bug-25-overload.md): nothing remembered the size that had failed; its first seconds are still open
 - [26. A validator on a busy machine never caught up](bug-26-slow-catch-up.md): no more old certificates are asked for until the last are checked
 - [27. Machines that freeze again and again](bug-27-repeated-pauses.md): each pause began the wait for a dead leader afresh

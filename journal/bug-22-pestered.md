@@ -40,12 +40,12 @@ A leader whose seal and first question are both lost to most now spreads the sea
 | the same with five collectors | 9.5 s, 57 | 13.0 s, 109 | 8.5 s, 95 |
 | six seeds in which the liars hold 28 of the 40 keys | 6.0 s, 23 | 8.9 s, 99 | 12.4 s, 101 |
 
-**The last row is still worse than it was,** and thousands of transfers go unanswered there. [The cause is below](#liars-with-most-of-the-keys).
+**The last row was still worse than before,** and thousands of transfers went unanswered there. [The cause and the fix are below](#liars-with-most-of-the-keys).
 The share is a ceiling for each key, so many keys do get more replies than one of the same stake, though never more than turns by stake gave them. A ceiling by stake would leave a small honest validator without its pongs.
 
 ## What stays open
 
-Where a machine carries no more than the pace, liars still slow the chain, and the p99 misses its 2,000 ms. These forecasts among those 40 tell the causes apart. They are from before the equal share, and before the changes for bugs 23 and 24.
+Where a machine carries no more than the pace, liars still slow the chain, and the p99 misses its 2,000 ms. Since [repeats are spaced out](bug-24-stall-feeds-itself.md#crowded-machines) it is a little shorter, and still misses. These forecasts among those 40 tell the causes apart. They are from before the equal share, and before the changes for bugs 23 and 24.
 
 | | p99 over ten seeds |
 |---|---|
@@ -73,7 +73,7 @@ The six seeds in the table further up were set up separately, and their figures 
 | | median p99 of those answered | honest leaders skipped | unanswered | seeds with any unanswered |
 |---|---|---|---|---|
 | before the fix for bug 23 (585631d) | 7.5 s | 130 | 4,387 | 6 |
-| now | 13.0 s | 209 | 13,794 | 12 |
+| with it | 13.0 s | 209 | 13,794 | 12 |
 | nine other changes since then switched off together | 8.7 s | 209 | 15,643 | 12 |
 | a vote after 320 ms, once an honest witness has spoken | 16.4 s | 182 | 8,323 | 9 |
 | no sum | 9.7 s | 207 | 12,236 | 11 |
@@ -84,7 +84,8 @@ The six seeds in the table further up were set up separately, and their figures 
 
 The nine are the equal share, the relays' shared pace, relaying nothing for a lost slot, the forwarder's resending, the two rules for skipping ahead, the growth of timeouts, the ceiling, and the larger share for catching up.
 
-**It is not mended.** The last two rows were tries. The better one only gets back to where it was, and both give something up. The leader's sum is what serves peers whose `vote_collectors` differs from its own.
+The last two rows were tries that failed. The better one only gets back to where it was, and both give something up. The leader's sum is what serves peers whose `vote_collectors` differs from its own.
 And one who asks three at a time finds a lost word more slowly, while every word may be needed. Neither cost was measured. A mend has to tell a queue from a loss before it asks.
 
-The test, expected to fail, is `liars_with_most_of_the_keys_leave_no_transfer_unanswered_on_such_machines`. Its first seed leaves 814 unanswered, where 585631d left none.
+**The fix** does so: [while pongs show a queue](bug-24-stall-feeds-itself.md#crowded-machines), the sum is kept for those who ask, and all asking is spaced out. No transfer is then unanswered in those twelve seeds, which is better than before the fix for bug 23.
+The test is `liars_with_most_of_the_keys_leave_no_transfer_unanswered_on_such_machines`. Without the fix its first seed left 814 unanswered.

@@ -32,7 +32,7 @@ Each validator signs once more in each slot. In a large committee it also checks
 
 **Nothing makes up for a word.** With two fifths away, a witness that is slow, or sits out a window after a restart, now costs slots where the credible rule did not. Of 100 seeds with slow disks, 2 print the known miss, where 1 did.
 A restart in the chain's first window costs that window.
-In a small committee on machines at their limit, the leader's sum and the asking for words [make an overload worse](bug-22-pestered.md#liars-with-most-of-the-keys).
+In a small committee on machines at their limit, the leader's sum and the asking for words [made an overload worse](bug-22-pestered.md#liars-with-most-of-the-keys), until both gave way to queues.
 
 Forecasts of `forecast-shared-steady`, one run each, at 48,000 a second. In none was a transfer unanswered, or an honest leader skipped.
 

@@ -41,16 +41,60 @@ The blocks of a stretch now [share one list](../crates/chain/src/receipt.rs), an
 **Attacked.** The forecast was run again with the later fixes, on seeds 1, 101, 103 and 701 to 705. All recover, with 38 to 51 blocks, but three end with status 1. Seeds 103 and 704 certify a slot after 2,011 and 2,338 ms,
 704 skips two leaders in a row, and 705 leaves one transfer unanswered. The two late slots come 9 s and more after the heal. The cause is the machines' limit, with every vote needed: without it those three
 certify every slot within 642 ms and answer all. With it and no partition, they still drop 1.4 to 2.1 million datagrams, and take up to 1,983 ms. So that running chain does not quite fit its machines. It is not mended, and no promise covers it.
-Among 40, `machines_at_their_limit_certify_within_two_seconds_…` is expected to fail. With 6,000 datagrams a second for ten validators, four seeds take 2.3 to 3.2 s and make 8 to 15 blocks; with 9,000 they take 0.8 s at most, and with 4,000 the chain does not launch.
+Among 40, `machines_at_their_limit_certify_within_two_seconds_…` is expected to fail. Before [the second fix](#crowded-machines), with 6,000 datagrams a second for ten validators, four seeds took 2.3 to 3.2 s and made 8 to 15 blocks; with 9,000 they took 0.8 s at most, and with 4,000 the chain did not launch.
 `idle-stall` has a limit on a slot's certificate again, which a forecast meets with 1,199 ms. A real run of it, on cores that were far overloaded by other work, did not launch. On six idle ones it passed on `c711b68`, with 959 ms, and so did all six faults of the fleet.
 `audit_all` has a test on a doctored record. That audit asks each validator for every header and proof, and a restarted one for eight whole blocks.
 Only read, and nothing found: lost turns of the round, a restart in a stall among over 128, and the shared proofs.
 
+## Three hundred on one machine
+
+`idle-return` has been launched three times at its own size, 300 idle validators on 32 cores, all before the fix below.
+
+| | |
+|---|---|
+| first | No block in the four and a half minutes that the lab waits. They took half a minute to hear 60% of the stake. Then all voted, but validator 1 heard between 9% and 86% of the stake, by turns. The machine's load was in the hundreds |
+| second | It launched, and was stopped after 75 s for profiling. The machine was about 78% busy: core threads 22%, receiving 21%, votes 15%, the lab's links 12%. It carried about 300,000 datagrams a second, with no errors of receive buffers |
+| third | It ran whole and passed: 391 of 391 transfers final, a block every 636 ms, every slot certified within 939 ms, a final block 1,343 ms after the heal, and 5.3% of honest slots skipped. Its report was not kept |
+
+The first was on `014f945`, and the others on `26fd262`. On `585631d`, before this bug's first fix and the words, a launch made two blocks in its first 85 s, and was then stopped by hand. One on `136a673`, on another machine, did launch.
+So a running chain fits that machine, and one that has stalled need not recover. **The failed launch itself was not traced.** The next section mends the same symptom in smaller clusters.
+
+## Crowded machines
+
+**How it showed.** Found by the lab's own run above, and then in a forecast: 40 validators whose machines send 400 datagrams a second for each made no block in a minute.
+
+**The cause.** Every wait was fixed. Once a queue made things late, they were taken for lost: each validator sent 500 datagrams a second at first, and 800 once stalled, mostly probes, pongs, repeated votes, and certificates for those who asked.
+So the queue stayed full, and every block missed its deadline. The signs of overload that existed are looked for only under load, and slow only one kind of asking.
+
+**The fix.** Pongs show the queue, and [all that is repeated is spaced out by it](../docs/flow.md#crowded-machines). Deadlines allow for it too.
+
+**The tests.** `a_launch_on_machines_that_are_too_small_is_only_slow` and `liars_with_most_of_the_keys_…` were expected to fail until then. `liars_can_neither_feign_a_queue_nor_lengthen_one` and `a_queue_spaces_probes_out_…` are about the gauge.
+
+Forecasts among 40, seeds 1 to 12 of each test's scenario. The figures are medians.
+
+| | before | after |
+|---|---|---|
+| the launch | none of twelve launches | all do: 36 blocks in 36 s, with 37% of the slots skipped |
+| 39% down and a split: blocks; seeds with a certificate after 2 s | 19; 9 | 47; 1 |
+| pestering liars: p99; slowest certificate | 2.7 s; 1.4 s | 2.4 s; 1.0 s |
+| the same with most of the keys: p99; slots skipped; unanswered in all | 14.3 s; 64%; 13,563 | 4.2 s; 3%; none |
+
+**Real processes,** 48 idle validators on two cores for 30 s. Other work shared those cores, so these runs are only a rough guide.
+
+With the fix nearly as it is now, 43 blocks were final and all 143 transfers; `26fd262`, at the same time on two other cores, made 6 blocks and left 128 unanswered.
+With eight collectors and a busier machine both did badly: 8 blocks against 2. With that same build, `forecast-stall-feeds-itself` among 400 made 51 blocks, answered all, and certified every slot within 1,596 ms.
+
+**The cost.** While there is a queue, a lost datagram is made good up to 16 times later, a dead peer is reported as silent that much later, and a dead leader is waited for up to 1.2 s longer, before timeouts grow. A network that is only slow looks the same.
+A heal must be seen in four pongs first; liars with most of the keys can put that off until a fifth of the stake has answered. No format changed.
+
+**Tries that failed.**
+
+- The first gauge was the *least* lateness of a fifth of the stake's pongs, or our own late ticks. It mended the forecast's launch, with 80% of the slots skipped. But on real processes the least was often nothing while the median was 1 to 10 s, and ticks were only 20 ms late.
+- With the queue added to a timeout after its stretch, and the wait for collectors multiplied by it, seed 110100281 had nothing final for four minutes of a crawl. Timeouts grow with each one that expires, and fewer did. The stretch now multiplies the queue too.
+
 ## What stays open
 
-**`idle-return` failed at its own size.** On `014f945`, 300 idle validators on 32 cores made no block in the four and a half minutes that the lab waits. It ran once, so its partition and its kill of all were not reached.
-They took half a minute to hear 60% of the stake. Then all voted, but validator 1 heard between 9% and 86% of the stake, by turns. The machine's load was in the hundreds.
-On `585631d`, before this fix and the words, the same launch made two blocks in its first 85 s, and was then stopped by hand. So both stall, and it is not known whether the new code is worse.
-An earlier run of 300 on 32 cores did launch, on `136a673`. That build has not been tried on this machine. **The cause has not been traced,** and nor is it known whether a running chain of 300 fits there.
+First sendings are not spaced out: a leader still makes a block in every slot of its window, and every piece, word and vote still goes out. Machines that cannot carry those make hardly any blocks.
+With 300 datagrams a second for each of the 40, four seeds made 1 to 11 blocks in 36 s, and with 200 they made 1 to 3. `machines_that_are_far_too_small_make_a_block_every_three_seconds` is expected to fail.
 
-`a_launch_on_machines_that_are_too_small_is_only_slow` is expected to fail. It has the same symptom among 40, but for want of datagrams, so it may not have the same cause.
+Nothing of this has run among 300 real validators, or been forecast among 1,200. There the poll needs pongs from two fifths of the stake, which takes about ten seconds without probes.

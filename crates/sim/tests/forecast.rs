@@ -1,5 +1,7 @@
 //! Small forecasts. They run in simulated time, so they give the same figures on any machine.
 
+mod pestered;
+
 use std::path::Path;
 
 use tidewater_scenario::expect::{Bounds, Judged};
@@ -7,6 +9,8 @@ use tidewater_scenario::fault::{Fault, Timed, Who};
 use tidewater_scenario::lie::Lie;
 use tidewater_scenario::{Flags, Group, Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
+
+use self::pestered::pestered_at_the_limit;
 
 fn scenario(name: &str) -> Scenario {
     let scenario = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name));
@@ -426,4 +430,32 @@ fn liars_who_lead_in_a_row_make_no_honest_block_smaller() {
 fn one_who_comes_back_over_a_thin_line_asks_for_no_more_than_it_carries() {
     let forecast = play(Scenario { validators: 10, ..scenario("thin-return.toml") }, 50, 2).unwrap();
     assert!(forecast.unanswered == 0 && forecast.honest_leaders_skipped_in_a_row < 2, "{forecast}");
+}
+
+/// Machines that are too small should make the chain slow, and not stop it. Nobody is down, and nobody lies.
+#[test]
+fn a_launch_on_machines_that_are_too_small_is_only_slow() {
+    let forecast =
+        Some(Machines { per_machine: 10, machine_datagrams_per_s: Some(4_000), ..Machines::default() });
+    let crowded = scenario("forecast-stall-feeds-itself.toml");
+    forecasts(Scenario { validators: 40, faults: Vec::new(), forecast, ..crowded }).for_each(drop);
+}
+
+#[test]
+fn liars_with_most_of_the_keys_leave_no_transfer_unanswered_on_such_machines() {
+    let liars = Group {
+        name: "liars".into(),
+        count: 28,
+        stake_percent: 19.0,
+        region: None,
+        stake_zipf: None,
+        lie: Some(Lie::Pester),
+        retain_blocks: None,
+        lives: Vec::new(),
+    };
+    for forecast in
+        forecasts(Scenario { groups: vec![liars], byzantine_percent: 0.0, ..pestered_at_the_limit() })
+    {
+        assert!(forecast.unanswered == 0, "{} transfers went unanswered", forecast.unanswered);
+    }
 }

@@ -2,11 +2,15 @@
 //!
 //! Any change to the validator shifts a seed's run, so each goes through seeds until the first that misses.
 
+mod pestered;
+
 use std::path::Path;
 
 use tidewater_scenario::lie::Lie;
-use tidewater_scenario::{Flags, Group, Machines, Scenario, Step};
+use tidewater_scenario::{Flags, Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
+
+use self::pestered::pestered_at_the_limit;
 
 fn scenario(name: &str) -> Scenario {
     let scenario = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name));
@@ -71,40 +75,11 @@ fn a_long_stretch_that_is_not_final_only_delays_transfers() {
     }
 }
 
-/// A third of `pester`, on machines that carry no more than the pace.
-fn pestered_at_the_limit() -> Scenario {
-    let forecast = Some(Machines { machine_datagrams_per_s: Some(1_333), ..Machines::default() });
-    let mut scenario =
-        Scenario { validators: 40, rate: 100.0, seconds: 30.0, forecast, ..scenario("pester.toml") };
-    scenario.tuning.insert("send_datagrams_per_s".into(), 1_333.into());
-    scenario
-}
-
 #[test]
 #[should_panic(expected = "the p99 is")]
 fn liars_questions_do_not_slow_machines_that_carry_no_more_than_the_pace() {
     for forecast in forecasts(pestered_at_the_limit()) {
         assert!(forecast.p99_ms <= 2000, "the p99 is {} ms", forecast.p99_ms);
-    }
-}
-
-#[test]
-#[should_panic(expected = "transfers went unanswered")]
-fn liars_with_most_of_the_keys_leave_no_transfer_unanswered_on_such_machines() {
-    let liars = Group {
-        name: "liars".into(),
-        count: 28,
-        stake_percent: 19.0,
-        region: None,
-        stake_zipf: None,
-        lie: Some(Lie::Pester),
-        retain_blocks: None,
-        lives: Vec::new(),
-    };
-    for forecast in
-        forecasts(Scenario { groups: vec![liars], byzantine_percent: 0.0, ..pestered_at_the_limit() })
-    {
-        assert!(forecast.unanswered == 0, "{} transfers went unanswered", forecast.unanswered);
     }
 }
 
@@ -149,12 +124,17 @@ fn machines_at_their_limit_certify_within_two_seconds_though_every_vote_is_neede
     }
 }
 
-/// Machines that are too small should make the chain slow, and not stop it. Nobody is down, and nobody lies.
+/// They have half of what `a_launch_on_machines_that_are_too_small_is_only_slow` has. Nobody is down, and nobody lies.
 #[test]
-#[should_panic(expected = "a minute late with their first final blocks")]
-fn a_launch_on_machines_that_are_too_small_is_only_slow() {
-    let forecast =
-        Some(Machines { per_machine: 10, machine_datagrams_per_s: Some(4_000), ..Machines::default() });
+#[should_panic(expected = "far too small")]
+fn machines_that_are_far_too_small_make_a_block_every_three_seconds() {
+    let machines = Machines { per_machine: 10, machine_datagrams_per_s: Some(2_000), ..Machines::default() };
     let crowded = scenario("forecast-stall-feeds-itself.toml");
-    forecasts(Scenario { validators: 40, faults: Vec::new(), forecast, ..crowded }).for_each(drop);
+    let scenario = Scenario { validators: 40, faults: Vec::new(), forecast: Some(machines), ..crowded };
+    for seed in 1..=24 {
+        let options = Options { threads: 2.try_into().ok(), ..Options::default() };
+        let forecast = forecast::run(Scenario { seed, ..scenario.clone() }, &options);
+        let blocks = forecast.expect("machines that are far too small launch").figures["blocks"].as_u64();
+        assert!(blocks >= Some(12), "machines that are far too small made {blocks:?} blocks in 36 s");
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{Chain, Committee, Signer, Slot, UnixMs, ValidatorId, Verifier, Window};
@@ -20,6 +21,8 @@ pub(crate) struct Context {
     pub(crate) verifier: Arc<dyn Verifier>,
     pub(crate) tuning: Tuning,
     pub(crate) timing: Timing,
+    /// How long a round trip waits in queues, as [`crate::peers`] last found. It is zero unless machines are crowded.
+    pub(crate) queue: Duration,
     pub(crate) now: Time,
     /// What the wall clock last read, and when.
     pub(crate) wall_clock: (UnixMs, Time),
@@ -32,6 +35,16 @@ impl Context {
     pub(crate) fn clock_ms(&self) -> UnixMs {
         let (read, at) = self.wall_clock;
         read.saturating_add((self.now - at).as_millis() as u64)
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        !self.queue.is_zero()
+    }
+
+    /// How long to `wait` before we repeat something, or take it for lost. It grows with the queue, and is to be worked out
+    /// afresh at each look, for a long wait must end when the queue does.
+    pub(crate) fn spaced(&self, wait: Duration) -> Duration {
+        wait + wait.mul_f64(self.queue.div_duration_f64(self.timing.queue_step))
     }
 
     /// The most datagrams that we send in a second.

@@ -41,6 +41,7 @@ impl Bench {
             verifier: test.chain.clone(),
             tuning: Tuning::default(),
             timing: Timing::new(test.chain.slot_time()),
+            queue: Duration::ZERO,
             now: Time::ZERO,
             wall_clock: (0, Time::ZERO),
             rng: ChaCha8Rng::seed_from_u64(1),

@@ -97,7 +97,7 @@ fn is_overdue(cx: &Context, outlook: Outlook, at: Time, vote: Vote) -> bool {
         let slots = BUNDLED_SLOTS + u64::from(cx.me) % BUNDLE_STAGGER_SLOTS;
         outlook.votor.highest_certified() >= slot + slots || cx.now >= at + cx.timing.slot * slots as u32
     } else {
-        cx.now >= at + cx.timing.overdue
+        cx.now >= at + cx.timing.overdue + cx.queue
             || !outlook.relies_on_collectors(cx)
             || is_contested(cx, outlook, slot)
     }

@@ -2,6 +2,8 @@
 //!
 //! Votes say so by themselves. A word that we are ready fills the gaps between them, and reaches those whom they do not.
 
+use std::time::Duration;
+
 use tidewater_chain::{Signers, Slot, ValidatorId, Window};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
@@ -43,10 +45,14 @@ impl Heartbeat {
         let (slot, next) = (outlook.votor.ready_window().first(), cx.now + cx.timing.word_after_word);
         // From then on the votes that go to all speak for us, or those that go round.
         let is_collected = cx.has_rounds() || outlook.has_waited_under(cx, cx.timing.standstill);
-        if cx.now >= self.to_all_at && (!is_collected || leads_soon(cx, slot)) {
+        // One who is about to lead is not put off, or those who are less crowded would skip its window.
+        let delay = cx.spaced(cx.timing.word_after_word) - cx.timing.word_after_word;
+        let is_due_to_all = |delay| cx.now >= self.to_all_at + delay;
+        if (is_due_to_all(delay) && !is_collected) || (is_due_to_all(Duration::ZERO) && leads_soon(cx, slot))
+        {
             (self.to_all_at, self.to_collectors_at) = (next, next);
             to_all.send(cx, peers, vec![Message::Ready]);
-        } else if cx.now >= self.to_collectors_at && is_collected {
+        } else if cx.now >= self.to_collectors_at + delay && is_collected {
             self.to_collectors_at = next;
             cx.effects.send_all(Recipients::Many(collectors::of(cx, peers, slot)), vec![Message::Ready]);
         }
@@ -79,7 +85,8 @@ pub(super) fn hail_leaders(cx: &mut Context, peers: &Peers, outlook: Outlook) {
     }
     let is_overdue = |&leader: &ValidatorId| {
         let heard_within = |time| peers.presence().is_heard_within(cx.now, leader, time);
-        heard_within(cx.timing.silence) && !heard_within(cx.timing.word_after_word + cx.timing.jitter)
+        heard_within(cx.timing.silence)
+            && !heard_within(cx.spaced(cx.timing.word_after_word + cx.timing.jitter))
     };
     let coming = cx.coming_leaders(outlook.votor.ready_window().first(), SKIP_AHEAD_WINDOWS + 1);
     for leader in coming.filter(is_overdue).collect::<Vec<_>>() {

@@ -32,7 +32,7 @@ impl Outlook<'_> {
     /// for itself (Definition 16). Or its collectors may be gone. Before then it is only late, and more datagrams would
     /// make it later.
     pub(super) fn relies_on_collectors(self, cx: &Context) -> bool {
-        self.has_waited_under(cx, cx.timing.slot + cx.timing.late)
+        self.has_waited_under(cx, cx.timing.slot + cx.timing.late + cx.queue)
     }
 
     /// Whether collectors are in use, and the chain has not waited so long for its next certificate.

@@ -30,11 +30,12 @@ use crate::{Ask, Counter, Message, Recipients, Time};
 pub(super) struct Recovery {
     /// The slots that we voted in and that are not settled, with the time of our last vote in each.
     open: BTreeMap<Slot, Time>,
+    asked_at: Option<Time>,
     next_ask: Time,
     /// The earliest slot that something is overdue in, and how long we waited after the last ask for that.
     lacking: Option<Slot>,
     gap: Duration,
-    next_gap_search: Time,
+    searched_at: Option<Time>,
 }
 
 /// An overdue certificate.
@@ -62,8 +63,9 @@ impl Recovery {
         // Once the chain has left a window, its slots are made final by a later block and need no more votes.
         let settled_below = (votor.finalized().slot + 1).max(votor.ready_window().first() - 1);
         self.open.retain(|&slot, _| slot >= settled_below && !votor.is_skip_certified(slot));
-        if cx.now >= self.next_gap_search {
-            self.next_gap_search = cx.now + cx.timing.retry;
+        let retry = cx.spaced(cx.timing.retry);
+        if self.searched_at.is_none_or(|at| cx.now >= at + retry) {
+            self.searched_at = Some(cx.now);
             ask_for_gaps(cx, peers, outlook);
         }
         let of_parent = parent.and_then(|parent| lack_of_parent(votor, parent));
@@ -77,7 +79,9 @@ impl Recovery {
         if std::mem::replace(&mut self.lacking, earliest) != earliest {
             (self.gap, self.next_ask) = (Duration::ZERO, self.next_ask.min(cx.now + cx.timing.retry));
         }
-        let Some(earliest) = earliest.filter(|_| cx.now >= self.next_ask) else { return };
+        let is_due = cx.now >= self.next_ask && self.asked_at.is_none_or(|at| cx.now >= at + retry);
+        let Some(earliest) = earliest.filter(|_| is_due) else { return };
+        self.asked_at = Some(cx.now);
         // One question covers them all, and the window in play with the slot before it.
         let in_play = Window::of(progress.awaited()).first() - 1;
         let from = earliest.min(in_play).max(votor.finalized().slot + 1);
@@ -101,7 +105,7 @@ impl Recovery {
 
     /// The certificate that our earliest unanswered vote should have led to.
     fn lack_of_outcome(&self, cx: &Context, outlook: Outlook) -> Option<Lack> {
-        let (&slot, _) = self.open.iter().find(|&(_, &at)| cx.now >= at + cx.timing.patience)?;
+        let (&slot, _) = self.open.iter().find(|&(_, &at)| cx.now >= at + cx.spaced(cx.timing.patience))?;
         let ours = outlook.votor.votes_of(cx.me, slot).into_iter().map(|signed| signed.vote).max();
         let gets_all_votes = || !outlook.relies_on_collectors(cx) || collectors::include_us(cx, slot);
         Some(Lack { slot, awaited: ours.filter(|_| gets_all_votes()) })

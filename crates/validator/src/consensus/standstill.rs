@@ -22,8 +22,8 @@ use crate::{Ask, Counter, Message, Time};
 #[derive(Debug, Default)]
 pub(super) struct Standstill {
     pages_offered: usize,
-    next_page: Time,
-    next_votes: Time,
+    offered_at: Time,
+    resent_at: Time,
     rota: Rota,
     /// Until when our votes go round, and the last slot in play that we had voted in during the stall.
     round_ends: Time,
@@ -34,10 +34,12 @@ impl Standstill {
     /// Sends the next peer in turn our certificates and votes in a page of slots, as if it had asked and held none.
     pub(super) fn offer_page(&mut self, cx: &mut Context, outlook: Outlook) {
         let Outlook { votor, progress } = outlook;
-        if progress.since_final(cx.now) < cx.timing.standstill || cx.now < self.next_page {
+        if progress.since_final(cx.now) < cx.timing.standstill
+            || cx.now < self.offered_at + cx.spaced(cx.timing.retry)
+        {
             return;
         }
-        self.next_page = cx.now + cx.timing.retry;
+        self.offered_at = cx.now;
         self.pages_offered += 1;
         let peer = ((usize::from(cx.me) + self.pages_offered) % cx.committee().size()) as ValidatorId;
         let first = votor.finalized().slot + 1;
@@ -50,11 +52,12 @@ impl Standstill {
 
     /// Our votes in play, if the chain has waited so long for one slot that they are due to be sent again.
     pub(super) fn votes_due(&mut self, cx: &mut Context, outlook: Outlook) -> Option<Vec<SignedVote>> {
-        if outlook.progress.waited(cx.now) < cx.timing.standstill || cx.now < self.next_votes {
+        // As often as we would otherwise say that we are ready, so it costs no more datagrams.
+        let due = self.resent_at + cx.spaced(cx.timing.patience);
+        if outlook.progress.waited(cx.now) < cx.timing.standstill || cx.now < due {
             return None;
         }
-        // As often as we would otherwise say that we are ready, so it costs no more datagrams.
-        self.next_votes = cx.now + cx.timing.patience;
+        self.resent_at = cx.now;
         cx.effects.count(Counter::Standstills, 1);
         Some(votes_in_play(cx, outlook))
     }
@@ -78,7 +81,7 @@ impl Standstill {
         let last = votor.ready_window().last().max(progress.awaited());
         votes.truncate(votes.partition_point(|signed| signed.vote.slot() <= last).max(VOTES_PER_MESSAGE));
         let messages = if votes.is_empty() { vec![Message::Ready] } else { Message::votes(&votes) };
-        self.rota.send(cx, cx.timing.vote_round, messages);
+        self.rota.send(cx, cx.spaced(cx.timing.vote_round), messages);
     }
 }
 

@@ -21,6 +21,7 @@ use self::intake::{Checking, Intake};
 use crate::blocks::OwnSlice;
 use crate::context::Context;
 use crate::peers::Peers;
+use crate::policy::Timing;
 use crate::policy::leader::{HURRY_AFTER_BLOCKS, SAMPLED_OF_256};
 use crate::view::View;
 use crate::{Counter, Job, Message, Note, Time, Tuning};
@@ -281,7 +282,9 @@ impl Leader {
         self.dealer.seat(cx, peers);
         let tuning = Tuning { block_transfers: limit, ..cx.tuning };
         cx.effects.count(Counter::BlocksThrottled, usize::from(tuning != cx.tuning));
-        Builder::new(slot, footing, close_at, cx.timing, &tuning)
+        // A slice that is not full mostly says that we are still here, and every relay sends it to all.
+        let slice_interval = cx.spaced(cx.timing.slice_interval).min(cx.timing.quiet / 2);
+        Builder::new(slot, footing, close_at, Timing { slice_interval, ..cx.timing }, &tuning)
     }
 }
 

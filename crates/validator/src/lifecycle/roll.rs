@@ -28,14 +28,12 @@ pub(super) enum Standing {
 struct Peer {
     standing: Standing,
     unproven: Option<Claims>,
-    ask_from: Time,
+    asked_at: Option<Time>,
 }
 
 #[derive(Debug)]
 pub(super) struct Roll {
     me: ValidatorId,
-    /// How long a hello waits for its answer.
-    interval: Duration,
     peers: Vec<Peer>,
     /// Each goes round from its own place, so that those who start together do not all ask the same peer at once.
     last_asked: ValidatorId,
@@ -45,25 +43,26 @@ pub(super) struct Roll {
 }
 
 impl Roll {
-    pub(super) fn new(me: ValidatorId, size: usize, interval: Duration, logged: (Slot, Slot)) -> Self {
+    pub(super) fn new(me: ValidatorId, size: usize, logged: (Slot, Slot)) -> Self {
         let (peers, (finalized, certified)) = (vec![Peer::default(); size], logged);
-        Self { me, interval, peers, last_asked: me, finalized, certified }
+        Self { me, peers, last_asked: me, finalized, certified }
     }
 
-    /// The next few peers that are `wanted`, and have not lately been asked.
+    /// The next few peers that are `wanted`, and have not been asked within the `interval`.
     pub(super) fn call(
         &mut self,
         now: Time,
+        interval: Duration,
         wanted: impl Fn(ValidatorId, Standing) -> bool,
     ) -> Vec<ValidatorId> {
         let (first, size) = (self.last_asked + 1, self.peers.len() as ValidatorId);
         let is_due = |&id: &ValidatorId| {
             let peer = &self.peers[usize::from(id)];
-            id != self.me && now >= peer.ask_from && wanted(id, peer.standing)
+            id != self.me && peer.asked_at.is_none_or(|at| now >= at + interval) && wanted(id, peer.standing)
         };
         let called = Vec::from_iter((first..size).chain(0..first).filter(is_due).take(HELLOS_PER_TICK));
         for &id in &called {
-            (self.peers[usize::from(id)].ask_from, self.last_asked) = (now + self.interval, id);
+            (self.peers[usize::from(id)].asked_at, self.last_asked) = (Some(now), id);
         }
         called
     }
@@ -73,7 +72,7 @@ impl Roll {
         let peer = &mut self.peers[usize::from(peer)];
         let is_unheard = peer.standing == Standing::Unheard && peer.unproven.is_none();
         if is_unheard {
-            peer.ask_from = now + self.interval;
+            peer.asked_at = Some(now);
         }
         is_unheard
     }

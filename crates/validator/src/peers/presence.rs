@@ -53,8 +53,9 @@ impl Presence {
         self.peers[usize::from(peer)].returning = Some((from, now));
     }
 
-    /// Adds up the stake that is heard. To be called on every tick.
-    pub(super) fn survey(&mut self, now: Time, committee: &Committee) {
+    /// Adds up the stake that is heard, and takes how long a `silence` now is. To be called on every tick.
+    pub(super) fn survey(&mut self, now: Time, committee: &Committee, silence: Duration) {
+        self.timing.silence = silence;
         self.heard_stake =
             committee.ids().filter(|&id| self.is_heard(now, id)).map(|id| committee.stake(id)).sum();
         let was_paused = now > self.surveyed_at + self.timing.pause;

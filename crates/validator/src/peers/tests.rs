@@ -44,12 +44,12 @@ fn a_peer_cannot_seem_nearer_than_it_is() {
     let now = bench.cx.now;
     for guess in [now.since_start().as_micros() as u64, u64::MAX, stamp + 1, stamp + 70_000, stamp + 199_000]
     {
-        bench.peers.on_pong(now, 1, guess, false);
+        bench.peers.on_pong(&bench.cx, 1, guess, false);
     }
     assert_eq!(bench.peers.presence().round_trip(1), None);
     bench.peers.hear(now, 1);
     assert!(!bench.peers.prompt(&bench.cx).contains(1));
-    bench.peers.on_pong(now, 1, stamp, false);
+    bench.peers.on_pong(&bench.cx, 1, stamp, false);
     assert!(bench.peers.prompt(&bench.cx).contains(1));
     assert_eq!(bench.peers.presence().round_trip(1), Some(round_trip));
 }
@@ -75,7 +75,7 @@ fn it_takes_more_than_the_liars_to_make_us_believe_in_a_ban_and_a_pardon_ends_it
     let Bench { mut cx, mut peers, .. } = Bench::new(&[80, 19, 1]);
     let pongs = [(1, true), (1, true), (2, true), (2, false)];
     let believed = pongs.map(|(peer, banned)| {
-        peers.on_pong(cx.now, peer, peers.stamps.make(cx.now), banned);
+        peers.on_pong(&cx, peer, peers.stamps.make(cx.now), banned);
         peers.survey(&mut cx);
         peers.is_outcast()
     });
@@ -100,9 +100,56 @@ fn among_1200_the_probes_show_a_heal_though_nearly_every_answer_is_needed() {
         }
         for (_, peer, stamp) in on_the_way.extract_if(.., |it| it.0 == tick) {
             peers.hear(cx.now, peer);
-            peers.on_pong(cx.now, peer, stamp, false);
+            peers.on_pong(&cx, peer, stamp, false);
         }
         let prompt = peers.prompt(&cx).iter().count();
         assert!(tick < 70 || prompt >= 720, "only {prompt} are prompt, on tick {tick}");
     }
+}
+
+/// Has each of `answering` return a ping after so long, and gives the queue that we then see, in milliseconds.
+fn queue_after(
+    bench: &mut Bench,
+    answering: impl IntoIterator<Item = ValidatorId>,
+    round_trip_ms: u64,
+) -> u128 {
+    let stamp = bench.peers.stamp(bench.cx.now);
+    bench.wait(Duration::from_millis(round_trip_ms));
+    answering.into_iter().for_each(|peer| bench.peers.on_pong(&bench.cx, peer, stamp, false));
+    bench.peers.survey(&mut bench.cx);
+    bench.cx.queue.as_millis()
+}
+
+/// A hundred validators of one stake, each measured at 100 ms.
+fn measured() -> Bench {
+    let mut bench = Bench::new(&[1; 100]);
+    assert_eq!(queue_after(&mut bench, 1..100, 100), 0);
+    bench
+}
+
+#[test]
+fn liars_can_neither_feign_a_queue_nor_lengthen_one() {
+    let mut bench = measured();
+    assert_eq!(queue_after(&mut bench, (1..20).cycle().take(500), 5_000), 0);
+    assert_eq!(queue_after(&mut bench, 20..40, 300), 0);
+    assert_eq!(queue_after(&mut bench, 40..41, 300), 200);
+    assert_eq!(queue_after(&mut bench, 1..20, 5_000), 200);
+}
+
+#[test]
+fn a_queue_spaces_probes_out_until_four_pongs_are_on_time() {
+    let mut bench = measured();
+    let probes_in_a_second = |bench: &mut Bench| -> usize {
+        for _ in 0..50 {
+            bench.wait(bench.cx.timing.tick);
+            bench.peers.probe(&mut bench.cx);
+        }
+        let count = |it| if let Command::Send { to, .. } = it { to.as_slice().len() } else { 0 };
+        bench.commands().into_iter().map(count).sum()
+    };
+    assert_eq!(queue_after(&mut bench, 1..100, 5_000), 1_200);
+    assert!((25..40).contains(&probes_in_a_second(&mut bench)));
+    assert_eq!(queue_after(&mut bench, 1..4, 100), 1_200);
+    assert_eq!(queue_after(&mut bench, 4..5, 100), 0);
+    assert!(probes_in_a_second(&mut bench) > 490);
 }
