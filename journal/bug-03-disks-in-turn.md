@@ -73,13 +73,47 @@ It costs 8 s before a share with a bad sector is remade, and a read of that sect
 and vouched for. Blocks now stay while their share is in hand (`a_share_that_can_be_read_again_while_it_is_being_remade_is_not_spoilt`). The two tests of a moment's outage allowed half the shelf to be remade, and now allow none.
 That mend then held in 60 simulated runs of a disk that came and went at random during the remaking. Without it, the 32nd spoilt the share. Those runs are not kept as a test.
 
+## Peers share the remaking
+
+One empty disk fetched the whole history, which after a year at full load is 303 TB. Now [donors rebuild volumes for it](../docs/archive.md#peers-share-the-remaking), and it fetches only its shares of those.
+Its own round goes on beside that, so the worst that donors can do is not to help.
+
+Each row is one run in simulated time, with equal stakes, volumes of 1 MB, and 100 ms each way. *Alone* is the same code with its appeals dropped. *Queues* hold the remaker to its least pace.
+
+| validators | history | the remaker's line | seconds, alone and helped | MB taken in, alone and helped |
+|---|---|---|---|---|
+| 16 | 131 MB | free | 11.3 and 9.3 | 133 and 121 |
+| 16 | 131 MB | queues | 65.5 and 20.3 | 133 and 49 |
+| 64 | 393 MB | free | 29.6 and 20.4 | 403 and 251 |
+| 64 | 393 MB | queues | 206 and 40 | 403 and 79 |
+| 64 | 393 MB | free, and a liar accepts all that the remaker has already | 29.6 and 21.7 | 403 and 277 |
+
+Volumes so small are bound by round trips, and full ones are 250 times as large. **The gain at full size has not been measured.** By the budgets, a donor among 1,200 takes about six minutes over a full volume, so all together make
+a year's shares in about four days, where it was 230 to 350. A liar who holds every donor to its own draw makes that about four times as long. Donors that are busy with clients, or see queues, do not help at all.
+
+**Tests.** The archive's tests `gifts` compare each case with the same remaking alone. Among twelve real validators at 300 transfers a second, donors made 7 of the 53 shares that an emptied one remade. Liars feign empty disks in the simulator, and the mangler, the flooder and the fuzzer have the new messages.
+
+**What it cost.** It is a new protocol. And any one key can keep every validator at work as a donor for good: up to 4 MB/s each, or about 150 reads of its disk a second among 1,200, and pings as under load.
+To see what that does to thin lines, we gave the simulator's hosts a line with a queue of 100 ms, which is not kept. Three of 16 validators appealed without pause for 40 s, on two or three seeds for each row. No slot was skipped.
+
+| each validator's line | transfers a second | the donors take, in Mbit/s each | the p99 of 610 to 780 ms rises by |
+|---|---|---|---|
+| 30 Mbit/s up | 2,000 | 3.8 | 1 to 11 ms |
+| 30 Mbit/s down | 2,000 | 5.3 | 9 to 10 ms |
+| 30 Mbit/s up | 6,000 | 1.1 | 1 to 10 ms |
+| 30 Mbit/s down | 6,000 | 3.8 | 1 to 11 ms |
+| 10 Mbit/s up | 2,000 | under 0.1 | 1 to 10 ms |
+| 10 Mbit/s down | 2,000 | 0.9 | 20 to 40 ms |
+
+Those times were read every 10 ms. The same on real processes showed nothing, for the machine was so busy that the controls skipped most of their slots.
+
 ## What stays open
 
 Disks can still outrun it. Six validators with 160 MB of history, of whom four were emptied 3 s apart with no regard for "not whole", lost 3 volumes, where they had lost 25. On a machine with ten times more work than cores
 they lost far more, for remaking gives way to all else.
 
-One empty disk still fetches the whole history. After a year at full load that is 303 TB, or 230 to 350 days at those paces. Nothing is lost while the stake that is emptied within that time is at most 60%, or 40% beside liars.
-Disks that die at a few percent a year are far from that. A round of new hardware without copying `shares/` is not, and no pace or order makes it safe. If peers shared the rebuilding it would take hours, but that is a new protocol.
+Without donors, as among fewer than about eight validators, a year at full load still takes 230 to 350 days to remake. Nothing is lost while the stake that is emptied within one remaking is at most 60%, or 40% beside liars.
+Disks that die at a few percent a year are far from that. A round of new hardware without copying `shares/` is not, and no pace or order makes it safe.
 `disks_that_are_emptied_faster_than_shares_are_remade_lose_no_block` is expected to fail.
 
 A liar that has been as quick as the honest can still be late once, and again when that has been forgiven, a minute or two later. Nine who took turns at that cost nothing: 6.2 s with them and without.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_chain::merkle::Tree;
 use tidewater_chain::{
     Batch, Block, Body, Domain, Finality, Hash, Header, Height, TRANSFER_BYTES, Transfer, ValidatorId, merkle,
 };
@@ -59,6 +60,12 @@ pub(crate) fn decode_block(chain_id: &Hash, header: Header, transfers: &[u8]) ->
     Block::join(chain_id, header, Body::from(&batch))
 }
 
+/// The tree that a manifest has the root of, from the `leaves` of all validators' cells of each stripe.
+pub(crate) fn tree_of_shares(terms: &Terms, leaves: &[Vec<Hash>]) -> Tree {
+    let root = |holder| Tree::new(&Vec::from_iter(leaves.iter().map(|all| all[holder]))).root();
+    Tree::new(&Vec::from_iter((0..terms.committee().size()).map(root)))
+}
+
 impl Manifest {
     pub(crate) fn digest(&self, chain_id: &Hash) -> Hash {
         Domain::Volume.hash(chain_id, self)
@@ -70,6 +77,26 @@ impl Manifest {
         let keys = bytes_of(&self.headers) / TRANSFER_BYTES;
         let index = (0..keys).step_by(STRIPE_KEYS).map(|start| (keys - start).min(STRIPE_KEYS) * KEY_BYTES);
         blocks.chain(index).collect()
+    }
+
+    /// The size of `holder`'s share as a gift.
+    pub(crate) fn gift_bytes(&self, terms: &Terms, holder: ValidatorId) -> usize {
+        let cells = self.lengths().into_iter().map(|length| terms.code.cell_bytes(holder, length));
+        cells.sum::<usize>() + merkle::depth(terms.committee().size()) * size_of::<Hash>()
+    }
+
+    /// The cells in a `gift`, their leaves and their path, if they are truly ours.
+    pub(crate) fn open_gift<'a>(
+        &self,
+        terms: &Terms,
+        gift: &'a [u8],
+    ) -> Option<(&'a [u8], Vec<Hash>, Vec<Hash>)> {
+        let mut rest = gift;
+        let leaf = |length| rest.split_off(..terms.code.cell_bytes(terms.me, length)).map(merkle::leaf);
+        let leaves: Vec<_> = self.lengths().into_iter().map(leaf).collect::<Option<_>>()?;
+        let path: Vec<_> = rest.as_chunks().0.iter().copied().map(Hash).collect();
+        let root = merkle::climb(Tree::new(&leaves).root(), terms.me.into(), terms.committee().size(), &path);
+        (root == Some(self.root)).then_some((&gift[..gift.len() - rest.len()], leaves, path))
     }
 
     /// The place in the volume of one of its blocks.

@@ -75,13 +75,26 @@ impl Code {
 
     /// The cell of `me`, and the Merkle leaf of every validator's.
     pub fn encode(&self, stripe: &[u8], me: ValidatorId) -> (Vec<u8>, Vec<Hash>) {
-        let mut hashers = vec![Sha256::new_with_prefix([0]); self.starts.len() - 1];
         let mut cell = Vec::with_capacity(self.cell_bytes(me, stripe.len()));
+        let leaves = self.encode_onto(stripe, &[me], std::slice::from_mut(&mut cell));
+        (cell, leaves)
+    }
+
+    /// The same, but it adds the cell of each of `holders` to its entry in `cells`.
+    pub(crate) fn encode_onto(
+        &self,
+        stripe: &[u8],
+        holders: &[ValidatorId],
+        cells: &mut [Vec<u8>],
+    ) -> Vec<Hash> {
+        let mut hashers =
+            Vec::from_iter((1..self.starts.len()).map(|_| (Sha256::new_with_prefix([0]), None)));
+        holders.iter().zip(cells).for_each(|(&holder, cell)| hashers[usize::from(holder)].1 = Some(cell));
         let mut deal = |pieces: &mut dyn Iterator<Item = &[u8]>| {
-            for (holder, hasher) in (0..).zip(&mut hashers) {
+            for (holder, (hasher, cell)) in (0..).zip(&mut hashers) {
                 for piece in pieces.take(self.pieces(holder).len()) {
                     hasher.update(piece);
-                    cell.extend_from_slice(if holder == me { piece } else { &[] });
+                    cell.iter_mut().for_each(|cell| cell.extend_from_slice(piece));
                 }
             }
         };
@@ -104,7 +117,7 @@ impl Code {
             deal(&mut row.chunks(width).chain(encoder.encode().expect(LEGAL).recovery_iter()));
             work = Some(encoder.into_parts().1);
         }
-        (cell, hashers.into_iter().map(|hasher| Hash(hasher.finalize().into())).collect())
+        hashers.into_iter().map(|(hasher, _)| Hash(hasher.finalize().into())).collect()
     }
 
     /// The stripe of `length` bytes, from true cells of different holders that have enough pieces between them.

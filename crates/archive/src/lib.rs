@@ -9,10 +9,12 @@
 //! unseeded randomness, and reaches the disk only through the [`Disk`] that it is lent. So the node and the simulator drive
 //! the very same code.
 
+mod appeal;
 mod archivist;
 mod catalogue;
 mod code;
 mod context;
+mod donor;
 mod download;
 mod feeder;
 mod gather;
@@ -37,5 +39,5 @@ pub use code::Code;
 pub use context::{Volume, volume_blocks};
 pub use io::{Answer, Counter, Disk, Outlook, Output, Question};
 pub use message::{Custody, Grade, Message, Parcel, Word};
-pub use policy::{CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, MAX_QUESTIONS, check_retention};
+pub use policy::{CHUNK_BYTES, DEFAULT_RETAINED_BLOCKS, MAX_QUESTIONS, OFFERED_VOLUMES, check_retention};
 pub use stock::{Shortfall, Stock};

@@ -9,16 +9,17 @@ use std::time::Duration;
 use tidewater_chain::ValidatorId;
 use tidewater_rotor::Time;
 
+use crate::appeal::Appeal;
 use crate::catalogue::{block_stripes, bytes_of};
 use crate::context::Context;
 use crate::library::Library;
 use crate::maker::Maker;
 use crate::policy::{
     LEAST_REMAKING_RATE, MOST_REMAKING_RATE, MOST_VOLUMES_AHEAD, PATIENCE, REMAKING_STEP, STRIPE_BYTES,
-    TIMEOUT,
+    TIMEOUT, time_for,
 };
 use crate::route::Route;
-use crate::{Outlook, Output, Volume};
+use crate::{Outlook, Volume};
 
 /// How it has gone since shares were first found lacking.
 struct Spell {
@@ -26,7 +27,8 @@ struct Spell {
     /// Bytes of history a second, and when that is next adjusted.
     rate: u64,
     adjust_at: Time,
-    /// The shares that have been made, and the history that they took.
+    /// The shares that we have made ourselves, and the history that they took. Nothing says that donors will go on, so
+    /// what is left is reckoned from these.
     shares: u32,
     bytes: u64,
 }
@@ -64,6 +66,7 @@ pub(crate) struct Mender {
     pub(crate) maker: Maker,
     route: Route,
     spell: Option<Spell>,
+    pub(crate) appeal: Option<Appeal>,
 }
 
 impl Mender {
@@ -71,6 +74,10 @@ impl Mender {
         if library.shelf.lacking().contains(&volume) {
             self.route.on_call(cx, peer, volume);
         }
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.spell.is_some()
     }
 
     /// The bytes of history and the time that a share has taken on average, once one has been made.
@@ -91,7 +98,7 @@ impl Mender {
         let has_work = self.maker.volume().is_some() || lacking.range(..end).next().is_some();
         if has_work != self.spell.is_some() {
             self.spell = has_work.then(|| Spell::new(cx.now));
-            cx.out.push(Output::Remaking(has_work));
+            self.appeal = has_work.then(|| Appeal::new(cx)).flatten();
         }
         let Some(spell) = &mut self.spell else { return Ok(()) };
         spell.adjust_rate(cx, cx.now >= self.maker.next_at().max(spell.began_at) + PATIENCE);
@@ -100,6 +107,14 @@ impl Mender {
         }
         if let Some(bytes) = self.maker.step(cx, library, spell.rate)? {
             (spell.shares, spell.bytes) = (spell.shares + 1, spell.bytes + bytes as u64);
+        }
+        // Our own round pays only for the gifts that were true, so no donor can hold it up with false or slow ones.
+        if let Some(appeal) = &mut self.appeal
+            && let Some((volume, cost)) =
+                appeal.step(cx, library, [taken, self.maker.volume()], spell.rate / 2)?
+        {
+            self.route.pass_over(volume);
+            self.maker.rest(cx, time_for(cost, spell.rate));
         }
         let bytes = spell.bytes_ahead();
         self.send_ahead(cx, library, end, bytes);

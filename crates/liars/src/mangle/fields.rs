@@ -319,14 +319,21 @@ impl Mangle for snapshot::Message {
 impl Mangle for archive::Parcel {
     fn mangle(&mut self, dice: &mut Dice) {
         let (mut volume, mut stripe) = match *self {
-            Self::Catalogue(volume) => (volume, 0),
-            Self::Cell(volume, stripe) | Self::Stripe(volume, stripe) => (volume, stripe),
+            Self::Catalogue(volume) | Self::Gift(volume) => (volume, 0),
+            Self::Cell(volume, stripe) | Self::Stripe(volume, stripe) | Self::SpareCell(volume, stripe) => {
+                (volume, stripe)
+            }
         };
         if dice.one_in(2) {
             one_of!(dice; &mut volume, &mut stripe);
         }
-        *self =
-            dice.pick(&[Self::Catalogue(volume), Self::Cell(volume, stripe), Self::Stripe(volume, stripe)]);
+        *self = dice.pick(&[
+            Self::Catalogue(volume),
+            Self::Cell(volume, stripe),
+            Self::Stripe(volume, stripe),
+            Self::SpareCell(volume, stripe),
+            Self::Gift(volume),
+        ]);
     }
 }
 
@@ -338,7 +345,13 @@ impl Mangle for archive::Message {
                 parcel.mangle(dice);
                 *self = Self::Want { parcel, from: 0, words: vec![u64::MAX; dice.below(12)] };
             }
-            Self::Call(volume) => volume.mangle(dice),
+            Self::Appeal => *self = crate::about_gifts(&mut dice.rng, 0),
+            Self::Offer(volume) | Self::Accept(volume) | Self::Ready(volume) if dice.one_in(3) => {
+                *self = crate::about_gifts(&mut dice.rng, *volume);
+            }
+            Self::Call(volume) | Self::Offer(volume) | Self::Accept(volume) | Self::Ready(volume) => {
+                volume.mangle(dice)
+            }
             Self::Word(volume, word) => one_of!(dice; volume, word),
             Self::Want { parcel, from, words } => one_of!(dice; parcel, from, words),
             Self::Chunk { parcel, .. } if dice.one_in(8) => *self = Self::Refused(*parcel),

@@ -69,7 +69,9 @@ impl Flooder {
         let transfers = (0..TRANSFERS_PER_MESSAGE)
             .map(|_| self.penniless.sign(&self.chain_id, payment(Reference(rand::random()))));
         let segment = BlockRequest::Segment { block: tip.id(&self.chain_id), segment: 0, chunks: u32::MAX };
+        let volume = rng.random_range(0..=tip.height) >> rng.random_range(0..8);
         vec![
+            Message::Archive(tidewater_liars::about_gifts(rng, volume)),
             Message::Votes(vec![vote]),
             Message::Ask(Ask { finalized: 0, from: slot, held: Vec::new() }),
             Message::Hello(Box::new(Hello {

@@ -52,6 +52,8 @@ impl<'a> Archives<'a> {
         match counter {
             Counter::SharesMade => paths.reach("archive: a share made"),
             Counter::SharesRemade => paths.reach("archive: a share remade from peers"),
+            Counter::SharesTaken => paths.reach("archive: a share taken from a donor"),
+            Counter::SharesGiven => paths.reach("archive: a share made for a peer"),
             Counter::SharesDamaged => paths.reach("archive: a damaged share found"),
             Counter::StripesRebuilt => paths.reach("archive: a stripe rebuilt"),
             Counter::Forgeries => paths.reach("archive: a forgery caught"),
