@@ -249,6 +249,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [47. Documents that were false](bug-47-false-documents.md): thirteen statements, and two more
 - [48. A starting node kept its clients waiting](bug-48-starting-port.md): the port opens last
 - [53. Catching up on short volumes took a roll call for each](bug-53-short-volumes.md): their rolls are called together
+- [51. Transfers expired behind the small blocks after a stall](bug-51-slow-start.md): small blocks grow faster
+- [52. An overload came back on a line with little room](bug-52-tight-line.md): small blocks count under a low ceiling
 - [57. A leader could forget the window at its fence](bug-57-claim-before-a-fence.md): the claim is written again after the fence
 - [62. One wrong bit in its index hid deposits](bug-62-list-of-tables.md): a checksum that the database never reads
 - [63. A flipped bit, and then a leap, gave up sound blocks](bug-63-unreached-blocks.md): the log is searched after damage too

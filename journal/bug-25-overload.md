@@ -69,6 +69,24 @@ Among 400, 12 leaders were skipped both at first and now, the last about 16 s af
 Nothing was found with repeated bursts, a steady load just under or over the line, a committee of 4, long partitions of 38% or 39%, repeated restarts of 90%, or a fifth crashed among 19% who withhold blocks.
 Only read: liars and one honest leader who loses a window can begin a ceiling between them, which is then no lower than 1.25 times the usual block.
 
+## The first windows
+
+**One round.** The check of the promises found a block at the start of `burst-shared` that was final only in two rounds. It had lost pieces on its way to over a fifth of the stake.
+`the_blocks_that_begin_an_overload_are_final_in_one_round` is expected to fail.
+
+**A wary window: tried, and left.** A validator whose own clients have just doubled their load, and who gives up a block of over 1.5 times the usual, limits the next window to 1.25 times the usual at once.
+Its forwarder meanwhile has no credit for a rising load, and forfeits credit for each datagram that is lost. In forecasts of six seeds each:
+
+| | leaders skipped in a row | with it | slowest outcome, s | with it |
+|---|---|---|---|---|
+| `burst` | 2 to 5 | 1 | 1.8 to 4.9 | 1.4 to 2.1 |
+| `burst-shared` | 4 to 6 | 2 to 5 | 4.0 to 6.1 | 2.3 to 4.2 |
+| `thin-links` | 5 to 11 | 3 to 11 | 4.9 to 7.0 | 3.3 to 6.1 |
+| `slow-workers` | 11 to 13 | the same | 3.7 to 13.5 | the same |
+| 1,400/s, then 1,900/s, on the shared line | 1 to 7 | 1 to 10 | 1.9 to 6.3 | 1.9 to 6.9 |
+
+It mends one case of five, and loses more windows in all on the shared line, 31 for 27. It also lets one liar's window shrink the next whenever the load rises, which was not attacked.
+
 ## What the ceiling broke
 
 The attack also found two bugs that the ceiling had brought.
@@ -80,13 +98,20 @@ Lost windows alone cannot tell the two apart, but [the pings can](../docs/flow.m
 **Liars who drop pieces, or a wire that loses 8%,** held the ceiling where an overload left it: waits of 112 s, against 50 s among liars who only censor. A loss counted as new if *any* recent block had lost less, and a validator's own blocks lose nothing.
 Now it must be well over what an eighth of them lost, and over the last one's, so that a loss which stays is answered once. On the wire, 30 s after a burst of 4 s, the p99 is 1.8 s (seed 1). The case of 112 s was rerun only in the test's shorter form.
 
-This is **mended in part**. `liars_who_drop_pieces_do_not_draw_out_…` now holds for seeds 1 to 13, and is still expected to fail: in seed 14 transfers waited 11.6 s, against 4.2 s among censors. Why was not found.
-And liars who keep their losses rare make each look new, and `liars_who_feign_a_loss_only_now_and_then_…` shows that on the rule alone. These were tried or weighed:
+That was not enough. Liars who kept their losses rare made each look new: in seed 14 of `liars_who_drop_pieces_do_not_draw_out_…`, their own windows cost two retreats, and transfers waited 11.6 s, against 4.2 s among censors.
 
-- No retreat for loss at all. With a backlog long enough for blocks to grow back to what the line carries, ten more windows were lost, and none with the rule.
-- A retreat only for more loss than liars can cause. A step too far first showed as 17%, which is less than they can.
+**So the ceiling no longer looks at lost pieces at all.** That test passes on all its 24 seeds. The tests of the retreat went with it, and so did the one that was expected to fail on that rule alone.
 
-**The cost.** No format changed. Among steady losses, a step too far is noticed later. In forecasts of `burst-shared`, `burst` and `slow-workers`, seeds 1 to 3, every transfer was answered, and no window was lost later than 5 s after the fault's end. Real processes were not run.
+**The cost.** No format changed. An earlier forecast had lost ten more windows with no retreat. So we played two lines that drop, of 22 and 28 Mbit/s, with a backlog that lasts until blocks have grown back to what they carry, on six seeds each:
+
+| the ceiling retreats | windows lost | beyond the longest row |
+|---|---|---|
+| from a loss that is new, as it did | 134 | 70 |
+| only if two leaders' blocks both lost 25% too | 122 | 58 |
+| never | 134 | 73 |
+
+The loss of a step too far comes on slowly and unevenly, so the first rule took it for familiar. The second saved a little, but two liars who lead in a row could feign it, and so could relays under a cap. The test failed with it in seed 19.
+[The windows that are lost so](bug-52-tight-line.md) are still open.
 
 ## Faults that were no overload
 
@@ -107,8 +132,25 @@ With the ceiling of `a14fd44` it fails with 7,680 expired. With the two mends ab
 Four sharper overloads, among 8 to 20 and one with liars, gave the same figures as before on two seeds each. Large committees were not run.
 
 **Attacked.** In forecasts among eight, with transfers that live 45 blocks. Of 24 random runs of kills and cuts with that liar, transfers expired in six before this fix, and in one after it (42 transfers).
-So it is **mended in part**: faults that stop the chain again and again build a backlog, and then lose large blocks too. When 42% were cut off for 0.8 s in every 1.3 s, up to 136 expired, and up to 1,568 when all were cut off from each other. Before the ceiling none did.
-`short_cuts_that_stop_the_chain_…` is expected to fail. These were tried or weighed:
+Faults that stop the chain again and again build a backlog, and then lose large blocks too. When 42% were cut off for 0.8 s in every 1.3 s, up to 136 expired, and up to 1,568 when all were cut off from each other. Before the ceiling none did.
+These were tried or weighed:
 
 - Asking the pings for proof that a line drops. On the shared line nearly all of them came back while blocks were lost.
 - Letting a small lost block count against an overload. That skipped more slots in the mild overload, and did not mend those cuts.
+
+### Short cuts
+
+**The cause.** The pings did show those cuts, but the rule for a partition looked only at those that were one to two seconds old, and wanted two fifths of them silent, among others that were answered.
+A cut of 0.8 s fills too little of that sample, and one of all from all has no such contrast.
+
+**The fix.** A lost window counts neither way if the pings of the last two seconds show [a gap](../docs/flow.md#telling-a-partition-from-an-overload). In an overload nearly all pings come back, if late.
+
+**The test.** `short_cuts_that_stop_the_chain_…` now passes. Nothing expired in 24 seeds of it, nor in 12 each with all cut off from each other, with 30% cut off, and with 40% killed again and again. Before, transfers expired in two and in four seeds of six of the first two.
+
+**Rerun** on real processes, once each on busy cores, with no retreat for lost pieces either. `burst`, `burst-shared` and `slow-workers` paid every transfer, and skipped no leader later than 2 s after the fault's end.
+All broke B5 and B14, as before. In `slow-workers` nothing was final while the workers were slow, for 12.5 s, which breaks B11 too. B11 held in one run without these changes, and in one with most of them. Forecasts show that stall in five seeds of six, both before and after.
+
+**The cost.** No format changed. Liars who answer no pings can feign a gap now and then, which puts a ceiling off. Large committees were not run. A fault that loses three large blocks and silences under a quarter of the stake is still taken for an overload. These were tried:
+
+- Counting such a window as a quarter. With all cut off from each other, 1,886 expired in one seed of twelve.
+- The gap in place of the rule for a partition, or a gap by the number of silent pairs alone. Each left a seed of twelve in which 47 to 109 expired.

@@ -28,6 +28,8 @@ The forwarder's three mends were only read.
 
 ## What stays open
 
+Transfers that expire behind the small blocks after a stall are [bug 51](bug-51-slow-start.md).
+
 While over a fifth is away, liars can keep a chain [certified but not final](../docs/protocol.md#a-chain-that-is-certified-but-not-final). Its blocks take heights, and a transfer lasts 150. In `relapse` at a light load, 4 of 24 seeds had transfers expire, up to 4,580 of 8,000.
 
 **Fewer blocks: built, and taken out.** Once blocks had to be empty, a leader closed only the first of its window, unless that became final in time. No transfer expired in those 24 seeds, and 150 sieges passed. But:

@@ -148,6 +148,28 @@ fn a_partition_that_comes_and_goes_is_not_taken_for_an_overload() {
     }
 }
 
+#[test]
+fn liars_who_drop_pieces_do_not_draw_out_an_overloads_backlog() {
+    let load = [(20.0, 900.0), (4.0, 4000.0), (30.0, 900.0), (10.0, 900.0)]
+        .map(|(seconds, rate)| Step { seconds, rate });
+    let forecast = Some(Machines { per_machine: 10, machine_mbit: Some(35), ..Machines::default() });
+    let scenario = Scenario {
+        validators: 10,
+        load: load.to_vec(),
+        byzantine_percent: 19.0,
+        forecast,
+        ..scenario("burst-shared.toml")
+    };
+    let [dropping, censoring] = [Lie::Mislead, Lie::Censor]
+        .map(|lie| forecasts(Scenario { lie: Some(lie), ..scenario.clone() }).map(|it| last_p99_ms(&it)));
+    for (ms, usual_ms) in dropping.zip(censoring) {
+        assert!(
+            ms <= usual_ms + 2000.0,
+            "transfers wait {ms} ms among liars who drop pieces, and {usual_ms} among others"
+        );
+    }
+}
+
 /// Among eight, of whom one withholds, `side` is cut off for 0.8 s in every 1.3 s. Transfers live for 18 s.
 fn short_cuts(side: Who) -> Scenario {
     let group = |(name, count, stake_percent, lie): (&str, _, _, _)| Group {
@@ -184,13 +206,34 @@ fn cuts_and_a_liar_who_withholds_leave_no_transfer_to_expire() {
     assert_nothing_expires(short_cuts(Who::Group("c".into())));
 }
 
+#[test]
+fn short_cuts_that_stop_the_chain_leave_no_transfer_to_expire() {
+    assert_nothing_expires(short_cuts(Who::Percent(42.0)));
+}
+
+/// A partition stops a lightly loaded chain for so many `seconds`. Transfers live for 13 blocks.
+fn long_stall(seconds: f64) -> Scenario {
+    let cut = Fault::Partition { sides: vec![Who::Percent(47.0), Who::Rest], one_way: false };
+    let faults = [(5.0, cut), (5.0 + seconds, Fault::Heal)];
+    let faults = faults.map(|(at_s, fault)| Timed { at_s, outside: false, fault }).to_vec();
+    let mut scenario = Scenario { validators: 8, faults, ..scenario("baseline.toml") };
+    (scenario.rate, scenario.seconds, scenario.drain_seconds) = (500.0, seconds + 15.0, 10.0);
+    (scenario.replay_window, scenario.expiry_blocks) = (16, 13);
+    scenario
+}
+
+#[test]
+fn the_backlog_of_a_stall_does_not_expire_behind_small_blocks() {
+    assert_nothing_expires(long_stall(30.0));
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "transfers expired")]
-    fn short_cuts_that_stop_the_chain_leave_no_transfer_to_expire() {
-        assert_nothing_expires(short_cuts(Who::Percent(42.0)));
+    fn nor_does_the_backlog_of_a_longer_stall() {
+        assert_nothing_expires(long_stall(80.0));
     }
 }
 

@@ -6,7 +6,6 @@ mod pestered;
 
 use std::path::Path;
 
-use tidewater_scenario::lie::Lie;
 use tidewater_scenario::{Flags, Machines, Scenario, Step};
 use tidewater_sim::forecast::{self, Forecast, Options};
 
@@ -31,30 +30,28 @@ fn a_sudden_overload_costs_no_two_leaders_in_a_row() {
     }
 }
 
-fn last_p99_ms(forecast: &Forecast) -> f64 {
-    forecast.figures["by_step"].as_array().unwrap().last().unwrap()["p99_ms"].as_f64().unwrap_or(f64::MAX)
+#[test]
+#[should_panic(expected = "were final in one round")]
+fn the_blocks_that_begin_an_overload_are_final_in_one_round() {
+    let load = [(8.0, 900.0), (4.0, 6000.0), (4.0, 300.0)].map(|(seconds, rate)| Step { seconds, rate });
+    let scenario = Scenario { load: load.to_vec(), drain_seconds: 1.0, ..scenario("burst-shared.toml") };
+    for forecast in forecasts(scenario) {
+        let percent = forecast.figures["one_round_percent"].as_f64().unwrap();
+        assert!(percent >= 100.0, "only {percent}% of the blocks were final in one round");
+    }
 }
 
+/// The line carries about 330 transfers a block, and the load takes 280 of them.
 #[test]
-#[should_panic(expected = "among liars who drop pieces")]
-fn liars_who_drop_pieces_do_not_draw_out_an_overloads_backlog() {
-    let load = [(20.0, 900.0), (4.0, 4000.0), (30.0, 900.0), (10.0, 900.0)]
-        .map(|(seconds, rate)| Step { seconds, rate });
-    let forecast = Some(Machines { per_machine: 10, machine_mbit: Some(35), ..Machines::default() });
-    let scenario = Scenario {
-        validators: 10,
-        load: load.to_vec(),
-        byzantine_percent: 19.0,
-        forecast,
-        ..scenario("burst-shared.toml")
-    };
-    let [dropping, censoring] = [Lie::Mislead, Lie::Censor]
-        .map(|lie| forecasts(Scenario { lie: Some(lie), ..scenario.clone() }).map(|it| last_p99_ms(&it)));
-    for (ms, usual_ms) in dropping.zip(censoring) {
-        assert!(
-            ms <= usual_ms + 2000.0,
-            "transfers wait {ms} ms among liars who drop pieces, and {usual_ms} among others"
-        );
+#[should_panic(expected = "of the slots were skipped")]
+fn a_long_backlog_does_not_bring_an_overload_back_on_a_line_with_little_room() {
+    let load = [(15.0, 700.0), (6.0, 5000.0), (80.0, 700.0)].map(|(seconds, rate)| Step { seconds, rate });
+    let forecast = Some(Machines { per_machine: 8, machine_mbit: Some(16), ..Machines::default() });
+    let scenario =
+        Scenario { load: load.to_vec(), expiry_blocks: 250, forecast, ..scenario("burst-shared.toml") };
+    for forecast in forecasts(scenario) {
+        let percent = forecast.figures["honest_slots_skipped_percent"].as_f64().unwrap();
+        assert!(percent <= 8.0, "{percent}% of the slots were skipped");
     }
 }
 

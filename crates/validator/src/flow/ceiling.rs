@@ -2,15 +2,16 @@
 //!
 //! A line that drops without queueing shows nothing to pings, and no machine is behind. All that shows is that leaders
 //! lose their windows. When smaller blocks have ended that, the backlog would bring it on again, for as long as it lasts.
+//!
+//! Lost pieces play no part. Liars can lose as many as a step too far does, and would hold blocks down with them.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use tidewater_chain::{Committee, Header, Height, MAX_BLOCK_TRANSFERS, ValidatorId};
 
 use crate::policy::flow::{
-    CEILING_BLOCKS, CEILING_GROWTH, CEILING_HEADROOM, FAILED_SHARE, FAMILIAR_LOSS_BLOCKS,
-    FAMILIAR_LOSS_SPREAD, FOLLOWED_PERCENT, GROWTH, LEAST_CAPACITY, LOST_WINDOWS, RELAPSE_RETREAT, RETREAT,
-    RISING_LOSS_PERCENT, SLACK_BLOCKS, USUAL_BLOCKS,
+    CEILING_BLOCKS, CEILING_GROWTH, CEILING_HEADROOM, FAILED_SHARE, FOLLOWED_PERCENT, GROWTH, LEAST_CAPACITY,
+    LOST_WINDOWS, RELAPSE_RETREAT, SLACK_BLOCKS, USUAL_BLOCKS,
 };
 
 /// The windows that lost an unusually large block, for as long as they outnumber those that were kept since the first.
@@ -34,8 +35,7 @@ impl Streak {
 #[derive(Debug)]
 pub(super) struct Ceiling {
     limit: f64,
-    /// Where the last overload put the limit, and for how many more blocks that is remembered.
-    floor: f64,
+    /// For how many more blocks the last overload is remembered.
     blocks_left: u32,
     /// How many blocks in a row have used under half of the limit.
     slack_blocks: u32,
@@ -43,17 +43,16 @@ pub(super) struct Ceiling {
     streak: Option<Streak>,
     /// The last final block that we have looked at.
     height: Height,
-    /// The sizes of the latest final blocks that paid anything, and the percentage of pieces lost at the time.
-    latest: VecDeque<(u32, u8)>,
+    /// The sizes of the latest final blocks that paid anything.
+    latest: VecDeque<u32>,
 }
 
 impl Ceiling {
     pub(super) fn new(tip: &Header) -> Self {
         let full = MAX_BLOCK_TRANSFERS as f64;
         let (streak, latest) = (Some(Streak::default()), VecDeque::new());
-        let mut new =
-            Self { limit: full, floor: full, blocks_left: 0, slack_blocks: 0, streak, height: 0, latest };
-        new.look(tip, 0);
+        let mut new = Self { limit: full, blocks_left: 0, slack_blocks: 0, streak, height: 0, latest };
+        new.look(tip);
         new
     }
 
@@ -82,9 +81,10 @@ impl Ceiling {
     ) {
         let usual = self.usual();
         // Crashes, cuts and liars cost windows whatever their size. While a ceiling holds, it is the usual block that
-        // can be too large, and a skipped one is seen only in part.
-        let harmless = if self.blocks_left > 0 { usual.min(self.limit / 2.0) } else { usual };
-        if failed as f64 <= harmless.max(LEAST_CAPACITY.into()) {
+        // can be too large, and a skipped one is seen only in part: it may well look smaller than the least limit.
+        let harmless =
+            if self.blocks_left > 0 { usual.min(self.limit / 2.0) } else { usual.max(LEAST_CAPACITY.into()) };
+        if failed as f64 <= harmless {
             return;
         }
         let Some(streak) = &mut self.streak else { return };
@@ -102,22 +102,17 @@ impl Ceiling {
         self.streak = None;
         // Otherwise the machines explain the loss, and their figures show when it is over.
         if limit < host_capacity {
-            (self.limit, self.floor) = (limit, limit);
-            (self.blocks_left, self.slack_blocks) = (CEILING_BLOCKS, 0);
+            (self.limit, self.blocks_left, self.slack_blocks) = (limit, CEILING_BLOCKS, 0);
         }
     }
 
-    /// To be called once a slot, with what the last block lost.
-    pub(super) fn look(&mut self, tip: &Header, lost_percent: u8) {
+    /// To be called once a slot.
+    pub(super) fn look(&mut self, tip: &Header) {
         if std::mem::replace(&mut self.height, tip.height) == tip.height {
             return;
         }
-        let wanted = match self.blocks_left {
-            0 => self.limit * GROWTH,
-            _ if self.is_new(lost_percent) => (self.limit * RETREAT).max(self.floor),
-            _ => self.limit * CEILING_GROWTH,
-        };
-        self.limit = wanted.min(MAX_BLOCK_TRANSFERS as f64);
+        let growth = if self.blocks_left > 0 { CEILING_GROWTH } else { GROWTH };
+        self.limit = (self.limit * growth).min(MAX_BLOCK_TRANSFERS as f64);
         // Then the backlog is gone, or something else holds blocks down. A load that comes later is another matter.
         self.slack_blocks =
             if f64::from(tip.transfers) < self.limit / 2.0 { self.slack_blocks.saturating_add(1) } else { 0 };
@@ -125,7 +120,7 @@ impl Ceiling {
             if self.slack_blocks >= SLACK_BLOCKS { 0 } else { self.blocks_left.saturating_sub(1) };
         if tip.transfers > 0 {
             self.latest.truncate(USUAL_BLOCKS - 1);
-            self.latest.push_front((tip.transfers, lost_percent));
+            self.latest.push_front(tip.transfers);
         }
     }
 
@@ -133,20 +128,9 @@ impl Ceiling {
         self.limit
     }
 
-    /// A bad wire and liars lose as much whatever the size, and blocks have become final despite them. So a loss says
-    /// something of the size only if it is well over what has often been lost, and the last look has not answered it.
-    fn is_new(&self, lost_percent: u8) -> bool {
-        let mut losses = Vec::from_iter(self.latest.iter().map(|&(_, lost)| lost));
-        let last = losses.first().copied().unwrap_or(0);
-        losses.sort_unstable();
-        let familiar = losses.iter().rev().nth(FAMILIAR_LOSS_BLOCKS - 1).copied().unwrap_or(0);
-        let known = (f64::from(familiar) * FAMILIAR_LOSS_SPREAD).max(last.into());
-        f64::from(lost_percent) >= known + f64::from(RISING_LOSS_PERCENT)
-    }
-
     /// The median, which neither liars' blocks move nor the few large ones that got through as the overload began.
     fn usual(&self) -> f64 {
-        let mut sizes = Vec::from_iter(self.latest.iter().map(|&(size, _)| size));
+        let mut sizes = Vec::from(self.latest.clone());
         sizes.sort_unstable();
         sizes.get(sizes.len() / 2).copied().unwrap_or(0).into()
     }

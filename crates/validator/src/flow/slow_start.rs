@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use tidewater_chain::{Header, Height, MAX_BLOCK_TRANSFERS};
 
-use crate::policy::flow::{LEAST_CAPACITY, REMEMBERED_SLOTS, SLOW_START_GROWTH};
+use crate::policy::flow::{LEAST_CAPACITY, REMEMBERED_SLOTS, SLOW_START_GROWTH, SLOW_START_STEP};
 
 #[derive(Debug)]
 pub(super) struct SlowStart {
@@ -29,7 +29,8 @@ impl SlowStart {
     /// To be called once a slot.
     pub(super) fn look(&mut self, tip: &Header, is_stalled: bool) {
         if std::mem::replace(&mut self.height, tip.height) != tip.height {
-            self.limit = (self.limit * SLOW_START_GROWTH).min(MAX_BLOCK_TRANSFERS as f64);
+            let stepped = self.limit + self.limit.min(SLOW_START_STEP);
+            self.limit = stepped.max(self.limit * SLOW_START_GROWTH).min(MAX_BLOCK_TRANSFERS as f64);
             // Anyone can make an empty block, and it says nothing of what the chain carries.
             if tip.transfers > 0 {
                 self.sizes.truncate(REMEMBERED_SLOTS - 1);

@@ -5,14 +5,17 @@
 //!
 //! The same pings tell a partition from a line that drops: the one loses all that goes to some peers, the other some to all.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tidewater_chain::ValidatorId;
+use tidewater_chain::{Committee, ValidatorId};
 
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::policy::flow::{CUT_CONTRAST, CUT_PAIRS, LEAST_PAIRS, PAIR_GAP, PAIRS};
+use crate::policy::flow::{
+    CUT_CONTRAST, CUT_PAIRS, FOLLOWED_PERCENT, GAP_PAIRS, GAP_SILENT, LEAST_PAIRS, PAIR_GAP, PAIRS,
+    YOUNG_PAIRS,
+};
 use crate::{Message, Time};
 
 #[derive(Debug)]
@@ -43,10 +46,8 @@ impl Pair {
 
 #[derive(Debug, Default)]
 pub(super) struct Soundings {
-    /// The latest pairs, the newest first.
+    /// The pairs of the last two seconds, the newest first.
     pairs: VecDeque<Pair>,
-    /// The answers to as many before those, which have had their time.
-    answers: VecDeque<Option<usize>>,
 }
 
 impl Soundings {
@@ -55,11 +56,7 @@ impl Soundings {
         let is_due = self.pairs.get(PAIR_GAP).is_some_and(|pair| pair.pings.len() == 1);
         if !is_due {
             let Some(peer) = peers.trusted().draw(&mut cx.rng, 1).pop() else { return };
-            if let Some(oldest) = self.pairs.get(PAIRS - 1) {
-                self.answers.truncate(PAIRS - 1);
-                self.answers.push_front(oldest.answers());
-            }
-            self.pairs.truncate(PAIRS - 1);
+            self.pairs.truncate(2 * PAIRS - 1);
             let was_heard = peers.presence().is_heard_within(cx.now, peer, cx.timing.stall);
             self.pairs.push_front(Pair { peer, was_heard, pings: Vec::new() });
         }
@@ -78,7 +75,7 @@ impl Soundings {
 
     /// By how much two thirds of the pairs that came back differ, at least. Pings that are lost say nothing either way.
     pub(super) fn unevenness(&self) -> Duration {
-        let mut differences = Vec::from_iter(self.pairs.iter().filter_map(Pair::difference));
+        let mut differences = Vec::from_iter(self.pairs.iter().take(PAIRS).filter_map(Pair::difference));
         differences.sort_unstable();
         if differences.len() < LEAST_PAIRS { Duration::ZERO } else { differences[differences.len() / 3] }
     }
@@ -86,9 +83,21 @@ impl Soundings {
     /// Whether, a second ago, many peers had fallen wholly silent while others lost nothing. A line that drops leaves many
     /// pairs half answered. One that stops for a time silences all at once, so its silent pairs are not among whole ones.
     pub(super) fn show_a_cut(&self) -> bool {
-        let answers = || self.answers.iter().flatten();
-        let [silent, half] = [0, 1].map(|count| answers().filter(|&&it| it == count).count());
-        let contrasts = answers().zip(answers().skip(1)).filter(|(one, next)| one.abs_diff(**next) == 2);
+        let answers = || self.pairs.iter().skip(PAIRS).filter_map(Pair::answers);
+        let [silent, half] = [0, 1].map(|count| answers().filter(|&it| it == count).count());
+        let contrasts = answers().zip(answers().skip(1)).filter(|(one, next)| one.abs_diff(*next) == 2);
         silent >= CUT_PAIRS && contrasts.count() >= half + CUT_CONTRAST
+    }
+
+    /// Whether more peers than lie were out of reach for a moment of the last two seconds. A cut that is too short to be
+    /// sure of still shows so. Pings that stand in a queue do not: they are missed only once later ones have come back.
+    pub(super) fn show_a_gap(&self, committee: &Committee) -> bool {
+        let pairs = self.pairs.iter().skip(YOUNG_PAIRS).filter_map(|pair| Some((pair.peer, pair.answers()?)));
+        Vec::from_iter(pairs.skip_while(|&(_, answers)| answers < 2)).windows(GAP_PAIRS).any(|run| {
+            let with = |count| run.iter().filter(move |it| it.1 == count).map(|it| it.0);
+            let (silent, half) = (with(0).count(), with(1).count());
+            let stake = BTreeSet::from_iter(with(0)).into_iter().map(|peer| committee.stake(peer)).sum();
+            silent >= half + GAP_SILENT || (silent > 2 * half && committee.reaches(stake, FOLLOWED_PERCENT))
+        })
     }
 }
