@@ -265,3 +265,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [78. Two alerts were wrong after a restore or a new disk](bug-78-two-alerts.md): `OldDisk` was silent, and `NotDropping` was not
 - [79. A leap dropped transfers that had been accepted](bug-79-leap-drops-transfers.md): it keeps those that can still be paid
 - [72. Three small ones among peers](bug-72-small-ones-of-the-peers.md): an empty catalogue, forged refusals, and a group's address
+- [80. A block that was damaged in every log stopped the chain, though the shares held it](bug-80-damaged-everywhere.md): those who have lost it say so
+- [81. A validator that nobody heard was healthy](bug-81-unheard.md): it goes by its unanswered pings
+- [82. Two small ones of the clients](bug-82-small-ones-of-the-clients.md): a statement's height, and a very long time limit
+- [83. Validators that have all moved lose each other at a restart](bug-83-moved-and-restarted.md): open: learnt addresses are not kept

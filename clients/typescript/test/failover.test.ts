@@ -186,3 +186,11 @@ test("no error quotes a validator", async (context) => {
 test("a stranger's genesis cannot write to the terminal", () => {
   assert.throws(() => new Chain({ ...vectors.genesis, "\x1b[8m\n": 0 }), { message: /^[ -~]*$/ });
 });
+
+test("a time limit that no timer can hold is a long one", async (context) => {
+  const slow: Script = (path) => sleep(50).then(() => honest(path));
+  assert.equal(
+    await (await client(context, [slow], { timeoutMs: Infinity })).submit(receipt.transfer).then(() => 1),
+    1,
+  );
+});

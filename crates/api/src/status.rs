@@ -70,6 +70,9 @@ pub struct Status {
     /// Whether a vote has waited 25 slots' time for its disk. It casts none meanwhile.
     #[serde(default)]
     pub hung_disk: bool,
+    /// Whether 60% of the stake speaks to it, but has answered none of its pings for 25 slots' time.
+    #[serde(default)]
+    pub unheard: bool,
     /// How many submitted transfers it is still forwarding.
     pub pending: u64,
     /// Where the chain is stuck, if it is.

@@ -27,6 +27,12 @@ impl Output {
         note(&if self.json { ascii(&json!({ "waiting": text })) } else { text.to_owned() });
     }
 
+    /// Says as of which height a list is complete, for a node that is cut off gives an old one.
+    pub(crate) fn reached(self, height: u64) {
+        let words = || format!("That is all up to height {height}.");
+        note(&if self.json { ascii(&json!({ "height": height })) } else { words() });
+    }
+
     pub(crate) fn error(self, error: &anyhow::Error) {
         let text = format!("{error:#}");
         note(&if self.json { ascii(&json!({ "error": text })) } else { format!("error: {text}") });

@@ -69,6 +69,7 @@ impl ListTransfers {
                 .iter()
                 .try_for_each(|receipt| out.show(&self.describe(receipt), &json!(receipt)))?;
             if !page.more {
+                out.reached(page.next.height.saturating_sub(1));
                 return Ok(());
             }
             from = page.next;

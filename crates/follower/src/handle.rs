@@ -68,6 +68,7 @@ impl Handle {
             banned: false,
             banned_by_stake: 0,
             hung_disk: false,
+            unheard: false,
             pending: pending as u64,
             stall: None,
             lacks_log: false,

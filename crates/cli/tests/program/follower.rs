@@ -51,6 +51,8 @@ async fn payments_through_a_follower_outlast_its_deaths_and_its_sources() {
     assert_eq!(listed, paid);
     assert_eq!(client.balance(&alice).await.unwrap().balance, 1_000_000_000 - 100 + u64::from(ROUNDS));
     assert_eq!(folder.ok(&format!("statement {alice} --api {api}")).lines().count(), paid.len());
+    let told = String::from_utf8(folder.run(&format!("statement {alice} --api {api}")).stderr).unwrap();
+    assert!(told.contains("That is all up to height"), "{told}");
     assert!(follower.stop(Signal::TERM));
 
     let validator: Endpoint = format!("127.0.0.1:{}", port + 1).parse().unwrap();

@@ -32,6 +32,7 @@ pub(super) fn describe(
         banned: status.banned,
         banned_by_stake: status.banned_by_stake,
         hung_disk: status.hung_disk,
+        unheard: status.unheard,
         pending: status.pending as u64,
         stall: status.stall.map(|stall| Stall {
             slot: stall.slot,
@@ -49,7 +50,7 @@ pub(super) fn describe(
     }
 }
 
-/// Healthy is a validator that serves and votes, whose disk answers, and whose chain moves. All that reports on it goes by this.
+/// Healthy is a validator that serves, votes and is heard, whose disk answers, and whose chain moves. All that reports on it goes by this.
 pub(super) fn check_health(status: &validator::Status, chain: &Chain) -> Result<Health, Problem> {
     let (behind, quiet) = (status.finalized_slot.saturating_sub(status.tip.slot), status.since_final);
     let percent = |stake| u128::from(stake) * 100 / u128::from(chain.committee(status.tip.slot).total());
@@ -58,6 +59,11 @@ pub(super) fn check_health(status: &validator::Status, chain: &Chain) -> Result<
         Err(explain(Code::Banned, format!("{}% of the stake has banned it", percent(status.banned_by_stake))))
     } else if status.hung_disk {
         Err(explain(Code::Unavailable, "its disk does not answer, so it casts no vote"))
+    } else if status.unheard {
+        Err(explain(
+            Code::Unavailable,
+            "its peers do not hear it, so no vote or transfer of its gets anywhere",
+        ))
     } else if !status.serving || behind > NEAR_TIP_SLOTS.into() {
         Err(explain(
             Code::CatchingUp,

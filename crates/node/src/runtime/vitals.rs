@@ -14,6 +14,7 @@ enum Condition {
     Banned,
     Unconfirmed,
     HungDisk,
+    Unheard,
     Waiting,
     Fetching,
     Withholding,
@@ -37,6 +38,7 @@ impl Vitals {
         let condition = match status.phase {
             _ if status.unanswered.as_ref().is_some_and(|it| !it.is_confirmed) => Condition::Unconfirmed,
             _ if status.hung_disk => Condition::HungDisk,
+            _ if status.unheard => Condition::Unheard,
             _ if status.banned => Condition::Banned,
             Phase::CatchingUp if status.finalized_slot > status.tip.slot => Condition::Fetching,
             Phase::CatchingUp => Condition::Waiting,
@@ -65,6 +67,9 @@ impl Vitals {
                 );
             }
             Condition::HungDisk => tracing::error!(height, "the disk does not answer, so no vote leaves"),
+            Condition::Unheard => {
+                tracing::error!(height, "its peers do not hear it; check the way out for UDP")
+            }
             Condition::Waiting => {
                 tracing::info!(height, "waiting for 60% of the stake to say how far the chain has come");
             }

@@ -45,6 +45,18 @@ async fn with_one_that(misses: fn(&Event) -> bool) -> (Cluster, Arc<AtomicBool>)
     (cluster, switch)
 }
 
+/// No pong is all that it would know of a firewall that drops what it sends.
+#[tokio::test]
+async fn one_that_nobody_hears_is_not_healthy() {
+    let is_pong = |event: &Event| matches!(event, Event::Message { message: Message::Pong { .. }, .. });
+    let (cluster, is_mute) = with_one_that(is_pong).await;
+    is_mute.store(true, SeqCst);
+    assert!(!cluster.wait_for(0, |status| status.unheard).await.healthy);
+    assert_eq!(cluster.get(0, "/health").await.code(), Code::Unavailable);
+    is_mute.store(false, SeqCst);
+    cluster.wait_for(0, |status| status.healthy).await;
+}
+
 #[tokio::test]
 async fn one_whose_disk_hangs_is_not_healthy_and_its_peers_find_it_silent() {
     let (cluster, hangs) = with_one_that(|event| matches!(event, Event::Synced(_))).await;

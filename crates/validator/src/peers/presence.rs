@@ -15,6 +15,8 @@ struct Peer {
     returning: Option<(Slot, Time)>,
     round_trip: Option<(Duration, Time)>,
     pinged_at: Option<Time>,
+    /// When the first ping since its last pong was sent.
+    unanswered_since: Option<Time>,
     /// When a ping last came back as soon as it should on a healthy network.
     prompt_at: Option<Time>,
 }
@@ -100,6 +102,15 @@ impl Presence {
         committee.reaches(self.stake_where(committee, |other| other.heard_at > after), quorum::CERTIFICATE)
     }
 
+    /// Whether 60% of the stake has long answered no ping, though we hear it. Liars and the crashed are too few for that.
+    pub(crate) fn are_we_unheard(&self, committee: &Committee) -> bool {
+        let is_deaf = |peer: &Peer| {
+            let overdue_at = peer.unanswered_since.map(|since| since + self.timing.unheard);
+            overdue_at.is_some_and(|at| peer.heard_at >= Some(at))
+        };
+        committee.reaches(self.stake_where(committee, is_deaf), quorum::CERTIFICATE)
+    }
+
     fn stake_where(&self, committee: &Committee, holds: impl Fn(&Peer) -> bool) -> Stake {
         (0..).zip(&self.peers).filter(|(_, peer)| holds(peer)).map(|(id, _)| committee.stake(id)).sum()
     }
@@ -116,6 +127,7 @@ impl Presence {
         let due = peer.pinged_at.is_none_or(|at| now >= at + wait);
         if due {
             peer.pinged_at = Some(now);
+            peer.unanswered_since.get_or_insert(now);
         }
         due
     }
@@ -137,6 +149,7 @@ impl Presence {
 
     /// Keeps the shortest recent round trip, for a longer one has only met a queue.
     pub(super) fn on_pong(&mut self, now: Time, peer: ValidatorId, sent_at: Time) {
+        self.peers[usize::from(peer)].unanswered_since = None;
         if now <= sent_at + self.timing.longest_round_trip {
             self.peers[usize::from(peer)].prompt_at = Some(now);
         }
