@@ -73,7 +73,13 @@ Now a start also leaves a link to a named anchor in `/dev/shm`, under the path o
 The store's `an_anchor_that_neither_the_config_nor_an_emptied_folder_names_…` failed before. So did the program's `not_even_if_the_folder_was_emptied_too`, which has a device.
 The cost: one start with a wrong config, on an emptied folder, now costs the right folder its anchor until it next votes. And until a reboot, a former anchor that can be read and not written stops a start.
 
-Two cases stay open:
+An independent tester of that fix forked three real validators in two more ways, and both are closed:
+
+- **The device was unmounted** while the folder was empty. The link led nowhere, and was passed over. Now a link to a device stops a start on a folder with no log, as the folder's note would have, until the device is back or the link is deleted.
+  The test is `nor_does_it_start_on_an_emptied_folder_while_the_device_is_away`.
+- **The folder's path was spelt otherwise,** with `..`. There is now a link under its real path too. The test is `however_the_path_of_that_folder_is_spelt`.
+
+Both tests failed before, and neither of the tester's runs forks now. Two cases stay open:
 
 - **The config names another folder too** (`an_anchor_vouches_for_no_copy_once_…`, expected to fail). Links for the key alone would close that. But the lab and the tests run several chains of one genesis on a machine, and tell them apart only
   by their folders and anchors, so each would withdraw or lock out the others. They would first need memory of their own. That was not built.

@@ -8,4 +8,6 @@
 
 **The test.** `a_new_file_appears_whole_or_not_at_all` failed before.
 
-**The cost.** A kill can leave a draft behind. The file system must have hard links, or a rename that does not replace.
+**The cost.** A kill can leave a draft behind. On a file system without hard links, the file is written as before.
+
+**Attacked.** Another tester found that the first fix could not write there at all, nor in a folder whose parent may not be searched. Both are mended, and have no test of their own.

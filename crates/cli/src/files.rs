@@ -1,14 +1,12 @@
 //! Reading and writing files, with errors that name them.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::Builder;
 use tidewater_chain::Chain;
 
 use crate::output::{escaped, spinner};
@@ -45,15 +43,17 @@ pub(crate) fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
 /// Writes a new file durably. It never replaces one, which might be somebody's only proof of payment. And it appears only
 /// once it is whole, for a part of it would stand in the way of the next attempt.
 pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<()> {
-    let write = || {
-        let usual = Permissions::from_mode(0o666);
-        let mut draft = Builder::new().prefix(".draft-").permissions(usual).tempfile_in(folder_of(path))?;
-        draft.write_all(bytes)?;
-        draft.as_file().sync_all()?;
-        draft.persist_noclobber(path)?;
-        File::open(folder_of(path))?.sync_all()
+    let write = |path: &Path| {
+        let mut file = File::create_new(path)?;
+        file.write_all(bytes).and_then(|()| file.sync_all())
     };
-    write().with_context(|| format!("cannot create {}; choose another path", path.display()))
+    let draft = folder_of(path).join(format!(".draft-{:016x}", rand::random::<u64>()));
+    // Some file systems have no links. If the name is taken, the second way fails too.
+    let created = write(&draft).and_then(|()| fs::hard_link(&draft, path).or_else(|_| write(path)));
+    let _ = fs::remove_file(draft);
+    created
+        .and_then(|()| File::open(folder_of(path))?.sync_all())
+        .with_context(|| format!("cannot create {}; choose another path", path.display()))
 }
 
 /// Makes durable a file that somebody else has written, and its name.

@@ -107,6 +107,16 @@ fn not_even_if_the_folder_was_emptied_too() {
     chain.await_operators(0..1);
 }
 
+/// As when a SAN drops both. It would vote with no anchor, and the one on the device would then vouch for the old folder.
+#[test]
+fn nor_does_it_start_on_an_emptied_folder_while_the_device_is_away() {
+    let (chain, [_memory, device]) = stopped_with_a_device();
+    let drive = device.path().join("drive");
+    chain.each(0..1, &format!("mv {0} {0}.unmounted && rm -r v#/data/*", drive.display()));
+    chain.folder.fails(&Chain::on(0, "init"), &["mount its device", "/dev/shm/"]);
+    chain.folder.fails(&Chain::on(0, "run"), &["mount its device", "/dev/shm/"]);
+}
+
 #[test]
 fn nor_one_that_the_config_named_in_memory() {
     let (mut chain, memory) = (Chain::prepare(1), tempfile::tempdir_in("/dev/shm").unwrap());
