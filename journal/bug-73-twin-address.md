@@ -9,3 +9,4 @@
 **The tests.** `payments_to_an_address_that_is_nearly_another_do_not_fill_its_pages` and `the_keys_of_an_older_build_hide_no_deposit`. Both failed before.
 
 **The cost.** Two hashes for each transfer, which were not timed. After the upgrade a follower indexes its chain again, and its pages trail until it has. The old keys go on taking room.
+A follower with `--retain-blocks` fetches each dropped block for that, one at a time, and drops no more meanwhile. Another tester measured 9 blocks a second at a round trip of 100 ms, which is 28% of the chain's age. So start a new one beside it.

@@ -8,3 +8,6 @@ It takes a young chain, for later a leap is longer than any transfer's life.
 **The fix.** A snapshot has the replay window, so the validator forgets only those that are spent or have expired. It costs one pass over the pending transfers.
 
 **The test.** `a_leap_keeps_the_transfers_that_can_still_be_paid` fails if all are forgotten.
+
+**The simulator's oracle was changed,** after seeds 113102166 and 113102847 failed. It had required that a leap keep no transfer, which is this bug. It now requires that it keep none that is paid or has expired,
+and every other that is sure to be paid for, and it goes on timing those.

@@ -173,6 +173,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         banned: false,
         banned_by_stake: 0,
         hung_disk: false,
+        unheard: false,
         pending: 0,
         stall: None,
         lacks_log: false,

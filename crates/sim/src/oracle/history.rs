@@ -165,6 +165,12 @@ impl History {
         Ok(())
     }
 
+    /// The transfers that have neither been paid nor expired by `height`.
+    pub(super) fn open_at(&self, height: Height) -> impl Iterator<Item = &TransferId> {
+        let unexpired = self.issued.iter().filter(move |(_, it)| it.payment.expires > height);
+        unexpired.map(|(id, _)| id).filter(move |id| !self.is_paid_by(id, height))
+    }
+
     pub(super) fn check_balances(&self, id: impl Display, ledger: &Ledger) -> Verdict {
         let balances = &self.chain[ledger.tip().height as usize].1;
         let (counted, funded) = (ledger.account_count(), balances.values().filter(|&&it| it > 0).count());

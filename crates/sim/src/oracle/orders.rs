@@ -2,7 +2,7 @@
 //!
 //! One that is stuck would expire in the end, and its client be told so truly. So it is timed by the blocks that pass it over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_chain::{Block, BlockId, Height, Slot, TransferId, ValidatorId};
 
@@ -54,6 +54,17 @@ impl Orders {
     /// Its clients have to ask again.
     pub(super) fn forget(&mut self, id: ValidatorId) {
         self.pending.remove(&id);
+    }
+
+    /// `id` has leapt, and goes on looking after those that are still `open`. Gives them.
+    pub(super) fn keep(
+        &mut self,
+        id: ValidatorId,
+        open: &BTreeSet<&TransferId>,
+    ) -> impl Iterator<Item = &TransferId> + use<'_> {
+        let pending = self.pending.entry(id).or_default();
+        pending.retain(|transfer, _| open.contains(transfer));
+        pending.keys()
     }
 
     pub(super) fn on_proposed(&mut self, slot: Slot, transfers: usize) {
