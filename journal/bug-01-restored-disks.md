@@ -1,5 +1,7 @@
 # 1. Restored disks forked the chain
 
+**Found** on `136a673` by an independent attacker of restarts and votes; and by the first check of the promises; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** Validators that were restored from backups resumed by themselves, and replaced blocks that merchants had receipts for. Nobody lied, and nobody confirmed anything.
 It took 40% restored while 20% was cut off, or all restored from backups ten seconds old.
 
@@ -75,14 +77,19 @@ The cost: one start with a wrong config, on an emptied folder, now costs the rig
 
 An independent tester of that fix forked three real validators in two more ways, and both are closed:
 
-- **The device was unmounted** while the folder was empty. The link led nowhere, and was passed over. Now a link to a device stops a start on a folder with no log, as the folder's note would have, until the device is back or the link is deleted.
+- **The device was unmounted** while the folder was empty. The link led nowhere, and was passed over. Now a link to a device stops a start, as the folder's note would have, until the device is back or the link is deleted.
   The test is `nor_does_it_start_on_an_emptied_folder_while_the_device_is_away`.
 - **The folder's path was spelt otherwise,** with `..`. There is now a link under its real path too. The test is `however_the_path_of_that_folder_is_spelt`.
 
-Both tests failed before, and neither of the tester's runs forks now. Two cases stay open:
+Both tests failed before, and neither of the tester's runs forks now.
+At first the link stopped only a folder with no log. A second tester forked the chain with a backup from before the folder had its note, so it now stops any. An operator who gives up a device must therefore delete the link too,
+and `a_validator_does_not_go_on_without_the_device_…` has that step and a refusal before it.
 
-- **The config names another folder too** (`an_anchor_vouches_for_no_copy_once_…`, expected to fail). Links for the key alone would close that. But the lab and the tests run several chains of one genesis on a machine, and tell them apart only
-  by their folders and anchors, so each would withdraw or lock out the others. They would first need memory of their own. That was not built.
+Two cases stay open:
+
+- **The config names another folder too, and the first anchor was named within `/dev/shm`** (`an_anchor_vouches_for_no_copy_once_…`, expected to fail). A link to any other anchor counts for the key, whatever the folder:
+  `nor_if_the_config_named_another_folder_and_another_anchor` failed before that. But the lab and the tests run several chains of one genesis on a machine, with anchors that they name there, so each would withdraw or lock out the others.
+  They would first need memory of their own. That was not built. The guide names no such anchor.
 - **The anchor is on a device, and the machine reboots** before the start on the emptied folder. Nothing on it then names the device, so that start is a move, as below.
 
 ## What stays open: a key that comes back

@@ -1,5 +1,7 @@
 # 3. Disks that were replaced in turn destroyed old blocks
 
+**Found** on `136a673` by an independent attacker of the store and the archive; and by the first check of the promises; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** Four of five validators started with an empty folder, one at a time, each once the last said `Healthy.` Nobody lied. 25 volumes were left with one share, and were
 `unavailable` for good, while all five went on saying `Healthy.` Our own guide and two error messages told operators to empty the folder.
 

@@ -1,5 +1,7 @@
 # 4. Reads that failed for a moment destroyed a sound log
 
+**Found** on `136a673` by an independent attacker of logs, disks and clocks.
+
 **How it showed.** Four validators started after a power cut while their reads failed for 3 s, and then again on disks that were well. All were healthy, and a transfer that
 had a receipt was unknown: the chain had forked. With other files failing, they had lost their whole logs, or their checkpoints.
 

@@ -1,5 +1,7 @@
 # 5. Two runs under one `--receipt` paid twice
 
+**Found** on `136a673` by an independent attacker of the clients and the API.
+
 **How it showed.** Two runs of one script waited for the same transfer, which expired. Both got status 1 and signed another, and an invoice of 5,000 was paid 10,000.
 And a second `transfer` that could not look into the receipts' folder got 1, "safe to sign another", after the first had paid.
 

@@ -1,5 +1,7 @@
 # 6. The TypeScript client said `Expired` with no proof
 
+**Found** on `136a673` by an independent attacker of the clients and the API.
+
 **How it showed.** Under Jest, with one validator down, `submit` threw "expired without taking effect; sign a new one" for a transfer that had been paid. Bob got 500 for a sale of 250.
 
 **The cause.** A failure was told from an answer by `instanceof Error`. What a sandbox's `fetch` throws is of another realm, so it passed for an answer of `undefined`. And `submit` took whatever was falsy for a proven expiry.

@@ -1,5 +1,7 @@
 # 7. `tidewater verify` gave 0 for a file that held a forged receipt
 
+**Found** on `136a673` by an independent attacker of the clients and the API.
+
 **How it showed.** A forged receipt passed if it had a true one under `receipt`, or true `evidence` beside it. So did an answer with another transfer's `id`. A script that checked the status and then read the file was deceived.
 True bare evidence of two seals was refused.
 

@@ -1,5 +1,7 @@
 # 8. Deposits hidden, and deposits credited twice
 
+**Found** on `136a673` by independent attackers of the clients and the API, and of logs, disks and clocks.
+
 ## Two keepers of one file of books
 
 **How it showed.** Two of [the deposits example](../crates/client/examples/deposits/README.md) on one file both printed "credited" for the same deposits. And `books.alice` and `books.bob` were saved through one `books.draft`, so one keeper died.

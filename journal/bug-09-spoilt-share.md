@@ -1,5 +1,7 @@
 # 9. A failed read was written over a sound share
 
+**Found** on `136a673` by an independent attacker of logs, disks and clocks.
+
 **How it showed.** Reads failed in the moment when a share was written again with better certificates. 1,752,539 bytes of it became zeros, and its blocks were then dropped.
 
 **Cause.** The archivist's disk gave zeros, or nothing, for what it could not read, and `Shelf::update` copied the cells unchecked. It also took a block whose entry could not be read for one with no better certificates.

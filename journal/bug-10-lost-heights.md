@@ -1,5 +1,7 @@
 # 10. Losing `heights` cost every checkpoint
 
+**Found** on `136a673` by an independent attacker of the store and the archive.
+
 **How it showed.** A validator that had dropped blocks lost that one file. It started at height 0, with no fence and no checkpoints.
 
 **Cause.** A missing row was taken for a damaged block, and a checkpoint whose blocks are damaged is removed. Only the rows above a checkpoint were ever made again from the log.

@@ -1,5 +1,7 @@
 # 11. Liars stripped certificates from remade volumes
 
+**Found** on `136a673` by independent attackers of the store and the archive, and of peers' messages.
+
 **How it showed.** Liars with 19.9% answered a roll call unasked, and then served true catalogues with no certificates. Among 300, a validator that remade its shares kept 24 volumes of 40 so, for good, and handed them on.
 Its old receipts ran through many volumes of descendants. One that was fed from the archive held all those blocks in memory: ten volumes at once among 1,200.
 

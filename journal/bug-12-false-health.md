@@ -1,5 +1,7 @@
 # 12. Healthy in a stall, and old balances
 
+**Found** on `136a673` by an independent attacker of logs, disks and clocks; and by the first check of the promises; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** A validator whose disk had hung for a minute said `Healthy.`, logged nothing, and was not silent to its peers. In a stall of 22 s, `/health` turned green. After a pause of
 three minutes a validator said healthy, and gave a balance, 449 blocks behind, and a follower gave balances all the while that it caught up. By reading, a follower on an empty disk could take
 its goal from sources that were cut off.

@@ -1,5 +1,7 @@
 # 13. A validator trusted another's data folder, and two copies of a key could both vote
 
+**Found** on `136a673` by an independent attacker of the store and the archive; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** Started on a copy of its neighbour's folder during a stall, a validator resumed from that log, sent the other's signatures as its own, and was banned.
 
 **Cause.** The folder's label named the chain, but not the validator.

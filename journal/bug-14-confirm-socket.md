@@ -1,5 +1,7 @@
 # 14. Any local user could answer for `confirm`
 
+**Found** on `136a673` by an independent attacker of logs, disks and clocks; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** While a validator was down, another user took the name of its socket. The validator then started without one, and `tidewater confirm` printed "Confirmed", with status 0, while the stall went on.
 It could not forge a confirmation.
 

@@ -1,5 +1,7 @@
 # 15. Money at an address of small order was anyone's
 
+**Found** on `136a673` by an independent attacker of the clients and the API; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** A payment to the address of 32 zero bytes became final. So did a transfer out of it, with a signature of zeros.
 
 **The cause.** By ZIP-215, which lets all validators agree on every signature, anyone can sign for a key of small order. The program and the TypeScript client refused to pay one, but the ledger and the Rust client did not.

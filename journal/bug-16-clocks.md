@@ -1,5 +1,7 @@
 # 16. Wrong clocks misdated every block for years
 
+**Found** on `136a673` by an independent attacker of logs, disks and clocks.
+
 **How it showed.** The clocks of all eight validators were ten years fast for 50 s. The chain's time leapt there and stayed, so every later receipt proved the same false date.
 
 **Cause.** A leader reported whatever its wall clock read. The rule for leaps withstands a minority of false clocks, but validators may share one source of time, or one machine.

@@ -1,5 +1,7 @@
 # 17. A transfer's fate could depend on whether its parent was final yet
 
+**Found** on `136a673` by an independent attacker of restarts and votes.
+
 **How it showed.** Only in a test, which makes an id up. A sender who spends 2^64 hashes can give two transfers of its own one fingerprint, the first half of an id. If their expiries differed,
 the second was refused where the first's block was not final yet, and paid where it was. Honest validators would then make different blocks from one leader's slices.
 

@@ -1,5 +1,7 @@
 # 18. A broken log killed or hung a node
 
+**Found** on `136a673` by an independent attacker of logs, disks and clocks.
+
 **How it showed.** With a log on a full disk, or a reader that had died, a node aborted at its next line. With a reader that had stopped reading, it answered
 "overloaded" and ignored SIGTERM. The log is quiet while all is well, so the fault lay hidden until a stall, or until a stranger sent one datagram of 40 bytes.
 

@@ -1,5 +1,7 @@
 # 19. Two small keys stopped all repair
 
+**Found** on `136a673` by an independent attacker of peers' messages.
+
 **How it showed.** Two validators with 1% kept asking for what is answered in many small datagrams (`choke`). One that was cut off for 2 s stayed behind for over a minute. With liars who withheld their blocks, the chain stood with no fault at all.
 
 **Cause.** Budgets counted bytes, and the pace counts datagrams. All repair left in one queue, which those answers filled. The archive's refusals had no budget.

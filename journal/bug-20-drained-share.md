@@ -1,5 +1,7 @@
 # 20. One key took the whole share for catching up
 
+**Found** on `136a673` by an independent attacker of peers' messages; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** A validator with 0.1% asked everyone for an old block 2,000 times a second (`forecast-drain`). Of nine that restarted, four caught up, in up to 22.6 s, and a slot took 5.8 s.
 
 **Cause.** A request was served or refused as it came, so each token went to whoever asked most often. What was kept for a modest peer was an equal share among all validators, whether they asked or not.

@@ -1,5 +1,7 @@
 # 21. A datagram of 52 bytes cost a megabyte
 
+**Found** on `136a673` by an independent attacker of peers' messages.
+
 **How it showed.** One validator sent 100,000 short datagrams a second, each claiming to hold a megabyte. Of 100,000 honest messages sent meanwhile, 71,012 were lost.
 
 **Cause.** Borsh zeroes up to a megabyte on the word of a length prefix, and one thread decodes for all peers. Three strings of bytes were read so: an archive's chunk, a snapshot's fragment, and the introduction in a link's errand.

@@ -1,5 +1,7 @@
 # 22. Liars' questions buried honest votes
 
+**Found** on `136a673` by an independent reader of our own notes and failing seeds.
+
 **How it showed.** Liars with 19% asked and pinged everyone as often as they were answered (`pester`), on machines that drop what they cannot carry. Honest leaders were skipped in 39% of their slots.
 
 **Cause.** The budget counted answers and not their datagrams, and it was for each key, so many keys had many times as much. Answers leave beside the pace, so they overran the machine, which dropped votes with them.

@@ -1,5 +1,7 @@
 # Bug 23: a split vote outlasted the heal
 
+**Found** on `136a673` by an independent attacker of stalls; and by the first check of the promises.
+
 **How it showed.** A fifth of the stake is down. A lying leader signs two blocks while the rest are parted for two seconds, and gives one to each side. After the heal nothing was final again until 80% of the stake voted.
 
 **The cause.** A validator voted for a block that was *credible*: it had the word of 40% of the witnesses, and no other seal had come in 320 ms. A wait shows nothing across a partition, and 21% honest with 19% lying are 40% on each side.

@@ -1,5 +1,7 @@
 # 24. A stall fed itself
 
+**Found** on `136a673` by an independent attacker of stalls; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** A launch of 1,200 validators, 17 to a machine, [never made a block](twelve-hundred.md#a-stall-that-feeds-itself). In [`forecast-stall-feeds-itself`](../scenarios/forecast-stall-feeds-itself.toml), 400 on crowded machines
 are split for 11 s while every vote is needed, and no block was final again.
 

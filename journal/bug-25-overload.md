@@ -1,5 +1,7 @@
 # 25. An overload outlasted its load
 
+**Found** on `136a673` by the first check of the promises; and by an independent reader of our own notes and failing seeds.
+
 **Mended in part.** An overload now ends with its load. Its first seconds still cost several leaders in a row.
 
 **How it showed.** In the promise check's `burst-shared`, eight validators share a line that carries 900 transfers a second, and drops the rest with no queue. After 8 s at 6,000/s the chain never recovered:

@@ -1,5 +1,7 @@
 # 26. A validator on a busy machine never caught up
 
+**Found** on `136a673` by an independent attacker of catching up.
+
 **How it showed.** A validator that restarted 1,200 blocks behind, on a core shared with two busy loops, gained 48 blocks in 80 s while the chain gained 202. Over 1,000 jobs waited all the while.
 
 **Cause.** Every 140 ms it asked another peer for the 48 proofs above its tip, whether or not the last 48 had been checked. Copies filled the queue, each new proof waited behind them, and a full queue also stops the reading of blocks.

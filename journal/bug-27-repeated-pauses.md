@@ -1,5 +1,7 @@
 # 27. Machines that freeze again and again
 
+**Found** on `136a673` by an independent attacker of stalls.
+
 **How it showed.** One leader of ten was dead, and the others froze for 450 ms after each 400 ms of running, as on hosts that swap or are under a quota.
 No block became final for as long as that lasted: 0 in two minutes, on three seeds. With pauses of 350 ms, too short to be noticed, there were over 280.
 

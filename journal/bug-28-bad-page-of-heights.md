@@ -1,5 +1,7 @@
 # 28. One bad page of `heights` stopped a validator, and a follower never mended it
 
+**Found** on `136a673` by an independent attacker of the clients and the API.
+
 **How it showed.** With 4 KiB of `heights` zeroed below the checkpoint, and a client that kept asking, a validator stopped within 10 s with "the disk has fallen 1024 MiB behind", at every start.
 A follower answered `unavailable` for those blocks, and for every statement that needed one, for ever.
 

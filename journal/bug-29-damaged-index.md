@@ -1,5 +1,7 @@
 # 29. One flipped bit in its index stopped a follower at every start
 
+**Found** on `136a673` by an independent attacker of logs, disks and clocks.
+
 **How it showed.** With a bit flipped in a table of `statements/` that no client read, the follower stopped when the database merged it, and again after each restart. So did a page of it that could not be read.
 
 **Cause.** The merge fails in the database's thread, which says only `Poisoned`, as for a full disk. And `EIO` was never taken for damage.

@@ -1,5 +1,7 @@
 # 30. One liar could hang a client
 
+**Found** on `136a673` by an independent attacker of the clients and the API; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.**
 
 1. In Node.js 20 and 22, an answer that never ended held the TypeScript client's `sign()` for good, whatever its timeout and signal. A stream stayed 301 s with a paused follower.

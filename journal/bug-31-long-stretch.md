@@ -1,5 +1,7 @@
 # 31. A long stretch without finality shut followers out
 
+**Found** on `136a673` by an independent attacker of the clients and the API; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** After 47 minutes in which blocks were certified but not final, the first of them being full, no follower and no Rust client got past that block. Each blamed its honest sources.
 And after ten such minutes, 1,500 connections that asked for a proof and read nothing took 818 MB of a server's memory.
 

@@ -1,5 +1,7 @@
 # 32. A crowd stopped a follower that was far behind
 
+**Found** on `136a673` by an independent attacker of logs, disks and clocks.
+
 **How it showed.** A follower some 16,000 blocks behind, whose API a crowd kept busy, stopped with "the API's thread is stuck".
 
 **Cause.** The API took one final block for each round of its clients, old blocks came faster than that, and a full channel between the two is fatal.

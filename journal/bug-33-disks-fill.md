@@ -1,5 +1,7 @@
 # 33. Disks filled after an absence
 
+**Found** on `136a673` by independent attackers of the store and the archive, and of logs, disks and clocks.
+
 **How it showed.** A quarter of the stake was away for 16 s of full blocks, and leapt over them. Then nothing was dropped for 66 s. By that ratio two days away are eight more days of whole blocks, or 7 TB on every disk.
 And with 21% silent from the launch, `TidewaterNotDropping` never fired.
 

@@ -1,5 +1,7 @@
 # 34. A node refused final blocks that it held
 
+**Found** on `136a673` by the first check of the promises.
+
 **How it showed.** A validator with bad links fell behind, and for 28 s refused a block that it had given before (`far-behind`). One that restarted in a stall did so for 84 s, until the stall ended (`long-stall`).
 
 **Cause.** One gate stood before every route about the chain, and it was shut until the node had caught up.

@@ -1,5 +1,7 @@
 # 35. A client that asked for one old receipt stopped the archivist
 
+**Found** on `136a673` by independent attackers of catching up, and of the store and the archive, and of the clients and the API; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** One address asked for the same old receipt about 200 times a second. Other clients waited up to 7.5 s for old blocks. The validator fell 20 blocks of 30 behind in coding its shares, so its peers could not drop theirs.
 
 **Cause.** Each question hashed the whole block again, which took 20 ms. And the thread took 64 questions before each turn, in which it codes one stripe.

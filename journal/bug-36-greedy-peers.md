@@ -1,5 +1,7 @@
 # 36. One validator took its peers' archives, or had them read whole blocks for nothing
 
+**Found** on `136a673` by independent attackers of the store and the archive, and of stalls, and of peers' messages.
+
 **How it showed.** Beside one peer that kept asking for stripes, a validator got none of four old blocks, and had no share again in 150 s. Two peers that asked for old headers had 108 of another's 500 requests for a live block refused.
 And a request with a true slot and a false hash had a whole block read and hashed.
 

@@ -1,5 +1,7 @@
 # 37. A damaged block stayed `unavailable` until a restart
 
+**Found** on `136a673` by an independent attacker of the store and the archive.
+
 **How it showed.** A reader met dozens of damaged blocks, which peers had only in their shares, and moved on. After that no other was mended.
 
 **Cause.** The validator kept 8 damaged blocks to fetch, refused more, and forgot one only once it was mended. The archivist rebuilds one at a time, so the 8 came to be blocks that nobody was fetching,

@@ -1,5 +1,7 @@
 # 38. One that had leapt lacked old answers
 
+**Found** on `136a673` by an independent reader of our own notes and failing seeds.
+
 **How it showed.** Over 10 s after the heal, a validator that had leapt said `unavailable` of what was final. In seed 61423713 on `136a673` it was a proof through 460 volumes. In seed 94013658 it was an old transfer, while only a quarter of the stake
 had been there to make shares.
 

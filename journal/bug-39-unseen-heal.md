@@ -1,5 +1,7 @@
 # 39. A heal that pings do not show
 
+**Found** on `136a673` by an independent attacker of stalls.
+
 **How it showed.** In the simulator, all seals were lost for 200 s, and pings were not. Just after the heal, a leader of 19% sent no block, and its slot took 8.2 s where two are promised.
 
 **The cause.** Timeouts grew after 10 s with nothing final, though nothing that a validator could see was slow. So nothing showed it the fault's end either, and the liar used the long timeouts up.

@@ -1,5 +1,7 @@
 # 40. A lost slice among few
 
+**Found** on `136a673` by an independent attacker of stalls; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** Seed 61473523 skipped an honest leader on a healthy network. Aimed at, one burst that was dropped on the leader's side cost its window in 3 of 20 seeds among three validators,
 6 among four, which is the devnet, and 2 among five. Among six or sixteen it cost none.
 

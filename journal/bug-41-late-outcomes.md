@@ -1,5 +1,7 @@
 # 41. Outcomes that are late behind honest leaders
 
+**Found** on `136a673` by the first check of the promises; and by an independent reader of our own notes and failing seeds.
+
 This is one of the ways in which the two seconds were missed. [The others](bug-41-other-misses.md) have a page of their own.
 
 **How it showed.** Once [the oracle timed outcomes](bug-46-blind-checks.md), about one seed in 3,000 failed, such as 95001717, 95004396, 95009443 and 96002408. Slots of honest leaders had their certificates in time, and no outcome after 2 s.

@@ -1,5 +1,7 @@
 # 41. The other misses of the two seconds
 
+**Found** on `136a673` by the first check of the promises; and by an independent reader of our own notes and failing seeds.
+
 [The audit](../docs/audit.md) found these. A word that waited for two syncs is mended. Catching up and the two kinds of restart are mended in part, and the rest are **open**. [Late outcomes behind honest leaders](bug-41-late-outcomes.md) have a page of their own.
 
 ## A region that was cut off, or paused

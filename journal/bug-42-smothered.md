@@ -1,5 +1,7 @@
 # 42. Liars who lead in a row made blocks smaller
 
+**Found** on `136a673` by an independent reader of our own notes and failing seeds.
+
 **How it showed.** It was [first seen](flow-attacked.md#what-is-not-mended) with a liar that was not kept. `smother` is that liar, written again from its description: ten keys with 19% keep each relay as busy as it lets one leader, resign, and go on into the next leader's time.
 Honest leaders then made smaller blocks, and some were skipped.
 

@@ -1,5 +1,7 @@
 # 43. Funded transfers waited, or expired
 
+**Found** on `136a673` by an independent attacker of stalls; and by the first check of the promises; and by an independent reader of our own notes and failing seeds.
+
 The waits are mended. The expiry is [open](#what-stays-open).
 
 ## Transfers that waited

@@ -1,5 +1,7 @@
 # 44. A stranger could pass for a validator's address
 
+**Found** on `136a673` by an independent attacker of peers' messages; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** In a flood the kernel sends strangers' datagrams to a siding. One with a choice of addresses, as anyone with IPv6 has, could work out some that reached the main socket: 251 did in a test.
 
 **Cause.** Address and port were folded into 32 bits with a public constant.

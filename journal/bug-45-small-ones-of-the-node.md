@@ -1,5 +1,7 @@
 # 45. Small ones of the node, with a part of 44
 
+**Found** on `136a673` by independent attackers of logs, disks and clocks, and of catching up; and by the first check of the promises.
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | Under floods, `wait_ms=3000` took 5 s | The first verdict had 10 s, whatever the wait | It has the wait, and at least 0.9 s. Then the answer is `busy` | `a_transfer_that_is_not_judged_in_time_is_answered_when_its_wait_ends` |

@@ -1,5 +1,7 @@
 # 46. The checks were blind in places
 
+**Found** on `136a673` by an independent reader of our own notes and failing seeds.
+
 **How it showed.** Seeds and runs passed with bugs 1 and 2 in the code, and nothing caught the planted bug `logged-unchecked`.
 
 | the cause | now |

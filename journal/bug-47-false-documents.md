@@ -1,5 +1,7 @@
 # 47. Documents that were false
 
+**Found** on `136a673` by an independent attacker of the clients and the API; and by an independent reader of our own notes and failing seeds.
+
 **How it showed.** Someone read every document against the code, and found thirteen statements that were false or stale, and two that contradicted others.
 
 **Cause.** The code had moved on, or a limit had been written down in one place and promised away in another.

@@ -15,3 +15,6 @@ A checkpoint had the same hole, which we found by reading. Its thread opened the
 **Attacked.** The first fix only had the kernel forget the tail, and two testers showed that it failed the first case. On ext4 such pages then cannot be read until a remount, so every start called its log damaged, and the chain stood.
 And a page that another process has mapped is not forgotten. Writing the tail again is for both. The tests' stand-in shows neither: only a real file system did.
 The first case now restarts healthy, and after a remount has all 4,680 receipts.
+
+A third tester had the pages leave the cache while the validators were down, and again ext4 could not read them. So a validator whose sync fails now cuts off what it has not synced, before it stops.
+If it is killed before that, and the pages leave the cache before its next start, it takes a remount. Nothing is lost by that.

@@ -10,3 +10,6 @@
 
 **The cost.** The status has a new field, `unheard`. Peers are pinged in turn, so among 1,200 it takes about 25 s to show, by arithmetic. One that under 60% cannot hear is still healthy.
 It still answers 202, and forwards those transfers once it is heard.
+
+**Attacked.** Another tester found that a sound validator called itself unheard for up to 2.75 s after a heal, on account of pings that were lost meanwhile. Those no longer count for a peer that has been silent for half of the 25 slots.
+`pings_that_were_lost_in_a_partition_…` failed before.

@@ -52,6 +52,7 @@ fn keeps_every_block_though_a_sync_has_failed(with_checkpoint: bool) {
     let synced = world.log_bytes();
     append(&mut store, &world.records(2));
     store.ledger.finalize(world.block(2)).unwrap();
+    let cached = std::fs::read(&log).unwrap();
     FAILING.lock().unwrap().push(log.clone());
     if with_checkpoint {
         // Its thread would open the file too late to be told.
@@ -59,6 +60,9 @@ fn keeps_every_block_though_a_sync_has_failed(with_checkpoint: bool) {
     }
     store.log.sync().unwrap_err();
     drop(store);
+    assert_eq!(world.log_bytes(), synced, "ext4 could not read that tail once it had left the cache");
+    // As if it had been killed before it could cut that off.
+    std::fs::write(&log, cached).unwrap();
     ONLY_CACHED.lock().unwrap().push((log.clone(), synced..world.log_bytes()));
 
     world.advance(&mut world.open(), 4);

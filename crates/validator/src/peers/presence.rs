@@ -40,7 +40,11 @@ impl Presence {
     }
 
     pub(super) fn hear(&mut self, now: Time, peer: ValidatorId) {
-        self.peers[usize::from(peer)].heard_at = Some(now);
+        let peer = &mut self.peers[usize::from(peer)];
+        // One that has been away could not have answered.
+        if peer.heard_at.replace(now).is_none_or(|at| now >= at + self.timing.unheard / 2) {
+            peer.unanswered_since = None;
+        }
     }
 
     pub(crate) fn is_heard(&self, now: Time, peer: ValidatorId) -> bool {

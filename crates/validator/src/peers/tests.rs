@@ -153,3 +153,18 @@ fn a_queue_spaces_probes_out_until_four_pongs_are_on_time() {
     assert_eq!(queue_after(&mut bench, 4..5, 100), 0);
     assert!(probes_in_a_second(&mut bench) > 490);
 }
+
+#[test]
+fn pings_that_were_lost_in_a_partition_do_not_make_us_unheard_when_it_heals() {
+    let mut bench = Bench::new(&[1; 4]);
+    let is_unheard_after = |bench: &mut Bench, gap: Duration, times| {
+        for _ in 0..times {
+            (1..4).for_each(|peer| bench.peers.measure(&mut bench.cx, peer));
+            bench.wait(gap);
+            (1..4).for_each(|peer| bench.peers.hear(bench.cx.now, peer));
+        }
+        bench.peers.presence().are_we_unheard(bench.cx.committee())
+    };
+    assert!(!is_unheard_after(&mut bench, Duration::from_secs(12), 1));
+    assert!(is_unheard_after(&mut bench, Duration::from_secs(1), 12));
+}

@@ -107,6 +107,20 @@ fn not_even_if_the_folder_was_emptied_too() {
     chain.await_operators(0..1);
 }
 
+#[test]
+fn nor_if_the_config_named_another_folder_and_another_anchor() {
+    let ((mut chain, _places), memory) = (stopped_with_a_device(), tempfile::tempdir_in("/dev/shm").unwrap());
+    chain.each(0..1, &format!("ln -s {} v#/other", memory.path().display()));
+    chain.each(0..1, "sed 's/^data_dir.*/data_dir = \"other\"/' usual.toml > v#/validator.toml");
+    chain.set(0, &format!("anchor = {:?}", memory.path().join("anchor")));
+    chain.start(0..1);
+    chain.lack_logs(0..1);
+    chain.kill(0..1);
+    chain.each(0..1, "test -d v#/other/log && cp named.toml v#/validator.toml");
+    chain.start(0..1);
+    chain.await_operators(0..1);
+}
+
 /// As when a SAN drops both. It would vote with no anchor, and the one on the device would then vouch for the old folder.
 #[test]
 fn nor_does_it_start_on_an_emptied_folder_while_the_device_is_away() {
@@ -182,6 +196,9 @@ fn a_validator_does_not_go_on_without_the_device_of_its_anchor_unless_that_is_gi
     chain.kill(0..1);
     on_device(&chain, "rm drive/anchor");
     chain.each(0..1, "rm v#/data/anchored-at");
+    // So far it could be a backup from before the folder had that note.
+    chain.folder.fails(&Chain::on(0, "init"), &["mount its device", "/dev/shm/"]);
+    chain.each(0..1, &format!("rm {}.for-*", chain.folder.anchor(0).display()));
     chain.start(0..1);
     chain.await_operators(0..1);
 }
