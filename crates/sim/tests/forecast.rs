@@ -24,7 +24,19 @@ fn play(scenario: Scenario, link_mbit: u32, threads: usize) -> anyhow::Result<Fo
 
 /// Who leads when follows from the seed, so a rare order of leaders takes many.
 fn forecasts(scenario: Scenario) -> impl Iterator<Item = Forecast> {
-    (1..=24).map(move |seed| play(Scenario { seed, ..scenario.clone() }, 1000, 2).unwrap())
+    on_each_seed(|seed| play(Scenario { seed, ..scenario.clone() }, 1000, 2).unwrap())
+}
+
+/// Plays seeds 1 to 24, several at once if there are cores for it.
+fn on_each_seed(play: impl Fn(u64) -> Forecast + Sync) -> std::vec::IntoIter<Forecast> {
+    let (play, at_once) = (&play, std::thread::available_parallelism().unwrap().get().div_ceil(6));
+    let play_all = |seeds: &[u64]| {
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter(seeds.iter().map(|&seed| scope.spawn(move || play(seed))));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+        })
+    };
+    Vec::from_iter(Vec::from_iter(1..=24).chunks(at_once).flat_map(play_all)).into_iter()
 }
 
 #[test]
@@ -427,7 +439,7 @@ fn badly_signed_words_cost_no_honest_leader_its_window_on_two_workers() {
     (scenario.crash_percent, scenario.byzantine_percent, scenario.lie) = (20.0, 19.0, Some(Lie::Perjure));
     let options = Options { threads: 2.try_into().ok(), ..Options::default() };
     for forecast in
-        (1..=24).map(|seed| forecast::run(Scenario { seed, ..scenario.clone() }, &options).unwrap())
+        on_each_seed(|seed| forecast::run(Scenario { seed, ..scenario.clone() }, &options).unwrap())
     {
         assert!(forecast.honest_leaders_skipped_in_a_row == 0, "an honest leader was skipped");
     }
