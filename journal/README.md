@@ -268,4 +268,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [80. A block that was damaged in every log stopped the chain, though the shares held it](bug-80-damaged-everywhere.md): those who have lost it say so
 - [81. A validator that nobody heard was healthy](bug-81-unheard.md): it goes by its unanswered pings
 - [82. Two small ones of the clients](bug-82-small-ones-of-the-clients.md): a statement's height, and a very long time limit
-- [83. Validators that have all moved lose each other at a restart](bug-83-moved-and-restarted.md): open: learnt addresses are not kept
+- [83. Validators that had all moved lost each other at a restart](bug-83-moved-and-restarted.md): learnt addresses are kept

@@ -51,6 +51,8 @@ pub struct Survey {
     pub own_addresses: Vec<SocketAddr>,
     /// For each protocol version, the peers whose links use it and are not in trouble.
     pub versions: BTreeMap<u16, Vec<u16>>,
+    /// Where each peer is that is answering.
+    pub answering: BTreeMap<u16, SocketAddr>,
     /// The peers that cannot be reached.
     pub troubles: Vec<Trouble>,
 }
@@ -169,9 +171,11 @@ impl Endpoint {
             spoken: self.config.versions,
             own_addresses,
             versions: BTreeMap::new(),
+            answering: BTreeMap::new(),
             troubles: Vec::new(),
         };
         for (peer, link) in self.each_link() {
+            survey.answering.extend(link.settled_address().map(|address| (peer, address)));
             if let Some(cause) = link.route.trouble(now) {
                 survey.troubles.push(Trouble { peer, address: link.route.address(), cause });
             } else if let Some(version) = link.version() {

@@ -649,22 +649,3 @@ fn a_peer_that_is_starved_is_not_taken_to_have_found_a_copy() {
     world.run_ms(30_000);
     assert!(world.causes(A).iter().all(|(_, cause)| *cause != Cause::Rival), "it blames a copy");
 }
-
-mod known_issues {
-    use super::*;
-
-    /// Four of six have moved, one after another. Then all stop, and only those four start again.
-    #[test]
-    #[should_panic(expected = "they have lost each other")]
-    fn those_who_have_moved_find_each_other_after_a_restart_of_all() {
-        let mut world = World::linked();
-        for id in 0..4 {
-            world.restart(config(id), elsewhere(id as u8 + 1), Gate::Open);
-            world.mends_within_ms(10_000);
-        }
-        ALL.into_iter().for_each(|id| world.stop(id));
-        (0..4).for_each(|id| world.start(config(id), elsewhere(id as u8 + 1), Gate::Open));
-        world.run_ms(30_000);
-        assert!(world.deaf().is_empty(), "they have lost each other");
-    }
-}

@@ -26,6 +26,7 @@ mod operator;
 mod registers;
 mod runtime;
 mod service;
+mod sightings;
 pub mod trace;
 mod verifier;
 mod vigil;

@@ -12,7 +12,11 @@ use std::time::{Duration, Instant};
 use tidewater_chain::ValidatorId;
 use tidewater_net::{Network, canonical};
 
+use crate::sightings::Sightings;
+
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(15);
+/// How often a peer that keeps moving can have us write where it is.
+const NOTE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a start waits for its last lookup. A later answer is taken when it comes.
 const START_PATIENCE: Duration = Duration::from_secs(1);
 /// Between two lookups, so that a thousand do not overrun the name server.
@@ -53,10 +57,14 @@ impl Names {
     }
 
     /// Runs until the sender of `stop` is dropped.
-    pub(crate) fn serve(mut self, network: &Network, stop: &Receiver<()>) {
-        let mut surveyed_at = Instant::now();
+    pub(crate) fn serve(mut self, network: &Network, mut sightings: Sightings, stop: &Receiver<()>) {
+        let [mut surveyed_at, mut noted_at] = [Instant::now(); 2];
         while stop.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
             self.take_answers().into_iter().for_each(|(peer, addresses)| network.publish(peer, addresses));
+            if noted_at.elapsed() >= NOTE_INTERVAL {
+                noted_at = Instant::now();
+                sightings.note(network.survey().answering);
+            }
             if surveyed_at.elapsed() >= RESOLVE_INTERVAL {
                 surveyed_at = Instant::now();
                 network.survey().troubles.into_iter().for_each(|trouble| self.look_up(trouble.peer));
