@@ -89,6 +89,9 @@ With eight collectors and a busier machine both did badly: 8 blocks against 2. W
 **The cost.** While there is a queue, a lost datagram is made good up to 16 times later, a dead peer is reported as silent that much later, and a dead leader is waited for up to 1.2 s longer, before timeouts grow. A network that is only slow looks the same.
 A heal must be seen in four pongs first; liars with most of the keys can put that off until a fifth of the stake has answered. No format changed.
 
+An independent tester found that a queue never ended at a validator with 45%, if 38% went during a slow spell: their late pongs stayed among the latest, and those who were left held under a fifth. An outcome then took up to 4.3 s, against 0.9.
+A pong now counts for 3.2 s. `the_late_pongs_of_peers_that_have_gone_keep_no_queue` failed before. The tester's case now takes 0.8 s.
+
 **Tries that failed.**
 
 - The first gauge was the *least* lateness of a fifth of the stake's pongs, or our own late ticks. It mended the forecast's launch, with 80% of the slots skipped. But on real processes the least was often nothing while the median was 1 to 10 s, and ticks were only 20 ms late.

@@ -9,8 +9,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_chain::{Committee, Signers, Stake, ValidatorId, quorum};
+use tidewater_chain::{Signers, Stake, ValidatorId, quorum};
 
+use crate::Time;
+use crate::context::Context;
 use crate::policy::Timing;
 use crate::policy::peers::LATEST_PONGS;
 
@@ -19,8 +21,8 @@ pub(super) struct Crowding {
     /// What the last poll found.
     polled: Duration,
     poll: Poll,
-    /// How late the last few peers to answer were, the newest first.
-    latest: VecDeque<(ValidatorId, Duration)>,
+    /// How late the last few peers to answer were, and when, the newest first.
+    latest: VecDeque<(ValidatorId, Duration, Time)>,
 }
 
 #[derive(Debug, Default)]
@@ -42,23 +44,19 @@ impl Crowding {
         if self.polled.is_zero() {
             return Duration::ZERO;
         }
-        let mut latest = Vec::from_iter(self.latest.iter().map(|&(_, late)| late));
+        let mut latest = Vec::from_iter(self.latest.iter().map(|&(_, late, _)| late));
         latest.sort_unstable();
         let queue = self.polled.min(latest[(latest.len() - 1) / 2]).min(timing.longest_queue);
         if queue > timing.jitter { queue } else { Duration::ZERO }
     }
 
     /// Takes a pong that was so much `late`r than the way to its sender explains.
-    pub(super) fn on_pong(
-        &mut self,
-        committee: &Committee,
-        timing: &Timing,
-        peer: ValidatorId,
-        late: Duration,
-    ) {
-        self.latest.retain(|&(other, _)| other != peer);
+    pub(super) fn on_pong(&mut self, cx: &Context, peer: ValidatorId, late: Duration) {
+        let (committee, timing) = (cx.committee(), &cx.timing);
+        // Where few are left to answer, those who have gone would keep their places for ever.
+        self.latest.retain(|&(other, _, at)| other != peer && cx.now < at + timing.remeasure);
         self.latest.truncate(LATEST_PONGS - 1);
-        self.latest.push_front((peer, late));
+        self.latest.push_front((peer, late, cx.now));
         let side = if late > timing.jitter { &mut self.poll.late } else { &mut self.poll.on_time };
         side.add(peer, committee.stake(peer), late);
         if committee.reaches(self.poll.on_time.stake, quorum::SOME_HONEST) {

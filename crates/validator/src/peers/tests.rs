@@ -154,6 +154,16 @@ fn a_queue_spaces_probes_out_until_four_pongs_are_on_time() {
     assert!(probes_in_a_second(&mut bench) > 490);
 }
 
+/// We hold 45%, and the two peers that are left hold too little to end the poll.
+#[test]
+fn the_late_pongs_of_peers_that_have_gone_keep_no_queue() {
+    let mut bench = Bench::new(&[45, 8, 9, 9, 10, 9, 10]);
+    assert_eq!(queue_after(&mut bench, 1..7, 100), 0);
+    assert_eq!(queue_after(&mut bench, (1..7).chain(1..7), 800), 700);
+    bench.wait(bench.cx.timing.remeasure);
+    assert_eq!(queue_after(&mut bench, 1..3, 100), 0);
+}
+
 #[test]
 fn pings_that_were_lost_in_a_partition_do_not_make_us_unheard_when_it_heals() {
     let mut bench = Bench::new(&[1; 4]);
