@@ -8,4 +8,6 @@
 
 **The test.** `a_block_that_is_damaged_in_every_log_is_fed_from_the_shares` failed before.
 
+**That was half of it.** On real processes the six then rebuilt the block, and stood for good at height 313 of 321. That is [bug 84](bug-84-unreached-blocks.md).
+
 **The cost.** While such validators and liars hold 20%, one that is behind takes the costlier way for those volumes. A block that is damaged everywhere before its volume is coded has no other copy.

@@ -12,6 +12,7 @@ use crate::error::{Error, Result};
 use crate::ids::IdIndex;
 use crate::reader::Reader;
 use crate::retention::Leaps;
+use crate::unreached::Unreached;
 
 /// A full block takes 6 MB with its ids and its tree.
 const CACHED_BLOCKS: usize = 8;
@@ -26,6 +27,7 @@ pub struct Archive {
     pub(crate) ids: Arc<IdIndex>,
     pub(crate) evidence: Arc<Mutex<Vec<Evidence>>>,
     pub(crate) leaps: Arc<Mutex<Leaps>>,
+    unreached: Arc<Unreached>,
     /// The most recently used first.
     cache: Arc<Mutex<VecDeque<Arc<Block>>>>,
     /// The last long proof that was read. A stretch without finality can take longer to read than any asker waits.
@@ -33,9 +35,15 @@ pub struct Archive {
 }
 
 impl Archive {
-    pub(crate) fn new(reader: Arc<Reader>, ids: Arc<IdIndex>, evidence: Vec<Evidence>, leaps: Leaps) -> Self {
+    pub(crate) fn new(
+        reader: Arc<Reader>,
+        ids: Arc<IdIndex>,
+        evidence: Vec<Evidence>,
+        leaps: Leaps,
+        unreached: Arc<Unreached>,
+    ) -> Self {
         let (evidence, leaps) = (Arc::new(Mutex::new(evidence)), Arc::new(Mutex::new(leaps)));
-        Self { reader, ids, evidence, leaps, cache: Arc::default(), stretch: Arc::default() }
+        Self { reader, ids, evidence, leaps, unreached, cache: Arc::default(), stretch: Arc::default() }
     }
 
     /// The height of the last final block.
@@ -57,6 +65,11 @@ impl Archive {
     /// is what the coded archive needs.
     pub fn leaps(&self) -> Leaps {
         self.leaps.lock().clone()
+    }
+
+    /// The final blocks above [`Self::height`] that the log has, if damage has shortened the chain.
+    pub fn unreached(&self) -> &Unreached {
+        &self.unreached
     }
 
     fn require_or_left(&self, height: Height) -> Result<()> {
@@ -196,6 +209,7 @@ impl Archive {
         self.ids.add(block);
         self.keep(block);
         *self.reader.tip.write() = *block.header();
+        self.unreached.on_final(block.header());
     }
 
     /// A final block, if it is in memory. This never waits for the disk.

@@ -68,8 +68,17 @@ pub struct Leaps {
 impl Leaps {
     /// Takes a leap to `base` of a log that has these `blocks` since its last.
     pub fn leap(&mut self, blocks: Range<Height>, base: Height) {
-        self.left_behind.extend((!blocks.is_empty()).then_some(blocks));
+        self.leave(blocks);
         self.base = base;
+    }
+
+    /// Adds `blocks` above all that are left behind. No two ranges touch, so a volume that is all here lies in one.
+    pub(crate) fn leave(&mut self, blocks: Range<Height>) {
+        match self.left_behind.last_mut() {
+            _ if blocks.is_empty() => {}
+            Some(last) if last.end == blocks.start => last.end = blocks.end,
+            _ => self.left_behind.push(blocks),
+        }
     }
 
     /// Gives up what was left behind below `first`.
@@ -96,7 +105,8 @@ impl Leaps {
 ///
 /// All after `decided` come back, for each may be final though no honest validator knows that. The validator held them
 /// all before it stopped, so they fit. `tip` is lower only after damage, and then the rest of a long chain may lie between
-/// the two. What is too far ahead of that is fetched again, from peers that know it to be final.
+/// the two. What is too far ahead of that is fetched again, from peers that know it to be final. They serve
+/// it even if their own chains have been shortened too.
 pub fn recovered<T>(
     blocks: impl IntoIterator<Item = (BlockId, T)>,
     tip: Slot,

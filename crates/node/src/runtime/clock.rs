@@ -17,6 +17,8 @@ const LONGEST_DOUBT: Duration = Duration::from_secs(3_600);
 
 /// The file in the data folder that has the boot's id, and the highest setting that has been believed in that boot.
 const NOTE: &str = "clock";
+/// Its last line, once the chain has agreed with the clock.
+const AGREED: &str = "agreed\n";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The two clocks are not read at one instant, so the setting wavers by less than this.
 const NOTED_WITHIN_MS: u128 = 1_000;
@@ -33,7 +35,8 @@ pub(crate) struct KeptClock {
     wall_clock: fn() -> UnixMs,
     note: PathBuf,
     boot: Option<String>,
-    noted: Option<i128>,
+    /// The highest setting, and whether the chain has agreed.
+    noted: Option<(i128, bool)>,
 }
 
 impl KeptClock {
@@ -45,22 +48,30 @@ impl KeptClock {
             }
             String::new()
         });
-        let noted = boot.as_ref().and_then(|boot| text.strip_prefix(boot)?.strip_suffix('\n')?.parse().ok());
+        let noted = boot.as_ref().and_then(|boot| {
+            let (highest, rest) = text.strip_prefix(boot)?.split_once('\n')?;
+            Some((highest.parse().ok()?, rest == AGREED))
+        });
         let mut clock = Clock::new(wall_clock(), uptime());
-        noted.into_iter().for_each(|highest| clock.recall(highest));
+        noted.into_iter().for_each(|(highest, has_agreed)| clock.recall(highest, has_agreed));
         Self { clock, wall_clock, note, boot, noted }
     }
 
-    /// The time, when the last final block is dated `chain_ms`. It writes only at a boot's first start, and after a jump.
+    /// The time, when the last final block is dated `chain_ms`. It writes only at a boot's first start, at its first
+    /// agreement, and after a jump.
     pub(super) fn read(&mut self, chain_ms: UnixMs) -> UnixMs {
-        let (now, highest) = (self.clock.read((self.wall_clock)(), uptime(), chain_ms), self.clock.highest);
+        let now = self.clock.read((self.wall_clock)(), uptime(), chain_ms);
+        let Clock { highest, has_agreed, .. } = self.clock;
         if let Some(boot) = &self.boot
-            && self.noted.is_none_or(|noted| noted.abs_diff(highest) > NOTED_WITHIN_MS)
+            && self
+                .noted
+                .is_none_or(|noted| noted.0.abs_diff(highest) > NOTED_WITHIN_MS || noted.1 != has_agreed)
         {
-            self.noted = Some(highest);
+            self.noted = Some((highest, has_agreed));
             // No sync, for a power cut ends the boot.
             let draft = self.note.with_extension("new");
-            let written = fs::write(&draft, format!("{boot}{highest}\n"));
+            let written =
+                fs::write(&draft, format!("{boot}{highest}\n{}", if has_agreed { AGREED } else { "" }));
             if let Err(error) = written.and_then(|()| fs::rename(&draft, &self.note)) {
                 tracing::warn!(path = %self.note.display(), %error, "the clock's note cannot be written");
             }
@@ -95,8 +106,8 @@ impl Clock {
     }
 
     /// Goes on from an earlier start in this boot. A jump back is believed, for that start's clock may have been the wrong one.
-    fn recall(&mut self, highest: i128) {
-        (self.believed, self.highest) = (self.believed.min(highest), highest);
+    fn recall(&mut self, highest: i128, has_agreed: bool) {
+        (self.believed, self.highest, self.has_agreed) = (self.believed.min(highest), highest, has_agreed);
     }
 
     /// The time, when the wall clock reads `wall_ms` and the last final block is dated `chain_ms`.
@@ -226,6 +237,16 @@ mod tests {
         assert_eq!(signs([RIGHT, FAST, RIGHT]), [0; 3]);
         assert_eq!(signs([FAST, RIGHT, RIGHT]), [1, 0, 0]);
         assert_eq!(signs([RIGHT, SLOW, RIGHT]), [0, -1, 0]);
+    }
+
+    #[test]
+    fn a_setting_that_the_chain_agreed_with_is_believed_again_after_it_has_followed_a_slow_one() {
+        let dir = tempfile::tempdir().unwrap();
+        for wall in [RIGHT, SLOW] {
+            KeptClock::open(dir.path(), wall).read(wall());
+        }
+        let now = KeptClock::open(dir.path(), RIGHT).read(SLOW());
+        assert!(now.abs_diff(RIGHT()) < DAY as u64 * 1000, "the time stays behind");
     }
 
     #[test]

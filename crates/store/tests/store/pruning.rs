@@ -216,3 +216,46 @@ fn nor_does_one_in_a_block_cost_those_after_it() {
         assert!(transfers.as_deref() == Some(world.block(height).body().transfers()), "{height}");
     }
 }
+
+/// Block 10 of 30 is damaged. The chain gets to 15 in some way that may write a checkpoint, and after a restart it leaps.
+fn sound_blocks_outlast(getting_to_15: impl Fn(&World, &mut Opened, &mut Opened)) {
+    let (world, other) = (World::new(50, 12), World::new(50, 12));
+    world.advance(&mut world.open(), 30);
+    flip(&world.segment(), world.place_of(10));
+    let (mut store, mut source) = (world.open(), other.open());
+    other.advance(&mut source, 15);
+    getting_to_15(&world, &mut store, &mut source);
+    drop(store);
+    let mut store = world.open();
+    other.advance(&mut source, 50);
+    store.log.leap(source.ledger.snapshot(), None).unwrap();
+    for height in 16..=30 {
+        let transfers = store.archive.transfers(height).ok().flatten();
+        assert!(transfers.as_deref() == Some(world.block(height).body().transfers()), "{height}");
+    }
+}
+
+#[test]
+fn nor_does_a_checkpoint_on_the_way_back_hide_them() {
+    sound_blocks_outlast(|world, store, _| {
+        world.advance(store, 15);
+        store.log.checkpoint(store.ledger.snapshot());
+    });
+}
+
+#[test]
+fn nor_a_leap_that_falls_short_of_them() {
+    sound_blocks_outlast(|_, store, source| store.log.leap(source.ledger.snapshot(), None).unwrap());
+}
+
+/// The archive looks for a volume in a single range.
+#[test]
+fn blocks_that_are_left_behind_side_by_side_make_one_range() {
+    let (world, other) = (World::new(50, 12), World::new(50, 12));
+    world.advance(&mut world.open(), 30);
+    flip(&world.segment(), world.place_of(10));
+    let (mut store, mut source) = (world.open(), other.open());
+    other.advance(&mut source, 50);
+    store.log.leap(source.ledger.snapshot(), None).unwrap();
+    assert_eq!(store.archive.leaps().left_behind, Vec::from_iter(Some(1..31)));
+}

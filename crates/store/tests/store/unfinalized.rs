@@ -31,3 +31,31 @@ fn after_damage_they_still_do_but_the_rest_of_the_final_chain_stays_on_the_disk(
     let heights = Vec::from_iter(store.recovered.blocks.iter().map(|block| block.header().height));
     assert_eq!(heights, Vec::from_iter((12..=10 + MAX_SLOTS_OF_TRANSFERS / 2).chain(151..=200)));
 }
+
+#[test]
+fn what_stays_on_the_disk_can_be_read_for_peers() {
+    let world = World::new(150, 2);
+    world.advance(&mut world.open(), 150);
+    flip(&world.segment(), world.place_of(11));
+    let store = world.open();
+    let unreached = store.archive.unreached();
+    assert_eq!(store.recovered.unreached, Some(world.block(150).id().slot));
+    assert_eq!(unreached.block(world.block(11).id()).unwrap(), None);
+    for block in (12..=150).map(|height| world.block(height)) {
+        assert_eq!(unreached.header(block.id()).as_ref(), Some(block.header()));
+        assert_eq!(unreached.block(block.id()).unwrap().as_ref(), Some(&**block));
+    }
+    assert_eq!(Vec::from_iter(unreached.certificates(150).flatten()), [world.finality(150)]);
+}
+
+#[test]
+fn also_after_a_checkpoint_on_the_way_back() {
+    let world = World::new(150, 2);
+    world.advance(&mut world.open(), 150);
+    flip(&world.segment(), world.place_of(11));
+    world.checkpoint_at(20);
+    let store = world.open();
+    for block in (21..=150).map(|height| world.block(height)) {
+        assert_eq!(store.archive.unreached().block(block.id()).unwrap().as_ref(), Some(&**block));
+    }
+}
