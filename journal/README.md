@@ -272,3 +272,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [84. Nobody served the final blocks above a damaged one](bug-84-unreached-blocks.md): a validator serves what its log has above its tip
 - [85. After damage, a checkpoint hid the sound blocks above it from a leap](bug-85-hidden-by-a-checkpoint.md): the last of them is named again
 - [86. The clock's note forgot a right setting](bug-86-clock-note.md): it says that the chain has agreed
+- [87. Restarts grew the wait for words that would never come](bug-87-words-that-never-come.md): a spoilt slot ends it

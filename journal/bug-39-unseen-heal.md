@@ -40,4 +40,4 @@ For the second, a validator counts the windows that it gave up on, less those th
 In `a_liar_cannot_use_up_the_wait_for_words_after_the_heal` the liar then shows its seals to few or none, and the oracle times each slot. The tests of an unseen heal pass as they were.
 
 **The cost.** Validators probe, and wait longer for missing words, until enough timely windows have taken the stretch back: up to 94. No format changed.
-Only read: if in that time a needed validator restarts, it is no witness for a window, and the others wait for its word. Its return ends the stretch only if it had gone unheard for 2.2 s, and only the first time.
+A needed validator that restarts is no witness for a window, and the others waited for its word: that is [bug 87](bug-87-words-that-never-come.md).
