@@ -59,6 +59,13 @@ test("a till signs soon though most of its nodes are silent", async (context) =>
   await till.sign(new Account(vectors.keys.account_seed), order, AbortSignal.timeout(14_000));
 });
 
+test("one that has failed is asked again while all others are silent", async (context) => {
+  let asked = 0;
+  const starting: Script = async (path) => (asked++ ? honest(path) : [503, { code: "catching_up" }]);
+  const till = await client(context, [starting, paused, paused], { till: true, patienceMs: 100 });
+  assert.equal(await till.height(AbortSignal.timeout(14_000)), height);
+});
+
 test("a balance on another chain is passed over", async (context) => {
   const holding = (chain_id: string, balance: string): Script => {
     return async () => [200, { chain_id, height, balance }];

@@ -206,20 +206,29 @@ impl Roster {
         grace: Option<Duration>,
         question: impl Fn(&'a Endpoint) -> F,
     ) -> Result<Vec<T>, Faults> {
-        let (mut asked, mut answers, mut faults) = (FuturesUnordered::new(), BTreeMap::new(), Vec::new());
-        for (place, endpoint) in self.in_turn() {
-            let answer = self.stretches.within(endpoint, timing.request, question(endpoint));
-            asked.push(async move { (place, answer.await) });
-        }
-        let mut deadline = None;
-        while !self.is_majority(answers.len()) {
+        let question = &question;
+        let ask = |place: usize, pause: Option<Duration>| async move {
+            OptionFuture::from(pause.map(sleep)).await;
+            let endpoint = &self.endpoints[place];
+            (place, self.stretches.within(endpoint, timing.request, question(endpoint)).await)
+        };
+        let mut asked = FuturesUnordered::from_iter(self.in_turn().map(|(place, _)| ask(place, None)));
+        let (mut answers, mut faults, mut deadline) = (BTreeMap::new(), BTreeMap::new(), None);
+        while !self.is_majority(answers.len()) && answers.len() + faults.len() < self.endpoints.len() {
             let next = match deadline {
                 Some(deadline) => timeout_at(deadline, asked.next()).await.unwrap_or(None),
                 None => asked.next().await,
             };
             match next {
-                Some((place, Ok(answer))) => drop(answers.insert(place, answer)),
-                Some((place, Err(fault))) => faults.push((self.endpoints[place].to_string(), fault)),
+                Some((place, Ok(answer))) => {
+                    faults.remove(&place);
+                    answers.insert(place, answer);
+                }
+                Some((place, Err(fault))) => {
+                    // It may be back long before the silent are given up.
+                    asked.extend(answers.is_empty().then(|| ask(place, Some(pause_after(&fault)))));
+                    faults.insert(place, fault);
+                }
                 None => break,
             }
             let wait = match answers.len() {
@@ -229,6 +238,8 @@ impl Roster {
             };
             deadline = deadline.into_iter().chain(wait.map(|wait| Instant::now() + wait)).min();
         }
+        let faults =
+            Vec::from_iter(faults.into_iter().map(|(place, it)| (self.endpoints[place].to_string(), it)));
         let (place, _) = self.in_turn().find(|(place, _)| answers.contains_key(place)).ok_or(faults)?;
         if self.is_untried.load(Ordering::Relaxed) {
             self.prefer(place);

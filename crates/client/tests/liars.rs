@@ -422,6 +422,18 @@ async fn a_till_signs_soon_though_most_of_its_nodes_are_silent() {
 }
 
 #[tokio::test]
+async fn one_that_has_failed_is_asked_again_while_all_others_are_silent() {
+    static HAS_FAILED: std::sync::Once = std::sync::Once::new();
+    let starting =
+        Conduct { block: |it| HAS_FAILED.call_once(|| it.proof.header.slot += 1), ..Conduct::default() };
+    let (silent, long) = (Conduct { paused: true, ..Conduct::default() }, Duration::from_secs(600));
+    let timing = Timing { patience: Duration::from_millis(100), request: long, submit: long };
+    let till = client(&[starting, silent, silent]).await.at_till().with_timing(timing);
+    let height = tokio::time::timeout(Duration::from_secs(30), till.height()).await;
+    assert_eq!(height.expect("the till waits for the silent").unwrap(), HEIGHT);
+}
+
+#[tokio::test]
 async fn a_till_does_not_go_on_signing_by_one_whose_height_has_proved_old() {
     let stale = Conduct { height: |_| 1, ..Conduct::default() };
     let honest = Conduct { delay: Duration::from_millis(500), ..Conduct::default() };
