@@ -92,6 +92,10 @@ A heal must be seen in four pongs first; liars with most of the keys can put tha
 An independent tester found that a queue never ended at a validator with 45%, if 38% went during a slow spell: their late pongs stayed among the latest, and those who were left held under a fifth. An outcome then took up to 4.3 s, against 0.9.
 A pong now counts for 3.2 s. `the_late_pongs_of_peers_that_have_gone_keep_no_queue` failed before. The tester's case now takes 0.8 s.
 
+The same tester had round trips step from 10 to 290 ms, which passed for a queue for 30 s. Dead leaders were then not skipped ahead, and an outcome took up to 3.7 s, against 1.1. A pong within 400 ms is now on time, and that case takes 1.0 s.
+`a_longer_route_within_the_longest_round_trip_is_no_queue` failed before. `liars_can_neither_feign_…` had made its queue of such pongs, and now makes it of later ones.
+Only read, by that tester: four keys can hold the median of the latest pongs by repeating theirs, and so keep a queue until a fifth of the stake has answered.
+
 **Tries that failed.**
 
 - The first gauge was the *least* lateness of a fifth of the stake's pongs, or our own late ticks. It mended the forecast's launch, with 80% of the slots skipped. But on real processes the least was often nothing while the median was 1 to 10 s, and ticks were only 20 ms late.

@@ -131,9 +131,9 @@ fn measured() -> Bench {
 fn liars_can_neither_feign_a_queue_nor_lengthen_one() {
     let mut bench = measured();
     assert_eq!(queue_after(&mut bench, (1..20).cycle().take(500), 5_000), 0);
-    assert_eq!(queue_after(&mut bench, 20..40, 300), 0);
-    assert_eq!(queue_after(&mut bench, 40..41, 300), 200);
-    assert_eq!(queue_after(&mut bench, 1..20, 5_000), 200);
+    assert_eq!(queue_after(&mut bench, 20..40, 500), 0);
+    assert_eq!(queue_after(&mut bench, 40..41, 500), 400);
+    assert_eq!(queue_after(&mut bench, 1..20, 5_000), 400);
 }
 
 #[test]
@@ -152,6 +152,12 @@ fn a_queue_spaces_probes_out_until_four_pongs_are_on_time() {
     assert_eq!(queue_after(&mut bench, 1..4, 100), 1_200);
     assert_eq!(queue_after(&mut bench, 4..5, 100), 0);
     assert!(probes_in_a_second(&mut bench) > 490);
+}
+
+/// The waits are made for such a way, and would be too long with a queue on top.
+#[test]
+fn a_longer_route_within_the_longest_round_trip_is_no_queue() {
+    assert_eq!(queue_after(&mut measured(), 1..100, 300), 0);
 }
 
 /// We hold 45%, and the two peers that are left hold too little to end the poll.
