@@ -248,23 +248,23 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went
 - [47. Documents that were false](bug-47-false-documents.md): thirteen statements, and two more
 - [48. A starting node kept its clients waiting](bug-48-starting-port.md): the port opens last
-- [53. Catching up on short volumes took a roll call for each](bug-53-short-volumes.md): their rolls are called together
 - [51. Transfers expired behind the small blocks after a stall](bug-51-slow-start.md): small blocks grow faster
 - [52. An overload came back on a line with little room](bug-52-tight-line.md): small blocks count under a low ceiling
+- [53. Catching up on short volumes took a roll call for each](bug-53-short-volumes.md): their rolls are called together
 - [57. A leader could forget the window at its fence](bug-57-claim-before-a-fence.md): the claim is written again after the fence
 - [62. One wrong bit in its index hid deposits](bug-62-list-of-tables.md): a checksum that the database never reads
 - [63. A flipped bit, and then a leap, gave up sound blocks](bug-63-unreached-blocks.md): the log is searched after damage too
 - [64. A lost label cost the whole folder](bug-64-lost-label.md): its spare was sound, and was not read
 - [65. Dropping stopped, or fell behind](bug-65-dropping-stops.md): a lost row and short volumes; a lost volume is still open
 - [66. A follower's index took descriptors and room](bug-66-greedy-index.md): limits on both
-- [74. A restart forgot that a sync had failed](bug-74-failed-sync.md): the log's tail is read from the disk, and not from the cache
+- [72. Three small ones among peers](bug-72-small-ones-of-the-peers.md): an empty catalogue, forged refusals, and a group's address
 - [73. A stranger's dust stopped an account's statements](bug-73-twin-address.md): the index is keyed by a hash
+- [74. A restart forgot that a sync had failed](bug-74-failed-sync.md): the log's tail is read from the disk, and not from the cache
 - [75. An empty receipt kept a payment from being finished](bug-75-empty-receipt.md): files appear whole or not at all
 - [76. HTTP/2 got round the proxy's limit on connections](bug-76-proxy-http2.md): the proxy no longer speaks it unasked
 - [77. Builds with different messages spoke the same version](bug-77-link-versions.md): the link versions are now 3 and 4
 - [78. Two alerts were wrong after a restore or a new disk](bug-78-two-alerts.md): `OldDisk` was silent, and `NotDropping` was not
 - [79. A leap dropped transfers that had been accepted](bug-79-leap-drops-transfers.md): it keeps those that can still be paid
-- [72. Three small ones among peers](bug-72-small-ones-of-the-peers.md): an empty catalogue, forged refusals, and a group's address
 - [80. A block that was damaged in every log stopped the chain, though the shares held it](bug-80-damaged-everywhere.md): those who have lost it say so
 - [81. A validator that nobody heard was healthy](bug-81-unheard.md): it goes by its unanswered pings
 - [82. Two small ones of the clients](bug-82-small-ones-of-the-clients.md): a statement's height, and a very long time limit
