@@ -87,14 +87,13 @@ With the fix nearly as it is now, 43 blocks were final and all 143 transfers; `2
 With eight collectors and a busier machine both did badly: 8 blocks against 2. With that same build, `forecast-stall-feeds-itself` among 400 made 51 blocks, answered all, and certified every slot within 1,596 ms.
 
 **The cost.** While there is a queue, a lost datagram is made good up to 16 times later, a dead peer is reported as silent that much later, and a dead leader is waited for up to 1.2 s longer, before timeouts grow. A network that is only slow looks the same.
-A heal must be seen in four pongs first; liars with most of the keys can put that off until a fifth of the stake has answered. No format changed.
+A heal must be seen in four pongs first; four liars of any stake can put that off until a fifth of the stake has answered. No format changed.
 
 An independent tester found that a queue never ended at a validator with 45%, if 38% went during a slow spell: their late pongs stayed among the latest, and those who were left held under a fifth. An outcome then took up to 4.3 s, against 0.9.
 A pong now counts for 3.2 s. `the_late_pongs_of_peers_that_have_gone_keep_no_queue` failed before. The tester's case now takes 0.8 s.
 
 The same tester had round trips step from 10 to 290 ms, which passed for a queue for 30 s. Dead leaders were then not skipped ahead, and an outcome took up to 3.7 s, against 1.1. A pong within 400 ms is now on time, and that case takes 1.0 s.
 `a_longer_route_within_the_longest_round_trip_is_no_queue` failed before. `liars_can_neither_feign_…` had made its queue of such pongs, and now makes it of later ones.
-Only read, by that tester: four keys can hold the median of the latest pongs by repeating theirs, and so keep a queue until a fifth of the stake has answered.
 
 **Tries that failed.**
 
@@ -105,5 +104,8 @@ Only read, by that tester: four keys can hold the median of the latest pongs by 
 
 First sendings are not spaced out: a leader still makes a block in every slot of its window, and every piece, word and vote still goes out. Machines that cannot carry those make hardly any blocks.
 With 300 datagrams a second for each of the 40, four seeds made 1 to 11 blocks in 36 s, and with 200 they made 1 to 3. `machines_that_are_far_too_small_make_a_block_every_three_seconds` is expected to fail.
+
+Four keys can hold the median of the latest seven pongs by repeating theirs, and so keep a queue until a fifth of the stake has answered on time. An independent tester found that by reading.
+`four_keys_of_a_hundred_cannot_hide_the_end_of_a_queue` is expected to fail: after 19 prompt pongs the queue is still 1.2 s. No fix has been tried.
 
 Nothing of this has run among 300 real validators, or been forecast among 1,200. There the poll needs pongs from two fifths of the stake, which takes about ten seconds without probes.

@@ -11,4 +11,10 @@ The shares feed only one that is far behind, and only what has been coded. So th
 
 **The cost.** After such damage, a row of under 200 bytes of memory for each block above it, which is about 40 MB for a day's.
 
-**Its limits,** by reading. A validator does not take these blocks from its own log, so it needs one peer that has them. And the shares feed nobody whose damaged block is among the chain's last few, for it is not far behind.
+## What stays open
+
+Two limits were found by reading. Each has a test in [`damaged_everywhere.rs`](../crates/sim/src/attacks/damaged_everywhere.rs) that is expected to fail, beside a control that passes. No fix has been tried.
+
+- **The shares feed only one that is far behind:** by over 32 slots, or the replay window if that is shorter. With a window of 8, a chain of 124 blocks goes on if the damaged one is 8 or more below its tip. With one that is 5 below, it stood for the minute that was simulated, though every validator had its share.
+  If the block's volume has not been coded yet, there is no other copy, and no fix can give it back.
+- **A validator needs a peer.** It does not take the blocks above the damage from its own log, and only its peers' words make it turn to the shares. So one with 82%, alone, stands below the damaged block, though its own share holds that.

@@ -153,6 +153,29 @@ fn feigned_empty_disks_buy_only_what_is_spare_and_more_keys_buy_no_more() {
     }
 }
 
+/// Small volumes end before a donor's pace has risen far. So this one is full, and its cells are kept back while the pace rises.
+/// Each peer is asked for one bite in a round trip, so it also takes many peers to reach that pace.
+#[test]
+fn a_donor_fetches_no_more_than_its_highest_pace() {
+    let mut world = World::archived(&[1; 48], &[24_000; 4]);
+    for member in &mut world.members {
+        member.lie = |all| all.retain(|it| !matches!(it, Message::Chunk { .. }));
+    }
+    for _ in 0..400 {
+        world.inject(0, LAST as ValidatorId, Message::Appeal);
+        world.inject(0, LAST as ValidatorId, Message::Accept(0));
+        world.run_for(0.1);
+    }
+    world.members.iter_mut().for_each(|member| member.lie = |_| {});
+    let fetched_mb = [(); 6].map(|()| {
+        world.members[LAST].received_bytes = 0;
+        world.run_for(1.0);
+        world.members[LAST].received_bytes as f64 / 1e6
+    });
+    let most = fetched_mb.into_iter().fold(0.0, f64::max);
+    assert!((2.0..4.0).contains(&most), "{fetched_mb:?} MB in each second");
+}
+
 /// Donors and their askers have no queues themselves, but they cannot see another's.
 #[test]
 fn one_who_has_a_queue_serves_no_donor_but_still_serves_clients() {

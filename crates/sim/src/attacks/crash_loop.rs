@@ -1,13 +1,16 @@
 //! A validator that is needed restarts again and again. Each time it is no witness for a window, so the others lack words on
 //! a healthy network, and their wait for words grows. They must not spend it on words that will never come.
 
-use super::status;
+use tidewater_validator::Message;
+
+use super::{blind_oracle, script, status, withhold};
 use crate::cluster::Cluster;
 use crate::faults::Fault;
 use crate::plan::Plan;
 use crate::world::World;
 use crate::{HostId, MS, Micros, SECOND};
 
+const LIAR: HostId = 1;
 const NEEDED: HostId = 3;
 const DOWN: HostId = 4;
 
@@ -21,26 +24,33 @@ fn await_next_window(world: &mut World) -> Micros {
     world.now - began
 }
 
-/// 18% is down, and 24% is killed as each window begins. How long does each window last, from the restart on?
-fn waits(seed: u64, down_for: Micros) -> Vec<Micros> {
-    let plan = Plan {
+fn plan(seed: u64, stakes: [u64; 5]) -> Plan {
+    Plan {
         doomed: vec![DOWN as _],
         faults: vec![(SECOND, Fault::Crash { host: DOWN, after_commands: 0 })],
         heal_at: 3_600 * SECOND,
         transfers_per_s: 0,
         diameter: 10 * MS,
-        ..Plan::calm(seed, vec![19, 19, 20, 24, 18])
-    };
+        ..Plan::calm(seed, stakes.to_vec())
+    }
+}
+
+/// 18% is down, and 24% is killed as each window begins. How long does each window last, from the restart on?
+fn waits(seed: u64, down_for: Micros) -> Vec<Micros> {
+    let plan = plan(seed, [19, 19, 20, 24, 18]);
     let cluster = Cluster::new(&plan);
     let mut world = World::new(&plan, &cluster, false);
     assert_eq!(world.run_until(6 * SECOND), Ok(()));
     await_next_window(&mut world);
-    Vec::from_iter((0..100).map(|_| {
-        assert_eq!(world.crash(NEEDED), Ok(()));
-        assert_eq!(world.run_until(world.now + down_for), Ok(()));
-        assert_eq!(world.restart(NEEDED, None), Ok(()));
-        await_next_window(&mut world)
-    }))
+    Vec::from_iter((0..100).map(|_| restart(&mut world, down_for)))
+}
+
+/// Restarts the needed validator, and says how long the window lasts from then on.
+fn restart(world: &mut World, down_for: Micros) -> Micros {
+    assert_eq!(world.crash(NEEDED), Ok(()));
+    assert_eq!(world.run_until(world.now + down_for), Ok(()));
+    assert_eq!(world.restart(NEEDED, None), Ok(()));
+    await_next_window(world)
 }
 
 #[test]
@@ -48,5 +58,49 @@ fn restarts_of_a_needed_validator_leave_slots_within_two_seconds() {
     for (seed, down_for) in [(0, 100 * MS), (1, 300 * MS), (2, 600 * MS), (3, SECOND)] {
         let waits = waits(seed, down_for);
         assert!(waits.iter().all(|&wait| wait <= 2 * SECOND), "{waits:?} in seed {seed}");
+    }
+}
+
+/// A slot does not look spoilt in these, so the grown wait for words is spent in full.
+mod known_issues {
+    use super::*;
+
+    fn assert_two_seconds(stakes: [u64; 5], has_liar: bool) {
+        let plan = plan(0, stakes);
+        let cluster = Cluster::new(&plan);
+        let mut world = World::new(&plan, &cluster, false);
+        assert_eq!(world.run_until(6 * SECOND), Ok(()));
+        if has_liar {
+            blind_oracle(&mut world);
+            let lie = |_, _: &_, message| match message {
+                Message::Witnessed(..) | Message::Words(..) => None,
+                Message::Votes(_) => Some(Message::Ready),
+                other => withhold(other, |_| false),
+            };
+            script(&mut world, LIAR, Box::new(lie), Box::new(|_, _, _, _| {}));
+        }
+        await_next_window(&mut world);
+        for restarts in 1..=100 {
+            let wait = restart(&mut world, 100 * MS);
+            // A window has four slots.
+            assert!(
+                wait <= 4 * 2 * SECOND,
+                "a slot is long: its window took {wait} µs after {restarts} restarts"
+            );
+        }
+    }
+
+    /// 30% is down, which is more than the two seconds are promised for, and 15% restarts.
+    #[test]
+    #[should_panic(expected = "a slot is long")]
+    fn restarts_of_one_with_under_a_fifth_leave_slots_within_two_seconds() {
+        assert_two_seconds([18, 18, 19, 15, 30], false);
+    }
+
+    /// 12% is down, and 12% restarts. The liar has 19%, and is heard, but gives neither word nor vote.
+    #[test]
+    #[should_panic(expected = "a slot is long")]
+    fn so_do_restarts_of_one_that_is_needed_because_a_liar_withholds() {
+        assert_two_seconds([28, 19, 29, 12, 12], true);
     }
 }

@@ -184,3 +184,24 @@ fn pings_that_were_lost_in_a_partition_do_not_make_us_unheard_when_it_heals() {
     assert!(!is_unheard_after(&mut bench, Duration::from_secs(12), 1));
     assert!(is_unheard_after(&mut bench, Duration::from_secs(1), 12));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The heal comes after a queue. Four liars repeat their late pongs after each honest one, until 19% has been on time.
+    #[test]
+    #[should_panic(expected = "four keys keep the queue")]
+    fn four_keys_of_a_hundred_cannot_hide_the_end_of_a_queue() {
+        let mut bench = measured();
+        let old = bench.peers.stamp(bench.cx.now);
+        assert_eq!(queue_after(&mut bench, 1..100, 5_000), 1_200);
+        let stamp = bench.peers.stamp(bench.cx.now);
+        bench.wait(Duration::from_millis(100));
+        for honest in 5..24 {
+            bench.peers.on_pong(&bench.cx, honest, stamp, false);
+            (1..5).for_each(|liar| bench.peers.on_pong(&bench.cx, liar, old, false));
+        }
+        bench.peers.survey(&mut bench.cx);
+        assert_eq!(bench.cx.queue, Duration::ZERO, "four keys keep the queue");
+    }
+}
