@@ -84,6 +84,7 @@ An independent tester of that fix forked three real validators in two more ways,
 Both tests failed before, and neither of the tester's runs forks now.
 At first the link stopped only a folder with no log. A second tester forked the chain with a backup from before the folder had its note, so it now stops any. An operator who gives up a device must therefore delete the link too,
 and `a_validator_does_not_go_on_without_the_device_…` has that step and a refusal before it.
+A third tester forked it with a device that stayed mounted and failed every read, for an anchor that could not be read was taken for none of ours. That now stops the start: `nor_does_another_take_its_place_while_it_cannot_be_read` failed before.
 
 Two cases stay open:
 
