@@ -121,6 +121,17 @@ fn nor_if_the_config_named_another_folder_and_another_anchor() {
     chain.await_operators(0..1);
 }
 
+/// As with `sudo` on a new folder. The links in memory are that user's too, and so say nothing.
+#[test]
+fn nor_does_it_start_beside_a_named_anchor_that_is_another_users() {
+    let (chain, [_memory, device]) = stopped_with_a_device();
+    if std::os::unix::fs::chown(device.path().join("drive/anchor"), Some(4321), None).is_err() {
+        return eprintln!("skipped: this user cannot give a file away");
+    }
+    chain.each(0..1, &format!("rm -r v#/data/* {}.for-*", chain.folder.anchor(0).display()));
+    chain.folder.fails(&Chain::on(0, "init"), &["is another's"]);
+}
+
 /// As when a SAN drops both. It would vote with no anchor, and the one on the device would then vouch for the old folder.
 #[test]
 fn nor_does_it_start_on_an_emptied_folder_while_the_device_is_away() {
