@@ -90,12 +90,14 @@ A fourth tester then forked it in eight ways, each with a named anchor that was 
 
 | the way | the fix | test |
 |---|---|---|
-| The validator ran with no anchor: its file had the wrong mode, its folder was out of sight or closed, or a stranger had left no room for the link to an absent device | Such a life leaves a link that says so. The next start that has an anchor withdraws its word | `a_life_with_no_anchor_costs_the_named_one_its_word` |
+| The validator ran with no anchor: its file had the wrong mode, its folder was out of sight or closed, or a stranger had left no room for the link to an absent device | Such a life leaves a link that says so. The next start that has that anchor withdraws its word | `a_life_with_no_anchor_costs_the_named_one_its_word` |
 | Another `/run` was in its place, with a second anchor at the same path | A link's name says which file it is for, and one for another file counts in the same way | `so_does_one_with_another_file_in_its_place` |
 | It ran once as root, on a new folder, and took the anchor for a stranger's | Another user's anchor at a named path stops a start | `nor_does_it_start_beside_a_named_anchor_that_is_another_users` |
 | A device's anchor could not be opened, or its path had been in memory before | It is out of reach unless it opens, and a link of the wrong kind is replaced | only the tester's runs |
 
 The three tests failed before. None of those runs forks now. The cost is that a life without its anchor takes that anchor's word until the validator next votes, even if it never voted.
+A fifth tester found that such a link was lost if that life had another folder, or if a start with another anchor came between (`even_if_a_start_with_another_anchor_comes_between`). And a stranger could block a start
+by leaving 32 bytes in a folder that all can write. Those three are mended, and that was not attacked again. One fork stays open, with no test of its own: the life without the anchor is root's, whose links the usual user ignores.
 All of this rests on links in `/dev/shm`: a reboot, or a stranger who keeps that memory full, takes them. With a second fault of the table's, that can still fork. We only read that.
 
 Two cases stay open:

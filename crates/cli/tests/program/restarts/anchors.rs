@@ -130,6 +130,9 @@ fn nor_does_it_start_beside_a_named_anchor_that_is_another_users() {
     }
     chain.each(0..1, &format!("rm -r v#/data/* {}.for-*", chain.folder.anchor(0).display()));
     chain.folder.fails(&Chain::on(0, "init"), &["is another's"]);
+    // Now any stranger could have put it there.
+    chain.each(0..1, &format!("chmod 1777 {}/drive", device.path().display()));
+    chain.init(0..1);
 }
 
 /// As when a SAN drops both. It would vote with no anchor, and the one on the device would then vouch for the old folder.
