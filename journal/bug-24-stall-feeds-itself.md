@@ -61,6 +61,9 @@ Only read, and nothing found: lost turns of the round, a restart in a stall amon
 The first was on `014f945`, and the others on `26fd262`. On `585631d`, before this bug's first fix and the words, a launch made two blocks in its first 85 s, and was then stopped by hand. One on `136a673`, on another machine, did launch.
 So a running chain fits that machine, and one that has stalled need not recover. **The failed launch itself was not traced.** The next section mends the same symptom in smaller clusters.
 
+**After that fix,** on `64bdf14`, one launch passed: 391 of 391 final, a block every 516 ms, every slot certified within 568 ms, a final block 256 ms after the heal, and 0.7% of honest slots skipped.
+That was on another machine of 32 cores, with no control, so it does not show that the failed launch is mended.
+
 ## Crowded machines
 
 **How it showed.** Found by the lab's own run above, and then in a forecast: 40 validators whose machines send 400 datagrams a second for each made no block in a minute.
