@@ -16,7 +16,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 | [Clients and operators](#clients-and-operators) | what merchants, exchanges and operators are given |
 | [The code and its checks](#the-code-and-its-checks) | how we know that it is right |
 | [Measuring](#measuring) | how the figures were got, and the earlier ones |
-| [The bugs](#the-bugs) | each bug that was found in `136a673`: how it showed, its cause, its fix and what that cost |
+| [The bugs](#the-bugs) | each bug that has been found since `136a673`: how it showed, its cause, its fix and what that cost |
 
 To read only a few, take [the witnesses](witnesses.md), [the standstill](standstill.md), [restored backups](restored-backups.md) and [1,200 real validators](twelve-hundred.md).
 

@@ -57,4 +57,4 @@ The requirement says *over* 60%, so the rule stands. We tried exactly 60% on a c
 | the model, with a false word | No split forks that did not before. In four that did, the lost votes may now be held by an honest 40% that is silent, even where that knows the block to be final. |
 | no answer trails a receipt, by argument only | The answers share at least 20% with a block's voters, where it was over 20%. That is enough while liars and wrongly trusted logs have under 20%. |
 | the simulator | The test above no longer fails. Seeds 0 to 299 pass, and so do 21 other tests of old disks, lost logs and power cuts. |
-| `backup-fork`, once, on real processes | A block is final 2.3 s after the heal, all 39,942 transfers are paid, and its six promises hold. With the rule as it is, [33,048 were never paid](../docs/audit.md). |
+| `backup-fork`, once, on real processes | A block is final 2.3 s after the heal, all 39,942 transfers are paid, and its six promises hold. With the rule as it is, 33,048 were never paid. |

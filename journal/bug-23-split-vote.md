@@ -1,4 +1,4 @@
-# Bug 23: a split vote outlasted the heal
+# 23. A split vote outlasted the heal
 
 **Found** on `136a673` by an independent attacker of stalls; and by the first check of the promises.
 

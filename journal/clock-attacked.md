@@ -24,6 +24,16 @@ With no liar, `ambush`'s p99 is 793 ms, with windows of four. Another seed of `m
   that we lack until 40% have ([why](lost-blocks.md)). Nothing larger than 200 validators was tried.
 - **Two liars in a row** feign a loss that every validator believes.
 
+## What transfers wait
+
+Liars can use up each deadline at every turn, or make blocks that are valid and empty. In one [forecast](../docs/lab.md#forecasts) of each scenario on 27c1e2c, with 19% lying:
+
+| scenario | the liars | crashed | transfers a second | slowest certificate | transfers' p99 |
+|---|---|---|---|---|---|
+| `last-moment` | give a full block to a quarter of the stake at the last moment | 20% | 500 | 1,411 ms | 2,045 ms |
+| `last-moment-full` | the same | 20% | 40,000 | 1,728 | 4,718 |
+| `ambush` | end their blocks late, so that the next leader closes late too | none | 52,000 | 846 | 2,738 |
+
 ## Real overload
 
 `throttle-and-forgers` used slow links to shrink blocks, which they no longer do. It now slows every validator's workers to two thirds of the load,

@@ -79,7 +79,7 @@ These were only read.
 
 ## What is left
 
-- **Promise 4 still breaks after a fault that spares pings,** [as the promises say](../docs/promises.md#the-fine-print). Seed 77200648 fails so, with and without these mends: a liar's slot has no certificate after 2,096 ms. It was one of 6,150 fresh seeds.
+- **Promise 4 still breaks after a fault that spares pings,** [as the promises say](../docs/promises.md#where-it-falls-short). Seed 77200648 fails so, with and without these mends: a liar's slot has no certificate after 2,096 ms. It was one of 6,150 fresh seeds.
 - **The slow start goes by the last twelve blocks that paid anything,** and a liar's block can pay one transfer. Three lying windows and then a stall set it to 250, from which it needs twenty blocks. By arithmetic that takes five lying leaders in a row, or once in two hours at 19%. It was not run.
 - **A pile that is spread over many senders** still stands in one queue with everyone else. A client that has waited 1.5 s turns to another validator.
 - **The kernel's table of neighbours** holds 1,024 by default, and on a network of IPv6 liars can name more. That was not run. Nor is a network seen as our own if only a route, and no address, says so.
