@@ -1,6 +1,6 @@
 //! Files that hold a secret seed: 64 hex digits, readable by their owner alone.
 
-use std::fs::{File, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io::{Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -28,8 +28,9 @@ pub fn read_seed(path: &Path) -> Result<[u8; 32]> {
 pub fn write_seed(path: &Path, seed: &[u8; 32]) -> Result<()> {
     let write = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(path)?;
-        writeln!(file, "{}", const_hex::encode(seed))?;
-        file.sync_all()?;
+        let written = writeln!(file, "{}", const_hex::encode(seed)).and_then(|()| file.sync_all());
+        // What is left would look like a key, and stand in the way of the next attempt.
+        written.inspect_err(|_| drop(fs::remove_file(path)))?;
         // Its name must be durable too, before anyone pays to its address.
         File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
     };
@@ -38,8 +39,6 @@ pub fn write_seed(path: &Path, seed: &[u8; 32]) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::*;
 
     #[test]

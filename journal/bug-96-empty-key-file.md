@@ -1,0 +1,12 @@
+# 96. A full disk left an empty key file
+
+**How it showed.** An independent tester of the clients read it in the code, beside [bug 75](bug-75-empty-receipt.md). `tidewater keygen` on a full disk failed, but left an empty file under the key's name. The next attempt was refused, for a key is never replaced.
+No address had been printed, so no money was at risk.
+
+**The cause.** The file was made, and nothing removed it when the write failed.
+
+**The fix.** It is removed then. A kill between the two steps can still leave it, and every command says that it is no key file.
+
+**The test.** `a_key_that_found_no_room_leaves_no_file` failed before.
+
+**The cost.** None.
