@@ -18,7 +18,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 | [Measuring](#measuring) | how the figures were got, and the earlier ones |
 | [The bugs](#the-bugs) | each bug that has been found since `136a673`: how it showed, its cause, its fix and what that cost |
 
-To read only a few, take [the witnesses](witnesses.md), [the standstill](standstill.md), [restored backups](restored-backups.md) and [1,200 real validators](twelve-hundred.md).
+To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill](standstill.md), [restored disks](bug-01-restored-disks.md) and [1,200 real validators](twelve-hundred.md).
 
 ## Agreeing
 
@@ -38,15 +38,15 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 
 ### Witnesses
 
-- [Witnesses against split votes](witnesses.md): keeping a leader from halting the chain with two blocks
-- [The witnesses, attacked](witnesses-attacked.md): the same rule, checked by another
-- [How many witnesses, once fan-outs are paced](panel-size.md): why 320 are faster than 208
+- [Witnesses against split votes](witnesses.md): keeping a leader from halting the chain with two blocks; partly *replaced*
+- [The witnesses, attacked](witnesses-attacked.md): the same rule, checked by another; partly *replaced*
+- [How many witnesses, once fan-outs are paced](panel-size.md): why 320 are faster than 208; *replaced*
 
 ### Votes among 1,200
 
 - [Checking 1,200 votes](vote-checking.md): verifying votes late and in sums
 - [Votes through collectors](vote-collectors.md): fewer datagrams in a large committee
-- [Fewer small messages to all](small-messages.md): 208 witnesses against 96 with a reserve, and votes that go to all only when they must
+- [Fewer small messages to all](small-messages.md): 208 witnesses against 96 with a reserve, and votes that go to all only when they must; partly *replaced*
 - [The witnesses, the collectors and the restarts, attacked](votes-attacked.md): answers that used up the pace, and what held
 
 ### Stalls, and their end
@@ -147,7 +147,7 @@ To read only a few, take [the witnesses](witnesses.md), [the standstill](standst
 
 - [When a restarted validator may vote](restarts.md): the fence
 - [Whose answers set a fence](who-sets-the-fence.md): a fork, and its cure
-- [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word
+- [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word; partly *replaced*
 - [Answers after everyone has lost power](receipts-and-power-cuts.md): why no answer trails a receipt
 
 ## Clients and operators

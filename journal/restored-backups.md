@@ -1,5 +1,7 @@
 # Restored backups
 
+*Partly replaced:* no number of answers makes a log trusted now. That takes [an anchor](bug-01-restored-disks.md), or the operator's word.
+
 **The problem.** Two forks, each with a partition and a backup (`sim/attacks/backup.rs`, twelve seeds each, on 25def5c).
 
 - A validator that had found its log to be old kept that in memory only. Catching up then buried the evidence, and after one more restart it voted again: 2 forks.

@@ -1,5 +1,7 @@
 # Fewer small messages to all
 
+*Partly replaced:* there is no panel of witnesses, for [everyone is a witness now](bug-23-split-vote.md).
+
 **The problem.** Among 1,200 validators, five to a machine, a quarter of the datagrams were not pieces. Each was part of a burst to 1,200 peers, and most came just as a block's
 closing slices did. The machines dropped a quarter of the witnesses' words, so most slots took the slow rule. And a slot that was 260 ms late made everyone send to everyone.
 

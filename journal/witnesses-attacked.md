@@ -1,5 +1,7 @@
 # The witnesses, attacked
 
+*Partly replaced:* this tells of the earlier rule, with a panel. [Everyone is a witness now](bug-23-split-vote.md).
+
 [The rule](../docs/witnesses.md) was checked by one who did not write it: the argument against the code, and then with a liar built to beat it.
 
 ## The verdict

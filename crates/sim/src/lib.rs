@@ -65,7 +65,7 @@ fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
 /// Which seeds to run.
 #[derive(Debug, Clone, clap::Args)]
 pub struct Options {
-    /// The seeds from FROM up to but not including TO. Some ranges from 850000 on have faults of one kind, which
+    /// The seeds from FROM up to but not including TO. Some ranges from 800000 on have faults of one kind, which
     /// docs/simulator.md lists
     #[arg(long, value_name = "FROM..TO", value_parser = parse_seeds)]
     pub seeds: Range<u64>,
