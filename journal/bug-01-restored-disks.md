@@ -93,19 +93,45 @@ A fourth tester then forked it in eight ways, each with a named anchor that was 
 | The validator ran with no anchor: its file had the wrong mode, its folder was out of sight or closed, or a stranger had left no room for the link to an absent device | Such a life leaves a link that says so. The next start that has that anchor withdraws its word | `a_life_with_no_anchor_costs_the_named_one_its_word` |
 | Another `/run` was in its place, with a second anchor at the same path | A link's name says which file it is for, and one for another file counts in the same way | `so_does_one_with_another_file_in_its_place` |
 | It ran once as root, on a new folder, and took the anchor for a stranger's | Another user's anchor at a named path stops a start | `nor_does_it_start_beside_a_named_anchor_that_is_another_users` |
-| A device's anchor could not be opened, or its path had been in memory before | It is out of reach unless it opens, and a link of the wrong kind is replaced | only the tester's runs |
+| A device's anchor could not be opened, or its path had been in memory before | It is out of reach unless it opens, and a link of the wrong kind is replaced | `nor_while_its_anchor_is_listed_and_cannot_be_opened`, `nor_if_the_same_path_was_in_memory_before` |
 
-The three tests failed before. None of those runs forks now. The cost is that a life without its anchor takes that anchor's word until the validator next votes, even if it never voted.
+The first three tests failed before. The last two were written later. None of those runs forks now. The cost is that a life without its anchor takes that anchor's word until the validator next votes, even if it never voted.
 A fifth tester found that such a link was lost if that life had another folder, or if a start with another anchor came between (`even_if_a_start_with_another_anchor_comes_between`). And a stranger could block a start
-by leaving 32 bytes in a folder that all can write. Those three are mended, and that was not attacked again. One fork stays open, with no test of its own: the life without the anchor is root's, whose links the usual user ignores.
-All of this rests on links in `/dev/shm`: a reboot, or a stranger who keeps that memory full, takes them. With a second fault of the table's, that can still fork. We only read that.
+by leaving 32 bytes in a folder that all can write. Those three are mended, and that was not attacked again.
 
-Two cases stay open:
+## A link that must stand
 
-- **The config names another folder too, and the first anchor was named within `/dev/shm`** (`an_anchor_vouches_for_no_copy_once_…`, expected to fail). A link to any other anchor counts for the key, whatever the folder:
+**How it showed.** That fifth tester also forked the chain when the life without the anchor was root's, whose links the usual user ignores. A reader of the code saw that a full `/dev/shm` or a reboot would do as well.
+An independent tester of operations forked it with the usual anchor, after one life as root on a new folder.
+
+**Cause.** An anchor vouched unless a life without it had left a trace. So each way of losing a trace was a fork, and each tester found another.
+
+**The fix** turns that round. A named anchor in memory vouches only while its link stands, and each start turns down all links but its own. Losing a link now costs a `confirm`, and no safety.
+
+| the way | now | test |
+|---|---|---|
+| No room for a link, or the links are cleared | Turning one down is a rename, which takes no room, and a missing link is as one that is down | `or_one_that_can_leave_no_trace` |
+| The life is root's | Root turns down any user's link, and withdraws any user's anchor in `/dev/shm` that has this validator's mark. It believes neither | `or_one_as_root`, `nor_does_the_usual_one_outlast_a_life_as_root` |
+| It has another folder, and the same anchor, named within `/dev/shm` | A link to the anchor that the config names always counts | `or_one_in_another_folder` |
+| A reboot takes the link to a device that is away, and the folder has no note | A config that names an anchor which may be on a device does not start without it | `not_even_after_a_reboot` |
+
+All five tests failed before. A link is renamed, and not removed, so that a stranger gains nothing by a second name for it: `even_if_a_stranger_puts_the_link_back`.
+
+**The option that lost** was that no config starts without the anchor that it names. It does nothing where another `/run` is in its place, and a stranger who took the name in a shared folder could block a start.
+
+**What it cost.** A validator whose named anchor is in memory waits for `confirm` at a start in a stall if its link could not be made or has been removed, or if each start has a `/dev/shm` of its own.
+One whose config names a missing folder outside `/dev/shm` and `/run` no longer starts. Nor does one that cannot turn down a link of its own, as when `/dev/shm` is read-only.
+
+## What stays open: a life that cannot reach the anchor
+
+Each has a test that is expected to fail.
+
+- **The life has another `/dev/shm`, or is another user's, but for root's** (`a_life_as_a_third_user_…`). It can change nothing that the next life believes.
+- **The config names another folder too, and the first anchor was named within `/dev/shm`** (`an_anchor_vouches_for_no_copy_once_…`). A link to any other anchor counts for the key, whatever the folder:
   `nor_if_the_config_named_another_folder_and_another_anchor` failed before that. But the lab and the tests run several chains of one genesis on a machine, with anchors that they name there, so each would withdraw or lock out the others.
   They would first need memory of their own. That was not built. The guide names no such anchor.
-- **The anchor is on a device, and the machine reboots** before the start on the emptied folder. Nothing on it then names the device, so that start is a move, as below.
+- **The anchor is on a device, the folder has no note of it, and the link is missing,** as after a reboot (`a_device_vouches_for_no_copy_…`). If the config no longer names it, or a new one can be made on the bare mount point,
+  nothing on the machine says that there was one. So that start is a move, as below. A device that is mounted under `/run` is taken for memory while it is away, to the same end.
 
 ## What stays open: a key that comes back
 

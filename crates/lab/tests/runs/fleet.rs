@@ -91,7 +91,10 @@ impl Drop for Hosts {
     fn drop(&mut self) {
         let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
         let runs = list(self.dir.path().into()).flat_map(list);
-        runs.flat_map(|run| list(run.join("data"))).for_each(|data| drop(fs::remove_file(anchor_of(&data))));
+        for anchor in runs.flat_map(|run| list(run.join("data"))).map(|data| anchor_of(&data)) {
+            tidewater_store::remove_signposts(&anchor);
+            let _ = fs::remove_file(anchor);
+        }
     }
 }
 

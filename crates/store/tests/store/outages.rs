@@ -5,19 +5,18 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tempfile::TempDir;
 use tidewater_chain::{Claim, Record, Recovered, SignedVote, Vote};
 use tidewater_store::Owner;
 
 use crate::bad_sectors::{PAGE_BYTES, during_outage, heal, spoil};
 use crate::pruning::{advance_dropping, with_small_files};
-use crate::world::{Backup, World, append, certificate, eventually, flip};
+use crate::world::{Backup, Memory, World, append, certificate, eventually, flip};
 
 const TIP: u64 = 5;
 
 /// A folder as a power cut leaves it: `synced` is behind, and the tail is torn. The log does not reach back to the genesis.
 /// Also gives what a start on a sound disk finds.
-fn after_a_power_cut(anchor: Option<&TempDir>) -> (World, Backup, Recovered) {
+fn after_a_power_cut(anchor: Option<&Memory>) -> (World, Backup, Recovered) {
     let (mut world, other) = (World::new(TIP + 1, 3), World::new(1, 3));
     world.limits.segment_bytes = PAGE_BYTES as u64;
     world.owner = anchor.map(|dir| Owner { validator: 0, anchor: dir.path().join("anchor") });
@@ -64,11 +63,7 @@ fn assert_nothing_is_lost(world: &World, expected: &Recovered, case: &str) {
     }
 }
 
-fn memory() -> TempDir {
-    tempfile::tempdir_in("/dev/shm").unwrap()
-}
-
-fn at_each_call(anchor: Option<&TempDir>, failing: impl Fn(usize) -> Range<usize>) {
+fn at_each_call(anchor: Option<&Memory>, failing: impl Fn(usize) -> Range<usize>) {
     let (world, backup, expected) = after_a_power_cut(anchor);
     for call in 0.. {
         backup.restore_alone(&world);
@@ -81,12 +76,12 @@ fn at_each_call(anchor: Option<&TempDir>, failing: impl Fn(usize) -> Range<usize
 
 #[test]
 fn a_start_in_which_any_one_call_fails_loses_nothing() {
-    at_each_call(Some(&memory()), |call| call..call + 1);
+    at_each_call(Some(&Memory::new()), |call| call..call + 1);
 }
 
 #[test]
 fn a_start_in_which_all_calls_fail_from_any_on_loses_nothing() {
-    at_each_call(Some(&memory()), |call| call..usize::MAX);
+    at_each_call(Some(&Memory::new()), |call| call..usize::MAX);
 }
 
 #[test]
@@ -97,7 +92,7 @@ fn nor_does_one_without_an_anchor() {
 /// Files open, for their names are in memory, but none of these can be read.
 #[test]
 fn a_start_that_cannot_read_some_of_the_files_loses_nothing() {
-    let anchor = memory();
+    let anchor = Memory::new();
     let (world, backup, expected) = after_a_power_cut(Some(&anchor));
     backup.restore_alone(&world);
     let single = ["label", "synced", "heights"].map(|name| world.path(name)).to_vec();
@@ -114,7 +109,7 @@ fn a_start_that_cannot_read_some_of_the_files_loses_nothing() {
 
 #[test]
 fn a_start_waits_for_a_disk_that_soon_comes_back_and_keeps_its_anchor() {
-    let anchor = memory();
+    let anchor = Memory::new();
     let (mut world, backup, expected) = after_a_power_cut(Some(&anchor));
     world.limits.patience = Duration::from_secs(600);
     let mut succeeded = 0;
@@ -164,7 +159,7 @@ fn a_tail_that_was_left_unjudged_still_shows_damage_to_what_was_synced() {
 
 #[test]
 fn a_second_outage_hides_no_vote_that_follows_an_unjudged_tail() {
-    let anchor = memory();
+    let anchor = Memory::new();
     let (world, backup, _) = after_a_power_cut(Some(&anchor));
     backup.restore_alone(&world);
     spoil(&world.files_in("checkpoints").pop().unwrap(), 0);
@@ -191,7 +186,7 @@ fn a_second_outage_hides_no_vote_that_follows_an_unjudged_tail() {
 /// The anchor is on a device, so it outlasts the power cut.
 #[test]
 fn a_power_cut_after_an_outage_does_not_make_the_log_a_copy() {
-    let anchor = memory();
+    let anchor = Memory::new();
     let (world, backup, expected) = after_a_power_cut(Some(&anchor));
     backup.restore_alone(&world);
     let watermark = Backup::of(&world, &["synced"]);
@@ -269,7 +264,7 @@ fn nor_does_damage_to_its_fence() {
 #[test]
 fn a_copy_that_claims_a_window_during_an_outage_is_not_anchored_by_that() {
     for has_rebooted in [false, true] {
-        let (mut world, anchor) = (World::new(2, 60), memory());
+        let (mut world, anchor) = (World::new(2, 60), Memory::new());
         world.owner = Some(Owner { validator: 0, anchor: anchor.path().join("anchor") });
         world.advance(&mut world.open(), 1);
         let copy = Backup::of(&world, &["synced", "heights", "log/00000000"]);
@@ -376,7 +371,7 @@ fn nor_does_a_watermark_beside_a_torn_tail() {
 
 #[test]
 fn a_start_on_the_spares_has_every_vote_and_block_and_mends_both_files() {
-    let anchor = memory();
+    let anchor = Memory::new();
     let (world, backup, expected) = after_a_power_cut(Some(&anchor));
     backup.restore_alone(&world);
     for name in ["label", "synced"] {
@@ -469,7 +464,7 @@ fn so_it_is_if_a_short_file_of_ours_follows_a_foreign_one() {
 /// The spare may be behind after a power cut, as `synced` may. Damage to the last vote then looks like a tear.
 #[test]
 fn a_spare_watermark_that_is_behind_hides_no_lost_vote_from_the_anchor() {
-    let (anchor, mut world) = (memory(), World::new(1, 3));
+    let (anchor, mut world) = (Memory::new(), World::new(1, 3));
     world.owner = Some(Owner { validator: 0, anchor: anchor.path().join("anchor") });
     let mut store = world.open();
     append(&mut store, &[Record::Trust]);

@@ -16,6 +16,25 @@ use tidewater_store::{Archive, Error, Limits, Opened, Owner};
 const LIMITS: Limits =
     Limits { checkpoint_transfers: 2048, recent_ids: 1024, segment_bytes: 1 << 28, patience: Duration::ZERO };
 
+/// A folder in memory for anchors. The links to them go with it.
+pub(crate) struct Memory(TempDir);
+
+impl Memory {
+    pub(crate) fn new() -> Self {
+        Self(tempfile::tempdir_in("/dev/shm").unwrap())
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for Memory {
+    fn drop(&mut self) {
+        tidewater_store::remove_signposts(self.path());
+    }
+}
+
 pub(crate) struct World {
     pub(crate) test: TestChain,
     pub(crate) limits: Limits,

@@ -58,7 +58,7 @@ fn the_usual_one_does_not_outlast_a_change_to_another() {
 }
 
 /// One validator, stopped and backed up, whose anchor is on a device. The config that names none is `usual.toml`.
-fn stopped_with_a_device() -> (Chain, [TempDir; 2]) {
+pub(super) fn stopped_with_a_device() -> (Chain, [TempDir; 2]) {
     let (memory, device) =
         (tempfile::tempdir_in("/dev/shm"), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")));
     let (memory, device, mut chain) = (memory.unwrap(), device.unwrap(), Chain::prepare(1));
@@ -143,6 +143,67 @@ fn nor_does_it_start_on_an_emptied_folder_while_the_device_is_away() {
     chain.each(0..1, &format!("mv {0} {0}.unmounted && rm -r v#/data/*", drive.display()));
     chain.folder.fails(&Chain::on(0, "init"), &["mount its device", "/dev/shm/"]);
     chain.folder.fails(&Chain::on(0, "run"), &["mount its device", "/dev/shm/"]);
+}
+
+/// That takes the link, so only the config is left to say where the anchor is. The folder may also be from before its note.
+#[test]
+fn not_even_after_a_reboot() {
+    let (chain, [_memory, device]) = stopped_with_a_device();
+    let (drive, usual) = (device.path().join("drive"), chain.folder.anchor(0));
+    chain.each(0..1, &format!("mv {0} {0}.unmounted && rm {1}.for-*", drive.display(), usual.display()));
+    for loss in ["rm v#/data/anchored-at", "rm -r v#/data/*"] {
+        chain.each(0..1, loss);
+        chain.folder.fails(&Chain::on(0, "init"), &["mount its device"]);
+        chain.folder.fails(&Chain::on(0, "run"), &["mount its device"]);
+    }
+}
+
+/// As when a device has failed and is still mounted. The refusal names the link, which is how an operator gives it up.
+#[test]
+fn nor_while_its_anchor_is_listed_and_cannot_be_opened() {
+    let (mut chain, [_memory, device]) = stopped_with_a_device();
+    let anchor = device.path().join("drive/anchor").display().to_string();
+    chain.each(0..1, &format!("cp usual.toml v#/validator.toml && rm -r v#/data/* && chmod 000 {anchor}"));
+    // Root can open any file, unless it is mounted read-only.
+    if fs::File::open(&anchor).is_err() {
+        chain.start(0..1);
+    } else if !start_after(&mut chain, 0, &format!("mount --bind -o ro {anchor} {anchor}")) {
+        return;
+    }
+    eventually("it stops", || {
+        assert!(chain.status(0).is_null(), "it runs, and leaves its anchor behind");
+        chain.folder.read("0.log").contains("error: ")
+    });
+    assert!(chain.folder.read("0.log").contains("delete /dev/shm/"), "the link is not named");
+}
+
+/// The link from that time would let it start without the device.
+#[test]
+fn nor_if_the_same_path_was_in_memory_before() {
+    let (mut chain, [_memory, device]) = stopped_with_a_device();
+    let (drive, usual) = (device.path().join("drive"), chain.folder.anchor(0));
+    let as_in_memory = "do mv $link ${link%-device}-1f-2; done";
+    chain.each(0..1, &format!("for link in {}.for-*; {as_in_memory}", usual.display()));
+    chain.start(0..1);
+    eventually("it starts", || !chain.status(0).is_null());
+    chain.kill(0..1);
+    chain.each(0..1, &format!("mv {0} {0}.unmounted && rm -r v#/data/*", drive.display()));
+    chain.each(0..1, "cp usual.toml v#/validator.toml");
+    chain.folder.fails(&Chain::on(0, "init"), &["mount its device", "/dev/shm/"]);
+}
+
+/// As with `sudo` on a new folder. The test is root throughout, so the anchor is made another's for that life.
+#[test]
+fn nor_does_the_usual_one_outlast_a_life_as_root() {
+    let mut chain = Chain::launched(1);
+    let anchor = chain.folder.anchor(0);
+    chain.kill(0..1);
+    chain.back_up(0..1);
+    if std::os::unix::fs::chown(&anchor, Some(4321), None).is_err() {
+        return eprintln!("skipped: this user cannot give a file away");
+    }
+    goes_on_and_is_rolled_back(&mut chain, &format!("chown 0 {0} && chown 4321 {0}.*", anchor.display()));
+    chain.await_operators(0..1);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What is still wrong. The README describes each.
 
-use super::anchors::{FILL_MEMORY, start_after};
+use super::anchors::{FILL_MEMORY, start_after, stopped_with_a_device};
 use super::chain::Chain;
 use super::moves::move_and_come_back;
 
@@ -11,6 +11,35 @@ fn keys_that_come_back_to_machines_which_kept_their_anchors_fork_nothing() {
     let (mut chain, noted) = move_and_come_back("mv {} kept#", "mv kept# {}");
     chain.start(0..6);
     chain.keeps(0, &noted);
+}
+
+/// The folder is emptied, the machine reboots with the device away, and `meanwhile` lets the validator start. Nothing that it
+/// can read then names an anchor that is missing, so it is as in a move.
+fn forgets_its_device(meanwhile: &str) {
+    let (mut chain, [_memory, device]) = stopped_with_a_device();
+    let (drive, usual) = (device.path().join("drive").display().to_string(), chain.folder.anchor(0));
+    let reboot = format!("rm -f {}*", usual.display());
+    chain.each(0..1, &format!("mv {drive} {drive}.unmounted && rm -r v#/data/* && {reboot}"));
+    chain.each(0..1, &meanwhile.replace("{}", &drive));
+    chain.start(0..1);
+    chain.lack_logs(0..1);
+    chain.kill(0..1);
+    chain.each(0..1, &format!("rm -rf {drive} v#/data/* && mv {drive}.unmounted {drive} && {reboot}"));
+    chain.each(0..1, "cp -a copy#/. v#/data && cp named.toml v#/validator.toml");
+    chain.start(0..1);
+    chain.await_operators(0..1);
+}
+
+#[test]
+#[should_panic(expected = "a log is trusted that may be old")]
+fn a_device_vouches_for_no_copy_after_a_life_whose_config_did_not_name_it() {
+    forgets_its_device("cp usual.toml v#/validator.toml");
+}
+
+#[test]
+#[should_panic(expected = "a log is trusted that may be old")]
+fn a_device_vouches_for_no_copy_after_a_life_on_its_bare_mount_point() {
+    forgets_its_device("mkdir {}");
 }
 
 /// Neither hears of the other, so each reads and hears just what it would alone. Here the key has all the stake.
