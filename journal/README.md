@@ -275,4 +275,6 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [87. Restarts grew the wait for words that would never come](bug-87-words-that-never-come.md): a spoilt slot ends it
 - [88. A till waited out the silent, though a node had come back](bug-88-survey-asked-once.md): those that fail are asked again
 - [89. One that had lost its disk answered just before it served](bug-89-served-while-waking.md): a pause kept it from serving, and not from answering
+- [90. A change of user left the anchor behind](bug-90-change-of-user.md): users who have the key note their turns
+- [91. An anchor in another subvolume passed for one on another device](bug-91-subvolumes.md): the mounts are compared
 - [96. A full disk left an empty key file](bug-96-empty-key-file.md): it is removed

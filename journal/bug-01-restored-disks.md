@@ -95,7 +95,7 @@ A fourth tester then forked it in eight ways, each with a named anchor that was 
 | It ran once as root, on a new folder, and took the anchor for a stranger's | Another user's anchor at a named path stops a start | `nor_does_it_start_beside_a_named_anchor_that_is_another_users` |
 | A device's anchor could not be opened, or its path had been in memory before | It is out of reach unless it opens, and a link of the wrong kind is replaced | `nor_while_its_anchor_is_listed_and_cannot_be_opened`, `nor_if_the_same_path_was_in_memory_before` |
 
-The first three tests failed before. The last two were written later. None of those runs forks now. The cost is that a life without its anchor takes that anchor's word until the validator next votes, even if it never voted.
+The first three tests failed before. The last two were written later, and each fails with its fix undone. None of those runs forks now. The cost is that a life without its anchor takes that anchor's word until the validator next votes, even if it never voted.
 A fifth tester found that such a link was lost if that life had another folder, or if a start with another anchor came between (`even_if_a_start_with_another_anchor_comes_between`). And a stranger could block a start
 by leaving 32 bytes in a folder that all can write. Those three are mended, and that was not attacked again.
 
@@ -126,7 +126,7 @@ One whose config names a missing folder outside `/dev/shm` and `/run` no longer 
 
 Each has a test that is expected to fail.
 
-- **The life has another `/dev/shm`, or is another user's, but for root's** (`a_life_as_a_third_user_…`). It can change nothing that the next life believes.
+- **The life has another `/dev/shm`, or is another user's and leaves no [turn](bug-90-change-of-user.md)** (`a_life_as_a_third_user_…`). It can change nothing that the next life believes. Root needs no turn.
 - **The config names another folder too, and the first anchor was named within `/dev/shm`** (`an_anchor_vouches_for_no_copy_once_…`). A link to any other anchor counts for the key, whatever the folder:
   `nor_if_the_config_named_another_folder_and_another_anchor` failed before that. But the lab and the tests run several chains of one genesis on a machine, with anchors that they name there, so each would withdraw or lock out the others.
   They would first need memory of their own. That was not built. The guide names no such anchor.

@@ -35,6 +35,10 @@ impl Drop for Memory {
     }
 }
 
+pub(crate) fn owner(validator: ValidatorId, anchor: PathBuf) -> Owner {
+    Owner { validator, anchor, secret: Hash::ZERO }
+}
+
 pub(crate) struct World {
     pub(crate) test: TestChain,
     pub(crate) limits: Limits,

@@ -363,6 +363,30 @@ fn memory_that_was_full_at_the_start_takes_the_anchor_once_it_has_room() {
     }
 }
 
+/// A file in an overlay passes for one on another device than its folder, as one in a subvolume of btrfs does.
+#[test]
+fn one_beside_the_data_folder_is_refused_whatever_device_it_claims() {
+    let mut chain = Chain::prepare(1);
+    chain.each(0..1, "mkdir v#/lower v#/upper v#/both v#/mnt && ln -s both v#/data");
+    chain.set(0, "anchor = 'mnt/anchor'");
+    let mounts = [
+        "for it in lower upper mnt; do mount -t tmpfs -o mode=700 none $it; done && mkdir upper/files upper/work",
+        "mount -t overlay -o lowerdir=lower,upperdir=upper/files,workdir=upper/work,xino=off none both",
+        "touch both/beside mnt/anchor && chmod 600 both/beside && mount --bind both/beside mnt/anchor",
+    ];
+    if start_after(&mut chain, 0, &mounts.join(" && ")) {
+        is_refused_as_beside_the_data(&chain);
+    }
+}
+
+#[track_caller]
+fn is_refused_as_beside_the_data(chain: &Chain) {
+    eventually("a refusal", || {
+        assert!(chain.status(0).is_null(), "one backup can hold both");
+        chain.folder.read("0.log").contains("on the file system of the data folder")
+    });
+}
+
 /// As a container does with a volume that is a single file.
 #[test]
 fn one_beside_the_data_folder_is_refused_wherever_it_is_mounted() {
@@ -374,9 +398,6 @@ fn one_beside_the_data_folder_is_refused_wherever_it_is_mounted() {
         0,
         "mount -t tmpfs none mnt && touch mnt/anchor && mount --bind beside mnt/anchor",
     ) {
-        eventually("a refusal", || {
-            assert!(chain.status(0).is_null(), "one backup can hold both");
-            chain.folder.read("0.log").contains("on the file system of the data folder")
-        });
+        is_refused_as_beside_the_data(&chain);
     }
 }

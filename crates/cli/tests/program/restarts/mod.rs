@@ -7,3 +7,4 @@ mod known_issues;
 mod moves;
 mod old;
 mod strangers;
+mod users;

@@ -1,0 +1,20 @@
+# 90. A change of user left the anchor behind
+
+**Found** on `c5ddc3a` by an independent tester of operations.
+
+**How it showed.** A validator with 25% of the stake and the default config was launched from a login, and then became a service on a copy of its folder. Later, in a stall, the first folder was run again from that login.
+It resumed by itself, and the chain forked. Nobody rebooted, lied or confirmed.
+
+**Cause.** Each user takes the other's [anchor](../docs/restarts.md#the-anchor) for a stranger's file, and cannot write to it. So the first went on vouching for the log as it had been.
+
+**The fix.** Believing other users' files would let any stranger take an anchor's word. But the two users have the key, and a stranger has not. So one who finds another user's files under this validator's name leaves
+a link, `….turn-N-PROOF`, where the proof is a hash of the key, the boot and the number. A start that finds the last turn to be another user's withdraws its own anchor's word, and takes the next.
+On a machine with one user there is no such link.
+
+**Test.** The program's `an_anchor_vouches_for_no_copy_after_another_users_life`, which fails if no turn is taken. It needs root. `a_stranger_cannot_pass_for_such_a_user` tries a made-up name.
+None of the tester's three runs, with real users, forks now.
+
+**What it cost.** The first start after a change of user waits for `confirm`, if that is in a stall.
+
+**What stays open.** The turn needs room in `/dev/shm`, and must stay there, which it may not when its user logs out. Nor is one taken for an anchor that the config names within `/dev/shm`.
+Those are part of [known issue 1](bug-01-restored-disks.md#what-stays-open-a-life-that-cannot-reach-the-anchor).
