@@ -7,17 +7,18 @@ use rayon::prelude::*;
 
 use super::Case;
 use crate::format::{Claim, Vote};
-use crate::record::{Answer, Event, Line, Stall};
+use crate::record::{Answer, Event, Line, Progress, Stall};
 use crate::report::Rule;
 use crate::timeline::Period;
 use crate::witness::Source;
 
 /// The events of one honest validator, over all its lives. What a break in its stream hid counts as having come only
-/// with the next final block.
+/// with the next final block, or with a status that showed it sooner.
 #[derive(Default)]
 pub(super) struct Session {
     validator: usize,
     from_us: u64,
+    stream: Stream,
     /// When each slot got a certificate that lets the chain move on.
     certified_us: BTreeMap<u64, u64>,
     /// When certificates showed a slot to be final, which lets the chain move on.
@@ -28,6 +29,16 @@ pub(super) struct Session {
     backlogs: Vec<(RangeInclusive<u64>, u64)>,
     notarized: BTreeSet<u64>,
     finalized: BTreeSet<u64>,
+}
+
+#[derive(Default, PartialEq)]
+enum Stream {
+    /// Only its events count, so that no status hides their being late.
+    #[default]
+    Open,
+    Closed,
+    /// No status has yet shown what the end of the break hid.
+    Reopened,
 }
 
 /// Each new highest slot, with its time.
@@ -51,6 +62,17 @@ impl Session {
     fn announce(&mut self, slot: u64, at_us: u64) {
         self.finals.reach(slot, at_us);
         self.outcomes.reach(slot, at_us);
+    }
+
+    fn on_status(&mut self, progress: &Progress, at_us: u64) {
+        let Some((slot, finalized_slot)) = progress.slot.zip(progress.finalized_slot) else { return };
+        match self.stream {
+            Stream::Open => return,
+            Stream::Closed => {}
+            Stream::Reopened => self.stream = Stream::Open,
+        }
+        self.announce(slot, at_us);
+        self.finals.reach(finalized_slot, at_us);
     }
 
     /// The chain may have gone on without it while the network was `disturbed`. It then has as long again, and the limit,
@@ -128,7 +150,18 @@ pub(super) fn sessions(case: &Case) -> Vec<Session> {
     for (&(at_us, ref line), valid) in lines {
         match *line {
             Line::Watch { validator } if record.is_honest(validator) => {
-                open.entry(validator).or_insert(Session { validator, from_us: at_us, ..Session::default() });
+                let first = Session { validator, from_us: at_us, ..Session::default() };
+                open.entry(validator).and_modify(|it| it.stream = Stream::Reopened).or_insert(first);
+            }
+            Line::Unwatch { validator } => {
+                _ = open.entry(validator).and_modify(|it| it.stream = Stream::Closed)
+            }
+            Line::Request(ref request) => {
+                if let (Some(session), Answer::Progress(progress)) =
+                    (open.get_mut(&request.validator), &request.answer)
+                {
+                    session.on_status(progress, at_us);
+                }
             }
             Line::Event { validator, ref event } if valid => match (open.get_mut(&validator), &**event) {
                 (Some(session), Event::Certificate { certificate }) => {

@@ -33,6 +33,9 @@ pub(crate) struct Progress {
     pub phase: String,
     serving: Option<bool>,
     pub height: u64,
+    /// The slot of its last final block, and the highest that it knows to be final. `/health` has neither.
+    pub slot: Option<u64>,
+    pub finalized_slot: Option<u64>,
     pub stall: Option<Stall>,
 }
 

@@ -29,6 +29,9 @@ pub(crate) enum Line {
     Watch {
         validator: usize,
     },
+    Unwatch {
+        validator: usize,
+    },
     Event {
         validator: usize,
         event: Box<Event>,

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::run::{AUDIT_MS, Run, final_ms};
-use crate::{breaks, stall};
+use crate::{breaks, drop_lines, stall};
 
 #[test]
 fn example_44_excuses_a_stall_only_with_its_tally_and_evidence() {
@@ -133,6 +133,48 @@ fn a_validator_that_was_cut_off_has_as_long_again_to_announce_but_not_to_hold_ce
     breaks(&["two_seconds_final", "finality_after_heal"], |run| cut_off(run, 8_200, 11_701));
     breaks(&["two_seconds_certified", "two_seconds_final", "finality_after_heal"], |run| {
         cut_off(run, 10_101, 10_101)
+    });
+}
+
+/// The stream is closed from 6.1 s until `opens_ms`, and the validator's status is read at each of `reads_ms`.
+fn break_stream(run: &mut Run, opens_ms: u64, reads_ms: &[u64], lag_ms: u64) {
+    let at_ms = |line: &serde_json::Value| line["at_us"].as_u64().unwrap() / 1000;
+    drop_lines(run, |line| line["type"] == "event" && (6_100..opens_ms).contains(&at_ms(line)));
+    run.line(6_100, "unwatch", json!({"validator": 0}));
+    run.line(opens_ms, "watch", json!({"validator": 0}));
+    for &read_ms in reads_ms {
+        let height = (read_ms - lag_ms) / 400;
+        let slot = &run.blocks[height as usize].id()["slot"];
+        let status = json!({"phase": "voting", "height": height, "slot": slot, "finalized_slot": slot});
+        run.ask(read_ms, 0, "/v1/status", status);
+    }
+}
+
+const BOTH_LATE: [&str; 2] = ["two_seconds_certified", "two_seconds_final"];
+
+#[test]
+fn what_a_break_in_the_stream_hid_counts_from_the_status_that_shows_it() {
+    breaks(&[], |run| break_stream(run, 9_000, &[7_000, 8_500], 0));
+    breaks(&BOTH_LATE, |run| break_stream(run, 9_000, &[], 0));
+    breaks(&BOTH_LATE, |run| break_stream(run, 9_000, &[7_900], 1_800));
+}
+
+/// Slot 17 begins at 6 s, and the first event after the break comes at 8.4 s.
+#[test]
+fn so_it_does_from_the_first_status_after_the_break_if_that_is_in_time() {
+    let read_at = |run: &mut Run, read_ms: u64| {
+        break_stream(run, 7_900, &[read_ms], 0);
+        stall(run, 7_900..8_400);
+    };
+    breaks(&[], |run| read_at(run, 8_000));
+    breaks(&BOTH_LATE, |run| read_at(run, 8_001));
+}
+
+#[test]
+fn but_no_status_excuses_a_stream_that_is_open_and_late() {
+    breaks(&BOTH_LATE, |run| {
+        break_stream(run, 6_200, &[6_300, 7_000, 8_500], 0);
+        stall(run, 6_200..9_000);
     });
 }
 

@@ -58,6 +58,9 @@ pub(super) async fn watch(context: Arc<Context>, validator: ValidatorId) {
         let response = context.api.events(validator).send().await;
         if let Ok(response) = response.and_then(reqwest::Response::error_for_status) {
             context.log.note(Happening::Watch { validator });
+            // The stream has no memory, so only the status can say what became final while it was closed.
+            let (asker, mut asking) = (context.clone(), JoinSet::new());
+            asking.spawn(async move { asker.ask(Purpose::Sample, validator, "/v1/status".to_owned()).await });
             // However it ends, there is nothing to do but to ask again.
             let _ = read_lines(Ok(response), |event: Value| {
                 context.slot.fetch_max(event["header"]["slot"].as_u64().unwrap_or(0), Ordering::Relaxed);
