@@ -124,8 +124,8 @@ fn what_it_says_is_left_does_not_count_on_donors() {
     assert!(world.now <= said_at + left, "it said {left:?}, and took {:?}", world.now - said_at);
 }
 
-/// The MB that each validator sends in a second for so many `liars`, once its pace has risen. That is taken over many volumes.
-fn work_bought(world: &mut World, liars: ValidatorId) -> f64 {
+/// The MB that each validator sends in a second for so many `liars`, once its pace has risen: in each of five times 3 s.
+fn work_bought(world: &mut World, liars: ValidatorId) -> [f64; 5] {
     let mut feign_for = |seconds| {
         let (end, before) = (world.now + Duration::from_secs(seconds), sent_bytes(world));
         world.run_until(|world| {
@@ -135,21 +135,30 @@ fn work_bought(world: &mut World, liars: ValidatorId) -> f64 {
         (sent_bytes(world) - before) as f64 / 1e6 / seconds as f64 / STAKES.len() as f64
     };
     feign_for(7);
-    feign_for(15)
+    [3; 5].map(feign_for)
+}
+
+fn mean(bought: [f64; 5]) -> f64 {
+    bought.iter().sum::<f64>() / bought.len() as f64
+}
+
+fn peak(bought: [f64; 5]) -> f64 {
+    bought.into_iter().fold(0.0, f64::max)
 }
 
 #[test]
 fn feigned_empty_disks_buy_only_what_is_spare_and_more_keys_buy_no_more() {
     let mut world = World::archived(&STAKES, &[1_600; 32]);
     let [one, three] = [1, 3].map(|liars| work_bought(&mut world, liars));
-    println!("{one} {three}");
-    assert!(one > 0.1 && three < 1.25 * one && three < 4.0, "{one} MB/s for one key, and {three} for three");
+    let figures = format!("{one:?} MB/s for one key, and {three:?} for three");
+    assert!(one.iter().all(|&it| it > 0.1) && mean(three) < 1.25 * mean(one), "{figures}");
+    assert!(peak(three) < 1.25 * peak(one) && peak(three) < 4.0, "more keys buy a burst: {figures}");
     world.check(LAST, Question::Block(1), 1);
     let calm = Outlook::default();
     for outlook in [Outlook { has_queues: true, ..calm }, Outlook { is_swamped: true, ..calm }] {
         world.members.iter_mut().for_each(|member| member.outlook = outlook);
         let bought = work_bought(&mut world, 3);
-        assert!(bought < 0.001, "{bought} MB/s with {outlook:?}");
+        assert!(peak(bought) < 0.001, "{bought:?} MB/s with {outlook:?}");
     }
 }
 
