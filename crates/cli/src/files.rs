@@ -85,4 +85,45 @@ mod tests {
         }
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 8);
     }
+
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "only a C function can stand in for a C function")]
+    mod without_hard_links {
+        use std::cell::Cell;
+        use std::ffi::{c_char, c_int};
+
+        use super::*;
+
+        thread_local!(static HAS_LINKS: Cell<bool> = const { Cell::new(true) });
+
+        /// Refuses as FAT does.
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn linkat(
+            old_dir: c_int,
+            old: *const c_char,
+            new_dir: c_int,
+            new: *const c_char,
+            flags: c_int,
+        ) -> c_int {
+            if !HAS_LINKS.get() {
+                // SAFETY: every thread has an `errno` of its own.
+                unsafe { *libc::__errno_location() = libc::EPERM };
+                return -1;
+            }
+            // SAFETY: the caller's arguments go on as they came.
+            unsafe { libc::syscall(libc::SYS_linkat, old_dir, old, new_dir, new, flags) as c_int }
+        }
+
+        #[test]
+        fn a_file_is_still_created_and_never_replaced() {
+            HAS_LINKS.set(false);
+            let dir = tempfile::tempdir().unwrap();
+            let path = dir.path().join("receipt");
+            create(&path, b"first").unwrap();
+            create(&path, b"another").unwrap_err();
+            fs::hard_link(&path, dir.path().join("link")).unwrap_err();
+            assert_eq!(fs::read(&path).unwrap(), b"first");
+            assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+        }
+    }
 }

@@ -98,6 +98,31 @@ fn a_folder_that_cannot_be_searched_may_hold_an_earlier_attempt() {
     }
 }
 
+/// As after `sudo -u shop` in a folder within somebody else's home. Only a path from the folder itself leads to it.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_transfer_is_saved_in_a_folder_whose_parent_may_not_be_searched() {
+    use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+
+    let (folder, _) = shop();
+    fs::create_dir_all(folder.path("home/till")).unwrap();
+    for name in ["genesis.json", "new.json"] {
+        fs::copy(folder.path(name), folder.path("home/till").join(name)).unwrap();
+    }
+    // Root may search anything, but then not the programs that this thread starts.
+    if rustix::process::geteuid().is_root() {
+        for right in [CapabilitySet::DAC_OVERRIDE, CapabilitySet::DAC_READ_SEARCH] {
+            remove_capability_from_bounding_set(right).unwrap();
+        }
+    }
+    let submit = format!("\"$0\" submit new.json --receipt paid.json --timeout 1 {DOWN}");
+    let script = format!("chmod 0 .. && ! test -e \"$PWD\" && {submit}; chmod 700 ..");
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_tidewater")]).current_dir(folder.path("home/till"));
+    let output = command.output().unwrap();
+    assert!(folder.path("home/till/paid.pending.json").exists(), "{output:?}");
+}
+
 #[test]
 fn a_run_that_cannot_begin_knows_of_no_earlier_attempt() {
     let (folder, pay) = shop();
