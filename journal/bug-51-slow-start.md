@@ -12,7 +12,7 @@
 
 **Rerun** on real processes, on busy cores, `chaos@569434` **still has transfers expire**: 33 and 297 of 54,750 in two runs, and 356 in one without the fix. The chain paid its backlog in 14 blocks in place of 18, and later blocks had room.
 Those that we traced, with the fix and without, had been offered late in the stall, and told "busy" or nothing. The lab's clients sent them again only 12 s after its end, when they had expired.
-By their code, they resend the oldest first, at no more than twice the load. So the small blocks were at most a part of that case. The clients are the check's workload, and were left as they are.
+By their code, they resend the oldest first, at no more than twice the load. So the small blocks were at most a part of that case. The clients are the check's workload, and were left as they are. That is [bug 94](bug-94-slow-resending.md).
 
 **The cost.** No format changed. Machines that carry under 2,000 a slot may be further overshot before their reports come. After a partition of 7 s, in twelve forecasts each, workers 200 times as slow lost one window both before and after, and links of 10 Mbit/s none.
 

@@ -17,4 +17,9 @@ And a page that another process has mapped is not forgotten. Writing the tail ag
 The first case now restarts healthy, and after a remount has all 4,680 receipts.
 
 A third tester had the pages leave the cache while the validators were down, and again ext4 could not read them. So a validator whose sync fails now cuts off what it has not synced, before it stops.
+
+## What stays open
+
 If it is killed before that, and the pages leave the cache before its next start, it takes a remount. Nothing is lost by that.
+A start cuts off nothing that it could not read, for a disk that is away for a moment fails in the same way.
+`a_kill_after_a_failed_sync_needs_no_remount`, in [the anchor's tests](../crates/store/tests/store/anchor.rs), stands in for such pages, and is expected to fail.

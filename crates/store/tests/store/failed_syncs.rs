@@ -7,7 +7,7 @@ use std::ffi::c_int;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use crate::world::{World, append};
@@ -15,6 +15,10 @@ use crate::world::{World, append};
 /// Files whose next `fdatasync` fails.
 static FAILING: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 static ONLY_CACHED: Mutex<Vec<(PathBuf, Range<usize>)>> = Mutex::new(Vec::new());
+
+pub(crate) fn fail_next(path: &Path) {
+    FAILING.lock().unwrap().push(path.canonicalize().unwrap());
+}
 
 fn path_of(file: c_int) -> PathBuf {
     std::fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_default()
@@ -53,7 +57,7 @@ fn keeps_every_block_though_a_sync_has_failed(with_checkpoint: bool) {
     append(&mut store, &world.records(2));
     store.ledger.finalize(world.block(2)).unwrap();
     let cached = std::fs::read(&log).unwrap();
-    FAILING.lock().unwrap().push(log.clone());
+    fail_next(&log);
     if with_checkpoint {
         // Its thread would open the file too late to be told.
         store.log.checkpoint(store.ledger.snapshot());

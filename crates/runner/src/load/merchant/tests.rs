@@ -70,3 +70,38 @@ fn a_bad_receipt_settles_nothing_and_a_lost_stream_is_made_up_for_at_once() {
     merchant.tick(T);
     assert!(!merchant.is_drained() && !merchant.outboxes[1].is_empty());
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Nothing is answered in a stall of 53 s, but for a "busy" to the last transfer. Then all that is sent has its receipt at
+    /// once, and the last has 29 blocks to live.
+    #[test]
+    #[should_panic(expected = "is not sent again within its life")]
+    fn a_transfer_that_was_turned_away_in_a_long_stall_is_sent_again_within_its_life() {
+        let plan = Scenario { validators: 2, rate: 500.0, ..Scenario::default() };
+        let plan = Plan::new(plan, vec![Host::local()], vec![0; 2], "".into()).unwrap();
+        let (mut merchant, gap_us) = (Merchant::new(&plan, 0), (2_000.0 / plan.merchants[0].share) as Micros);
+        let (healed, mut last) = (T + 53 * SECOND, ID);
+        for at_us in (T..healed).step_by(gap_us as usize) {
+            last.0[..8].copy_from_slice(&at_us.to_le_bytes());
+            merchant.upcoming.push_back(Scheduled {
+                at_us,
+                id: last,
+                transfer: Transfer::from_bytes(&[0; 160]),
+            });
+            sent_at(&mut merchant, at_us);
+        }
+        let Stage::Asked(route) = merchant.sent[&last].stage else { panic!("it has not been sent") };
+        merchant.rejected(route, last, Code::Busy, Some(400), healed);
+        for now_us in (healed..healed + 29 * 400 * MS).step_by(100 * MS as usize) {
+            sent_at(&mut merchant, now_us);
+            let asked = merchant.sent.iter().filter(|(_, sent)| matches!(sent.stage, Stage::Asked(_)));
+            for id in Vec::from_iter(asked.map(|(id, _)| *id)) {
+                merchant.receipt(route, Inclusion { id, ..receipt() }, 0, true, now_us);
+            }
+        }
+        let waits = merchant.sent.get(&last).is_some_and(|sent| sent.stage != Stage::Answered);
+        assert!(!waits, "it is not sent again within its life, for older ones go first");
+    }
+}
