@@ -3,7 +3,7 @@
 
 use tidewater_validator::Message;
 
-use super::{blind_oracle, script, status, withhold};
+use super::{script, status, withhold};
 use crate::cluster::Cluster;
 use crate::faults::Fault;
 use crate::plan::Plan;
@@ -63,7 +63,39 @@ fn restarts_of_a_needed_validator_leave_slots_within_two_seconds() {
 
 /// A slot does not look spoilt in these, so the grown wait for words is spent in full.
 mod known_issues {
+    use tidewater_chain::ValidatorId;
+    use tidewater_validator::Phase;
+
     use super::*;
+
+    /// The honest validators that never stop.
+    const OBSERVERS: [ValidatorId; 2] = [0, 2];
+
+    /// Restarts the needed validator, and runs until the next window. At each observer a slot has two seconds, from when all
+    /// earlier ones are certified until it is. As in the promise, they begin no sooner than the needed validator votes again.
+    fn restart_and_time_slots(world: &mut World, restarts: u32) {
+        assert_eq!(world.crash(NEEDED), Ok(()));
+        assert_eq!(world.run_until(world.now + 100 * MS), Ok(()));
+        assert_eq!(world.restart(NEEDED, None), Ok(()));
+        let (started, window) = (world.now, status(world, 0).window);
+        let mut absent_until = started;
+        while status(world, 0).window == window {
+            assert!(world.now <= started + 4 * 2 * SECOND, "a window is long, after {restarts} restarts");
+            let (before, awaited) = (world.now, OBSERVERS.map(|id| (id, world.oracle.frontier(id))));
+            assert_eq!(world.run_until(before + MS), Ok(()));
+            if status(world, NEEDED).phase != Phase::Voting {
+                absent_until = before;
+            }
+            for (id, (slot, began)) in awaited {
+                let (next, since) = world.oracle.frontier(id);
+                let wait = if next > slot { since } else { world.now } - began.max(absent_until);
+                assert!(
+                    wait <= 2 * SECOND,
+                    "a slot is long: {id} has waited {wait} µs for slot {slot}, after {restarts} restarts"
+                );
+            }
+        }
+    }
 
     fn assert_two_seconds(stakes: [u64; 5], has_liar: bool) {
         let plan = plan(0, stakes);
@@ -71,7 +103,8 @@ mod known_issues {
         let mut world = World::new(&plan, &cluster, false);
         assert_eq!(world.run_until(6 * SECOND), Ok(()));
         if has_liar {
-            blind_oracle(&mut world);
+            world.hosts[LIAR].honest = false;
+            world.oracle.on_crash(LIAR as _);
             let lie = |_, _: &_, message| match message {
                 Message::Witnessed(..) | Message::Words(..) => None,
                 Message::Votes(_) => Some(Message::Ready),
@@ -80,14 +113,7 @@ mod known_issues {
             script(&mut world, LIAR, Box::new(lie), Box::new(|_, _, _, _| {}));
         }
         await_next_window(&mut world);
-        for restarts in 1..=100 {
-            let wait = restart(&mut world, 100 * MS);
-            // A window has four slots.
-            assert!(
-                wait <= 4 * 2 * SECOND,
-                "a slot is long: its window took {wait} µs after {restarts} restarts"
-            );
-        }
+        (1..=100).for_each(|restarts| restart_and_time_slots(&mut world, restarts));
     }
 
     /// 30% is down, which is more than the two seconds are promised for, and 15% restarts.
