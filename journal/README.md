@@ -269,7 +269,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [81. A validator that nobody heard was healthy](bug-81-unheard.md): it goes by its unanswered pings
 - [82. Two small ones of the clients](bug-82-small-ones-of-the-clients.md): a statement's height, and a very long time limit
 - [83. Validators that had all moved lost each other at a restart](bug-83-moved-and-restarted.md): learnt addresses are kept
-- [84. Nobody served the final blocks above a damaged one](bug-84-unreached-blocks.md): a validator serves what its log has above its tip
+- [84. Nobody served the final blocks above a damaged one](bug-84-unreached-blocks.md): a validator serves what its log has above its tip, and reads it back itself
 - [85. After damage, a checkpoint hid the sound blocks above it from a leap](bug-85-hidden-by-a-checkpoint.md): the last of them is named again
 - [86. The clock's note forgot a right setting](bug-86-clock-note.md): it says that the chain has agreed
 - [87. Restarts grew the wait for words that would never come](bug-87-words-that-never-come.md): a spoilt slot ends it

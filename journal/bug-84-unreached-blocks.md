@@ -11,10 +11,29 @@ The shares feed only one that is far behind, and only what has been coded. So th
 
 **The cost.** After such damage, a row of under 200 bytes of memory for each block above it, which is about 40 MB for a day's.
 
-## What stays open
+## Near the tip, and with no peer
 
-Two limits were found by reading. Each has a test in [`damaged_everywhere.rs`](../crates/sim/src/attacks/damaged_everywhere.rs) that is expected to fail, beside a control that passes. No fix has been tried.
+**How it showed.** A reader of the code found two more ways to stand, and both then showed on real processes.
 
-- **The shares feed only one that is far behind:** by over 32 slots, or the replay window if that is shorter. With a window of 8, a chain of 124 blocks goes on if the damaged one is 8 or more below its tip. With one that is 5 below, it stood for the minute that was simulated, though every validator had its share.
-  If the block's volume has not been coded yet, there is no other copy, and no fix can give it back.
-- **A validator needs a peer.** It does not take the blocks above the damage from its own log, and only its peers' words make it turn to the shares. So one with 82%, alone, stands below the damaged block, though its own share holds that.
+- Block 53 of 74 was damaged at each of four validators. All stood at 52, though each had its share of that block.
+- Block 2 of 150 was damaged at a chain's only validator. It stood at 1, though its share held that block and its log the rest.
+
+**The cause.** The shares fed only one that was over 32 slots behind, and only on its peers' words. And a validator served the blocks above its damage to all but itself.
+
+**The fix** has three parts. None acts unless damage has shortened the chain, and no format changed.
+
+- Until its chain is as long as it was, a validator counts as behind, however near it is.
+- Its own word counts towards the 20% that lack a volume, once its roll call has gone round. Counted at once, it failed the archive's test of bug 80, in which nobody can fetch a block whole.
+- Once its ledger has stood for 1.1 s, it [asks its own disk](../crates/validator/src/salvage.rs) for certificates, headers and blocks, as it would ask a peer.
+
+Started on those same folders, the four were ten blocks past their old tip after 5.0 s, and the one after 6.7 s.
+
+**The tests** are in [`damaged_everywhere.rs`](../crates/sim/src/attacks/damaged_everywhere.rs). `the_chain_goes_on_if_the_block_is_among_the_last_few` and `the_largest_goes_on_alone_if_its_own_disk_has_every_block` were expected to fail, and now pass unchanged.
+The first two parts are enough for them, for their volumes are so short that every block is coded. `the_largest_reads_from_its_own_log_the_blocks_that_are_not_coded_yet` stood at 112 of 124 without the third.
+
+**The cost.** A damaged validator with a fifth of the stake now rebuilds from the shares what it also fetches whole. While it counts as behind, it remakes shares slowly, and helps no peer with that.
+One whose block is gone for good reads its disk for it seven times a second.
+
+## What no fix can give
+
+If a block is damaged in every log before its volume has been coded, there is no other copy. The chain stands below it.

@@ -7,7 +7,7 @@ use tidewater_chain::{Height, MAX_SLOTS_OF_TRANSFERS, quorum};
 
 use crate::context::Context;
 use crate::library::Library;
-use crate::{Counter, Custody, Output, Volume};
+use crate::{Counter, Custody, Output, Volume, Word};
 
 /// How many blocks beyond the validator's tip are sent for, and handed over.
 const BLOCKS_AHEAD: Height = 4;
@@ -88,8 +88,15 @@ impl Feeder {
 
     fn is_dropped(&mut self, cx: &mut Context, library: &mut Library, volume: Volume) -> bool {
         if volume >= self.dropped_below {
-            let stake = library.roll(cx, volume).stake(cx.terms, |word| word.custody != Custody::Whole);
-            if cx.terms.committee().reaches(stake, quorum::SOME_HONEST) {
+            let (terms, lacks) = (cx.terms, |word: &Word| word.custody != Custody::Whole);
+            let roll = library.roll(cx, volume);
+            let mut stake = roll.stake(terms, lacks);
+            // After damage we lack blocks of which we have a share, and there may be no peer to say so too. Those who are
+            // there hear first that we lack them, for they may need our word.
+            if roll.has_gone_round() && lacks(&library.shelf.word(cx, volume)) {
+                stake += terms.committee().stake(terms.me);
+            }
+            if terms.committee().reaches(stake, quorum::SOME_HONEST) {
                 self.dropped_below = volume + 1;
             }
         }

@@ -46,11 +46,20 @@ impl Roll {
         calling_time(terms) + pause(terms)
     }
 
+    /// Whether all have been called, and have had time to answer.
+    pub(crate) fn has_gone_round(&self) -> bool {
+        self.round > 1
+    }
+
     /// How many more volumes end before all have answered, so that their rolls must be called alongside. None if this one
     /// has not been enough, for those who lack a share go by which one we keep calling for.
     pub(crate) fn volumes_alongside(&self, terms: &Terms) -> Volume {
         let lasts = terms.chain.slot_time() * volume_blocks(&terms.chain) as u32;
-        if self.round > 1 { 0 } else { (calling_time(terms) + TIMEOUT / 2).div_duration_f64(lasts) as Volume }
+        if self.has_gone_round() {
+            0
+        } else {
+            (calling_time(terms) + TIMEOUT / 2).div_duration_f64(lasts) as Volume
+        }
     }
 
     /// Calls the next few, if it is time. Each round calls all, for a word may have changed.

@@ -29,11 +29,11 @@ pub(crate) use self::incoming::OwnSlice;
 use self::receiver::{Finding, Receiver};
 pub(crate) use self::relay::relay;
 use self::resolver::Resolver;
-use crate::Forged;
 use crate::consensus::{Arriving, Consensus};
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::policy::blocks::KEPT_SLOTS;
+use crate::{Forged, Time};
 
 /// What the other components need to know.
 #[derive(Debug)]
@@ -95,6 +95,15 @@ impl Blocks {
     ) {
         self.resolver.fetch(cx, (peers, consensus), (&self.receiver, &mut self.executor), sealed);
         self.executor.drop_needless(cx, consensus.votor());
+    }
+
+    /// The final blocks whose turn it is to be fetched, each with its header if we have that.
+    pub(crate) fn next_final_to_fetch(
+        &mut self,
+        now: Time,
+    ) -> impl Iterator<Item = (BlockId, Option<Header>)> {
+        let tip = *self.ledger().tip();
+        self.executor.held.next_to_fetch(now, &tip, true).into_iter().map(|(block, it)| (block, it.header))
     }
 
     /// See [`Resolver::on_reply`].
