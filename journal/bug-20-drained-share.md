@@ -36,5 +36,17 @@ That costs 16 bytes for each validator at each desk. It was shown on the desk al
 a thousandth of each peer's share for catching up. That is less than the chain grows by. It needs a second with no liar, and has not caught up after 30 s with one.
 The test is `a_very_small_validator_catches_up_beside_liars_who_drain_the_share`, which is expected to fail.
 
-No fix was tried. A floor for each key would let many small keys gain over one large one, which is the bug above. By arithmetic, a validator with an average stake gets five whole shares if it asks all its peers, in a committee of any size.
+**A floor was tried:** at each desk, every key counted for at least some part of the average stake. These are the first seeds of that test, and the times are until the small validator had caught up.
+
+| floor | at its 2,000 transfers a second | at 8,000 | what 19% in very many keys could count for, by arithmetic |
+|---|---|---|---|
+| none | not in 30 s | not in 30 s | 19% |
+| a hundredth of the average | not in 30 s | not run | 20% |
+| a twentieth | 8.1 to 10.2 s, in three seeds | not in 30 s | 24% |
+| a quarter | not run | 9.1 and 9.9 s, in two seeds | 44% |
+
+It lost because it mends the test and not the bug. The floor that is needed grows with the load, and a sixth of the full load already takes more than a twentieth.
+And liars get the floor for each of their keys, which is the bug above: with a quarter, a small validator that is above the floor could lose over half of its part.
+
+By arithmetic, a validator with an average stake gets five whole shares if it asks all its peers, in a committee of any size.
 So this takes a stake that is a small part of the average.

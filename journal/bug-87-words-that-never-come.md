@@ -20,4 +20,18 @@ The tester's own case, run once with real processes, took at most 0.5 s in 101 r
 
 A slot does not look spoilt if the one who restarts has under a fifth, or is needed only because liars who are heard keep back their words and votes. Dozens of restarts then still make slots long.
 Two tests in `crash_loop.rs` are expected to fail. In one, 30% is down and 15% restarts. In the other, 12% is down, 19% withholds and 12% restarts. In both a window takes 9.2 s after 32 restarts, and about 24 s after 40.
-They allow a window 8 s, for it has four slots. Both have over a fifth down, if the one who restarts is counted. No fix has been tried.
+Both have over a fifth down, if the one who restarts is counted.
+
+At first they only allowed a window 8 s, which a reviewer found too loose. Now each slot also has 2 s, at both honest validators that stay up: from when all earlier slots are certified, or from when the restarted one votes again if that is later, as in the promise.
+They fail after 25 and 26 restarts, and both pass all 100 if the wait for words is never stretched.
+Timed from the crash itself, the second failed at the second restart, and for another reason. The liar says that it is ready, so the restarted one waits 2 s for a fence before it resumes, and such a slot takes 2.3 s. That wait is [known issue 41](bug-41-other-misses.md#stake-that-returns-to-a-long-stretch).
+
+### What was tried
+
+| attempt | the first test | the second | why it lost |
+|---|---|---|---|
+| The wait for words grows by 16 steps at most, to 2.2 times | passes | passes | It brings bug 39 back. With the slow lines of `prompt_liar.rs` at 1,200 ms, the two tests that hide under a fifth get no honest leader's block. With no cap both pass |
+| While pings are prompt, a validator gives up on overdue words once those who skip or are silent leave under 60%, however few skip | passes | fails, as before | Silence alone could then end every wait, after the last resort too. Among 1,200 it is only an estimate, and the rule was not tried there. We did not risk a halt for a case that the promise does not cover |
+
+We see no rule that mends the second and keeps the fix of bug 39. The others hear 12% vote to skip, miss 12%, and wait for the words of 19%.
+If that 19% lies, and delays its pongs too, no wait helps. If it is honest and slow, and the 12% who skip lie, only a longer wait does. Until the words come, the two look the same, and a liar can send its word just after each timeout.
