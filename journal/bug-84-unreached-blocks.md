@@ -26,7 +26,7 @@ The shares feed only one that is far behind, and only what has been coded. So th
 - Its own word counts towards the 20% that lack a volume, once its roll call has gone round. Counted at once, it failed the archive's test of bug 80, in which nobody can fetch a block whole.
 - Once its ledger has stood for 1.1 s, it [asks its own disk](../crates/validator/src/salvage.rs) for certificates, headers and blocks, as it would ask a peer.
 
-Started on those same folders, the four were ten blocks past their old tip after 5.0 s, and the one after 6.7 s.
+Started on those same folders, the four were ten blocks past their old tip after 5.0 s, and the one after 7.0 s.
 
 **The tests** are in [`damaged_everywhere.rs`](../crates/sim/src/attacks/damaged_everywhere.rs). `the_chain_goes_on_if_the_block_is_among_the_last_few` and `the_largest_goes_on_alone_if_its_own_disk_has_every_block` were expected to fail, and now pass unchanged.
 The first two parts are enough for them, for their volumes are so short that every block is coded. `the_largest_reads_from_its_own_log_the_blocks_that_are_not_coded_yet` stood at 112 of 124 without the third.
