@@ -277,6 +277,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [89. One that had lost its disk answered just before it served](bug-89-served-while-waking.md): a pause kept it from serving, and not from answering
 - [90. A change of user left the anchor behind](bug-90-change-of-user.md): users who have the key note their turns
 - [91. An anchor in another subvolume passed for one on another device](bug-91-subvolumes.md): the mounts are compared
+- [92. A follower that was refused cost a validator its anchor](bug-92-refused-follower.md): it reads the label first
 - [93. The blocks of a leader that has just come back can take two rounds](bug-93-two-rounds-after-a-pause.md): the far validators have skipped it ahead; open
 - [94. The lab's clients send a refused transfer again too late](bug-94-slow-resending.md): older ones go first; open
 - [95. The checker took a break in a stream for a slow slot](bug-95-closed-stream.md): the status shows what the break hid

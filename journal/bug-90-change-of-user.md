@@ -18,3 +18,6 @@ None of the tester's three runs, with real users, forks now.
 
 **What stays open.** The turn needs room in `/dev/shm`, and must stay there, which it may not when its user logs out. Nor is one taken for an anchor that the config names within `/dev/shm`.
 Those are part of [known issue 1](bug-01-restored-disks.md#what-stays-open-a-life-that-cannot-reach-the-anchor).
+
+And a second `init`, as another user, is not refused though the first user's anchor shows a vote. The same tester saw a chain of one validator start afresh so. The second user cannot read that anchor, and to refuse
+at the sight of it would let any stranger block a launch. A link that only the key can name, left at the first vote, would close it. That was not tried. `init_is_refused_to_another_user_…` is expected to fail.

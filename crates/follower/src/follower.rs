@@ -81,12 +81,12 @@ impl Follower {
             "a follower needs two replay windows of blocks, to refuse replays and to know what has expired; retain at least {least}"
         );
         let listener = Listener::bind(api)?;
+        let refusal =
+            format!("{} is a validator's data folder; give the follower one of its own", data_dir.display());
+        // Merely to open its log could cost that validator its anchor.
+        ensure!(tidewater_store::validator_of(&data_dir).is_none(), refusal);
         let mut store = tidewater_store::open(&data_dir, chain.clone(), &accounts, rand::random())?;
-        ensure!(
-            store.recovered.fence.is_none(),
-            "{} is a validator's data folder; give the follower one of its own",
-            data_dir.display()
-        );
+        ensure!(store.recovered.fence.is_none(), refusal);
         let was_empty = store.ledger.tip().height == 0;
         if from_snapshot && was_empty {
             leap(&mut store, &chain, &sources)?;

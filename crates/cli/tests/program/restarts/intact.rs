@@ -13,6 +13,25 @@ fn a_kill_of_all_needs_no_operator() {
     }
 }
 
+/// A kill can leave the log longer than the anchor and `synced` say. Whoever opens it then moves `synced` on.
+#[test]
+fn nor_does_it_after_a_follower_was_refused_on_the_folder() {
+    let mut chain = Chain::launched(1);
+    let anchor = chain.folder.anchor(0).display().to_string();
+    chain.kill(0..1);
+    chain.each(0..1, &format!("cp v#/data/synced synced && cp {anchor} anchor"));
+    chain.start(0..1);
+    chain.goes_on();
+    chain.kill(0..1);
+    chain.each(0..1, &format!("cat synced > v#/data/synced && cat anchor > {anchor}"));
+    let (api, source) = (chain.port(1), chain.port(0));
+    let places = format!("--api 127.0.0.1:{api} --sources 127.0.0.1:{source}");
+    let files = "--genesis genesis.json --accounts accounts.bin --data-dir v0/data";
+    chain.folder.fails(&format!("follow {files} {places}"), &["a validator's"]);
+    chain.start(0..1);
+    chain.needs_no_operator(0);
+}
+
 #[test]
 fn nor_does_it_with_one_that_stays_dead() {
     let mut chain = Chain::launched(5);
