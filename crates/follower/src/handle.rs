@@ -92,6 +92,8 @@ impl Handle {
         {
             let seconds = status.since_final_ms / 1000;
             Err(explain(Code::Unavailable, format!("{heard}, and has had no block for {seconds} s")))
+        } else if self.sources.are_standing() {
+            Err(explain(Code::Unavailable, format!("{heard}, and none of them sees the chain move")))
         } else if unindexed > NEAR_TIP_SLOTS.into() {
             Err(explain(Code::CatchingUp, format!("its statements lack the last {unindexed} blocks")))
         } else {
@@ -183,6 +185,10 @@ impl Backend for Handle {
         let (reply, answer) = oneshot::channel();
         drop(self.recalls.try_send((question, reply)));
         Box::pin(async { Ok(answer.await.unwrap_or(Answer::Busy)) })
+    }
+
+    fn passes_questions_on(&self) -> bool {
+        true
     }
 
     fn mend(&self, block: BlockId) {

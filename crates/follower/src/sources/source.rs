@@ -66,6 +66,10 @@ impl Source {
         if let Contact::At { height, .. } = *self.contact.borrow() { Some(height) } else { None }
     }
 
+    pub(super) fn is_standing(&self) -> bool {
+        matches!(*self.contact.borrow(), Contact::At { is_moving: false, .. })
+    }
+
     pub(super) fn on_height(&self, height: Height, is_moving: bool) {
         if self.contact.send_replace(Contact::At { height, is_moving }) == Contact::Lost {
             self.record.lock().fault = None;

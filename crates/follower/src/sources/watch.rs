@@ -58,9 +58,11 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
             answer => answer?.ok_or(Fault::Absent)?.proof,
         };
         advance(sources, height, &proof)?;
-        source.on_height(height, is_moving || height > status.height);
+        source.on_height(height, is_moving);
+        // A stall may have ended, or this may be the first block of a long backlog. Only a new status can say which.
+        let has_set_off = !is_moving && height > status.height;
         // A source that began far back could keep us checking old proofs for hours.
-        if height + u64::from(NEAR_TIP_SLOTS) < sources.frontier().height {
+        if has_set_off || height + u64::from(NEAR_TIP_SLOTS) < sources.frontier().height {
             break;
         }
         yield_now().await;

@@ -72,6 +72,13 @@ async fn an_empty_disk_does_not_serve_on_the_word_of_sources_that_are_cut_off() 
 }
 
 #[tokio::test]
+async fn nor_does_it_when_they_begin_on_their_backlog() {
+    let mut stage = Stage::new(40);
+    stage.follow(&[Conduct::Healing(3); 2]).await;
+    assert!(!serves_at(&stage, 4).await);
+}
+
+#[tokio::test]
 async fn nor_does_an_old_disk() {
     let mut stage = Stage::new(3);
     stage.follow(&[Conduct::Honest]).await;
@@ -93,11 +100,26 @@ async fn one_that_starts_in_a_stall_fetches_meanwhile_and_serves_with_the_next_b
     let mut stage = Stage::new(3);
     stage.follow(&[Conduct::Stalled]).await;
     assert!(!stage.status_when("it has the chain", |it| it.height == 3).await.serving);
-    // A block that comes between two calls is in the status of the second, and so is no news.
-    let endpoint = stage.endpoint();
-    eventually("it serves", async || {
+    stage.grow(1);
+    stage.status_when("it serves", |it| it.serving).await;
+}
+
+#[tokio::test]
+async fn one_whose_sources_are_all_far_behind_is_not_healthy_though_their_blocks_come() {
+    let mut stage = Stage::new(3);
+    stage.follow(&[Conduct::Honest]).await;
+    stage.status_when("it is healthy", |it| it.healthy).await;
+    stage.world.sources_are_behind.store(true, SeqCst);
+    let calls = || stage.world.statuses_asked.load(SeqCst);
+    let before = calls();
+    eventually("it has been told", async || (calls() >= before + 2).then_some(())).await;
+    stage.grow(1);
+    assert!(!stage.status_when("it has that block", |it| it.height == 4).await.healthy);
+
+    stage.world.sources_are_behind.store(false, SeqCst);
+    eventually("it is healthy again", async || {
         stage.grow(1);
-        endpoint.status().await.ok().filter(|it| it.serving)
+        stage.endpoint().status().await.ok().filter(|it| it.healthy)
     })
     .await;
 }

@@ -1,5 +1,6 @@
 //! A follower that keeps only the latest blocks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::{Code, Position, SlotStatus, TransferStatus};
@@ -62,6 +63,28 @@ async fn it_calls_nothing_expired_on_the_word_of_a_source() {
 
     let recent = stage.world.test.transfer(7, 1, 1, 0, stage.world.height());
     assert_eq!(endpoint.submit(&recent, Duration::ZERO).await.unwrap_err().code(), Some(Code::Expired));
+}
+
+#[tokio::test]
+async fn a_look_up_that_goes_round_among_followers_ends_when_its_client_leaves() {
+    let mut stage = pruned().await;
+    stage.follow(&[Conduct::Echoing(1)]).await;
+    stage.caught_up().await;
+    let follower = Arc::new(stage.endpoint());
+    *stage.world.echo.lock() = Some(follower.clone());
+    let open = || Arc::strong_count(&follower) - 2;
+    let unpaid = stage.world.test.transfer(7, 1, 1, 0, 1).id(&stage.world.test.chain.id());
+    tokio::select! {
+        answer = follower.transfer(&unpaid, Some(1)) => panic!("{answer:?}"),
+        () = eventually("it goes round", async || (open() > 1).then_some(())) => {}
+    }
+    // With nothing open for many looks in a row, it is not just between two rounds.
+    let mut quiet = 0;
+    let has_ended = async || {
+        quiet = if open() == 0 { quiet + 1 } else { 0 };
+        (quiet == 50).then_some(())
+    };
+    eventually("it ends", has_ended).await;
 }
 
 #[tokio::test]
