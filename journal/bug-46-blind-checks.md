@@ -13,6 +13,7 @@
 | The oracle timed only certificates | It times outcomes too, with 2 s more for each window of a leader who lies or does not vote |
 | The oracle took every `busy` | It takes ten seconds of them in a row |
 | The checker took every `busy` | So does it. The audit asks again for up to 30 s, and records each answer |
+| The checker still excused a split across a partition, once [the witnesses](bug-23-split-vote.md) prevented it. A reader of the documents found that | It excuses no split: `no_tally_and_no_evidence_excuses_a_stall` |
 | The attack of `logged-unchecked` no longer came to a vote | Its test looks into the log, and fails with the bug |
 
 [promises.md](../docs/promises.md#what-the-checks-let-pass) lists the excuses that stay.

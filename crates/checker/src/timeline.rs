@@ -48,10 +48,6 @@ pub(crate) struct Period {
     pub partitioned: bool,
     /// Partitioned or degraded.
     pub disturbed: bool,
-    /// The honest stake that votes, or could if the chain needed it.
-    pub able_stake: u64,
-    /// Whether 80% is honest and voting, so that no leader can split the votes for good.
-    pub unsplittable: bool,
     /// Under 20% lies, the network is healed, and over 60% is able.
     pub live: bool,
     /// Under 20% lies, the network is healed, and at most 20% has crashed.
@@ -106,11 +102,9 @@ impl Period {
             committee.stake_of(|id| record.is_honest(id) && test(&self.members[id]))
         };
         let sound = !self.disturbed && !committee.reaches(committee.stake_of(|id| !record.is_honest(id)), 20);
-        let able_stake = honest(Member::is_able);
-        let live = sound && committee.exceeds(able_stake, 60);
+        let live = sound && committee.exceeds(honest(Member::is_able), 60);
         let calm = sound && !committee.exceeds(honest(|member| !member.is_voting()), 20);
-        let unsplittable = committee.reaches(honest(Member::is_voting), 80);
-        Period { from_us, able_stake, unsplittable, live, calm, ..self.clone() }
+        Period { from_us, live, calm, ..self.clone() }
     }
 }
 

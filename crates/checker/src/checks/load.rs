@@ -4,7 +4,7 @@ use std::path::Path;
 
 use rayon::prelude::*;
 
-use super::{Case, timing::CornerStall};
+use super::Case;
 use crate::chain::Place;
 use crate::format::{Hash, Header};
 use crate::record::{Entries, LoadEntry, Reply};
@@ -163,12 +163,11 @@ impl Client<'_> {
     }
 }
 
-pub(super) fn check_answered(case: &Case, replies: &Replies, corner: &[CornerStall]) {
+pub(super) fn check_answered(case: &Case, replies: &Replies) {
     let Case { timeline, findings, .. } = case;
     let [waiting, busy, expired, done] = replies.0;
     let from_us = timeline.end_us.saturating_sub(timeline.limit_us);
-    let stalled = corner.iter().any(|stall| stall.at_us >= from_us);
-    let owed = !stalled && timeline.throughout(from_us, timeline.end_us, |period| period.live);
+    let owed = timeline.throughout(from_us, timeline.end_us, |period| period.live);
     findings.note(
         Rule::Answered,
         format!("{done} final, {expired} expired, {busy} told \"busy\", {waiting} unanswered"),

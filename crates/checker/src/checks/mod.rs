@@ -38,12 +38,11 @@ pub(crate) fn run(case: &Case) {
     reads::check_freshness(case);
     outcomes::check(case);
     dates::check(case);
-    let equivocations = votes::check_evidence(case);
+    votes::check_evidence(case);
     votes::check_honest_votes(case);
     votes::check_one_round(case);
-    let corner = timing::corner_stalls(case, &equivocations);
-    timing::check(case, &sessions, &corner);
-    load::check_answered(case, &replies, &corner);
+    timing::check(case, &sessions);
+    load::check_answered(case, &replies);
     audit::check(case);
 }
 

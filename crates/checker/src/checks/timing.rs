@@ -6,8 +6,8 @@ use std::ops::{Range, RangeInclusive};
 use rayon::prelude::*;
 
 use super::Case;
-use crate::format::{Claim, Vote};
-use crate::record::{Answer, Event, Line, Progress, Stall};
+use crate::format::Claim;
+use crate::record::{Answer, Event, Line, Progress};
 use crate::report::Rule;
 use crate::timeline::Period;
 use crate::witness::Source;
@@ -114,28 +114,27 @@ impl Session {
         }
     }
 
-    /// A slot whose votes are `split` is promised nothing until enough stake is back.
-    fn is_promised(&self, now: &Period, split: bool) -> bool {
-        now.calm && (now.unsplittable || !split) && now.members[self.validator].is_voting()
+    fn is_promised(&self, now: &Period) -> bool {
+        now.calm && now.members[self.validator].is_voting()
     }
 
     /// The start and length of a wait, and of what was left of it each time that the promise came to apply again.
-    fn waits_us(&self, case: &Case, from_us: u64, done_us: Option<u64>, split: bool) -> Vec<(u64, u64)> {
+    fn waits_us(&self, case: &Case, from_us: u64, done_us: Option<u64>) -> Vec<(u64, u64)> {
         let during = case.timeline.during(from_us, done_us.unwrap_or(case.timeline.end_us));
         let resumed =
-            during.windows(2).filter(|pair| !self.is_promised(&pair[0], split)).map(|pair| pair[1].from_us);
-        let timed = |from_us| Some((from_us, self.wait_us(case, from_us, done_us, split)?));
+            during.windows(2).filter(|pair| !self.is_promised(&pair[0])).map(|pair| pair[1].from_us);
+        let timed = |from_us| Some((from_us, self.wait_us(case, from_us, done_us)?));
         resumed.chain([from_us]).filter_map(timed).collect()
     }
 
     /// How long it took from `from_us` until `done_us`, if the promise applied for that long or for all of its limit.
-    fn wait_us(&self, case: &Case, from_us: u64, done_us: Option<u64>, split: bool) -> Option<u64> {
+    fn wait_us(&self, case: &Case, from_us: u64, done_us: Option<u64>) -> Option<u64> {
         let timeline = case.timeline;
         let wait_us = done_us.unwrap_or(timeline.end_us).saturating_sub(from_us);
         let until_us = from_us + wait_us.min(timeline.limit_us);
         let watched = self.from_us.max(timeline.start_us) <= from_us
             && (done_us.is_some() || wait_us > timeline.limit_us);
-        let applied = timeline.throughout(from_us, until_us, |now| self.is_promised(now, split));
+        let applied = timeline.throughout(from_us, until_us, |now| self.is_promised(now));
         (watched && applied).then_some(wait_us)
     }
 }
@@ -202,68 +201,15 @@ fn verify_event(case: &Case, at_us: u64, line: &Line) -> bool {
     }
 }
 
-/// An honest validator's report that the chain is stuck in the corner of the white paper's Example 44.
-pub(super) struct CornerStall {
-    pub at_us: u64,
-    slot: u64,
-}
-
-/// A stall is excused only if it is reported, with the leader's equivocation proven and a tally on which neither
-/// fallback condition fires, while under 80% of the stake is honest and able to vote. And the network must have been
-/// disturbed while the slot was in play, for otherwise the witnesses should have prevented the split.
-pub(super) fn corner_stalls(case: &Case, equivocations: &BTreeSet<u64>) -> Vec<CornerStall> {
-    let committee = &case.record.committee;
-    let stuck = |stall: &Stall| {
-        let stakes =
-            stall.first_round.iter().map(|tally| (tally.vote, tally.stake.min(committee.total_stake)));
-        let all = stakes.clone().fold(0, |sum, (_, stake)| committee.total_stake.min(sum + stake));
-        let best = stakes
-            .filter(|(vote, _)| matches!(vote, Vote::Notar(_)))
-            .map(|(_, stake)| stake)
-            .max()
-            .unwrap_or(0);
-        !committee.reaches(best, 40) && !committee.reaches(all - best, 40)
-    };
-    let was_disturbed = |slot: u64, at_us: u64| {
-        let seen = case.witness.seen();
-        let before = seen.blocks.values().rfind(|it| it.header.slot < slot && it.first_us <= at_us);
-        let began_us = before.map_or(0, |it| it.first_us.saturating_sub(case.timeline.limit_us));
-        !case.timeline.throughout(began_us, at_us, |period| !period.disturbed)
-    };
-    let reports = case.record.log.requests().filter_map(|request| {
-        let Answer::Progress(progress) = &request.answer else { return None };
-        let stall = progress.stall.as_ref().filter(|stall| stall.first_round.len() > 1 && stuck(stall))?;
-        let short = !committee.reaches(case.timeline.at(request.at_us).able_stake, 80);
-        (short && case.record.is_honest(request.validator) && was_disturbed(stall.slot, request.at_us))
-            .then_some(CornerStall { at_us: request.at_us, slot: stall.slot })
-    });
-    let (proven, unproven): (Vec<_>, Vec<_>) = reports.partition(|stall| equivocations.contains(&stall.slot));
-    let slots: BTreeSet<u64> = unproven.iter().map(|stall| stall.slot).collect();
-    if !slots.is_empty() {
-        let note = format!(
-            "slots {slots:?} stalled with split votes, but nobody served evidence against their leaders"
-        );
-        case.findings.note(Rule::TwoSecondsCertified, note);
-    }
-    proven
-}
-
-pub(super) fn check(case: &Case, sessions: &[Session], corner: &[CornerStall]) {
-    let stalled: BTreeSet<u64> = corner.iter().map(|stall| stall.slot).collect();
+pub(super) fn check(case: &Case, sessions: &[Session]) {
     let mut waits = Waits::default();
-    sessions.iter().for_each(|session| waits.time_slots(case, session, &stalled));
+    sessions.iter().for_each(|session| waits.time_slots(case, session));
     let Waits { certified_max_us, final_max_us, resumed_max_us, behind_liars } = waits;
     case.findings.note(Rule::TwoSecondsCertified, format!("the longest took {} ms", certified_max_us / 1000));
     case.findings.note(Rule::TwoSecondsFinal, format!("the longest took {} ms", final_max_us / 1000));
     if let Some(longest_ms) = resumed_max_us.map(|us| us / 1000) {
         let note = format!("the longest from when the promise applied again took {longest_ms} ms");
         case.findings.note(Rule::TwoSecondsFinal, note);
-    }
-    if !stalled.is_empty() {
-        case.findings.note(
-            Rule::TwoSecondsCertified,
-            format!("slots {stalled:?} stalled as in Example 44, with evidence"),
-        );
     }
     if !behind_liars.is_empty() {
         case.findings.note(
@@ -273,7 +219,7 @@ pub(super) fn check(case: &Case, sessions: &[Session], corner: &[CornerStall]) {
     }
     note_freezes(case);
     check_heals(case, sessions);
-    check_progress(case, corner);
+    check_progress(case);
 }
 
 /// Samples go on during any fault, so a silent log means that the clients' own machine stood still. That explains a
@@ -301,7 +247,7 @@ struct Waits {
 
 impl Waits {
     /// A slot starts when all earlier slots are certified. Finality certifies every slot up to its own.
-    fn time_slots(&mut self, case: &Case, session: &Session, stalled: &BTreeSet<u64>) {
+    fn time_slots(&mut self, case: &Case, session: &Session) {
         let Case { timeline, findings, .. } = case;
         let Some(&(first, mut start_us)) = session.finals.0.first() else { return };
         let last = case
@@ -322,12 +268,11 @@ impl Waits {
                     )
                 });
             };
-            let split = stalled.contains(&slot);
-            for (from_us, wait_us) in session.waits_us(case, start_us, certified_us, split) {
+            for (from_us, wait_us) in session.waits_us(case, start_us, certified_us) {
                 self.certified_max_us = self.certified_max_us.max(wait_us);
                 judge(Rule::TwoSecondsCertified, from_us, wait_us);
             }
-            for (from_us, wait_us) in session.waits_us(case, start_us, session.outcome_us(slot), false) {
+            for (from_us, wait_us) in session.waits_us(case, start_us, session.outcome_us(slot)) {
                 self.final_max_us = self.final_max_us.max(wait_us);
                 self.resumed_max_us = self.resumed_max_us.max((from_us > start_us).then_some(wait_us));
                 if wait_us > timeline.limit_us && held_up_by_liar(case, session, slot, from_us) {
@@ -361,7 +306,7 @@ fn check_heals(case: &Case, sessions: &[Session]) {
             sessions.iter().flat_map(|session| &session.finals.0).filter(|(_, at_us)| *at_us <= heal_us);
         let next = known.map(|(slot, _)| slot.saturating_add(1)).max().unwrap_or(1);
         for session in sessions {
-            let Some(wait_us) = session.wait_us(case, heal_us, session.outcome_us(next), false) else {
+            let Some(wait_us) = session.wait_us(case, heal_us, session.outcome_us(next)) else {
                 continue;
             };
             longest_us = longest_us.max(Some(wait_us));
@@ -382,11 +327,9 @@ fn check_heals(case: &Case, sessions: &[Session]) {
 }
 
 /// While over 60% of the stake is able to vote, the chain never stands still for long.
-fn check_progress(case: &Case, corner: &[CornerStall]) {
+fn check_progress(case: &Case) {
     let Case { timeline, findings, .. } = case;
-    let finals: Vec<u64> = case.witness.seen().blocks.values().map(|block| block.first_us).collect();
-    let signs_of_life: BTreeSet<u64> =
-        finals.into_iter().chain(corner.iter().map(|stall| stall.at_us)).collect();
+    let signs_of_life: BTreeSet<u64> = case.witness.seen().blocks.values().map(|it| it.first_us).collect();
     let stretches: Vec<_> = timeline.periods.chunk_by(|a, b| a.live == b.live).map(|run| &run[0]).collect();
     for (i, first) in stretches.iter().enumerate().filter(|(_, first)| first.live) {
         let mut last_us = first.from_us.max(timeline.start_us);

@@ -1,6 +1,6 @@
 //! What the signatures in certificates and evidence say about each validator.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -10,8 +10,7 @@ use crate::format::{BlockId, Claim, Evidence, Finality, Signers, Vote};
 use crate::record::{Answer, Event, Line, Purpose};
 use crate::report::Rule;
 
-/// Returns the slots whose leaders are proven to have equivocated.
-pub(super) fn check_evidence(case: &Case) -> BTreeSet<u64> {
+pub(super) fn check_evidence(case: &Case) {
     let Case { record, findings, .. } = case;
     let mut served: HashMap<&Evidence, usize> = HashMap::default();
     for request in record.log.requests().filter(|request| record.is_honest(request.validator)) {
@@ -20,19 +19,17 @@ pub(super) fn check_evidence(case: &Case) -> BTreeSet<u64> {
         }
     }
     findings.count(Rule::Evidence, served.len());
-    let equivocations = served.par_iter().filter_map(|(evidence, server)| {
+    served.par_iter().for_each(|(evidence, server)| {
         let slot = evidence.slot();
         let flaw = match evidence.culprit(&record.committee) {
             Ok(culprit) if record.is_honest(culprit) => {
                 format!("convicts honest validator {culprit}")
             }
-            Ok(_) => return matches!(evidence, Evidence::Slices(_) | Evidence::Seals(_)).then_some(slot),
+            Ok(_) => return,
             Err(why) => format!("does not verify: {why}"),
         };
         findings.violate(Rule::Evidence, format!("validator {server}'s evidence for slot {slot} {flaw}"));
-        None
     });
-    equivocations.collect()
 }
 
 /// A sum that verifies holds each honest signer's own signature, for nobody else can cancel a key that has a proof

@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::format::{Account, Address, BalanceProof, Evidence, Hex, Money, Proof, Transfer, Vote};
+use crate::format::{Account, Address, BalanceProof, Evidence, Hex, Money, Proof, Transfer};
 
 pub(crate) enum Answer {
     /// No answer came.
@@ -36,7 +36,6 @@ pub(crate) struct Progress {
     /// The slot of its last final block, and the highest that it knows to be final. `/health` has neither.
     pub slot: Option<u64>,
     pub finalized_slot: Option<u64>,
-    pub stall: Option<Stall>,
 }
 
 impl Progress {
@@ -44,18 +43,6 @@ impl Progress {
     pub(crate) fn is_serving(&self) -> bool {
         self.serving.unwrap_or(self.phase != "catching_up")
     }
-}
-
-#[derive(Deserialize)]
-pub(crate) struct Stall {
-    pub slot: u64,
-    pub first_round: Vec<Tally>,
-}
-
-#[derive(Deserialize)]
-pub(crate) struct Tally {
-    pub vote: Vote,
-    pub stake: u64,
 }
 
 #[derive(Deserialize)]

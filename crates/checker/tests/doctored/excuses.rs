@@ -6,7 +6,7 @@ use crate::run::{AUDIT_MS, Run, final_ms};
 use crate::{breaks, drop_lines, stall};
 
 #[test]
-fn example_44_excuses_a_stall_only_with_its_tally_and_evidence() {
+fn no_tally_and_no_evidence_excuses_a_stall() {
     let corner = |run: &mut Run, largest: u64, proven: bool| {
         run.line(3_400, "fault", json!({"action": "pause", "validators": [2]}));
         stall(run, 4_300..15_000);
@@ -17,14 +17,14 @@ fn example_44_excuses_a_stall_only_with_its_tally_and_evidence() {
         run.ask(9_000, 0, "/v1/status", json!({"phase": "voting", "height": 10, "stall": report}));
         run.ask(AUDIT_MS, 0, "/v1/evidence", json!({"evidence": Vec::from_iter(proven.then_some(evidence))}));
     };
-    breaks(&[], |run| corner(run, 39, true));
+    breaks(&["finality_resumes"], |run| corner(run, 39, true));
     breaks(&["finality_resumes"], |run| corner(run, 40, true));
     breaks(&["finality_resumes"], |run| corner(run, 39, false));
 }
 
 /// The partition has been over since 2.1 s.
 #[test]
-fn a_split_that_no_disturbance_explains_is_not_excused() {
+fn nor_does_a_disturbance_excuse_a_split() {
     let split = |run: &mut Run, is_disturbed: bool| {
         if is_disturbed {
             run.line(4_500, "fault", json!({"action": "degrade"}));
@@ -39,7 +39,7 @@ fn a_split_that_no_disturbance_explains_is_not_excused() {
         run.ask(9_000, 0, "/v1/status", json!({"phase": "voting", "height": 11, "stall": report}));
         run.ask(AUDIT_MS, 0, "/v1/evidence", json!({"evidence": [run.forge.seals(slot, 4, [1, 2])]}));
     };
-    breaks(&[], |run| split(run, true));
+    breaks(&["finality_resumes"], |run| split(run, true));
     breaks(&["finality_resumes"], |run| split(run, false));
 }
 
