@@ -119,14 +119,17 @@ All five tests failed before. A link is renamed, and not removed, so that a stra
 
 **The option that lost** was that no config starts without the anchor that it names. It does nothing where another `/run` is in its place, and a stranger who took the name in a shared folder could block a start.
 
-**What it cost.** A validator whose named anchor is in memory waits for `confirm` at a start in a stall if its link could not be made or has been removed, or if each start has a `/dev/shm` of its own.
+**What it cost.** A validator whose named anchor is in memory waits for `confirm` at a start in a stall if its link could not be made or has been removed, or is root's after a `chown` of the rest, or if each start has a `/dev/shm` of its own.
 One whose config names a missing folder outside `/dev/shm` and `/run` no longer starts. Nor does one that cannot turn down a link of its own, as when `/dev/shm` is read-only.
+
+**Attacked.** A tester found that `/var/run` was not taken for `/run` (`also_under_the_old_name_of_run`), and a false warning under the shipped unit, which forbids `chown`. Both are mended.
 
 ## What stays open: a life that cannot reach the anchor
 
 Each has a test that is expected to fail.
 
-- **The life has another `/dev/shm`, or is another user's and leaves no [turn](bug-90-change-of-user.md)** (`a_life_as_a_third_user_…`). It can change nothing that the next life believes. Root needs no turn.
+- **The life has another `/dev/shm`, or is another user's and leaves no [turn](bug-90-change-of-user.md)** (`a_life_as_a_third_user_…`). It can change nothing that the next life believes. Root needs no turn, but for an anchor on a device:
+  it only turns down the link to that, and a tester forked the chain with a reboot after such a life.
 - **The config names another folder too, and the first anchor was named within `/dev/shm`** (`an_anchor_vouches_for_no_copy_once_…`). A link to any other anchor counts for the key, whatever the folder:
   `nor_if_the_config_named_another_folder_and_another_anchor` failed before that. But the lab and the tests run several chains of one genesis on a machine, with anchors that they name there, so each would withdraw or lock out the others.
   They would first need memory of their own. That was not built. The guide names no such anchor.

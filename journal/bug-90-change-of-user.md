@@ -14,9 +14,11 @@ On a machine with one user there is no such link.
 **Test.** The program's `an_anchor_vouches_for_no_copy_after_another_users_life`, which fails if no turn is taken. It needs root. `a_stranger_cannot_pass_for_such_a_user` tries a made-up name.
 None of the tester's three runs, with real users, forks now.
 
-**What it cost.** The first start after a change of user waits for `confirm`, if that is in a stall.
+**What it cost.** The first start after a change of user waits for `confirm`, if that is in a stall. So does the first after another user has run `init` with the key.
 
-**What stays open.** The turn needs room in `/dev/shm`, and must stay there, which it may not when its user logs out. Nor is one taken for an anchor that the config names within `/dev/shm`.
+**Attacked.** A tester forked it with root on a folder of the other user's, whose turn root took for its own. A turn is now that of the anchor's owner: `even_if_that_user_owns_the_data_folder` failed before.
+
+**What stays open.** The turn needs room in `/dev/shm`, and must stay there, which it may not when its user logs out, and does not at a reboot, which an anchor on a device outlasts. It is not known where the boot id is another, as in some containers. Nor is one taken for an anchor that the config names within `/dev/shm`.
 Those are part of [known issue 1](bug-01-restored-disks.md#what-stays-open-a-life-that-cannot-reach-the-anchor).
 
 And a second `init`, as another user, is not refused though the first user's anchor shows a vote. The same tester saw a chain of one validator start afresh so. The second user cannot read that anchor, and to refuse

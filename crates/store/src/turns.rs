@@ -37,7 +37,7 @@ impl Turns<'_> {
         Ok(if_present(link.symlink_metadata()).context("read", &link)?.map(|file| (number, file)))
     }
 
-    /// Root takes it in the name of the `user` whose data folder it has. A failure may be a stranger's doing, so it stops nothing.
+    /// Root takes it in the name of the `user` whose anchor it has. A failure may be a stranger's doing, so it stops nothing.
     pub(crate) fn take(&self, number: u64, user: u32) {
         let link = self.link(number);
         match symlink(self.usual, &link) {

@@ -301,6 +301,13 @@ fn a_validator_votes_though_its_folder_is_gone() {
 }
 
 #[test]
+fn also_under_the_old_name_of_run() {
+    let chain = Chain::prepare(1);
+    chain.set(0, "anchor = '/var/run/gone/by/reboot'");
+    chain.init(0..1);
+}
+
+#[test]
 fn or_its_name_is_taken() {
     let mut chain = without_one();
     chain.each(4..5, &format!("mkfifo {}", chain.folder.anchor(4).display()));

@@ -11,8 +11,8 @@ fn change_user(chain: &Chain) {
 }
 
 /// A life of the other user's, who cannot write to the first one's anchor. So that is put back as it was.
-/// Then the first user starts on the folder that it left.
-fn comes_back_after_another_user() -> Option<Chain> {
+/// Then, after `meanwhile`, the first user starts on the folder that it left.
+fn comes_back_after_another_user(meanwhile: &str) -> Option<Chain> {
     let mut chain = Chain::launched(1);
     let anchor = chain.folder.anchor(0).display().to_string();
     chain.kill(0..1);
@@ -36,19 +36,28 @@ fn comes_back_after_another_user() -> Option<Chain> {
     change_user(&chain);
     chain.each(0..1, &format!("cat unwritten > {anchor}"));
     chain.roll_back(0..1);
+    chain.each(0..1, &meanwhile.replace("{}", &anchor));
     chain.start(0..1);
     Some(chain)
 }
 
 #[test]
 fn an_anchor_vouches_for_no_copy_after_another_users_life() {
-    let Some(mut chain) = comes_back_after_another_user() else { return };
+    let Some(mut chain) = comes_back_after_another_user("true") else { return };
     chain.await_operators(0..1);
     chain.confirm(0..1);
     chain.goes_on();
     chain.kill(0..1);
     chain.start(0..1);
     chain.needs_no_operator(0);
+}
+
+/// The first is root, on the other's folder, and the other's anchor has been deleted as the guide says.
+#[test]
+fn even_if_that_user_owns_the_data_folder() {
+    let meanwhile = "chown 4321 v#/data && find {}.* -type f -delete";
+    let Some(chain) = comes_back_after_another_user(meanwhile) else { return };
+    chain.await_operators(0..1);
 }
 
 /// The name is of the right form. Only root can give the link away.
