@@ -163,6 +163,14 @@ pub enum Cause {
     Rival,
 }
 
+impl Status {
+    /// Whether it is a follower that hears only sources which stand. The blocks that it gets may then be long out of date.
+    pub fn has_only_standing_sources(&self) -> bool {
+        let mut heard = self.sources.iter().filter(|source| source.height.is_some()).peekable();
+        heard.peek().is_some() && heard.all(|source| source.standing)
+    }
+}
+
 /// What a follower has seen of one of its sources since it started.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SourceStatus {
@@ -170,6 +178,9 @@ pub struct SourceStatus {
     pub url: String,
     /// How far it has come, or `null` while it is not heard.
     pub height: Option<u64>,
+    /// Whether it is heard, but is behind or sees no new final block.
+    #[serde(default)]
+    pub standing: bool,
     /// How many blocks came from it.
     pub blocks: u64,
     /// How many of its answers failed their checks.

@@ -94,6 +94,7 @@ impl Follower {
         let (archive, height) = (store.archive.clone(), store.ledger.tip().height);
         let index = Arc::new(Index::open(
             data_dir.join("statements"),
+            chain.id(),
             archive.leaps().base,
             Limits::default().patience,
         )?);

@@ -92,7 +92,7 @@ impl Handle {
         {
             let seconds = status.since_final_ms / 1000;
             Err(explain(Code::Unavailable, format!("{heard}, and has had no block for {seconds} s")))
-        } else if self.sources.are_standing() {
+        } else if status.has_only_standing_sources() {
             Err(explain(Code::Unavailable, format!("{heard}, and none of them sees the chain move")))
         } else if unindexed > NEAR_TIP_SLOTS.into() {
             Err(explain(Code::CatchingUp, format!("its statements lack the last {unindexed} blocks")))

@@ -66,10 +66,6 @@ impl Source {
         if let Contact::At { height, .. } = *self.contact.borrow() { Some(height) } else { None }
     }
 
-    pub(super) fn is_standing(&self) -> bool {
-        matches!(*self.contact.borrow(), Contact::At { is_moving: false, .. })
-    }
-
     pub(super) fn on_height(&self, height: Height, is_moving: bool) {
         if self.contact.send_replace(Contact::At { height, is_moving }) == Contact::Lost {
             self.record.lock().fault = None;
@@ -130,6 +126,7 @@ impl Source {
         SourceStatus {
             url: self.endpoint.to_string(),
             height: self.height(),
+            standing: matches!(*self.contact.borrow(), Contact::At { is_moving: false, .. }),
             blocks: record.blocks,
             lies: record.lies,
             fault: record.fault.as_ref().map(Fault::to_string),

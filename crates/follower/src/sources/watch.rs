@@ -44,6 +44,7 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
     }
     // Not `healthy`, which a source can lose for reasons that say nothing of its chain.
     let is_moving = status.stall.is_none()
+        && !status.has_only_standing_sources()
         && Duration::from_millis(status.since_final_ms) <= sources.chain().slot_time() * NEAR_TIP_SLOTS;
     // A height that is known to exist needs no proof: it says only whom to ask.
     if status.height <= known {

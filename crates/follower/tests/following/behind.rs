@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidewater_api::{Account, Code, SlotStatus, Status, TransferStatus};
 use tidewater_client::Fault;
+use tidewater_follower::{Config, Follower};
 
 use crate::fake::Conduct;
 use crate::harness::{Stage, eventually, shop};
@@ -104,8 +105,8 @@ async fn one_that_starts_in_a_stall_fetches_meanwhile_and_serves_with_the_next_b
     stage.status_when("it serves", |it| it.serving).await;
 }
 
-#[tokio::test]
-async fn one_whose_sources_are_all_far_behind_is_not_healthy_though_their_blocks_come() {
+/// It serves, and has just had a block from a source that says that it is far behind.
+async fn fed_on_a_backlog() -> Stage {
     let mut stage = Stage::new(3);
     stage.follow(&[Conduct::Honest]).await;
     stage.status_when("it is healthy", |it| it.healthy).await;
@@ -114,7 +115,14 @@ async fn one_whose_sources_are_all_far_behind_is_not_healthy_though_their_blocks
     let before = calls();
     eventually("it has been told", async || (calls() >= before + 2).then_some(())).await;
     stage.grow(1);
-    assert!(!stage.status_when("it has that block", |it| it.height == 4).await.healthy);
+    stage.status_when("it has that block", |it| it.height == 4).await;
+    stage
+}
+
+#[tokio::test]
+async fn one_whose_sources_are_all_far_behind_is_not_healthy_though_their_blocks_come() {
+    let stage = fed_on_a_backlog().await;
+    assert!(!stage.endpoint().status().await.unwrap().healthy);
 
     stage.world.sources_are_behind.store(false, SeqCst);
     eventually("it is healthy again", async || {
@@ -122,6 +130,17 @@ async fn one_whose_sources_are_all_far_behind_is_not_healthy_though_their_blocks
         stage.endpoint().status().await.ok().filter(|it| it.healthy)
     })
     .await;
+}
+
+#[tokio::test]
+async fn nor_does_another_follower_serve_on_its_word() {
+    let (first, mut second) = (fed_on_a_backlog().await, Stage::new(0));
+    let config = Config { sources: vec![first.endpoint()], ..second.config(&[]).await };
+    second.follower = Some(Follower::start(config).unwrap());
+    second.status_when("it has the chain", |it| it.height == 4).await;
+    // By the next block it has made what it can of the last.
+    first.grow(1);
+    assert!(!second.status_when("it has the next block", |it| it.height == 5).await.serving);
 }
 
 #[tokio::test]
