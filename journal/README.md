@@ -286,3 +286,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [98. One look-up went round among followers for ever](bug-98-look-up-goes-round.md): it ends when its asker leaves
 - [99. The index of another chain hid deposits](bug-99-foreign-index.md): its keys name the chain
 - [100. A damaged transfer made a sound log pass for a copy](bug-100-damaged-tail.md): it can be confirmed; it still needs that
+- [103. A final slot became undecided](bug-103-undecided-again.md): what cannot be read is `unavailable`

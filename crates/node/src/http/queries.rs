@@ -57,13 +57,14 @@ pub(super) async fn slot(
         return Err(Problem::new(Code::NotFound, "slot 0 is the genesis, which is at /v1/genesis").into());
     }
     let serving = api.node.check_serving();
-    let proof =
-        api.node.read_held(api.node.height(), move |archive| match archive.height_from_slot(slot)? {
-            Some(height) => archive.proof(height),
-            None => Ok(None),
-        });
-    let mut proof = match proof.await? {
-        Ok(proof) => proof,
+    let announced = api.node.height();
+    let found = api.node.read_held(announced, move |archive| {
+        archive.height_from_slot(slot)?.map(|height| Ok((height, archive.proof(height)?))).transpose()
+    });
+    let mut proof = match found.await? {
+        // It is decided, and its certificates cannot be read. Those of a later block may just not be written yet.
+        Ok(Some((height, None))) if height <= announced => return Err(Code::Unavailable.into()),
+        Ok(found) => found.and_then(|(_, proof)| proof),
         Err(_) => Some(api.node.recall_proof(Question::Slot(slot)).await?),
     };
     if let Some(proof) = &mut proof {
