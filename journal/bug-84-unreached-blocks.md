@@ -34,6 +34,8 @@ The first two parts are enough for them, for their volumes are so short that eve
 **The cost.** A damaged validator with a fifth of the stake now rebuilds from the shares what it also fetches whole. While it counts as behind, it remakes shares slowly, and helps no peer with that.
 One whose block is gone for good reads its disk for it seven times a second.
 
+**Attacked.** An independent tester damaged the same block or its certificates everywhere, among one to six validators under load, with kills during the recovery. All 114 rounds recovered. Liars, failed reads and large committees were not tried.
+
 ## What no fix can give
 
 If a block is damaged in every log before its volume has been coded, there is no other copy. The chain stands below it.

@@ -10,3 +10,5 @@ No address had been printed, so no money was at risk.
 **The test.** `a_key_that_found_no_room_leaves_no_file` failed before.
 
 **The cost.** None.
+
+**Attacked.** On a full disk nothing was left, and no existing key was removed. A limit on the size of files kills the program, and does leave the file.

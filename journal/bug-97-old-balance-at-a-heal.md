@@ -12,3 +12,6 @@ A follower of a follower did so for 11 to 14 s, though it had started after the 
 **The tests.** `nor_does_it_when_they_begin_on_their_backlog`, `one_whose_sources_are_all_far_behind_is_not_healthy_…` and `nor_does_another_follower_serve_on_its_word` failed before.
 
 **The cost.** After a stall, a follower hears of the second new block up to half a second later. While all its sources restart, its `/health` fails. Each of the status's `sources` has a new field, `standing`.
+A follower that hears only the one which is starting no longer counts towards that one's half, for its word is an echo. So one that names two validators and such a follower waits while either validator is down.
+
+**Attacked.** Two more testers reran these cases, and got no old balance. The first found that the fix did not yet cover a follower of a follower, and the second found that last cost.
