@@ -128,8 +128,8 @@ One whose config names a missing folder outside `/dev/shm` and `/run` no longer 
 
 Each has a test that is expected to fail.
 
-- **The life has another `/dev/shm`, or is another user's and leaves no [turn](bug-90-change-of-user.md)** (`a_life_as_a_third_user_…`). It can change nothing that the next life believes. Root needs no turn, but for an anchor on a device:
-  it only turns down the link to that, and a tester forked the chain with a reboot after such a life.
+- **The life has another `/dev/shm`, or is another user's and leaves no [turn](bug-90-change-of-user.md)** (`a_life_as_a_third_user_…`). It can change nothing that the next life believes. All such cases share that test: a turn that found no room, was removed, or is of another boot id.
+  Root needs no turn if it [finds the anchor](bug-90-change-of-user.md#root).
 - **The config names another folder too, and the first anchor was named within `/dev/shm`** (`an_anchor_vouches_for_no_copy_once_…`). A link to any other anchor counts for the key, whatever the folder:
   `nor_if_the_config_named_another_folder_and_another_anchor` failed before that. But the lab and the tests run several chains of one genesis on a machine, with anchors that they name there, so each would withdraw or lock out the others.
   They would first need memory of their own. That was not built. The guide names no such anchor.

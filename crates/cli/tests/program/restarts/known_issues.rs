@@ -42,15 +42,15 @@ fn a_device_vouches_for_no_copy_after_a_life_on_its_bare_mount_point() {
     forgets_its_device("mkdir {}");
 }
 
-/// That user cannot read the anchor, nor tell it from a stranger's file. Only root can give it away, but it is as useless if
-/// anyone may write it.
+/// Unless it is root, that user cannot read the anchor, nor tell it from a stranger's file. The test may be root, but an
+/// anchor is as useless if anyone may write it.
 #[test]
 #[should_panic(expected = "a key that has voted starts afresh")]
 fn init_is_refused_to_another_user_of_a_key_that_has_voted() {
     let mut chain = Chain::launched(1);
     let anchor = chain.folder.anchor(0).display().to_string();
     chain.kill(0..1);
-    chain.each(0..1, &format!("rm -r v#/data && (chown 4321 {anchor} 2> /dev/null || chmod 666 {anchor})"));
+    chain.each(0..1, &format!("rm -r v#/data && chmod 666 {anchor}"));
     assert!(!chain.folder.run(&Chain::on(0, "init")).status.success(), "a key that has voted starts afresh");
 }
 

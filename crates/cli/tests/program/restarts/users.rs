@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::chown;
 
+use super::anchors::stopped_with_a_device;
 use super::chain::Chain;
 
 /// The test stays one user, so the two swap their files in memory instead. Only root can.
@@ -58,6 +59,71 @@ fn even_if_that_user_owns_the_data_folder() {
     let meanwhile = "chown 4321 v#/data && find {}.* -type f -delete";
     let Some(chain) = comes_back_after_another_user(meanwhile) else { return };
     chain.await_operators(0..1);
+}
+
+fn can_give_files_away(chain: &Chain) -> bool {
+    chain.each(0..1, "touch gift");
+    let outcome = chown(chain.folder.path("gift"), Some(4321), None);
+    outcome.inspect_err(|_| eprintln!("skipped: this user cannot give a file away")).is_ok()
+}
+
+/// Root lives on a new folder, with a config that names no anchor. The link to the device is `linker`'s, and the anchor is
+/// the usual user's. Then the machine reboots, and all is put back.
+fn comes_back_after_root_and_a_reboot(linker: u32, check: impl FnOnce(&Chain)) {
+    let (mut chain, [_memory, device]) = stopped_with_a_device();
+    if !can_give_files_away(&chain) {
+        return;
+    }
+    let (anchor, usual) = (device.path().join("drive/anchor"), chain.folder.anchor(0));
+    let (anchor, usual) = (anchor.display(), usual.display());
+    chain.each(0..1, &format!("chown 4321 {anchor} && chown -h {linker} {usual}.for-*"));
+    chain.each(0..1, "rm -r v#/data/* && cp usual.toml v#/validator.toml");
+    chain.start(0..1);
+    chain.lack_logs(0..1);
+    chain.kill(0..1);
+    chain.each(0..1, &format!("rm -r {usual}* v#/data/* && chown 0 {anchor}"));
+    chain.each(0..1, "cp -a copy#/. v#/data && cp named.toml v#/validator.toml");
+    chain.start(0..1);
+    check(&chain);
+}
+
+#[test]
+fn a_device_vouches_for_no_copy_after_a_life_as_root_and_a_reboot() {
+    comes_back_after_root_and_a_reboot(4321, |chain| chain.await_operators(0..1));
+}
+
+#[test]
+fn but_a_strangers_link_leads_root_to_nobody_elses_file() {
+    comes_back_after_root_and_a_reboot(4322, |chain| chain.needs_no_operator(0));
+}
+
+#[test]
+fn init_is_refused_to_root_where_the_usual_users_anchor_shows_a_vote() {
+    let mut chain = Chain::launched(1);
+    if !can_give_files_away(&chain) {
+        return;
+    }
+    chain.kill(0..1);
+    chain.each(0..1, "mv v#/data kept");
+    change_user(&chain);
+    chain.folder.fails(&Chain::on(0, "init"), &[&chain.folder.anchor(0).display().to_string()]);
+    change_user(&chain);
+    chain.each(0..1, "rm -r v#/data && mv kept v#/data");
+    chain.start(0..1);
+    chain.needs_no_operator(0);
+}
+
+/// The usual user's anchor would count for nothing at its next start. This one cannot be read, as if we were not root.
+#[test]
+fn another_users_init_takes_no_turn() {
+    let chain = Chain::prepare(1);
+    if !can_give_files_away(&chain) {
+        return;
+    }
+    let anchor = chain.folder.anchor(0).display().to_string();
+    chain.each(0..1, &format!("touch {anchor} && chown 4321 {anchor}"));
+    chain.init(0..1);
+    chain.each(0..1, &format!("! ls {anchor}.turn-*"));
 }
 
 /// The name is of the right form. Only root can give the link away.
