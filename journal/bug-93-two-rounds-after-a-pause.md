@@ -21,3 +21,6 @@ The eight blocks took half a second each, and none was final by itself.
 
 The seed has passed since, but only because its validators now resume at other moments. With one such window an outcome takes 3.2 to 3.6 s in six seeds, and 0.6 to 1.1 s where syncs are quick.
 `and_on_slow_disks_beside_a_liar_they_have_their_outcomes_within_two_seconds` is expected to fail.
+
+Seed 123035728 shows the same on `17c577e`, after a partition and with syncs of only 300 ms. A validator with 27% voted to skip three windows in the last 0.6 s before the heal. A liar with 19% was heard, but kept its votes for those blocks to itself, and 9% had an old disk.
+So 45% voted for each of nine blocks, which then waited for that one's fallback vote and its sync. The oracle stopped the run when an outcome had taken 2 s.

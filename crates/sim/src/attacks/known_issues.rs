@@ -10,7 +10,7 @@ use crate::cluster::Cluster;
 use crate::faults::Fault;
 use crate::plan::Plan;
 use crate::world::World;
-use crate::{MS, SECOND};
+use crate::{MS, SECOND, play};
 
 /// Exactly 60% have their logs. That makes a certificate, but one who restarts waits for answers from more.
 #[test]
@@ -122,5 +122,25 @@ fn and_on_slow_disks_beside_a_liar_they_have_their_outcomes_within_two_seconds()
         let began = time_of(&mut world, |it| it.window >= WINDOW);
         let took = time_of(&mut world, |it| it.tip.slot >= WINDOW.first()) - began;
         assert!(took <= 2 * SECOND, "an outcome took {took} µs");
+    }
+}
+
+/// A partition of half a minute, beside a liar who falls silent and a validator that loses its disk.
+const LONG_PARTITION: u64 = 123_001_685;
+
+/// 34% have voted to skip two windows. Under collectors the others still count on the liar and the lost disk, and do not
+/// join them. So nothing is final for 3 s, and until then blocks must be empty.
+#[test]
+#[should_panic(expected = "passes it over too")]
+fn transfers_move_after_a_long_partition_in_which_some_have_skipped_ahead() {
+    assert_eq!(play(&Plan::draw(LONG_PARTITION), false).0, Ok(()));
+}
+
+/// The same faults with other leaders and delays. Only the liar has slot 7's certificate, and its votes have been dropped.
+#[test]
+#[should_panic(expected = "ms for slot 7")]
+fn a_slot_that_a_long_partition_has_left_behind_is_certified_within_two_seconds_of_the_heal() {
+    for seed in [1, 44, 48] {
+        assert_eq!(play(&Plan { seed, ..Plan::draw(LONG_PARTITION) }, false).0, Ok(()), "seed {seed}");
     }
 }

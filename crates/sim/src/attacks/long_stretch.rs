@@ -68,3 +68,35 @@ fn nothing_is_kept_of_a_long_stretch_once_the_ledger_has_passed_it() {
         assert_eq!(play(&plan, false).0, Ok(()), "seed {seed}");
     }
 }
+
+mod known_issues {
+    use super::*;
+    use crate::MS;
+
+    /// Each asks for the one-round certificates of the blocks that it commits, and votes wait behind those questions. A
+    /// minute's stretch at 5 ms a block stands for five minutes' at 1 ms.
+    #[test]
+    #[should_panic(expected = "an honest leader loses slot")]
+    fn committing_a_long_stretch_costs_no_honest_leader_its_window() {
+        for seed in 0..8 {
+            let mut plan =
+                Plan { heal_at: 60 * SECOND, diameter: 20 * MS, commit_time: 5 * MS, ..cut_off(seed) };
+            plan.faults.push((LEAVES_AT, Fault::Withhold(Box::new(Withholding::FINAL_VOTES))));
+            let cluster = Cluster::new(&plan);
+            let mut world = World::new(&plan, &cluster, false);
+            assert_eq!(world.run_until(plan.heal_at), Ok(()), "seed {seed}");
+            let healed_in = status(&world, 1).window.first();
+            assert_eq!(world.run_until(Micros::MAX), Ok(()), "seed {seed}");
+            let finals = world.hosts[1].disk.finals().iter();
+            let ended = finals.skip_while(|it| it.block.header().slot < healed_in || it.finality.is_none());
+            for header in ended.skip(1).map(|it| it.block.header()) {
+                for slot in header.parent.slot + 1..header.slot {
+                    assert!(
+                        cluster.chain.leader(slot) == 0,
+                        "an honest leader loses slot {slot} in seed {seed}"
+                    );
+                }
+            }
+        }
+    }
+}

@@ -148,3 +148,25 @@ fn a_slot_can_have_seven_fallback_certificates_and_its_notarized_block_can_lose(
     node.hear(1..=7, Vote::Notar(block(END + 1, 1)));
     assert_eq!(node.votor.finalized(), block(END + 1, 1));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Stake that comes back votes for many blocks at once. Their checks can end in any order.
+    #[test]
+    #[should_panic(expected = "has no one-round certificate")]
+    fn blocks_that_get_their_last_votes_together_are_all_final_in_one_round() {
+        let (mut node, slots) = (Node::new(), 1..=24);
+        node.blocks(slots.clone());
+        slots.clone().for_each(|slot| node.hear(1..=5, Vote::Notar(block(slot, 1))));
+        node.held = Some(Vec::new());
+        slots.clone().for_each(|slot| node.hear(6..=7, Vote::Notar(block(slot, 1))));
+        node.held.iter_mut().for_each(|checks| checks.reverse());
+        node.release_checks();
+        for slot in slots.rev() {
+            let is_certified = node.certified().contains(&Claim::FastFinal(block(slot, 1)));
+            assert!(is_certified || slot < 8, "the last sixteen slots are still counted");
+            assert!(is_certified, "slot {slot} has no one-round certificate");
+        }
+    }
+}

@@ -1,0 +1,18 @@
+# 105. After a long partition, blocks can stay empty for three seconds
+
+**Open.** A fresh seed of the simulator found it: 123001685, on `17c577e`.
+
+**How it showed.** After a partition of 29 s, nothing was final until 3.0 s after the heal. Ten blocks of honest leaders were empty, while at least 120 transfers waited. The oracle failed it for "transfers move".
+
+**The cause.** Two things that were known meet here.
+
+1. Validators with 34% had voted to skip two windows ahead, whose leader they could not hear. A liar with 19% was silent, and 11% had lost its disk. So only 36% could vote for those eight blocks, and each took a round of fallback votes.
+   The others should have [joined in skipping them](bug-41-late-outcomes.md). But this seed has collectors, under which a validator counts as gone only after a long silence. When it mattered, the leader still counted the liar and the lost disk, and so 66%.
+2. The last final block was 170 slots back, and [blocks must be empty](unsettled-blocks.md) beyond 64. So no transfer could be paid until a block of the third window was final.
+
+The oracle takes a block that has to be empty for one with room, [which errs on the strict side](bug-43-expired-or-waiting.md#transfers-that-waited). The three seconds are real.
+
+**No fix was tried.** Counting the unheard as gone under collectors is what [gave up windows that could be notarized](bug-41-late-outcomes.md). Without collectors the seed passes, but that also shifts its run.
+None of 100 other draws of its leaders and delays failed in this way. Three showed [bug 107](bug-107-slot-left-behind.md).
+
+**The test.** `transfers_move_after_a_long_partition_in_which_some_have_skipped_ahead`, in [the simulator's attacks](../crates/sim/src/attacks/known_issues.rs), plays the seed. It is expected to fail. Any change can shift a seed, so its passing alone will not show a fix.
