@@ -14,4 +14,5 @@ A follower of a follower did so for 11 to 14 s, though it had started after the 
 **The cost.** After a stall, a follower hears of the second new block up to half a second later. While all its sources restart, its `/health` fails. Each of the status's `sources` has a new field, `standing`.
 A follower that hears only the one which is starting no longer counts towards that one's half, for its word is an echo. So one that names two validators and such a follower waits while either validator is down.
 
-**Attacked.** Two more testers reran these cases, and got no old balance. The first found that the fix did not yet cover a follower of a follower, and the second found that last cost.
+**Attacked.** Two more testers reran these cases. The first found that the fix did not yet cover a follower of a follower. The second found that last cost, and got old balances again by restarting the lagging validators, for a follower that heard nobody passed for moving.
+Now a source that is lost stays standing if it was. And a moving one is asked for its status every 2.4 s, for it may fall behind with no break in its blocks. `and_to_lose_those_sources_changes_nothing` and `a_source_that_falls_behind_is_found_out_…` failed before.

@@ -164,10 +164,10 @@ pub enum Cause {
 }
 
 impl Status {
-    /// Whether it is a follower that hears only sources which stand. The blocks that it gets may then be long out of date.
+    /// Whether it is a follower that has heard a source stand, and hears none move. Its blocks may then be long out of date.
     pub fn has_only_standing_sources(&self) -> bool {
-        let mut heard = self.sources.iter().filter(|source| source.height.is_some()).peekable();
-        heard.peek().is_some() && heard.all(|source| source.standing)
+        let moves = |source: &SourceStatus| source.height.is_some() && !source.standing;
+        self.sources.iter().any(|source| source.standing) && !self.sources.iter().any(moves)
     }
 }
 
@@ -178,7 +178,7 @@ pub struct SourceStatus {
     pub url: String,
     /// How far it has come, or `null` while it is not heard.
     pub height: Option<u64>,
-    /// Whether it is heard, but is behind or sees no new final block.
+    /// Whether it was behind, or saw no new final block, when it was last heard.
     #[serde(default)]
     pub standing: bool,
     /// How many blocks came from it.

@@ -35,6 +35,8 @@ struct Record {
     asked: u32,
     blocks: u64,
     lies: u64,
+    /// Whether it stood when it was last heard. To lose it makes its blocks no newer.
+    has_stood: bool,
     fault: Option<Fault>,
 }
 
@@ -52,8 +54,15 @@ pub(super) struct Source {
 
 impl Source {
     pub(super) fn new(endpoint: Endpoint) -> Self {
-        let record =
-            Record { took: Duration::ZERO, at: Instant::now(), asked: 0, blocks: 0, lies: 0, fault: None };
+        let record = Record {
+            took: Duration::ZERO,
+            at: Instant::now(),
+            asked: 0,
+            blocks: 0,
+            lies: 0,
+            has_stood: false,
+            fault: None,
+        };
         Self {
             endpoint: endpoint.abridged(),
             contact: watch::Sender::new(Contact::Untried),
@@ -67,6 +76,7 @@ impl Source {
     }
 
     pub(super) fn on_height(&self, height: Height, is_moving: bool) {
+        self.record.lock().has_stood = !is_moving;
         if self.contact.send_replace(Contact::At { height, is_moving }) == Contact::Lost {
             self.record.lock().fault = None;
         }
@@ -126,7 +136,7 @@ impl Source {
         SourceStatus {
             url: self.endpoint.to_string(),
             height: self.height(),
-            standing: matches!(*self.contact.borrow(), Contact::At { is_moving: false, .. }),
+            standing: record.has_stood,
             blocks: record.blocks,
             lies: record.lies,
             fault: record.fault.as_ref().map(Fault::to_string),

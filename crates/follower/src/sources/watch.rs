@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_api::Status;
 use tidewater_chain::{FinalityProof, Height};
 use tidewater_client::{Fault, Stretches, within};
 use tidewater_node::serve::NEAR_TIP_SLOTS;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Source, SourceId, Sources};
 
@@ -42,14 +43,43 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
         source.on_height(status.height, false);
         return Ok(());
     }
-    // Not `healthy`, which a source can lose for reasons that say nothing of its chain.
-    let is_moving = status.stall.is_none()
-        && !status.has_only_standing_sources()
-        && Duration::from_millis(status.since_final_ms) <= sources.chain().slot_time() * NEAR_TIP_SLOTS;
+    let is_moving = sees_chain_move(sources, &status);
     // A height that is known to exist needs no proof: it says only whom to ask.
     if status.height <= known {
         source.on_height(status.height, is_moving);
     }
+    // One that falls behind may never stop sending blocks.
+    let falls_behind = async {
+        loop {
+            sleep(patience).await;
+            if within(patience, source.endpoint.status()).await.is_ok_and(|it| !sees_chain_move(sources, &it))
+            {
+                return Ok(());
+            }
+        }
+    };
+    tokio::select! {
+        ended = read_proofs(sources, source, &status, known) => ended,
+        ended = falls_behind, if is_moving => ended,
+    }
+}
+
+/// Not `healthy`, which a source can lose for reasons that say nothing of its chain.
+fn sees_chain_move(sources: &Sources, status: &Status) -> bool {
+    status.serving
+        && status.stall.is_none()
+        && !status.has_only_standing_sources()
+        && Duration::from_millis(status.since_final_ms) <= sources.chain().slot_time() * NEAR_TIP_SLOTS
+}
+
+/// Follows the stream of a source that has just given its `status`, when the chain was `known` to have come so far.
+async fn read_proofs(
+    sources: &Sources,
+    source: &Source,
+    status: &Status,
+    known: Height,
+) -> Result<(), Fault> {
+    let (patience, is_moving) = (sources.timing.patience * 2, sees_chain_move(sources, status));
     let from = status.height.max(known).max(1);
     let mut proofs = within(patience, Stretches::blocks(&source.endpoint, from, false)).await?;
     for height in from..=u64::MAX {

@@ -133,6 +133,28 @@ async fn one_whose_sources_are_all_far_behind_is_not_healthy_though_their_blocks
 }
 
 #[tokio::test]
+async fn and_to_lose_those_sources_changes_nothing() {
+    let stage = fed_on_a_backlog().await;
+    stage.world.sources_are_down.store(true, SeqCst);
+    let status = stage.status_when("it hears nobody", |it| it.sources[0].height.is_none()).await;
+    assert!(status.has_only_standing_sources() && !status.healthy);
+}
+
+#[tokio::test]
+async fn a_source_that_falls_behind_is_found_out_though_its_blocks_never_stop() {
+    let mut stage = Stage::new(3);
+    stage.follow(&[Conduct::Honest]).await;
+    stage.status_when("it is healthy", |it| it.healthy).await;
+    stage.world.sources_are_behind.store(true, SeqCst);
+    eventually("it stands", async || {
+        stage.grow(1);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        stage.endpoint().status().await.ok().filter(Status::has_only_standing_sources)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn nor_does_another_follower_serve_on_its_word() {
     let (first, mut second) = (fed_on_a_backlog().await, Stage::new(0));
     let config = Config { sources: vec![first.endpoint()], ..second.config(&[]).await };
