@@ -25,6 +25,8 @@ pub(super) struct Session {
     finals: Rising,
     /// When a final block was announced. Only then has the validator the parent links, and an outcome to tell clients.
     outcomes: Rising,
+    /// When it had a final block that a break hid, by its own status. The next slot began then, and not when that was read.
+    hidden: Rising,
     /// The slots that it had to catch up on after a heal, and by when it had to announce them.
     backlogs: Vec<(RangeInclusive<u64>, u64)>,
     notarized: BTreeSet<u64>,
@@ -64,8 +66,12 @@ impl Session {
         self.outcomes.reach(slot, at_us);
     }
 
-    fn on_status(&mut self, progress: &Progress, at_us: u64) {
+    fn on_status(&mut self, case: &Case, progress: &Progress, at_us: u64) {
         let Some((slot, finalized_slot)) = progress.slot.zip(progress.finalized_slot) else { return };
+        // Unlike an event, it comes with no proof.
+        if case.chain.headers.get(progress.height as usize).is_none_or(|header| header.slot != slot) {
+            return;
+        }
         match self.stream {
             Stream::Open => return,
             Stream::Closed => {}
@@ -73,6 +79,7 @@ impl Session {
         }
         self.announce(slot, at_us);
         self.finals.reach(finalized_slot, at_us);
+        self.hidden.reach(slot, at_us.saturating_sub(progress.since_final_ms.saturating_mul(1000)));
     }
 
     /// The chain may have gone on without it while the network was `disturbed`. It then has as long again, and the limit,
@@ -159,7 +166,7 @@ pub(super) fn sessions(case: &Case) -> Vec<Session> {
                 if let (Some(session), Answer::Progress(progress)) =
                     (open.get_mut(&request.validator), &request.answer)
                 {
-                    session.on_status(progress, at_us);
+                    session.on_status(case, progress, at_us);
                 }
             }
             Line::Event { validator, ref event } if valid => match (open.get_mut(&validator), &**event) {
@@ -282,7 +289,7 @@ impl Waits {
                 }
             }
             let Some(certified_us) = certified_us else { break };
-            start_us = start_us.max(certified_us);
+            start_us = start_us.max(certified_us.min(session.hidden.reached_us(slot).unwrap_or(u64::MAX)));
         }
     }
 }

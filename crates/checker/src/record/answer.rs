@@ -36,6 +36,8 @@ pub(crate) struct Progress {
     /// The slot of its last final block, and the highest that it knows to be final. `/health` has neither.
     pub slot: Option<u64>,
     pub finalized_slot: Option<u64>,
+    #[serde(default)]
+    pub since_final_ms: u64,
 }
 
 impl Progress {

@@ -145,7 +145,9 @@ fn break_stream(run: &mut Run, opens_ms: u64, reads_ms: &[u64], lag_ms: u64) {
     for &read_ms in reads_ms {
         let height = (read_ms - lag_ms) / 400;
         let slot = &run.blocks[height as usize].id()["slot"];
-        let status = json!({"phase": "voting", "height": height, "slot": slot, "finalized_slot": slot});
+        let status = json!({
+            "phase": "voting", "height": height, "slot": slot, "finalized_slot": slot, "since_final_ms": lag_ms,
+        });
         run.ask(read_ms, 0, "/v1/status", status);
     }
 }
@@ -168,6 +170,20 @@ fn so_it_does_from_the_first_status_after_the_break_if_that_is_in_time() {
     };
     breaks(&[], |run| read_at(run, 8_000));
     breaks(&BOTH_LATE, |run| read_at(run, 8_001));
+}
+
+/// The first status says that its block came at 6.4 s, and none shows the next before 9.8 s.
+#[test]
+fn a_slot_in_a_break_begins_when_the_last_ended_and_not_when_that_was_read() {
+    breaks(&BOTH_LATE, |run| break_stream(run, 9_900, &[7_900, 9_800], 1_500));
+}
+
+#[test]
+fn a_status_that_names_a_false_slot_counts_for_nothing() {
+    breaks(&BOTH_LATE, |run| {
+        break_stream(run, 9_000, &[7_000], 0);
+        run.log.last_mut().unwrap()["body"]["slot"] = json!(1_000);
+    });
 }
 
 #[test]
