@@ -71,9 +71,16 @@ mod known_issues {
     /// The honest validators that never stop.
     const OBSERVERS: [ValidatorId; 2] = [0, 2];
 
+    /// Until when the needed validator counts as crashed. The promise has it so until it votes.
+    #[derive(Clone, Copy, PartialEq)]
+    enum Until {
+        ItVotes,
+        ItRuns,
+    }
+
     /// Restarts the needed validator, and runs until the next window. At each observer a slot has two seconds, from when all
-    /// earlier ones are certified until it is. As in the promise, they begin no sooner than the needed validator votes again.
-    fn restart_and_time_slots(world: &mut World, restarts: u32) {
+    /// earlier ones are certified until it is. They do not begin while the needed validator counts as `crashed`.
+    fn restart_and_time_slots(world: &mut World, restarts: u32, crashed: Until) {
         assert_eq!(world.crash(NEEDED), Ok(()));
         assert_eq!(world.run_until(world.now + 100 * MS), Ok(()));
         assert_eq!(world.restart(NEEDED, None), Ok(()));
@@ -83,7 +90,7 @@ mod known_issues {
             assert!(world.now <= started + 4 * 2 * SECOND, "a window is long, after {restarts} restarts");
             let (before, awaited) = (world.now, OBSERVERS.map(|id| (id, world.oracle.frontier(id))));
             assert_eq!(world.run_until(before + MS), Ok(()));
-            if status(world, NEEDED).phase != Phase::Voting {
+            if crashed == Until::ItVotes && status(world, NEEDED).phase != Phase::Voting {
                 absent_until = before;
             }
             for (id, (slot, began)) in awaited {
@@ -97,7 +104,7 @@ mod known_issues {
         }
     }
 
-    fn assert_two_seconds(stakes: [u64; 5], has_liar: bool) {
+    fn assert_two_seconds(stakes: [u64; 5], has_liar: bool, restarts: u32, crashed: Until) {
         let plan = plan(0, stakes);
         let cluster = Cluster::new(&plan);
         let mut world = World::new(&plan, &cluster, false);
@@ -113,20 +120,27 @@ mod known_issues {
             script(&mut world, LIAR, Box::new(lie), Box::new(|_, _, _, _| {}));
         }
         await_next_window(&mut world);
-        (1..=100).for_each(|restarts| restart_and_time_slots(&mut world, restarts));
+        (1..=restarts).for_each(|restarts| restart_and_time_slots(&mut world, restarts, crashed));
     }
 
     /// 30% is down, which is more than the two seconds are promised for, and 15% restarts.
     #[test]
     #[should_panic(expected = "a slot is long")]
     fn restarts_of_one_with_under_a_fifth_leave_slots_within_two_seconds() {
-        assert_two_seconds([18, 18, 19, 15, 30], false);
+        assert_two_seconds([18, 18, 19, 15, 30], false, 100, Until::ItVotes);
     }
 
     /// 12% is down, and 12% restarts. The liar has 19%, and is heard, but gives neither word nor vote.
     #[test]
     #[should_panic(expected = "a slot is long")]
     fn so_do_restarts_of_one_that_is_needed_because_a_liar_withholds() {
-        assert_two_seconds([28, 19, 29, 12, 12], true);
+        assert_two_seconds([28, 19, 29, 12, 12], true, 100, Until::ItVotes);
+    }
+
+    /// The same, long before the wait for words has grown. The liar says that it is ready, so the other waits for a fence.
+    #[test]
+    #[should_panic(expected = "a slot is long")]
+    fn one_that_is_needed_beside_a_liar_ends_a_stall_within_two_seconds_of_its_start() {
+        assert_two_seconds([28, 19, 29, 12, 12], true, 5, Until::ItRuns);
     }
 }
