@@ -11,6 +11,8 @@ A first try took any damaged frame so. An older test showed that this let a log 
 
 **The cost.** An old copy that has grown exactly as long as the log, and is damaged just there, is not found to be old. It is still not vouched for.
 
+**Attacked.** Another tester tried it on real processes, and it held.
+
 ## What stays open
 
 Such a log is not anchored, so in a stall it waits for `tidewater confirm`. A checksum of the frames' heads alone would close that. But the anchor has no room for a second one, and a change of the first would make every log a copy at the upgrade.

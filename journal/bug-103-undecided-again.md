@@ -10,6 +10,8 @@
 
 **The cost.** None.
 
+**Attacked.** Another tester tried it on real processes, and it held.
+
 ## What stays open
 
 Nothing fetches damaged certificates again, for the next final block proves the one before. So in a stall the last block is `unavailable` at that validator until the chain moves. No fix was tried.

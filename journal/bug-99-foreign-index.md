@@ -9,3 +9,5 @@
 **The test.** `the_index_of_another_chain_holds_none_of_our_blocks` fails without it.
 
 **The cost.** A follower of an earlier build indexes its chain again, once, as after [bug 73](bug-73-twin-address.md).
+
+**Attacked.** Another tester tried it on real processes, and it held.
