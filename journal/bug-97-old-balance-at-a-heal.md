@@ -15,4 +15,24 @@ A follower of a follower did so for 11 to 14 s, though it had started after the 
 A follower that hears only the one which is starting no longer counts towards that one's half, for its word is an echo. So one that names two validators and such a follower waits while either validator is down.
 
 **Attacked.** Two more testers reran these cases. The first found that the fix did not yet cover a follower of a follower. The second found that last cost, and got old balances again by restarting the lagging validators, for a follower that heard nobody passed for moving.
-Now a source that is lost stays standing if it was. And a moving one is asked for its status every 2.4 s, for it may fall behind with no break in its blocks. `and_to_lose_those_sources_changes_nothing` and `a_source_that_falls_behind_is_found_out_…` failed before.
+So a source that is lost gains nothing by it. And a moving one is asked for its status again and again, for it may fall behind with no break in its blocks. `and_to_lose_those_sources_changes_nothing` and `a_source_that_falls_behind_is_found_out_…` failed before.
+
+## Two more ways round it
+
+**How they showed.** Another tester got old balances from a restarted follower twice more. Nobody lied.
+
+- Its two sources were cut off, 4 s apart, and then only the link between them came back. One fetched ten old blocks from the other, and for 2 s said that a block had just come. The follower began to serve, at height 51 of 114, in 3 of 3 runs.
+- Its two sources were followers that named each other, and a third that had fallen behind on a thin line. Each took the other for moving, for as long as old blocks came. It gave height 86 of 157, in 2 of 2.
+
+**The cause.** "Moving" meant that blocks arrived, and was passed on as one bit with no origin.
+
+**The fix.** One rule, in [`motion.rs`](../crates/follower/src/motion.rs), replaces those for a source's word and for a follower's own health. The word that the chain moves begins only at a validator that is in touch with 60% of the stake.
+A follower passes on the word's age, counted from when it asked, and after 10 s the word is void. An echo is never younger than what it echoes, so a ring needs no rule of its own. No wall clock is read, and a liar can claim no more than it could.
+Among over 96 validators `heard_stake` can be a minute old, so the validator's links must agree with it.
+
+The time in a header would be proven, but it is [behind for minutes after a stall](../docs/time.md#after-a-stall), and the follower's own clock may be wrong.
+
+**The tests.** `nor_when_they_get_old_blocks_from_each_other` and `followers_that_name_each_other_do_not_vouch_…` failed before. The tester's runs now give no old balance.
+
+**The cost.** A follower asks each source for its status twice a second, where that was every 2.4 s. Its `/health` fails if none has given one for 10 s. A ring takes up to 10 s to find out that it stands.
+The word ages at each step, so a follower that is some twenty steps from a validator may not begin to serve. `sources` have the new field `since_moved_ms`, and an earlier follower, which lacks it, counts as standing.

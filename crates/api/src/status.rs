@@ -163,14 +163,6 @@ pub enum Cause {
     Rival,
 }
 
-impl Status {
-    /// Whether it is a follower that has heard a source stand, and hears none move. Its blocks may then be long out of date.
-    pub fn has_only_standing_sources(&self) -> bool {
-        let moves = |source: &SourceStatus| source.height.is_some() && !source.standing;
-        self.sources.iter().any(|source| source.standing) && !self.sources.iter().any(moves)
-    }
-}
-
 /// What a follower has seen of one of its sources since it started.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SourceStatus {
@@ -178,9 +170,12 @@ pub struct SourceStatus {
     pub url: String,
     /// How far it has come, or `null` while it is not heard.
     pub height: Option<u64>,
-    /// Whether it was behind, or saw no new final block, when it was last heard.
+    /// Whether it is heard, and is behind or does not see the chain move.
     #[serde(default)]
     pub standing: bool,
+    /// By its word, how long ago a validator saw the chain move: itself, or one that it follows, however indirectly. It is `null`
+    /// if it has not been heard, or stood when it last was.
+    pub since_moved_ms: Option<u64>,
     /// How many blocks came from it.
     pub blocks: u64,
     /// How many of its answers failed their checks.

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use crate::core::{Core, Input};
 use crate::index::Index;
+use crate::motion::since_moved;
 use crate::sources::{Recall, Sources};
 
 /// Each proof of a balance takes a connection to every source, and as much memory as a liar likes to send on it.
@@ -92,7 +93,7 @@ impl Handle {
         {
             let seconds = status.since_final_ms / 1000;
             Err(explain(Code::Unavailable, format!("{heard}, and has had no block for {seconds} s")))
-        } else if status.has_only_standing_sources() {
+        } else if since_moved(status, self.sources.chain()).is_none() {
             Err(explain(Code::Unavailable, format!("{heard}, and none of them sees the chain move")))
         } else if unindexed > NEAR_TIP_SLOTS.into() {
             Err(explain(Code::CatchingUp, format!("its statements lack the last {unindexed} blocks")))

@@ -16,6 +16,7 @@ mod core;
 mod follower;
 mod handle;
 mod index;
+mod motion;
 mod outbox;
 mod replica;
 mod sources;

@@ -35,8 +35,8 @@ struct Record {
     asked: u32,
     blocks: u64,
     lies: u64,
-    /// Whether it stood when it was last heard. To lose it makes its blocks no newer.
-    has_stood: bool,
+    /// When a validator last saw the chain move, by its word, unless it stood when it was last heard.
+    moved_at: Option<Instant>,
     fault: Option<Fault>,
 }
 
@@ -60,7 +60,7 @@ impl Source {
             asked: 0,
             blocks: 0,
             lies: 0,
-            has_stood: false,
+            moved_at: None,
             fault: None,
         };
         Self {
@@ -75,11 +75,20 @@ impl Source {
         if let Contact::At { height, .. } = *self.contact.borrow() { Some(height) } else { None }
     }
 
-    pub(super) fn on_height(&self, height: Height, is_moving: bool) {
-        self.record.lock().has_stood = !is_moving;
-        if self.contact.send_replace(Contact::At { height, is_moving }) == Contact::Lost {
+    /// It has come to a `height` that is proven. Unless it stands, it has said when the chain `moved_at`.
+    pub(super) fn on_height(&self, height: Height, moved_at: Option<Instant>) {
+        match moved_at {
+            Some(at) => self.on_motion(at),
+            None => self.record.lock().moved_at = None,
+        }
+        if self.contact.send_replace(Contact::At { height, is_moving: moved_at.is_some() }) == Contact::Lost {
             self.record.lock().fault = None;
         }
+    }
+
+    pub(super) fn on_motion(&self, at: Instant) {
+        let mut record = self.record.lock();
+        record.moved_at = record.moved_at.max(Some(at));
     }
 
     pub(super) fn on_lost(&self, fault: Fault) {
@@ -136,7 +145,8 @@ impl Source {
         SourceStatus {
             url: self.endpoint.to_string(),
             height: self.height(),
-            standing: record.has_stood,
+            standing: self.height().is_some() && record.moved_at.is_none(),
+            since_moved_ms: record.moved_at.map(|at| at.elapsed().as_millis() as u64),
             blocks: record.blocks,
             lies: record.lies,
             fault: record.fault.as_ref().map(Fault::to_string),

@@ -1,16 +1,17 @@
 //! Learns how far the chain has come, from each source's stream of proofs.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_api::Status;
 use tidewater_chain::{FinalityProof, Height};
 use tidewater_client::{Fault, Stretches, within};
 use tidewater_node::serve::NEAR_TIP_SLOTS;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{sleep, sleep_until};
 
 use super::{Source, SourceId, Sources};
+use crate::motion::since_moved;
 
 /// However a source behaves, it is called no more often than this.
 pub(super) const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
@@ -22,14 +23,14 @@ pub(super) async fn watch(sources: Arc<Sources>, id: SourceId) {
         if let Err(fault) = listen(&sources, source).await {
             source.on_lost(fault);
         }
-        sleep_until(again).await;
+        sleep_until(again.into()).await;
     }
 }
 
 /// Ends without a fault when it is time to ask for the source's height again.
 async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
     let patience = sources.timing.patience * 2;
-    let status = within(patience, source.endpoint.status()).await?;
+    let (status, moved_at) = ask(sources, source).await?;
     if status.chain_id != sources.chain().id() {
         return Err(Fault::OtherChain(status.chain_id));
     }
@@ -40,46 +41,50 @@ async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
             let block = within(patience, Stretches::abridged(&source.endpoint, status.height, false)).await?;
             advance(sources, status.height, &block.proof)?;
         }
-        source.on_height(status.height, false);
+        source.on_height(status.height, None);
         return Ok(());
     }
-    let is_moving = sees_chain_move(sources, &status);
     // A height that is known to exist needs no proof: it says only whom to ask.
     if status.height <= known {
-        source.on_height(status.height, is_moving);
+        source.on_height(status.height, moved_at);
     }
-    // One that falls behind may never stop sending blocks.
-    let falls_behind = async {
-        loop {
-            sleep(patience).await;
-            if within(patience, source.endpoint.status()).await.is_ok_and(|it| !sees_chain_move(sources, &it))
-            {
-                return Ok(());
-            }
-        }
-    };
     tokio::select! {
-        ended = read_proofs(sources, source, &status, known) => ended,
-        ended = falls_behind, if is_moving => ended,
+        ended = read_proofs(sources, source, (&status, moved_at), known) => ended,
+        () = renew_word(sources, source), if moved_at.is_some() => Ok(()),
     }
 }
 
-/// Not `healthy`, which a source can lose for reasons that say nothing of its chain.
-fn sees_chain_move(sources: &Sources, status: &Status) -> bool {
-    status.serving
-        && status.stall.is_none()
-        && !status.has_only_standing_sources()
-        && Duration::from_millis(status.since_final_ms) <= sources.chain().slot_time() * NEAR_TIP_SLOTS
+/// A source's status, and when the chain moved by that, if it did lately.
+async fn ask(sources: &Sources, source: &Source) -> Result<(Status, Option<Instant>), Fault> {
+    // Counted from the question, a word can only age on its way.
+    let asked = Instant::now();
+    let status = within(sources.timing.patience * 2, source.endpoint.status()).await?;
+    let moved_at = since_moved(&status, sources.chain()).and_then(|age| asked.checked_sub(age));
+    Ok((status, moved_at))
+}
+
+/// Ends when the source stands, or is far ahead of its stream. Either can happen with no break in its blocks.
+async fn renew_word(sources: &Sources, source: &Source) {
+    loop {
+        sleep(RECONNECT_INTERVAL).await;
+        let Ok((status, moved_at)) = ask(sources, source).await else { continue };
+        match moved_at {
+            Some(at) if status.height <= sources.frontier().height + Height::from(NEAR_TIP_SLOTS) => {
+                source.on_motion(at)
+            }
+            _ => return,
+        }
+    }
 }
 
 /// Follows the stream of a source that has just given its `status`, when the chain was `known` to have come so far.
 async fn read_proofs(
     sources: &Sources,
     source: &Source,
-    status: &Status,
+    (status, moved_at): (&Status, Option<Instant>),
     known: Height,
 ) -> Result<(), Fault> {
-    let (patience, is_moving) = (sources.timing.patience * 2, sees_chain_move(sources, status));
+    let patience = sources.timing.patience * 2;
     let from = status.height.max(known).max(1);
     let mut proofs = within(patience, Stretches::blocks(&source.endpoint, from, false)).await?;
     for height in from..=u64::MAX {
@@ -89,9 +94,9 @@ async fn read_proofs(
             answer => answer?.ok_or(Fault::Absent)?.proof,
         };
         advance(sources, height, &proof)?;
-        source.on_height(height, is_moving);
+        source.on_height(height, moved_at);
         // A stall may have ended, or this may be the first block of a long backlog. Only a new status can say which.
-        let has_set_off = !is_moving && height > status.height;
+        let has_set_off = moved_at.is_none() && height > status.height;
         // A source that began far back could keep us checking old proofs for hours.
         if has_set_off || height + u64::from(NEAR_TIP_SLOTS) < sources.frontier().height {
             break;

@@ -6,6 +6,8 @@ use std::time::Duration;
 use tidewater_api::{Account, Code, SlotStatus, Status, TransferStatus};
 use tidewater_client::Fault;
 use tidewater_follower::{Config, Follower};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::fake::Conduct;
 use crate::harness::{Stage, eventually, shop};
@@ -80,6 +82,15 @@ async fn nor_does_it_when_they_begin_on_their_backlog() {
 }
 
 #[tokio::test]
+async fn nor_when_they_get_old_blocks_from_each_other() {
+    for of_many in [false, true] {
+        let mut stage = Stage::new(40);
+        stage.follow(&[Conduct::Islanded { height: 3, of_many }; 2]).await;
+        assert!(!serves_at(&stage, 3).await, "of many: {of_many}");
+    }
+}
+
+#[tokio::test]
 async fn nor_does_an_old_disk() {
     let mut stage = Stage::new(3);
     stage.follow(&[Conduct::Honest]).await;
@@ -137,7 +148,7 @@ async fn and_to_lose_those_sources_changes_nothing() {
     let stage = fed_on_a_backlog().await;
     stage.world.sources_are_down.store(true, SeqCst);
     let status = stage.status_when("it hears nobody", |it| it.sources[0].height.is_none()).await;
-    assert!(status.has_only_standing_sources() && !status.healthy);
+    assert!(status.sources[0].since_moved_ms.is_none() && !status.healthy);
 }
 
 #[tokio::test]
@@ -149,7 +160,7 @@ async fn a_source_that_falls_behind_is_found_out_though_its_blocks_never_stop() 
     eventually("it stands", async || {
         stage.grow(1);
         tokio::time::sleep(Duration::from_millis(200)).await;
-        stage.endpoint().status().await.ok().filter(Status::has_only_standing_sources)
+        stage.endpoint().status().await.ok().filter(|it| it.sources[0].standing && !it.healthy)
     })
     .await;
 }
@@ -163,6 +174,43 @@ async fn nor_does_another_follower_serve_on_its_word() {
     // By the next block it has made what it can of the last.
     first.grow(1);
     assert!(!second.status_when("it has the next block", |it| it.height == 5).await.serving);
+}
+
+#[tokio::test]
+async fn followers_that_name_each_other_do_not_vouch_for_each_other_for_ever() {
+    let (mut first, mut second) = (Stage::new(3), Stage::new(0));
+    // The first must name the second before that has a port.
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = first.config(&[Conduct::Honest]).await;
+    config.sources.push(door.local_addr().unwrap().to_string().parse().unwrap());
+    first.follower = Some(Follower::start(config).unwrap());
+    let config = Config { sources: vec![first.endpoint()], ..second.config(&[]).await };
+    let behind_it = second.follower.insert(Follower::start(config).unwrap()).api_address();
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = door.accept().await {
+            tokio::spawn(async move {
+                copy_bidirectional(&mut caller, &mut TcpStream::connect(behind_it).await?).await
+            });
+        }
+    });
+
+    // Blocks keep coming all the while.
+    let until = async |what, holds: fn(&Status) -> bool| {
+        eventually(what, async || {
+            first.grow(1);
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            let (one, other) =
+                (first.endpoint().status().await.ok()?, second.endpoint().status().await.ok()?);
+            (holds(&one) && holds(&other)).then_some(())
+        })
+        .await;
+    };
+    until("each sees the other move", |it| {
+        it.healthy && it.sources.iter().all(|it| it.height.is_some() && !it.standing)
+    })
+    .await;
+    first.world.sources_are_behind.store(true, SeqCst);
+    until("both know that they stand", |it| !it.healthy && it.sources.iter().all(|it| it.standing)).await;
 }
 
 #[tokio::test]
