@@ -291,3 +291,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [105. After a long partition, blocks can stay empty for three seconds](bug-105-empty-after-a-partition.md): under collectors nobody joins those who skipped ahead; open
 - [106. Committing a long stretch can cost an honest leader its window](bug-106-questions-after-a-stretch.md): votes wait behind questions that nobody can answer; open
 - [107. A slot that a long partition has left behind waits for the next final block](bug-107-slot-left-behind.md): its votes have been dropped; open
+- [120. Cut-off validators had clients sign transfers that had expired](bug-120-cut-off-majority.md): the height of one that is not healthy does not end the wait

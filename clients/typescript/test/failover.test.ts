@@ -45,6 +45,19 @@ test("one that is catching up makes no majority with a liar", async (context) =>
   assert.equal(await (await client(context, [stale, restoring, slow])).height(), height);
 });
 
+test("nor do those that say that they are cut off, even at a till", async (context) => {
+  const cutOff: Script = async () => [200, { height: 0, healthy: false }];
+  const slow: Script = (path) => sleep(150).then(() => honest(path));
+  for (const till of [false, true]) {
+    assert.equal(await (await client(context, [slow, cutOff, cutOff], { till, patienceMs: 50 })).height(), height);
+  }
+});
+
+test("in a stall the unhealthy still give a height", async (context) => {
+  const stalled: Script = async () => [200, { height, proof: receipt.block, healthy: false }];
+  assert.equal(await (await client(context, [stalled, stalled, stalled])).height(), height);
+});
+
 test("the wait for a majority does not use up a till's transfer", async (context) => {
   const till = await client(context, [honest, paused, paused], { till: true, patienceMs: 1000, timeoutMs: 5000 });
   const order = { receiver: receipt.transfer.payment.receiver, amount: 1n };

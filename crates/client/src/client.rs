@@ -90,10 +90,11 @@ impl Client {
     /// An account's balance in a certified snapshot, and the proof, whose header says as of when. An old snapshot has a
     /// good proof too, so this asks every validator, and takes the latest of a majority.
     pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
-        let answers = self.roster.survey(&self.timing, None, |validator| async {
-            let proof = validator.balance_proof(address).await?;
+        let question = |validator| async move {
+            let proof = Endpoint::balance_proof(validator, address).await?;
             Ok((proof.verify(address, &*self.verifier)?, proof))
-        });
+        };
+        let answers = self.roster.survey(&self.timing, None, question, |_| true);
         let latest =
             answers.await.map_err(Error::Unanswered)?.into_iter().max_by_key(|it| it.1.snapshot.height());
         Ok(latest.expect("a survey without answers is an error"))
@@ -198,12 +199,17 @@ impl Client {
     }
 
     pub(crate) async fn height_from(&self, validator: &Endpoint) -> Result<Height, Fault> {
-        let height = self.serving(validator).await?.height;
-        if height > 0 {
-            let proof = Stretches::abridged(validator, height, false).await?.proof;
-            Stretches::reached(&proof, height, &*self.verifier)?;
+        Ok(self.proven_status(validator).await?.height)
+    }
+
+    /// The status of a validator that serves. Its height is proven, and the rest is its word.
+    pub(crate) async fn proven_status(&self, validator: &Endpoint) -> Result<Status, Fault> {
+        let status = self.serving(validator).await?;
+        if status.height > 0 {
+            let proof = Stretches::abridged(validator, status.height, false).await?.proof;
+            Stretches::reached(&proof, status.height, &*self.verifier)?;
         }
-        Ok(height)
+        Ok(status)
     }
 
     pub(crate) async fn block_from(

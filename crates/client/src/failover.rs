@@ -195,8 +195,8 @@ impl Roster {
     /// left to answer.
     ///
     /// A liar can always be the quickest, so a few answers end the wait only after the `grace`, if there is one. Exactly half
-    /// end it after [`Timing::patience`], for one validator of two may be paused. Neither holds if all who have answered are
-    /// [in doubt](Self::doubt).
+    /// end it after [`Timing::patience`], for one validator of two may be paused. So do more, if no majority `is_fresh`. None of
+    /// that holds until one answer is fresh, and from a validator that is not [in doubt](Self::doubt).
     ///
     /// A new client goes on with one that answered. After that a survey moves nobody, or a liar that had lost its place would
     /// win it back with a quick answer that costs it nothing.
@@ -205,6 +205,7 @@ impl Roster {
         timing: &Timing,
         grace: Option<Duration>,
         question: impl Fn(&'a Endpoint) -> F,
+        is_fresh: fn(&T) -> bool,
     ) -> Result<Vec<T>, Faults> {
         let question = &question;
         let ask = |place: usize, pause: Option<Duration>| async move {
@@ -214,7 +215,8 @@ impl Roster {
         };
         let mut asked = FuturesUnordered::from_iter(self.in_turn().map(|(place, _)| ask(place, None)));
         let (mut answers, mut faults, mut deadline) = (BTreeMap::new(), BTreeMap::new(), None);
-        while !self.is_majority(answers.len()) && answers.len() + faults.len() < self.endpoints.len() {
+        let mut fresh = Vec::new();
+        while !self.is_majority(fresh.len()) && answers.len() + faults.len() < self.endpoints.len() {
             let next = match deadline {
                 Some(deadline) => timeout_at(deadline, asked.next()).await.unwrap_or(None),
                 None => asked.next().await,
@@ -222,6 +224,7 @@ impl Roster {
             match next {
                 Some((place, Ok(answer))) => {
                     faults.remove(&place);
+                    fresh.extend(is_fresh(&answer).then_some(place));
                     answers.insert(place, answer);
                 }
                 Some((place, Err(fault))) => {
@@ -232,8 +235,8 @@ impl Roster {
                 None => break,
             }
             let wait = match answers.len() {
-                _ if answers.keys().all(|place| self.has_misled[*place].load(Ordering::Relaxed)) => None,
-                count if 2 * count == self.endpoints.len() => Some(timing.patience),
+                _ if fresh.iter().all(|place| self.has_misled[*place].load(Ordering::Relaxed)) => None,
+                count if 2 * count >= self.endpoints.len() => Some(timing.patience),
                 _ => grace,
             };
             deadline = deadline.into_iter().chain(wait.map(|wait| Instant::now() + wait)).min();

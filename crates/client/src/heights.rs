@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use tidewater_api::Status;
 use tidewater_chain::Height;
 use tokio::time::timeout;
 
@@ -14,11 +15,13 @@ pub(crate) struct Proven {
     pub(crate) height: Height,
     pub(crate) came: Instant,
     by: Endpoint,
+    /// One that is not may be cut off, and its height old.
+    is_healthy: bool,
 }
 
 impl Client {
     /// A height that the chain is proven to have reached. An old height has a good proof too, so this asks every
-    /// validator, and takes the best of a majority.
+    /// validator, and takes the best of a majority. It waits for more if some of those say that they are not healthy.
     pub async fn height(&self) -> Result<Height, Error> {
         Ok(best(&self.heights().await?))
     }
@@ -27,12 +30,13 @@ impl Client {
     pub(crate) async fn heights(&self) -> Result<Vec<Proven>, Error> {
         // An old height costs a till no more than a proven no, and so does a long wait.
         let (asked, grace) = (Instant::now(), self.at_till.then_some(self.timing.patience * 2));
-        let heights = self.roster.survey(&self.timing, grace, |validator| async move {
-            let height = self.height_from(validator).await?;
-            Ok(Proven { height, came: Instant::now(), by: validator.clone() })
-        });
+        let question = |validator| async move {
+            let Status { height, healthy, .. } = self.proven_status(validator).await?;
+            Ok(Proven { height, came: Instant::now(), by: validator.clone(), is_healthy: healthy })
+        };
+        let heights = self.roster.survey(&self.timing, grace, question, |it| it.is_healthy);
         let heights = heights.await.map_err(Error::Unanswered)?;
-        if self.at_till && !self.roster.is_majority(heights.len()) {
+        if self.at_till && !self.roster.is_majority(heights.iter().filter(|it| it.is_healthy).count()) {
             tokio::spawn(self.clone().hear_the_rest(asked, heights.clone()));
         }
         Ok(heights)

@@ -199,6 +199,22 @@ async fn an_old_height_loses_to_honest_ones_however_much_sooner_it_comes() {
     assert_eq!(client(&[paused, Conduct::default()]).await.height().await, Ok(HEIGHT));
 }
 
+#[tokio::test]
+async fn so_do_those_of_a_majority_that_says_that_it_is_cut_off() {
+    let cut_off = Conduct { height: |_| 1, healthy: false, ..Conduct::default() };
+    // Longer than a till waits for the rest once it has a healthy answer.
+    let far = Conduct { delay: Duration::from_millis(2500), ..Conduct::default() };
+    let validators = [far, cut_off, cut_off];
+    let (plain, till) = (client(&validators).await, client(&validators).await.at_till());
+    assert_eq!(tokio::join!(plain.height(), till.height()), (Ok(HEIGHT), Ok(HEIGHT)));
+}
+
+#[tokio::test]
+async fn in_a_stall_the_unhealthy_still_give_a_height() {
+    let stalled = Conduct { healthy: false, ..Conduct::default() };
+    assert_eq!(client(&[stalled; 3]).await.height().await, Ok(HEIGHT));
+}
+
 /// Whether a validator that takes `delay` over each true block still feeds the stream at the last one.
 async fn a_dripper_keeps_the_stream(delay: Duration) -> bool {
     // Other signers tell its proofs from the honest ones.

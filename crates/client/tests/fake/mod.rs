@@ -78,6 +78,8 @@ pub(crate) struct Conduct {
     pub(crate) receipt_delay: Duration,
     /// Never answers.
     pub(crate) paused: bool,
+    /// What its status says of that.
+    pub(crate) healthy: bool,
 }
 
 impl Default for Conduct {
@@ -94,6 +96,7 @@ impl Default for Conduct {
             delay: Duration::ZERO,
             receipt_delay: Duration::ZERO,
             paused: false,
+            healthy: true,
         }
     }
 }
@@ -161,7 +164,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         name: String::new(),
         phase: Phase::Voting,
         serving: true,
-        healthy: true,
+        healthy: conduct.healthy,
         height: (conduct.height)(HEIGHT),
         slot: 2 * HEIGHT,
         unix_ms: 0,
