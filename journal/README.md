@@ -275,7 +275,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [87. Restarts grew the wait for words that would never come](bug-87-words-that-never-come.md): a spoilt slot ends it
 - [88. A till waited out the silent, though a node had come back](bug-88-survey-asked-once.md): those that fail are asked again
 - [89. One that had lost its disk answered just before it served](bug-89-served-while-waking.md): a pause kept it from serving, and not from answering
-- [90. A change of user left the anchor behind](bug-90-change-of-user.md): users who have the key note their turns
+- [90. A change of user left the anchor behind](bug-90-change-of-user.md): users who have the key note their turns, and `init` heeds those
 - [91. An anchor in another subvolume passed for one on another device](bug-91-subvolumes.md): the mounts are compared
 - [92. A follower that was refused cost a validator its anchor](bug-92-refused-follower.md): it reads the label first
 - [93. The blocks of a leader that has just come back can take two rounds](bug-93-two-rounds-after-a-pause.md): the far validators have skipped it ahead; open

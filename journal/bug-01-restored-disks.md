@@ -35,7 +35,7 @@ With all four validators restored from backups ten seconds old, nothing forks an
 
 - When over 40% of the stake reboots at once, the chain waits until operators confirm their disks, or have put [their anchors on devices](../docs/operating.md#the-anchor). A container needs the host's `/dev/shm`.
 - With 40% on old disks the chain stands, as it does with empty ones.
-- The same genesis cannot be launched afresh on a machine where it has voted, until the anchor is deleted or the machine reboots.
+- The same genesis cannot be launched afresh on a machine where it has voted, until the anchor and the links beside it are deleted, or the machine reboots.
 - A log that is [wrongly trusted](../docs/restarts.md#the-exact-assumption) now needs answers from over 60%, where an unconfirmed one needed 80%.
 - [About 0.02 ms a vote](bug-02-intact-disk.md).
 
@@ -124,17 +124,44 @@ One whose config names a missing folder outside `/dev/shm` and `/run` no longer 
 
 **Attacked.** A tester found that `/var/run` was not taken for `/run` (`also_under_the_old_name_of_run`), and a false warning under the shipped unit, which forbids `chown`. Both are mended.
 
+## Six more ways, closed
+
+These were known issues. Each test is the program's, and failed before.
+
+| the life that left the anchor behind | now | test |
+|---|---|---|
+| Its config named another folder and anchor, and the first anchor was named within `/dev/shm` | Only the lab's anchors, `/dev/shm/tidewater-lab-*`, are exempt from links and turns, for it runs several chains of one genesis on a machine | `even_if_the_first_was_named_within_shared_memory` |
+| It was another user's, with such an anchor | The same | `a_turn_is_taken_for_an_anchor_that_is_named_…` |
+| It was another user's, and `/dev/shm` was full | The first user has left [a turn](bug-90-change-of-user.md), which no stranger can make up. So the second may stop if it cannot take the next | `a_user_who_cannot_take_the_turn_does_not_start` |
+| It was another user's, and saw another boot id | A turn is bound to the id of `/dev/shm`, which a container shares if it shares that memory | `a_turn_is_known_under_another_boot_id` |
+| The device was away, and it made a new anchor on the bare mount point | A start makes no anchor on a disk | `nor_on_the_bare_mount_point` |
+| The device was away, and had been mounted under `/run` | A device is refused there, and in a folder that all can write to | `a_device_is_refused_where_it_would_not_be_missed` |
+
+The cost is that an operator who gives a device to a validator that has run [makes the file](../docs/operating.md#the-anchor).
+
 ## What stays open: a life that cannot reach the anchor
 
-Each has a test that is expected to fail.
+Each way has three lives. The first leaves a folder and an anchor. The second votes without that anchor. The third starts on what the first left, in a stall.
+If the second has changed nothing that the third can read, the third reads what it would after a mere kill, or a power cut if the anchor is on a device, and [hears the same](#what-stays-open-a-key-that-comes-back). It must resume from that.
+So the only fix is that the second does not vote, and none is possible where the second reads just what a life does that must.
 
-- **The life has another `/dev/shm`, or is another user's and leaves no [turn](bug-90-change-of-user.md)** (`a_life_as_a_third_user_…`). It can change nothing that the next life believes. All such cases share that test: a turn that found no room, was removed, or is of another boot id.
-  Root needs no turn if it [finds the anchor](bug-90-change-of-user.md#root).
-- **The config names another folder too, and the first anchor was named within `/dev/shm`** (`an_anchor_vouches_for_no_copy_once_…`). A link to any other anchor counts for the key, whatever the folder:
-  `nor_if_the_config_named_another_folder_and_another_anchor` failed before that. But the lab and the tests run several chains of one genesis on a machine, with anchors that they name there, so each would withdraw or lock out the others.
-  They would first need memory of their own. That was not built. The guide names no such anchor.
-- **The anchor is on a device, the folder has no note of it, and the link is missing,** as after a reboot (`a_device_vouches_for_no_copy_…`). If the config no longer names it, or a new one can be made on the bare mount point,
-  nothing on the machine says that there was one. So that start is a move, as below. A device that is mounted under `/run` is taken for memory while it is away, to the same end.
+| the second life | reads the same as | so |
+|---|---|---|
+| has another `/dev/shm`, and no note or config leads it to the anchor | a key that has moved to a new machine | no fix is possible |
+| comes after a reboot, on a folder with no note, and its config does not name the device | a validator with the generated config, whose disk has been replaced | no fix is possible. A note elsewhere on the machine would need a place that any user can write and no restore touches, which is what the device was for |
+| is another user's, sees no turn, and has no room for one | one beside a stranger who has made such files and filled `/dev/shm` | no fix is possible, unless any stranger may keep a validator out |
+| is another user's, and sees no turn, for a reboot came before it. Another comes after it, and the anchor is on a device | the second row, if its config does not name the device. If it does, it stops | no fix is possible |
+| is another user's and takes its turn, which a logout or a reboot then clears | nothing else: it sees the first user's turn | **a fix exists, and is not in** |
+| sees another boot id, on a kernel that gives `/dev/shm` no id | one beside a stranger who repeats the turns of an earlier boot | no fix is possible with turns, unless a stranger may take an anchor's word at each boot |
+| finds the device away, and the anchor's folder in memory or open to all | one whose config names an anchor in such a folder, after a reboot | **a fix exists, and is not in** |
+
+For the fifth we tried that no user but root starts while the last turn is another's. With real users that closed it. But once a logout had cleared a user's own turn, a stranger put it back, and with that one link kept the validator from ever starting:
+only root or a reboot could remove it. So the guide's step stays: delete the anchor before a change of user.
+
+For the last, a start could make anchors only under `/dev/shm` and `/run`, and stop without one anywhere else. An anchor in other memory would then need its operator after each reboot. That was not tried. The guide's folder is inside the device, and so is missing with it.
+
+Where no turn is to be seen, another user's `init` also reads what a first one does beside a stranger's files, and is not refused.
+`a_life_as_a_third_user_…`, `a_device_vouches_for_no_copy_…` and `init_is_refused_to_another_user_where_…` are expected to fail.
 
 ## What stays open: a key that comes back
 

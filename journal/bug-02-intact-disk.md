@@ -58,3 +58,8 @@ The requirement says *over* 60%, so the rule stands. We tried exactly 60% on a c
 | no answer trails a receipt, by argument only | The answers share at least 20% with a block's voters, where it was over 20%. That is enough while liars and wrongly trusted logs have under 20%. |
 | the simulator | The test above no longer fails. Seeds 0 to 299 pass, and so do 21 other tests of old disks, lost logs and power cuts. |
 | `backup-fork`, once, on real processes | A block is final 2.3 s after the heal, all 39,942 transfers are paid, and its six promises hold. With the rule as it is, 33,048 were never paid. |
+
+## A damaged note
+
+An independent tester of operations flipped a bit in `anchored-at`, and the validator would not start, though its device was mounted. The note has no checksum and no spare, so it then names an anchor that is missing.
+That errs on the safe side, and the error names the note, which the operator can delete. A second copy in the note would mend it. That was not tried: `a_damaged_note_of_the_device_…` is expected to fail.

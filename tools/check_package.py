@@ -97,9 +97,10 @@ class Package(unittest.TestCase):
         payee = json.loads(self.shell(f"{tidewater} keygen account payee.key --json"))["address"]
         pay = f"{tidewater} transfer --key shop.key --to {payee} --amount 250 --api {api}"
         with self.service(api) as started:
-            [anchor] = anchors(started["chain"])
-            self.addCleanup(anchor.unlink)
             self.shell(pay)
+            [anchor, turn] = sorted(anchors(started["chain"]))
+            self.addCleanup(anchor.unlink)
+            self.addCleanup(turn.unlink)
 
         config = (self.etc / "validator.toml").read_text()
         self.dpkg(f"--install {self.package}")

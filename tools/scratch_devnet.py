@@ -64,7 +64,7 @@ def running(command, **options):
 
 
 def anchors(chain_id):
-    """The anchors of a chain's validators, which would stay until a reboot."""
+    """The anchors of a chain's validators and the links beside them, which would stay until a reboot."""
     return list(Path("/dev/shm").glob(f"tidewater-{chain_id}-*"))
 
 

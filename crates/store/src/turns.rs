@@ -1,11 +1,11 @@
-//! Which user of this machine last ran a validator.
+//! Whether a key has voted on this machine, and which user last ran it.
 //!
-//! A user can neither withdraw another's anchor nor tell it from a stranger's file. So one who takes over leaves a link beside
-//! the usual anchor, with the next number and a name that only the key can give. Whoever finds that the last is not theirs
-//! knows that the key has lived without their anchor.
+//! A user can neither read nor withdraw another's anchor, nor tell it from a stranger's file. So the first to sign leaves a link
+//! beside the usual anchor, with a name that only the key can give, and one who takes over leaves the next. Whoever finds that
+//! the last is not theirs knows that the key has lived without their anchor.
 
-use std::fs::Metadata;
-use std::os::unix::fs::{lchown, symlink};
+use std::io;
+use std::os::unix::fs::{MetadataExt, lchown, symlink};
 use std::path::{Path, PathBuf};
 
 use tidewater_chain::Hash;
@@ -14,12 +14,22 @@ use crate::error::{Context, Result};
 use crate::files::if_present;
 
 pub(crate) struct Turns<'a> {
-    pub(crate) usual: &'a Path,
+    usual: &'a Path,
     /// Only the key gives it, and it is another at each boot, so that a name which a stranger has seen is of no use.
-    pub(crate) secret: Hash,
+    secret: Hash,
 }
 
-impl Turns<'_> {
+pub(crate) struct Turn {
+    pub(crate) number: u64,
+    pub(crate) user: u32,
+    pub(crate) link: PathBuf,
+}
+
+impl<'a> Turns<'a> {
+    pub(crate) fn new(usual: &'a Path, secret: Hash, memory_id: u64) -> Self {
+        Self { usual, secret: Hash::of(&[&secret.0, &memory_id.to_le_bytes()]) }
+    }
+
     fn link(&self, number: u64) -> PathBuf {
         let proof = Hash::of(&[&self.secret.0, &number.to_le_bytes()]);
         self.usual.with_extension(format!("turn-{number}-{proof}"))
@@ -30,22 +40,53 @@ impl Turns<'_> {
         (file == self.link(number)).then_some(number)
     }
 
-    /// The number of the last among `files`, and its link.
-    pub(crate) fn last(&self, files: &[PathBuf]) -> Result<Option<(u64, Metadata)>> {
-        let Some(number) = files.iter().filter_map(|file| self.number(file)).max() else { return Ok(None) };
-        let link = self.link(number);
-        Ok(if_present(link.symlink_metadata()).context("read", &link)?.map(|file| (number, file)))
+    pub(crate) fn turn(&self, number: u64, user: u32) -> Turn {
+        Turn { number, user, link: self.link(number) }
     }
 
-    /// Root takes it in the name of the `user` whose anchor it has. A failure may be a stranger's doing, so it stops nothing.
-    pub(crate) fn take(&self, number: u64, user: u32) {
+    /// The last among `files`.
+    pub(crate) fn last(&self, files: &[PathBuf]) -> Result<Option<Turn>> {
+        let Some(number) = files.iter().filter_map(|file| self.number(file)).max() else { return Ok(None) };
         let link = self.link(number);
-        match symlink(self.usual, &link) {
-            Ok(()) => drop(lchown(&link, Some(user), None)),
-            Err(error) => tracing::warn!(
-                %error,
-                "nothing can note which user runs this validator; if another has run it, delete that user's anchor"
+        let file = if_present(link.symlink_metadata()).context("read", &link)?;
+        Ok(file.map(|file| Turn { number, user: file.uid(), link }))
+    }
+}
+
+impl Turn {
+    /// Root takes it in the name of the user whose anchor it has.
+    pub(crate) fn take(&self) -> io::Result<()> {
+        symlink(self.link.with_extension(""), &self.link)
+            .map(|()| drop(lchown(&self.link, Some(self.user), None)))
+    }
+}
+
+/// It says that the key has signed, so a start leaves it until then.
+#[derive(Default)]
+pub(crate) enum FirstTurn {
+    Due(Turn),
+    Overdue(Turn),
+    /// Or none is needed.
+    #[default]
+    Taken,
+}
+
+impl FirstTurn {
+    /// A failure may be a stranger's doing, so it stops nothing, and the next call tries again.
+    pub(crate) fn take_if_due(&mut self) {
+        *self = match std::mem::take(self) {
+            Self::Due(turn) => turn.take().map_or_else(
+                |error| {
+                    tracing::warn!(
+                        %error,
+                        "nothing can note which user runs this validator; if another has run it, delete that user's anchor"
+                    );
+                    Self::Overdue(turn)
+                },
+                |()| Self::Taken,
             ),
-        }
+            Self::Overdue(turn) if turn.take().is_err() => Self::Overdue(turn),
+            _ => Self::Taken,
+        };
     }
 }

@@ -21,7 +21,8 @@ pub(crate) struct Memory(TempDir);
 
 impl Memory {
     pub(crate) fn new() -> Self {
-        Self(tempfile::tempdir_in("/dev/shm").unwrap())
+        // Tests share a genesis, and the lab's name keeps their anchors apart.
+        Self(tempfile::Builder::new().prefix("tidewater-lab-").tempdir_in("/dev/shm").unwrap())
     }
 
     pub(crate) fn path(&self) -> &Path {

@@ -121,6 +121,22 @@ fn nor_if_the_config_named_another_folder_and_another_anchor() {
     chain.await_operators(0..1);
 }
 
+#[test]
+fn even_if_the_first_was_named_within_shared_memory() {
+    let (mut chain, memory) = (Chain::prepare(1), tempfile::tempdir_in("/dev/shm").unwrap());
+    chain.each(0..1, "sed 's/^data_dir.*/data_dir = \"other\"/' v#/validator.toml > other.toml");
+    chain.set(0, &format!("anchor = {:?}", memory.path().join("anchor")));
+    chain.launch();
+    chain.kill(0..1);
+    chain.each(0..1, "cp v#/validator.toml named.toml && cp other.toml v#/validator.toml");
+    chain.start(0..1);
+    chain.lack_logs(0..1);
+    chain.kill(0..1);
+    chain.each(0..1, "test -d v#/other/log && cp named.toml v#/validator.toml");
+    chain.start(0..1);
+    chain.await_operators(0..1);
+}
+
 /// As with `sudo` on a new folder. The links in memory are that user's too, and so say nothing.
 #[test]
 fn nor_does_it_start_beside_a_named_anchor_that_is_another_users() {
@@ -128,7 +144,7 @@ fn nor_does_it_start_beside_a_named_anchor_that_is_another_users() {
     if std::os::unix::fs::chown(device.path().join("drive/anchor"), Some(4321), None).is_err() {
         return eprintln!("skipped: this user cannot give a file away");
     }
-    chain.each(0..1, &format!("rm -r v#/data/* {}.for-*", chain.folder.anchor(0).display()));
+    chain.each(0..1, &format!("rm -r v#/data/* {}.*", chain.folder.anchor(0).display()));
     chain.folder.fails(&Chain::on(0, "init"), &["is another's"]);
     // Now any stranger could have put it there.
     chain.each(0..1, &format!("chmod 1777 {}/drive", device.path().display()));
@@ -156,6 +172,76 @@ fn not_even_after_a_reboot() {
         chain.folder.fails(&Chain::on(0, "init"), &["mount its device"]);
         chain.folder.fails(&Chain::on(0, "run"), &["mount its device"]);
     }
+}
+
+/// After a reboot only the folder's note leads to the anchor that shows a vote, and a start replaces that note.
+#[test]
+fn init_is_refused_however_often_once_the_config_no_longer_names_the_device() {
+    for runs_first in [false, true] {
+        let (mut chain, _places) = stopped_with_a_device();
+        chain.each(0..1, &format!("rm -r {}.* v#/data/log v#/data/synced", chain.folder.anchor(0).display()));
+        chain.each(0..1, "cp usual.toml v#/validator.toml");
+        if runs_first {
+            chain.start(0..1);
+            chain.lack_logs(0..1);
+            chain.kill(0..1);
+        }
+        (0..2).for_each(|_| chain.folder.fails(&Chain::on(0, "init"), &["has voted"]));
+    }
+}
+
+#[test]
+fn an_init_that_is_refused_costs_no_anchor_its_word() {
+    let (mut chain, _places) = stopped_with_a_device();
+    chain.each(0..1, "rm -r v#/data/* && cp usual.toml v#/validator.toml");
+    chain.folder.fails(&Chain::on(0, "init"), &["has voted"]);
+    chain.each(0..1, "rm -r v#/data/* && cp -a copy#/. v#/data && cp named.toml v#/validator.toml");
+    chain.start(0..1);
+    chain.needs_no_operator(0);
+}
+
+/// Root's would keep the usual user out.
+#[test]
+fn nor_does_it_make_an_anchor_for_a_folder_that_has_a_log() {
+    let chain = Chain::prepare(1);
+    chain.init(0..1);
+    chain.reboot(0..1);
+    chain.folder.fails(&Chain::on(0, "init"), &["already"]);
+    assert!(!chain.folder.anchor(0).exists(), "it has made an anchor");
+}
+
+/// It would make a second anchor there, which the device would hide when it came back.
+#[test]
+fn nor_on_the_bare_mount_point() {
+    let (mut chain, [_memory, device]) = stopped_with_a_device();
+    let (drive, usual) = (device.path().join("drive"), chain.folder.anchor(0));
+    chain.each(0..1, &format!("mv {0} {0}.unmounted && mkdir {0}", drive.display()));
+    chain.each(0..1, &format!("rm -r v#/data/* {}*", usual.display()));
+    chain.start(0..1);
+    is_refused(&chain, "mount its device");
+}
+
+/// A start would go on without it, for a reboot may empty the one folder and a stranger may take a name in the other.
+#[test]
+fn a_device_is_refused_where_it_would_not_be_missed() {
+    let (mut chain, [_memory, device]) = stopped_with_a_device();
+    let drive = device.path().join("drive").display().to_string();
+    chain.each(0..1, &format!("chmod 1777 {drive}"));
+    chain.start(0..1);
+    is_refused(&chain, "would not be missed");
+    chain.each(0..1, &format!("chmod 700 {drive} && cp usual.toml v#/validator.toml"));
+    chain.set(0, "anchor = '/run/anchor'");
+    if start_after(&mut chain, 0, &format!("mount --bind {drive} /run")) {
+        is_refused(&chain, "would not be missed");
+    }
+}
+
+#[track_caller]
+fn is_refused(chain: &Chain, words: &str) {
+    eventually("it stops", || {
+        assert!(chain.status(0).is_null(), "it runs, and may leave its anchor behind");
+        chain.folder.read("0.log").contains(words)
+    });
 }
 
 /// As when a device has failed and is still mounted. The refusal names the link, which is how an operator gives it up.
@@ -229,7 +315,8 @@ fn nor_a_spare_that_could_not_be_had_for_a_start() {
         chain.launch();
         chain.kill(0..1);
         chain.back_up(0..1);
-        chain.each(0..1, &format!("mv {name}.* {name}.0 && chmod g+w {name}.0 && {meanwhile} {name}"));
+        chain
+            .each(0..1, &format!("mv {name}.[0-9a-f]* {name}.0 && chmod g+w {name}.0 && {meanwhile} {name}"));
         goes_on_and_is_rolled_back(
             &mut chain,
             &format!("chmod g-w {name}.0; rmdir {name} 2> /dev/null; true"),
@@ -274,6 +361,7 @@ fn a_validator_does_not_go_on_without_the_device_of_its_anchor_unless_that_is_gi
     // So far it could be a backup from before the folder had that note.
     chain.folder.fails(&Chain::on(0, "init"), &["mount its device", "/dev/shm/"]);
     chain.each(0..1, &format!("rm {}.for-*", chain.folder.anchor(0).display()));
+    on_device(&chain, "install -m 600 /dev/null drive/anchor");
     chain.start(0..1);
     chain.await_operators(0..1);
 }

@@ -88,7 +88,9 @@ impl Chain {
 
     /// Sets up the key of `id` on another machine, under the number after the last. Gives the two machines' memory.
     pub(super) fn copy_key(&self, id: u16) -> TempDir {
-        let (copy, memory) = (self.count, tempfile::tempdir_in("/dev/shm").unwrap());
+        // Anchors under the lab's name know nothing of each other.
+        let (copy, memory) =
+            (self.count, tempfile::Builder::new().prefix("tidewater-lab-").tempdir_in("/dev/shm").unwrap());
         let (at, anchor) = (format!("'127.0.0.1:{}'", self.port(copy)), memory.path().join("second"));
         self.each(id..id + 1, &format!("mkdir v{copy} && cp -p v#/*.key genesis.json accounts.bin v{copy}"));
         self.set(id, &format!("anchor = {:?}", memory.path().join("first")));

@@ -3,6 +3,7 @@
 use super::anchors::{FILL_MEMORY, start_after, stopped_with_a_device};
 use super::chain::Chain;
 use super::moves::move_and_come_back;
+use crate::common::eventually;
 
 /// The six read and hear just what they would after a kill of all with three left dead, and must resume from that.
 #[test]
@@ -13,14 +14,16 @@ fn keys_that_come_back_to_machines_which_kept_their_anchors_fork_nothing() {
     chain.keeps(0, &noted);
 }
 
-/// The folder is emptied, the machine reboots with the device away, and `meanwhile` lets the validator start. Nothing that it
-/// can read then names an anchor that is missing, so it is as in a move.
-fn forgets_its_device(meanwhile: &str) {
+/// The folder is emptied, the machine reboots with the device away, and the config names no anchor. Nothing that the
+/// validator can read then says that it had one, so it is as in a move.
+#[test]
+#[should_panic(expected = "a log is trusted that may be old")]
+fn a_device_vouches_for_no_copy_after_a_life_whose_config_did_not_name_it() {
     let (mut chain, [_memory, device]) = stopped_with_a_device();
     let (drive, usual) = (device.path().join("drive").display().to_string(), chain.folder.anchor(0));
     let reboot = format!("rm -f {}*", usual.display());
     chain.each(0..1, &format!("mv {drive} {drive}.unmounted && rm -r v#/data/* && {reboot}"));
-    chain.each(0..1, &meanwhile.replace("{}", &drive));
+    chain.each(0..1, "cp usual.toml v#/validator.toml");
     chain.start(0..1);
     chain.lack_logs(0..1);
     chain.kill(0..1);
@@ -30,27 +33,14 @@ fn forgets_its_device(meanwhile: &str) {
     chain.await_operators(0..1);
 }
 
-#[test]
-#[should_panic(expected = "a log is trusted that may be old")]
-fn a_device_vouches_for_no_copy_after_a_life_whose_config_did_not_name_it() {
-    forgets_its_device("cp usual.toml v#/validator.toml");
-}
-
-#[test]
-#[should_panic(expected = "a log is trusted that may be old")]
-fn a_device_vouches_for_no_copy_after_a_life_on_its_bare_mount_point() {
-    forgets_its_device("mkdir {}");
-}
-
-/// Unless it is root, that user cannot read the anchor, nor tell it from a stranger's file. The test may be root, but an
-/// anchor is as useless if anyone may write it.
+/// As when there was never room for the turn. The test may be root, but an anchor is as useless if anyone may write it.
 #[test]
 #[should_panic(expected = "a key that has voted starts afresh")]
-fn init_is_refused_to_another_user_of_a_key_that_has_voted() {
+fn init_is_refused_to_another_user_where_there_is_no_turn() {
     let mut chain = Chain::launched(1);
     let anchor = chain.folder.anchor(0).display().to_string();
     chain.kill(0..1);
-    chain.each(0..1, &format!("rm -r v#/data && chmod 666 {anchor}"));
+    chain.each(0..1, &format!("rm -r v#/data {anchor}.turn-* && chmod 666 {anchor}"));
     assert!(!chain.folder.run(&Chain::on(0, "init")).status.success(), "a key that has voted starts afresh");
 }
 
@@ -65,6 +55,19 @@ fn two_copies_of_a_key_that_cannot_hear_each_other_fork_nothing() {
     let noted = chain.note();
     chain.start(1..2);
     chain.keeps(1, &noted);
+}
+
+/// The note has no checksum and no spare, so it then names an anchor that is missing.
+#[test]
+#[should_panic(expected = "it waits for its operator")]
+fn a_damaged_note_of_the_device_needs_no_operator() {
+    let (mut chain, _places) = stopped_with_a_device();
+    chain.each(0..1, "sed -i s/drive/drivd/ v#/data/anchored-at");
+    chain.start(0..1);
+    eventually("it votes", || {
+        assert!(!chain.folder.read("0.log").contains("error: "), "it waits for its operator");
+        chain.is_voting(0)
+    });
 }
 
 /// Any user can fill it, and the first start after a reboot then finds no room for an anchor.

@@ -2,8 +2,9 @@
 
 use std::os::unix::fs::chown;
 
-use super::anchors::stopped_with_a_device;
+use super::anchors::{start_after, start_in, stopped_with_a_device};
 use super::chain::Chain;
+use crate::common::eventually;
 
 /// The test stays one user, so the two swap their files in memory instead. Only root can.
 fn change_user(chain: &Chain) {
@@ -108,9 +109,99 @@ fn init_is_refused_to_root_where_the_usual_users_anchor_shows_a_vote() {
     change_user(&chain);
     chain.folder.fails(&Chain::on(0, "init"), &[&chain.folder.anchor(0).display().to_string()]);
     change_user(&chain);
-    chain.each(0..1, "rm -r v#/data && mv kept v#/data");
+    chain.each(0..1, "! test -e v#/data && mv kept v#/data");
     chain.start(0..1);
     chain.needs_no_operator(0);
+}
+
+/// Unless it is root, that user cannot read the anchor, nor tell it from a stranger's file. The test may be root, but an
+/// anchor is as useless if anyone may write it.
+#[test]
+fn init_is_refused_to_another_user_of_a_key_that_has_voted() {
+    let mut chain = Chain::launched(1);
+    let anchor = chain.folder.anchor(0).display().to_string();
+    chain.kill(0..1);
+    chain.each(0..1, &format!("rm -r v#/data && chmod 666 {anchor}"));
+    assert!(!chain.folder.run(&Chain::on(0, "init")).status.success(), "a key that has voted starts afresh");
+}
+
+/// Anyone can make such a file, for a mark takes no key.
+#[test]
+fn but_not_even_to_root_on_a_strangers_word() {
+    let mut chain = Chain::launched(1);
+    if !can_give_files_away(&chain) {
+        return;
+    }
+    chain.kill(0..1);
+    chain.each(0..1, &format!("rm -rf v#/data {}.turn-*", chain.folder.anchor(0).display()));
+    change_user(&chain);
+    chain.launch();
+}
+
+/// As when an operator forgets `init`.
+#[test]
+fn nor_after_a_life_that_signed_nothing() {
+    let mut chain = Chain::prepare(1);
+    chain.start(0..1);
+    chain.lack_logs(0..1);
+    chain.kill(0..1);
+    chain.each(0..1, "rm -r v#/data");
+    chain.launch();
+}
+
+/// Starts the other user's life after `mounts`.
+fn starts_as_another_user(mounts: &str) -> Option<Chain> {
+    let mut chain = Chain::launched(1);
+    chain.kill(0..1);
+    if !can_give_files_away(&chain) {
+        return None;
+    }
+    chain.back_up(0..1);
+    change_user(&chain);
+    start_in(&mut chain, 0, &["--mount"], mounts).then_some(chain)
+}
+
+#[test]
+fn a_user_who_cannot_take_the_turn_does_not_start() {
+    let Some(chain) = starts_as_another_user("mount --bind -o ro /dev/shm /dev/shm") else { return };
+    eventually("it stops", || {
+        assert!(chain.status(0).is_null(), "it runs, and leaves an anchor behind");
+        chain.folder.read("0.log").contains("another user has run")
+    });
+}
+
+#[test]
+fn the_first_turn_is_taken_once_there_is_room() {
+    let mut chain = Chain::prepare(1);
+    chain.init(0..1);
+    // The folder itself and the anchor take the other two.
+    if start_after(&mut chain, 0, "mount -t tmpfs -o nr_inodes=3 none /dev/shm && touch /dev/shm/junk") {
+        let memory = format!("/proc/{}/root/dev/shm", chain.running[&0].0.id());
+        chain.await_operators(0..1);
+        chain.confirm(0..1);
+        chain.goes_on();
+        chain.each(0..1, &format!("! ls {memory} | grep -q turn && rm {memory}/junk"));
+        chain.goes_on();
+        chain.each(0..1, &format!("ls {memory} | grep -q turn"));
+    }
+}
+
+/// As in a container that has the host's memory.
+#[test]
+fn a_turn_is_known_under_another_boot_id() {
+    if rustix::fs::statvfs("/dev/shm").unwrap().f_fsid == 0 {
+        return eprintln!("skipped: this kernel gives memory no id");
+    }
+    let mounts = "echo other > boot && mount --bind boot /proc/sys/kernel/random/boot_id";
+    let Some(mut chain) = starts_as_another_user(mounts) else { return };
+    chain.await_operators(0..1);
+    chain.confirm(0..1);
+    chain.goes_on();
+    chain.kill(0..1);
+    chain.restore(0..1);
+    change_user(&chain);
+    chain.start(0..1);
+    chain.await_operators(0..1);
 }
 
 /// The usual user's anchor would count for nothing at its next start. This one cannot be read, as if we were not root.
@@ -124,6 +215,20 @@ fn another_users_init_takes_no_turn() {
     chain.each(0..1, &format!("touch {anchor} && chown 4321 {anchor}"));
     chain.init(0..1);
     chain.each(0..1, &format!("! ls {anchor}.turn-*"));
+}
+
+#[test]
+fn a_turn_is_taken_for_an_anchor_that_is_named_within_shared_memory() {
+    let (mut chain, memory) = (Chain::prepare(1), tempfile::tempdir_in("/dev/shm").unwrap());
+    if !can_give_files_away(&chain) {
+        return;
+    }
+    chain.set(0, &format!("anchor = {:?}", memory.path().join("anchor")));
+    chain.launch();
+    chain.kill(0..1);
+    chain.each(0..1, &format!("chown -h 4321 {}.turn-*", chain.folder.anchor(0).display()));
+    chain.start(0..1);
+    chain.await_operators(0..1);
 }
 
 /// The name is of the right form. Only root can give the link away.
