@@ -11,7 +11,7 @@ use crate::faults::Fault;
 use crate::plan::Plan;
 use crate::withholding::Withholding;
 use crate::world::World;
-use crate::{Micros, SECOND, play};
+use crate::{MS, Micros, SECOND, play};
 
 const LEAVES_AT: Micros = 3 * SECOND;
 const RETURNS_AT: Micros = 123 * SECOND;
@@ -69,34 +69,44 @@ fn nothing_is_kept_of_a_long_stretch_once_the_ledger_has_passed_it() {
     }
 }
 
+/// Plays a stretch that ends at `heal_at`, and takes `commit_time` for each of its blocks.
+fn check_that_no_honest_leader_loses_a_slot(seed: u64, heal_at: Micros, commit_time: Micros) {
+    let mut plan = Plan { heal_at, diameter: 20 * MS, commit_time, ..cut_off(seed) };
+    plan.faults.push((LEAVES_AT, Fault::Withhold(Box::new(Withholding::FINAL_VOTES))));
+    let cluster = Cluster::new(&plan);
+    let mut world = World::new(&plan, &cluster, false);
+    assert_eq!(world.run_until(plan.heal_at), Ok(()), "seed {seed}");
+    let healed_in = status(&world, 1).window.first();
+    assert_eq!(world.run_until(Micros::MAX), Ok(()), "seed {seed}");
+    let finals = world.hosts[1].disk.finals().iter();
+    let ended = finals.skip_while(|it| it.block.header().slot < healed_in || it.finality.is_none());
+    for header in ended.skip(1).map(|it| it.block.header()) {
+        for slot in header.parent.slot + 1..header.slot {
+            assert!(cluster.chain.leader(slot) == 0, "an honest leader loses slot {slot} in seed {seed}");
+        }
+    }
+}
+
+/// If each asked for the one-round certificates of all the blocks that it commits, votes would wait behind those
+/// questions. A minute's stretch at 5 ms a block stands for five minutes' at 1 ms.
+#[test]
+fn committing_a_long_stretch_costs_no_honest_leader_its_window() {
+    (0..8).for_each(|seed| check_that_no_honest_leader_loses_a_slot(seed, 60 * SECOND, 5 * MS));
+}
+
 mod known_issues {
     use super::*;
-    use crate::MS;
 
-    /// Each asks for the one-round certificates of the blocks that it commits, and votes wait behind those questions. A
-    /// minute's stretch at 5 ms a block stands for five minutes' at 1 ms.
+    /// A validator takes only one event between two blocks that it commits.
     #[test]
     #[should_panic(expected = "an honest leader loses slot")]
-    fn committing_a_long_stretch_costs_no_honest_leader_its_window() {
-        for seed in 0..8 {
-            let mut plan =
-                Plan { heal_at: 60 * SECOND, diameter: 20 * MS, commit_time: 5 * MS, ..cut_off(seed) };
-            plan.faults.push((LEAVES_AT, Fault::Withhold(Box::new(Withholding::FINAL_VOTES))));
-            let cluster = Cluster::new(&plan);
-            let mut world = World::new(&plan, &cluster, false);
-            assert_eq!(world.run_until(plan.heal_at), Ok(()), "seed {seed}");
-            let healed_in = status(&world, 1).window.first();
-            assert_eq!(world.run_until(Micros::MAX), Ok(()), "seed {seed}");
-            let finals = world.hosts[1].disk.finals().iter();
-            let ended = finals.skip_while(|it| it.block.header().slot < healed_in || it.finality.is_none());
-            for header in ended.skip(1).map(|it| it.block.header()) {
-                for slot in header.parent.slot + 1..header.slot {
-                    assert!(
-                        cluster.chain.leader(slot) == 0,
-                        "an honest leader loses slot {slot} in seed {seed}"
-                    );
-                }
-            }
-        }
+    fn nor_does_committing_a_stretch_that_is_twice_as_long() {
+        (0..8).for_each(|seed| check_that_no_honest_leader_loses_a_slot(seed, 120 * SECOND, 5 * MS));
+    }
+
+    #[test]
+    #[should_panic(expected = "ms for slot")]
+    fn slots_take_two_seconds_while_a_far_longer_stretch_is_committed() {
+        check_that_no_honest_leader_loses_a_slot(0, 240 * SECOND, 5 * MS);
     }
 }
