@@ -1,8 +1,8 @@
 //! The pool (white paper 2.5): the votes and certificates of the slots that still matter.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_chain::{BlockId, Certificate, Chain, Claim, Slot, Window};
+use tidewater_chain::{BlockId, Certificate, Chain, Claim, Slot, Vote, Window};
 
 use crate::SKIP_AHEAD_WINDOWS;
 use crate::certificates::SlotCertificates;
@@ -28,6 +28,9 @@ pub(crate) struct Pool {
     certificates: BTreeMap<Slot, SlotCertificates>,
     parent_ready: ParentReady,
     finalized: BlockId,
+    /// Notarized blocks that finality has left below the floor without a one-round certificate. Their slots' votes are kept
+    /// as if nothing were final: stake that comes back votes for all of those slots at once, and the last may be final first.
+    awaited: BTreeSet<BlockId>,
 }
 
 impl Pool {
@@ -37,6 +40,7 @@ impl Pool {
             certificates: BTreeMap::new(),
             parent_ready: ParentReady::new(tip),
             finalized: tip,
+            awaited: BTreeSet::new(),
         }
     }
 
@@ -94,10 +98,19 @@ impl Pool {
         (slot..=Window::of(slot).last()).all(|slot| self.proves(Claim::Skip(slot)))
     }
 
-    /// The lowest slot whose votes are kept. It never falls.
+    /// The lowest slot in which we vote, and take votes of every kind. It never falls.
     pub(crate) fn vote_floor(&self) -> Slot {
-        let behind_ready = self.parent_ready.highest().first().saturating_sub(SLOTS_KEPT_BELOW_READY);
-        self.certificate_floor().max(behind_ready).max(1)
+        self.certificate_floor().max(self.behind_ready()).max(1)
+    }
+
+    fn behind_ready(&self) -> Slot {
+        self.parent_ready.highest().first().saturating_sub(SLOTS_KEPT_BELOW_READY)
+    }
+
+    /// Whether `vote` is for a block below the floor that may still get its one-round certificate.
+    pub(crate) fn awaits(&self, vote: Vote) -> bool {
+        let Vote::Notar(block) = vote else { return false };
+        self.awaited.contains(&block)
     }
 
     fn certificate_floor(&self) -> Slot {
@@ -119,6 +132,7 @@ impl Pool {
             Claim::FastFinal(block) | Claim::Notar(block) if slot == self.finalized.slot => {
                 slot > 0 && block == self.finalized
             }
+            Claim::FastFinal(block) if self.awaited.contains(&block) => true,
             _ => slot > 0 && slot >= self.certificate_floor(),
         };
         matters && self.certificates(slot).is_none_or(|held| held.wants(claim))
@@ -140,8 +154,20 @@ impl Pool {
             self.finalized = block;
             self.parent_ready.add_final(block);
             self.parent_ready.forget_below(self.certificate_floor());
-            self.certificates = self.certificates.split_off(&self.certificate_floor());
+            let kept = self.certificates.split_off(&self.certificate_floor());
+            let dropped = std::mem::replace(&mut self.certificates, kept);
+            self.awaited.extend(
+                dropped.values().filter_map(|held| {
+                    held.notarized().filter(|&block| !held.proves(Claim::FastFinal(block)))
+                }),
+            );
         }
-        self.votes = self.votes.split_off(&self.vote_floor());
+        let (floor, behind_ready) = (self.vote_floor(), self.behind_ready());
+        self.awaited.retain(|&block| {
+            block.slot >= behind_ready
+                && claim != Claim::FastFinal(block)
+                && self.votes.contains_key(&block.slot)
+        });
+        self.votes.retain(|&slot, _| slot >= floor || self.awaited.iter().any(|block| block.slot == slot));
     }
 }

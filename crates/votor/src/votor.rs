@@ -118,7 +118,7 @@ impl Votor {
     /// An unverified vote from the voter's own link, or our own vote once it is synced.
     pub fn on_vote(&mut self, from: ValidatorId, vote: SignedVote) {
         let slot = vote.vote.slot();
-        if self.is_member(from, slot) && self.pool.is_open(slot) {
+        if self.is_member(from, slot) && (self.pool.is_open(slot) || self.pool.awaits(vote.vote)) {
             self.look_for_conflict(from, vote);
             self.count(from, vote);
         }
@@ -321,7 +321,7 @@ impl Votor {
 
     fn count(&mut self, voter: ValidatorId, signed: SignedVote) {
         let slot = signed.vote.slot();
-        if slot >= self.pool.vote_floor()
+        if (slot >= self.pool.vote_floor() || self.pool.awaits(signed.vote))
             && self.pool.votes.entry(slot).or_default().insert(self.chain.committee(slot), voter, signed)
         {
             self.certify(slot);

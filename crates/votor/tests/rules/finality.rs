@@ -1,6 +1,8 @@
 //! Notar and final votes, `ParentReady`, and the two ways to finality.
 
-use tidewater_chain::{Claim, Finality, Vote, Window};
+use std::ops::RangeInclusive;
+
+use tidewater_chain::{Claim, Finality, Slot, Vote, Window};
 
 use crate::harness::{END, Node, block, skips_from};
 
@@ -149,24 +151,67 @@ fn a_slot_can_have_seven_fallback_certificates_and_its_notarized_block_can_lose(
     assert_eq!(node.votor.finalized(), block(END + 1, 1));
 }
 
-mod known_issues {
-    use super::*;
+/// Six of ten have voted for each block of `slots`.
+fn notarized(slots: RangeInclusive<Slot>) -> Node {
+    let mut node = Node::new();
+    for slot in slots {
+        node.blocks(slot..=slot);
+        node.hear(1..=5, Vote::Notar(block(slot, 1)));
+    }
+    node
+}
 
-    /// Stake that comes back votes for many blocks at once. Their checks can end in any order.
-    #[test]
-    #[should_panic(expected = "has no one-round certificate")]
-    fn blocks_that_get_their_last_votes_together_are_all_final_in_one_round() {
-        let (mut node, slots) = (Node::new(), 1..=24);
-        node.blocks(slots.clone());
-        slots.clone().for_each(|slot| node.hear(1..=5, Vote::Notar(block(slot, 1))));
+fn assert_final_in_one_round(node: &Node, slots: RangeInclusive<Slot>) {
+    for slot in slots.rev() {
+        let is_certified = node.certified().contains(&Claim::FastFinal(block(slot, 1)));
+        assert!(is_certified, "slot {slot} has no one-round certificate");
+    }
+}
+
+/// Stake that comes back votes for many blocks at once. Their checks can end in any order.
+#[test]
+fn blocks_that_get_their_last_votes_together_are_all_final_in_one_round() {
+    for slots in [1..=24, 1..=60] {
+        let mut node = notarized(slots.clone());
         node.held = Some(Vec::new());
         slots.clone().for_each(|slot| node.hear(6..=7, Vote::Notar(block(slot, 1))));
         node.held.iter_mut().for_each(|checks| checks.reverse());
         node.release_checks();
-        for slot in slots.rev() {
-            let is_certified = node.certified().contains(&Claim::FastFinal(block(slot, 1)));
-            assert!(is_certified || slot < 8, "the last sixteen slots are still counted");
-            assert!(is_certified, "slot {slot} has no one-round certificate");
-        }
+        assert_final_in_one_round(&node, slots);
+    }
+}
+
+/// A peer has had the same votes a moment sooner.
+#[test]
+fn last_votes_that_a_later_certificate_overtakes_still_count() {
+    let mut node = notarized(1..=60);
+    node.certify([Claim::FastFinal(block(60, 1))]);
+    (1..=60).for_each(|slot| node.hear(6..=7, Vote::Notar(block(slot, 1))));
+    assert_final_in_one_round(&node, 1..=60);
+    assert_eq!((1..=60).filter(|&slot| !node.votor.votes_of(1, slot).is_empty()).count(), 17);
+}
+
+#[test]
+fn last_votes_that_never_come_are_awaited_for_only_so_long() {
+    let mut node = Node::new();
+    for slot in 1..=200 {
+        node.blocks(slot..=slot);
+        node.hear(1..=5, Vote::Notar(block(slot, 1)));
+        node.hear(1..=5, Vote::Final(slot));
+    }
+    assert_eq!(node.votor.finalized().slot, 200);
+    assert_eq!((1..=200).filter(|&slot| !node.votor.votes_of(1, slot).is_empty()).count(), 64);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The votes were cast while their slot was within 64 of the voter's ready window, and it is not within 64 of ours.
+    #[test]
+    #[should_panic(expected = "slot 16 has no one-round certificate")]
+    fn last_votes_count_though_the_chain_has_run_far_ahead_of_them() {
+        let mut node = notarized(1..=80);
+        (1..=80).for_each(|slot| node.hear(6..=7, Vote::Notar(block(slot, 1))));
+        assert_final_in_one_round(&node, 1..=80);
     }
 }
