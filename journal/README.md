@@ -287,8 +287,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [99. The index of another chain hid deposits](bug-99-foreign-index.md): its keys name the chain
 - [100. A damaged transfer made a sound log pass for a copy](bug-100-damaged-tail.md): it can be confirmed; it still needs that
 - [103. A final slot became undecided](bug-103-undecided-again.md): what cannot be read is `unavailable`
-- [104. Blocks that get their last votes together can lack a one-round certificate](bug-104-votes-in-a-heap.md): sixteen slots pass at once; open
+- [104. Blocks that get their last votes together could lack a one-round certificate](bug-104-votes-in-a-heap.md): sixteen slots passed at once; votes that are over 64 slots late are still open
 - [105. After a long partition, blocks can stay empty for three seconds](bug-105-empty-after-a-partition.md): under collectors nobody joins those who skipped ahead; open
-- [106. Committing a long stretch can cost an honest leader its window](bug-106-questions-after-a-stretch.md): votes wait behind questions that nobody can answer; open
+- [106. Committing a long stretch can cost an honest leader its window](bug-106-questions-after-a-stretch.md): votes waited behind questions that nobody could answer; longer stretches are still open
 - [107. A slot that a long partition has left behind waits for the next final block](bug-107-slot-left-behind.md): its votes have been dropped; open
 - [120. Cut-off validators had clients sign transfers that had expired](bug-120-cut-off-majority.md): the height of one that is not healthy does not end the wait

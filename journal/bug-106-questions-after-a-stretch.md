@@ -1,6 +1,6 @@
 # 106. Committing a long stretch can cost an honest leader its window
 
-**Open.** A fresh seed of the simulator found it: 2700497, on `17c577e`.
+**Fixed in part: [a longer one still can](#what-stays-open).** A fresh seed of the simulator found it: 2700497, on `17c577e`.
 
 **How it showed.** A liar had kept a chain certified and not final for almost four minutes. Just after that ended, an honest leader lost its window, 2.2 s after the heal.
 
@@ -10,8 +10,22 @@ The votes that notarized its parent waited behind them for a second. It could no
 
 This was seen only in the simulator. A real node [reads by priority](../crates/node/src/runtime/inbox.rs), but these questions are urgent too.
 
-**A fix was tried, and is not in.** Do not ask about a block that is over sixteen slots below the highest final one. With that switched on from the stretch's end, the seed passes. So do all eight seeds of the test below, of which five fail without it.
-It came after [the last run of fresh seeds](../BENCHMARKS.md#do-the-simulators-seeds-pass), and it shifts runs, so those would no longer have been of this code.
-It does not save every leader. In 16 runs with stretches of two and four minutes, an honest leader lost slots in seven without it, and in four with it. In those four it was the validator that had just come back, and they were not traced.
+**The fix.** A validator [asks](../crates/validator/src/finality.rs) only for a one-round certificate that its own pool would take. It threw the other answers away, so that costs nothing. The seed passes.
 
-**The test.** `committing_a_long_stretch_costs_no_honest_leader_its_window`, in [the simulator's attacks](../crates/sim/src/attacks/long_stretch.rs), is expected to fail. To be quick, it has a stretch of one minute, and 5 ms for each block.
+**The tests.** `committing_a_long_stretch_costs_no_honest_leader_its_window`, in [the simulator's attacks](../crates/sim/src/attacks/long_stretch.rs), plays eight seeds, of which five failed without the fix. To be quick, it has a stretch of one minute, and 5 ms for each block.
+`no_one_round_certificate_is_asked_for_that_the_pool_would_refuse` is among [the committer's](../crates/validator/src/finality/tests.rs).
+
+## What stays open
+
+The fix does not save every leader. With it, and before that of [bug 104](bug-104-votes-in-a-heap.md), eight seeds of each of these were played:
+
+| The stretch | To commit a block | Runs that failed | How |
+|---|---|---|---|
+| one minute | 5 ms | 0 | |
+| two minutes | 1 ms | 2 | the validator that had just come back lost a slot |
+| four minutes | 1 ms | 0 | |
+| two minutes | 5 ms | 7 | an honest leader lost a slot, in six of them one that had not been away |
+| four minutes | 5 ms | 8 | a slot waited over 2 s for its certificate |
+
+These were not traced, and no fix was tried. The likely cause is that a validator still takes only one event between two blocks that it commits.
+`nor_does_committing_a_stretch_that_is_twice_as_long` and `slots_take_two_seconds_while_a_far_longer_stretch_is_committed` play the last two rows, and are expected to fail.
