@@ -292,3 +292,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [106. Committing a long stretch can cost an honest leader its window](bug-106-questions-after-a-stretch.md): votes waited behind questions that nobody could answer; longer stretches are still open
 - [107. A slot that a long partition has left behind waits for the next final block](bug-107-slot-left-behind.md): its votes have been dropped; open
 - [120. Cut-off validators had clients sign transfers that had expired](bug-120-cut-off-majority.md): the height of one that is not healthy does not end the wait
+- [121. A follower had a proven balance, and said `busy`](bug-121-proof-in-hand.md): one recent proof ends the wait after a second

@@ -11,3 +11,5 @@ If none is healthy, the client waits for all the others, as it does when those a
 **The tests.** `so_do_those_of_a_majority_that_says_that_it_is_cut_off` failed before, and so did `nor do those that say that they are cut off, even at a till` in TypeScript. In the tester's run every transfer is now paid.
 
 **The cost.** Only while a listed node is silent. If another is then not healthy, signing can take three slots more. In a stall none is healthy, so it takes until the silent one is given up, at a till too: 9.6 s, or 15 s in TypeScript.
+
+The rule is only as prompt as [`healthy`](../docs/node.md#health). Among over 96 validators, one that is cut off is healthy for 2.2 s after its last block, also if that was an old one from another that is cut off.

@@ -28,7 +28,7 @@ So a source that is lost gains nothing by it. And a moving one is asked for its 
 
 **The fix.** One rule, in [`motion.rs`](../crates/follower/src/motion.rs), replaces those for a source's word and for a follower's own health. The word that the chain moves begins only at a validator that is in touch with 60% of the stake.
 A follower passes on the word's age, counted from when it asked, and after 10 s the word is void. An echo is never younger than what it echoes, so a ring needs no rule of its own. No wall clock is read, and a liar can claim no more than it could.
-Among over 96 validators `heard_stake` can be a minute old, so the validator's links must agree with it.
+Among over 96 validators `heard_stake` can be a minute old, so the validator's links must agree with it. The first case was also run with `vote_collectors = 2`, where the cut-off validator said that it heard all, and its links that it did not.
 
 The time in a header would be proven, but it is [behind for minutes after a stall](../docs/time.md#after-a-stall), and the follower's own clock may be wrong.
 

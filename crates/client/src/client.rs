@@ -90,11 +90,22 @@ impl Client {
     /// An account's balance in a certified snapshot, and the proof, whose header says as of when. An old snapshot has a
     /// good proof too, so this asks every validator, and takes the latest of a majority.
     pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
+        self.proven_balance_since(address, 0, None).await
+    }
+
+    /// Like [`Self::proven_balance`], for a caller who knows which snapshots are recent. Only those from height `since` on count
+    /// towards the majority, and one of them ends the wait after the `grace`. If none comes, the answer is an older one.
+    pub async fn proven_balance_since(
+        &self,
+        address: &Address,
+        since: Height,
+        grace: Option<Duration>,
+    ) -> Result<(u64, BalanceProof), Error> {
         let question = |validator| async move {
             let proof = Endpoint::balance_proof(validator, address).await?;
             Ok((proof.verify(address, &*self.verifier)?, proof))
         };
-        let answers = self.roster.survey(&self.timing, None, question, |_| true);
+        let answers = self.roster.survey(&self.timing, grace, question, |it| it.1.snapshot.height() >= since);
         let latest =
             answers.await.map_err(Error::Unanswered)?.into_iter().max_by_key(|it| it.1.snapshot.height());
         Ok(latest.expect("a survey without answers is an error"))

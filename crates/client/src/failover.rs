@@ -205,7 +205,7 @@ impl Roster {
         timing: &Timing,
         grace: Option<Duration>,
         question: impl Fn(&'a Endpoint) -> F,
-        is_fresh: fn(&T) -> bool,
+        is_fresh: impl Fn(&T) -> bool,
     ) -> Result<Vec<T>, Faults> {
         let question = &question;
         let ask = |place: usize, pause: Option<Duration>| async move {
@@ -236,7 +236,9 @@ impl Roster {
             }
             let wait = match answers.len() {
                 _ if fresh.iter().all(|place| self.has_misled[*place].load(Ordering::Relaxed)) => None,
-                count if 2 * count >= self.endpoints.len() => Some(timing.patience),
+                count if 2 * count >= self.endpoints.len() => {
+                    grace.into_iter().chain([timing.patience]).min()
+                }
                 _ => grace,
             };
             deadline = deadline.into_iter().chain(wait.map(|wait| Instant::now() + wait)).min();

@@ -123,11 +123,12 @@ impl Backend for Handle {
     fn balance_proof(&self, address: Address) -> Asked<'_, Option<BalanceProof>> {
         Box::pin(async move {
             let _turn = timeout(PATIENCE, self.balance_turns.acquire()).await.map_err(|_| Code::Busy)?;
-            let proven =
-                timeout(PATIENCE, self.validators.proven_balance(&address)).await.map_err(|_| Code::Busy)?;
             let age = MAX_SNAPSHOT_INTERVALS * self.sources.chain().snapshot_blocks()
                 + Height::from(NEAR_TIP_SLOTS);
             let oldest = self.progress.height().saturating_sub(age);
+            // A recent proof must not be lost to the wait for silent sources.
+            let proven = self.validators.proven_balance_since(&address, oldest, Some(PATIENCE / 3));
+            let proven = timeout(PATIENCE, proven).await.map_err(|_| Code::Busy)?;
             Ok(proven.ok().map(|(_, proof)| proof).filter(|proof| proof.snapshot.height() >= oldest))
         })
     }

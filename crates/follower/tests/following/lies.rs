@@ -127,3 +127,11 @@ async fn an_old_proof_of_a_balance_is_not_passed_on_as_the_latest() {
     let answer = stage.endpoint().balance_proof(&shop()).await.map(|it| it.snapshot.height());
     assert_eq!(answer.map_err(|it| it.code()), Err(Some(Code::NotFound)));
 }
+
+#[tokio::test]
+async fn a_recent_one_is_passed_on_though_no_majority_answers() {
+    let mut stage = Stage::new(3);
+    stage.follow(&[Conduct::Lacking(0), Conduct::Frozen, Conduct::Honest]).await;
+    stage.caught_up().await;
+    assert_eq!(stage.endpoint().balance_proof(&shop()).await.map(|it| it.snapshot.height()), Ok(3));
+}
