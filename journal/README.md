@@ -291,5 +291,9 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [105. After a long partition, blocks can stay empty for three seconds](bug-105-empty-after-a-partition.md): under collectors nobody joins those who skipped ahead; open
 - [106. Committing a long stretch can cost an honest leader its window](bug-106-questions-after-a-stretch.md): votes waited behind questions that nobody could answer; longer stretches are still open
 - [107. A slot that a long partition has left behind waits for the next final block](bug-107-slot-left-behind.md): its votes have been dropped; open
+- [110. A start that could not read its log never looked again](bug-110-disk-is-back.md): in a stall it starts again once it can
+- [111. A devnet did not start once Alice had no money](bug-111-devnet-without-money.md): it goes on without her transfer
+- [112. A refused `init` left its files in an empty folder](bug-112-refused-init.md): it removes what it has made
+- [113. A turn on one chain passed for one on another](bug-113-turn-of-another-chain.md): its name depends on the chain
 - [120. Cut-off validators had clients sign transfers that had expired](bug-120-cut-off-majority.md): the height of one that is not healthy does not end the wait
 - [121. A follower had a proven balance, and said `busy`](bug-121-proof-in-hand.md): one recent proof ends the wait after a second

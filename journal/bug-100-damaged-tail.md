@@ -11,7 +11,13 @@ A first try took any damaged frame so. An older test showed that this let a log 
 
 **The cost.** An old copy that has grown exactly as long as the log, and is damaged just there, is not found to be old. It is still not vouched for.
 
-**Attacked.** Another tester tried it on real processes, and it held.
+**Attacked.** Another tester tried it on real processes, and it held for transfers.
+
+## A block's entries
+
+A third tester flipped a bit in the entry of a block, or in the one that makes it final. On an idle chain those were 26% to 45% of the last 4 KiB. The log was revoked as before, and `confirm` was refused.
+The fix had spared only transfers, though a frame's sound head shows just as well that such an entry is no pledge. Now any damaged body that is no pledge is treated so, as it is everywhere else in the log.
+`nor_does_a_damaged_entry_of_a_block` failed before. The cost is the same, for more kinds of frame.
 
 ## What stays open
 

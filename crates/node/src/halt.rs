@@ -39,7 +39,8 @@ impl Signals {
         self.race(outcome).map(|outcome| outcome.unwrap_or_else(|_| panicked())).transpose()
     }
 
-    fn race<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+    /// What `work` gives, unless a signal comes first.
+    pub(crate) fn race<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
         self.runtime.block_on(async {
             tokio::select! {
                 _ = self.interrupt.recv() => tracing::info!("stopping on SIGINT"),
@@ -82,10 +83,15 @@ impl Halt {
     pub fn wait(&self, mut signals: Signals, meanwhile: impl Future<Output = ()>) {
         signals.race(async {
             tokio::select! {
-                () = self.raised.notified() => {}
+                () = self.raised() => {}
                 () = meanwhile => {}
             }
         });
+    }
+
+    /// Ends once a thread has failed.
+    pub(crate) async fn raised(&self) {
+        self.raised.notified().await;
     }
 
     /// The error, if there was one.

@@ -3,9 +3,10 @@
 //! A disk that is away for a moment fails just as a bad sector does, so a failed read says nothing of the bytes. It may
 //! cost their use, as damage does. But to destroy anything takes [`AllRead`].
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -68,12 +69,37 @@ pub(crate) fn read_once(file: &File, offset: u64, length: usize) -> io::Result<R
     Ok(Reading::Bytes(bytes))
 }
 
+/// Pages that a start has done without, by inode and offset.
+#[derive(Debug, Default)]
+pub struct Unread(BTreeMap<(u64, u64), File>);
+
+impl Unread {
+    /// Each holds a file open.
+    const MAX_PAGES: usize = 32;
+
+    fn note(&mut self, file: &File, at: u64) {
+        if self.0.len() < Self::MAX_PAGES {
+            let page = (file.metadata().map_or(0, |it| it.ino()), at - at % PAGE_BYTES);
+            self.0.extend(file.try_clone().ok().map(|file| (page, file)));
+        }
+    }
+
+    /// Whether one of them can be read now, so that another start would find more.
+    pub fn is_any_back(&self) -> bool {
+        self.0
+            .iter()
+            .any(|(&(_, at), file)| matches!(read_once(file, at, PAGE_BYTES as usize), Ok(Reading::Bytes(_))))
+    }
+}
+
 /// The reads of one store, from its start on.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Reads {
     /// For how much longer, in all, one that fails is tried again.
     patience: Arc<Mutex<Duration>>,
     failures: Arc<AtomicU64>,
+    /// Kept only during the start.
+    unread: Arc<Mutex<Option<Unread>>>,
 }
 
 /// Shows that no read has failed, so that whatever seems to be missing or damaged really is.
@@ -81,12 +107,14 @@ pub(crate) struct AllRead(());
 
 impl Reads {
     pub(crate) fn new(patience: Duration) -> Self {
-        Self { patience: Arc::new(patience.into()), ..Self::default() }
+        let unread = Arc::new(Some(Unread::default()).into());
+        Self { patience: Arc::new(patience.into()), unread, ..Self::default() }
     }
 
     /// Only a start waits for the disk. Later, whoever wanted the bytes asks again.
-    pub(crate) fn end_patience(&self) {
+    pub(crate) fn end_patience(&self) -> Option<Unread> {
         *self.patience.lock() = Duration::ZERO;
+        self.unread.lock().take().filter(|unread| !unread.0.is_empty())
     }
 
     pub(crate) fn read(&self, file: &File, offset: u64, length: usize) -> io::Result<Reading> {
@@ -99,6 +127,7 @@ impl Reads {
                 let at = offset + before.len() as u64;
                 tracing::warn!(?file, at, %cause, "a page cannot be read, and is done without; check the disk");
                 self.failures.fetch_add(1, Relaxed);
+                self.unread.lock().iter_mut().for_each(|unread| unread.note(file, at));
                 return Ok(reading);
             }
             *patience = patience.saturating_sub(began.elapsed().max(RETRY_PAUSE));

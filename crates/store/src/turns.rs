@@ -5,6 +5,7 @@
 //! the last is not theirs knows that the key has lived without their anchor.
 
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, lchown, symlink};
 use std::path::{Path, PathBuf};
 
@@ -15,7 +16,7 @@ use crate::files::if_present;
 
 pub(crate) struct Turns<'a> {
     usual: &'a Path,
-    /// Only the key gives it, and it is another at each boot, so that a name which a stranger has seen is of no use.
+    /// Only the key gives it, and it is another at each boot and on each chain, so that a name which a stranger has seen is of no use.
     secret: Hash,
 }
 
@@ -27,7 +28,7 @@ pub(crate) struct Turn {
 
 impl<'a> Turns<'a> {
     pub(crate) fn new(usual: &'a Path, secret: Hash, memory_id: u64) -> Self {
-        Self { usual, secret: Hash::of(&[&secret.0, &memory_id.to_le_bytes()]) }
+        Self { usual, secret: Hash::of(&[&secret.0, usual.as_os_str().as_bytes(), &memory_id.to_le_bytes()]) }
     }
 
     fn link(&self, number: u64) -> PathBuf {
@@ -88,5 +89,18 @@ impl FirstTurn {
             Self::Overdue(turn) if turn.take().is_err() => Self::Overdue(turn),
             _ => Self::Taken,
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_turn_on_one_chain_gives_a_stranger_none_on_another() {
+        let [seen, wanted] = ["/dev/shm/tidewater-first-0", "/dev/shm/tidewater-second-0"]
+            .map(|usual| Turns::new(Path::new(usual), Hash::ZERO, 1));
+        let forged = wanted.usual.with_extension(seen.link(0).extension().unwrap());
+        assert_eq!(wanted.number(&forged), None);
     }
 }

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use tidewater_api::Code;
 use tidewater_chain::{Address, Reference};
 use tidewater_client::Client;
 
@@ -19,7 +20,7 @@ const RECEIPT_FILE: &str = "first-receipt.json";
 /// How many validators the suggested commands name.
 const VALIDATORS_NAMED: u16 = 4;
 
-/// Pays Bob from Alice's account, and prints the result. The follower's is the last of the `pids`.
+/// Pays Bob from Alice's account if she can, and prints the result. The follower's is the last of the `pids`.
 pub(super) async fn run(
     out: Output,
     folder: &Folder,
@@ -32,12 +33,18 @@ pub(super) async fn run(
     let (alice, bob) = (keys::account_key(&alice)?, keys::account_key(&bob)?.address());
     let transfer = client.sign(&alice, bob, AMOUNT, Reference(rand::random())).await?;
     let started = Instant::now();
-    let receipt = client.submit(&transfer).await.context("the first transfer failed")?;
+    let receipt = match client.submit(&transfer).await {
+        // She may have spent her money since an earlier start.
+        Err(error) if error.heard(Code::InsufficientFunds) || error.heard(Code::BelowLeastBalance) => None,
+        outcome => Some(outcome.context("the first transfer failed")?),
+    };
     let took_ms = started.elapsed().as_millis() as u64;
-    let path = folder.path.join(RECEIPT_FILE);
-    // An earlier start's receipt gives way; `tidewater receipt` can fetch it again.
-    let _ = fs::remove_file(&path);
-    files::create_json(&path, &receipt)?;
+    if let Some(receipt) = &receipt {
+        let path = folder.path.join(RECEIPT_FILE);
+        // An earlier start's receipt gives way; `tidewater receipt` can fetch it again.
+        let _ = fs::remove_file(&path);
+        files::create_json(&path, receipt)?;
+    }
 
     let (chain, count) = (client.chain(), client.chain().committee(0).ids().end);
     let apis: Vec<_> = (0..count).map(|validator| format!("http://{}", folder.address(validator))).collect();
@@ -47,8 +54,15 @@ pub(super) async fn run(
         (0..).zip(&apis).zip(pids).map(|((k, api), pid)| format!("  validator {k}  {api}  process {pid}")),
     );
     lines.push(format!("  follower     http://{follower}  process {follower_pid}"));
-    lines.push(format!("\nAlice paid Bob. Final, with a verified receipt, in {took_ms} ms."));
-    lines.push(verify::describe(chain, &receipt));
+    if let Some(receipt) = &receipt {
+        lines.push(format!("\nAlice paid Bob. Final, with a verified receipt, in {took_ms} ms."));
+        lines.push(verify::describe(chain, receipt));
+    } else {
+        lines.push(
+            "\nAlice has too little left to pay Bob. To pay with her key, send her some money first."
+                .to_owned(),
+        );
+    }
     lines.push(format!("\nThe dashboard is at {}/ and in another terminal, from this folder, try:", apis[0]));
     lines.extend(commands.iter().map(|command| format!("  {command}")));
     if let Some(pid) = pids.last().filter(|_| count >= 3) {

@@ -195,7 +195,7 @@ fn an_init_that_is_refused_costs_no_anchor_its_word() {
     let (mut chain, _places) = stopped_with_a_device();
     chain.each(0..1, "rm -r v#/data/* && cp usual.toml v#/validator.toml");
     chain.folder.fails(&Chain::on(0, "init"), &["has voted"]);
-    chain.each(0..1, "rm -r v#/data/* && cp -a copy#/. v#/data && cp named.toml v#/validator.toml");
+    chain.each(0..1, "! ls v#/data/ | grep . && cp -a copy#/. v#/data && cp named.toml v#/validator.toml");
     chain.start(0..1);
     chain.needs_no_operator(0);
 }
