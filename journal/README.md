@@ -295,5 +295,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [111. A devnet did not start once Alice had no money](bug-111-devnet-without-money.md): it goes on without her transfer
 - [112. A refused `init` left its files in an empty folder](bug-112-refused-init.md): it removes what it has made
 - [113. A turn on one chain passed for one on another](bug-113-turn-of-another-chain.md): its name depends on the chain
+- [114. An upgrade hid another user's turn](bug-114-turns-of-earlier-builds.md): the former names are read too; a life on an earlier build can still go unseen
+- [115. A life under another boot id left the usual anchor vouching](bug-115-another-boot-id.md): one that cannot be unsealed is erased
+- [116. A stranger can put back a turn](bug-116-turn-put-back.md): it costs a `confirm`, or a start; open
 - [120. Cut-off validators had clients sign transfers that had expired](bug-120-cut-off-majority.md): the height of one that is not healthy does not end the wait
 - [121. A follower had a proven balance, and said `busy`](bug-121-proof-in-hand.md): one recent proof ends the wait after a second

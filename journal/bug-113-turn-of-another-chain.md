@@ -10,4 +10,4 @@
 
 **The test.** `a_turn_on_one_chain_gives_a_stranger_none_on_another` failed before.
 
-**What it cost.** Turns have new names again, so those that an earlier build has left since the boot are not seen.
+**What it cost.** Turns have new names again, so [some that earlier builds have left](bug-114-turns-of-earlier-builds.md#what-stays-open) are not seen.

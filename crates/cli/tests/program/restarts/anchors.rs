@@ -8,6 +8,9 @@ use tempfile::TempDir;
 use super::chain::Chain;
 use crate::common::{Process, eventually};
 
+pub(super) const OTHER_BOOT_ID: &str =
+    "echo other > boot && mount --bind boot /proc/sys/kernel/random/boot_id";
+
 #[test]
 fn one_beside_the_data_folder_is_refused() {
     let chain = Chain::prepare(1);
@@ -47,6 +50,27 @@ fn the_usual_one_does_not_outlast_a_change_to_another() {
     chain.each(0..1, "cp v#/validator.toml usual.toml");
     chain.set(0, &format!("anchor = '{}/anchor'", memory.path().display()));
     chain.start(0..1);
+    chain.await_operators(0..1);
+    chain.confirm(0..1);
+    chain.goes_on();
+    chain.kill(0..1);
+    chain.roll_back(0..1);
+    chain.each(0..1, "cp usual.toml v#/validator.toml");
+    chain.start(0..1);
+    chain.await_operators(0..1);
+}
+
+/// As in a container that has the host's memory. That life cannot read the usual anchor's mark.
+#[test]
+fn nor_a_change_that_is_made_under_another_boot_id() {
+    let (memory, mut chain) = (tempfile::tempdir_in("/dev/shm").unwrap(), Chain::launched(1));
+    chain.kill(0..1);
+    chain.back_up(0..1);
+    chain.each(0..1, "cp v#/validator.toml usual.toml");
+    chain.set(0, &format!("anchor = '{}/anchor'", memory.path().display()));
+    if !start_after(&mut chain, 0, OTHER_BOOT_ID) {
+        return;
+    }
     chain.await_operators(0..1);
     chain.confirm(0..1);
     chain.goes_on();

@@ -89,3 +89,16 @@ fn a_kill_needs_no_operator_though_a_stranger_has_filled_the_memory() {
     chain.start(0..1);
     chain.needs_no_operator(0);
 }
+
+/// A logout has cleared the turn away, and a stranger who had seen its name has made it again.
+#[test]
+#[should_panic(expected = "it waits for its operator")]
+fn a_kill_needs_no_operator_though_a_stranger_has_put_back_a_turn() {
+    let mut chain = Chain::launched(1);
+    chain.kill(0..1);
+    // Only root can give a file away. For others the anchor goes, which costs the same.
+    let anchor = chain.folder.anchor(0).display().to_string();
+    chain.each(0..1, &format!("chown -h 4321 {anchor}.turn-* || rm {anchor}"));
+    chain.start(0..1);
+    chain.needs_no_operator(0);
+}

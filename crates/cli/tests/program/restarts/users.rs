@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::chown;
 
-use super::anchors::{start_after, start_in, stopped_with_a_device};
+use super::anchors::{OTHER_BOOT_ID, start_after, start_in, stopped_with_a_device};
 use super::chain::Chain;
 use crate::common::eventually;
 
@@ -192,8 +192,7 @@ fn a_turn_is_known_under_another_boot_id() {
     if rustix::fs::statvfs("/dev/shm").unwrap().f_fsid == 0 {
         return eprintln!("skipped: this kernel gives memory no id");
     }
-    let mounts = "echo other > boot && mount --bind boot /proc/sys/kernel/random/boot_id";
-    let Some(mut chain) = starts_as_another_user(mounts) else { return };
+    let Some(mut chain) = starts_as_another_user(OTHER_BOOT_ID) else { return };
     chain.await_operators(0..1);
     chain.confirm(0..1);
     chain.goes_on();

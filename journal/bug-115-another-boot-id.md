@@ -1,0 +1,13 @@
+# 115. A life under another boot id left the usual anchor vouching
+
+**Found** on `a947bfe3` by an independent tester of the anchor.
+
+**How it showed.** One user ran a validator on the host, and then in a container with the host's `/dev/shm`, a boot id of its own and a config that named another anchor. Back on the host, the first life's folder resumed by itself in a stall, and the chain forked.
+
+**Cause.** A mark in memory is sealed with the boot id. The second life opened the usual anchor, could not unseal it, and so found no word to withdraw.
+
+**The fix.** The name of the usual anchor, or of a spare, says whose it is. So a start that has another erases such a file if it cannot unseal it. A named anchor needs no such rule, for it vouches only while its link stands.
+
+**The test.** `nor_a_change_that_is_made_under_another_boot_id` failed before.
+
+**What it cost.** An anchor that has been erased no longer shows a copy to be old. Such a log waits for a fence or for `confirm`, as after a reboot.
