@@ -289,7 +289,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [103. A final slot became undecided](bug-103-undecided-again.md): what cannot be read is `unavailable`
 - [104. Blocks that get their last votes together could lack a one-round certificate](bug-104-votes-in-a-heap.md): sixteen slots passed at once; votes that are over 64 slots late are still open
 - [105. After a long partition, blocks can stay empty for three seconds](bug-105-empty-after-a-partition.md): under collectors nobody joins those who skipped ahead; open
-- [106. Committing a long stretch can cost an honest leader its window](bug-106-questions-after-a-stretch.md): votes waited behind questions that nobody could answer; longer stretches are still open
+- [106. Committing a long stretch can cost an honest leader its window](bug-106-questions-after-a-stretch.md): votes waited behind questions that nobody could answer; mended in part
 - [107. A slot that a long partition has left behind waits for the next final block](bug-107-slot-left-behind.md): its votes have been dropped; open
 - [110. A start that could not read its log never looked again](bug-110-disk-is-back.md): in a stall it starts again once it can
 - [111. A devnet did not start once Alice had no money](bug-111-devnet-without-money.md): it goes on without her transfer

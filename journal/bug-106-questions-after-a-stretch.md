@@ -1,6 +1,6 @@
 # 106. Committing a long stretch can cost an honest leader its window
 
-**Fixed in part: [a longer one still can](#what-stays-open).** A fresh seed of the simulator found it: 2700497, on `17c577e`.
+**Fixed in part: [it still can, less often](#what-stays-open).** A fresh seed of the simulator found it: 2700497, on `17c577e`.
 
 **How it showed.** A liar had kept a chain certified and not final for almost four minutes. Just after that ended, an honest leader lost its window, 2.2 s after the heal.
 
@@ -15,13 +15,16 @@ This was seen only in the simulator. A real node [reads by priority](../crates/n
 **The tests.** `committing_a_long_stretch_costs_no_honest_leader_its_window`, in [the simulator's attacks](../crates/sim/src/attacks/long_stretch.rs), plays eight seeds, of which five failed without the fix. To be quick, it has a stretch of one minute, and 5 ms for each block.
 `no_one_round_certificate_is_asked_for_that_the_pool_would_refuse` is among [the committer's](../crates/validator/src/finality/tests.rs).
 
+**Attacked.** An independent tester played other seeds of that test. 13 of 24 fail without the fix, and 3 with it. So **the test shows that the fix helps, and no more:** 16 of 80 seeds still fail, and a change that shifts its eight may turn it red.
+In 14 of the 16 the leader had just come back. The fix of [bug 104](bug-104-votes-in-a-heap.md) brings back about 60% of the questions that this one saves, with no clear effect on the failures.
+
 ## What stays open
 
 The fix does not save every leader. With it, and before that of [bug 104](bug-104-votes-in-a-heap.md), eight seeds of each of these were played:
 
 | The stretch | To commit a block | Runs that failed | How |
 |---|---|---|---|
-| one minute | 5 ms | 0 | |
+| one minute | 5 ms | 0 | but see above |
 | two minutes | 1 ms | 2 | the validator that had just come back lost a slot |
 | four minutes | 1 ms | 0 | |
 | two minutes | 5 ms | 7 | an honest leader lost a slot, in six of them one that had not been away |

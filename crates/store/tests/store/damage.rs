@@ -221,6 +221,20 @@ fn a_page_of_rows_that_is_lost_while_it_runs_is_made_again_with_its_later_certif
 }
 
 #[test]
+fn so_is_a_row_whose_certificate_came_as_late_as_one_can() {
+    let world = World::new(72, 1);
+    let mut store = world.open();
+    world.advance(&mut store, 1);
+    append(&mut store, &[Record::Final { block: world.block(2).clone(), finality: None }]);
+    store.ledger.finalize(world.block(2)).unwrap();
+    world.advance(&mut store, 70);
+    append(&mut store, &[Record::Upgrade { height: 2, finality: world.finality(2) }]);
+    world.advance(&mut store, 72);
+    flip(&world.path("heights"), 2 * 192 + 3);
+    assert_eq!(store.archive.finality(2).unwrap(), Some(world.finality(2)));
+}
+
+#[test]
 fn a_block_that_was_replaced_does_not_shorten_the_chain() {
     let world = World::new(6, 2);
     let mut store = world.open();
