@@ -41,34 +41,14 @@ fn one_on_a_device_of_its_own_needs_no_memory_and_tells_copies() {
     chain.lack_logs(0..3);
 }
 
-/// A snapshot takes the config back too.
-#[test]
-fn the_usual_one_does_not_outlast_a_change_to_another() {
+/// A snapshot takes the config back too. `start` begins the life with the other anchor, and says whether it could.
+fn changes_from_the_usual_one_and_back(start: impl FnOnce(&mut Chain) -> bool) {
     let (memory, mut chain) = (tempfile::tempdir_in("/dev/shm").unwrap(), Chain::launched(1));
     chain.kill(0..1);
     chain.back_up(0..1);
     chain.each(0..1, "cp v#/validator.toml usual.toml");
     chain.set(0, &format!("anchor = '{}/anchor'", memory.path().display()));
-    chain.start(0..1);
-    chain.await_operators(0..1);
-    chain.confirm(0..1);
-    chain.goes_on();
-    chain.kill(0..1);
-    chain.roll_back(0..1);
-    chain.each(0..1, "cp usual.toml v#/validator.toml");
-    chain.start(0..1);
-    chain.await_operators(0..1);
-}
-
-/// As in a container that has the host's memory. That life cannot read the usual anchor's mark.
-#[test]
-fn nor_a_change_that_is_made_under_another_boot_id() {
-    let (memory, mut chain) = (tempfile::tempdir_in("/dev/shm").unwrap(), Chain::launched(1));
-    chain.kill(0..1);
-    chain.back_up(0..1);
-    chain.each(0..1, "cp v#/validator.toml usual.toml");
-    chain.set(0, &format!("anchor = '{}/anchor'", memory.path().display()));
-    if !start_after(&mut chain, 0, OTHER_BOOT_ID) {
+    if !start(&mut chain) {
         return;
     }
     chain.await_operators(0..1);
@@ -79,6 +59,20 @@ fn nor_a_change_that_is_made_under_another_boot_id() {
     chain.each(0..1, "cp usual.toml v#/validator.toml");
     chain.start(0..1);
     chain.await_operators(0..1);
+}
+
+#[test]
+fn the_usual_one_does_not_outlast_a_change_to_another() {
+    changes_from_the_usual_one_and_back(|chain| {
+        chain.start(0..1);
+        true
+    });
+}
+
+/// As in a container that has the host's memory. That life cannot read the usual anchor's mark.
+#[test]
+fn nor_a_change_that_is_made_under_another_boot_id() {
+    changes_from_the_usual_one_and_back(|chain| start_after(chain, 0, OTHER_BOOT_ID));
 }
 
 /// One validator, stopped and backed up, whose anchor is on a device. The config that names none is `usual.toml`.
