@@ -11,3 +11,6 @@
 **The test.** `nor_a_change_that_is_made_under_another_boot_id` failed before.
 
 **What it cost.** An anchor that has been erased no longer shows a copy to be old. Such a log waits for a fence or for `confirm`, as after a reboot.
+
+**Attacked.** A tester forked it again by giving the usual anchor a second name. Such a file is known for ours only by its mark, so the second life took it for a stranger's, and erased nothing.
+Now the life that comes back sees to it: it withdraws its own anchor if it finds a spare that it cannot unseal, or a link that stands to another anchor. `not_even_if_the_usual_one_has_a_second_name` failed before.

@@ -75,6 +75,20 @@ fn nor_a_change_that_is_made_under_another_boot_id() {
     changes_from_the_usual_one_and_back(|chain| start_after(chain, 0, OTHER_BOOT_ID));
 }
 
+/// That life then takes the usual one for a stranger's. It has the one that is named, or else a spare.
+#[test]
+fn not_even_if_the_usual_one_has_a_second_name() {
+    for config in ["true", "cp usual.toml v#/validator.toml"] {
+        let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+        changes_from_the_usual_one_and_back(|chain| {
+            let (anchor, second) = (chain.folder.anchor(0), memory.path().join("second"));
+            fs::hard_link(anchor, second).unwrap();
+            chain.each(0..1, config);
+            start_after(chain, 0, OTHER_BOOT_ID)
+        });
+    }
+}
+
 /// One validator, stopped and backed up, whose anchor is on a device. The config that names none is `usual.toml`.
 pub(super) fn stopped_with_a_device() -> (Chain, [TempDir; 2]) {
     let (memory, device) =
