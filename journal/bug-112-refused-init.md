@@ -6,8 +6,8 @@
 
 **Cause.** `init` locks and labels the folder before it looks for a vote. A refusal [removed the folder](bug-90-change-of-user.md#a-second-init) only if `init` had made it, and not if it was there and empty, as a mount point is.
 
-**The fix.** In a folder that had no `log/`, a refusal removes all that is new. One that had is left alone, for what is new there may be a log that has been set aside.
+**The fix.** In a folder that had no log, a refusal removes all that is new, and so it does any folders that it has made on the way there. One that had a log is left alone, for what is new there may be a log that has been set aside.
 
-**The tests.** `an_init_that_is_refused_leaves_nothing_in_a_folder_that_was_there` failed before. `but_it_keeps_a_log_that_it_has_set_aside` guards the other side. `an_init_that_is_refused_costs_no_anchor_its_word` used to clear those files away, and now checks that there are none.
+**The tests.** `an_init_that_is_refused_leaves_nothing_in_a_folder_that_was_there` failed before. So did `nor_beside_an_empty_log_…`, for two cases that a tester found in the first fix. `but_it_keeps_a_log_that_it_has_set_aside` guards the other side. `an_init_that_is_refused_costs_no_anchor_its_word` used to clear those files away, and now checks that there are none.
 
 **What it cost.** Nothing.
