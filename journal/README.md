@@ -298,5 +298,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [114. An upgrade hid another user's turn](bug-114-turns-of-earlier-builds.md): the former names are read too; a life on an earlier build can still go unseen
 - [115. A life under another boot id left the usual anchor vouching](bug-115-another-boot-id.md): one that cannot be unsealed is erased
 - [116. A stranger can put back a turn](bug-116-turn-put-back.md): it costs a `confirm`, or a start; open
-- [120. Cut-off validators had clients sign transfers that had expired](bug-120-cut-off-majority.md): the height of one that is not healthy does not end the wait
+- [120. Cut-off validators had clients sign transfers that had expired](bug-120-cut-off-majority.md): the height of one that is not healthy does not end the wait; mended in part
 - [121. A follower had a proven balance, and said `busy`](bug-121-proof-in-hand.md): one recent proof ends the wait after a second
+- [122. A till waited out a silent node while no other was healthy](bug-122-till-waits.md): its six slots run from the first answer
+- [123. With short slots, followers in a line were not healthy](bug-123-short-slots.md): the word is renewed by the slot
+- [124. Each start in one process left a trace open](bug-124-trace-left-open.md): its thread ends with the validator

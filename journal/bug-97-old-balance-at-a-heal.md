@@ -36,3 +36,17 @@ The time in a header would be proven, but it is [behind for minutes after a stal
 
 **The cost.** A follower asks each source for its status twice a second, where that was every 2.4 s. Its `/health` fails if none has given one for 10 s. A ring takes up to 10 s to find out that it stands.
 The word ages at each step, so a follower that is some twenty steps from a validator may not begin to serve. `sources` have the new field `since_moved_ms`, and an earlier follower, which lacks it, counts as standing.
+
+**Attacked.** A tester found that the word aged too fast [with short slots](bug-123-short-slots.md), and one more way round, which follows.
+
+## The moment of the heal
+
+**How it showed.** Two sources were cut off 4 s apart, and their followers restarted. The link between the two came back, and a moment later all others. In 5 of 25 heals some follower gave a balance that was 29 to 43 blocks old.
+
+**The cause.** An old block from the other had just come, and the links were back 20 to 130 ms before the first certificate of the tip. One status from that moment was enough to serve on.
+
+**The fix.** The first time that a source says that the chain moves, the follower asks again after half a second, and goes by that answer.
+
+**The test.** `nor_in_the_moment_in_which_their_links_come_back` failed before. The tester's script, with collectors, gave an old balance in 3 of 15 heals before, and in none of 18 since.
+
+**The cost.** A follower begins to serve half a second later, and that adds up along a line that starts together. The rule rests on time: a validator that was in touch for longer than that, and learnt of no later block, would still be believed. No run has shown one.

@@ -49,8 +49,15 @@ test("nor do those that say that they are cut off, even at a till", async (conte
   const cutOff: Script = async () => [200, { height: 0, healthy: false }];
   const slow: Script = (path) => sleep(150).then(() => honest(path));
   for (const till of [false, true]) {
-    assert.equal(await (await client(context, [slow, cutOff, cutOff], { till, patienceMs: 50 })).height(), height);
+    const patienceMs = till ? 5000 : 50;
+    assert.equal(await (await client(context, [slow, cutOff, cutOff], { till, patienceMs })).height(), height);
   }
+});
+
+test("a till does not wait out a silent one for want of a healthy one", async (context) => {
+  const unhealthy: Script = async () => [200, { height, proof: receipt.block, healthy: false }];
+  const till = await client(context, [unhealthy, unhealthy, paused], { till: true, patienceMs: 50 });
+  assert.equal(await till.height(AbortSignal.timeout(12_000)), height);
 });
 
 test("in a stall the unhealthy still give a height", async (context) => {

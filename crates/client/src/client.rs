@@ -105,7 +105,8 @@ impl Client {
             let proof = Endpoint::balance_proof(validator, address).await?;
             Ok((proof.verify(address, &*self.verifier)?, proof))
         };
-        let answers = self.roster.survey(&self.timing, grace, question, |it| it.1.snapshot.height() >= since);
+        let answers =
+            self.roster.survey(&self.timing, grace, None, question, |it| it.1.snapshot.height() >= since);
         let latest =
             answers.await.map_err(Error::Unanswered)?.into_iter().max_by_key(|it| it.1.snapshot.height());
         Ok(latest.expect("a survey without answers is an error"))

@@ -195,8 +195,8 @@ impl Roster {
     /// left to answer.
     ///
     /// A liar can always be the quickest, so a few answers end the wait only after the `grace`, if there is one. Exactly half
-    /// end it after [`Timing::patience`], for one validator of two may be paused. So do more, if no majority `is_fresh`. None of
-    /// that holds until one answer is fresh, and from a validator that is not [in doubt](Self::doubt).
+    /// end it after [`Timing::patience`], for one validator of two may be paused. So do more, if no majority `is_fresh`. But
+    /// until one is fresh only the `stale_grace` ends it. An answer from a validator [in doubt](Self::doubt) starts no such wait.
     ///
     /// A new client goes on with one that answered. After that a survey moves nobody, or a liar that had lost its place would
     /// win it back with a quick answer that costs it nothing.
@@ -204,6 +204,7 @@ impl Roster {
         &'a self,
         timing: &Timing,
         grace: Option<Duration>,
+        stale_grace: Option<Duration>,
         question: impl Fn(&'a Endpoint) -> F,
         is_fresh: impl Fn(&T) -> bool,
     ) -> Result<Vec<T>, Faults> {
@@ -234,8 +235,10 @@ impl Roster {
                 }
                 None => break,
             }
+            let is_in_doubt = |place: &usize| self.has_misled[*place].load(Ordering::Relaxed);
             let wait = match answers.len() {
-                _ if fresh.iter().all(|place| self.has_misled[*place].load(Ordering::Relaxed)) => None,
+                _ if answers.keys().all(is_in_doubt) => None,
+                _ if fresh.iter().all(is_in_doubt) => stale_grace,
                 count if 2 * count >= self.endpoints.len() => {
                     grace.into_iter().chain([timing.patience]).min()
                 }

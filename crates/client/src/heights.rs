@@ -34,7 +34,7 @@ impl Client {
             let Status { height, healthy, .. } = self.proven_status(validator).await?;
             Ok(Proven { height, came: Instant::now(), by: validator.clone(), is_healthy: healthy })
         };
-        let heights = self.roster.survey(&self.timing, grace, question, |it| it.is_healthy);
+        let heights = self.roster.survey(&self.timing, grace, grace, question, |it| it.is_healthy);
         let heights = heights.await.map_err(Error::Unanswered)?;
         if self.at_till && !self.roster.is_majority(heights.iter().filter(|it| it.is_healthy).count()) {
             tokio::spawn(self.clone().hear_the_rest(asked, heights.clone()));

@@ -202,11 +202,28 @@ async fn an_old_height_loses_to_honest_ones_however_much_sooner_it_comes() {
 #[tokio::test]
 async fn so_do_those_of_a_majority_that_says_that_it_is_cut_off() {
     let cut_off = Conduct { height: |_| 1, healthy: false, ..Conduct::default() };
-    // Longer than a till waits for the rest once it has a healthy answer.
+    // Longer than the plain client waits for the rest once it has a healthy answer.
     let far = Conduct { delay: Duration::from_millis(2500), ..Conduct::default() };
     let validators = [far, cut_off, cut_off];
     let (plain, till) = (client(&validators).await, client(&validators).await.at_till());
+    let long = Duration::from_secs(60);
+    let till = till.with_timing(Timing { patience: long, request: long, submit: long });
     assert_eq!(tokio::join!(plain.height(), till.height()), (Ok(HEIGHT), Ok(HEIGHT)));
+}
+
+/// A validator is not healthy for some seconds after each start, though the chain moves.
+#[tokio::test]
+async fn a_till_does_not_wait_out_a_silent_one_for_want_of_a_healthy_one() {
+    has_a_height_beside_a_silent_one(Client::at_till, Duration::from_secs(30)).await;
+}
+
+async fn has_a_height_beside_a_silent_one(place: fn(Client) -> Client, limit: Duration) {
+    let unhealthy = Conduct { healthy: false, ..Conduct::default() };
+    let client = place(client(&[unhealthy, unhealthy, Conduct { paused: true, ..unhealthy }]).await);
+    let (patience, long) = (Duration::from_millis(100), Duration::from_secs(600));
+    let client = client.with_timing(Timing { patience, request: long, submit: long });
+    let height = tokio::time::timeout(limit, client.height()).await;
+    assert_eq!(height.expect("it waits for the silent one"), Ok(HEIGHT));
 }
 
 #[tokio::test]
@@ -485,5 +502,30 @@ mod known_issues {
         let signed =
             till.sign(&account_key(0), account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
         assert!(signed.payment.expires >= HEIGHT + 12, "it signs by the liar's height");
+    }
+
+    /// Among collectors, that is what they say for a while after each old block that reaches them.
+    #[tokio::test]
+    #[should_panic(expected = "it takes their old height")]
+    async fn a_majority_that_is_cut_off_loses_though_it_says_that_it_is_healthy() {
+        let cut_off = Conduct { height: |_| 1, ..Conduct::default() };
+        let far = Conduct { delay: Duration::from_secs(20), ..Conduct::default() };
+        let height = client(&[far, cut_off, cut_off]).await.height().await.unwrap();
+        assert!(height == HEIGHT, "it takes their old height");
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "it takes their old height")]
+    async fn or_though_the_healthy_one_is_slower_than_a_till_waits() {
+        let cut_off = Conduct { height: |_| 1, healthy: false, ..Conduct::default() };
+        let far = Conduct { delay: Duration::from_secs(20), ..Conduct::default() };
+        let height = client(&[far, cut_off, cut_off]).await.at_till().height().await.unwrap();
+        assert!(height == HEIGHT, "it takes their old height");
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "it waits for the silent one")]
+    async fn away_from_a_till_the_unhealthy_give_a_height_though_one_is_silent() {
+        has_a_height_beside_a_silent_one(|client| client, Duration::from_secs(3)).await;
     }
 }

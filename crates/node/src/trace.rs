@@ -57,8 +57,12 @@ pub fn writer(path: &Path) -> Result<WatchNotes> {
         let mut lines = b"\n".to_vec();
         while file.write_all(&lines).is_ok() {
             lines.clear();
+            let Ok(first) = waiting.recv() else { break };
             thread::sleep(FLUSH_INTERVAL);
-            waiting.try_iter().for_each(|mark| tidewater_api::write_line(&mark, &mut lines));
+            [first]
+                .into_iter()
+                .chain(waiting.try_iter())
+                .for_each(|mark| tidewater_api::write_line(&mark, &mut lines));
         }
     })?;
     Ok(Box::new(move |note| {
@@ -81,4 +85,25 @@ fn mark(note: &Note) -> Option<Mark> {
         Note::Certified(certificate) => Mark::Certified(certificate.claim),
         _ => return None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A validator that starts again in its process makes another.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_writer_lets_go_of_its_file_once_it_has_written_all() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().canonicalize().unwrap().join("trace");
+        writer(&path).unwrap()(&Note::Fenced(7));
+        let is_open = || {
+            let mut files = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+            files.any(|file| file.path().read_link().is_ok_and(|to| to == path))
+        };
+        let mut looks = (0..200).inspect(|_| thread::sleep(FLUSH_INTERVAL));
+        assert!(looks.any(|_| !is_open()), "the file stays open");
+        assert!(std::fs::read_to_string(&path).unwrap().contains("fenced"));
+    }
 }

@@ -13,14 +13,14 @@ use tokio::time::{sleep, sleep_until};
 use super::{Source, SourceId, Sources};
 use crate::motion::since_moved;
 
-/// However a source behaves, it is called no more often than this.
+/// However a source behaves, its stream is opened no more often than this.
 pub(super) const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) async fn watch(sources: Arc<Sources>, id: SourceId) {
-    let source = &sources.all[id];
+    let (source, mut has_moved) = (&sources.all[id], false);
     loop {
         let again = Instant::now() + RECONNECT_INTERVAL;
-        if let Err(fault) = listen(&sources, source).await {
+        if let Err(fault) = listen(&sources, source, &mut has_moved).await {
             source.on_lost(fault);
         }
         sleep_until(again.into()).await;
@@ -28,9 +28,15 @@ pub(super) async fn watch(sources: Arc<Sources>, id: SourceId) {
 }
 
 /// Ends without a fault when it is time to ask for the source's height again.
-async fn listen(sources: &Sources, source: &Source) -> Result<(), Fault> {
+async fn listen(sources: &Sources, source: &Source, has_moved: &mut bool) -> Result<(), Fault> {
     let patience = sources.timing.patience * 2;
-    let (status, moved_at) = ask(sources, source).await?;
+    let (mut status, mut moved_at) = ask(sources, source).await?;
+    // Its first word may have us serve. But at a heal a validator is in touch a moment before it learns that it is behind.
+    if moved_at.is_some() && !*has_moved {
+        sleep(RECONNECT_INTERVAL).await;
+        (status, moved_at) = ask(sources, source).await?;
+        *has_moved = moved_at.is_some();
+    }
     if status.chain_id != sources.chain().id() {
         return Err(Fault::OtherChain(status.chain_id));
     }
@@ -63,10 +69,15 @@ async fn ask(sources: &Sources, source: &Source) -> Result<(Status, Option<Insta
     Ok((status, moved_at))
 }
 
+/// A word is good for so many slots, and ages by this much at each follower.
+fn renewal_interval(slot_time: Duration) -> Duration {
+    RECONNECT_INTERVAL.min(slot_time * 5 / 4)
+}
+
 /// Ends when the source stands, or is far ahead of its stream. Either can happen with no break in its blocks.
 async fn renew_word(sources: &Sources, source: &Source) {
     loop {
-        sleep(RECONNECT_INTERVAL).await;
+        sleep(renewal_interval(sources.chain().slot_time())).await;
         let Ok((status, moved_at)) = ask(sources, source).await else { continue };
         match moved_at {
             Some(at) if status.height <= sources.frontier().height + Height::from(NEAR_TIP_SLOTS) => {
@@ -113,4 +124,16 @@ fn advance(sources: &Sources, height: Height, proof: &FinalityProof) -> Result<(
         sources.frontier.send_replace(reached);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_word_outlasts_ten_followers_however_short_the_slots() {
+        for slot_time in [50, 400, 2000].map(Duration::from_millis) {
+            assert!(renewal_interval(slot_time) * 10 < slot_time * NEAR_TIP_SLOTS, "{slot_time:?}");
+        }
+    }
 }

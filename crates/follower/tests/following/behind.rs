@@ -91,6 +91,13 @@ async fn nor_when_they_get_old_blocks_from_each_other() {
 }
 
 #[tokio::test]
+async fn nor_in_the_moment_in_which_their_links_come_back() {
+    let mut stage = Stage::new(40);
+    stage.follow(&[Conduct::Rejoining(3)]).await;
+    assert!(!serves_at(&stage, 3).await, "it serves an old chain");
+}
+
+#[tokio::test]
 async fn nor_does_an_old_disk() {
     let mut stage = Stage::new(3);
     stage.follow(&[Conduct::Honest]).await;
