@@ -202,7 +202,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [1. Restored disks forked the chain](bug-01-restored-disks.md): an anchor outside the data folder, and no trust on answers alone
 - [2. A validator on its own intact disk waited for an operator](bug-02-intact-disk.md): the anchor vouches for it, and what that costs a vote
 - [3. Disks that were replaced in turn destroyed old blocks](bug-03-disks-in-turn.md): a faster pace, an order of one's own, "not whole", and peers who share the remaking
-- [4. Reads that failed for a moment destroyed a sound log](bug-04-failed-reads.md): a failed read is not zeros, and destroys nothing
+- [4. Reads that failed for a moment destroyed a sound log](bug-04-failed-reads.md): a failed read is not zeros, and destroys nothing; one at the log's end can still cost a `confirm`
 - [5. Two runs under one `--receipt` paid twice](bug-05-paid-twice.md): a file removed by its name, and doubts that gave status 1
 - [6. `Expired` with no proof](bug-06-expired-without-proof.md): another realm's error passed for an answer
 - [7. `verify` gave 0 for a forgery](bug-07-verify-ignored-the-rest.md): it checked a part of the file
@@ -281,9 +281,9 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [93. The blocks of a leader that has just come back can take two rounds](bug-93-two-rounds-after-a-pause.md): the far validators have skipped it ahead; open
 - [94. The lab's clients send a refused transfer again too late](bug-94-slow-resending.md): older ones go first; open
 - [95. The checker took a break in a stream for a slow slot](bug-95-closed-stream.md): the status shows what the break hid
-- [96. A full disk left an empty key file](bug-96-empty-key-file.md): it is removed
-- [97. A follower gave old balances at a heal](bug-97-old-balance-at-a-heal.md): only the recent word of a validator that is in touch shows that the chain moves
-- [98. One look-up went round among followers for ever](bug-98-look-up-goes-round.md): it ends when its asker leaves
+- [96. A full disk left an empty key file](bug-96-empty-key-file.md): it is removed; a kill can still leave one
+- [97. A follower gave old balances at a heal](bug-97-old-balance-at-a-heal.md): only the recent word of a validator that is in touch shows that the chain moves; at a heal that rests on half a second
+- [98. One look-up went round among followers for ever](bug-98-look-up-goes-round.md): it ends when its asker leaves; until then it can delay others
 - [99. The index of another chain hid deposits](bug-99-foreign-index.md): its keys name the chain
 - [100. A damaged transfer made a sound log pass for a copy](bug-100-damaged-tail.md): it can be confirmed; it still needs that
 - [103. A final slot became undecided](bug-103-undecided-again.md): what cannot be read is `unavailable`
@@ -291,7 +291,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [105. After a long partition, blocks can stay empty for three seconds](bug-105-empty-after-a-partition.md): under collectors nobody joins those who skipped ahead; open
 - [106. Committing a long stretch can cost an honest leader its window](bug-106-questions-after-a-stretch.md): votes waited behind questions that nobody could answer; mended in part
 - [107. A slot that a long partition has left behind waits for the next final block](bug-107-slot-left-behind.md): its votes have been dropped; open
-- [110. A start that could not read its log never looked again](bug-110-disk-is-back.md): in a stall it starts again once it can
+- [110. A start that could not read its log never looked again](bug-110-disk-is-back.md): in a stall it starts again once it can; only 32 pages are tried
 - [111. A devnet did not start once Alice had no money](bug-111-devnet-without-money.md): it goes on without her transfer
 - [112. A refused `init` left its files in an empty folder](bug-112-refused-init.md): it removes what it has made
 - [113. A turn on one chain passed for one on another](bug-113-turn-of-another-chain.md): its name depends on the chain

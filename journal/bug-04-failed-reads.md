@@ -63,3 +63,8 @@ An attacker of that mend found that the search began 12 MiB before a file's end,
 Now a head must begin in the file itself, or a sound frame reach into it. So the operator is needed too if the label is lost while the last file holds nothing but the end of a torn frame.
 
 After a power cut `spare-synced` may be behind `synced`. Damage to the last vote then passes for a tear, as it does when `synced` is behind, and the anchor shows it (`a_spare_watermark_that_is_behind_hides_no_lost_vote_from_the_anchor`, which passed at once).
+
+## What stays open
+
+A start that cannot read the log's end for over 10 s lets the log go on without its anchor. So in a stall it waits for `confirm`, even once the disk is well. No fix was tried.
+`a_log_whose_end_could_not_be_read_is_anchored_once_it_can` is expected to fail.

@@ -12,6 +12,10 @@ Nothing new is trusted: the second start judges the log and the anchor as any do
 
 **The test.** `a_validator_that_could_not_read_its_log_votes_once_it_can` fails without it.
 
-**What it cost.** The API is away during that start, and the counters begin anew. `tidewater_node::run` takes a function that makes its hooks. Only the first 32 pages are tried, so if those stay bad and a later one comes back, it takes a restart by hand.
+**What it cost.** The API is away during that start, and the counters begin anew. `tidewater_node::run` takes a function that makes its hooks. In the lab such a validator stops with an error instead, for there only the plan starts one.
 
 **Attacked.** A stop waited until all the pages had been tried, which took 62 s on a disk that needs 2 s to fail a read. They are now tried on a thread that nothing waits for. `a_stop_does_not_wait_for_a_probe_of_the_disk` failed before. Each such start also [left a trace open](bug-124-trace-left-open.md).
+
+## What stays open
+
+Only the first 32 pages are tried, so if those stay bad and a later one comes back, it takes a restart by hand. No fix was tried. `a_page_that_comes_back_is_seen_however_many_stay_bad` is expected to fail.

@@ -11,4 +11,4 @@ No address had been printed, so no money was at risk.
 
 **The cost.** None.
 
-**Attacked.** On a full disk nothing was left, and no existing key was removed. A limit on the size of files kills the program, and does leave the file.
+**Attacked.** On a full disk nothing was left, and no existing key was removed. A limit on the size of files kills the program, and does leave the file. That stays open, and `a_keygen_that_is_killed_leaves_no_file` is expected to fail.

@@ -9,6 +9,10 @@ Every old block or receipt then took 4 to 10 s, or was `busy`.
 
 **The test.** `a_look_up_that_goes_round_among_followers_ends_…` failed before. In the tester's run the followers now ask each other 52 times, and then no more.
 
-**The cost.** A follower's client that asks again begins again. Among followers that name each other, one such look-up can still delay other old ones for those ten seconds.
+**The cost.** A follower's client that asks again begins again.
 
 **Attacked.** Another tester reran that case, and the look-up ended.
+
+## What stays open
+
+Among followers that name each other, one such look-up can still delay other old ones for those ten seconds. That has no test.
