@@ -291,6 +291,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [105. After a long partition, blocks can stay empty for three seconds](bug-105-empty-after-a-partition.md): under collectors nobody joins those who skipped ahead; open
 - [106. Committing a long stretch can cost an honest leader its window](bug-106-questions-after-a-stretch.md): votes waited behind questions that nobody could answer; mended in part
 - [107. A slot that a long partition has left behind waits for the next final block](bug-107-slot-left-behind.md): its votes have been dropped; open
+- [108. A leader that a liar has misled can hear too late which block won](bug-108-leader-not-told.md): no collector told it, and gossip missed it; open
 - [110. A start that could not read its log never looked again](bug-110-disk-is-back.md): in a stall it starts again once it can; only 32 pages are tried
 - [111. A devnet did not start once Alice had no money](bug-111-devnet-without-money.md): it goes on without her transfer
 - [112. A refused `init` left its files in an empty folder](bug-112-refused-init.md): it removes what it has made

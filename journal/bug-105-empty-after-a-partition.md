@@ -12,6 +12,9 @@
 
 The oracle takes a block that has to be empty for one with room, [which errs on the strict side](bug-43-expired-or-waiting.md#transfers-that-waited). The three seconds are real.
 
+**Seed 2801974** shows the same on `a947bfe`, and on `15cec84`, before the fixes of bugs 104 and 106. It has collectors too, and the last final block was 65 slots before the first new one. 39% had voted to skip two windows. The others still counted a silent liar with 12% and a lost disk with 11%, and so 61%.
+Nothing was final until 2.6 s after the heal, and ten blocks were empty.
+
 **No fix was tried.** Counting the unheard as gone under collectors is what [gave up windows that could be notarized](bug-41-late-outcomes.md). Without collectors the seed passes, but that also shifts its run.
 None of 100 other draws of its leaders and delays failed in this way. Three showed [bug 107](bug-107-slot-left-behind.md).
 

@@ -24,3 +24,6 @@ The seed has passed since, but only because its validators now resume at other m
 
 Seed 123035728 shows the same on `17c577e`, after a partition and with syncs of only 300 ms. A validator with 27% voted to skip three windows in the last 0.6 s before the heal. A liar with 19% was heard, but kept its votes for those blocks to itself, and 9% had an old disk.
 So 45% voted for each of nine blocks, which then waited for that one's fallback vote and its sync. The oracle stopped the run when an outcome had taken 2 s.
+
+So does seed 124047106, with syncs of 900 ms, on `a947bfe` and on `15cec84` alike. While 60% of datagrams were lost, a validator with 36% voted to skip two windows of one leader, 1.4 s before the heal. A liar with 19% kept back its votes for those blocks, so 45% voted for each.
+Each of the eight then waited 0.9 s for a fallback vote. The oracle stopped the run 10.4 s after the heal, with none of them final, when an outcome that it timed had taken 5.6 s.

@@ -144,3 +144,11 @@ fn a_slot_that_a_long_partition_has_left_behind_is_certified_within_two_seconds_
         assert_eq!(play(&Plan { seed, ..Plan::draw(LONG_PARTITION) }, false).0, Ok(()), "seed {seed}");
     }
 }
+
+/// A liar makes two blocks for its last slot, and is that slot's only collector. Gossip misses the next leader, who learns
+/// which block was notarized only by asking, and has yet to fetch it then.
+#[test]
+#[should_panic(expected = "slot 209 of 0 is skipped")]
+fn a_leader_that_was_given_the_losing_block_keeps_its_window() {
+    assert_eq!(play(&Plan::draw(124_062_470), false).0, Ok(()));
+}
