@@ -10,4 +10,7 @@
 
 **The tests.** `an_init_that_is_refused_leaves_nothing_in_a_folder_that_was_there` failed before. So did `nor_beside_an_empty_log_…`, for two cases that a tester found in the first fix. `but_it_keeps_a_log_that_it_has_set_aside` guards the other side. `an_init_that_is_refused_costs_no_anchor_its_word` used to clear those files away, and now checks that there are none.
 
+**Attacked.** A tester found that this fix could destroy data. With a `data_dir` such as `new/..`, where `new` did not exist, an old folder passed for new, and a refusal deleted it with all in it, even a key.
+Nothing is now removed if the way leaves a new folder again, and no folder is ever removed that has anything in it. `but_it_keeps_what_was_there_though_…` failed before.
+
 **What it cost.** Nothing.

@@ -45,8 +45,11 @@ The word ages at each step, so a follower that is some twenty steps from a valid
 
 **The cause.** An old block from the other had just come, and the links were back 20 to 130 ms before the first certificate of the tip. One status from that moment was enough to serve on.
 
-**The fix.** The first time that a source says that the chain moves, the follower asks again after half a second, and goes by that answer.
+**The fix.** When a source that is new, or has stood or been lost, says that the chain moves, the follower asks again after half a second, and goes by that answer.
 
 **The test.** `nor_in_the_moment_in_which_their_links_come_back` failed before. The tester's script, with collectors, gave an old balance in 3 of 15 heals before, and in none of 18 since.
 
-**The cost.** A follower begins to serve half a second later, and that adds up along a line that starts together. The rule rests on time: a validator that was in touch for longer than that, and learnt of no later block, would still be believed. No run has shown one.
+**Attacked.** At first only a source's very first word was asked twice. A tester got old balances from followers of a follower that had kept running, in 2 of 18 heals, for that one passed the false word on for half a second.
+`one_word_from_a_source_that_has_stood_is_not_believed` failed before.
+
+**The cost.** After a stall or a lost connection, a source's stream is opened half a second later. A follower begins to serve half a second later, and that adds up along a line that starts together. The rule rests on time: a validator that was in touch for longer than that, and learnt of no later block, would still be believed. No run has shown one.

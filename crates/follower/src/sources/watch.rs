@@ -17,10 +17,11 @@ use crate::motion::since_moved;
 pub(super) const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) async fn watch(sources: Arc<Sources>, id: SourceId) {
-    let (source, mut has_moved) = (&sources.all[id], false);
+    let (source, mut was_moving) = (&sources.all[id], false);
     loop {
         let again = Instant::now() + RECONNECT_INTERVAL;
-        if let Err(fault) = listen(&sources, source, &mut has_moved).await {
+        if let Err(fault) = listen(&sources, source, &mut was_moving).await {
+            was_moving = false;
             source.on_lost(fault);
         }
         sleep_until(again.into()).await;
@@ -28,15 +29,15 @@ pub(super) async fn watch(sources: Arc<Sources>, id: SourceId) {
 }
 
 /// Ends without a fault when it is time to ask for the source's height again.
-async fn listen(sources: &Sources, source: &Source, has_moved: &mut bool) -> Result<(), Fault> {
+async fn listen(sources: &Sources, source: &Source, was_moving: &mut bool) -> Result<(), Fault> {
     let patience = sources.timing.patience * 2;
     let (mut status, mut moved_at) = ask(sources, source).await?;
-    // Its first word may have us serve. But at a heal a validator is in touch a moment before it learns that it is behind.
-    if moved_at.is_some() && !*has_moved {
+    // At a heal a validator is in touch a moment before it learns that it is behind, and one word may have a follower serve.
+    if moved_at.is_some() && !*was_moving {
         sleep(RECONNECT_INTERVAL).await;
         (status, moved_at) = ask(sources, source).await?;
-        *has_moved = moved_at.is_some();
     }
+    *was_moving = moved_at.is_some();
     if status.chain_id != sources.chain().id() {
         return Err(Fault::OtherChain(status.chain_id));
     }

@@ -158,6 +158,21 @@ async fn and_to_lose_those_sources_changes_nothing() {
     assert!(status.sources[0].since_moved_ms.is_none() && !status.healthy);
 }
 
+/// It would pass that word on for long enough to have another follower serve.
+#[tokio::test]
+async fn one_word_from_a_source_that_has_stood_is_not_believed() {
+    let stage = fed_on_a_backlog().await;
+    stage.status_when("its source stands", |it| it.sources[0].standing).await;
+    stage.world.next_status_is_rash.store(true, SeqCst);
+    let calls = || stage.world.statuses_asked.load(SeqCst);
+    let before = calls();
+    eventually("it has asked again", async || {
+        assert!(stage.endpoint().status().await.unwrap().sources[0].since_moved_ms.is_none());
+        (calls() >= before + 3).then_some(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_source_that_falls_behind_is_found_out_though_its_blocks_never_stop() {
     let mut stage = Stage::new(3);
