@@ -11,3 +11,5 @@
 **The test.** `and_after_alice_has_spent_her_money` failed before.
 
 **What it cost.** With `--json`, such a start has `null` for its `receipt`.
+
+**Attacked.** Another tester started devnets whose Alice had 150, 100 and nothing, and each ran.

@@ -11,3 +11,5 @@
 **The test.** `a_turn_on_one_chain_gives_a_stranger_none_on_another` failed before.
 
 **What it cost.** Turns have new names again, so [some that earlier builds have left](bug-114-turns-of-earlier-builds.md#what-stays-open) are not seen.
+
+**Attacked.** Another tester repeated the stranger's steps, and they blocked nothing.

@@ -16,3 +16,5 @@
 
 An earlier build does not see this one's turns. So after a downgrade it may leave none, or one with too low a number. And the names that the builds from `5a087c6c` until [bug 113](bug-113-turn-of-another-chain.md) gave are not read, for a stranger can forge them.
 Such a life leaves nothing that the next believes, which is [known issue 1](bug-01-restored-disks.md#what-stays-open-a-life-that-cannot-reach-the-anchor). To delete the former user's anchor at a change of user closes it.
+
+**Attacked.** Another tester repeated those forks, and none worked.

@@ -12,3 +12,5 @@
 The two tests of bug 120 had asked that a till wait for longer than six slots, which is this bug. Their tills now have a patience that covers the far node, and their plain clients are as they were.
 
 **What it cost.** A healthy node that needs over 2.4 s loses to cut-off ones at a till. [That is open](bug-120-cut-off-majority.md#what-stays-open), and has the test that was given up above.
+
+**Attacked.** For another tester, with a silent node beside a restart, lost links or a short stall, a yes took at most 5.8 s and a no 6.8 s, in both clients.

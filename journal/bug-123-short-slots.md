@@ -11,3 +11,5 @@
 **The test.** `a_word_outlasts_ten_followers_however_short_the_slots` failed before. It checks only the arithmetic. In the tester's run no poll fails now, down to the fourth follower.
 
 **What it cost.** Nothing with slots of 400 ms or more. With 50 ms, a follower asks each source for its status 16 times a second.
+
+**Attacked.** For another tester no poll failed, down to the fourth follower, with slots of 50 ms.

@@ -11,3 +11,5 @@
 **The test.** `a_writer_lets_go_of_its_file_once_it_has_written_all` failed before.
 
 **What it cost.** Nothing.
+
+**Attacked.** Another tester found that traces still parse, and stops are prompt. The leak itself was not looked for.

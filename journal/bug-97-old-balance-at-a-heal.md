@@ -53,3 +53,4 @@ The word ages at each step, so a follower that is some twenty steps from a valid
 `one_word_from_a_source_that_has_stood_is_not_believed` failed before.
 
 **The cost.** After a stall or a lost connection, a source's stream is opened half a second later. A follower begins to serve half a second later, and that adds up along a line that starts together. The rule rests on time: a validator that was in touch for longer than that, and learnt of no later block, would still be believed. No run has shown one.
+`it_does_not_serve_though_the_moment_of_a_heal_lasts` is expected to fail.

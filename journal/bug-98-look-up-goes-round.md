@@ -15,4 +15,4 @@ Every old block or receipt then took 4 to 10 s, or was `busy`.
 
 ## What stays open
 
-Among followers that name each other, one such look-up can still delay other old ones for those ten seconds. That has no test.
+Among followers that name each other, one such look-up can still delay other old ones for those ten seconds. No fix was tried. `a_look_up_that_goes_round_holds_up_no_old_block` is expected to fail.

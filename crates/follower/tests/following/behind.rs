@@ -265,3 +265,16 @@ async fn but_it_does_not_serve_on_the_word_of_such_a_source() {
     stage.follow(&[Conduct::Rebooted]).await;
     assert!(!serves_at(&stage, 3).await);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// A validator says just this for as long as it is in touch again, and has not learnt that it is behind.
+    #[tokio::test]
+    #[should_panic(expected = "it serves an old chain")]
+    async fn it_does_not_serve_though_the_moment_of_a_heal_lasts() {
+        let mut stage = Stage::new(40);
+        stage.follow(&[Conduct::Stale(3)]).await;
+        assert!(!serves_at(&stage, 3).await, "it serves an old chain");
+    }
+}

@@ -114,3 +114,32 @@ async fn it_is_not_healthy_while_its_statements_stand_still() {
     stage.grow(1);
     assert!(stage.caught_up().await.healthy);
 }
+
+mod known_issues {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "it waits for the look-up")]
+    async fn a_look_up_that_goes_round_holds_up_no_old_block() {
+        let mut stage = pruned().await;
+        stage.follow(&[Conduct::Echoing(1)]).await;
+        stage.caught_up().await;
+        let follower = Arc::new(stage.endpoint());
+        *stage.world.echo.lock() = Some(follower.clone());
+        let unpaid = stage.world.test.transfer(7, 1, 1, 0, 1).id(&stage.world.test.chain.id());
+        let old_block = async {
+            // Each hop holds one of the four turns, and a copy of the endpoint.
+            eventually("it has every turn", async || (Arc::strong_count(&follower) >= 6).then_some(())).await;
+            follower.slot(2).await.is_ok()
+        };
+        // No hop gives up sooner, so a busy machine cannot make this pass.
+        let first_turn_is_free = Instant::now() + Duration::from_secs(3);
+        let is_given = tokio::select! {
+            _ = follower.transfer(&unpaid, Some(1)) => false,
+            is_given = old_block => is_given,
+        };
+        assert!(is_given && Instant::now() < first_turn_is_free, "it waits for the look-up");
+    }
+}
