@@ -102,3 +102,16 @@ fn a_kill_needs_no_operator_though_a_stranger_has_put_back_a_turn() {
     chain.start(0..1);
     chain.needs_no_operator(0);
 }
+
+/// It has fetched the block again, but cannot learn that it has caught up while half of the stake is down.
+#[test]
+#[should_panic(expected = "it withholds a final block that it holds")]
+fn one_that_has_lost_its_disk_gives_the_blocks_that_it_has_fetched_in_a_stall() {
+    let mut chain = Chain::launched(4);
+    chain.kill(0..2);
+    chain.each(0..1, "rm -r v#/data/*");
+    chain.start(0..1);
+    eventually("it has a block", || chain.status(0)["height"].as_u64() >= Some(1));
+    let answer = chain.get(0, "/v1/blocks/1");
+    assert!(!answer.contains("catching_up"), "it withholds a final block that it holds");
+}

@@ -102,4 +102,22 @@ mod tests {
             served == Some(0)
         }));
     }
+
+    mod known_issues {
+        use super::*;
+
+        /// A turn is timed by the clock, so it is charged for any time in which the thread had no core.
+        #[test]
+        #[should_panic(expected = "its answer waits")]
+        fn one_interrupted_turn_does_not_hold_up_an_answer_beside_a_crowd() {
+            const CROWD: usize = 8000;
+            const TURN_MICROS: u64 = 50;
+            let (mut lane, mut used) = (Lane::default(), vec![Used::default(); CROWD + 1]);
+            let micros = [TURN_MICROS; CROWD + 1];
+            serve(&mut lane, &mut used[..CROWD], &micros, CROWD);
+            lane.charge(&mut used[CROWD], Duration::from_millis(3));
+            let turns = serve(&mut lane, &mut used, &micros, (10_000_000 / TURN_MICROS) as usize);
+            assert!(turns.contains(&(CROWD as Id)), "its answer waits for over ten seconds");
+        }
+    }
 }
