@@ -304,5 +304,5 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [122. A till waited out a silent node while no other was healthy](bug-122-till-waits.md): its six slots run from the first answer
 - [123. With short slots, followers in a line were not healthy](bug-123-short-slots.md): the word is renewed by the slot
 - [124. Each start in one process left a trace open](bug-124-trace-left-open.md): its thread ends with the validator
-- [140. Beside a crowd, one slow turn holds up an answer](bug-140-interrupted-turn.md): turns are timed by the clock; open
+- [140. Beside a crowd, one slow turn holds up an answer](bug-140-interrupted-turn.md): turns were timed by the clock; one that really is long is still open
 - [141. One that has lost its disk withholds blocks in a stall](bug-141-withheld-in-a-stall.md): two promises conflict; open

@@ -106,10 +106,10 @@ mod tests {
     mod known_issues {
         use super::*;
 
-        /// A turn is timed by the clock, so it is charged for any time in which the thread had no core.
+        /// As for a request that really takes three milliseconds.
         #[test]
         #[should_panic(expected = "its answer waits")]
-        fn one_interrupted_turn_does_not_hold_up_an_answer_beside_a_crowd() {
+        fn one_long_turn_does_not_hold_up_an_answer_beside_a_crowd() {
             const CROWD: usize = 8000;
             const TURN_MICROS: u64 = 50;
             let (mut lane, mut used) = (Lane::default(), vec![Used::default(); CROWD + 1]);

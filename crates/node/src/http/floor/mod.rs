@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{unconstrained, yield_now};
 
@@ -209,10 +210,11 @@ impl Floor {
     fn turn(&mut self, lane: usize, id: Id) -> Duration {
         let seated = self.seated.get_mut(&id).expect("a closed connection has left the lanes");
         let Seated { connection: Connection { caller, work, .. }, waker, used, opened, claim_ends } = seated;
-        let began = Instant::now();
+        let (began, worked) = (Instant::now(), processor_time());
         let is_over = work.as_mut().poll(&mut Context::from_waker(waker)).is_ready();
         let time = began.elapsed();
-        self.lanes[lane].charge(&mut used[lane], time);
+        // Among thousands, a millisecond in which the thread had no core would put it back by seconds.
+        self.lanes[lane].charge(&mut used[lane], processor_time().saturating_sub(worked));
         caller.credit().spend(time);
         self.by_claim.remove(&(*claim_ends, id));
         *claim_ends = began
@@ -226,6 +228,11 @@ impl Floor {
         }
         time
     }
+}
+
+/// For how long this thread has had a core.
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -263,6 +270,30 @@ mod tests {
         let mut floor = Floor::new(SEATS_PER_NEWCOMER, Seats::default(), Arc::default());
         (0..SEATS_PER_NEWCOMER).for_each(|_| drop(seat_idle(&mut floor, 1000, 0)));
         assert!([(); 2].map(|()| seat_idle(&mut floor, 0, 0)).iter().all(is_open));
+    }
+
+    #[test]
+    fn a_turn_in_which_the_thread_had_no_core_costs_no_place() {
+        let (mut floor, turns) =
+            (Floor::new(2, Seats::default(), Arc::default()), Arc::new(Mutex::new(Vec::new())));
+        for is_interrupted in [true, false] {
+            let turns = turns.clone();
+            let work = poll_fn(move |context| {
+                turns.lock().push(is_interrupted);
+                if turns.lock().len() == 1 {
+                    std::thread::sleep(1000 * SLICE);
+                }
+                let until = processor_time() + SLICE;
+                while processor_time() < until {}
+                context.waker().wake_by_ref();
+                Poll::Pending
+            });
+            floor.seat(Connection { caller: Arc::default(), errand: Arc::default(), work: Box::pin(work) });
+        }
+        assert!((0..500).any(|_| {
+            floor.round();
+            turns.lock()[1..].contains(&true)
+        }));
     }
 
     #[test]
