@@ -54,3 +54,15 @@ The word ages at each step, so a follower that is some twenty steps from a valid
 
 **The cost.** After a stall or a lost connection, a source's stream is opened half a second later. A follower begins to serve half a second later, and that adds up along a line that starts together. The rule rests on time: a validator that was in touch for longer than that, and learnt of no later block, would still be believed. No run has shown one.
 `it_does_not_serve_though_the_moment_of_a_heal_lasts` is expected to fail.
+
+## A source that trails
+
+**How it showed.** An independent tester restarted a follower whose source, another follower, was catching up over a thin line. In 8 of 8 runs it gave a balance that was 8 to 19 blocks old.
+
+**The cause.** A source counted while it was up to 25 slots behind what it knew to be final, and its height then became the goal.
+
+**The fix.** A source that is new, or has stood or been lost, counts only once it has come to the last slot that it then knew to be final. One that always trails gets there too. A liar can only keep itself from counting.
+
+**The test.** `nor_while_they_lack_blocks_that_they_know_of` failed before.
+
+**The cost.** Such a source counts later, by as much as it trails. One that counts already and then falls behind, by up to 25 slots, goes on counting.

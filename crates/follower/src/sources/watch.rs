@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_api::Status;
-use tidewater_chain::{FinalityProof, Height};
+use tidewater_chain::{FinalityProof, Height, Slot};
 use tidewater_client::{Fault, Stretches, within};
 use tidewater_node::serve::NEAR_TIP_SLOTS;
 use tokio::task::yield_now;
@@ -17,11 +17,11 @@ use crate::motion::since_moved;
 pub(super) const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) async fn watch(sources: Arc<Sources>, id: SourceId) {
-    let (source, mut was_moving) = (&sources.all[id], false);
+    let (source, mut owed) = (&sources.all[id], None);
     loop {
         let again = Instant::now() + RECONNECT_INTERVAL;
-        if let Err(fault) = listen(&sources, source, &mut was_moving).await {
-            was_moving = false;
+        if let Err(fault) = listen(&sources, source, &mut owed).await {
+            owed = None;
             source.on_lost(fault);
         }
         sleep_until(again.into()).await;
@@ -29,15 +29,19 @@ pub(super) async fn watch(sources: Arc<Sources>, id: SourceId) {
 }
 
 /// Ends without a fault when it is time to ask for the source's height again.
-async fn listen(sources: &Sources, source: &Source, was_moving: &mut bool) -> Result<(), Fault> {
+///
+/// `owed` is the last slot that it knew to be final when it began to see the chain move. Its word counts once it has come so far.
+async fn listen(sources: &Sources, source: &Source, owed: &mut Option<Slot>) -> Result<(), Fault> {
     let patience = sources.timing.patience * 2;
     let (mut status, mut moved_at) = ask(sources, source).await?;
     // At a heal a validator is in touch a moment before it learns that it is behind, and one word may have a follower serve.
-    if moved_at.is_some() && !*was_moving {
+    if moved_at.is_some() && owed.is_none() {
+        *owed = Some(status.finalized_slot);
         sleep(RECONNECT_INTERVAL).await;
         (status, moved_at) = ask(sources, source).await?;
     }
-    *was_moving = moved_at.is_some();
+    *owed = moved_at.and(*owed);
+    let moved_at = moved_at.filter(|_| owed.is_some_and(|slot| status.slot >= slot));
     if status.chain_id != sources.chain().id() {
         return Err(Fault::OtherChain(status.chain_id));
     }

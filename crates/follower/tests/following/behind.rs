@@ -98,6 +98,13 @@ async fn nor_in_the_moment_in_which_their_links_come_back() {
 }
 
 #[tokio::test]
+async fn nor_while_they_lack_blocks_that_they_know_of() {
+    let mut stage = Stage::new(13);
+    stage.follow(&[Conduct::Trailing(3)]).await;
+    assert!(!serves_at(&stage, 3).await, "it serves an old chain");
+}
+
+#[tokio::test]
 async fn nor_does_an_old_disk() {
     let mut stage = Stage::new(3);
     stage.follow(&[Conduct::Honest]).await;
