@@ -15,10 +15,15 @@ That one had had a turn of 6.1 ms, of which the thread had run for 0.2. Each of 
 
 **The test.** `a_turn_in_which_the_thread_had_no_core_costs_no_place`, among [the floor's](../crates/node/src/http/floor/mod.rs), failed before.
 
-**The cost.** Two system calls for each turn.
+**The cost.** Two system calls for each turn. A crowd's cheap requests took about 5 µs more each, or 3% to 36%.
+
+**Attacked.** An independent tester ran 7,500 busy connections beside honest askers. With a third of a core, 149 of 3,016 requests had no answer in 15 s before the fix, and none of 3,111 after.
+With a sixth, 183 of 4,773 had none before, and 23 of 4,780 after. The same runs showed [bug 142](bug-142-pass-in-the-crowd.md).
 
 ## What stays open
 
 A request that really takes over a millisecond is put back as before. So is one whose virtual machine is interrupted, if the kernel counts that as the thread's time.
+Those 23 were cheap requests, five of them on new connections. By reading, the wait is the crowd's size times the time used, over the thread's share of a core.
+Beside a crowd that kept connecting anew, honest connections were also closed with no answer, before the fix and after. That was not traced.
 A request that has begun could be let finish, and be charged afterwards. That changes what [a crowd](crowds.md) can take, and was not tried.
-`one_long_turn_does_not_hold_up_an_answer_beside_a_crowd`, in [the lane's tests](../crates/node/src/http/floor/lane.rs), is expected to fail.
+`one_long_turn_does_not_hold_up_an_answer_beside_a_crowd`, in [the lane's tests](../crates/node/src/http/floor/lane.rs), is expected to fail. It drives the lane alone, so a fix in the floor needs another.
