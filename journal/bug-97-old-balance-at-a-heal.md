@@ -66,3 +66,10 @@ The word ages at each step, so a follower that is some twenty steps from a valid
 **The test.** `nor_while_they_lack_blocks_that_they_know_of` failed before.
 
 **The cost.** Such a source counts later, by as much as it trails. One that counts already and then falls behind, by up to 25 slots, goes on counting.
+
+**Attacked.** Another tester reran that case, and none of 8 runs gave an old balance. Two things stay open, each with a test that is expected to fail, and no fix was tried for either.
+
+- **The fix does not reach one step further.** A follower does not pass on that its source trails. One that restarted behind it gave a balance that was 3 or 4 blocks old in 5 of 5 runs, and up to 18 behind a source that always trails. That breaks B18.
+  The follower between could report its source's `finalized_slot`, but that is a word that a liar can give too. The test is `it_passes_on_that_its_source_trails`.
+- **The fix has a bug of its own.** After a lost connection, a source that trails stands until it has caught up with what it knew, so a follower that is serving fails `/health` for that long. With a trail of 8 s and a break every 4 s, that was nearly always.
+  The fix stays, for an old balance is worse. The test is `a_source_that_trails_goes_on_counting_after_a_lost_connection`.

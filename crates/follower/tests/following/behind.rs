@@ -284,4 +284,36 @@ mod known_issues {
         stage.follow(&[Conduct::Stale(3)]).await;
         assert!(!serves_at(&stage, 3).await, "it serves an old chain");
     }
+
+    /// It serves, and its source has since begun to lack blocks that it knows of.
+    async fn behind_one_that_trails() -> Stage {
+        let mut stage = Stage::new(3);
+        stage.follow(&[Conduct::Honest]).await;
+        stage.status_when("it is healthy", |it| it.healthy).await;
+        stage.world.sources_trail.store(true, SeqCst);
+        let calls = || stage.world.statuses_asked.load(SeqCst);
+        let before = calls();
+        eventually("it has been told", async || (calls() >= before + 2).then_some(())).await;
+        stage
+    }
+
+    /// Those that start on its word go by this.
+    #[tokio::test]
+    #[should_panic(expected = "it hides that")]
+    async fn it_passes_on_that_its_source_trails() {
+        let stage = behind_one_that_trails().await;
+        let status = stage.endpoint().status().await.unwrap();
+        assert!(status.finalized_slot > status.slot, "it hides that its source trails");
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "its source stands")]
+    async fn a_source_that_trails_goes_on_counting_after_a_lost_connection() {
+        let stage = behind_one_that_trails().await;
+        stage.world.sources_are_down.store(true, SeqCst);
+        stage.status_when("it hears nobody", |it| it.sources[0].height.is_none()).await;
+        stage.world.sources_are_down.store(false, SeqCst);
+        let status = stage.status_when("it hears it again", |it| it.sources[0].height.is_some()).await;
+        assert!(!status.sources[0].standing, "its source stands");
+    }
 }
