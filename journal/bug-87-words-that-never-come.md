@@ -25,6 +25,7 @@ Both have over a fifth down, if the one who restarts is counted.
 At first they only allowed a window 8 s, which a reviewer found too loose. Now each slot also has 2 s, at both honest validators that stay up: from when all earlier slots are certified, or from when the restarted one votes again if that is later, as in the promise.
 They fail after 25 and 26 restarts, and both pass all 100 if the wait for words is never stretched.
 Timed from the crash itself, the second failed at the second restart, and for another reason. The liar says that it is ready, so the restarted one waits 2 s for a fence before it resumes, and such a slot takes 2.3 s. That wait is a row of its own in known issue 41, beside [the wait in a long stretch](bug-41-other-misses.md#stake-that-returns-to-a-long-stretch), and `one_that_is_needed_beside_a_liar_…` shows it.
+In the check's `chaos@476672`, on `70c2f6e`, such a validator took 5 s to resume, and an outcome 6 s. That fits two waits of 2.2 s, for a fence to be set and for a certificate on the way, but was not traced.
 
 ### What was tried
 
