@@ -307,3 +307,4 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [140. Beside a crowd, one slow turn holds up an answer](bug-140-interrupted-turn.md): turns were timed by the clock; one that really is long is still open
 - [141. One that has lost its disk withholds blocks in a stall](bug-141-withheld-in-a-stall.md): two promises conflict; open
 - [142. A crowd can hold up those who follow blocks](bug-142-pass-in-the-crowd.md): a pass goes to one who waits for the thread; open
+- [144. The proxy's test did not wait for its validator to stop](bug-144-proxy-test-race.md): a race in the test, which broke D51 once

@@ -75,6 +75,11 @@ def connections_behind():
     return {ours for ours, theirs, state in sockets if ours.startswith(source) and theirs.endswith(target) and state == established}
 
 
+def has_stopped(pid):
+    """Until every thread has, it may still answer."""
+    return all(stat.read_text().rpartition(") ")[2].startswith("T") for stat in Path(f"/proc/{pid}/task").glob("*/stat"))
+
+
 class Proxy(unittest.TestCase):
     def setUp(self):
         self.address = next(ADDRESSES)
@@ -196,6 +201,7 @@ class Proxy(unittest.TestCase):
         readers, late = [self.connect() for _ in range(EXCERPT_READERS)], self.connect()
         os.kill(chain["pids"][0], signal.SIGSTOP)
         try:
+            eventually("the validator to stop", lambda: has_stopped(chain["pids"][0]))
             for reader in readers:
                 reader.request("GET", path)
             eventually("them to be passed on", lambda: len(connections_behind()) == len(readers))
