@@ -11,6 +11,9 @@ use crate::fake::Conduct;
 use crate::harness::{Stage, eventually, shop};
 use crate::lies::forgers;
 
+/// With no wait, a node says `busy` unless it has a verdict within 0.9 s, and a busy machine can take longer.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
 /// It has followed 60 blocks and dropped the first.
 pub(crate) async fn pruned() -> Stage {
     let test = TestChain::new(&[1; 5]);
@@ -38,7 +41,7 @@ async fn dropped_blocks_come_back_from_the_one_honest_source_even_for_a_new_inde
     stage.assert_true().await;
 
     let (endpoint, old) = (stage.endpoint(), stage.truth()[4]);
-    let Ok(TransferStatus::Final { receipt, .. }) = endpoint.submit(&old, Duration::ZERO).await else {
+    let Ok(TransferStatus::Final { receipt, .. }) = endpoint.submit(&old, LONGEST_WAIT).await else {
         panic!()
     };
     assert_eq!((receipt.transfer, receipt.verify(&*stage.world.test.chain)), (old, Ok(())));
@@ -55,14 +58,14 @@ async fn it_calls_nothing_expired_on_the_word_of_a_source() {
     stage.caught_up().await;
     let (endpoint, old) = (stage.endpoint(), stage.truth()[4]);
     let id = old.id(&stage.world.test.chain.id());
-    assert_eq!(endpoint.submit(&old, Duration::ZERO).await.unwrap_err().code(), Some(Code::Unavailable));
+    assert_eq!(endpoint.submit(&old, LONGEST_WAIT).await.unwrap_err().code(), Some(Code::Unavailable));
     assert_eq!(
         endpoint.transfer(&id, Some(old.payment.expires)).await.unwrap_err().code(),
         Some(Code::Unavailable)
     );
 
     let recent = stage.world.test.transfer(7, 1, 1, 0, stage.world.height());
-    assert_eq!(endpoint.submit(&recent, Duration::ZERO).await.unwrap_err().code(), Some(Code::Expired));
+    assert_eq!(endpoint.submit(&recent, LONGEST_WAIT).await.unwrap_err().code(), Some(Code::Expired));
 }
 
 #[tokio::test]
