@@ -4,15 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::{Code, Position, SlotStatus, TransferStatus};
-use tidewater_chain::Chain;
 use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Chain, Transfer};
+use tidewater_client::{Endpoint, Fault};
 
 use crate::fake::Conduct;
 use crate::harness::{Stage, eventually, shop};
 use crate::lies::forgers;
 
-/// With no wait, a node says `busy` unless it has a verdict within 0.9 s, and a busy machine can take longer.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// The node's first word on `transfer`. It says `busy` if it has none within 0.9 s, and a busy machine can take longer.
+async fn verdict(endpoint: &Endpoint, transfer: &Transfer) -> Result<TransferStatus, Fault> {
+    eventually("it has a verdict", async || {
+        let answer = endpoint.submit(transfer, Duration::ZERO).await;
+        (!answer.as_ref().is_err_and(|it| it.code() == Some(Code::Busy))).then_some(answer)
+    })
+    .await
+}
 
 /// It has followed 60 blocks and dropped the first.
 pub(crate) async fn pruned() -> Stage {
@@ -41,9 +48,7 @@ async fn dropped_blocks_come_back_from_the_one_honest_source_even_for_a_new_inde
     stage.assert_true().await;
 
     let (endpoint, old) = (stage.endpoint(), stage.truth()[4]);
-    let Ok(TransferStatus::Final { receipt, .. }) = endpoint.submit(&old, LONGEST_WAIT).await else {
-        panic!()
-    };
+    let Ok(TransferStatus::Final { receipt, .. }) = verdict(&endpoint, &old).await else { panic!() };
     assert_eq!((receipt.transfer, receipt.verify(&*stage.world.test.chain)), (old, Ok(())));
     assert_eq!(
         endpoint.slot(2).await,
@@ -58,14 +63,14 @@ async fn it_calls_nothing_expired_on_the_word_of_a_source() {
     stage.caught_up().await;
     let (endpoint, old) = (stage.endpoint(), stage.truth()[4]);
     let id = old.id(&stage.world.test.chain.id());
-    assert_eq!(endpoint.submit(&old, LONGEST_WAIT).await.unwrap_err().code(), Some(Code::Unavailable));
+    assert_eq!(verdict(&endpoint, &old).await.unwrap_err().code(), Some(Code::Unavailable));
     assert_eq!(
         endpoint.transfer(&id, Some(old.payment.expires)).await.unwrap_err().code(),
         Some(Code::Unavailable)
     );
 
     let recent = stage.world.test.transfer(7, 1, 1, 0, stage.world.height());
-    assert_eq!(endpoint.submit(&recent, LONGEST_WAIT).await.unwrap_err().code(), Some(Code::Expired));
+    assert_eq!(verdict(&endpoint, &recent).await.unwrap_err().code(), Some(Code::Expired));
 }
 
 #[tokio::test]
