@@ -12,11 +12,15 @@ use sha2::{Digest, Sha256};
 use crate::keys::{POSSESSION_SUITE, parse_point};
 use crate::{
     Address, BlockId, BlockTime, Committee, Domain, Hash, Header, Height, LATEST_TIME_MS, LinkKey,
-    MAX_VALIDATORS, SliceKey, Slot, Stake, UnixMs, ValidatorId, ValidatorKeys, VoteKey, VoteSignature,
+    MAX_VALIDATORS, SliceKey, Slot, Stake, TimeRule, UnixMs, ValidatorId, ValidatorKeys, VoteKey,
+    VoteSignature,
 };
 
-/// The version of the chain's rules and formats that this build knows. Links have versions of their own.
-pub const PROTOCOL: u16 = 1;
+/// The version of the chain's rules and formats that a new chain gets. Links have versions of their own.
+pub const PROTOCOL: u16 = 2;
+
+/// The versions that this build knows.
+pub const PROTOCOLS: RangeInclusive<u16> = 1..=PROTOCOL;
 
 /// No genesis may let more accounts than this hold money at once.
 pub const MAX_ACCOUNTS: u64 = 1 << 31;
@@ -37,7 +41,7 @@ const SNAPSHOT_INTERVALS: RangeInclusive<Height> = 4..=128;
 #[serde(deny_unknown_fields)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Genesis {
-    /// The version of the chain's rules and formats. It is 1 if it is left out. It comes before the bytes in
+    /// The version of the chain's rules and formats: 1 or 2, and 1 if it is left out. It comes before the bytes in
     /// [`Self::chain_id`], for it says how to read them.
     #[borsh(skip)]
     #[serde(default = "first_protocol")]
@@ -77,7 +81,8 @@ pub struct Parameters {
     /// validator must remember to refuse replays.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub replay_window: Height,
-    /// Where blocks' time begins, in milliseconds since 1970 (UTC). It should be shortly before the launch.
+    /// Where blocks' time begins, in milliseconds since 1970 (UTC). It should be shortly before the launch. Under
+    /// protocol 2, 0 means that it begins at the first leader's clock.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub start_ms: UnixMs,
 }
@@ -200,7 +205,7 @@ pub enum GenesisError {
     Syntax(#[from] serde_json::Error),
     /// Of another version.
     #[error(
-        "this genesis is of protocol version {0}, and this program knows only version {PROTOCOL}; get one that is made for this chain"
+        "this genesis is of protocol version {0}, and this program knows only versions 1 to {PROTOCOL}; get one that is made for this chain"
     )]
     Protocol(u16),
     /// Too few or too many validators.
@@ -247,7 +252,7 @@ impl Genesis {
             protocol: u16,
         }
         match serde_json::from_slice(json)? {
-            Versioned { protocol: PROTOCOL } => Ok(serde_json::from_slice(json)?),
+            Versioned { protocol } if PROTOCOLS.contains(&protocol) => Ok(serde_json::from_slice(json)?),
             Versioned { protocol } => Err(GenesisError::Protocol(protocol)),
         }
     }
@@ -265,7 +270,7 @@ impl Genesis {
     }
 
     fn check_shape(&self) -> Result<(), GenesisError> {
-        if self.protocol != PROTOCOL {
+        if !PROTOCOLS.contains(&self.protocol) {
             return Err(GenesisError::Protocol(self.protocol));
         }
         if !(1..=MAX_VALIDATORS).contains(&self.validators.len()) {
@@ -385,9 +390,15 @@ impl Chain {
         expires.saturating_sub(self.replay_window()) + 1
     }
 
+    /// The rule that dates a block in a slot.
+    pub fn time_rule(&self, _slot: Slot) -> TimeRule {
+        let Parameters { slot_ms, start_ms, .. } = self.genesis.parameters;
+        TimeRule { protocol: self.genesis.protocol, slot_ms, start_ms }
+    }
+
     /// The time of a block in `slot` on `parent`, whose leader's clock reads `clock_ms`.
     pub fn time_after(&self, parent: &Header, slot: Slot, clock_ms: UnixMs) -> BlockTime {
-        BlockTime::after(parent, slot, clock_ms, &self.genesis.parameters)
+        self.time_rule(slot).after(parent, slot, clock_ms)
     }
 
     /// The validator that votes with `key`.

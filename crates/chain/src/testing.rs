@@ -23,7 +23,7 @@ pub struct TestChain {
 }
 
 impl TestChain {
-    /// A chain of validators with these `stakes`.
+    /// A chain of validators with these `stakes`. It is of protocol 1, for the published vectors pin its id.
     pub fn new(stakes: &[Stake]) -> Self {
         let allocate = |number| Allocation { address: account_key(number).address(), balance: BALANCE };
         let allocations: Vec<_> = (0..ACCOUNTS).map(allocate).collect();
@@ -35,7 +35,7 @@ impl TestChain {
             }
         };
         let genesis = Genesis {
-            protocol: crate::PROTOCOL,
+            protocol: 1,
             name: "test".to_owned(),
             parameters: Parameters::default(),
             validators: (0..).zip(stakes).map(member).collect(),

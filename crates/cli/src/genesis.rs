@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewater_chain::{Accounts, Allocation, Chain, Entry, Genesis, Member, PROTOCOL, Parameters, Stake};
+use tidewater_chain::{Accounts, Allocation, Chain, Entry, Genesis, Member, Parameters, Stake};
 
+use crate::dates::Start;
 use crate::output::{Output, progress, spinner};
 use crate::{files, keys};
 
@@ -48,10 +49,8 @@ pub(crate) struct Assemble {
     /// For how many blocks a transfer can be valid. Validators remember that many blocks' transfers
     #[arg(long, value_name = "BLOCKS", default_value_t = Parameters::default().replay_window)]
     replay_window: u64,
-    /// Where blocks' time begins, in milliseconds since 1970. Give a time shortly before the launch, and never one
-    /// after it. From a time long past, the first minute's blocks are dated too early
-    #[arg(long, value_name = "MS", default_value_t = Parameters::default().start_ms)]
-    start_ms: u64,
+    #[command(flatten)]
+    start: Start,
     /// The folder to write to
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
@@ -59,13 +58,14 @@ pub(crate) struct Assemble {
 
 impl Assemble {
     pub(crate) fn run(self, out: Output) -> Result<()> {
+        let Start { start_ms, protocol } = self.start.checked()?;
         let (members, allocations) = (read_members(&self.validators)?, read_balances(&self.balances)?);
         let least_balance = choose_least_balance(self.least_balance, &allocations)?;
-        let Self { slot_ms, relay_cap_percent, replay_window, start_ms, .. } = self;
+        let Self { slot_ms, relay_cap_percent, replay_window, .. } = self;
         let parameters = Parameters { slot_ms, relay_cap_percent, least_balance, replay_window, start_ms };
         let path = self.out.join(GENESIS_FILE);
         fs::create_dir_all(&self.out).with_context(|| format!("cannot create {}", self.out.display()))?;
-        let chain = write(&path, self.name, parameters, members, &allocations)?;
+        let chain = write(&path, protocol, self.name, parameters, members, &allocations)?;
 
         let (id, Genesis { validators, accounts, .. }) = (chain.id(), chain.genesis());
         let words = format!(
@@ -112,6 +112,7 @@ fn warn_of_large_stake(validators: &[Member]) -> Option<String> {
 /// Checks a genesis, and writes it to `path` with the accounts file beside it.
 pub(crate) fn write(
     path: &Path,
+    protocol: u16,
     name: String,
     parameters: Parameters,
     validators: Vec<Member>,
@@ -120,7 +121,7 @@ pub(crate) fn write(
     ensure!(!path.exists(), "{} exists already; choose another folder", path.display());
     let _spinner = spinner("Checking and writing the genesis");
     let accounts = Accounts::of(allocations.iter().copied())?;
-    let chain = Chain::new(Genesis { protocol: PROTOCOL, name, parameters, validators, accounts })?;
+    let chain = Chain::new(Genesis { protocol, name, parameters, validators, accounts })?;
     let mut bytes = Vec::new();
     allocations.iter().try_for_each(|allocation| borsh::to_writer(&mut bytes, allocation))?;
     files::create(&path.with_file_name(ACCOUNTS_FILE), &bytes)?;

@@ -4,6 +4,7 @@ mod attempt;
 mod connection;
 mod console;
 mod daemon;
+mod dates;
 mod devnet;
 mod files;
 mod follow;

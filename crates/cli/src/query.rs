@@ -8,10 +8,10 @@ use tidewater_api::Position;
 use tidewater_chain::{Address, Payment, Receipt, TransferId};
 
 use crate::connection::Connection;
+use crate::dates;
 use crate::files;
 use crate::output::Output;
 use crate::transfer::{default_receipt_path, show_receipt};
-use crate::verify::date;
 
 /// Print an account's balance, on a validator's word unless it is to be proven
 #[derive(clap::Args)]
@@ -83,7 +83,9 @@ impl ListTransfers {
             (true, false) => format!("-{amount} to {receiver}"),
             (false, _) => format!("+{amount} from {sender}"),
         };
-        format!("{}  {}  {movement} for {reference}", Position::of(receipt), date(receipt))
+        let time = receipt.block.header.time;
+        let (date, doubt) = (dates::date(time.unix_ms), dates::doubt(&time));
+        format!("{}  {date}  {movement} for {reference}{doubt}", Position::of(receipt))
     }
 }
 

@@ -40,13 +40,13 @@ impl Cluster {
         allocations.extend(plan.has_pile().then(|| TEMPLATE.allocations[SPENDTHRIFT]));
         let members = TEMPLATE.chain.genesis().validators.iter().zip(&plan.stakes);
         let genesis = Genesis {
-            protocol: tidewater_chain::PROTOCOL,
+            protocol: plan.protocol,
             name: format!("sim-{}", plan.seed),
             parameters: Parameters {
                 relay_cap_percent: plan.relay_cap_percent,
                 least_balance: plan.least_balance,
                 replay_window: plan.replay_window,
-                start_ms: LAUNCH_MS - plan.wall_clocks.late_launch_ms,
+                start_ms: LAUNCH_MS.strict_sub_signed(plan.wall_clocks.late_launch_ms),
                 ..Parameters::default()
             },
             validators: members

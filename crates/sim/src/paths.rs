@@ -32,6 +32,7 @@ impl Paths {
             (plan.sync_time > 0, "plan: slow disks"),
             (plan.commit_time > 0, "plan: final blocks take time"),
             (!plan.wall_clocks.jumps.is_empty(), "plan: wrong wall clocks"),
+            (plan.protocol == 2, "plan: protocol 2"),
             (plan.replay_window <= 8, "plan: a replay window of a few blocks"),
             (plan.is_crawl, "plan: a crawl"),
             (plan.is_siege, "plan: a siege"),

@@ -19,8 +19,8 @@ pub(super) struct Jump {
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct WallClocks {
-    /// How long before the run the genesis has its start.
-    pub(super) late_launch_ms: u64,
+    /// How long before the run the genesis has its start. With [`LAUNCH_MS`] it has none.
+    pub(super) late_launch_ms: i64,
     /// In order of time.
     pub(super) jumps: Vec<Jump>,
 }

@@ -15,7 +15,8 @@ pub(crate) fn broken() -> Vec<(&'static str, Genesis, &'static str)> {
     let identity = VoteKey(edited(&[0; 96], |bytes| bytes[0] = 0xc0));
     let (shared, unsigned) = ("\"v1\" shares a key", "\"v1\" is not signed");
     vec![
-        ("another version", with(|g| g.protocol = 2), "of protocol version 2"),
+        ("another version", with(|g| g.protocol = 3), "of protocol version 3"),
+        ("version 0", with(|g| g.protocol = 0), "of protocol version 0"),
         ("no validators", with(|g| g.validators.clear()), "lists 0"),
         ("no stake", with(|g| g.validators[0].stake = 0), "needs some stake"),
         ("a total of 2^53", with(|g| g.validators[0].stake = (1 << 53) - 25), "below 2^53"),

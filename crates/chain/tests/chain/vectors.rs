@@ -8,7 +8,9 @@ use serde_json::{Value, json};
 use tidewater_chain::*;
 
 use crate::fixture::*;
-use crate::{addresses, attacks, balances, certificates, encodings, evidence, genesis, receipts, registers};
+use crate::{
+    addresses, attacks, balances, certificates, encodings, evidence, genesis, receipts, registers, time,
+};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
 
@@ -88,6 +90,7 @@ fn vectors() -> Vec<(&'static str, Value)> {
     let outcome = |outcome| json!(if outcome == SlotOutcome::Skipped { "skipped" } else { "final" });
     let finality = |finality: Finality| json!({ "finality": finality, "bytes": bytes(&finality) });
     let broken = |(name, genesis, _)| json!({ "name": name, "genesis": genesis });
+    let bounds = |(time, [earliest_ms, latest_ms]): (BlockTime, [UnixMs; 2])| json!({ "time": time, "earliest_ms": earliest_ms, "latest_ms": latest_ms });
     vec![
         ("keys", keys()),
         ("addresses", addresses()),
@@ -96,6 +99,7 @@ fn vectors() -> Vec<(&'static str, Value)> {
         ("genesis_bytes", json!(bytes(genesis))),
         ("chain_id", json!(chain().id())),
         ("chain_id_with_relay_cap_300", json!(capped.chain_id())),
+        ("chain_id_with_protocol_2", json!(edited(genesis, |genesis| genesis.protocol = 2).chain_id())),
         ("genesis_block", json!(chain().genesis_block())),
         ("first_entry_message", json!(hex(attacks::entry_message(&genesis.validators[0].entry)))),
         ("accounts_file", json!(TEST.allocations.iter().map(bytes).collect::<String>())),
@@ -103,6 +107,8 @@ fn vectors() -> Vec<(&'static str, Value)> {
         ("leaders", list(slots, |slot| json!({ "slot": slot, "leader": chain().leader(slot) }))),
         ("transfers", transfers()),
         ("blocks", blocks()),
+        ("times", list(time::cases(), plain)),
+        ("time_bounds", list(time::bounds(), bounds)),
         ("votes", list(certificates::every_kind_of_vote(), vote)),
         ("slice", json!({ "signed": slice, "message": message(Domain::Slice, &slice.header) })),
         ("seal", json!({ "signed": seal, "message": message(Domain::Seal, &seal.block) })),

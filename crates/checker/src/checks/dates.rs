@@ -13,11 +13,19 @@ const SKEW_MS: u64 = 1_000;
 pub(super) fn check(case: &Case) {
     let Case { record, findings, .. } = case;
     let (committee, seen) = (&record.committee, case.witness.seen());
+    let Committee { protocol, slot_ms, start_ms, .. } = *committee;
+    let dating = Dating { protocol, slot_ms: slot_ms.into(), start_ms };
     let (mut least_delay_ms, mut most_ahead_ms) = (None::<u64>, 0);
     for (parent, header) in case.chain.headers.iter().zip(&case.chain.headers[1..]) {
         let Header { height, time, .. } = *header;
-        let due = time_after(committee, parent, header);
+        let parent = (parent.slot, parent.time);
+        let (was, due) = (dating.was(parent), dating.time_after(parent, header.slot, time.leader_ms));
         findings.require(Rule::Dated, time == due, || format!("height {height} has {time:?} for {due:?}"));
+        // The rule allows that after most clocks were wrong, which in a recorded run they must never be.
+        if time.unix_ms < was {
+            findings
+                .violate(Rule::Dated, format!("height {height} goes back from {was} to {}", time.unix_ms));
+        }
         let Some(seen_ms) = seen.blocks.get(&header.id(&committee.chain)).map(|it| it.first_us / 1_000)
         else {
             continue;
@@ -28,7 +36,7 @@ pub(super) fn check(case: &Case) {
                     .violate(Rule::Dated, format!("height {height} {what} {ms}, and was seen at {seen_ms}"));
             }
         };
-        if time.unix_ms > earliest(committee, parent) + step_ms(committee) {
+        if time.unix_ms > was + 2 * dating.slot_ms {
             require_past("leaps to", time.unix_ms);
             findings.note(Rule::Dated, format!("a leap at height {height}"));
         }
@@ -48,31 +56,65 @@ pub(super) fn check(case: &Case) {
     }
 }
 
-fn earliest(committee: &Committee, parent: &Header) -> u64 {
-    parent.time.unix_ms.max(committee.start_ms).min(LATEST_MS)
+/// What the genesis says of time.
+#[cfg_attr(test, derive(serde::Deserialize))]
+struct Dating {
+    protocol: u16,
+    slot_ms: u64,
+    start_ms: u64,
 }
 
-fn step_ms(committee: &Committee) -> u64 {
-    2 * u64::from(committee.slot_ms)
+impl Dating {
+    /// The time that a child of this block steps from.
+    fn was(&self, (slot, time): (u64, Time)) -> u64 {
+        if slot == 0 { self.start_ms } else { time.unix_ms }.min(LATEST_MS)
+    }
+
+    fn time_after(&self, parent: (u64, Time), slot: u64, clock_ms: u64) -> Time {
+        let (leader_ms, far_ms) = (clock_ms.min(LATEST_MS), 1_500 * self.slot_ms.max(400));
+        let has_no_start = (self.protocol, parent.0, self.start_ms) == (2, 0, 0);
+        let was = if has_no_start { leader_ms } else { self.was(parent) };
+        let mut unix_ms = leader_ms.max(was).min(was + 2 * self.slot_ms);
+        let Time { mut leap_ms, mut leap_support, .. } = parent.1;
+        let mut back = self.protocol == 2 && leap_support > 0 && leap_ms < was;
+        let windows = slot.div_ceil(4).saturating_sub(parent.0.div_ceil(4));
+        if windows > 0 {
+            let support = leap_support.saturating_sub(u8::try_from(windows - 1).unwrap_or(u8::MAX));
+            let clocks_for = leap_ms..if back { leap_ms + far_ms } else { u64::MAX };
+            let is_for = support > 0 && clocks_for.contains(&leader_ms);
+            leap_support = support.saturating_add_signed(if is_for { 1 } else { -1 });
+            match leap_support {
+                0 => {
+                    (leap_ms, leap_support) = (leader_ms, 1);
+                    back = self.protocol == 2 && leader_ms + 2 * far_ms < unix_ms;
+                }
+                LEAP_SUPPORT.. if back => (unix_ms, back) = (leap_ms, false),
+                LEAP_SUPPORT.. => unix_ms = unix_ms.max(leap_ms),
+                _ => {}
+            }
+        }
+        if !back && leap_ms <= unix_ms {
+            (leap_ms, leap_support) = (0, 0);
+        }
+        Time { unix_ms, leader_ms, leap_ms, leap_support }
+    }
 }
 
-fn time_after(committee: &Committee, parent: &Header, header: &Header) -> Time {
-    let (leader_ms, earliest) = (header.time.leader_ms.min(LATEST_MS), earliest(committee, parent));
-    let mut unix_ms = leader_ms.max(earliest).min(earliest + step_ms(committee));
-    let Time { mut leap_ms, mut leap_support, .. } = parent.time;
-    let windows = header.slot.div_ceil(4).saturating_sub(parent.slot.div_ceil(4));
-    if windows > 0 {
-        let support = leap_support.saturating_sub(u8::try_from(windows - 1).unwrap_or(u8::MAX));
-        let is_for = support > 0 && leader_ms >= leap_ms;
-        leap_support = support.saturating_add_signed(if is_for { 1 } else { -1 });
-        match leap_support {
-            0 => (leap_ms, leap_support) = (leader_ms, 1),
-            LEAP_SUPPORT.. => unix_ms = unix_ms.max(leap_ms),
-            _ => {}
+#[cfg(test)]
+mod tests {
+    use serde::Deserialize;
+    use serde_json::Value;
+
+    use super::*;
+
+    #[test]
+    fn the_checker_dates_blocks_as_the_published_vectors_do() {
+        let vectors: Value = serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
+        for case in vectors["times"].as_array().unwrap() {
+            let [parent, time] = ["parent", "time"].map(|name| Time::deserialize(&case[name]).unwrap());
+            let [parent_slot, slot] = ["parent_slot", "slot"].map(|name| case[name].as_u64().unwrap());
+            let dating = Dating::deserialize(case).unwrap();
+            assert_eq!(dating.time_after((parent_slot, parent), slot, time.leader_ms), time, "{case}");
         }
     }
-    if leap_ms <= unix_ms {
-        (leap_ms, leap_support) = (0, 0);
-    }
-    Time { unix_ms, leader_ms, leap_ms, leap_support }
 }

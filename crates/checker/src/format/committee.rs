@@ -70,6 +70,10 @@ impl Entry {
 }
 
 impl Genesis {
+    fn protocol(&self) -> u16 {
+        self.protocol.unwrap_or(1)
+    }
+
     fn chain_id(&self) -> Hash {
         let mut bytes = string(&self.name);
         bytes.extend(self.parameters.slot_ms.to_le_bytes());
@@ -87,7 +91,9 @@ impl Genesis {
         bytes.extend(self.accounts.count.to_le_bytes());
         bytes.extend(self.accounts.supply.0.to_le_bytes());
         bytes.extend(self.accounts.hash.0);
-        hash(&[&message("genesis", &[0; 32], &bytes)])
+        let mut version = [0; 32];
+        version[..2].copy_from_slice(&(self.protocol() - 1).to_le_bytes());
+        hash(&[&message("genesis", &version, &bytes)])
     }
 }
 
@@ -99,6 +105,7 @@ fn bls_holds(signature: &Hex<96>, message: &[u8], tag: &[u8], key: &min_sig::Pub
 
 pub(crate) struct Committee {
     pub chain: Hash,
+    pub protocol: u16,
     pub slot_ms: u32,
     pub least_balance: u64,
     pub replay_window: u64,
@@ -113,13 +120,14 @@ pub(crate) struct Committee {
 impl Committee {
     pub(crate) fn from_genesis(json: &[u8]) -> Result<Committee> {
         let genesis: Genesis = serde_json::from_slice(json)?;
-        ensure!(genesis.protocol.unwrap_or(1) == 1, "the genesis is not of protocol version 1");
+        ensure!(matches!(genesis.protocol(), 1 | 2), "the genesis is not of protocol version 1 or 2");
         let members = &genesis.validators;
         let total_stake = members.iter().fold(0, |sum: u64, member| sum.saturating_add(member.stake));
         ensure!((1..1 << 53).contains(&total_stake), "the total stake is out of range");
         let vote_keys: Option<_> = members.par_iter().map(|member| member.entry.proven_key()).collect();
         Ok(Committee {
             chain: genesis.chain_id(),
+            protocol: genesis.protocol(),
             slot_ms: genesis.parameters.slot_ms,
             least_balance: genesis.parameters.least_balance.0,
             replay_window: genesis.parameters.replay_window,

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tidewater_chain::{AccountKey, Allocation, Chain, Member, Parameters};
+use tidewater_chain::{AccountKey, Allocation, Chain, Member, PROTOCOL, Parameters};
 use tidewater_node::Config;
 
 use crate::genesis::{self, ACCOUNTS_FILE, GENESIS_FILE};
@@ -116,9 +116,8 @@ impl Folder {
 
         // The genesis gets its real name last, so that a folder which has one is whole.
         let draft = self.path.join("genesis.draft.json");
-        let start_ms = tidewater_node::wall_clock_ms();
-        let parameters = Parameters { least_balance: LEAST_BALANCE, start_ms, ..Parameters::default() };
-        let chain = genesis::write(&draft, "devnet".to_owned(), parameters, members, &allocations)?;
+        let parameters = Parameters { least_balance: LEAST_BALANCE, ..Parameters::default() };
+        let chain = genesis::write(&draft, PROTOCOL, "devnet".to_owned(), parameters, members, &allocations)?;
         for validator in 0..count {
             tidewater_node::init(&Config {
                 genesis: draft.clone(),

@@ -1,13 +1,13 @@
 //! Blocks' times under false clocks and long stalls. `docs/time.md` has the bounds.
 
-use tidewater_chain::Header;
+use tidewater_chain::{Header, PROTOCOLS};
 use tidewater_scenario::lie::Lie;
 
 use super::status;
 use crate::cluster::Cluster;
 use crate::faults::Fault;
 use crate::plan::Plan;
-use crate::wall_clocks::{DAY_MS, Jump, WallClocks, true_time};
+use crate::wall_clocks::{DAY_MS, Jump, LAUNCH_MS, WallClocks, true_time};
 use crate::world::World;
 use crate::{Micros, SECOND};
 
@@ -33,7 +33,11 @@ fn with_liars(seed: u64, heal_at: Micros) -> Plan {
 
 #[test]
 fn with_every_clock_wrong_and_jumping_the_chain_keeps_its_very_pace() {
-    let right = Plan { heal_at: 30 * SECOND, ..Plan::calm(0, vec![1; 5]) };
+    PROTOCOLS.for_each(assert_wrong_clocks_keep_the_pace);
+}
+
+fn assert_wrong_clocks_keep_the_pace(protocol: u16) {
+    let right = Plan { protocol, heal_at: 30 * SECOND, ..Plan::calm(0, vec![1; 5]) };
     let errors = [i64::MAX, -i64::MAX, DAY_MS, -DAY_MS].into_iter().cycle();
     let jump = |(step, ahead_ms)| Jump { at: step * SECOND / 10, host: step as usize % 5, ahead_ms };
     let wall_clocks = WallClocks { jumps: (0..300).zip(errors).map(jump).collect(), late_launch_ms: 0 };
@@ -46,9 +50,14 @@ fn with_every_clock_wrong_and_jumping_the_chain_keeps_its_very_pace() {
 
 #[test]
 fn liars_move_the_time_by_seconds_and_it_comes_back() {
+    PROTOCOLS.for_each(assert_liars_move_the_time_by_seconds);
+}
+
+fn assert_liars_move_the_time_by_seconds(protocol: u16) {
     let mut errors = Vec::new();
     for seed in 0..4 {
-        let tips = tips(&with_liars(seed, 400 * SECOND), (5..400).map(|seconds| seconds * SECOND));
+        let plan = Plan { protocol, ..with_liars(seed, 400 * SECOND) };
+        let tips = tips(&plan, (5..400).map(|seconds| seconds * SECOND));
         errors.extend(tips.into_iter().map(|(_, ahead_ms)| ahead_ms));
     }
     errors.sort_unstable();
@@ -71,8 +80,11 @@ fn after_an_hour_down(plan: Plan, seconds: u64) -> i64 {
 
 #[test]
 fn after_a_long_stall_the_time_is_right_within_a_minute_and_a_half() {
-    let ahead_ms = after_an_hour_down(Plan { transfers_per_s: 0, ..Plan::calm(0, vec![1; 5]) }, 90);
-    assert!((-1_000..0).contains(&ahead_ms), "{ahead_ms}");
+    for protocol in PROTOCOLS {
+        let ahead_ms =
+            after_an_hour_down(Plan { protocol, transfers_per_s: 0, ..Plan::calm(0, vec![1; 5]) }, 90);
+        assert!((-1_000..0).contains(&ahead_ms), "{ahead_ms}");
+    }
 }
 
 #[test]
@@ -81,4 +93,33 @@ fn and_liars_cannot_keep_it_behind() {
         let ahead_ms = after_an_hour_down(with_liars(seed, 0), 400);
         assert!(ahead_ms.abs() < 15_000, "seed {seed}: {ahead_ms}");
     }
+}
+
+#[test]
+fn wrong_clocks_that_the_time_has_followed_pass_once_they_are_set() {
+    for wrong_ms in [3_650 * DAY_MS, -3_650 * DAY_MS] {
+        let all = |at, ahead_ms| (0..5).map(move |host| Jump { at, host, ahead_ms });
+        let wall_clocks =
+            WallClocks { jumps: all(0, wrong_ms).chain(all(60 * SECOND, 0)).collect(), late_launch_ms: 0 };
+        let plan = Plan { protocol: 2, wall_clocks, heal_at: 150 * SECOND, ..Plan::calm(0, vec![1; 5]) };
+        let tips = tips(&plan, [59 * SECOND, 150 * SECOND]);
+        assert!((tips[0].1 - wrong_ms).abs() < 60_000 && (-1_000..0).contains(&tips[1].1), "{tips:?}");
+    }
+}
+
+#[test]
+fn liars_cannot_keep_the_time_ahead() {
+    for seed in 0..4 {
+        let wall_clocks = WallClocks { late_launch_ms: -3_650 * DAY_MS, jumps: Vec::new() };
+        let tips = tips(&Plan { protocol: 2, wall_clocks, ..with_liars(seed, 400 * SECOND) }, [400 * SECOND]);
+        assert!(tips[0].1.abs() < 15_000, "seed {seed}: {tips:?}");
+    }
+}
+
+#[test]
+fn a_launch_with_no_start_is_dated_right_from_its_first_blocks() {
+    let wall_clocks = WallClocks { late_launch_ms: LAUNCH_MS as i64, jumps: Vec::new() };
+    let plan = Plan { protocol: 2, wall_clocks, heal_at: 10 * SECOND, ..Plan::calm(0, vec![1; 5]) };
+    let tips = tips(&plan, (2..10).map(|seconds| seconds * SECOND));
+    assert!(tips.iter().all(|(_, ahead_ms)| (-1_000..0).contains(ahead_ms)), "{tips:?}");
 }

@@ -133,7 +133,7 @@ const LONG_PARTITION: u64 = 123_001_685;
 #[test]
 #[should_panic(expected = "passes it over too")]
 fn transfers_move_after_a_long_partition_in_which_some_have_skipped_ahead() {
-    assert_eq!(play(&Plan::draw(LONG_PARTITION), false).0, Ok(()));
+    assert_eq!(play(&Plan::draw_for_protocol_1(LONG_PARTITION), false).0, Ok(()));
 }
 
 /// The same faults with other leaders and delays. Only the liar has slot 7's certificate, and its votes have been dropped.
@@ -141,7 +141,11 @@ fn transfers_move_after_a_long_partition_in_which_some_have_skipped_ahead() {
 #[should_panic(expected = "ms for slot 7")]
 fn a_slot_that_a_long_partition_has_left_behind_is_certified_within_two_seconds_of_the_heal() {
     for seed in [1, 44, 48] {
-        assert_eq!(play(&Plan { seed, ..Plan::draw(LONG_PARTITION) }, false).0, Ok(()), "seed {seed}");
+        assert_eq!(
+            play(&Plan { seed, ..Plan::draw_for_protocol_1(LONG_PARTITION) }, false).0,
+            Ok(()),
+            "seed {seed}"
+        );
     }
 }
 
@@ -150,5 +154,5 @@ fn a_slot_that_a_long_partition_has_left_behind_is_certified_within_two_seconds_
 #[test]
 #[should_panic(expected = "slot 209 of 0 is skipped")]
 fn a_leader_that_was_given_the_losing_block_keeps_its_window() {
-    assert_eq!(play(&Plan::draw(124_062_470), false).0, Ok(()));
+    assert_eq!(play(&Plan::draw_for_protocol_1(124_062_470), false).0, Ok(()));
 }

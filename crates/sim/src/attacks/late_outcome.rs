@@ -23,7 +23,7 @@ const LATE: [u64; 5] = [91_003_131, 91_003_587, 91_004_227, 91_004_382, 91_004_4
 
 fn none_is_late(seeds: impl Iterator<Item = u64>) {
     for seed in seeds {
-        let (verdict, _) = play(&Plan { seed, ..Plan::draw(PLAN) }, false);
+        let (verdict, _) = play(&Plan { seed, ..Plan::draw_for_protocol_1(PLAN) }, false);
         assert_eq!(verdict, Ok(()), "seed {seed}");
     }
 }

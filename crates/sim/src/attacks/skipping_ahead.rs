@@ -57,6 +57,6 @@ fn a_window_that_can_be_notarized_is_not_given_up_under_collectors() {
 /// the next must wait for that vote's sync alone. Any change of timing moves this seed, so the witnesses have a unit test too.
 #[test]
 fn witnesses_on_slow_disks_who_skip_ahead_late_cost_no_honest_leader_its_window() {
-    let plan = Plan { allows_for_disks: true, ..Plan::draw(96_000_875) };
+    let plan = Plan { allows_for_disks: true, ..Plan::draw_for_protocol_1(96_000_875) };
     assert_eq!(crate::play(&plan, false).0, Ok(()));
 }

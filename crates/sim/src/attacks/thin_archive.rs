@@ -110,5 +110,5 @@ fn damage_to_a_share_that_nobody_reads_is_mended() {
 /// All restart, so nobody has a snapshot. Those who are needed lack 485 blocks that have been dropped, each a volume by itself.
 #[test]
 fn short_volumes_are_caught_up_on_faster_than_one_to_a_roll_call() {
-    assert_eq!(crate::play(&Plan::draw(112_102_006), false).0, Ok(()));
+    assert_eq!(crate::play(&Plan::draw_for_protocol_1(112_102_006), false).0, Ok(()));
 }

@@ -13,11 +13,16 @@ use crate::{MS, Micros};
 /// Leaders with this share of the stake make a false leap once in 680 million windows.
 const MOST_FALSE_CLOCKS_PERCENT: u64 = 30;
 
+/// A leap back is over twice this long, and a right clock is for it only if it lands less than this behind.
+const FAR_MS: u64 = 600_000;
+
 pub(super) struct Dates<'a> {
     plan: &'a Plan,
     /// That of the last final block.
     time: UnixMs,
     step_ms: u64,
+    /// Whether the first block was dated far ahead, and the time has not come back yet.
+    has_false_start: bool,
     /// When honest leaders with right clocks closed their blocks.
     closed_at: BTreeMap<BlockId, Micros>,
 }
@@ -25,7 +30,7 @@ pub(super) struct Dates<'a> {
 impl<'a> Dates<'a> {
     pub(super) fn new(plan: &'a Plan, parameters: &Parameters) -> Self {
         let step_ms = 2 * u64::from(parameters.slot_ms);
-        Self { plan, time: parameters.start_ms, step_ms, closed_at: BTreeMap::new() }
+        Self { plan, time: parameters.start_ms, step_ms, has_false_start: false, closed_at: BTreeMap::new() }
     }
 
     pub(super) fn on_closed(&mut self, now: Micros, leader: ValidatorId, block: BlockId) {
@@ -42,11 +47,27 @@ impl<'a> Dates<'a> {
         header: &Header,
         paths: &mut Paths,
     ) -> Verdict {
+        if header.height == 1 {
+            self.has_false_start = header.time.unix_ms > true_time(now) + FAR_MS;
+            if (self.plan.protocol, self.time) == (2, 0) {
+                paths.reach("time: begun by the first leader");
+                self.time = header.time.leader_ms;
+            }
+        }
         let (time, before) = (header.time.unix_ms, std::mem::replace(&mut self.time, header.time.unix_ms));
-        require!(time >= before, "time", "it goes back from {before} in {header:?}");
         // Between two looks at its wall clock a validator counts by one that drifts, and it may be paused for long.
         let slack_ms = 1 + now / MS / 100;
-        if time > before + self.step_ms {
+        if time < before {
+            paths.reach("time: leapt back");
+            let is_mended = std::mem::take(&mut self.has_false_start)
+                && (true_time(0) - FAR_MS..=true_time(now) + slack_ms).contains(&time);
+            let is_leap = self.plan.protocol == 2 && time + 2 * FAR_MS < before;
+            require!(
+                is_leap && (is_mended || self.are_clocks_outnumbered()),
+                "time",
+                "it goes back from {before} in {header:?}"
+            );
+        } else if time > before + self.step_ms {
             paths.reach("time: leapt");
             let is_past = time <= true_time(now) + slack_ms;
             require!(

@@ -1,0 +1,108 @@
+//! The clock by which a validator dates its blocks: the wall clock, less any jump that has not lasted two minutes.
+//!
+//! Most validators may share a source of time, and a brief fault of it should date no block. `docs/time.md` has the cases.
+
+mod ceiling;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use tidewater_chain::{TimeRule, UnixMs};
+
+use self::ceiling::Ceiling;
+use crate::vigil::uptime;
+
+/// A clock agrees with the chain if it is this near the last final block's time.
+const NEAR_MS: i128 = 10_000;
+/// A jump that lasts this long is believed even against the chain.
+const DOUBT: Duration = Duration::from_secs(120);
+
+/// The wall clock less the uptime. Only a jump changes it: both run on in a suspend, and are slewed alike.
+type Setting = i128;
+
+/// What this machine's wall clock reads.
+pub fn wall_clock_ms() -> UnixMs {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as UnixMs
+}
+
+/// Refuses to launch a chain before the start in its genesis, for its blocks would be dated in the future.
+pub(crate) fn check_start(start_ms: UnixMs) -> Result<()> {
+    let ahead_ms = i128::from(start_ms) - i128::from(wall_clock_ms());
+    ensure!(
+        ahead_ms <= NEAR_MS,
+        "the genesis's start_ms, {start_ms}, is {} s ahead of this machine's clock, so receipts would be dated in the future; \
+         wait until then, or set the clock if it is wrong, or assemble the genesis again without --start-ms",
+        ahead_ms / 1000
+    );
+    Ok(())
+}
+
+pub(crate) struct Clock {
+    wall_clock: fn() -> UnixMs,
+    believed: Option<Setting>,
+    /// A setting that is not believed, and the uptime at which it was first read.
+    doubted: Option<(Setting, Duration)>,
+    /// Whether the chain has ever agreed with it. Until then a jump most likely sets it right, as after a boot.
+    has_agreed: bool,
+    /// Only where the chain's time cannot leap back.
+    ceiling: Option<Ceiling>,
+    has_warned: bool,
+}
+
+impl Clock {
+    pub(crate) fn open(data_dir: &Path, rule: TimeRule, wall_clock: fn() -> UnixMs) -> Self {
+        let ceiling = (!rule.may_leap_back()).then(|| Ceiling::open(data_dir));
+        Self { wall_clock, believed: None, doubted: None, has_agreed: false, ceiling, has_warned: false }
+    }
+
+    /// The time, when the last final block is dated `chain_ms`.
+    pub(super) fn read(&mut self, chain_ms: UnixMs) -> UnixMs {
+        self.read_at((self.wall_clock)(), uptime(), chain_ms)
+    }
+
+    fn read_at(&mut self, wall_ms: UnixMs, uptime: Duration, chain_ms: UnixMs) -> UnixMs {
+        let (wall, up) = (i128::from(wall_ms), uptime.as_millis() as i128);
+        let (setting, ahead_ms) = (wall - up, wall - i128::from(chain_ms));
+        let capped = self.ceiling.as_ref().map_or(setting, |ceiling| ceiling.cap(setting));
+        // The chain cannot gainsay a first reading, for it may have stood for any length of time.
+        let mut believed = self.believed.unwrap_or(capped);
+        let same = self.doubted.filter(|(doubted, _)| (setting - doubted).abs() <= NEAR_MS);
+        let doubted = same.unwrap_or((setting, uptime));
+        let (is_back, lasted) = (setting + NEAR_MS < believed, uptime.saturating_sub(doubted.1));
+        let fits_chain =
+            if is_back { ahead_ms >= -NEAR_MS } else { setting <= believed || ahead_ms <= NEAR_MS };
+        let is_believed = fits_chain
+            || match self.ceiling {
+                None => !self.has_agreed || lasted >= DOUBT,
+                Some(_) if is_back => lasted >= Ceiling::DOUBT_OF_JUMP_BACK,
+                Some(_) => setting == capped,
+            };
+        if is_believed {
+            let chain_agrees = ahead_ms.abs() <= NEAR_MS;
+            believed = setting;
+            self.has_agreed |= chain_agrees;
+            if let Some(ceiling) = &mut self.ceiling {
+                ceiling.on_believed(setting, chain_agrees);
+            }
+        }
+        (self.believed, self.doubted) = (Some(believed), (!is_believed).then_some(doubted));
+        self.report(setting - believed);
+        UnixMs::try_from(believed + up).unwrap_or(0)
+    }
+
+    fn report(&mut self, jump_ms: i128) {
+        let (is_in_doubt, seconds) = (jump_ms.abs() > NEAR_MS, (jump_ms / 1000) as i64);
+        match (std::mem::replace(&mut self.has_warned, is_in_doubt), is_in_doubt) {
+            (false, true) => tracing::warn!(
+                seconds,
+                "the clock has jumped, and blocks are dated as if it had not; set it right, or if it is right, {}",
+                if self.ceiling.is_some() { Ceiling::ADVICE } else { "wait two minutes" }
+            ),
+            (true, false) => tracing::info!("blocks are dated by the clock again"),
+            _ => {}
+        }
+    }
+}
