@@ -1,6 +1,7 @@
 // An account's address: its public key in bech32m. Money sent to a mistyped key is gone for good, so no form without a
 // checksum is ever read.
 
+import { isBytes } from "@noble/hashes/utils.js";
 import { bech32m } from "@scure/base";
 import { string, type Codec } from "./codec.js";
 import { ensure } from "./errors.js";
@@ -10,14 +11,14 @@ const CHARACTERS = 63;
 
 /** The address of an Ed25519 public key. */
 export function addressOf(key: Uint8Array): Address {
-  ensure(key.length === 32, "Malformed", "a public key has 32 bytes");
+  ensure(isBytes(key) && key.length === 32, "Malformed", "a public key is a Uint8Array of 32 bytes");
   return bech32m.encode(PREFIX, bech32m.toWords(key));
 }
 
 /** The public key of an address. If it is mistyped, this throws `Invalid`, in words for whoever typed it. */
 export function keyOf(address: string): Uint8Array {
   const rule = (holds: unknown, detail: string) => ensure(holds, "Malformed", detail);
-  const isHex = /^(0x)?[0-9a-fA-F]{64}$/.test(address);
+  const isHex = /^(0x)?[0-9a-fA-F]{64}$/.test(string.read(address));
   rule(!isHex, "this is hex, which has no checksum to catch a typo; ask for the address that begins with tide1");
   rule(/^tide1/i.test(address), "this is not an address, which begins with tide1");
   rule(

@@ -1,18 +1,23 @@
 // A checked genesis, and what follows from it alone: ids, signatures and the leader schedule.
 
 import { bytesToNumberLE } from "@noble/curves/utils.js";
-import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes, isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { keyOf } from "./address.js";
-import { join, u64 } from "./codec.js";
+import { join, readObject, u16, u64 } from "./codec.js";
 import { blsVerify, checkReceiver, edVerify, hash, POSSESSION_TAG, readVoteKey } from "./crypto.js";
-import type { Account, VoteKey } from "./crypto.js";
+import type { VoteKey } from "./crypto.js";
 import { ensure } from "./errors.js";
-import { Genesis, Hash, Header, Payment, Protocol, UnprovenEntry } from "./formats.js";
-import type { BlockId, Entry, Transfer } from "./formats.js";
+import { Genesis, Hash, Header, Payment, Protocol, Transfer, UnprovenEntry } from "./formats.js";
+import type { BlockId, Entry } from "./formats.js";
+import { Amount, readSignature, senderOf, type Order, type RawSignature, type Signer } from "./signing.js";
 
 const SLOTS_PER_WINDOW = 4;
 
-type Kind = "transfer" | "block" | "vote" | "attestation" | "snapshot" | "slice" | "seal" | "leader" | "genesis";
+const KINDS = ["transfer", "block", "vote", "attestation", "snapshot", "slice", "seal", "leader", "genesis"] as const;
+type Kind = (typeof KINDS)[number];
+
+/** A payment, whose sender may be left to its signer. */
+export type Unsigned = Required<Order> & { expires: number; sender?: string };
 
 const message = (kind: Kind, chainId: Hash, value: Uint8Array) =>
   join([utf8ToBytes(`tidewater/${kind}`), hexToBytes(chainId), value]);
@@ -33,7 +38,8 @@ export class Chain {
     // Another version may have other fields, so it is named before they are refused.
     Protocol.read((json as { protocol?: unknown } | null)?.protocol);
     this.genesis = Genesis.read(json);
-    this.id = hash(message("genesis", "00".repeat(32), Genesis.bytes(this.genesis)));
+    const version = bytesToHex(u16.bytes(this.genesis.protocol - 1)).padEnd(64, "0");
+    this.id = hash(message("genesis", version, Genesis.bytes(this.genesis)));
     this.totalStake = this.genesis.validators.reduce((sum, { stake }) => sum + BigInt(stake), 0n);
     if (checkedId === undefined) this.#checkGenesis();
     else ensure(this.id === Hash.read(checkedId), "BadGenesis", `this is the genesis of another chain, ${this.id}`);
@@ -61,18 +67,19 @@ export class Chain {
   }
 
   entry(validator: number): Entry {
-    const member = this.genesis.validators[validator];
+    const member = this.genesis.validators[u64.read(validator)];
     ensure(member, "UnknownSigner", `there is no validator ${validator}`);
     return member.entry;
   }
 
   voteKey(validator: number): VoteKey {
-    const key = (this.#voteKeys[validator] ??= readVoteKey(this.entry(validator).vote_key));
+    const key = (this.#voteKeys[u64.read(validator)] ??= readVoteKey(this.entry(validator).vote_key));
     ensure(key, "BadGenesis", `the vote key of validator ${validator} is no point of G2`);
     return key;
   }
 
   message(kind: Kind, value: Uint8Array): Uint8Array {
+    ensure(KINDS.includes(kind) && isBytes(value), "Malformed", "expected a kind of message, and a Uint8Array");
     return message(kind, this.id, value);
   }
 
@@ -85,23 +92,49 @@ export class Chain {
   }
 
   /** Signs offline. `Client.sign` also chooses `expires`. */
-  sign(account: Account, fields: Omit<Payment, "sender">): Transfer {
-    const payment = Payment.read({ ...fields, sender: account.address });
-    checkReceiver(payment.receiver);
-    return { payment, signature: account.sign(this.#paymentMessage(payment)) };
+  sign(signer: Signer<RawSignature>, fields: Unsigned): Transfer {
+    const payment = this.#paymentBy(signer, fields);
+    return this.#signed(payment, signer.sign(this.#paymentMessage(payment)));
   }
 
-  isSigned({ payment, signature }: Transfer): boolean {
+  /** Likewise, with a signer that may answer later. */
+  async signAsync(signer: Signer, fields: Unsigned): Promise<Transfer> {
+    const payment = this.#paymentBy(signer, fields);
+    return this.#signed(payment, await signer.sign(this.#paymentMessage(payment)));
+  }
+
+  #paymentBy(signer: Signer, fields: Unsigned): Payment {
+    const [sender, given] = [senderOf(signer), readObject(fields)];
+    const payment = Payment.read({ ...given, sender: given.sender ?? sender, amount: Amount.read(given.amount) });
+    ensure(payment.sender === sender, "BadSignature", "the payment's sender is not this signer");
+    checkReceiver(payment.receiver);
+    return payment;
+  }
+
+  #signed(payment: Payment, signature: RawSignature): Transfer {
+    const transfer = { payment, signature: readSignature(signature) };
+    ensure(this.isSigned(transfer), "BadSignature", "the signer gave no Ed25519 signature by the key of its address");
+    return transfer;
+  }
+
+  isSigned(transfer: Transfer): boolean {
+    const { payment, signature } = Transfer.read(transfer);
     return edVerify(signature, this.#paymentMessage(payment), bytesToHex(keyOf(payment.sender)));
   }
 
   blockId(header: Header): BlockId {
-    return { slot: header.slot, hash: hash(this.message("block", Header.bytes(header))) };
+    return { slot: header.slot, hash: hash(this.message("block", Header.bytes(Header.read(header)))) };
   }
 
   leader(slot: number): number {
-    const digest = hexToBytes(hash(this.message("leader", u64.bytes(Math.ceil(slot / SLOTS_PER_WINDOW)))));
+    const digest = hexToBytes(hash(this.message("leader", u64.bytes(Math.ceil(u64.read(slot) / SLOTS_PER_WINDOW)))));
     let point = bytesToNumberLE(digest.subarray(0, 16)) % this.totalStake;
     return this.genesis.validators.findIndex(({ stake }) => (point -= BigInt(stake)) < 0n);
   }
+}
+
+/** Given the genesis's JSON in its place, a check would fail with an error that names no cause, or pass unchecked. */
+export function checkChain(chain: Chain): Chain {
+  if (!(chain instanceof Chain)) throw new TypeError("expected a Chain; make one with new Chain(genesis)");
+  return chain;
 }

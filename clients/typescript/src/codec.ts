@@ -97,7 +97,7 @@ export function list<T>(item: Codec<T>, most = Infinity): Codec<T[]> {
   return {
     read(json) {
       ensure(items(json).length <= most, "Malformed", `expected at most ${most} items`);
-      return items(json).map((each) => item.read(each));
+      return Array.from(items(json), (each) => item.read(each));
     },
     bytes: (items) => join([u32.bytes(items.length), ...items.map((each) => item.bytes(each))]),
   };
@@ -118,6 +118,11 @@ export function option<T>(item: Codec<T>): Codec<T | null> {
     read: (json) => (json === null || json === undefined ? null : item.read(json)),
     bytes: (value) => (value === null ? Uint8Array.of(0) : join([Uint8Array.of(1), item.bytes(value)])),
   };
+}
+
+/** For a caller's argument that may be left out. It is no part of any format, so it has no bytes. */
+export function optional<T>(item: Pick<Codec<T>, "read">): Codec<T | undefined> {
+  return { read: (given) => (given === undefined ? undefined : item.read(given)), bytes: () => new Uint8Array() };
 }
 
 export function readObject(json: unknown): Record<string, unknown> {

@@ -1,7 +1,7 @@
 import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes, isBytes } from "@noble/hashes/utils.js";
 import { addressOf, keyOf } from "./address.js";
 import { ensure } from "./errors.js";
 
@@ -56,6 +56,8 @@ export class Account {
 
   /** Takes a 32-byte seed, or the text of a key file. */
   constructor(seed: Uint8Array | string) {
+    const fits = typeof seed === "string" ? /^[0-9a-f]{64}$/i.test(seed.trim()) : isBytes(seed) && seed.length === 32;
+    ensure(fits, "Malformed", "a key is a Uint8Array of 32 bytes, or a key file's text of 64 hex digits");
     this.#seed = typeof seed === "string" ? hexToBytes(seed.trim()) : Uint8Array.from(seed);
     this.address = addressOf(ed25519.getPublicKey(this.#seed));
   }

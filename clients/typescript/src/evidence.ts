@@ -1,5 +1,5 @@
 import { equalBytes } from "@noble/curves/utils.js";
-import type { Chain } from "./chain.js";
+import { checkChain, type Chain } from "./chain.js";
 import { blsVerify, edVerify, VOTE_TAG } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { BlockId, Evidence, SliceHeader, Vote } from "./formats.js";
@@ -22,6 +22,7 @@ function sliceForbids(a: SliceHeader, b: SliceHeader): boolean {
 
 /** Proves misconduct, and returns the culprit's id. */
 export function verifyEvidence(chain: Chain, json: unknown): number {
+  checkChain(chain);
   const evidence = Evidence.read(json);
   if ("votes" in evidence) {
     const { voter, votes } = evidence.votes;

@@ -1,9 +1,9 @@
 // Proves that a transfer is in none of the blocks that could hold it.
 
-import { sameBlock, type Chain } from "./chain.js";
+import { checkChain, sameBlock, type Chain } from "./chain.js";
 import { ensure, Invalid } from "./errors.js";
 import { REFUSALS } from "./failover.js";
-import { Excerpt, Hash, type BlockId, type Header, type Payment, type Receipt } from "./formats.js";
+import { BlockId, Excerpt, Hash, type Header, type Payment, type Receipt } from "./formats.js";
 import type { Api } from "./http.js";
 import { checkExcerpt, fingerprint, growTree } from "./merkle.js";
 import { inTurns } from "./steps.js";
@@ -17,11 +17,12 @@ export function verifyExcerpt(
   id: Hash,
   json: unknown,
 ): { listed: boolean; header: Header } {
-  const excerpt = Excerpt.read(json);
+  checkChain(chain);
+  const [excerpt, sought] = [Excerpt.read(json), fingerprint(Hash.read(id))];
   const { header, page } = excerpt;
-  ensure(sameBlock(chain.blockId(header), block), "BrokenChain", "the excerpt is of another block");
+  const isOfBlock = sameBlock(chain.blockId(header), BlockId.read(block));
+  ensure(isOfBlock, "BrokenChain", "the excerpt is of another block");
   if (header.transfers === 0) return { listed: false, header };
-  const sought = fingerprint(Hash.read(id));
   checkExcerpt(excerpt, sought);
   return { listed: page.includes(sought), header };
 }

@@ -22,12 +22,13 @@ export const UnprovenEntry = struct(entryFields);
 export const Entry = closed({ ...entryFields, proof: fixed(96) });
 export type Entry = Value<typeof Entry>;
 
-/** The version of the chain's rules and formats. It adds no bytes: the zeros before them in a chain's id stand for 1. */
-export const Protocol: Codec<1> = {
+/** The version of the chain's rules and formats. It adds no bytes to the genesis, but comes before them in the chain's id. */
+export const Protocol: Codec<1 | 2> = {
   read(json) {
     const version = u16.read(json === undefined ? 1 : json);
-    ensure(version === 1, "BadGenesis", `the genesis is of protocol version ${version}, and this client knows only 1`);
-    return 1;
+    const detail = `the genesis is of protocol version ${version}, and this client knows only 1 and 2`;
+    ensure(version === 1 || version === 2, "BadGenesis", detail);
+    return version;
   },
   bytes: () => new Uint8Array(),
 };
@@ -47,16 +48,19 @@ export const Genesis = closed({
 });
 export type Genesis = Value<typeof Genesis>;
 
+export const Reference = fixed(16);
+export const Signature = fixed(64);
+
 export const Payment = closed({
   sender: Address,
   receiver: Address,
   amount: money,
-  reference: fixed(16),
+  reference: Reference,
   expires: u64,
 });
 export type Payment = Value<typeof Payment>;
 
-export const Transfer = struct({ payment: Payment, signature: fixed(64) });
+export const Transfer = struct({ payment: Payment, signature: Signature });
 export type Transfer = Value<typeof Transfer>;
 
 export const BlockId = struct({ slot: u64, hash: Hash });

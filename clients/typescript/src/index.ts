@@ -1,12 +1,14 @@
 export { addressOf, keyOf } from "./address.js";
-export { Chain } from "./chain.js";
-export { Client, type Order } from "./client.js";
+export { Chain, type Unsigned } from "./chain.js";
+export { Client } from "./client.js";
 export { Account } from "./crypto.js";
 export { Expired, Invalid, Problem, Unanswered, type Check } from "./errors.js";
 export { verifyEvidence } from "./evidence.js";
 export { verifyExcerpt } from "./expiry.js";
-export type { Options } from "./failover.js";
 export type * from "./formats.js";
+export type { Options } from "./options.js";
+export type { Order, RawSignature, Signer } from "./signing.js";
 export { verifyStatement, type Statement } from "./statement.js";
+export { timeBounds, type TimeBounds } from "./time.js";
 export { verifyBalance, type ProvenBalance } from "./verify.js";
 export { verifyBlock, verifyCertificate, verifyProof, verifyReceipt, verifySlot, type SlotOutcome } from "./verify.js";

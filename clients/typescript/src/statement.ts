@@ -1,6 +1,6 @@
 // An account's transfers, as a follower lists them.
 
-import type { Chain } from "./chain.js";
+import { checkChain, type Chain } from "./chain.js";
 import { bool, items, readObject, string, struct } from "./codec.js";
 import { ensure } from "./errors.js";
 import { Address, type Receipt } from "./formats.js";
@@ -20,7 +20,10 @@ export interface Statement {
 
 /** `HEIGHT.INDEX`, or `HEIGHT` for the start of a block, as a number that orders it. */
 export function order(position: string): bigint {
-  const [, height, index = "0"] = /^(\d{1,20})(?:\.(\d{1,9}))?$/.exec(position) ?? [];
+  // As a number, the position 5.10 would be 5.1.
+  const isExact = typeof position === "string" || typeof position === "bigint" || Number.isSafeInteger(position);
+  ensure(isExact, "Malformed", "a position is a string, or a whole height");
+  const [, height, index = "0"] = /^(\d{1,15})(?:\.(\d{1,9}))?$/.exec(position) ?? [];
   ensure(height, "Malformed", "a position is HEIGHT.INDEX");
   return (BigInt(height) << 32n) + BigInt(index);
 }
@@ -47,4 +50,4 @@ export function* checkStatement(chain: Chain, address: string, from: string, jso
 
 /** Checks that no transfer is false, another account's, or outside `from` to `next`. It cannot see one left out. */
 export const verifyStatement = (chain: Chain, address: string, from: string, json: unknown): Statement =>
-  atOnce(checkStatement(chain, address, from, json));
+  atOnce(checkStatement(checkChain(chain), address, from, json));

@@ -1,8 +1,8 @@
 // Offline checks. Each takes untrusted JSON, and returns a checked copy or throws `Invalid`. Use the copy.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { sameBlock, type Chain } from "./chain.js";
-import { items, readObject } from "./codec.js";
+import { checkChain, sameBlock, type Chain } from "./chain.js";
+import { items, readObject, u64 } from "./codec.js";
 import { blsVerify, hash, VOTE_TAG } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { Address, BalanceProof, Certificate, FinalityProof, Hash, Header, Manifest, Receipt } from "./formats.js";
@@ -36,6 +36,7 @@ function checkSum(chain: Chain, signers: number[], signature: string, message: U
 }
 
 export function verifyCertificate(chain: Chain, json: unknown): Certificate {
+  checkChain(chain);
   const certificate = Certificate.read(json);
   const { percent, vote, fallback } = requirements(certificate.claim);
   ensure(fallback || !certificate.fallback_votes, "WrongCertificate", "this claim takes no fallback votes");
@@ -98,20 +99,20 @@ export function* checkAncestors(chain: Chain, child: Header, unread: unknown[]):
 }
 
 /** Proves that the block `header` is final. */
-export const verifyProof = (chain: Chain, json: unknown): FinalityProof => atOnce(checkProof(chain, json));
+export const verifyProof = (chain: Chain, json: unknown): FinalityProof => atOnce(checkProof(checkChain(chain), json));
 
 export function* checkReceipt(chain: Chain, json: unknown, awaitedId?: string): Steps<Receipt> {
   const fields = readObject(json);
   const receipt = Receipt.read({ ...fields, block: outline(fields.block) });
   const id = chain.transferId(receipt.transfer.payment);
-  ensure(id === Hash.read(awaitedId ?? id), "WrongTransfer", `this receipt is for transfer ${id}`);
+  ensure(awaitedId === undefined || id === Hash.read(awaitedId), "WrongTransfer", `this receipt is for transfer ${id}`);
   checkInclusion(receipt);
   return { ...receipt, block: yield* checkProof(chain, fields.block) };
 }
 
 /** Proves that a transfer is final. Without `awaitedId`, it is up to you to see that it is the right one. */
 export const verifyReceipt = (chain: Chain, json: unknown, awaitedId?: string): Receipt =>
-  atOnce(checkReceipt(chain, json, awaitedId));
+  atOnce(checkReceipt(checkChain(chain), json, awaitedId));
 
 export function* checkBlock(chain: Chain, height: number, json: unknown): Steps<Block> {
   const fields = readObject(json);
@@ -127,7 +128,7 @@ export function* checkBlock(chain: Chain, height: number, json: unknown): Steps<
 
 /** Proves that these are all the transfers of the final block at `height`. */
 export const verifyBlock = (chain: Chain, height: number, json: unknown): Block =>
-  atOnce(checkBlock(chain, height, json));
+  atOnce(checkBlock(checkChain(chain), u64.read(height), json));
 
 export type SlotOutcome = { status: "final" | "skipped"; proof: FinalityProof };
 
@@ -141,12 +142,13 @@ export function* checkSlot(chain: Chain, slot: number, json: unknown): Steps<Slo
 
 /** Works out a slot's irrevocable outcome from a proof. */
 export const verifySlot = (chain: Chain, slot: number, json: unknown): SlotOutcome =>
-  atOnce(checkSlot(chain, slot, json));
+  atOnce(checkSlot(checkChain(chain), u64.read(slot), json));
 
 export type ProvenBalance = { balance: bigint; height: number; proof: BalanceProof };
 
 /** Proves what `address` held at the `height` of a snapshot. It is up to you to see that this is recent enough. */
 export function verifyBalance(chain: Chain, address: string, json: unknown): ProvenBalance {
+  checkChain(chain);
   const [wanted, proof] = [Address.read(address), BalanceProof.read(json)];
   const { accounts, next } = proof.page;
   checkPage(proof);

@@ -21,7 +21,8 @@ const chain = new Chain({ ...vectors.genesis, validators: [{ stake: 1, entry }] 
 
 const sample = vectors.receipts[0].input;
 const shop = sample.transfer.payment.receiver;
-const transfer = chain.sign(new Account(vectors.keys.account_seed), sample.transfer.payment);
+const payer = new Account(vectors.keys.account_seed);
+const transfer = chain.sign(payer, { ...sample.transfer.payment, sender: payer.address });
 const headers: Header[] = [{ ...sample.block.header, slot: 1, height: 1, transfers: 1, root: leaf(transfer) }];
 for (let height = 2; height <= DESCENDANTS + 1; height++) {
   headers.push({ ...headers[0]!, slot: height, height, parent: chain.blockId(headers.at(-1)!) });
