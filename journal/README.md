@@ -281,7 +281,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [93. The blocks of a leader that has just come back can take two rounds](bug-93-two-rounds-after-a-pause.md): the far validators have skipped it ahead; open
 - [94. The lab's clients send a refused transfer again too late](bug-94-slow-resending.md): older ones go first; open
 - [95. The checker took a break in a stream for a slow slot](bug-95-closed-stream.md): the status shows what the break hid
-- [96. A full disk left an empty key file](bug-96-empty-key-file.md): it is removed; a kill can still leave one
+- [96. A full disk left an empty key file](bug-96-empty-key-file.md): a key appears whole or not at all
 - [97. A follower gave old balances at a heal](bug-97-old-balance-at-a-heal.md): only the recent word of a validator that is in touch shows that the chain moves; at a heal that rests on half a second
 - [98. One look-up went round among followers for ever](bug-98-look-up-goes-round.md): it ends when its asker leaves; until then it can delay others
 - [99. The index of another chain hid deposits](bug-99-foreign-index.md): its keys name the chain

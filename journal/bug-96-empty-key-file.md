@@ -11,4 +11,7 @@ No address had been printed, so no money was at risk.
 
 **The cost.** None.
 
-**Attacked.** On a full disk nothing was left, and no existing key was removed. A limit on the size of files kills the program, and does leave the file. That stays open, and `a_keygen_that_is_killed_leaves_no_file` is expected to fail.
+**Attacked.** On a full disk nothing was left, and no existing key was removed. A limit on the size of files kills the program, and does leave the file.
+
+**Closed.** Keys had a writer of their own, beside the one for receipts that links a finished draft into place. Now there is one, in `node/src/files.rs`. A named draft would leave a copy of the secret behind at a kill, so the draft has no name
+(`O_TMPFILE`) where the file system allows. `a_keygen_that_is_killed_leaves_no_file` passes. Only on a file system without hard links, such as FAT, is a file still written in place.

@@ -71,7 +71,7 @@ impl Attempts {
             // Whoever removes a file holds its lock, so if the name is still this file's, it stays so.
             file.lock()?;
             let (locked, named) = (file.metadata()?, fs::metadata(&self.pending)?);
-            let held: Transfer = serde_json::from_reader(io::BufReader::new(&file))?;
+            let held: Transfer = serde_json::from_str(&files::decode(&file)?)?;
             if (locked.dev(), locked.ino()) == (named.dev(), named.ino()) && held.payment == transfer.payment
             {
                 fs::remove_file(&self.pending)?;

@@ -1,7 +1,6 @@
 //! Which chain this is, who we are on it, and where the others are.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
@@ -10,7 +9,7 @@ use tidewater_chain::{Chain, Entry, Genesis, GenesisError, Member, ValidatorId, 
 use tidewater_net::{Peer, Versions};
 
 use crate::names::Names;
-use crate::{Config, read_seed};
+use crate::{Config, files, read_seed};
 
 pub(crate) struct Identity {
     pub(crate) chain: Arc<Chain>,
@@ -23,10 +22,10 @@ impl Identity {
     pub(crate) fn load(config: &Config) -> Result<Self> {
         let (genesis, key) = (config.genesis.display(), config.key.display());
         let keys = ValidatorKeys::from_seed(&read_seed(&config.key)?);
-        let json = fs::read(&config.genesis).with_context(|| {
-            format!("cannot read the genesis file {genesis}; check `genesis` in the config")
+        let json = files::read_text(&config.genesis).map_err(|error| {
+            files::unreadable(error, format!("the genesis file {genesis}"), "check `genesis` in the config")
         })?;
-        let chain = open_chain(&json, config).with_context(|| format!("cannot use {genesis}"))?;
+        let chain = open_chain(json.as_bytes(), config).with_context(|| format!("cannot use {genesis}"))?;
         let me = chain.validator_with(&keys.vote_key()).with_context(|| {
             format!(
                 "no validator in {genesis} has the key in {key}; use the key that your entry was made with"

@@ -1,11 +1,14 @@
 //! Files that hold a secret seed: 64 hex digits, readable by their owner alone.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use rustix::process::{getegid, getgroups};
+
+use crate::files;
 
 const OWNER_ONLY: u32 = 0o600;
 const MAX_FILE_BYTES: u64 = 256;
@@ -13,32 +16,38 @@ const MAX_FILE_BYTES: u64 = 256;
 /// Reads a seed, and refuses a file that other users could have read.
 pub fn read_seed(path: &Path) -> Result<[u8; 32]> {
     let name = path.display();
-    let unreadable = || format!("cannot read the key file {name}; check the path and who owns it");
-    let file = File::open(path).with_context(unreadable)?;
-    let mode = file.metadata().with_context(unreadable)?.permissions().mode();
-    ensure!(mode & 0o077 == 0, "other users can read or change the key file {name}; run `chmod 600 {name}`");
-    let mut text = Vec::new();
-    file.take(MAX_FILE_BYTES).read_to_end(&mut text).with_context(unreadable)?;
+    let unreadable = |error| files::unreadable(error, format!("the key file {name}"), "check the path and who owns it");
+    let file = File::open(path).map_err(unreadable)?;
+    let access = file.metadata().map_err(unreadable)?;
+    let text = files::decode(file.take(MAX_FILE_BYTES)).map_err(unreadable)?;
     // The decoder's own message would quote part of the secret.
-    const_hex::decode_to_array(text.trim_ascii())
-        .map_err(|_| anyhow!("{name} is not a key file, which holds 64 hex digits; check the path"))
+    let seed = const_hex::decode_to_array(text.trim())
+        .map_err(|_| anyhow!("{name} is not a key file, which holds 64 hex digits and nothing else; check the path"))?;
+    ensure!(
+        is_private(access.mode(), access.uid(), access.gid()),
+        "other users can read or change the key file {name}; run `chmod 600 {name}`. A file of root's may instead have \
+         mode 440 and one of your groups, as a Kubernetes Secret does with `defaultMode: 0400` and an `fsGroup`"
+    );
+    Ok(seed)
 }
 
-/// Writes a seed durably. It never replaces a file, for that could destroy a key.
+/// A mounted secret is root's and cannot be changed, so root hands it to the process through a group.
+fn is_private(mode: u32, owner: u32, group: u32) -> bool {
+    let is_ours = || getgroups().into_iter().flatten().chain([getegid()]).any(|it| it.as_raw() == group);
+    mode & 0o077 == 0 || (mode & 0o777 == 0o440 && owner == 0 && is_ours())
+}
+
+/// Writes a seed durably, whole or not at all. It never replaces a file, for that could destroy a key.
 pub fn write_seed(path: &Path, seed: &[u8; 32]) -> Result<()> {
-    let write = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(path)?;
-        let written = writeln!(file, "{}", const_hex::encode(seed)).and_then(|()| file.sync_all());
-        // What is left would look like a key, and stand in the way of the next attempt.
-        written.inspect_err(|_| drop(fs::remove_file(path)))?;
-        // Its name must be durable too, before anyone pays to its address.
-        File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
-    };
-    write().with_context(|| format!("cannot create the key file {}; choose another path", path.display()))
+    files::create(path, (const_hex::encode(seed) + "\n").as_bytes(), OWNER_ONLY)
+        .with_context(|| format!("cannot create the key file {}; choose another path", path.display()))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
 
     #[test]
@@ -51,5 +60,14 @@ mod tests {
 
         fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
         assert!(read_seed(&path).unwrap_err().to_string().contains("chmod 600"));
+    }
+
+    #[test]
+    fn a_group_may_read_a_key_only_as_a_mounted_secret() {
+        let ours = getegid().as_raw();
+        assert!(is_private(0o100_440, 0, ours));
+        for (mode, owner, group) in [(0o440, 7, ours), (0o440, 0, 987_654), (0o460, 0, ours), (0o444, 0, ours)] {
+            assert!(!is_private(mode, owner, group), "{mode:o} {owner}:{group}");
+        }
     }
 }

@@ -13,6 +13,7 @@
 mod asker;
 mod config;
 mod desk;
+pub mod files;
 mod gate;
 mod halt;
 mod hooks;

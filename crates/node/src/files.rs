@@ -1,0 +1,132 @@
+//! Files that people handle: the one reader of their text, and the one writer of new ones.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, linkat};
+
+/// The text of a file that a person may have saved: UTF-8, or what its byte-order mark says.
+pub fn read_text(path: &Path) -> io::Result<String> {
+    decode(File::open(path)?)
+}
+
+/// Like [`read_text`], for a file that is open. An error quotes none of the text, which may be a secret.
+pub fn decode(mut file: impl Read) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+    if is_malformed || text.contains('\0') {
+        let sound = text.split(['\0', char::REPLACEMENT_CHARACTER]).next().unwrap_or_default();
+        let cause = format!("line {} is not UTF-8 text; save the file as plain text in UTF-8", 1 + line_breaks(sound));
+        return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+    }
+    Ok(text.into_owned())
+}
+
+/// How many lines end in `text`, whether in LF, CRLF or CR.
+pub fn line_breaks(text: &str) -> usize {
+    let lone_returns = text.split('\r').skip(1).filter(|rest| !rest.starts_with('\n'));
+    text.matches('\n').count() + lone_returns.count()
+}
+
+/// Why `file` cannot be read. `advice` on finding it is left out where the fault is in its text.
+pub fn unreadable(error: io::Error, file: impl std::fmt::Display, advice: &str) -> anyhow::Error {
+    let context = match error.kind() {
+        io::ErrorKind::InvalidData => format!("cannot read {file}"),
+        _ => format!("cannot read {file}; {advice}"),
+    };
+    anyhow::Error::new(error).context(context)
+}
+
+/// Writes a new file durably, with the permissions `mode` less the umask.
+///
+/// It never replaces a file, which might be a key or somebody's only proof of payment. And the file appears only once it is
+/// whole, for a part of it would stand in the way of the next attempt. That takes a file system with hard links.
+pub fn create(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    create_by(|draft| Ok(linkat(CWD, draft, CWD, path, AtFlags::SYMLINK_FOLLOW)?), path, bytes, mode)
+}
+
+fn create_by(link: impl Fn(&Path) -> io::Result<()>, path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    let fill = |mut file: &File| file.write_all(bytes).and_then(|()| file.sync_all());
+    let write = |path: &Path| {
+        let file = File::options().write(true).create_new(true).mode(mode).open(path)?;
+        fill(&file).inspect_err(|_| drop(fs::remove_file(path)))
+    };
+    // Some file systems have no links. If the name is taken, the second way fails too.
+    let publish = |draft: &Path| link(draft).or_else(|_| write(path));
+    if let Some((file, draft)) = unnamed_file(folder_of(path), mode) {
+        fill(&file).and_then(|()| publish(&draft))?;
+    } else {
+        let draft = folder_of(path).join(format!(".draft-{:016x}", rand::random::<u64>()));
+        let created = write(&draft).and_then(|()| publish(&draft));
+        let _ = fs::remove_file(draft);
+        created?;
+    }
+    sync(path)
+}
+
+/// A file that vanishes with the process, so that a kill leaves no draft of a secret, and a path by which to link it.
+#[cfg(target_os = "linux")]
+fn unnamed_file(folder: &Path, mode: u32) -> Option<(File, PathBuf)> {
+    use rustix::fs::OFlags;
+    let file = rustix::fs::open(folder, OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, mode.into()).ok()?;
+    let path = PathBuf::from(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file)));
+    path.exists().then(|| (file.into(), path))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn unnamed_file(_folder: &Path, _mode: u32) -> Option<(File, PathBuf)> {
+    None
+}
+
+/// Makes a file durable, and its name.
+pub fn sync(path: &Path) -> io::Result<()> {
+    [path, folder_of(path)].into_iter().try_for_each(|it| File::open(it)?.sync_all())
+}
+
+/// The folder that holds `path`.
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A kill or a full disk would leave what a reader can see meanwhile.
+    #[test]
+    fn a_new_file_appears_whole_or_not_at_all() {
+        let (dir, bytes) = (tempfile::tempdir().unwrap(), vec![7; 8 << 20]);
+        for path in (0..8).map(|name| dir.path().join(name.to_string())) {
+            std::thread::scope(|scope| {
+                let writer = scope.spawn(|| create(&path, &bytes, 0o666).unwrap());
+                while !writer.is_finished() {
+                    assert!(path.metadata().ok().is_none_or(|it| it.len() == bytes.len() as u64));
+                }
+            });
+            create(&path, b"another", 0o666).unwrap_err();
+            assert!(fs::read(&path).unwrap() == bytes);
+        }
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 8);
+    }
+
+    #[test]
+    fn without_hard_links_a_file_is_still_created_and_never_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("receipt");
+        let as_fat_does = |_: &Path| Err(io::ErrorKind::PermissionDenied.into());
+        create_by(as_fat_does, &path, b"first", 0o666).unwrap();
+        create_by(as_fat_does, &path, b"another", 0o666).unwrap_err();
+        assert_eq!(fs::read(&path).unwrap(), b"first");
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn text_in_another_encoding_is_refused_with_its_line() {
+        for bytes in [&b"a\r\nb\rdonn\xe9es"[..], b"\n\nk\0e\0y\0"] {
+            assert!(decode(bytes).unwrap_err().to_string().starts_with("line 3 is not UTF-8"));
+        }
+    }
+}
