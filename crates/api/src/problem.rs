@@ -141,6 +141,9 @@ pub struct Problem {
     /// How long to wait before trying again. `Retry-After` says the same in whole seconds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
+    /// Where the statements of a follower that started from a snapshot begin, if it was asked for earlier ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_height: Option<u64>,
 }
 
 impl Problem {
@@ -148,7 +151,15 @@ impl Problem {
     pub fn new(code: Code, detail: impl Into<String>) -> Self {
         let (status, name, title) = code.facts();
         let kind = format!("urn:tidewater:problem:{name}");
-        Self { kind, title: title.to_owned(), status, detail: detail.into(), code, retry_after_ms: None }
+        Self {
+            kind,
+            title: title.to_owned(),
+            status,
+            detail: detail.into(),
+            code,
+            retry_after_ms: None,
+            first_height: None,
+        }
     }
 
     /// Adds how long to wait.

@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_chain::Chain;
-pub(crate) use tidewater_node::files::{decode, folder_of, sync};
 use tidewater_node::files::{self, unreadable};
+pub(crate) use tidewater_node::files::{decode, folder_of, sync};
 
 use crate::output::{escaped, spinner};
 
@@ -33,9 +33,9 @@ pub(crate) fn read_text(path: &Path) -> Result<String> {
 
 /// Reads the JSON of `what`, such as "a receipt".
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
-    serde_json::from_str(&read_text(path)?)
-        .map_err(escaped)
-        .with_context(|| format!("{} does not hold {what}; check the path, or get the file again", path.display()))
+    serde_json::from_str(&read_text(path)?).map_err(escaped).with_context(|| {
+        format!("{} does not hold {what}; check the path, or get the file again", path.display())
+    })
 }
 
 pub(crate) fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
@@ -44,5 +44,6 @@ pub(crate) fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Writes a new file that holds no secret, as [`files::create`] does.
 pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<()> {
-    files::create(path, bytes, 0o666).with_context(|| format!("cannot create {}; choose another path", path.display()))
+    files::create(path, bytes, 0o666)
+        .with_context(|| format!("cannot create {}; choose another path", path.display()))
 }

@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use serde_json::json;
 use tidewater_api::Position;
 use tidewater_chain::{Address, Payment, Receipt, TransferId};
+use tidewater_client::{Error, Fault};
 
 use crate::connection::Connection;
 use crate::dates;
@@ -53,7 +54,7 @@ impl Balance {
 pub(crate) struct ListTransfers {
     /// The account
     address: Address,
-    /// Where to begin: a height, or HEIGHT.INDEX
+    /// Where to begin: a block's height, or HEIGHT.INDEX. It is not a date
     #[arg(long, value_name = "POSITION", default_value = "1")]
     from: Position,
     #[command(flatten)]
@@ -64,7 +65,7 @@ impl ListTransfers {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (client, mut from) = (self.connection.client()?, self.from);
         loop {
-            let page = client.statement(&self.address, from).await?;
+            let page = client.statement(&self.address, from).await.map_err(with_remedy)?;
             page.transfers
                 .iter()
                 .try_for_each(|receipt| out.show(&self.describe(receipt), &json!(receipt)))?;
@@ -86,6 +87,22 @@ impl ListTransfers {
         let time = receipt.block.header.time;
         let (date, doubt) = (dates::date(time.unix_ms), dates::doubt(&time));
         format!("{}  {date}  {movement} for {reference}{doubt}", Position::of(receipt))
+    }
+}
+
+/// Adds the option that would get a statement.
+fn with_remedy(error: Error) -> anyhow::Error {
+    let Error::Unanswered(faults) = &error else { return error.into() };
+    let beginnings = faults.iter().filter_map(|(_, fault)| match fault {
+        Fault::BeginsAt(height) => Some(height),
+        _ => None,
+    });
+    if let Some(first) = beginnings.min() {
+        anyhow!("{error}\nUse --from {first}, or for earlier transfers name an older follower with --api.")
+    } else if faults.iter().all(|(_, fault)| *fault == Fault::NoStatements) {
+        anyhow!("{error}\nName a follower with --api.")
+    } else {
+        error.into()
     }
 }
 

@@ -92,13 +92,15 @@ impl Endpoint {
 
     /// A page of an account's transfers. Only a follower has them.
     pub async fn statement(&self, address: &Address, from: Position) -> Result<Statement, Fault> {
-        self.get(&self.with_proof(format!("/v1/accounts/{address}/transfers?from={from}"))).await
+        self.get(&self.with_proof(format!("/v1/accounts/{address}/transfers?from={from}")))
+            .await
+            .map_err(Fault::of_statement)
     }
 
     /// One such page after another, without end.
     pub async fn statements(&self, address: &Address, from: Position) -> Result<Lines<Statement>, Fault> {
         let path = self.with_proof(format!("/v1/accounts/{address}/transfers/stream?from={from}"));
-        self.open(&path, NDJSON).await.map(Lines::new)
+        self.open(&path, NDJSON).await.map(Lines::new).map_err(Fault::of_statement)
     }
 
     /// The proof of an account's balance in the latest snapshot.

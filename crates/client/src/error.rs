@@ -28,6 +28,12 @@ pub enum Fault {
     /// It does not have what was asked for, or not yet.
     #[error("does not have it yet")]
     Absent,
+    /// It was asked for a statement, and says that it has none at all.
+    #[error("keeps no statements, as validators do not; ask a node that runs `tidewater follow`")]
+    NoStatements,
+    /// It says that it started from a snapshot, and has no statements below this height.
+    #[error("started from a snapshot, so its statements begin at height {0}")]
+    BeginsAt(Height),
     /// It sent something that the API never sends.
     #[error("sent an answer that cannot be read ({0}); check that this is a Tidewater validator's API port")]
     Malformed(String),
@@ -47,8 +53,14 @@ impl Fault {
     pub fn code(&self) -> Option<Code> {
         match self {
             Self::Refused { code, .. } => Some(*code),
+            Self::NoStatements | Self::BeginsAt(_) => Some(Code::NotFound),
             _ => None,
         }
+    }
+
+    /// Every account has a statement, so what was not found is the route.
+    pub(crate) fn of_statement(self) -> Self {
+        if matches!(self, Self::Refused { code: Code::NotFound, .. }) { Self::NoStatements } else { self }
     }
 
     /// Names the root cause, for the layers above it say only "connection error".
@@ -70,7 +82,10 @@ impl Fault {
 }
 
 impl From<Problem> for Fault {
-    fn from(Problem { code, retry_after_ms, .. }: Problem) -> Self {
+    fn from(Problem { code, retry_after_ms, first_height, .. }: Problem) -> Self {
+        if let (Code::NotFound, Some(height)) = (code, first_height) {
+            return Self::BeginsAt(height);
+        }
         Self::Refused { code, retry_after: retry_after_ms.map(Duration::from_millis) }
     }
 }

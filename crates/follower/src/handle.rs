@@ -145,7 +145,7 @@ impl Backend for Handle {
                 let first = base + 1;
                 let detail =
                     format!("this follower began at a snapshot; ask from={first} or later, or ask another");
-                return Err(Problem::new(Code::NotFound, detail));
+                return Err(Problem { first_height: Some(first), ..Problem::new(Code::NotFound, detail) });
             }
             // The index is moments behind the receipts. If it is being made again, the answer says how far it has come.
             let (tip, index) = (self.progress.height(), self.index.clone());

@@ -19,7 +19,10 @@ pub fn decode(mut file: impl Read) -> io::Result<String> {
     let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
     if is_malformed || text.contains('\0') {
         let sound = text.split(['\0', char::REPLACEMENT_CHARACTER]).next().unwrap_or_default();
-        let cause = format!("line {} is not UTF-8 text; save the file as plain text in UTF-8", 1 + line_breaks(sound));
+        let cause = format!(
+            "line {} is not UTF-8 text; save the file as plain text in UTF-8",
+            1 + line_breaks(sound)
+        );
         return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
     }
     Ok(text.into_owned())
@@ -71,7 +74,8 @@ fn create_by(link: impl Fn(&Path) -> io::Result<()>, path: &Path, bytes: &[u8], 
 #[cfg(target_os = "linux")]
 fn unnamed_file(folder: &Path, mode: u32) -> Option<(File, PathBuf)> {
     use rustix::fs::OFlags;
-    let file = rustix::fs::open(folder, OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, mode.into()).ok()?;
+    let file =
+        rustix::fs::open(folder, OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, mode.into()).ok()?;
     let path = PathBuf::from(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file)));
     path.exists().then(|| (file.into(), path))
 }

@@ -16,13 +16,15 @@ const MAX_FILE_BYTES: u64 = 256;
 /// Reads a seed, and refuses a file that other users could have read.
 pub fn read_seed(path: &Path) -> Result<[u8; 32]> {
     let name = path.display();
-    let unreadable = |error| files::unreadable(error, format!("the key file {name}"), "check the path and who owns it");
+    let unreadable =
+        |error| files::unreadable(error, format!("the key file {name}"), "check the path and who owns it");
     let file = File::open(path).map_err(unreadable)?;
     let access = file.metadata().map_err(unreadable)?;
     let text = files::decode(file.take(MAX_FILE_BYTES)).map_err(unreadable)?;
     // The decoder's own message would quote part of the secret.
-    let seed = const_hex::decode_to_array(text.trim())
-        .map_err(|_| anyhow!("{name} is not a key file, which holds 64 hex digits and nothing else; check the path"))?;
+    let seed = const_hex::decode_to_array(text.trim()).map_err(|_| {
+        anyhow!("{name} is not a key file, which holds 64 hex digits and nothing else; check the path")
+    })?;
     ensure!(
         is_private(access.mode(), access.uid(), access.gid()),
         "other users can read or change the key file {name}; run `chmod 600 {name}`. A file of root's may instead have \
@@ -66,7 +68,9 @@ mod tests {
     fn a_group_may_read_a_key_only_as_a_mounted_secret() {
         let ours = getegid().as_raw();
         assert!(is_private(0o100_440, 0, ours));
-        for (mode, owner, group) in [(0o440, 7, ours), (0o440, 0, 987_654), (0o460, 0, ours), (0o444, 0, ours)] {
+        for (mode, owner, group) in
+            [(0o440, 7, ours), (0o440, 0, 987_654), (0o460, 0, ours), (0o444, 0, ours)]
+        {
             assert!(!is_private(mode, owner, group), "{mode:o} {owner}:{group}");
         }
     }

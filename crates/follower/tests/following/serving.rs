@@ -29,12 +29,23 @@ async fn pages_of_any_size_add_up_to_the_statement() {
         }
         assert_eq!((listed, from), (stage.truth(), Position::start_of(41)));
     }
-    let next = Position { height: u64::MAX, index: u32::MAX };
-    assert_eq!(
-        page(format!("from={next}")).await,
-        Ok(Statement { transfers: Vec::new(), next, more: false })
-    );
+    let next = Position::start_of(41);
+    assert_eq!(page("from=41".into()).await, Ok(Statement { transfers: Vec::new(), next, more: false }));
+    for ahead in [Position::start_of(42), Position { height: u64::MAX, index: u32::MAX }] {
+        assert_eq!(page(format!("from={ahead}")).await.unwrap_err().code(), Some(Code::CatchingUp));
+    }
     assert_eq!(page("from=1.x".into()).await.unwrap_err().code(), Some(Code::Malformed));
+}
+
+#[tokio::test]
+async fn a_statement_stream_from_a_future_height_sends_no_page_before_that_block() {
+    let mut stage = Stage::new(5);
+    stage.follow(&[Conduct::Honest]).await;
+    stage.caught_up().await;
+    let mut pages = stage.endpoint().statements(&shop(), Position::start_of(9)).await.unwrap();
+    stage.grow(4);
+    let first = pages.next().await.unwrap().unwrap();
+    assert!(first.more || first.next == Position::start_of(10), "{first:?}");
 }
 
 #[tokio::test]

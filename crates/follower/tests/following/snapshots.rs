@@ -37,7 +37,7 @@ async fn it_begins_at_the_latest_true_snapshot_and_lists_only_what_follows() {
     assert_eq!(client.balance(&shop()).await.unwrap(), whole.client().balance(&shop()).await.unwrap());
     assert_eq!(listed_from(&stage, 21).await, stage.truth()[before..]);
     let refusal = endpoint.statement(&shop(), Position::start_of(20)).await.unwrap_err();
-    assert_eq!(refusal.code(), Some(Code::NotFound));
+    assert_eq!((refusal.code(), refusal), (Some(Code::NotFound), tidewater_client::Fault::BeginsAt(21)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -6,10 +6,10 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use futures_util::StreamExt;
-use futures_util::stream::{once, unfold};
+use futures_util::stream::{iter, unfold};
 use tidewater_api::{Code, NDJSON, Position, Problem, ProofQuery, Statement, StatementQuery, write_line};
 use tidewater_chain::{Address, Receipt};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::failure::Reply;
 use super::{Api, Shared, json, streaming};
@@ -27,7 +27,8 @@ const HEADERS_PER_RECEIPT: usize = 4;
 
 /// An account's transfers, oldest first, each with its receipt.
 ///
-/// Only a follower has this route. Ask again from `next` for as long as there is `more`.
+/// Only a follower has this route. Ask again from `next` for as long as there is `more`. A `from` beyond the follower's next
+/// block gets `catching_up`.
 #[utoipa::path(get, path = "/v1/accounts/{address}/transfers", tag = "follower",
     params(("address" = Address, Path), StatementQuery, ProofQuery),
     responses((status = 200, description = "A page", body = Statement)))]
@@ -37,7 +38,15 @@ pub(super) async fn statement(
     Query(query): Query<StatementQuery>,
     Query(form): Query<ProofQuery>,
 ) -> Reply<Response> {
-    Ok(json(&read(&api, address, query.from.unwrap_or_default(), query.limit(), form).await?.0))
+    let from = query.from.unwrap_or_default();
+    // A position from another follower may be a moment ahead of ours.
+    if is_ahead(&api, from) && timeout(PAGE_TIME, api.node.archived(from.height - 1)).await.is_err() {
+        let (asked, height) = (from.height, api.node.height());
+        let detail =
+            format!("`from` is height {asked}, and this follower has blocks only up to height {height}");
+        return Err(Problem::new(Code::CatchingUp, detail).retry_after(RETRY_AFTER).into());
+    }
+    Ok(json(&read(&api, address, from, query.limit(), form).await?.0))
 }
 
 /// An account's transfers, without gaps and without end.
@@ -53,7 +62,9 @@ pub(super) async fn follow_account(
     Query(query): Query<StatementQuery>,
     Query(form): Query<ProofQuery>,
 ) -> Reply<Response> {
-    let (first, next) = read(&api, address, query.from.unwrap_or_default(), query.limit(), form).await?;
+    let from = query.from.unwrap_or_default();
+    let is_reached = !is_ahead(&api, from);
+    let (first, next) = read(&api, address, from, query.limit(), form).await?;
     let rest = unfold((api, next), move |(api, from)| async move {
         api.node.archived(from.height).await;
         loop {
@@ -64,7 +75,12 @@ pub(super) async fn follow_account(
             }
         }
     });
-    Ok(streaming(NDJSON, once(async { first }).chain(rest)))
+    Ok(streaming(NDJSON, iter(is_reached.then_some(first)).chain(rest)))
+}
+
+/// A page's `next` tells its reader that all blocks before it exist. So there is no page from beyond our next block.
+fn is_ahead(api: &Api, from: Position) -> bool {
+    from.height > api.node.height() + 1
 }
 
 /// A page as a line of JSON, and where the next begins.
