@@ -4,9 +4,19 @@ use serde_json::{Value, json};
 
 use crate::common::Folder;
 
+fn vectors() -> Value {
+    serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap()
+}
+
+fn with(document: &Value, place: &str, field: &str, value: Value) -> Value {
+    let mut document = document.clone();
+    document.pointer_mut(place).unwrap()[field] = value;
+    document
+}
+
 #[test]
 fn a_file_is_valid_only_if_all_that_can_be_read_in_it_is() {
-    let vectors: Value = serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
+    let vectors = vectors();
     let (folder, receipt) = (Folder::new(), &vectors["receipts"][0]["input"]);
     let evidence = vectors["evidence"].as_array().unwrap();
     let seals = &evidence.iter().find(|it| it["name"] == "two seals").unwrap()["input"];
@@ -14,16 +24,23 @@ fn a_file_is_valid_only_if_all_that_can_be_read_in_it_is() {
     folder.write("sent.json", receipt);
     let id = folder.json("verify sent.json")["id"].take();
 
-    let with = |document: &Value, place: &str, field: &str, value: Value| {
-        let mut document = document.clone();
-        document.pointer_mut(place).unwrap()[field] = value;
-        document
-    };
     let forged = with(receipt, "/transfer/payment", "amount", json!("999999"));
     let answer = json!({ "status": "final", "id": id, "receipt": receipt });
     let shouted = receipt["transfer"]["payment"]["sender"].as_str().unwrap().to_uppercase();
     let edited = |from: &str, to: &str| receipt.to_string().replacen(from, to, 1);
+    let printed = with(&with(&answer, "", "took_ms", json!(171)), "", "file", json!("my café.json"));
     let cases = [
+        ("what --json prints", printed.to_string().replace('é', "\\u00e9"), true),
+        ("a receipt from Windows", format!("\u{feff}{receipt:#}\n").replace('\n', "\r\n"), true),
+        ("a forgery as the file", with(&printed, "", "file", forged.clone()).to_string(), false),
+        (
+            "a forgery as the file's name",
+            with(&printed, "", "file", json!(forged.to_string())).to_string(),
+            false,
+        ),
+        ("an amount beside the file", with(&printed, "", "amount", json!("9")).to_string(), false),
+        ("a forgery after a receipt", format!("{receipt}\n{forged}"), false),
+        ("a receipt twice", format!("{receipt}\n{receipt}"), false),
         ("a receipt, indented", format!("{receipt:#}\n"), true),
         ("a receipt without its nulls", edited(r#""fallback_votes":null,"#, ""), true),
         ("an answer", answer.to_string(), true),
@@ -50,4 +67,81 @@ fn a_file_is_valid_only_if_all_that_can_be_read_in_it_is() {
         folder.run("verify sent.json").status.code() != Some((!is_valid).into())
     };
     assert_eq!(Vec::from_iter(cases.iter().filter(is_misjudged).map(|it| it.0)), [""; 0]);
+}
+
+/// A folder with the genesis of the vectors, in which `verify` is asked about one document after another.
+struct Judge(Folder);
+
+impl Judge {
+    fn new() -> Self {
+        let folder = Folder::new();
+        folder.write("genesis.json", &vectors()["genesis"]);
+        Self(folder)
+    }
+
+    #[track_caller]
+    fn accepts(&self, document: &Value, options: &str) -> Value {
+        self.0.write("sent.json", document);
+        self.0.json(&format!("verify sent.json {options}"))
+    }
+
+    #[track_caller]
+    fn refuses(&self, document: &Value, cause: &str) {
+        self.0.write("sent.json", document);
+        self.0.fails("verify sent.json", &["NOT valid", cause]);
+    }
+}
+
+#[test]
+fn a_balance_proof_is_checked_offline() {
+    let (judge, vectors) = (Judge::new(), vectors());
+    for case in vectors["balances"].as_array().unwrap() {
+        let (address, proof) = (case["input"]["address"].as_str().unwrap(), &case["input"]["proof"]);
+        let (balance, height) =
+            (case["result"].as_str().unwrap_or("0"), &proof["snapshot"]["manifest"]["header"]["height"]);
+        let printed = json!({ "address": address, "balance": balance, "height": height, "proof": proof });
+        if case["valid"] == false {
+            judge.refuses(&printed, "");
+            continue;
+        }
+        let proven = json!([{ "address": address, "balance": balance }]);
+        assert_eq!(judge.accepts(&printed, "")["balances"], proven);
+        assert_eq!(judge.accepts(proof, &format!("--address {address}"))["balances"], proven);
+        assert_eq!(
+            judge.accepts(proof, "")["balances"][0]["balance"],
+            proof["page"]["accounts"][0]["balance"]
+        );
+        judge.refuses(&with(&printed, "", "balance", json!("999999")), "not the one proven");
+        judge.refuses(&with(&printed, "", "height", json!(999_999)), "not the one proven");
+        judge.refuses(&with(proof, "/page/accounts/0", "balance", json!("999999")), "page");
+        judge.refuses(&with(proof, "/page", "owner", json!("me")), "`.page.owner` is not proven");
+    }
+}
+
+#[test]
+fn a_block_and_its_slot_are_checked_offline() {
+    let (judge, vectors) = (Judge::new(), vectors());
+    let (proof, transfers) = (&vectors["receipts"][0]["input"]["block"], &vectors["blocks"][0]["transfers"]);
+    let block = json!({ "proof": proof, "transfers": transfers });
+    assert_eq!(judge.accepts(&block, "")["transfers"], 5);
+    assert_eq!(judge.accepts(&json!({ "proof": proof }), "")["kind"], "block");
+    judge.refuses(&with(&block, "", "transfers", json!([])), "not those of the block");
+    judge.refuses(&with(&block, "/proof/header", "height", json!(9)), "forged");
+
+    let slot = json!({ "status": "final", "slot": proof["header"]["slot"], "proof": proof });
+    assert_eq!(judge.accepts(&slot, "")["status"], "final");
+    judge.refuses(&with(&slot, "", "status", json!("skipped")), "the slot is final");
+}
+
+#[test]
+fn a_statement_page_is_checked_offline_and_its_unproven_fields_are_named() {
+    let (judge, vectors) = (Judge::new(), vectors());
+    let receipt = &vectors["receipts"][0]["input"];
+    let page = json!({ "transfers": [receipt], "next": "9.0", "more": false });
+    let verdict = judge.accepts(&page, "");
+    assert_eq!(verdict["transfers"][0]["payment"], receipt["transfer"]["payment"]);
+    assert_eq!(verdict["unproven"], json!(["next", "more"]));
+    judge.refuses(&with(&page, "/transfers/0/transfer/payment", "amount", json!("999999")), "transfer 1");
+    judge.refuses(&with(&page, "", "transfers", json!([receipt, receipt])), "twice");
+    judge.refuses(&with(&page, "", "transfers", json!([])), "proves nothing");
 }
