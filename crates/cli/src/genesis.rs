@@ -1,8 +1,7 @@
 //! Assembling a genesis. The same entries, stakes and balances give the same bytes, in whatever order they come.
 
 use std::collections::HashSet;
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,8 +9,8 @@ use serde_json::json;
 use tidewater_chain::{Accounts, Allocation, Chain, Entry, Genesis, Member, Parameters, Stake};
 
 use crate::dates::Start;
-use crate::output::{Output, progress, spinner};
-use crate::{files, keys};
+use crate::output::{Output, spinner};
+use crate::{files, keys, table};
 
 pub(crate) const GENESIS_FILE: &str = "genesis.json";
 pub(crate) const ACCOUNTS_FILE: &str = "accounts.bin";
@@ -33,7 +32,8 @@ pub(crate) struct Assemble {
     /// The chain's name
     #[arg(long)]
     name: String,
-    /// The opening balances: a line of ADDRESS,AMOUNT for each account. # begins a comment
+    /// The opening balances: a CSV file with a row of ADDRESS,AMOUNT for each account, or with a header
+    /// that names those two columns. `# ` begins a comment
     #[arg(long, value_name = "FILE")]
     balances: PathBuf,
     /// The time from one block to the next
@@ -153,30 +153,17 @@ fn read_members(files: &[(PathBuf, Stake)]) -> Result<Vec<Member>> {
 
 /// The opening balances, by address.
 fn read_balances(path: &Path) -> Result<Vec<Allocation>> {
-    let name = path.display();
-    let file = File::open(path).with_context(|| format!("cannot read {name}; check the path"))?;
-    let bar = progress("Reading balances", file.metadata()?.len());
-    let mut allocations = Vec::new();
-    for (number, line) in (1u64..).zip(BufReader::new(bar.wrap_read(file)).lines()) {
-        let allocation = line.map_err(Into::into).and_then(|line| parse_balance(&line));
-        allocations.extend(allocation.with_context(|| format!("{name}, line {number}"))?);
-    }
-    allocations.sort_unstable_by_key(|allocation| allocation.address);
-    if let Some(pair) = allocations.windows(2).find(|pair| pair[0].address == pair[1].address) {
-        bail!("{name} lists {} twice; give each account one line", pair[0].address);
+    let (name, mut rows) = (path.display(), table::read(path)?);
+    rows.sort_unstable_by_key(|row| (row.address, row.line));
+    if let Some([one, other]) = rows.windows(2).find(|pair| pair[0].address == pair[1].address) {
+        bail!(
+            "{name} lists {} twice, on lines {} and {}; give each account one line",
+            one.address,
+            one.line,
+            other.line
+        );
     }
     // There is no way to mint money later.
-    ensure!(!allocations.is_empty(), "{name} lists no account; add a line of ADDRESS,AMOUNT");
-    Ok(allocations)
-}
-
-fn parse_balance(line: &str) -> Result<Option<Allocation>> {
-    let line = line.split_once('#').map_or(line, |(data, _comment)| data).trim();
-    if line.is_empty() {
-        return Ok(None);
-    }
-    let (address, amount) = line.split_once(',').context("expected ADDRESS,AMOUNT")?;
-    let balance: std::num::NonZeroU64 =
-        amount.trim().parse().context("expected a whole amount above zero")?;
-    Ok(Some(Allocation { address: keys::parse_receiver(address.trim())?, balance: balance.get() }))
+    ensure!(!rows.is_empty(), "{name} lists no account; add a line of ADDRESS,AMOUNT");
+    Ok(rows.into_iter().map(|row| Allocation { address: row.address, balance: row.amount.get() }).collect())
 }

@@ -15,6 +15,7 @@ mod query;
 mod sign;
 mod signals;
 mod status;
+mod table;
 mod transfer;
 mod validator;
 mod verify;

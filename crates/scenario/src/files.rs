@@ -14,7 +14,7 @@ fn cannot(verb: &str, path: &Path) -> String {
 
 /// The whole of a text file.
 pub fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| cannot("read", path))
+    tidewater_node::files::read_text(path).with_context(|| cannot("read", path))
 }
 
 /// The value in a JSON file.

@@ -1,0 +1,251 @@
+//! Tables of addresses and amounts, as a spreadsheet saves them or a person types them.
+//!
+//! No row is left out in silence. Each is an address with an amount, is empty, is a comment, is the header or a title above
+//! it, or else is an error.
+
+use std::num::{IntErrorKind, NonZeroU64};
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use csv::StringRecord;
+use tidewater_chain::Address;
+use tidewater_node::files::line_breaks;
+
+use crate::output::progress;
+use crate::{files, keys};
+
+/// How many rows are read to see what separates the cells.
+const SAMPLE_ROWS: usize = 1000;
+/// An error quotes no more of a cell, which might be a secret key that was pasted by mistake.
+const QUOTED_LETTERS: usize = 21;
+
+/// One address and its amount.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Row {
+    /// The line of the file on which it begins, from 1.
+    pub(crate) line: usize,
+    pub(crate) address: Address,
+    pub(crate) amount: NonZeroU64,
+}
+
+/// The rows of a CSV file, in its order.
+pub(crate) fn read(path: &Path) -> Result<Vec<Row>> {
+    parse(&files::read_text(path)?).map_err(|error| anyhow!("{}, {error:#}", path.display()))
+}
+
+fn parse(text: &str) -> Result<Vec<Row>> {
+    let delimiter = delimiter(text);
+    let columns = Columns::find(records(text, delimiter))?;
+    let bar = progress("Reading the table", line_breaks(text) as u64);
+    let mut rows = Vec::new();
+    for (line, cells) in bar.wrap_iter(records(text, delimiter)) {
+        let read = columns.read(line, &cells).with_context(|| format!("line {line}"));
+        rows.extend(read.map_err(|error| {
+            if columns.header.is_none() && rows.is_empty() && !resembles_address(&cells[0]) {
+                anyhow!("{error:#}\nA header must name the columns `address` and `amount`.")
+            } else {
+                error
+            }
+        })?);
+    }
+    Ok(rows)
+}
+
+/// Each row with its line. The CSV reader's own count of lines is wrong after a CR or an empty line.
+fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (usize, StringRecord)> {
+    let reader = csv::ReaderBuilder::new()
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .from_reader(text.as_bytes());
+    reader.into_records().scan((1, 0), |(line, counted), cells| {
+        let cells = cells.expect("any text is CSV, if rows may differ in length");
+        let after_previous = cells.position().expect("it has been read").byte() as usize;
+        let start = text.len() - text[after_previous..].trim_start_matches(['\r', '\n']).len();
+        *line += line_breaks(&text[*counted..start]);
+        *counted = start;
+        Some((*line, cells))
+    })
+}
+
+/// Whichever of tab, semicolon and comma sets the most addresses apart. A tie goes to the comma.
+fn delimiter(text: &str) -> u8 {
+    let addresses = |&delimiter: &u8| {
+        let rows = records(text, delimiter).take(SAMPLE_ROWS);
+        rows.filter(|(_, cells)| {
+            cells.iter().any(|it| resembles_address(it) && it.trim().chars().all(char::is_alphanumeric))
+        })
+        .count()
+    };
+    b"\t;,".iter().copied().max_by_key(addresses).expect("there are three")
+}
+
+/// Where the address and the amount are in a row.
+struct Columns {
+    address: usize,
+    amount: usize,
+    /// No column from here on has a name.
+    named: usize,
+    /// The header's line, and its number of cells.
+    header: Option<(usize, usize)>,
+}
+
+impl Columns {
+    /// Goes by a header that comes before the first address. Without one, a row is an address and an amount.
+    fn find(records: impl Iterator<Item = (usize, StringRecord)>) -> Result<Self> {
+        let records = records.filter(|(_, cells)| !is_comment(cells));
+        for (line, cells) in records.take_while(|(_, cells)| !mentions_address(cells.as_slice())) {
+            let titled = |names: &[&str]| {
+                let has_name = |cell: &str| {
+                    cell.to_lowercase()
+                        .split(|it: char| !it.is_alphabetic())
+                        .any(|word| names.contains(&word))
+                };
+                Vec::from_iter((0..cells.len()).filter(|&at| has_name(&cells[at])))
+            };
+            let (addresses, amounts) = (titled(&["address"]), titled(&["amount", "balance"]));
+            if addresses.is_empty() || amounts.is_empty() || addresses == amounts {
+                continue;
+            }
+            ensure!(
+                addresses.len() == 1 && amounts.len() == 1,
+                "line {line}: the header must have only one column named `address`, and one named `amount` or `balance`"
+            );
+            return Ok(Self {
+                address: addresses[0],
+                amount: amounts[0],
+                named: filled(&cells),
+                header: Some((line, cells.len())),
+            });
+        }
+        Ok(Self { address: 0, amount: 1, named: 2, header: None })
+    }
+
+    fn read(&self, line: usize, cells: &StringRecord) -> Result<Option<Row>> {
+        let hides_rows =
+            |cell: &str| cell.split_once(['\r', '\n']).is_some_and(|(_, below)| mentions_address(below));
+        ensure!(
+            !cells.iter().any(hides_rows),
+            "a quotation mark is not closed, so it takes in the rows below; remove it"
+        );
+        let cell = |at| cells.get(at).unwrap_or_default().trim();
+        let (address, mut amount) = (cell(self.address), cell(self.amount));
+        let (header_line, width) = self.header.unwrap_or((0, usize::MAX));
+        // A name in the first column may begin with `#` too.
+        let may_be_comment = self.address == 0 || address.is_empty();
+        if line <= header_line || filled(cells) == 0 || (may_be_comment && is_comment(cells)) {
+            return Ok(None);
+        }
+        ensure!(!is_comment(cells), "this may be a row or a comment; remove the `#`, or the whole line");
+        let address = keys::parse_receiver(address).with_context(|| quoted(address))?;
+        match amount.split_once('#') {
+            Some((number, _comment)) if !number.is_empty() => amount = number.trim_end(),
+            _ => ensure!(
+                filled(cells) <= self.named && cells.len() <= width,
+                "there are more than {} cells; write amounts with no separators, and name any other column in a header",
+                self.named
+            ),
+        }
+        Ok(Some(Row { line, address, amount: parse_amount(amount)? }))
+    }
+}
+
+/// A spreadsheet writes a failed look-up as `#N/A`, `#REF!` and so on, in the user's language. So `#` makes a comment of a
+/// row with several cells only where it cannot be one of those: before a space, or before an address.
+fn is_comment(cells: &StringRecord) -> bool {
+    cells[0].trim_start().strip_prefix('#').map(|rest| rest.trim_start_matches('#')).is_some_and(|rest| {
+        let is_bare = rest.is_empty() && filled(cells) == 1;
+        cells.len() == 1 || is_bare || rest.starts_with(char::is_whitespace) || resembles_address(rest)
+    })
+}
+
+/// How many cells there are, without the empty ones at the end.
+fn filled(cells: &StringRecord) -> usize {
+    cells.len() - cells.iter().rev().take_while(|cell| cell.trim().is_empty()).count()
+}
+
+fn resembles_address(cell: &str) -> bool {
+    cell.trim_start().get(..5).is_some_and(|start| start.eq_ignore_ascii_case("tide1"))
+}
+
+fn mentions_address(text: &str) -> bool {
+    text.to_ascii_lowercase().contains("tide1")
+}
+
+/// Only digits will do. `1.000` and `1,000` each have two meanings, `12.00` is not in the smallest unit, and `1.23E+11` has
+/// lost digits.
+fn parse_amount(cell: &str) -> Result<NonZeroU64> {
+    cell.parse::<NonZeroU64>().map_err(|error| match error.kind() {
+        IntErrorKind::Empty => anyhow!("the address has no amount beside it"),
+        IntErrorKind::Zero => anyhow!("the amount is zero; remove the row"),
+        IntErrorKind::PosOverflow => anyhow!("the amount {} is over 2^64 - 1", quoted(cell)),
+        _ => anyhow!(
+            "the amount {} is not plain digits; write a whole number of the smallest unit, with no sign, separator, \
+             decimals or exponent",
+            quoted(cell)
+        ),
+    })
+}
+
+fn quoted(cell: &str) -> String {
+    match cell.char_indices().nth(QUOTED_LETTERS) {
+        Some((end, _)) => format!("{:?}...", &cell[..end]),
+        None => format!("{cell:?}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::testing::account_key;
+
+    use super::*;
+
+    /// `@1` and `@2` stand for addresses.
+    fn read(text: &str) -> Result<Vec<(Address, u64)>> {
+        let [one, two] = [1, 2].map(|key| account_key(key).address().to_string());
+        let rows = parse(&text.replace("@1", &one).replace("@2", &two))?;
+        Ok(rows.iter().map(|row| (row.address, row.amount.get())).collect())
+    }
+
+    #[test]
+    fn a_table_reads_the_same_however_it_was_saved() {
+        for text in [
+            "@1,500\n@2,7",
+            "@1,500 # one\r@2,7#two, too\r",
+            "# opening, 2027\n#\n#note\n#@2,9\n## a, \"b\n @1 , 500\n\n@2,+7\n",
+            "\"# a, b\",\r\n\"@1\",\"500\",,\r\n,,\r\n@2,7,\r\n",
+            "Address;Amount\n@1;500\n@2;7\n",
+            "Balance by address\t\t\n\nName\tOpening balance\tADDRESS\n#1\t500\t@1\n\"Bo,\nInc\"\t7\t@2\n",
+            "#,address,amount\n1,@1,500\n2,@2,7\n",
+        ] {
+            let clean = [(account_key(1).address(), 500), (account_key(2).address(), 7)];
+            assert_eq!(read(text).unwrap(), clean, "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_row_that_cannot_be_read_is_refused_with_its_line_and_cause() {
+        for (text, words) in [
+            ("@1,5\r\n\r\n#N/A,2000\r\n", "line 3: \"#N/A\": this is not an address"),
+            ("@1;5\r#BEZUG!;#BEZUG!\r", "line 2: \"#BEZUG!\""),
+            ("#REF!,2000\n@1,5", "line 1: \"#REF!\""),
+            ("Konto,Betrag\n@1,5", "must name the columns"),
+            ("@1,5\n,7", "line 2: \"\": this is not an address"),
+            ("@1,#N/A", "the amount \"#N/A\""),
+            ("@1,1,000", "more than 2 cells"),
+            ("address,amount,note\n@1,1,000,", "line 2: there are more than 3 cells"),
+            ("@1;1.000", "the amount \"1.000\""),
+            ("@1,1.23E+11", "exponent"),
+            ("@1", "no amount"),
+            ("@1,0", "zero"),
+            ("@1,18446744073709551616", "over 2^64"),
+            ("@1,5 # so,\"they say\n@2,7\n", "line 1: a quotation mark is not closed"),
+            ("address,amount,balance\n@1,5,7", "only one column"),
+            ("name,address,amount\n# 1,@1,5", "line 2: this may be a row or a comment"),
+            ("@1,5\naddress,amount\n@2,7", "line 2: \"address\""),
+        ] {
+            let error = format!("{:#}", read(text).unwrap_err());
+            assert!(error.contains(words), "{text:?}: {error}");
+        }
+    }
+}
