@@ -17,3 +17,12 @@ def read_last_line(_context, response):
     if not lines:
         raise NotImplementedError("the stream is empty")
     return json.loads(lines[-1])
+
+
+@schemathesis.hook
+def before_call(_context, case, _kwargs):
+    """A node rightly answers 503 to a height that it lacks, and to a barrier with no time or hops left."""
+    query = case.query if isinstance(case.query, dict) else {}
+    sound = {"hops": 8, "wait_ms": 10_000} if case.path == "/v1/barrier" else {"min_height": 0}
+    for name in sound.keys() & query.keys():
+        query[name] = sound[name]

@@ -2,6 +2,7 @@
 //!
 //! Nothing here has been checked. `tidewater-client` checks it against the genesis.
 
+mod barrier;
 mod block;
 mod problem;
 mod query;
@@ -10,6 +11,7 @@ mod status;
 mod stream;
 mod transfer;
 
+pub use barrier::{Barrier, BarrierQuery, MAX_BARRIER_HOPS, MAX_BARRIER_WAIT, MinHeightQuery};
 pub use block::{BlockQuery, BlocksQuery, FinalBlock, FrameError, MAX_FRAME_BYTES, ProofQuery, abridge};
 pub use problem::{Code, Problem};
 pub use query::{Account, Event, EvidenceList, SlotStatus, ValidatorInfo, Validators};

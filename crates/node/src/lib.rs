@@ -11,6 +11,7 @@
 //! thread, whose result comes back as an event. `docs/node.md` lists the threads, the queues and their limits.
 
 mod asker;
+mod barriers;
 mod config;
 mod desk;
 pub mod files;
@@ -43,6 +44,7 @@ pub use runtime::wall_clock_ms;
 pub mod serve {
     pub use tidewater_validator::Admission;
 
+    pub use crate::barriers::Barriers;
     pub use crate::halt::{Halt, Signals};
     pub use crate::http::{Listener, Server};
     pub use crate::metrics::{Metrics, Scrape};

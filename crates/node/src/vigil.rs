@@ -1,6 +1,6 @@
 //! Notices that the whole node has not been running, as under SIGSTOP or in a machine that was suspended.
 //!
-//! What waits in its sockets then is as old as the pause, and looks like a chain that moves. Newer word takes a moment.
+//! What waits in its sockets then is as old as the pause, and looks like a chain that moves. Only a read barrier ends the doubt.
 
 use std::time::Duration;
 
@@ -11,8 +11,6 @@ use rustix::time::{ClockId, clock_gettime};
 pub(crate) const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// A shorter one leaves it near the tip.
 const LONG_PAUSE: Duration = Duration::from_secs(10);
-/// By then it has heard how far the chain has come, or else reports a stall.
-const WAKING: Duration = Duration::from_millis(2_500);
 
 /// A clock that nobody can set. Unlike `Instant`, it goes on while the machine is suspended.
 pub(crate) fn uptime() -> Duration {
@@ -27,22 +25,27 @@ pub(crate) struct Vigil(Mutex<Looks>);
 
 struct Looks {
     last: Duration,
-    awake_from: Duration,
+    woke_at: Option<Duration>,
 }
 
 impl Vigil {
     pub(crate) fn new(uptime: Duration) -> Self {
-        Self(Looks { last: uptime, awake_from: uptime }.into())
+        Self(Looks { last: uptime, woke_at: None }.into())
     }
 
-    /// Whether a long pause has only just ended. Whoever asks first finds that out, so no answer can slip past.
-    pub(crate) fn is_waking(&self, uptime: Duration) -> bool {
+    /// When the last long pause ended, if the node is still in doubt. Whoever asks first finds that out, so no answer can slip past.
+    pub(crate) fn woke_at(&self, uptime: Duration) -> Option<Duration> {
         let mut looks = self.0.lock();
         if uptime > looks.last + LONG_PAUSE {
-            looks.awake_from = uptime + WAKING;
+            looks.woke_at = Some(uptime);
         }
         looks.last = looks.last.max(uptime);
-        looks.last < looks.awake_from
+        looks.woke_at
+    }
+
+    /// The node has passed a barrier that it asked for after it `woke_at` this time.
+    pub(crate) fn on_current(&self, woke_at: Duration) {
+        self.0.lock().woke_at.take_if(|latest| *latest == woke_at);
     }
 }
 
@@ -51,9 +54,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_first_moments_after_a_long_pause_are_in_doubt() {
+    fn a_long_pause_leaves_doubt_until_a_barrier_that_was_asked_for_after_it() {
         let vigil = Vigil::new(Duration::ZERO);
-        let doubts = [0, 1, 9, 200, 201, 202, 203].map(|at| vigil.is_waking(Duration::from_secs(at)));
-        assert_eq!(doubts, [false, false, false, true, true, true, false]);
+        let look = |at| vigil.woke_at(Duration::from_secs(at)).map(|it| it.as_secs());
+        assert_eq!([0, 9, 200, 209, 300].map(look), [None, None, Some(200), Some(200), Some(300)]);
+        vigil.on_current(Duration::from_secs(200));
+        assert_eq!(look(301), Some(300));
+        vigil.on_current(Duration::from_secs(300));
+        assert_eq!(look(301), None);
     }
 }

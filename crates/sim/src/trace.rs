@@ -30,7 +30,7 @@ pub(super) fn event(event: &Event) -> Option<String> {
     match event {
         Event::Message { from, message: it } => Some(format!("{from} {}", message(it)?)),
         Event::Submit { batch, .. } => Some(format!("Submit({:?})", batch.ids())),
-        Event::Damaged(_) | Event::Confirm => Some(format!("{event:?}")),
+        Event::Damaged(_) | Event::Confirm | Event::Barrier(_) => Some(format!("{event:?}")),
         _ => None,
     }
 }
@@ -47,7 +47,7 @@ pub(super) fn command(command: &Command) -> Option<String> {
             format!("writes {record:?}")
         }
         Command::Final { block, .. } => format!("FINAL {:?} at height {}", block.id(), block.header().height),
-        Command::Admitted { .. } => format!("{command:?}"),
+        Command::Admitted { .. } | Command::BarrierPassed { .. } => format!("{command:?}"),
         Command::Note(Note::Certified(certificate)) => format!("certifies {:?}", certificate.claim),
         Command::Note(Note::Count(Counter::BlockBytes | Counter::LeaderBytes | Counter::RelayBytes, _)) => {
             return None;

@@ -89,7 +89,7 @@ pub enum Message {
         /// The sender is voting, as [`Message::Ready`] would say.
         voting: bool,
     },
-    /// The sender has just started.
+    /// The sender has just started, or has been asked for a read barrier.
     Hello(Box<Hello>),
     /// Answers a hello.
     Welcome(Box<Welcome>),
@@ -169,7 +169,7 @@ pub struct Ask {
 /// Asks how far the chain has come, and whether the sender's log has forgotten a vote.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
-    /// Fresh on each start, so that an answer to an earlier self cannot be replayed.
+    /// Fresh for each start and each barrier, so that an earlier answer cannot be replayed.
     pub nonce: u128,
     /// The highest slot that the sender knows to be final. It needs no certificate for that.
     pub finalized: Slot,
@@ -177,6 +177,13 @@ pub struct Hello {
     pub certified: Slot,
     /// Its votes, if it has a log.
     pub log: Option<LoggedVotes>,
+}
+
+impl Hello {
+    /// The hello of a read barrier. It wants no certificate and no vote, so its answer is one small datagram.
+    pub fn for_barrier(nonce: u128) -> Self {
+        Self { nonce, finalized: Slot::MAX, certified: Slot::MAX, log: None }
+    }
 }
 
 /// Which kinds of vote a log has in each of its latest slots. It has none after them.

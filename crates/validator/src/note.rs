@@ -91,6 +91,7 @@ counters! {
     SnapshotsLeftOut "snapshots_left_out" "Snapshots that we did not take, because we were still hashing the last.",
     SnapshotsBegun "snapshots_begun" "Snapshots that we began to fetch.",
     SnapshotsJoined "snapshots_joined" "Snapshots that we leapt to, in place of fetching the blocks below them.",
+    BarrierRounds "barrier_rounds" "Rounds that we began to answer read barriers.",
     Fenced "fenced" "Starts after which we sat out the windows that we might have voted in.",
     ResumedFromLog "resumed_from_log" "Starts after which we trusted our log: the chain needed us, or too few voters answered.",
     Confirmed "confirmed" "Times that our operator confirmed that the disk is no copy.",

@@ -5,18 +5,20 @@ use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use futures_util::stream::unfold;
 use tidewater_api::{
-    Account, Code, Event, EvidenceList, NDJSON, Problem, ProofQuery, SlotStatus, write_line,
+    Account, Code, Event, EvidenceList, MinHeightQuery, NDJSON, Problem, ProofQuery, SlotStatus, write_line,
 };
 use tidewater_archive::Question;
 use tidewater_chain::{Address, BalanceProof, Slot};
 
 use super::failure::Reply;
 use super::{Shared, json, streaming, to_json};
+use crate::service::explain;
 
 /// An account's final balance.
 ///
 /// It reflects every receipt that this validator has given.
-#[utoipa::path(get, path = "/v1/accounts/{address}", tag = "chain", params(("address" = Address, Path)),
+#[utoipa::path(get, path = "/v1/accounts/{address}", tag = "chain",
+    params(("address" = Address, Path), MinHeightQuery),
     responses((status = 200, description = "The balance", body = Account)))]
 pub(super) async fn account(State(api): Shared, Path(address): Path<Address>) -> Reply<Json<Account>> {
     let read = || api.node.backend.account(address);
@@ -31,22 +33,29 @@ pub(super) async fn account(State(api): Shared, Path(address): Path<Address>) ->
 
 /// An account's balance in the latest certified snapshot, with its proof.
 ///
-/// That is usually under a minute old. A balance of zero has a proof too.
-#[utoipa::path(get, path = "/v1/accounts/{address}/proof", tag = "chain", params(("address" = Address, Path)),
+/// That is usually under a minute old. A balance of zero has a proof too. A `min_height` applies to the snapshot.
+#[utoipa::path(get, path = "/v1/accounts/{address}/proof", tag = "chain",
+    params(("address" = Address, Path), MinHeightQuery),
     responses((status = 200, description = "The page that lists the account, or would", body = BalanceProof)))]
 pub(super) async fn balance_proof(
     State(api): Shared,
     Path(address): Path<Address>,
+    Query(query): Query<MinHeightQuery>,
 ) -> Reply<Json<BalanceProof>> {
     let lacking = || {
         Problem::new(Code::NotFound, "no certified snapshot is here yet; ask another node, or in a minute")
     };
-    Ok(Json(api.node.backend.balance_proof(address).await?.ok_or_else(lacking)?))
+    let proof = api.node.backend.balance_proof(address).await?.ok_or_else(lacking)?;
+    let height = proof.snapshot.height();
+    if query.min_height.is_some_and(|least| height < least) {
+        return Err(explain(Code::CatchingUp, format!("its latest snapshot is of height {height}")).into());
+    }
+    Ok(Json(proof))
 }
 
 /// A slot's irrevocable outcome, with its proof.
 #[utoipa::path(get, path = "/v1/slots/{slot}", tag = "chain",
-    params(("slot" = u64, Path, minimum = 1), ProofQuery),
+    params(("slot" = u64, Path, minimum = 1), ProofQuery, MinHeightQuery),
     responses((status = 200, description = "The outcome so far", body = SlotStatus)))]
 pub(super) async fn slot(
     State(api): Shared,

@@ -7,7 +7,9 @@ use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use futures_util::StreamExt;
 use futures_util::stream::{iter, unfold};
-use tidewater_api::{Code, NDJSON, Position, Problem, ProofQuery, Statement, StatementQuery, write_line};
+use tidewater_api::{
+    Code, MinHeightQuery, NDJSON, Position, Problem, ProofQuery, Statement, StatementQuery, write_line,
+};
 use tidewater_chain::{Address, Receipt};
 use tokio::time::{sleep, timeout};
 
@@ -30,7 +32,7 @@ const HEADERS_PER_RECEIPT: usize = 4;
 /// Only a follower has this route. Ask again from `next` for as long as there is `more`. A `from` beyond the follower's next
 /// block gets `catching_up`.
 #[utoipa::path(get, path = "/v1/accounts/{address}/transfers", tag = "follower",
-    params(("address" = Address, Path), StatementQuery, ProofQuery),
+    params(("address" = Address, Path), StatementQuery, ProofQuery, MinHeightQuery),
     responses((status = 200, description = "A page", body = Statement)))]
 pub(super) async fn statement(
     State(api): Shared,
@@ -54,7 +56,7 @@ pub(super) async fn statement(
 /// Only a follower has this route. Each line is a page, and each new block brings one, even if it is empty. If the stream
 /// breaks off, ask again, here or at another follower, from the last `next`.
 #[utoipa::path(get, path = "/v1/accounts/{address}/transfers/stream", tag = "follower",
-    params(("address" = Address, Path), StatementQuery, ProofQuery),
+    params(("address" = Address, Path), StatementQuery, ProofQuery, MinHeightQuery),
     responses((status = 200, description = "One page a line", body = Statement, content_type = NDJSON)))]
 pub(super) async fn follow_account(
     State(api): Shared,

@@ -8,7 +8,7 @@ use axum::extract::{FromRequest, Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use tidewater_api::{Code, LookUpQuery, Problem, ProofQuery, SubmitQuery, TransferStatus};
+use tidewater_api::{Code, LookUpQuery, MinHeightQuery, Problem, ProofQuery, SubmitQuery, TransferStatus};
 use tidewater_chain::{Hash, Receipt, Transfer};
 use tokio::sync::mpsc;
 use tokio::time::{timeout, timeout_at};
@@ -107,7 +107,7 @@ async fn wait(
 /// A validator indexes only the blocks that it holds whole. Once it has dropped any, it answers `expiry_needed` where it
 /// cannot be sure without `expires`.
 #[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers",
-    params(("id" = Hash, Path), LookUpQuery, ProofQuery),
+    params(("id" = Hash, Path), LookUpQuery, ProofQuery, MinHeightQuery),
     responses((status = 200, description = "What this validator knows", body = TransferStatus)))]
 pub(super) async fn look_up(
     State(api): Shared,

@@ -33,7 +33,7 @@ impl Machine for Deprived {
 }
 
 /// Four healthy validators, and the switch of the first.
-async fn with_one_that(misses: fn(&Event) -> bool) -> (Cluster, Arc<AtomicBool>) {
+pub(crate) async fn with_one_that(misses: fn(&Event) -> bool) -> (Cluster, Arc<AtomicBool>) {
     let (mut cluster, is_on) = (Cluster::new(4), Arc::<AtomicBool>::default());
     let switch = is_on.clone();
     let wrap = move |validator, _, _| Box::new(Deprived { validator, is_on, misses }) as Box<dyn Machine>;

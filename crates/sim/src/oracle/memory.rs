@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_chain::{Certificate, Claim, Recovered, Slot, Stake, ValidatorId, Vote, Window};
-use tidewater_validator::{Message, Status, Time, Validator, Welcome};
+use tidewater_validator::{Hello, Message, Status, Time, Validator, Welcome};
 
 use super::{Verdict, require};
 use crate::disk::{Disk, Mishap};
@@ -123,7 +123,9 @@ impl<'a> Memory<'a> {
     pub(super) fn on_send(&mut self, sender: &Validator, to: &[ValidatorId], message: &Message) {
         let id = sender.id();
         match (message, to) {
-            (Message::Hello(hello), _) => self.lives[usize::from(id)].nonce = Some(hello.nonce),
+            (Message::Hello(hello), _) if **hello != Hello::for_barrier(hello.nonce) => {
+                self.lives[usize::from(id)].nonce = Some(hello.nonce)
+            }
             (Message::Welcome(welcome), &[asker]) => {
                 let Status { finalized_slot, window, .. } = sender.status(Time::ZERO);
                 let kept_from = window.first().saturating_sub(VOTES_KEPT_SLOTS).max(finalized_slot + 1);

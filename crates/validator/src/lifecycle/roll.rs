@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewater_chain::{Committee, Slot, Stake, ValidatorId};
 
+use super::Calls;
 use crate::Time;
-use crate::policy::lifecycle::HELLOS_PER_TICK;
 
 /// What an answer claimed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,15 +28,13 @@ pub(super) enum Standing {
 struct Peer {
     standing: Standing,
     unproven: Option<Claims>,
-    asked_at: Option<Time>,
 }
 
 #[derive(Debug)]
 pub(super) struct Roll {
     me: ValidatorId,
     peers: Vec<Peer>,
-    /// Each goes round from its own place, so that those who start together do not all ask the same peer at once.
-    last_asked: ValidatorId,
+    calls: Calls,
     /// The highest claims among the answers that have counted, and our log.
     pub(super) finalized: Slot,
     pub(super) certified: Slot,
@@ -45,7 +43,7 @@ pub(super) struct Roll {
 impl Roll {
     pub(super) fn new(me: ValidatorId, size: usize, logged: (Slot, Slot)) -> Self {
         let (peers, (finalized, certified)) = (vec![Peer::default(); size], logged);
-        Self { me, peers, last_asked: me, finalized, certified }
+        Self { me, peers, calls: Calls::new(me, size), finalized, certified }
     }
 
     /// The next few peers that are `wanted`, and have not been asked within the `interval`.
@@ -55,24 +53,15 @@ impl Roll {
         interval: Duration,
         wanted: impl Fn(ValidatorId, Standing) -> bool,
     ) -> Vec<ValidatorId> {
-        let (first, size) = (self.last_asked + 1, self.peers.len() as ValidatorId);
-        let is_due = |&id: &ValidatorId| {
-            let peer = &self.peers[usize::from(id)];
-            id != self.me && peer.asked_at.is_none_or(|at| now >= at + interval) && wanted(id, peer.standing)
-        };
-        let called = Vec::from_iter((first..size).chain(0..first).filter(is_due).take(HELLOS_PER_TICK));
-        for &id in &called {
-            (self.peers[usize::from(id)].asked_at, self.last_asked) = (Some(now), id);
-        }
-        called
+        self.calls.next(now, interval, |id| wanted(id, self.peers[usize::from(id)].standing))
     }
 
     /// Whether to ask `peer` out of turn, for it has just started and may have missed our hello.
-    pub(super) fn greet(&mut self, now: Time, peer: ValidatorId) -> bool {
-        let peer = &mut self.peers[usize::from(peer)];
+    pub(super) fn greet(&mut self, now: Time, id: ValidatorId) -> bool {
+        let peer = &self.peers[usize::from(id)];
         let is_unheard = peer.standing == Standing::Unheard && peer.unproven.is_none();
         if is_unheard {
-            peer.asked_at = Some(now);
+            self.calls.on_asked(now, id);
         }
         is_unheard
     }

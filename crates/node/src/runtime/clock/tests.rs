@@ -1,4 +1,3 @@
-
 use super::*;
 
 const START: i64 = 1_800_000_000;

@@ -1,0 +1,101 @@
+//! The read barrier, as in Raft's ReadIndex: finds a height that covers every block that was final before the question.
+//!
+//! A round sends hellos with a fresh nonce. Each answer names a slot beyond which its sender has voted for no block, and counts
+//! once our ledger has reached that slot. The barrier is passed when 60% of the stake counts.
+//!
+//! *It is never too low.* A block is final by its own certificates or a descendant's, which take notar votes from 60%. Those
+//! voters share a correct validator with the 60% that count, and it answered after it had voted.
+//!
+//! *Byzantine stake cannot hold it up.* One that names too high a slot is merely not counted. Correct validators have 60%
+//! without it, and the final chain passes their slots as long as it grows.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidewater_chain::{SLOTS_PER_WINDOW, Slot, ValidatorId, quorum};
+use tidewater_votor::SKIP_AHEAD_WINDOWS;
+
+use crate::context::Context;
+use crate::lifecycle::{Calls, Lifecycle};
+use crate::policy::barrier::{LEAST_INTERVAL, QUESTION_LIFE, TIME_PER_PEER};
+use crate::view::View;
+use crate::{Command, Counter, Hello, Message, Recipients, Time, Welcome};
+
+#[derive(Debug, Default)]
+pub(crate) struct Barrier {
+    /// The last question, if it came after the last round began.
+    waiting: Option<u64>,
+    asked_at: Time,
+    round: Option<Round>,
+    began_at: Option<Time>,
+}
+
+#[derive(Debug)]
+struct Round {
+    /// The last question that came before it began.
+    ticket: u64,
+    nonce: u128,
+    calls: Calls,
+    /// What [`last_notar_slot`] makes of each validator's answer.
+    answers: Vec<Option<Slot>>,
+}
+
+impl Barrier {
+    pub(crate) fn on_question(&mut self, now: Time, ticket: u64) {
+        (self.waiting, self.asked_at) = (Some(ticket), now);
+    }
+
+    pub(crate) fn on_welcome(&mut self, from: ValidatorId, welcome: &Welcome) {
+        // One that does not vote yet may be on an old disk.
+        if let Some(round) = self.round.as_mut().filter(|it| it.nonce == welcome.nonce && welcome.voting) {
+            round.answers[usize::from(from)].get_or_insert(last_notar_slot(welcome));
+        }
+    }
+
+    /// To be called on every tick.
+    pub(crate) fn tick(&mut self, cx: &mut Context, view: View, lifecycle: &Lifecycle) {
+        if cx.now >= self.asked_at + QUESTION_LIFE {
+            (self.waiting, self.round) = (None, None);
+        }
+        let is_free = self.round.is_none() && self.began_at.is_none_or(|at| cx.now >= at + interval(cx));
+        if let Some(ticket) = self.waiting.take_if(|_| is_free) {
+            let (size, nonce) = (cx.committee().size(), cx.rng.random());
+            self.round =
+                Some(Round { ticket, nonce, calls: Calls::new(cx.me, size), answers: vec![None; size] });
+            self.began_at = Some(cx.now);
+            self.on_welcome(cx.me, &lifecycle.welcome(view.votor(), nonce).0);
+            cx.effects.count(Counter::BarrierRounds, 1);
+        }
+        let (Some(round), tip) = (&mut self.round, view.ledger().tip()) else { return };
+        let counted = (0..).zip(&round.answers).filter(|(_, slot)| slot.is_some_and(|slot| slot <= tip.slot));
+        let stake = counted.map(|(id, _)| cx.committee().stake(id)).sum();
+        if cx.committee().reaches(stake, quorum::CERTIFICATE) {
+            cx.effects.push(Command::BarrierPassed { ticket: round.ticket, height: tip.height });
+            self.round = None;
+            return;
+        }
+        let retry = cx.spaced(cx.timing.hello_interval).max(interval(cx));
+        let called = round.calls.next(cx.now, retry, |peer| round.answers[usize::from(peer)].is_none());
+        if !called.is_empty() {
+            let hello = Message::Hello(Box::new(Hello::for_barrier(round.nonce)));
+            cx.effects.send_all(Recipients::Many(called.into()), vec![hello]);
+        }
+    }
+}
+
+/// The least time from the start of one round to that of the next.
+fn interval(cx: &Context) -> Duration {
+    LEAST_INTERVAL.max(TIME_PER_PEER * cx.committee().size() as u32)
+}
+
+/// The sender has cast no notar vote beyond this slot.
+///
+/// It may have lost some votes with a disk. It has then passed a fence, which lies [`SKIP_AHEAD_WINDOWS`] beyond them, and holds
+/// a certificate for the slot before that. To go by `certified` itself would wait out every window that is skipped ahead.
+fn last_notar_slot(welcome: &Welcome) -> Slot {
+    let forgotten = welcome.certified.saturating_sub(SKIP_AHEAD_WINDOWS * SLOTS_PER_WINDOW);
+    welcome.finalized.max(welcome.voted).max(forgotten)
+}
+
+#[cfg(test)]
+mod tests;

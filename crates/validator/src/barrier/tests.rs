@@ -1,0 +1,118 @@
+use tidewater_chain::Recovered;
+
+use super::*;
+use crate::testing::Bench;
+use crate::view::view;
+
+const AT_GENESIS: Welcome =
+    Welcome { nonce: 0, finalized: 0, certified: 0, voted: 0, voting: true, forgotten: None };
+
+/// Validator 0, at the genesis. It does not vote yet, so its own stake does not count.
+struct Asker {
+    bench: Bench,
+    barrier: Barrier,
+    nonce: u128,
+    hellos: usize,
+    passed: Vec<u64>,
+}
+
+impl Asker {
+    /// It has begun a round for ticket 1.
+    fn among(validators: usize) -> Self {
+        let bench = Bench::new(&vec![1; validators]);
+        let mut asker = Self { bench, barrier: Barrier::default(), nonce: 0, hellos: 0, passed: Vec::new() };
+        asker.ask(1);
+        asker
+    }
+
+    fn ask(&mut self, ticket: u64) {
+        self.barrier.on_question(self.bench.cx.now, ticket);
+        self.tick(1);
+    }
+
+    fn tick(&mut self, ticks: usize) {
+        let bench = &mut self.bench;
+        let lifecycle = Lifecycle::new(&bench.cx, 0, &Recovered::default());
+        for _ in 0..ticks {
+            bench.wait(bench.cx.timing.tick);
+            self.barrier.tick(&mut bench.cx, view!(bench), &lifecycle);
+        }
+        for command in bench.commands() {
+            match command {
+                Command::BarrierPassed { ticket, .. } => self.passed.push(ticket),
+                Command::Send { to, messages, .. } => {
+                    let [Message::Hello(hello)] = &messages[..] else { panic!("{messages:?}") };
+                    (self.nonce, self.hellos) = (hello.nonce, self.hellos + to.as_slice().len());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Answers to the last hello.
+    fn hear(&mut self, peers: impl IntoIterator<Item = ValidatorId>, welcome: Welcome) {
+        let welcome = Welcome { nonce: self.nonce, ..welcome };
+        peers.into_iter().for_each(|peer| self.barrier.on_welcome(peer, &welcome));
+        self.tick(1);
+    }
+}
+
+#[test]
+fn an_answer_does_not_count_if_it_is_beyond_our_ledger_or_from_a_non_voter_and_holds_nothing_up() {
+    for doubtful in [
+        Welcome { finalized: 1, ..AT_GENESIS },
+        Welcome { voted: 1, ..AT_GENESIS },
+        Welcome { voted: Slot::MAX, ..AT_GENESIS },
+        Welcome { certified: 13, ..AT_GENESIS },
+        Welcome { voting: false, ..AT_GENESIS },
+    ] {
+        let mut asker = Asker::among(10);
+        asker.hear([1, 2, 3, 4, 5, 5], AT_GENESIS);
+        asker.hear([6], doubtful.clone());
+        assert!(asker.passed.is_empty(), "{doubtful:?}");
+        asker.hear([7], AT_GENESIS);
+        assert_eq!(asker.passed, [1], "{doubtful:?}");
+    }
+}
+
+#[test]
+fn a_barrier_does_not_wait_for_windows_that_are_skipped_ahead() {
+    let mut asker = Asker::among(10);
+    asker.hear(1..=6, Welcome { certified: 12, ..AT_GENESIS });
+    assert_eq!(asker.passed, [1]);
+}
+
+#[test]
+fn a_question_during_a_round_needs_fresh_answers() {
+    let mut asker = Asker::among(10);
+    asker.ask(2);
+    asker.hear(1..=6, AT_GENESIS);
+    let replayed = Welcome { nonce: asker.nonce, ..AT_GENESIS };
+    asker.tick(10);
+    (1..=9).for_each(|peer| asker.barrier.on_welcome(peer, &replayed));
+    asker.tick(1);
+    assert_eq!(asker.passed, [1]);
+    asker.hear(1..=6, AT_GENESIS);
+    assert_eq!(asker.passed, [1, 2]);
+}
+
+#[test]
+fn endless_questions_cost_at_most_a_thousand_hellos_a_second() {
+    let mut asker = Asker::among(400);
+    for ticket in 2..250 {
+        asker.ask(ticket);
+        // All answer once all have been asked.
+        let has_gone_round = asker.hellos.is_multiple_of(399);
+        asker.hear((1..400).filter(|_| has_gone_round), AT_GENESIS);
+    }
+    assert!(asker.passed.len() == 25 && asker.hellos <= 10_000, "{:?}, {}", asker.passed, asker.hellos);
+}
+
+#[test]
+fn an_unanswered_round_is_retried_until_its_question_is_too_old() {
+    let mut asker = Asker::among(10);
+    asker.tick(500);
+    let hellos = asker.hellos;
+    asker.tick(500);
+    assert!(hellos > 9 && asker.hellos == hellos && asker.passed.is_empty());
+}
