@@ -46,10 +46,10 @@ A stranger who never lets go, or who uses up the files too, remains [a known iss
 | `/run` | It needs root |
 | `/run/user`, or the kernel's keyring | Each has a quota for each user. But a start in another namespace or unit may not see it, and would leave that anchor behind. That risks a fork to spare a `confirm`. Not tried |
 
-**Exactly 60% stays open.** The check from outside found it in `backup-fork`, where 19% lie and 21% are restored. The other 60% could make certificates, but those of them who restart wait for answers from *over* 60%, and so for ever.
-`an_intact_disk_resumes_while_the_liars_and_the_lost_logs_have_exactly_two_fifths` is expected to fail.
+**Exactly 60% stayed open at first.** The check from outside found it in `backup-fork`, where 19% lie and 21% are restored. The other 60% could make certificates, but those of them who restart wait for answers from *over* 60%, and so for ever.
+`an_intact_disk_resumes_while_the_liars_and_the_lost_logs_have_exactly_two_fifths` was expected to fail.
 
-The requirement says *over* 60%, so the rule stands. We tried exactly 60% on a copy: it is `reaches` for `exceeds` in [`Rejoin::tally`](../crates/validator/src/lifecycle/rejoin.rs). **It is safe under the same assumption, and mends this.**
+The requirement said *over* 60%, so the rule stood. We tried exactly 60% on a copy: it is `reaches` for `exceeds` in [`Rejoin::tally`](../crates/validator/src/lifecycle/rejoin.rs). **It is safe under the same assumption, and mends this.**
 
 | check | with exactly 60% |
 |---|---|
@@ -57,7 +57,10 @@ The requirement says *over* 60%, so the rule stands. We tried exactly 60% on a c
 | the model, with a false word | No split forks that did not before. In four that did, the lost votes may now be held by an honest 40% that is silent, even where that knows the block to be final. |
 | no answer trails a receipt, by argument only | The answers share at least 20% with a block's voters, where it was over 20%. That is enough while liars and wrongly trusted logs have under 20%. |
 | the simulator | The test above no longer fails. Seeds 0 to 299 pass, and so do 21 other tests of old disks, lost logs and power cuts. |
-| `backup-fork`, once, on real processes | A block is final 2.3 s after the heal, all 39,942 transfers are paid, and its six promises hold. With the rule as it is, 33,048 were never paid. |
+| `backup-fork`, once, on real processes | A block is final 2.3 s after the heal, all 39,942 transfers are paid, and its six promises hold. With the rule as it was, 33,048 were never paid. |
+
+**We then took that rule,** for we had wrongly thought it a corner: three of five equal validators are exactly 60%. On real processes they paid, one was restarted with its disk and anchor, and the chain stood for good.
+At exactly 20% lying two certificates can conflict anyway, so "over" bought nothing. Two checks of the simulator's oracle say whose answer a validator cannot have done without. Both moved with the rule, from any 40% of the stake to any stake over 40%.
 
 ## A damaged note
 

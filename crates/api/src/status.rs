@@ -184,7 +184,7 @@ pub struct SourceStatus {
     pub fault: Option<String>,
 }
 
-/// A validator trusts its log once that is confirmed to be no copy, and over 60% of the stake has answered it.
+/// A validator trusts its log once that is confirmed to be no copy, and 60% of the stake has answered it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Unanswered {
     /// The validators that have not answered.

@@ -5,22 +5,12 @@ use std::collections::BTreeSet;
 use tidewater_chain::{Finality, Window};
 use tidewater_validator::{Message, Status};
 
-use super::{blind_oracle, mute_liar, script, status, withhold};
+use super::{blind_oracle, script, status, withhold};
 use crate::cluster::Cluster;
 use crate::faults::Fault;
 use crate::plan::Plan;
 use crate::world::World;
 use crate::{MS, SECOND, play};
-
-/// Exactly 60% have their logs. That makes a certificate, but one who restarts waits for answers from more.
-#[test]
-#[should_panic(expected = "the chain stands for good")]
-fn an_intact_disk_resumes_while_the_liars_and_the_lost_logs_have_exactly_two_fifths() {
-    let restart =
-        [(3 * SECOND, Fault::Crash { host: 2, after_commands: 0 }), (4 * SECOND, Fault::Restart(2, None))];
-    assert_ne!(mute_liar::blocks_after_losing(20, &restart), 0);
-    assert!(mute_liar::blocks_after_losing(21, &restart) > 0, "the chain stands for good");
-}
 
 /// A leader cannot go on with a window that it had begun, and all vote to skip those in which they may have been witnesses.
 #[test]

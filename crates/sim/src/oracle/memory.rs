@@ -193,7 +193,7 @@ impl<'a> Memory<'a> {
         let holders =
             Vec::from_iter((0..).zip(&self.lives).filter(|(_, life)| holds(life)).map(|(holder, _)| holder));
         require!(
-            self.plan.stake_of(&holders) <= self.plan.under(40),
+            self.plan.total() - self.plan.stake_of(&holders) > self.plan.under(60),
             "old disk",
             "{id} trusts its log, though {holders:?} have all along held some of {lost:?}"
         );

@@ -16,8 +16,10 @@ use crate::world::{Bits, State, World, members};
 
 const RESTORED: usize = 0;
 
-/// Answers from over 60%.
-const ENOUGH: Stake = quorum::CERTIFICATE + 1;
+/// The answers that the rule asks for.
+const ENOUGH: Stake = quorum::CERTIFICATE;
+/// All but the liars' 19% and a crashed fifth.
+const SURE_TO_ANSWER: Stake = 61;
 
 /// What vouches for a log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -239,10 +241,10 @@ fn a_false_confirmation_can_undo_what_over_a_fifth_knows_to_be_final() {
 #[test]
 fn peers_who_record_starts_prevent_no_fork_unless_liars_can_block_a_start() {
     let forks = |recorded| search(&[3, 39, 39], Voucher::BlunderAfterStart(recorded), ENOUGH).forks;
-    assert!(!forks(ENOUGH).is_empty());
-    assert!(forks(ENOUGH + 1).is_empty());
+    assert!(!forks(SURE_TO_ANSWER).is_empty());
+    assert!(forks(SURE_TO_ANSWER + 1).is_empty());
     // And each point more withstands only one more point of keys that come back.
-    assert!(!search(&[4, 39, 38], Voucher::BlunderAfterStart(ENOUGH + 1), ENOUGH).forks.is_empty());
+    assert!(!search(&[4, 39, 38], Voucher::BlunderAfterStart(SURE_TO_ANSWER + 1), ENOUGH).forks.is_empty());
 }
 
 /// The assumption is exact.

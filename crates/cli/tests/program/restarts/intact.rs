@@ -59,7 +59,7 @@ fn nor_on_copies_that_were_made_after_the_kill() {
 }
 
 #[test]
-fn after_a_reboot_of_all_over_three_fifths_are_confirmed() {
+fn after_a_reboot_of_all_three_fifths_are_confirmed() {
     let mut chain = Chain::launched(5);
     let noted = chain.note();
     chain.kill(0..5);
@@ -67,7 +67,7 @@ fn after_a_reboot_of_all_over_three_fifths_are_confirmed() {
     chain.start(0..5);
     chain.await_operators(0..5);
     chain.explains(0, &["no anchor", "tidewater confirm", "snapshot", "fork the chain"]);
-    chain.confirm(0..4);
+    chain.confirm(0..3);
     chain.goes_on();
     chain.keeps(0, &noted);
 }
@@ -99,9 +99,9 @@ fn a_reboot_between_init_and_the_launch_takes_operators_too() {
 fn a_chain_that_has_never_voted_is_launched_again() {
     let mut chain = Chain::prepare(5);
     chain.init(0..5);
-    chain.start(0..3);
+    chain.start(0..2);
     eventually("too few answer", || chain.status(0)["unanswered"]["confirmed"] == true);
-    chain.kill(0..3);
+    chain.kill(0..2);
     chain.each(0..5, "rm -r v#/data");
     chain.launch();
 }

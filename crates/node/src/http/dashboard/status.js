@@ -49,7 +49,7 @@ function judge(status, heard) {
     return ["slow", "Catching up", `${reached}, and is fetching the rest from its peers.`];
   }
   if (status.phase === "catching_up") {
-    const waits = "It waits for validators with over 60% of the stake to say how far the chain has come.";
+    const waits = "It waits for validators with 60% of the stake to say how far the chain has come.";
     return ["slow", "Catching up", waits, "If this lasts, check that they are running and that its UDP port is open."];
   }
   if (status.stall && heard < 60) {
