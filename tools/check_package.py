@@ -7,6 +7,7 @@ dpkg works on a scratch root, under fakeroot and never as the real root, so not 
 import configparser
 import contextlib
 import gzip
+import hashlib
 import json
 import os
 import re
@@ -16,7 +17,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from scratch_devnet import PROGRAM, PROJECT, anchors, free_ports, running, wait_until_healthy
+from scratch_devnet import PROGRAM, PROJECT, free_ports, running, wait_until_healthy
 
 NOBODY = {"user": 65534, "group": 65534, "extra_groups": []} if os.getuid() == 0 else {}
 ENVIRONMENT = {"PATH": "/usr/sbin:/usr/bin:/sbin:/bin"}
@@ -49,15 +50,22 @@ class Package(unittest.TestCase):
         return self.as_root(f"dpkg --root={self.root} --log=dpkg.log --force-script-chrootless {arguments}")
 
     def launch(self, port):
-        """The guide's steps, for a chain of one. The config's absolute path and its port are all that must differ."""
+        """The guide's steps, for a chain of one. The absolute paths and the port are all that must differ."""
         self.shell(f"""
             PATH={self.program.parent}:$PATH && cd {self.etc}
             tidewater keygen validator validator.key && tidewater keygen account shop.key
             tidewater entry --name ana --address 127.0.0.1:{port} > ana.json
             echo "$(tidewater address shop.key),1000000" > balances.csv
             tidewater genesis --name harbour --balances balances.csv ana.json=1
-            sed -i 's|"/var/lib|"{self.root}/var/lib|; s|:8700"|:{port}"|' validator.toml
-            tidewater init --config validator.toml""")
+            sed -i 's|"/var/lib|"{self.root}/var/lib|; s|:8700"|:{port}"|' validator.toml""")
+        self.move_anchor_into_root()
+        self.shell(f"{self.program} init --config {self.etc}/validator.toml")
+
+    def move_anchor_into_root(self):
+        """Rewrites the key as a local chain's, so that its anchor is in the /run/tidewater that the package has made."""
+        key, anchors = self.etc / "validator.key", self.root / "run/tidewater"
+        pad = hashlib.sha256(b"tidewater/anchors" + bytes(anchors)).hexdigest()
+        key.write_text(f"{int(key.read_text(), 16) ^ int(pad, 16):064x}\nanchors {anchors}\n")
 
     @contextlib.contextmanager
     def service(self, api, **environment):
@@ -66,7 +74,7 @@ class Package(unittest.TestCase):
         unit.read(self.root / "usr/lib/systemd/system/tidewater.service")
         self.assertEqual(unit["Service"]["User"], "tidewater")
         # Each of these would take the anchor from a validator that stops, or keep it from the one that `init` made.
-        self.assertEqual({"removeipc", "dynamicuser", "temporaryfilesystem"} & set(unit["Service"]), set())
+        self.assertEqual({"removeipc", "runtimedirectory", "dynamicuser", "temporaryfilesystem"} & set(unit["Service"]), set())
         command = [f"{self.root}{word}" if word.startswith("/") else word for word in unit["Service"]["ExecStart"].split()]
         log = self.folder / "log"
         environment |= {"TIDEWATER_LOG_FORMAT": "json"}
@@ -84,8 +92,14 @@ class Package(unittest.TestCase):
         version = self.shell(f"dpkg-deb --field {self.package} Version")
         self.assertIn(f"\n## {version}".encode(), gzip.decompress((docs / "changelog.gz").read_bytes()))
         [user] = re.findall(r"^tidewater:x:(\d+):.*nologin$", (self.root / "etc/passwd").read_text(), re.MULTILINE)
-        self.assertEqual(self.as_root("stat -c %u:%a root/var/lib/tidewater"), f"{user}:700")
+        for folder in ["var/lib/tidewater", "run/tidewater"]:
+            self.assertEqual(self.as_root(f"stat -c %u:%a root/{folder}"), f"{user}:700")
         self.assertEqual(self.as_root(f"stat -c %u:%a {self.program}"), "0:755")
+
+    def test_it_installs_where_the_group_exists_and_the_user_does_not(self):
+        self.shell("echo tidewater:x:777: > root/etc/group")
+        self.dpkg(f"--install {self.package}")
+        self.assert_is_installed_whole()
 
     def test_a_validator_from_its_installation_to_its_purge(self):
         self.dpkg(f"--install {self.package}")
@@ -98,9 +112,7 @@ class Package(unittest.TestCase):
         pay = f"{tidewater} transfer --key shop.key --to {payee} --amount 250 --api {api}"
         with self.service(api) as started:
             self.shell(pay)
-            [anchor, turn] = sorted(anchors(started["chain"]))
-            self.addCleanup(anchor.unlink)
-            self.addCleanup(turn.unlink)
+            self.assertTrue(Path(started["anchor"]).is_file())
 
         config = (self.etc / "validator.toml").read_text()
         self.dpkg(f"--install {self.package}")

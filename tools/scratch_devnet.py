@@ -9,6 +9,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import socket
 import subprocess
 import sys
@@ -63,11 +64,6 @@ def running(command, **options):
             process.terminate()
 
 
-def anchors(chain_id):
-    """The anchors of a chain's validators and the links beside them, which would stay until a reboot."""
-    return list(Path("/dev/shm").glob(f"tidewater-{chain_id}-*"))
-
-
 @contextlib.contextmanager
 def devnet():
     with tempfile.TemporaryDirectory(prefix="tidewater-") as folder:
@@ -80,8 +76,10 @@ def devnet():
             try:
                 yield {**started, "dir": folder}
             finally:
-                for anchor in anchors(started["chain_id"]):
-                    anchor.unlink()
+                # Its anchors would stay until a reboot, and a validator that still ran would make them again.
+                process.terminate()
+                process.wait()
+                shutil.rmtree(f"/dev/shm/tidewater-devnet-{started['chain_id']}", ignore_errors=True)
 
 
 if __name__ == "__main__":

@@ -159,14 +159,10 @@ class Machines:
 
     def down_reboot(self, nodes):
         """What a validator keeps in memory is gone: its anchor."""
-        validators, anchors = [node for node in nodes if node < len(self.roles)], []
-        for node in validators:
-            named = re.search(r'^anchor = "(.*)"', self.config(node).read_text(), re.M)
-            anchors += [self.config(node).parent / named[1]] if named else Path("/dev/shm").glob(f"tidewater-*-{node}")
-        keeps_none = not validators or not files(Path("/dev/shm"))  # followers, or a build from before there were anchors
-        assert keeps_none or any(path.exists() for path in anchors), "their anchors were not found"
-        for path in anchors:
-            path.unlink(missing_ok=True)
+        for node in (node for node in nodes if node < len(self.roles)):
+            anchors = Path(re.search(r"^anchors (.*)", self.config(node).with_suffix(".key").read_text(), re.M)[1])
+            assert files(anchors), f"the anchor of validator {node} was not found"
+            shutil.rmtree(anchors)
 
     def down_roll_back(self, nodes):
         for node in nodes:

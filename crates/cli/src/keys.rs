@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde_json::json;
 use tidewater_chain::{AccountKey, Address, Entry, LinkKey, ValidatorKeys};
-use tidewater_node::{read_seed, write_seed};
+use tidewater_node::{ValidatorKey, read_seed, write_seed};
 
 use crate::output::{Output, print};
 
@@ -82,7 +82,7 @@ pub(crate) struct MakeEntry {
 
 impl MakeEntry {
     pub(crate) fn run(self) -> Result<()> {
-        let entry = entry(&read_seed(&self.key)?, self.name, self.address);
+        let entry = entry(&ValidatorKey::read(&self.key)?.seed, self.name, self.address);
         check_labels(&entry)?;
         print(&serde_json::to_string_pretty(&entry)?)
     }

@@ -7,21 +7,25 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use tidewater_chain::{Chain, Entry, Genesis, GenesisError, Member, ValidatorId, ValidatorKeys};
 use tidewater_net::{Peer, Versions};
+use tidewater_store::Owner;
 
 use crate::names::Names;
-use crate::{Config, files, read_seed};
+use crate::{Config, ValidatorKey, files};
 
 pub(crate) struct Identity {
     pub(crate) chain: Arc<Chain>,
     pub(crate) me: ValidatorId,
     pub(crate) keys: ValidatorKeys,
+    /// Whose the data folder is, and where its anchor is.
+    pub(crate) owner: Owner,
     moved: BTreeMap<String, String>,
 }
 
 impl Identity {
     pub(crate) fn load(config: &Config) -> Result<Self> {
         let (genesis, key) = (config.genesis.display(), config.key.display());
-        let keys = ValidatorKeys::from_seed(&read_seed(&config.key)?);
+        let ValidatorKey { seed, anchors } = ValidatorKey::read(&config.key)?;
+        let keys = ValidatorKeys::from_seed(&seed);
         let json = files::read_text(&config.genesis).map_err(|error| {
             files::unreadable(error, format!("the genesis file {genesis}"), "check `genesis` in the config")
         })?;
@@ -35,7 +39,9 @@ impl Identity {
         if let Some(name) = config.moved.keys().find(|name| !is_listed(name)) {
             bail!("no validator in {genesis} is named {name:?}; correct `moved` in the config");
         }
-        Ok(Self { chain: Arc::new(chain), me, keys, moved: config.moved.clone() })
+        let (is_on_device, former_anchor) = (config.anchor_on_device, config.anchor.clone());
+        let owner = Owner { validator: me, anchors, is_on_device, former_anchor };
+        Ok(Self { chain: Arc::new(chain), me, keys, owner, moved: config.moved.clone() })
     }
 
     fn address_of<'a>(&'a self, entry: &'a Entry) -> &'a str {

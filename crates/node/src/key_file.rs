@@ -11,18 +11,22 @@ use rustix::process::{getegid, getgroups};
 use crate::files;
 
 const OWNER_ONLY: u32 = 0o600;
-const MAX_FILE_BYTES: u64 = 256;
+const MAX_FILE_BYTES: u64 = 4096;
 
 /// Reads a seed, and refuses a file that other users could have read.
 pub fn read_seed(path: &Path) -> Result<[u8; 32]> {
+    read_secret(path, |text| const_hex::decode_to_array(text.trim()).ok())
+}
+
+/// `parse` gives no reason, for that could quote part of the secret.
+pub(crate) fn read_secret<T>(path: &Path, parse: impl FnOnce(&str) -> Option<T>) -> Result<T> {
     let name = path.display();
     let unreadable =
         |error| files::unreadable(error, format!("the key file {name}"), "check the path and who owns it");
     let file = File::open(path).map_err(unreadable)?;
     let access = file.metadata().map_err(unreadable)?;
     let text = files::decode(file.take(MAX_FILE_BYTES)).map_err(unreadable)?;
-    // The decoder's own message would quote part of the secret.
-    let seed = const_hex::decode_to_array(text.trim()).map_err(|_| {
+    let secret = parse(&text).ok_or_else(|| {
         anyhow!("{name} is not a key file, which holds 64 hex digits and nothing else; check the path")
     })?;
     ensure!(
@@ -30,7 +34,7 @@ pub fn read_seed(path: &Path) -> Result<[u8; 32]> {
         "other users can read or change the key file {name}; run `chmod 600 {name}`. A file of root's may instead have \
          mode 440 and one of your groups, as a Kubernetes Secret does with `defaultMode: 0400` and an `fsGroup`"
     );
-    Ok(seed)
+    Ok(secret)
 }
 
 /// A mounted secret is root's and cannot be changed, so root hands it to the process through a group.
@@ -41,7 +45,11 @@ fn is_private(mode: u32, owner: u32, group: u32) -> bool {
 
 /// Writes a seed durably, whole or not at all. It never replaces a file, for that could destroy a key.
 pub fn write_seed(path: &Path, seed: &[u8; 32]) -> Result<()> {
-    files::create(path, (const_hex::encode(seed) + "\n").as_bytes(), OWNER_ONLY)
+    write_secret(path, &(const_hex::encode(seed) + "\n"))
+}
+
+pub(crate) fn write_secret(path: &Path, text: &str) -> Result<()> {
+    files::create(path, text.as_bytes(), OWNER_ONLY)
         .with_context(|| format!("cannot create the key file {}; choose another path", path.display()))
 }
 

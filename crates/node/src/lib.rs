@@ -10,6 +10,7 @@
 //! The core thread owns the machine, and waits for nothing but its inbox. Whatever takes time, it hands to another
 //! thread, whose result comes back as an event. `docs/node.md` lists the threads, the queues and their limits.
 
+mod anchored;
 mod asker;
 mod barriers;
 mod config;
@@ -30,6 +31,7 @@ mod runtime;
 mod service;
 mod sightings;
 pub mod trace;
+mod validator_key;
 mod verifier;
 mod vigil;
 
@@ -39,6 +41,7 @@ pub use key_file::{read_seed, write_seed};
 pub use node::{Node, init, run};
 pub use operator::{Confirmation, confirm};
 pub use runtime::wall_clock_ms;
+pub use validator_key::ValidatorKey;
 
 /// What another kind of node needs to serve the same API.
 pub mod serve {

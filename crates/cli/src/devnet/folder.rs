@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_chain::{AccountKey, Allocation, Chain, Member, PROTOCOL, Parameters};
-use tidewater_node::Config;
+use tidewater_node::{Config, ValidatorKey};
 
 use crate::genesis::{self, ACCOUNTS_FILE, GENESIS_FILE};
 use crate::{files, keys};
@@ -86,7 +86,16 @@ impl Folder {
             "the chain in {name} has {count} validators; leave out --validators, or choose another --dir"
         );
         self.check_ports(count, false)?;
-        Ok(chain)
+        // Release 0.1.0 gave a devnet keys like an operator's.
+        self.make_keys_local(&chain).map(|()| chain)
+    }
+
+    /// Gives the validators a folder of anchors that takes no root.
+    fn make_keys_local(&self, chain: &Chain) -> Result<()> {
+        let anchors = PathBuf::from(format!("/dev/shm/tidewater-devnet-{}", chain.id()));
+        chain.committee(0).ids().try_for_each(|validator| {
+            ValidatorKey::make_local(&self.home(validator).join(Config::default().key), anchors.clone())
+        })
     }
 
     fn check_ports(&self, count: u16, udp_too: bool) -> Result<()> {
@@ -118,6 +127,7 @@ impl Folder {
         let draft = self.path.join("genesis.draft.json");
         let parameters = Parameters { least_balance: LEAST_BALANCE, ..Parameters::default() };
         let chain = genesis::write(&draft, PROTOCOL, "devnet".to_owned(), parameters, members, &allocations)?;
+        self.make_keys_local(&chain)?;
         for validator in 0..count {
             tidewater_node::init(&Config {
                 genesis: draft.clone(),

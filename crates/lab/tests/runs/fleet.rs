@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use tidewater_report::Report;
 use tidewater_report::record::client_path;
 use tidewater_scenario::clock::{from_seconds, until};
-use tidewater_scenario::plan::{Plan, anchor_of};
+use tidewater_scenario::plan::{Plan, anchors_of};
 
 use super::{Lab, folder, sound_report};
 
@@ -91,9 +91,8 @@ impl Drop for Hosts {
     fn drop(&mut self) {
         let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
         let runs = list(self.dir.path().into()).flat_map(list);
-        for anchor in runs.flat_map(|run| list(run.join("data"))).map(|data| anchor_of(&data)) {
-            tidewater_store::remove_signposts(&anchor);
-            let _ = fs::remove_file(anchor);
+        for anchors in runs.flat_map(|run| list(run.join("data"))).map(|data| anchors_of(&data)) {
+            let _ = fs::remove_dir_all(anchors);
         }
     }
 }

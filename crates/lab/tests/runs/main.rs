@@ -154,10 +154,8 @@ fn an_interrupted_run_leaves_no_data() {
         assert!(lab.0.try_wait().unwrap().is_none());
         sleep(Duration::from_millis(20));
     }
-    let config =
-        fs::read_to_string(scratch(&dir.path().join("out")).unwrap().join("validators/0.toml")).unwrap();
-    let anchor = config.lines().find_map(|line| line.strip_prefix("anchor = ")).unwrap();
-    let anchor = Path::new(anchor.trim_matches('"'));
+    let key = fs::read_to_string(scratch(&dir.path().join("out")).unwrap().join("validators/0.key")).unwrap();
+    let anchor = Path::new(key.lines().find_map(|line| line.strip_prefix("anchors ")).unwrap());
     assert!(anchor.exists());
     assert_eq!(lab.interrupt(), Some(2));
     assert!(scratch(&dir.path().join("out")).is_none() && !anchor.exists());

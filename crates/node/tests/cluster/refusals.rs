@@ -150,7 +150,14 @@ fn a_bad_set_up_says_what_to_do() {
         (Config { genesis: free.accounts.clone(), ..free.clone() }, "not a genesis file"),
         (Config { data_dir: running.data_dir.clone(), ..free.clone() }, "in use"),
         (Config { data_dir: other_chain.configs[0].data_dir.clone(), ..free.clone() }, "chain"),
-        (Config { anchor: running.anchor.clone(), ..free.clone() }, "never run two validators"),
+        (
+            Config {
+                key: running.key.clone(),
+                data_dir: free.data_dir.with_file_name("second"),
+                ..free.clone()
+            },
+            "never run two validators",
+        ),
     ];
     for (config, advice) in cases {
         let error = format!("{:#}", Node::start(&config, Hooks::default()).err().unwrap());

@@ -9,7 +9,7 @@ use tidewater_chain::{Claim, Record, Recovered, SignedVote, Vote};
 
 use crate::bad_sectors::{PAGE_BYTES, during_outage, heal, spoil};
 use crate::pruning::{advance_dropping, with_small_files};
-use crate::world::{Backup, Memory, World, append, certificate, eventually, flip, owner};
+use crate::world::{Backup, Memory, World, append, certificate, eventually, flip};
 
 const TIP: u64 = 5;
 
@@ -18,7 +18,7 @@ const TIP: u64 = 5;
 fn after_a_power_cut(anchor: Option<&Memory>) -> (World, Backup, Recovered) {
     let (mut world, other) = (World::new(TIP + 1, 3), World::new(1, 3));
     world.limits.segment_bytes = PAGE_BYTES as u64;
-    world.owner = anchor.map(|dir| owner(0, dir.path().join("anchor")));
+    world.owner = anchor.map(|memory| memory.owner(0));
     append(&mut world.open(), &[Record::Trust]);
     let mut source = other.open();
     other.advance(&mut source, 1);
@@ -264,12 +264,12 @@ fn nor_does_damage_to_its_fence() {
 fn a_copy_that_claims_a_window_during_an_outage_is_not_anchored_by_that() {
     for has_rebooted in [false, true] {
         let (mut world, anchor) = (World::new(2, 60), Memory::new());
-        world.owner = Some(owner(0, anchor.path().join("anchor")));
+        world.owner = Some(anchor.owner(0));
         world.advance(&mut world.open(), 1);
         let copy = Backup::of(&world, &["synced", "heights", "log/00000000"]);
         world.advance(&mut world.open(), 2);
         copy.restore();
-        has_rebooted.then(|| fs::remove_file(anchor.path().join("anchor")).unwrap());
+        has_rebooted.then(|| fs::remove_dir_all(anchor.owner(0).anchors).unwrap());
         spoil(&world.segment(), 0);
         let mut store = world.open();
         append(&mut store, &[Record::Leading(40)]);
@@ -464,7 +464,7 @@ fn so_it_is_if_a_short_file_of_ours_follows_a_foreign_one() {
 #[test]
 fn a_spare_watermark_that_is_behind_hides_no_lost_vote_from_the_anchor() {
     let (anchor, mut world) = (Memory::new(), World::new(1, 3));
-    world.owner = Some(owner(0, anchor.path().join("anchor")));
+    world.owner = Some(anchor.owner(0));
     let mut store = world.open();
     append(&mut store, &[Record::Trust]);
     store.log.sync().unwrap();

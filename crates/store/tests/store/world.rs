@@ -16,28 +16,21 @@ use tidewater_store::{Archive, Error, Limits, Opened, Owner};
 const LIMITS: Limits =
     Limits { checkpoint_transfers: 2048, recent_ids: 1024, segment_bytes: 1 << 28, patience: Duration::ZERO };
 
-/// A folder in memory for anchors. The links to them go with it.
+/// Stands for a machine's `/run`.
 pub(crate) struct Memory(TempDir);
 
 impl Memory {
     pub(crate) fn new() -> Self {
-        // Tests share a genesis, and the lab's name keeps their anchors apart.
-        Self(tempfile::Builder::new().prefix("tidewater-lab-").tempdir_in("/dev/shm").unwrap())
+        Self(tempfile::tempdir_in("/dev/shm").unwrap())
     }
 
     pub(crate) fn path(&self) -> &Path {
         self.0.path()
     }
-}
 
-impl Drop for Memory {
-    fn drop(&mut self) {
-        tidewater_store::remove_signposts(self.path());
+    pub(crate) fn owner(&self, validator: ValidatorId) -> Owner {
+        Owner::new(validator, self.path().join("tidewater"))
     }
-}
-
-pub(crate) fn owner(validator: ValidatorId, anchor: PathBuf) -> Owner {
-    Owner { validator, anchor, secret: Hash::ZERO }
 }
 
 pub(crate) struct World {
@@ -266,7 +259,7 @@ impl Backup {
     /// Of the anchor, and all in the folder but the index of ids and the shares.
     pub(crate) fn of_all(world: &World) -> Self {
         let files = ["", "log", "checkpoints"].into_iter().flat_map(|name| world.files_in(name));
-        let files = files.chain(world.owner.iter().map(|owner| owner.anchor.clone()));
+        let files = files.chain(world.owner.iter().map(|owner| owner.anchor(world.test.chain.id())));
         Self(files.filter(|it| it.is_file()).map(|path| (path.clone(), fs::read(path).unwrap())).collect())
     }
 

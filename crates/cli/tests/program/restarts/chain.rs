@@ -10,7 +10,7 @@ use std::process::Command;
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use serde_json::Value;
-use tempfile::TempDir;
+use tidewater_node::ValidatorKey;
 
 use crate::common::{Folder, Process, eventually, free_ports, signal};
 
@@ -38,7 +38,7 @@ impl Chain {
         for id in 0..count {
             let (key, port) = (format!("v{id}/validator.key"), port + id);
             fs::create_dir(folder.path(&format!("v{id}"))).unwrap();
-            folder.ok(&format!("keygen validator {key}"));
+            folder.validator_key(&key);
             let entry = folder.ok(&format!("entry --key {key} --name v{id} --address 127.0.0.1:{port}"));
             folder.write(&format!("{id}.json"), entry);
             let config = folder.ok("config").replace(":8700", &format!(":{port}"));
@@ -86,17 +86,14 @@ impl Chain {
         self.folder.write(&name, format!("{line}\n{}", self.folder.read(&name)));
     }
 
-    /// Sets up the key of `id` on another machine, under the number after the last. Gives the two machines' memory.
-    pub(super) fn copy_key(&self, id: u16) -> TempDir {
-        // Anchors under the lab's name know nothing of each other.
-        let (copy, memory) =
-            (self.count, tempfile::Builder::new().prefix("tidewater-lab-").tempdir_in("/dev/shm").unwrap());
-        let (at, anchor) = (format!("'127.0.0.1:{}'", self.port(copy)), memory.path().join("second"));
-        self.each(id..id + 1, &format!("mkdir v{copy} && cp -p v#/*.key genesis.json accounts.bin v{copy}"));
-        self.set(id, &format!("anchor = {:?}", memory.path().join("first")));
-        let config = format!("anchor = {anchor:?}\napi = {at}\nlisten = {at}");
-        self.folder.write(&format!("v{copy}/validator.toml"), config);
-        memory
+    /// Sets up the key of `id` on another machine, under the number after the last.
+    pub(super) fn copy_key(&self, id: u16) {
+        let (copy, key) = (self.count, |id| self.folder.path(&format!("v{id}/validator.key")));
+        self.each(copy..copy + 1, "mkdir v# && cp genesis.json accounts.bin v#");
+        let (seed, anchors) = (ValidatorKey::read(&key(id)).unwrap().seed, self.folder.memory("elsewhere"));
+        ValidatorKey { seed, anchors }.write(&key(copy)).unwrap();
+        let at = format!("'127.0.0.1:{}'", self.port(copy));
+        self.folder.write(&format!("v{copy}/validator.toml"), format!("api = {at}\nlisten = {at}"));
     }
 
     /// Runs a line of the shell for each, with its number for `#`.

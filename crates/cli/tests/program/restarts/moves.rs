@@ -34,14 +34,6 @@ fn keys_that_come_back_stand_if_their_anchors_were_removed_as_they_left() {
     chain.await_operators(0..6);
 }
 
-/// Where `fs.protected_hardlinks` is 0, any user can keep a file that is merely deleted. So the guide has it overwritten.
-#[test]
-fn even_if_a_stranger_has_kept_a_link_to_each_and_puts_it_back() {
-    let (mut chain, _) = move_and_come_back("ln {} {}-kept && shred -u {}", "mv {}-kept {}");
-    chain.start(0..6);
-    chain.await_operators(0..6);
-}
-
 #[test]
 fn a_second_copy_of_a_key_does_not_start_on_the_same_machine() {
     let chain = Chain::launched(1);
@@ -54,7 +46,7 @@ fn a_second_copy_of_a_key_does_not_start_on_the_same_machine() {
 #[test]
 fn a_validator_stops_voting_when_it_sees_that_a_copy_has_voted_for_it() {
     let mut chain = Chain::prepare(5);
-    let _memory = chain.copy_key(4);
+    chain.copy_key(4);
     chain.launch();
     chain.freeze(4);
     let first = chain.running.remove(&4).unwrap();

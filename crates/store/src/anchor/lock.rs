@@ -1,0 +1,188 @@
+//! The anchor's file: its lock, and the seal on what it says.
+
+use std::fs::{self, File, Metadata, TryLockError};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use parking_lot::{Mutex, MutexGuard};
+
+use super::place::Place;
+use super::{BYTES, Mark, Owner, Purpose, SHARED_MEMORY};
+use crate::error::{Context, Error, Result};
+use crate::files::{if_present, write_over};
+use crate::folder::Folder;
+use crate::reads::Reads;
+use crate::seal::{checksum, encode, seal, unseal};
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// These seal a validator's marks. They are the same for every data folder, so that its anchor also belies those that it has
+/// used before.
+#[derive(Clone, Copy)]
+pub(super) struct Seeds {
+    pub(super) device: u64,
+    pub(super) boot: u64,
+}
+
+impl Seeds {
+    fn new(owner: &Owner, folder: &Folder) -> Result<Self> {
+        let seed =
+            |boot: Option<Vec<u8>>| checksum(0, &encode(&(folder.label.chain_id, owner.validator, boot)));
+        let boot = if_present(fs::read(BOOT_ID)).context("read", Path::new(BOOT_ID))?;
+        Ok(Self { device: seed(None), boot: seed(boot) })
+    }
+
+    /// For this very `file` in this boot, so that one which was saved somewhere and put back says nothing.
+    fn of_file(&self, file: &Metadata, place: &Place) -> Result<u64> {
+        let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        // A container's `/run` may be on its disk, and outlast it. Its shared memory does not.
+        let memory = if place.is_in_memory()? { &place.dir } else { Path::new(SHARED_MEMORY) };
+        let memory = rustix::fs::statvfs(memory).ok().map(|it| it.f_fsid);
+        Ok(checksum(self.boot, &encode(&(memory, file.ino(), born.map(|it| it.as_nanos())))))
+    }
+}
+
+/// A file that is locked until this is dropped.
+pub(super) struct Locked(pub(super) File);
+
+impl Locked {
+    pub(super) fn new(file: File, path: &Path) -> Result<Self> {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => Err(Error::AnchorInUse(path.into())),
+            other => other.map(|()| Self(file)).map_err(Into::into).context("lock", path),
+        }
+    }
+}
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        // Closing would not be enough while a child process, forked by another thread, shares the descriptor.
+        let _ = self.0.unlock();
+    }
+}
+
+pub(super) fn inode(file: &Metadata) -> (u64, u64) {
+    (file.dev(), file.ino())
+}
+
+/// The file that had the anchor's name when we last looked.
+struct Held {
+    file: Arc<Locked>,
+    inode: (u64, u64),
+    seed: u64,
+    mark: Option<Mark>,
+    is_unreadable: bool,
+    has_synced: bool,
+}
+
+impl Held {
+    fn take(place: &Place, seeds: Seeds, reads: &Reads, purpose: Purpose) -> Result<Self> {
+        let path = &place.path;
+        let file = Locked::new(place.open(purpose == Purpose::Init)?, path)?;
+        let found = file.0.metadata().context("read", path)?;
+        if found.len() == 0 {
+            // So that no later write can fail for want of room.
+            file.0.write_all_at(&[0; BYTES], 0).context("write", path)?;
+        }
+        let (own, bytes) = (seeds.of_file(&found, place)?, reads.read(&file.0, 0, BYTES));
+        let bytes = bytes.context("read", path)?.if_read();
+        Ok(Self {
+            file: Arc::new(file),
+            inode: inode(&found),
+            seed: if place.is_on_device { seeds.device } else { own },
+            mark: bytes.as_ref().and_then(|it| unseal(own, it).or_else(|| unseal(seeds.device, it))),
+            is_unreadable: bytes.is_none(),
+            has_synced: false,
+        })
+    }
+
+    fn shows_vote(&self) -> bool {
+        self.is_unreadable || self.mark.is_some_and(|mark| mark.has_voted)
+    }
+}
+
+/// The lock on a validator's anchor. No other process of its key can have it at the same time.
+pub struct AnchorLock {
+    pub(super) place: Place,
+    pub(super) seeds: Seeds,
+    reads: Reads,
+    /// Once it is lost, it stays so.
+    held: Mutex<Result<Held>>,
+}
+
+impl AnchorLock {
+    pub(super) fn take(owner: &Owner, folder: &Folder, purpose: Purpose) -> Result<Self> {
+        let (place, seeds, reads) =
+            (Place::new(owner, folder)?, Seeds::new(owner, folder)?, folder.reads.clone());
+        let held = Held::take(&place, seeds, &reads, purpose)?;
+        Ok(Self { place, seeds, reads, held: Mutex::new(Ok(held)) })
+    }
+
+    /// Makes sure that the locked file is still the one that another start would find. If it has been removed or replaced,
+    /// this takes the anchor anew. After an error the validator must sign nothing more.
+    pub fn hold(&self) -> Result<()> {
+        self.renewed().as_ref().map(drop).map_err(Error::clone)
+    }
+
+    fn renewed(&self) -> MutexGuard<'_, Result<Held>> {
+        let mut guard = self.held.lock();
+        if let Ok(held) = &mut *guard {
+            match if_present(self.place.path.symlink_metadata()).context("read", &self.place.path) {
+                Ok(Some(found)) if inode(&found) == held.inode => {}
+                Ok(_) => *guard = self.take_again(held),
+                Err(error) => *guard = Err(error),
+            }
+        }
+        guard
+    }
+
+    fn take_again(&self, lost: &mut Held) -> Result<Held> {
+        let mark = lost.mark;
+        // It may only have been moved aside. If it cannot be told, the validator must not go on without it.
+        self.store_and_sync(lost, mark.map(|mark| Mark { is_left_behind: true, ..mark }))?;
+        let mut held = Held::take(&self.place, self.seeds, &self.reads, Purpose::Run)?;
+        if held.shows_vote() {
+            return Err(Error::AnchorReplaced(self.place.path.clone()));
+        }
+        self.store_and_sync(&mut held, mark)?;
+        tracing::warn!(path = %self.place.path.display(), "the anchor was removed or replaced, and has been made again");
+        Ok(held)
+    }
+
+    pub(super) fn mark(&self) -> Option<Mark> {
+        self.held.lock().as_ref().ok()?.mark
+    }
+
+    pub(super) fn shows_vote(&self) -> bool {
+        self.held.lock().as_ref().map_or(true, Held::shows_vote)
+    }
+
+    pub(super) fn write(&self, mark: Mark) -> Result<()> {
+        let unsynced = {
+            let mut guard = self.renewed();
+            let held = guard.as_mut().map_err(|error| error.clone())?;
+            self.store(held, mark)?;
+            // The mark before our first may be one that outlasts a reboot, and no power cut may bring that back.
+            let is_first = !std::mem::replace(&mut held.has_synced, true);
+            (self.place.is_on_device || is_first).then(|| held.file.clone())
+        };
+        // Without the mutex, for which every signature waits.
+        unsynced.map_or(Ok(()), |file| self.sync(&file))
+    }
+
+    fn store_and_sync(&self, held: &mut Held, mark: Option<Mark>) -> Result<()> {
+        mark.map_or(Ok(()), |mark| self.store(held, mark).and_then(|()| self.sync(&held.file)))
+    }
+
+    fn store(&self, held: &mut Held, mark: Mark) -> Result<()> {
+        held.mark = Some(mark);
+        write_over(&held.file.0, 0, &seal(held.seed, &mark, BYTES), &self.reads)
+            .context("write", &self.place.path)
+    }
+
+    fn sync(&self, file: &Locked) -> Result<()> {
+        file.0.sync_data().context("sync", &self.place.path)
+    }
+}

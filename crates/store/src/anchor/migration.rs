@@ -1,0 +1,180 @@
+//! Takes over from the anchors of release 0.1.0, and retires them, so that they vouch for nothing even to that release.
+//!
+//! Its usual anchor was `/dev/shm/tidewater-CHAIN-VALIDATOR`. Under that name with an ending it kept spare anchors, and links
+//! that noted who had run the key and which anchors a config had named. Two files in the data folder noted those too.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs::{self, Metadata};
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, StatxFlags};
+
+use super::lock::{Locked, inode};
+use super::place::{has_form_of_anchor, options};
+use super::{AnchorLock, BYTES, Mark, Owner, SHARED_MEMORY, folder_id};
+use crate::error::{Context, Error, Result};
+use crate::files::{if_present, remove};
+use crate::folder::Folder;
+use crate::seal::{checksum, seal, unseal};
+
+const DEVICE_NOTE: &str = "anchored-at";
+const MEMORY_NOTE: &str = "anchored-in-memory-at";
+/// A reboot may have taken an anchor that the config names in one of these.
+const IN_MEMORY: [&str; 3] = [SHARED_MEMORY, "/run", "/var/run"];
+
+/// A path that may hold a former anchor.
+struct Lead {
+    path: PathBuf,
+    /// A named one in memory vouched only while a link said so.
+    is_named: bool,
+    /// How to give it up, if it may be on a device. It must then be found.
+    remedy: Option<String>,
+}
+
+struct Former {
+    path: PathBuf,
+    file: Locked,
+    seed: u64,
+    /// Left behind, if release 0.1.0 would not have believed it.
+    mark: Mark,
+}
+
+pub(super) struct FormerAnchors(Vec<Former>);
+
+impl FormerAnchors {
+    /// Locks them, and changes nothing.
+    pub(super) fn find(owner: &Owner, folder: &Folder, lock: &AnchorLock) -> Result<Self> {
+        let kin = find_kin(&format!("tidewater-{}-{}", folder.label.chain_id, owner.validator))?;
+        let users = BTreeSet::from_iter(kin.iter().map(|(_, file)| file.uid()));
+        let own = lock.place.path.symlink_metadata().context("read", &lock.place.path)?;
+        let trusts = |file: &Metadata| lock.place.trusts(file) || file.uid() == own.uid();
+        let kin = Vec::from_iter(kin.into_iter().filter(|(_, file)| trusts(file)));
+        let links = kin.iter().filter_map(|(path, _)| link_to_named(path));
+        let standing = Vec::from_iter(links.filter(|name| !name.ends_with("-none")));
+
+        let (mut found, mut seen, mut is_any_foreign) = (Vec::new(), BTreeSet::from([inode(&own)]), false);
+        for Lead { path, is_named, remedy } in leads(owner, folder, &kin)? {
+            let is_ours = |file: &Metadata| has_form_of_anchor(file) && (remedy.is_some() || trusts(file));
+            if remedy.is_none() && !path.symlink_metadata().is_ok_and(|file| is_ours(&file)) {
+                continue;
+            }
+            let file = options().open(&path).map_err(|cause| Error::FormerAnchor {
+                anchor: path.clone(),
+                cause: cause.into(),
+                remedy: remedy.clone().unwrap_or_else(|| "delete it".into()),
+            })?;
+            let about = file.metadata().context("read", &path)?;
+            if !is_ours(&about) || !seen.insert(inode(&about)) {
+                continue;
+            }
+            let file = Locked::new(file, &path)?;
+            let bytes =
+                folder.reads.read(&file.0, 0, BYTES).and_then(|it| it.or_fail()).context("read", &path)?;
+            let read = |seed| Some((seed, unseal::<Mark>(seed, &bytes)?));
+            let (seed, mut mark) =
+                read(lock.seeds.boot).or_else(|| read(lock.seeds.device)).unwrap_or_else(|| {
+                    // A run under another boot id has written it, and may have been the last.
+                    is_any_foreign |= bytes.iter().any(|&byte| byte != 0);
+                    (lock.seeds.boot, retired(folder, false))
+                });
+            let ending = match seed == lock.seeds.device {
+                true => "-device".to_owned(),
+                false => format!("-{:x}-{:x}", about.dev(), about.ino()),
+            };
+            mark.is_left_behind |= users.iter().any(|&user| user != about.uid())
+                || standing.iter().any(|name| !name.ends_with(&ending))
+                || (is_named && seed != lock.seeds.device && standing.is_empty());
+            // A named file that has no mark of ours may be another validator's by now.
+            if !is_named || read(seed).is_some() {
+                found.push(Former { path, file, seed, mark });
+            }
+        }
+        found.iter_mut().for_each(|former| former.mark.is_left_behind |= is_any_foreign);
+        Ok(Self(found))
+    }
+
+    /// One that shows a vote.
+    pub(super) fn with_vote(&self) -> Option<&PathBuf> {
+        self.0.iter().find(|former| former.mark.has_voted).map(|former| &former.path)
+    }
+
+    /// Gives their mark to the new anchor, and then retires them. It may be cut off anywhere, and repeated.
+    pub(super) fn hand_over(&self, lock: &AnchorLock, folder: &Folder) -> Result<()> {
+        let has_voted = lock.shows_vote() || self.with_vote().is_some();
+        let marks = || self.0.iter().map(|former| former.mark).filter(|mark| mark.end > 0);
+        let rank =
+            |mark: &Mark| (!mark.is_left_behind, mark.folder == folder_id(folder.label.salt), mark.end);
+        if let Some(best) = marks().max_by_key(rank).map(|mark| Mark { has_voted, ..mark }) {
+            // Two anchors that differ were each out of use for a while, as in a downgrade. Nothing says which came last.
+            let mut rivals = marks().filter(|mark| !mark.is_left_behind).chain(lock.mark());
+            let is_disputed = rivals.any(|mark| Mark { has_voted, ..mark } != best);
+            lock.write(Mark { is_left_behind: best.is_left_behind || is_disputed, ..best })?;
+        }
+        for Former { path, file, seed, .. } in &self.0 {
+            let bytes = seal(*seed, &retired(folder, has_voted), BYTES);
+            file.0.write_all_at(&bytes, 0).and_then(|()| file.0.sync_data()).context("retire", path)?;
+        }
+        [DEVICE_NOTE, MEMORY_NOTE].iter().try_for_each(|name| remove(&folder.dir.join(name)))
+    }
+}
+
+/// A mark that neither vouches for the `folder`'s log nor belies it.
+fn retired(folder: &Folder, has_voted: bool) -> Mark {
+    let salt = folder.label.salt;
+    Mark { end: 0, tail: checksum(salt, &[]), is_left_behind: true, has_voted, folder: folder_id(salt) }
+}
+
+fn leads(owner: &Owner, folder: &Folder, kin: &[(PathBuf, Metadata)]) -> Result<Vec<Lead>> {
+    let files = kin.iter().filter(|(_, file)| file.is_file());
+    let mut leads =
+        Vec::from_iter(files.map(|(path, _)| Lead { path: path.clone(), is_named: false, remedy: None }));
+    let mut add = |path, remedy| leads.push(Lead { path, is_named: true, remedy });
+    let delete = |file: &Path| format!("delete {}", file.display());
+    if let Some(path) = &owner.former_anchor {
+        let may_be_device = !IN_MEMORY.iter().any(|memory| path.starts_with(memory));
+        add(path.clone(), may_be_device.then(|| "take `anchor` out of the config".into()));
+    }
+    for name in [DEVICE_NOTE, MEMORY_NOTE] {
+        let note = folder.dir.join(name);
+        if let Some(bytes) = if_present(fs::read(&note)).context("read", &note)? {
+            add(OsString::from_vec(bytes).into(), (name == DEVICE_NOTE).then(|| delete(&note)));
+        }
+    }
+    for (link, name) in kin.iter().filter_map(|(path, _)| Some((path, link_to_named(path)?))) {
+        add(fs::read_link(link).context("read", link)?, name.ends_with("-device").then(|| delete(link)));
+    }
+    Ok(leads)
+}
+
+/// The ending of `path`, if it is that of a link to a named anchor.
+fn link_to_named(path: &Path) -> Option<&str> {
+    path.extension()?.to_str().filter(|ending| ending.starts_with("for-"))
+}
+
+/// All in shared memory that has the `usual` name, with an ending or without.
+fn find_kin(usual: &str) -> Result<Vec<(PathBuf, Metadata)>> {
+    let (memory, mut kin) = (Path::new(SHARED_MEMORY), Vec::new());
+    let entries = match fs::read_dir(memory) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
+            return Ok(kin);
+        }
+        other => other.context("list", memory)?,
+    };
+    // A stranger's FUSE mount can claim to be ours, or never answer, so it is passed over unasked.
+    let device = |path: &Path| {
+        let unasked = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
+        let file = rustix::fs::statx(rustix::fs::CWD, path, unasked, StatxFlags::TYPE).ok()?;
+        Some((file.stx_dev_major, file.stx_dev_minor))
+    };
+    for entry in entries {
+        let path = entry.context("list", memory)?.path();
+        if path.file_stem().is_some_and(|name| name == usual) && device(&path) == device(&memory.join(".")) {
+            kin.extend(if_present(path.symlink_metadata()).context("read", &path)?.map(|file| (path, file)));
+        }
+    }
+    Ok(kin)
+}

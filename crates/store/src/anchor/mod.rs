@@ -1,0 +1,192 @@
+//! A note, outside the data folder and every backup of it, of where the log ended when it was last synced.
+//!
+//! A folder that was rolled back looks sound, and peers cannot always tell. But no vote leaves before the anchor is past
+//! it, so a log that reaches its anchor has all that was sent.
+//!
+//! That rests on one rule: **no run of a key votes without updating the anchor that a later run believes.** So a key has
+//! one anchor on a machine, whatever its user, config or data folder, and does not run without the lock on it.
+
+mod lock;
+mod migration;
+mod place;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_chain::{Hash, ValidatorId};
+
+pub use self::lock::AnchorLock;
+use self::migration::FormerAnchors;
+use crate::error::{Context, Error, Result};
+use crate::folder::Folder;
+use crate::reads::PAGE_BYTES;
+use crate::seal::checksum;
+use crate::segments::{Position, Segments};
+
+/// The machine's folder of anchors.
+pub const ANCHORS: &str = "/run/tidewater";
+
+/// Memory that every user can write to.
+pub const SHARED_MEMORY: &str = "/dev/shm";
+
+const BYTES: usize = 32;
+
+/// So much of the log's end is hashed, to tell it from a copy that has since grown as long.
+const TAIL_BYTES: usize = PAGE_BYTES as usize;
+
+/// The validator whose votes a data folder holds.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Owner {
+    /// Its place in the genesis.
+    pub validator: ValidatorId,
+    /// The folder of its anchor. It must be the same for every run of the key, so no setting may choose it.
+    pub anchors: PathBuf,
+    /// Whether that folder is on a device that is never restored. If so, the anchor outlasts a reboot.
+    pub is_on_device: bool,
+    /// The anchor that the config named for release 0.1.0.
+    pub former_anchor: Option<PathBuf>,
+}
+
+impl Owner {
+    /// A validator whose anchor is in the folder `anchors` until the next reboot.
+    pub fn new(validator: ValidatorId, anchors: PathBuf) -> Self {
+        Self { validator, anchors, is_on_device: false, former_anchor: None }
+    }
+
+    /// The file of its anchor.
+    pub fn anchor(&self, chain: Hash) -> PathBuf {
+        self.anchors.join(format!("{chain}-{}", self.validator))
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Mark {
+    end: Position,
+    tail: u64,
+    /// A log has been seen to go on without it, or to have no fence. It can still show a copy to be old, but no more.
+    is_left_behind: bool,
+    has_voted: bool,
+    /// Tells the log from one of another folder, which may long since have dropped the bytes before `end`.
+    folder: u32,
+}
+
+/// What an anchor says of a log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// It is the very log that was last synced.
+    Whole,
+    /// It is a copy, and lacks what came later.
+    Old,
+    /// There is no anchor, the log has gone on without it, or either cannot be read.
+    Unknown,
+}
+
+/// What an anchor is claimed for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// To follow a new log, which says that its validator has signed nothing.
+    Init,
+    Run,
+}
+
+pub(crate) struct Anchor {
+    pub(crate) lock: Arc<AnchorLock>,
+    /// Their locks keep release 0.1.0 from starting beside us.
+    _former: FormerAnchors,
+    salt: u64,
+    /// The log's last bytes as we wrote them, for its files may be swapped under us.
+    tail: Vec<u8>,
+    follows: bool,
+    /// Whether it also says that the log which it follows is whole.
+    vouches: bool,
+    has_voted: bool,
+}
+
+impl Anchor {
+    pub(crate) fn claim(owner: &Owner, folder: &Folder, purpose: Purpose) -> Result<Self> {
+        let lock = AnchorLock::take(owner, folder, purpose)?;
+        let former = FormerAnchors::find(owner, folder, &lock)?;
+        let vote = lock.shows_vote().then_some(&lock.place.path).or(former.with_vote());
+        // Before anything changes, so that a refusal costs nothing and can be repeated.
+        if let (Purpose::Init, Some(path)) = (purpose, vote) {
+            return Err(Error::HasVoted(path.clone()));
+        }
+        let has_voted = vote.is_some();
+        former.hand_over(&lock, folder)?;
+        Ok(Self {
+            lock: Arc::new(lock),
+            _former: former,
+            salt: folder.label.salt,
+            tail: Vec::new(),
+            follows: purpose == Purpose::Init,
+            vouches: true,
+            has_voted,
+        })
+    }
+
+    /// Judges a log that has been synced up to its `watermark` at least, and goes on to `end`. Follows it if it is whole.
+    pub(crate) fn judge(
+        &mut self,
+        segments: &Segments,
+        (watermark, end): (Position, Position),
+        has_damage_in_no_pledge: impl FnOnce(Range<Position>) -> Result<bool>,
+    ) -> Result<Verdict> {
+        // What a log that was cut short lacks will read as zeros, once it has gone on.
+        let length = end.min(TAIL_BYTES as Position);
+        self.tail = segments.read(end - length, length as usize)?.or_fail().context("read", &segments.dir)?;
+        self.tail.resize(length as usize, 0);
+        let Some(mark) = self.lock.mark() else { return Ok(Verdict::Unknown) };
+        let mut tail = tail_of(segments, mark.end)?.map(|tail| checksum(self.salt, &tail));
+        // Damage that has touched no pledge says no more than what cannot be read.
+        let hashed = mark.end.saturating_sub(TAIL_BYTES as Position)..mark.end;
+        if tail != Some(mark.tail) && has_damage_in_no_pledge(hashed)? {
+            tail = None;
+        }
+        Ok(match tail {
+            _ if end < mark.end => Verdict::Old,
+            Some(tail) if tail != mark.tail => Verdict::Old,
+            None if mark.folder != folder_id(self.salt) => Verdict::Old,
+            Some(_) if watermark <= mark.end && !mark.is_left_behind => {
+                self.follows = true;
+                Verdict::Whole
+            }
+            _ => self.lock.write(Mark { is_left_behind: true, ..mark }).map(|()| Verdict::Unknown)?,
+        })
+    }
+
+    /// The validator is about to sign on the strength of this log, so from now on no other is whole.
+    pub(crate) fn cast(&mut self, vouches: bool) {
+        self.vouches = vouches || (self.follows && self.vouches);
+        (self.follows, self.has_voted) = (true, true);
+    }
+
+    pub(crate) fn on_appended(&mut self, bytes: &[u8]) {
+        self.tail.extend_from_slice(&bytes[bytes.len().saturating_sub(TAIL_BYTES)..]);
+        self.tail.drain(..self.tail.len().saturating_sub(TAIL_BYTES));
+    }
+
+    /// To be called after each sync, before anything that waited for it leaves.
+    pub(crate) fn follow(&self, end: Position) -> Result<()> {
+        if !self.follows {
+            return Ok(());
+        }
+        let tail = checksum(self.salt, &self.tail);
+        let (has_voted, folder) = (self.has_voted, folder_id(self.salt));
+        self.lock.write(Mark { end, tail, is_left_behind: !self.vouches, has_voted, folder })
+    }
+}
+
+fn folder_id(salt: u64) -> u32 {
+    checksum(salt, &[]) as u32
+}
+
+/// There is none if the log lacks those bytes, or they cannot be read.
+fn tail_of(segments: &Segments, end: Position) -> Result<Option<Vec<u8>>> {
+    let length = end.min(TAIL_BYTES as Position);
+    Ok(segments
+        .read(end - length, length as usize)?
+        .if_read()
+        .filter(|tail| tail.len() as Position == length))
+}

@@ -1,0 +1,198 @@
+//! Where an anchor is, and the checks that nobody but its validator's user and root can write there.
+
+use std::fs::{self, DirBuilder, File, Metadata, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown, lchown};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, StatxFlags};
+
+use super::{BYTES, Owner};
+use crate::error::{Context, Error, Result};
+use crate::files::{if_present, sync_path};
+use crate::folder::Folder;
+
+const ROOT: u32 = 0;
+const WRITABLE_BY_OTHERS: u32 = 0o022;
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+const MOUNTS: &str = "/proc/self/mountinfo";
+
+pub(super) struct Place {
+    /// The anchor's file.
+    pub(super) path: PathBuf,
+    pub(super) dir: PathBuf,
+    pub(super) is_on_device: bool,
+    data_dir: PathBuf,
+    /// Whom this process runs as.
+    user: u32,
+    /// For whom root stands in.
+    data_owner: u32,
+}
+
+impl Place {
+    pub(super) fn new(owner: &Owner, folder: &Folder) -> Result<Self> {
+        Ok(Self {
+            path: owner.anchor(folder.label.chain_id),
+            dir: owner.anchors.clone(),
+            is_on_device: owner.is_on_device,
+            data_dir: folder.dir.clone(),
+            user: rustix::process::geteuid().as_raw(),
+            data_owner: fs::metadata(&folder.dir).context("read", &folder.dir)?.uid(),
+        })
+    }
+
+    /// Whether the `file` belongs to one who could as well change the data folder.
+    pub(super) fn trusts(&self, file: &Metadata) -> bool {
+        [ROOT, self.user, self.data_owner].contains(&file.uid())
+    }
+
+    /// Opens the anchor's file, and makes it and its folder if need be. On a device that takes a key that `is_new`, for a
+    /// folder without the file may be a bare mount point.
+    pub(super) fn open(&self, is_new: bool) -> Result<File> {
+        let is_elsewhere = self.check_folder()?.is_symlink() || self.is_on_device;
+        let user = fs::metadata(&self.dir).context("read", &self.dir)?.uid();
+        let file = match options().open(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound && is_elsewhere && !is_new => {
+                let command = format!("install -m 600 -o {user} /dev/null {}", self.path.display());
+                let problem = format!(
+                    "is missing; mount its device. Only if the anchor never was there, run `sudo {command}`"
+                );
+                return Err(Error::AnchorDevice { path: self.path.clone(), problem });
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => self.create(user)?,
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                return Err(self.anothers(&self.path));
+            }
+            other => other.context("open the anchor", &self.path)?,
+        };
+        let found = file.metadata().context("read", &self.path)?;
+        if !has_form_of_anchor(&found) {
+            return Err(unfit(
+                &self.path,
+                "is some other file",
+                format!("mv {0} {0}.other", self.path.display()),
+            ));
+        }
+        if found.uid() != user && !self.trusts(&found) {
+            return Err(self.anothers(&self.path));
+        }
+        self.check_mode(&self.path, &found).map(|()| file)
+    }
+
+    /// Root makes it for the `user` who owns the folder, so that both have the same anchor.
+    fn create(&self, user: u32) -> Result<File> {
+        let file = options().create_new(true).mode(0o600).open(&self.path).context("create", &self.path)?;
+        if user != self.user {
+            fchown(&file, Some(user), None).context("give away", &self.path)?;
+        }
+        sync_path(&self.dir).map(|()| file)
+    }
+
+    /// Gives what has the folder's name, which may be a link to it.
+    fn check_folder(&self) -> Result<Metadata> {
+        let dir = &self.dir;
+        if if_present(dir.symlink_metadata()).context("read", dir)?.is_none() {
+            self.make_folder()?;
+        }
+        let entry = dir.symlink_metadata().context("read", dir)?;
+        let is_in_public = fs::metadata(self.parent()).context("read", dir)?.mode() & WRITABLE_BY_OTHERS != 0;
+        if is_in_public && !self.trusts(&entry) {
+            return Err(unfit(dir, "was made by another user", format!("rm -r {}", dir.display())));
+        }
+        let Some(folder) = if_present(fs::metadata(dir)).context("read", dir)? else {
+            return Err(self.off_device("leads nowhere; mount its device"));
+        };
+        if ![ROOT, folder.uid()].contains(&self.user) {
+            return Err(self.anothers(dir));
+        }
+        self.check_mode(dir, &folder)?;
+        if self.is_on_device {
+            self.check_device()?;
+        }
+        Ok(entry)
+    }
+
+    fn make_folder(&self) -> Result<()> {
+        if self.is_on_device {
+            return Err(self.off_device("is missing; link it to a folder on that device"));
+        }
+        match DirBuilder::new().mode(0o700).create(&self.dir) {
+            Ok(()) if self.user == ROOT && self.data_owner != ROOT => {
+                lchown(&self.dir, Some(self.data_owner), None).context("give away", &self.dir)
+            }
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => {
+                let command = format!("install -d -m 700 -o {} {}", self.user, self.dir.display());
+                Err(unfit(&self.dir, &format!("cannot be made: {error}"), command))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_device(&self) -> Result<()> {
+        let is_beside = |other: &Path| share_a_device(&self.dir, other).context("read", other);
+        if is_beside(&self.data_dir)? {
+            return Err(self.off_device(
+                "is on the file system of the data folder, so one backup could hold both; link it to a folder on a device \
+                 that is never restored",
+            ));
+        }
+        if self.is_in_memory()? || is_beside(self.parent())? {
+            return Err(
+                self.off_device("does not lead to one; mount its device, and link it to a folder there")
+            );
+        }
+        Ok(())
+    }
+
+    fn check_mode(&self, path: &Path, found: &Metadata) -> Result<()> {
+        if found.mode() & WRITABLE_BY_OTHERS == 0 {
+            return Ok(());
+        }
+        Err(unfit(path, "can be written by other users", format!("chmod -R go-w {}/", self.dir.display())))
+    }
+
+    pub(super) fn is_in_memory(&self) -> Result<bool> {
+        Ok(rustix::fs::statfs(&self.dir).map_err(Into::into).context("read", &self.dir)?.f_type
+            == TMPFS_MAGIC)
+    }
+
+    fn parent(&self) -> &Path {
+        self.dir.parent().unwrap_or(&self.dir)
+    }
+
+    fn anothers(&self, path: &Path) -> Error {
+        unfit(path, "belongs to another user", format!("chown -R {} {}/", self.user, self.dir.display()))
+    }
+
+    fn off_device(&self, problem: &str) -> Error {
+        Error::AnchorDevice { path: self.dir.clone(), problem: problem.into() }
+    }
+}
+
+fn unfit(path: &Path, problem: &str, command: String) -> Error {
+    Error::AnchorUnfit { path: path.into(), problem: problem.into(), command }
+}
+
+/// To read and write a file, which must not lead elsewhere or keep us waiting.
+pub(super) fn options() -> OpenOptions {
+    let mut options = File::options();
+    options.read(true).write(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
+    options
+}
+
+pub(super) fn has_form_of_anchor(file: &Metadata) -> bool {
+    file.is_file() && [0, BYTES as u64].contains(&file.len())
+}
+
+/// The parts of one file system may each pass for a device, as the subvolumes of btrfs do. Their mounts name the true one.
+fn share_a_device(first: &Path, second: &Path) -> io::Result<bool> {
+    let mounts = if_present(fs::read(MOUNTS))?.unwrap_or_default();
+    let mounts = String::from_utf8_lossy(&mounts);
+    let device = |path: &Path| {
+        let file = rustix::fs::statx(rustix::fs::CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
+        let id = (file.stx_mask & StatxFlags::MNT_ID.bits() != 0).then(|| format!("{} ", file.stx_mnt_id))?;
+        mounts.lines().find(|mount| mount.starts_with(&id))?.split(' ').nth(2)
+    };
+    let is_one_mount = device(first).is_some_and(|it| Some(it) == device(second));
+    Ok(is_one_mount || fs::metadata(first)?.dev() == fs::metadata(second)?.dev())
+}
