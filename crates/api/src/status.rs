@@ -170,11 +170,11 @@ pub struct SourceStatus {
     pub url: String,
     /// How far it has come, or `null` while it is not heard.
     pub height: Option<u64>,
-    /// Whether it is heard, and is behind or does not see the chain move.
+    /// Whether it is heard, but has no `since_moved_ms`.
     #[serde(default)]
     pub standing: bool,
-    /// By its word, how long ago a validator saw the chain move: itself, or one that it follows, however indirectly. It is `null`
-    /// if it has not been heard, or stood when it last was.
+    /// The age of its last barrier that the follower has reached. It is `null` if that is over 10 s, or if the source has since
+    /// answered `catching_up`.
     pub since_moved_ms: Option<u64>,
     /// How many blocks came from it.
     pub blocks: u64,

@@ -105,7 +105,7 @@ impl Follower {
             progress.on_lost_disk();
         }
         let validators = Client::new(chain.clone(), sources.clone());
-        let sources = Arc::new(Sources::new(chain.clone(), sources, height));
+        let sources = Arc::new(Sources::new(chain.clone(), sources, progress.clone()));
         let (errands, work) = sources::errands(&sources, inbox.clone());
         let (nudge, nudges) = std::sync::mpsc::sync_channel(1);
         let (recalls, questions) = mpsc::channel(MAX_RECALLS);

@@ -13,8 +13,8 @@ use tokio::time::timeout;
 
 use crate::core::{Core, Input};
 use crate::index::Index;
-use crate::motion::since_moved;
-use crate::sources::{Recall, Sources};
+use crate::replica::sources_needed;
+use crate::sources::{BARRIER_LIFE, Recall, Sources};
 
 /// Each proof of a balance takes a connection to every source, and as much memory as a liar likes to send on it.
 pub(crate) const BALANCE_PROOFS_AT_ONCE: usize = 4;
@@ -86,15 +86,19 @@ impl Handle {
         let behind = status.finalized_slot - status.slot;
         let unindexed = status.height.saturating_sub(self.index.height());
         let heard = format!("it hears {} of its {} sources", heard(status), status.sources.len());
+        let confirmed = status.sources.iter().filter(|source| source.since_moved_ms.is_some()).count();
+        let needed = sources_needed(status.sources.len());
+        let barriers =
+            format!("has passed a barrier of {confirmed} in the last {BARRIER_LIFE:?}, and needs {needed}");
         if !status.serving || behind > NEAR_TIP_SLOTS.into() {
-            Err(explain(Code::CatchingUp, format!("{heard}, and is at least {behind} slots behind")))
+            Err(explain(Code::CatchingUp, format!("{heard}, is at least {behind} slots behind, {barriers}")))
         } else if u128::from(status.since_final_ms)
             > (self.sources.chain().slot_time() * NEAR_TIP_SLOTS).as_millis()
         {
             let seconds = status.since_final_ms / 1000;
             Err(explain(Code::Unavailable, format!("{heard}, and has had no block for {seconds} s")))
-        } else if since_moved(status, self.sources.chain()).is_none() {
-            Err(explain(Code::Unavailable, format!("{heard}, and none of them sees the chain move")))
+        } else if confirmed < needed {
+            Err(explain(Code::Unavailable, format!("{heard}, {barriers}")))
         } else if unindexed > NEAR_TIP_SLOTS.into() {
             Err(explain(Code::CatchingUp, format!("its statements lack the last {unindexed} blocks")))
         } else {
@@ -110,6 +114,12 @@ fn heard(status: &Status) -> usize {
 impl Backend for Handle {
     fn submit(&self, ticket: u64, batch: Batch) -> bool {
         self.inbox.try_send(Input::Submit { ticket, batch }).is_ok()
+    }
+
+    fn barrier(&self, hops: u8) -> Asked<'_, Height> {
+        let too_far =
+            || explain(Code::CatchingUp, "the barrier has no hops left, and has reached no validator");
+        Box::pin(async move { self.sources.barrier(hops).await.ok_or_else(too_far) })
     }
 
     fn account(&self, address: Address) -> Asked<'_, Account> {

@@ -16,7 +16,6 @@ mod core;
 mod follower;
 mod handle;
 mod index;
-mod motion;
 mod outbox;
 mod replica;
 mod sources;

@@ -34,6 +34,11 @@ pub trait Outlet {
     fn announce(&mut self, block: Arc<Block>, proof: Arc<FinalityProof>) -> Result<()>;
 }
 
+/// How many of so many sources must answer a barrier. One of them is honest, if fewer than half lie.
+pub(crate) fn sources_needed(sources: usize) -> usize {
+    sources.div_ceil(2)
+}
+
 /// A follower's ledger, and its clients' pending transfers.
 pub struct Replica {
     ledger: Ledger,
@@ -43,11 +48,13 @@ pub struct Replica {
     /// The certificates of the nearest later block that a proof has led to. Were they not kept, a source that proves every
     /// block through a later one would leave the log with none.
     awaited: Option<Finality>,
-    /// Whether each source is in contact, once it has been tried.
-    contacts: Vec<Option<bool>>,
+    /// Whether each source has had its chance to prove a block.
+    tried: Vec<bool>,
+    /// What each source has answered to a barrier that we asked for after our start.
+    barriers: Vec<Option<Height>>,
     /// The highest block that any source has proven final.
     frontier: Height,
-    /// The height from which to serve.
+    /// The frontier when the last source had had its chance. We do not serve below it, whatever the barriers say.
     goal: Option<Height>,
     has_caught_up: bool,
 }
@@ -60,7 +67,8 @@ impl Replica {
             ledger,
             outbox: Outbox::new(sources),
             awaited: None,
-            contacts: vec![None; sources],
+            tried: vec![false; sources],
+            barriers: vec![None; sources],
             frontier: 0,
             goal: None,
             has_caught_up: false,
@@ -92,24 +100,19 @@ impl Replica {
     }
 
     /// A source has come to a `height` that is proven to exist, or else is out of contact.
-    ///
-    /// An old height has a good proof too, and a liar can be the first to answer. So the goal is set only once every source
-    /// has had its chance, and half have answered.
     pub fn on_contact(&mut self, source: SourceId, height: Option<Height>) {
-        self.contacts[source] = Some(height.is_some());
+        self.tried[source] = true;
         self.frontier = self.frontier.max(height.unwrap_or(0));
-        let heard = self.contacts.iter().filter(|&&contact| contact == Some(true)).count();
-        if self.contacts.iter().all(Option::is_some) && 2 * heard >= self.contacts.len() {
+        if !self.tried.contains(&false) {
             self.goal.get_or_insert(self.frontier);
         }
         self.begin_serving();
     }
 
-    /// A source stands still at a `height` that is proven to exist. The chain has come at least so far. But one that is cut off
-    /// looks the same as one in a stall, so it does not count as having answered.
-    pub(crate) fn on_standing(&mut self, source: SourceId, height: Height) {
-        self.frontier = self.frontier.max(height);
-        self.on_contact(source, None);
+    /// A source says that no block above `height` was final when we started.
+    pub fn on_barrier(&mut self, source: SourceId, height: Height) {
+        self.barriers[source].get_or_insert(height);
+        self.begin_serving();
     }
 
     /// The stream of transfers to a source has opened or broken.
@@ -169,7 +172,9 @@ impl Replica {
     /// The disk may be old or empty, so only the sources can say that it has caught up. And the goal may be hours old by now.
     fn begin_serving(&mut self) {
         let height = self.ledger.tip().height;
+        let passed = self.barriers.iter().flatten().filter(|&&barrier| barrier <= height).count();
         self.has_caught_up |= self.provable == Some(height)
+            && passed >= sources_needed(self.barriers.len())
             && self.goal.is_some_and(|goal| height >= goal)
             && self.is_near_frontier();
     }

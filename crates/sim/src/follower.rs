@@ -22,6 +22,8 @@ pub(super) struct Follower {
     pub(super) replica: Option<Replica>,
     /// How far each source has come, if it is in contact.
     pub(super) heights: Vec<Option<Height>>,
+    /// How far the chain had come when it last started.
+    pub(super) started_at: Height,
     /// There is one once the validators have shown all that they must.
     pub(super) closing: Option<Closing>,
 }
@@ -37,7 +39,14 @@ pub(super) struct Closing {
 impl Follower {
     pub(super) fn new(plan: &Plan, cluster: &Cluster) -> Self {
         let (rng, disk) = (seed::rng(plan.seed, "follower", 0), Disk::new(cluster.chain.id()));
-        Self { rng, disk, replica: None, heights: vec![None; plan.sources.len()], closing: None }
+        Self {
+            rng,
+            disk,
+            replica: None,
+            heights: vec![None; plan.sources.len()],
+            started_at: 0,
+            closing: None,
+        }
     }
 
     pub(super) fn start(&mut self, Cluster { chain, allocations, .. }: &Cluster) {

@@ -64,6 +64,7 @@ impl World<'_> {
         let mishap = pick(&mut follower.rng, &[None, None, Some(Mishap::Old), Some(Mishap::Empty)]);
         mishap.inspect(|&mishap| follower.disk.suffer(mishap, &mut follower.rng));
         follower.start(self.cluster);
+        follower.started_at = self.oracle.height();
         self.trace(format_args!(
             "the follower starts at height {}, after {mishap:?}",
             follower.disk.height()
@@ -104,9 +105,11 @@ impl World<'_> {
         let height =
             claimed.filter(|&height| height == 0).or(claimed.filter(|&height| height > 0).filter(is_proven));
         let was_up = std::mem::replace(&mut follower.heights[id], height).is_some();
-        self.oracle.of_follower().on_contact(id, height);
         if let Some(replica) = &mut follower.replica {
             replica.on_contact(id, height);
+            // This is the least that an honest source's barrier promises. Other seeds check that it keeps that promise.
+            let barrier = claimed.filter(|&height| source.trick.is_some() || height >= follower.started_at);
+            barrier.inspect(|&height| replica.on_barrier(id, height));
             if was_up != height.is_some() {
                 replica.on_link(id, !was_up);
             }

@@ -4,10 +4,12 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, Stream};
 use parking_lot::Mutex;
-use tidewater_api::SourceStatus;
+use tidewater_api::{Code, SourceStatus};
 use tidewater_chain::Height;
 use tidewater_client::{Endpoint, Fault};
 use tokio::sync::watch;
+
+use super::BARRIER_LIFE;
 
 /// A source's last time counts half as much with each of these, so that one which was slow gets another chance.
 const HALF_LIFE: Duration = Duration::from_secs(30);
@@ -16,11 +18,14 @@ const PENALTY: Duration = Duration::from_secs(2);
 /// Differences below this are noise.
 const LEAST_TIME: Duration = Duration::from_millis(1);
 
+const OUTDATED: &str =
+    "has no /v1/barrier, so it cannot confirm that we are up to date; it needs release 0.2.0 or later";
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Contact {
     Untried,
     Lost,
-    /// It has come to `height`, and perhaps sees the chain move.
+    /// It has come to `height`, and if it `is_moving`, its next block is worth waiting for.
     At {
         height: Height,
         is_moving: bool,
@@ -35,8 +40,9 @@ struct Record {
     asked: u32,
     blocks: u64,
     lies: u64,
-    /// When a validator last saw the chain move, by its word, unless it stood when it was last heard.
-    moved_at: Option<Instant>,
+    /// When we asked for the last barrier of its that we have reached, unless it has refused one since.
+    confirmed_at: Option<Instant>,
+    is_outdated: bool,
     fault: Option<Fault>,
 }
 
@@ -60,7 +66,8 @@ impl Source {
             asked: 0,
             blocks: 0,
             lies: 0,
-            moved_at: None,
+            confirmed_at: None,
+            is_outdated: false,
             fault: None,
         };
         Self {
@@ -75,20 +82,28 @@ impl Source {
         if let Contact::At { height, .. } = *self.contact.borrow() { Some(height) } else { None }
     }
 
-    /// It has come to a `height` that is proven. Unless it stands, it has said when the chain `moved_at`.
-    pub(super) fn on_height(&self, height: Height, moved_at: Option<Instant>) {
-        match moved_at {
-            Some(at) => self.on_motion(at),
-            None => self.record.lock().moved_at = None,
-        }
-        if self.contact.send_replace(Contact::At { height, is_moving: moved_at.is_some() }) == Contact::Lost {
+    /// It has come to a `height` that is proven.
+    pub(super) fn on_height(&self, height: Height, is_moving: bool) {
+        if self.contact.send_replace(Contact::At { height, is_moving }) == Contact::Lost {
             self.record.lock().fault = None;
         }
     }
 
-    pub(super) fn on_motion(&self, at: Instant) {
-        let mut record = self.record.lock();
-        record.moved_at = record.moved_at.max(Some(at));
+    /// A barrier that we `asked_at` this time has ended. Unless there is a `fault`, we have reached it.
+    pub(super) fn on_barrier(&self, asked_at: Instant, fault: Option<&Fault>) {
+        let (mut record, code) = (self.record.lock(), fault.and_then(Fault::code));
+        if fault.is_none() || code == Some(Code::CatchingUp) {
+            record.confirmed_at = fault.is_none().then_some(asked_at);
+        }
+        let is_outdated = code == Some(Code::NotFound);
+        if !std::mem::replace(&mut record.is_outdated, is_outdated) && is_outdated {
+            tracing::warn!(source = %self.endpoint, "this source {OUTDATED}");
+        }
+    }
+
+    /// Waits until it is heard.
+    pub(super) async fn in_contact(&self) {
+        let _ = self.contact.subscribe().wait_for(|contact| matches!(contact, Contact::At { .. })).await;
     }
 
     pub(super) fn on_lost(&self, fault: Fault) {
@@ -142,14 +157,19 @@ impl Source {
 
     pub(super) fn describe(&self) -> SourceStatus {
         let record = self.record.lock();
+        let age = record.confirmed_at.map(|at| at.elapsed()).filter(|&age| age <= BARRIER_LIFE);
         SourceStatus {
             url: self.endpoint.to_string(),
             height: self.height(),
-            standing: self.height().is_some() && record.moved_at.is_none(),
-            since_moved_ms: record.moved_at.map(|at| at.elapsed().as_millis() as u64),
+            standing: self.height().is_some() && age.is_none(),
+            since_moved_ms: age.map(|age| age.as_millis() as u64),
             blocks: record.blocks,
             lies: record.lies,
-            fault: record.fault.as_ref().map(Fault::to_string),
+            fault: record
+                .fault
+                .as_ref()
+                .map(Fault::to_string)
+                .or_else(|| record.is_outdated.then(|| OUTDATED.to_owned())),
         }
     }
 }

@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::fake::Conduct;
 use crate::harness::{Stage, eventually, shop};
 
-fn refusal<T>(answer: Result<T, Fault>) -> Option<Code> {
+pub(crate) fn refusal<T>(answer: Result<T, Fault>) -> Option<Code> {
     answer.err()?.code()
 }
 
@@ -59,7 +59,7 @@ async fn serves_at(stage: &Stage, height: u64) -> bool {
     let has_heard = |it: &Status| it.height == height && it.sources.iter().all(|it| it.height.is_some());
     stage.status_when("it has heard them", has_heard).await;
     // Of three more calls, one began after this, on the thread that had their word to pass to the core first.
-    let calls = || stage.world.statuses_asked.load(SeqCst);
+    let calls = || stage.world.barriers_asked.load(SeqCst);
     let before = calls();
     eventually("it calls again", async || (calls() >= before + 3).then_some(())).await;
     // A status waits behind that word, but says whether it served before.
@@ -136,7 +136,7 @@ async fn fed_on_a_backlog() -> Stage {
     stage.follow(&[Conduct::Honest]).await;
     stage.status_when("it is healthy", |it| it.healthy).await;
     stage.world.sources_are_behind.store(true, SeqCst);
-    let calls = || stage.world.statuses_asked.load(SeqCst);
+    let calls = || stage.world.barriers_asked.load(SeqCst);
     let before = calls();
     eventually("it has been told", async || (calls() >= before + 2).then_some(())).await;
     stage.grow(1);
@@ -196,9 +196,8 @@ async fn a_source_that_falls_behind_is_found_out_though_its_blocks_never_stop() 
 
 #[tokio::test]
 async fn nor_does_another_follower_serve_on_its_word() {
-    let (first, mut second) = (fed_on_a_backlog().await, Stage::new(0));
-    let config = Config { sources: vec![first.endpoint()], ..second.config(&[]).await };
-    second.follower = Some(Follower::start(config).unwrap());
+    let first = fed_on_a_backlog().await;
+    let second = first.followed().await;
     second.status_when("it has the chain", |it| it.height == 4).await;
     // By the next block it has made what it can of the last.
     first.grow(1);
@@ -273,47 +272,9 @@ async fn but_it_does_not_serve_on_the_word_of_such_a_source() {
     assert!(!serves_at(&stage, 3).await);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// A validator says just this for as long as it is in touch again, and has not learnt that it is behind.
-    #[tokio::test]
-    #[should_panic(expected = "it serves an old chain")]
-    async fn it_does_not_serve_though_the_moment_of_a_heal_lasts() {
-        let mut stage = Stage::new(40);
-        stage.follow(&[Conduct::Stale(3)]).await;
-        assert!(!serves_at(&stage, 3).await, "it serves an old chain");
-    }
-
-    /// It serves, and its source has since begun to lack blocks that it knows of.
-    async fn behind_one_that_trails() -> Stage {
-        let mut stage = Stage::new(3);
-        stage.follow(&[Conduct::Honest]).await;
-        stage.status_when("it is healthy", |it| it.healthy).await;
-        stage.world.sources_trail.store(true, SeqCst);
-        let calls = || stage.world.statuses_asked.load(SeqCst);
-        let before = calls();
-        eventually("it has been told", async || (calls() >= before + 2).then_some(())).await;
-        stage
-    }
-
-    /// Those that start on its word go by this.
-    #[tokio::test]
-    #[should_panic(expected = "it hides that")]
-    async fn it_passes_on_that_its_source_trails() {
-        let stage = behind_one_that_trails().await;
-        let status = stage.endpoint().status().await.unwrap();
-        assert!(status.finalized_slot > status.slot, "it hides that its source trails");
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "its source stands")]
-    async fn a_source_that_trails_goes_on_counting_after_a_lost_connection() {
-        let stage = behind_one_that_trails().await;
-        stage.world.sources_are_down.store(true, SeqCst);
-        stage.status_when("it hears nobody", |it| it.sources[0].height.is_none()).await;
-        stage.world.sources_are_down.store(false, SeqCst);
-        let status = stage.status_when("it hears it again", |it| it.sources[0].height.is_some()).await;
-        assert!(!status.sources[0].standing, "its source stands");
-    }
+#[tokio::test]
+async fn a_follower_does_not_serve_on_a_source_that_never_learns_that_it_is_behind() {
+    let mut stage = Stage::new(40);
+    stage.follow(&[Conduct::Unaware(3)]).await;
+    assert!(!serves_at(&stage, 3).await, "it serves an old chain");
 }

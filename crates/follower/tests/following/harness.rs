@@ -88,6 +88,14 @@ impl Stage {
         self.follower = Some(Follower::start(self.config(conducts).await).unwrap());
     }
 
+    /// Starts another follower, whose only source is this one.
+    pub(crate) async fn followed(&self) -> Self {
+        let mut next = Self::new(0);
+        let config = Config { sources: vec![self.endpoint()], ..next.config(&[]).await };
+        next.follower = Some(Follower::start(config).unwrap());
+        next
+    }
+
     /// For a follower of new sources.
     pub(crate) async fn config(&self, conducts: &[Conduct]) -> Config {
         let mut sources = Vec::new();

@@ -1,11 +1,12 @@
 //! A follower that keeps only the latest blocks.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tidewater_api::{Code, Position, SlotStatus, TransferStatus};
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{Chain, Transfer};
+use tidewater_chain::{Chain, Transfer, TransferId};
 use tidewater_client::{Endpoint, Fault};
 
 use crate::fake::Conduct;
@@ -73,18 +74,31 @@ async fn it_calls_nothing_expired_on_the_word_of_a_source() {
     assert_eq!(verdict(&endpoint, &recent).await.unwrap_err().code(), Some(Code::Expired));
 }
 
-#[tokio::test]
-async fn a_look_up_that_goes_round_among_followers_ends_when_its_client_leaves() {
+/// Its only source passes look-ups back to it. Also gives its endpoint, and an old transfer that was never paid.
+async fn in_a_ring(conduct: Conduct) -> (Stage, Arc<Endpoint>, TransferId) {
     let mut stage = pruned().await;
-    stage.follow(&[Conduct::Echoing(1)]).await;
+    stage.follow(&[conduct]).await;
     stage.caught_up().await;
     let follower = Arc::new(stage.endpoint());
     *stage.world.echo.lock() = Some(follower.clone());
-    let open = || Arc::strong_count(&follower) - 2;
     let unpaid = stage.world.test.transfer(7, 1, 1, 0, 1).id(&stage.world.test.chain.id());
+    (stage, follower, unpaid)
+}
+
+#[tokio::test]
+async fn a_look_up_goes_round_a_ring_of_followers_only_once() {
+    let (stage, follower, unpaid) = in_a_ring(Conduct::Echoing { expires: 1, hangs: false }).await;
+    assert!(follower.transfer(&unpaid, Some(1)).await.is_err());
+    assert_eq!(stage.world.echoes.load(SeqCst), 1, "each lap takes a turn from other old blocks");
+}
+
+#[tokio::test]
+async fn a_look_up_that_goes_round_among_followers_ends_when_its_client_leaves() {
+    let (_stage, follower, unpaid) = in_a_ring(Conduct::Echoing { expires: 1, hangs: true }).await;
+    let open = || Arc::strong_count(&follower) - 2;
     tokio::select! {
         answer = follower.transfer(&unpaid, Some(1)) => panic!("{answer:?}"),
-        () = eventually("it goes round", async || (open() > 1).then_some(())) => {}
+        () = eventually("it goes round", async || (open() > 0).then_some(())) => {}
     }
     // With nothing open for many looks in a row, it is not just between two rounds.
     let mut quiet = 0;
@@ -121,33 +135,4 @@ async fn it_is_not_healthy_while_its_statements_stand_still() {
     stage.assert_true().await;
     stage.grow(1);
     assert!(stage.caught_up().await.healthy);
-}
-
-mod known_issues {
-    use std::time::Instant;
-
-    use super::*;
-
-    #[tokio::test]
-    #[should_panic(expected = "it waits for the look-up")]
-    async fn a_look_up_that_goes_round_holds_up_no_old_block() {
-        let mut stage = pruned().await;
-        stage.follow(&[Conduct::Echoing(1)]).await;
-        stage.caught_up().await;
-        let follower = Arc::new(stage.endpoint());
-        *stage.world.echo.lock() = Some(follower.clone());
-        let unpaid = stage.world.test.transfer(7, 1, 1, 0, 1).id(&stage.world.test.chain.id());
-        let old_block = async {
-            // Each hop holds one of the four turns, and a copy of the endpoint.
-            eventually("it has every turn", async || (Arc::strong_count(&follower) >= 6).then_some(())).await;
-            follower.slot(2).await.is_ok()
-        };
-        // No hop gives up sooner, so a busy machine cannot make this pass.
-        let first_turn_is_free = Instant::now() + Duration::from_secs(3);
-        let is_given = tokio::select! {
-            _ = follower.transfer(&unpaid, Some(1)) => false,
-            is_given = old_block => is_given,
-        };
-        assert!(is_given && Instant::now() < first_turn_is_free, "it waits for the look-up");
-    }
 }

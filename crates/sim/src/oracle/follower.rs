@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_chain::{Block, FinalityProof, Height, Transfer, TransferId};
-use tidewater_follower::{Replica, SourceId};
+use tidewater_follower::Replica;
 use tidewater_validator::Admission;
 
 use super::history::History;
@@ -20,7 +20,7 @@ pub(super) struct FollowerDesk {
     height: Height,
     /// The highest that an earlier life announced, if the disk is still the same.
     announced_before: Height,
-    /// For each source, the least height that it has given, or the chain's at the start if that is less. For a liar, none.
+    /// For each honest source, the chain's height at the start. For a liar, none.
     vouched: Vec<Height>,
     /// Taken in, and sure to be paid for.
     sure: BTreeSet<TransferId>,
@@ -40,10 +40,6 @@ impl FollowerOracle<'_> {
         let vouched =
             sources.iter().map(|it| if it.trick.is_none() { self.history.height() } else { 0 }).collect();
         *self.desk = FollowerDesk { height, announced_before, vouched, sure: BTreeSet::new() };
-    }
-
-    pub(crate) fn on_contact(&mut self, source: SourceId, height: Option<Height>) {
-        self.desk.vouched[source] = self.desk.vouched[source].min(height.unwrap_or(Height::MAX));
     }
 
     /// `durable` is the height up to which its log has been synced.
