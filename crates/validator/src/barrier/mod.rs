@@ -63,8 +63,11 @@ impl Barrier {
             self.round =
                 Some(Round { ticket, nonce, calls: Calls::new(cx.me, size), answers: vec![None; size] });
             self.began_at = Some(cx.now);
-            self.on_welcome(cx.me, &lifecycle.welcome(view.votor(), nonce).0);
             cx.effects.count(Counter::BarrierRounds, 1);
+        }
+        // We may begin to vote only in the midst of a round, and our stake may be needed.
+        if let Some(round) = self.round.as_ref().filter(|it| it.answers[usize::from(cx.me)].is_none()) {
+            self.on_welcome(cx.me, &lifecycle.welcome(view.votor(), round.nonce).0);
         }
         let (Some(round), tip) = (&mut self.round, view.ledger().tip()) else { return };
         let counted = (0..).zip(&round.answers).filter(|(_, slot)| slot.is_some_and(|slot| slot <= tip.slot));
