@@ -159,6 +159,7 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 - [A proven no within ten seconds](till.md): a short proof that a transfer is absent, and the till
 - [Addresses with a checksum](addresses.md): one form everywhere, JSON included
 - [A node for exchanges](follower.md): whom to ask for each block, and which database
+- [A read barrier](read-barrier.md): how a node knows that it has the latest block, with no clock
 - [The follower, attacked](follower-attacked.md): statements that skip or stand still, and a flood that starves the checkers
 - [The till, the program and the API, attacked](merchants-attacked.md): second attempts, an index that forgot its start, and a height that grew old
 
@@ -282,8 +283,8 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [94. The lab's clients send a refused transfer again too late](bug-94-slow-resending.md): older ones go first; open
 - [95. The checker took a break in a stream for a slow slot](bug-95-closed-stream.md): the status shows what the break hid
 - [96. A full disk left an empty key file](bug-96-empty-key-file.md): a key appears whole or not at all
-- [97. A follower gave old balances at a heal](bug-97-old-balance-at-a-heal.md): only the recent word of a validator that is in touch shows that the chain moves; at a heal that rests on half a second
-- [98. One look-up went round among followers for ever](bug-98-look-up-goes-round.md): it ends when its asker leaves; until then it can delay others
+- [97. A follower gave old balances at a heal](bug-97-old-balance-at-a-heal.md): five fixes by hearsay, since replaced by a read barrier
+- [98. One look-up went round among followers for ever](bug-98-look-up-goes-round.md): it ends when its asker leaves
 - [99. The index of another chain hid deposits](bug-99-foreign-index.md): its keys name the chain
 - [100. A damaged transfer made a sound log pass for a copy](bug-100-damaged-tail.md): it can be confirmed; it still needs that
 - [103. A final slot became undecided](bug-103-undecided-again.md): what cannot be read is `unavailable`

@@ -1,5 +1,7 @@
 # 97. A follower gave old balances at a heal
 
+*Replaced* by [a read barrier](read-barrier.md), which also closes what stays open here.
+
 **How it showed.** An independent tester of the clients cut off a follower and two validators for 40 s, and restarted the follower meanwhile. It rightly said `catching_up`. At the heal it gave balances from before the cut, and said that it was healthy, in 8 of 8 runs.
 With a backlog and a thin line that lasted 9 s. Nobody lied.
 
@@ -26,7 +28,7 @@ So a source that is lost gains nothing by it. And a moving one is asked for its 
 
 **The cause.** "Moving" meant that blocks arrived, and was passed on as one bit with no origin.
 
-**The fix.** One rule, in [`motion.rs`](../crates/follower/src/motion.rs), replaces those for a source's word and for a follower's own health. The word that the chain moves begins only at a validator that is in touch with 60% of the stake.
+**The fix.** One rule, in `motion.rs`, replaces those for a source's word and for a follower's own health. The word that the chain moves begins only at a validator that is in touch with 60% of the stake.
 A follower passes on the word's age, counted from when it asked, and after 10 s the word is void. An echo is never younger than what it echoes, so a ring needs no rule of its own. No wall clock is read, and a liar can claim no more than it could.
 Among over 96 validators `heard_stake` can be a minute old, so the validator's links must agree with it. The first case was also run with `vote_collectors = 2`, where the cut-off validator said that it heard all, and its links that it did not.
 

@@ -1,5 +1,7 @@
 # 98. One look-up went round among followers for ever
 
+What stays open here has [since been mended](read-barrier.md#followers).
+
 **How it showed.** An independent tester of the clients had four followers, which keep few blocks, name each other as sources. One look-up of an old transfer that was never paid had them still asking each other four minutes later.
 Every old block or receipt then took 4 to 10 s, or was `busy`.
 
