@@ -3,7 +3,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, isBytes } from "@noble/hashes/utils.js";
 import { addressOf, keyOf } from "./address.js";
-import { ensure } from "./errors.js";
+import { attempt, ensure } from "./errors.js";
 
 export const VOTE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -11,15 +11,6 @@ export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export type VoteKey = typeof bls.G2.Point.BASE;
 
 export const hash = (bytes: Uint8Array): string => bytesToHex(sha256(bytes));
-
-/** The library throws at a bad point, where the formats call for a plain "no". */
-function attempt<T>(work: () => T): T | undefined {
-  try {
-    return work();
-  } catch {
-    return undefined;
-  }
-}
 
 export const readVoteKey = (key: string): VoteKey | undefined => attempt(() => bls.G2.Point.fromHex(key));
 

@@ -3,6 +3,7 @@ export type Check =
   | "Malformed"
   | "BadGenesis"
   | "BadSignature"
+  | "BeyondTip"
   | "BrokenChain"
   | "NoConflict"
   | "NotIncluded"
@@ -31,11 +32,34 @@ export function ensure(holds: unknown, check: Check, detail: string): asserts ho
   if (!holds) throw new Invalid(check, detail);
 }
 
+/** For a library that throws where a plain "no" is called for. */
+export function attempt<T>(work: () => T): T | undefined {
+  try {
+    return work();
+  } catch {
+    return undefined;
+  }
+}
+
+/** Why a node may decline a valid transfer, in this library's own words. */
+const REASONS = {
+  insufficient_funds: "the sender lacks the funds",
+  below_least_balance: "it would leave the sender or the receiver with less than the least balance",
+  too_early: "its last height is too far ahead",
+};
+export type Reason = keyof typeof REASONS;
+export const DECLINES = Object.keys(REASONS) as Reason[];
+
 /** Proven from the blocks: the transfer never took effect, and never will. It is safe to sign another. */
 export class Expired extends Error {
   override name = "Expired";
-  constructor(readonly id: string) {
-    super(`transfer ${id} expired without taking effect; sign a new one`);
+  /** `reason` is the last refusal that a node gave, if any did. It is likely, but has no proof. */
+  constructor(
+    readonly id: string,
+    readonly reason?: Reason,
+  ) {
+    const advice = reason ? `a node declined it, and said with no proof that ${REASONS[reason]}` : "sign a new one";
+    super(`transfer ${id} expired without taking effect; ${advice}`);
   }
 }
 
@@ -45,22 +69,40 @@ export class Problem extends Error {
   constructor(
     readonly code: string,
     readonly retryAfterMs = 0,
+    /** What the code means here, in this library's own words. */
+    readonly meaning?: string,
   ) {
-    super(`says "${code}", with no proof`);
+    super(meaning ?? `says "${code}", with no proof`);
   }
+}
+
+export const hasCode = (failure: unknown, codes: string[]): boolean =>
+  failure instanceof Problem && codes.includes(failure.code);
+
+/** Without its password, and without its path, which may hold a token. */
+function shown(api: string): string {
+  const { origin, pathname } = new URL(api);
+  return pathname === "/" ? origin : `${origin}/...`;
 }
 
 /** Nobody gave a good answer. A submitted transfer **may still take effect**: submit the same one again. */
 export class Unanswered extends Error {
   override name = "Unanswered";
-  /** `failures` has the last that was heard from each validator, by URL. */
-  constructor(readonly failures: ReadonlyMap<string, Error>) {
-    const lines = [...failures].map(([api, failure]) => `\n  ${api}: ${failure.message}`);
+  readonly #failures: ReadonlyMap<string, Error>;
+
+  constructor(failures: ReadonlyMap<string, Error>) {
+    const lines = [...failures].map(([api, failure]) => `\n  ${shown(api)}: ${failure.message}`);
     super(`no validator gave a good answer; ask again, and sign no replacement yet${lines.join("")}`);
+    this.#failures = failures;
+  }
+
+  /** The last that was heard from each validator, by URL. A log of the error leaves it out, for a URL may be secret. */
+  get failures(): ReadonlyMap<string, Error> {
+    return this.#failures;
   }
 
   /** Whether some validator answered with this code, such as `insufficient_funds`. */
   heard(code: string): boolean {
-    return [...this.failures.values()].some((failure) => failure instanceof Problem && failure.code === code);
+    return [...this.#failures.values()].some((failure) => hasCode(failure, [code]));
   }
 }

@@ -8,6 +8,7 @@ import type { Api } from "./http.js";
 import { checkExcerpt, fingerprint, growTree } from "./merkle.js";
 import { inTurns } from "./steps.js";
 import { ABRIDGED, type Stretches } from "./stretches.js";
+import type { Tip } from "./tip.js";
 import { checkBlock, checkProof } from "./verify.js";
 
 /** Whether `block`, which you know to be final, lists the fingerprint of `id`. If not, it does not hold that transfer. */
@@ -31,7 +32,12 @@ export function verifyExcerpt(
  * Waits for the payment's last height, and then walks down the chain, reading one page of each block's register.
  * Gives its receipt, or `null` if it has provably expired.
  */
-export async function audit(stretches: Stretches, payment: Payment, signal: AbortSignal): Promise<Receipt | null> {
+export async function audit(
+  stretches: Stretches,
+  tip: Tip,
+  payment: Payment,
+  signal: AbortSignal,
+): Promise<Receipt | null> {
   const { chain, validators } = stretches;
   const [id, { expires }] = [chain.transferId(payment), payment];
   if (expires === 0) return null;
@@ -39,13 +45,14 @@ export async function audit(stretches: Stretches, payment: Payment, signal: Abor
   // The order of the validators is the audit's own, lest one get the next payment by a quick block.
   const question = async (api: Api) => ({ last: await awaitHeader(stretches, api, expires), url: api.url });
   const { last, url } = await validators.fork().ask(question, signal, REFUSALS);
+  tip.note(last);
 
   // The highest block that has not been ruled out. What one validator has proven stays proven, whoever goes on.
   let next = { height: expires, block: chain.blockId(last) };
   const search = async (api: Api) => {
     let { height, block } = next;
     if (height < lowest) return null;
-    for await (const line of api.stream(`/v1/transfers/${id}/excerpts?expires=${expires}&from=${height}`)) {
+    for await (const line of api.sparing().stream(`/v1/transfers/${id}/excerpts?expires=${expires}&from=${height}`)) {
       const { listed, header } = verifyExcerpt(chain, block, id, line);
       // A fingerprint is half an id, and a sender can make two that share one. The block has the last word.
       const receipt = listed && (await receiptIn(stretches, api, height, payment));
@@ -61,12 +68,12 @@ export async function audit(stretches: Stretches, payment: Payment, signal: Abor
 }
 
 async function awaitHeader(stretches: Stretches, api: Api, height: number): Promise<Header> {
-  for await (const { proof } of api.stream(`/v1/blocks?from=${height}&transfers=false&${ABRIDGED}`)) {
+  for await (const { proof } of api.sparing().stream(`/v1/blocks?from=${height}&transfers=false&${ABRIDGED}`)) {
     const { header } = await inTurns(checkProof(stretches.chain, await stretches.complete(api, proof)), api.signal);
     ensure(header.height === height, "WrongBlock", `this block is not at height ${height}`);
     return header;
   }
-  throw new Invalid("BrokenChain", `the stream ends before height ${height}`);
+  throw new Error(`the stream ends before height ${height}`);
 }
 
 async function receiptIn(

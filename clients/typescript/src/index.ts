@@ -1,8 +1,8 @@
 export { addressOf, keyOf } from "./address.js";
 export { Chain, type Unsigned } from "./chain.js";
-export { Client } from "./client.js";
+export { Client, type Balance } from "./client.js";
 export { Account } from "./crypto.js";
-export { Expired, Invalid, Problem, Unanswered, type Check } from "./errors.js";
+export { Expired, Invalid, Problem, Unanswered, type Check, type Reason } from "./errors.js";
 export { verifyEvidence } from "./evidence.js";
 export { verifyExcerpt } from "./expiry.js";
 export type * from "./formats.js";

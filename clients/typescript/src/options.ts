@@ -47,9 +47,8 @@ export function readUrls(apis: string[]): string[] {
   return Array.from(apis, (api, index) => {
     const url = URL.canParse(api) ? new URL(api) : undefined;
     demand(url && /^https?:$/.test(url.protocol), `the node at index ${index} needs an http:// or https:// URL`);
-    const plain = url.origin + url.pathname;
-    demand(url.href === plain, `the URL at index ${index} must have no user, password, query or fragment`);
-    return plain.replace(/\/$/, "");
+    demand(!/[?#]/.test(url.href), `the URL at index ${index} must have no query or fragment`);
+    return url.href.replace(/\/$/, "");
   });
 }
 

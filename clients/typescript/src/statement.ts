@@ -19,7 +19,7 @@ export interface Statement {
 }
 
 /** `HEIGHT.INDEX`, or `HEIGHT` for the start of a block, as a number that orders it. */
-export function order(position: string): bigint {
+function order(position: string): bigint {
   // As a number, the position 5.10 would be 5.1.
   const isExact = typeof position === "string" || typeof position === "bigint" || Number.isSafeInteger(position);
   ensure(isExact, "Malformed", "a position is a string, or a whole height");
@@ -27,6 +27,12 @@ export function order(position: string): bigint {
   ensure(height, "Malformed", "a position is HEIGHT.INDEX");
   return (BigInt(height) << 32n) + BigInt(index);
 }
+
+/** The last block that lies wholly before `position`. */
+export const lastWhole = (position: string): number => Math.max(0, Number(order(position) >> 32n) - 1);
+
+/** The last block of which any part lies before `position`. */
+export const lastTouched = (position: string): number => Math.max(0, Number((order(position) - 1n) >> 32n));
 
 /** How many blocks a page that was asked for at `from` has left behind. */
 export const blocksPassed = (from: string, { next }: Statement): bigint => (order(next) >> 32n) - (order(from) >> 32n);

@@ -3,8 +3,9 @@
 
 import type { Chain } from "./chain.js";
 import { items, readObject } from "./codec.js";
-import { ensure, Problem } from "./errors.js";
-import { sleep, type Validators } from "./failover.js";
+import { sleep } from "./deadline.js";
+import { ensure, hasCode } from "./errors.js";
+import type { Validators } from "./failover.js";
 import { Header, type FinalityProof } from "./formats.js";
 import type { Api } from "./http.js";
 import { inTurns } from "./steps.js";
@@ -17,7 +18,7 @@ const PAGE = 4096;
 const BUSY_PAUSE_MS = 250;
 
 /** If `proof` leaves descendants out, the height of its block, and the unchecked proof of its last descendant. */
-function gapIn(proof: unknown): { height: number; end: unknown } | undefined {
+export function gapIn(proof: unknown): { height: number; end: unknown } | undefined {
   const { header, descendants, finality } = readObject(proof);
   const [{ height }, listed] = [Header.read(header), items(descendants)];
   if (!listed.length || Header.read(listed.at(-1)).height <= height + listed.length) return undefined;
@@ -28,9 +29,9 @@ function gapIn(proof: unknown): { height: number; end: unknown } | undefined {
 async function pageFrom(api: Api, height: number): Promise<unknown> {
   for (;;) {
     try {
-      return (await api.request(`/v1/blocks/${height}?transfers=false&descendants=${PAGE}`)).proof;
+      return (await api.sparing().request(`/v1/blocks/${height}?transfers=false&descendants=${PAGE}`)).proof;
     } catch (error) {
-      if (!(error instanceof Problem && error.code === "busy")) throw error;
+      if (!hasCode(error, ["busy"])) throw error;
       await sleep(BUSY_PAUSE_MS, api.signal);
     }
   }
@@ -66,7 +67,7 @@ export class Stretches {
 
   /** The unchecked block at `height`, with its whole proof. */
   async block(api: Api, height: number): Promise<unknown> {
-    const answer = await api.request(`/v1/blocks/${height}?${ABRIDGED}`);
+    const answer = await api.sparing().request(`/v1/blocks/${height}?${ABRIDGED}`);
     return { ...answer, proof: await this.complete(api, answer.proof) };
   }
 

@@ -90,7 +90,7 @@ test("an offline check refuses an argument that it would misread", () => {
 
 test("a client refuses URLs and options that it would misread", () => {
   const url = "http://127.0.0.1:1";
-  for (const apis of [url, [], ["localhost:1"], [undefined], [`${url}?a`], ["http://me:secret@127.0.0.1:1"]])
+  for (const apis of [url, [], ["localhost:1"], [undefined], [`${url}?a`], ["me:secret@127.0.0.1:1"]])
     assert.throws(() => new Client(chain, apis), { name: "TypeError", message: /^(?!.*secret).*URL/ });
   const wrong = [{ till: "false" }, { timeout: 5 }, { timeoutMs: NaN }, { patienceMs: "5" }, { onFailure: 1 }, true];
   for (const options of wrong) assert.throws(() => new Client(chain, [url], options), TypeError);

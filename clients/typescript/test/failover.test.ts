@@ -18,6 +18,7 @@ const { height } = receipt.block.header;
 const honest: Script = async () => [200, { height, proof: receipt.block, status: "final", receipt }];
 const paused: Script = () => new Promise(() => {});
 const isSubmit = (path: string) => path.split("?")[0] === "/v1/transfers";
+const isBarrier = (path: string) => path === "/v1/barrier";
 const refusal = (code: string): [number, unknown] => [422, { code }];
 
 async function client(context: TestContext, scripts: Script[], options: Options = {}): Promise<Client> {
@@ -46,7 +47,8 @@ test("one that is catching up makes no majority with a liar", async (context) =>
 });
 
 test("nor do those that say that they are cut off, even at a till", async (context) => {
-  const cutOff: Script = async () => [200, { height: 0, healthy: false }];
+  const cutOff: Script = async (path) =>
+    isBarrier(path) ? [503, { code: "catching_up" }] : [200, { height: 0, healthy: false }];
   const slow: Script = (path) => sleep(150).then(() => honest(path));
   for (const till of [false, true]) {
     const patienceMs = till ? 5000 : 50;
@@ -55,13 +57,15 @@ test("nor do those that say that they are cut off, even at a till", async (conte
 });
 
 test("a till does not wait out a silent one for want of a healthy one", async (context) => {
-  const unhealthy: Script = async () => [200, { height, proof: receipt.block, healthy: false }];
+  const unhealthy: Script = async (path) =>
+    isBarrier(path) ? [503, { code: "catching_up" }] : [200, { height, proof: receipt.block, healthy: false }];
   const till = await client(context, [unhealthy, unhealthy, paused], { till: true, patienceMs: 50 });
   assert.equal(await till.height(AbortSignal.timeout(12_000)), height);
 });
 
 test("in a stall the unhealthy still give a height", async (context) => {
-  const stalled: Script = async () => [200, { height, proof: receipt.block, healthy: false }];
+  const stalled: Script = async (path) =>
+    isBarrier(path) ? [503, { code: "catching_up" }] : [200, { height, proof: receipt.block, healthy: false }];
   assert.equal(await (await client(context, [stalled, stalled, stalled])).height(), height);
 });
 
@@ -103,7 +107,10 @@ test("a validator that is silent when the height is asked is not waited for, the
 test("a false balance is passed over for one that is proven", async (context) => {
   const named = (name: string) => vectors.balances.find((it: any) => it.name === name);
   const [good, forged] = [named("an account"), named("another balance")];
-  const scripts = [forged, good, good].map(({ input }) => async (): Promise<[number, unknown]> => [200, input.proof]);
+  const scripts = [forged, good, good].map(({ input }): Script => async (path) => [
+    200,
+    isBarrier(path) ? { height } : input.proof,
+  ]);
   const { balance } = await (await client(context, scripts)).provenBalance(good.input.address);
   assert.equal(balance, BigInt(good.result));
 });
@@ -184,19 +191,9 @@ test("pages that promise more, and get nowhere or crawl, are no answer", async (
 });
 
 test("a stream of pages that get nowhere is left for another follower's", async (context) => {
-  const stuck = await serve(context, async (request, response) => {
-    response.writeHead(200, { "content-type": "application/json" });
-    if (!request.url!.includes("/transfers")) return response.end(JSON.stringify((await honest(""))[1]));
-    while (!response.destroyed) {
-      response.write(`${JSON.stringify({ transfers: [], next: "1.0", more: true })}\n`);
-      await sleep(20);
-    }
-  });
-  const sound = await serve(context, async (request, response) => {
-    response.writeHead(200, { "content-type": "application/json" });
-    response.end(JSON.stringify((await follower(request.url!))[1]));
-  });
-  const pages = new Client(chain, [stuck, sound]).statements(shop, "0", AbortSignal.timeout(30_000));
+  const stuck: Script = async (path) =>
+    path.includes("/transfers") ? [200, { transfers: [], next: "1.0", more: true }] : honest(path);
+  const pages = (await client(context, [stuck, follower])).statements(shop, "0", AbortSignal.timeout(30_000));
   for await (const page of pages) if (page.transfers.length) break;
 });
 

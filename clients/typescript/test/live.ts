@@ -130,7 +130,7 @@ export function liveSuite({ genesis, key, apis, follower, liar }: Network, signa
       const unfunded = await till.sign(stranger(), { receiver: alice.address, amount: 700n });
       const lifetimeMs = (unfunded.payment.expires - (await honest.height())) * chain.genesis.parameters.slot_ms;
       equal(lifetimeMs <= 4_800, true, `it lasts ${lifetimeMs} ms`);
-      await fails(() => till.submit(unfunded), "Expired");
+      equal(((await fails(() => till.submit(unfunded), "Expired")) as Expired).reason, "insufficient_funds");
       // This one has the usual lifetime, which a busy machine cannot use up.
       const funded = await sign();
       equal((await till.submit(funded)).transfer, funded);

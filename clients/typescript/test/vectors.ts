@@ -9,7 +9,7 @@ import { join, u64 } from "../src/codec.js";
 import { blsVerify, edVerify, hash, VOTE_TAG } from "../src/crypto.js";
 import { Finality, Genesis, Header, Payment, SliceHeader, Transfer, UnprovenEntry, Vote } from "../src/formats.js";
 import { Account, Chain, verifyCertificate, verifyEvidence, verifyReceipt, verifySlot } from "../src/index.js";
-import { addressOf, Client, keyOf, verifyBalance, verifyExcerpt, type BlockId } from "../src/index.js";
+import { addressOf, Client, keyOf, timeBounds, verifyBalance, verifyExcerpt, type BlockId } from "../src/index.js";
 import { growTree, leaf } from "../src/merkle.js";
 import { atOnce } from "../src/steps.js";
 import { equal, fails, type Suite } from "./expect.js";
@@ -80,9 +80,14 @@ export function vectorSuite(vectors: any): Suite {
       equal({ slot: 0, hash: hash(chain.message("block", new Uint8Array(151))) }, vectors.genesis_block);
       const capped = { ...genesis, parameters: { ...genesis.parameters, relay_cap_percent: 300 } };
       equal(new Chain(capped, vectors.chain_id_with_relay_cap_300).id, vectors.chain_id_with_relay_cap_300);
+      equal(new Chain({ ...genesis, protocol: 2 }).id, vectors.chain_id_with_protocol_2);
       await fails(() => new Chain(capped, chain.id), "BadGenesis", "another chain's id");
       for (const { name, genesis } of vectors.invalid_genesis)
         await fails(() => new Chain(genesis), "BadGenesis", name);
+    },
+    "both ends of a date"() {
+      equal(vectors.time_bounds.length > 0, true, "there are cases");
+      for (const { time, ...bounds } of vectors.time_bounds) equal(timeBounds(time), bounds);
     },
     leaders() {
       for (const { slot, leader } of vectors.leaders) equal(chain.leader(slot), leader, `slot ${slot}`);

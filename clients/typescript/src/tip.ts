@@ -1,0 +1,166 @@
+// How far the chain has come: the highest block that a client has proven, and how it learns of the newest.
+
+import type { Chain } from "./chain.js";
+import { u64 } from "./codec.js";
+import { Turns } from "./deadline.js";
+import { ensure, hasCode, Problem } from "./errors.js";
+import type { Validators } from "./failover.js";
+import type { Header } from "./formats.js";
+import type { Api } from "./http.js";
+import { inTurns } from "./steps.js";
+import { ABRIDGED, gapIn } from "./stretches.js";
+import { checkProof } from "./verify.js";
+
+const VALIDITY_BLOCKS = 150;
+/** It outlasts a silent validator and a leader who censors, and leaves half of ten seconds for skips and the proof. */
+const TILL_VALIDITY_MS = 4_800;
+/** However slow the blocks, a till's transfer meets a second leader. */
+const LEAST_TILL_BLOCKS = 8;
+/** A till that waited longer for silent nodes could not have its no within ten seconds. */
+const MOST_TILL_WAIT_MS = 3_600;
+/** A block that is dated within so many slots of our clock, either way, is current. */
+const CURRENT_SLOTS = 6;
+
+/** In this time a transfer normally is final or expires. */
+export const defaultTimeoutMs = (slotMs: number): number => Math.max(120_000, 2 * VALIDITY_BLOCKS * slotMs);
+
+/** The best height that had been proven when a node's answer came. */
+interface Sighting {
+  height: number;
+  came: number;
+  /** How old that block was then, if its date shows that it is current. */
+  datedAgeMs?: number;
+}
+
+/** An answer below the height that it must reflect is no lie: its node may be behind. */
+export function ensureReached(height: number, least: number): void {
+  if (height < least) throw new Problem("catching_up");
+}
+
+export class Tip {
+  #header?: Header;
+  /** By URL, the highest block that it has proven for a statement, and the queue of those who need a higher one. */
+  readonly #followers = new Map<string, { height: number; turns: Turns }>();
+
+  constructor(
+    readonly chain: Chain,
+    readonly validators: Validators,
+  ) {}
+
+  /** The highest proven height. No answer to a call that begins now may be of a lower one. */
+  get floor(): number {
+    return this.#header?.height ?? 0;
+  }
+
+  /** Takes note of a header that is proven final. */
+  note(header: Header): void {
+    if (header.height > this.floor) this.#header = structuredClone(header);
+  }
+
+  /** On the node's word, no block that was final anywhere before this request is above the height that it gives. */
+  async barrier(api: Api): Promise<number> {
+    const answer = await api.request("/v1/barrier").catch((error) => {
+      throw hasCode(error, ["not_found"])
+        ? new Problem("outdated", 0, "has no read barrier; upgrade this node")
+        : error;
+    });
+    return u64.read(answer.height);
+  }
+
+  /** Has the follower itself prove that this chain has come to `height`. All who wait for one block share its proof. */
+  async proveAt(api: Api, height: number): Promise<void> {
+    const follower = this.#followers.get(api.url) ?? { height: 0, turns: new Turns(1) };
+    this.#followers.set(api.url, follower);
+    if (height <= follower.height) return;
+    const giveBack = await follower.turns.take(api.signal);
+    try {
+      if (height > follower.height) follower.height = await this.#prove(api, height);
+    } finally {
+      giveBack();
+    }
+  }
+
+  /** The last height for a transfer that is signed now. */
+  async expiry(signal?: AbortSignal): Promise<number> {
+    const { sightings, isMajority } = await this.refresh(signal);
+    const missedMs = ({ came, datedAgeMs }: Sighting) => {
+      const sinceMs = performance.now() - came;
+      // Without a majority this may be a liar's, and as old as its date allows.
+      if (!isMajority && datedAgeMs !== undefined) return datedAgeMs + sinceMs;
+      // Every validity allows for one silent validator already.
+      return Math.max(0, sinceMs - this.validators.options.patienceMs);
+    };
+    return Math.max(...sightings.map((sighting) => sighting.height + this.#validity(missedMs(sighting))));
+  }
+
+  /**
+   * Raises the floor to the best height of a majority of current nodes, or of all that answer: an old height has a good
+   * proof too. A node is current if its block is dated about now, or else once it has passed a barrier.
+   */
+  async refresh(signal?: AbortSignal): Promise<{ sightings: Sighting[]; isMajority: boolean }> {
+    const { till, patienceMs } = this.validators.options;
+    const [floor, sightings] = [this.floor, [] as Sighting[]];
+    const sight = async (api: Api, height: number) => {
+      if (height > this.floor) await this.#prove(api, height, () => height <= this.floor);
+      sightings.push({ height: this.floor, came: performance.now(), datedAgeMs: this.#datedAgeMs(this.floor) });
+      return height;
+    };
+    const fromStatus = async (api: Api) => {
+      const status = await api.request("/v1/status");
+      if (status.healthy === false) this.validators.demote(api.url);
+      if (status.serving === false) throw new Problem("catching_up");
+      return sight(api, u64.read(status.height));
+    };
+    const confirm = async (api: Api, endIn: (ms: number) => void) => {
+      const height = await fromStatus(api);
+      if (till) endIn(MOST_TILL_WAIT_MS);
+      // A liar can feign a barrier, but not a date.
+      if (this.#datedAgeMs(height) !== undefined) endIn(patienceMs);
+      else ensureReached(await sight(api, await this.barrier(api)), floor);
+    };
+    let isMajority = await this.validators.survey(confirm, signal);
+    if (!sightings.length) {
+      // Waits for one to be up, and then hears the others.
+      await this.validators.ask(fromStatus, signal);
+      isMajority = await this.validators.survey(confirm, signal);
+    }
+    return { sightings, isMajority };
+  }
+
+  /** The age of the block at `height`, which is at most the floor, if it is current by its date. */
+  #datedAgeMs(height: number): number | undefined {
+    const { slot_ms } = this.chain.genesis.parameters;
+    const [ageMs, belowMs] = [Date.now() - (this.#header?.time.unix_ms ?? Infinity), (this.floor - height) * slot_ms];
+    return Math.abs(ageMs) + belowMs <= CURRENT_SLOTS * slot_ms ? Math.max(0, ageMs + belowMs) : undefined;
+  }
+
+  /**
+   * Proves a height that another answer from this URL has named, and gives the height proven. That answer may have been
+   * another node's, so this one may not have the block yet. `isNeedless` saves the pairing if others were quicker.
+   */
+  async #prove(api: Api, height: number, isNeedless = () => false): Promise<number> {
+    const path = `/v1/blocks/${height}?transfers=false&${ABRIDGED}`;
+    const { proof } = await api.request(path).catch(async (error) => {
+      if (!hasCode(error, ["not_found"])) throw error;
+      return api
+        .since(height)
+        .request(path)
+        .catch((error) => {
+          throw hasCode(error, ["not_found", "malformed"]) ? new Problem("catching_up") : error;
+        });
+    });
+    if (isNeedless()) return height;
+    const { header } = await inTurns(checkProof(this.chain, gapIn(proof)?.end ?? proof), api.signal);
+    ensure(header.height >= height, "WrongBlock", `this block is not at height ${height}`);
+    this.note(header);
+    return header.height;
+  }
+
+  /** How far above a height a transfer expires, if the chain has gone on for `missedMs` since. */
+  #validity(missedMs: number): number {
+    const { slot_ms, replay_window } = this.chain.genesis.parameters;
+    const brief = Math.max(LEAST_TILL_BLOCKS, TILL_VALIDITY_MS / slot_ms);
+    const blocks = this.validators.options.till ? brief : VALIDITY_BLOCKS;
+    return Math.floor(Math.min(blocks + missedMs / slot_ms, (replay_window * 3) / 4));
+  }
+}
