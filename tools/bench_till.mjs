@@ -142,8 +142,7 @@ await Promise.all(queues.flatMap((queue) => [serveQueue(...queue, true), serveQu
 let wrong = 0;
 const lastHeight = await observer.height();
 for (const { receiver, paid } of payments) {
-  let answer = await observer.balance(receiver);
-  while (answer.height < lastHeight) answer = await observer.balance(receiver);
+  const answer = await observer.balanceSince(receiver, lastHeight);
   if (answer.balance !== (paid ? AMOUNT : 0n)) wrong++;
 }
 const proof = await (await fetch(`${apis[0]}/v1/transfers/${"80".repeat(32)}/excerpts?expires=${lastHeight}`)).text();
