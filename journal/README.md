@@ -139,6 +139,7 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 ### Running for years
 
 - [The coded archive](archive.md): shares of old blocks, and why they need no certificate
+- [Keeping blocks while there is room](keeping-blocks.md): when a disk is short, remaking from one whole copy, and restoring from a follower
 - [Certified snapshots](snapshots.md): joining an old chain, and proving a balance
 - [The archive, snapshots and time, attacked](years-attacked.md): how a leap lost blocks, and what else was tried
 - [What was only suspected of disks and the archive](suspected-disks.md): twelve leads, and readers who fill a thin line
@@ -256,7 +257,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [62. One wrong bit in its index hid deposits](bug-62-list-of-tables.md): a checksum that the database never reads
 - [63. A flipped bit, and then a leap, gave up sound blocks](bug-63-unreached-blocks.md): the log is searched after damage too
 - [64. A lost label cost the whole folder](bug-64-lost-label.md): its spare was sound, and was not read
-- [65. Dropping stopped, or fell behind](bug-65-dropping-stops.md): a lost row and short volumes; a lost volume is still open
+- [65. Dropping stopped, or fell behind](bug-65-dropping-stops.md): a lost row and short volumes
 - [66. A follower's index took descriptors and room](bug-66-greedy-index.md): limits on both
 - [72. Three small ones among peers](bug-72-small-ones-of-the-peers.md): an empty catalogue, forged refusals, and a group's address
 - [73. A stranger's dust stopped an account's statements](bug-73-twin-address.md): the index is keyed by a hash

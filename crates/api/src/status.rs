@@ -98,6 +98,9 @@ pub struct Status {
 pub struct Lacking {
     /// How many are missing, damaged, or yet to be looked for after a start. At least 1 until it has caught up.
     pub shares: u64,
+    /// How many of those it has tried to make, but its peers sent too little. If they are up, it takes `tidewater restore`.
+    #[serde(default)]
+    pub stuck: u64,
     /// The history that it must fetch for them, if they are like those that it has remade so far. Unknown before the first.
     pub bytes: Option<u64>,
     /// How long that will take at its pace so far.

@@ -84,10 +84,17 @@ impl Context<'_> {
         self.terms.volume_of(self.disk.tip() + 1)
     }
 
+    /// Whether all of a volume's blocks are held outside the log.
+    pub(crate) fn is_rescued(&self, volume: Volume) -> bool {
+        self.terms.heights(volume).all(|height| self.disk.next_rescued(height) == Some(height))
+    }
+
     pub(crate) fn custody(&self, volume: Volume) -> Custody {
         let (first, last) = self.terms.heights(volume).into_inner();
         if first >= self.disk.first() {
             Custody::Whole
+        } else if self.is_rescued(volume) {
+            Custody::LeftBehind
         } else if first > self.disk.base() {
             Custody::Dropped
         } else if self.disk.left_behind().iter().any(|it| it.contains(&first) && it.contains(&last)) {

@@ -45,7 +45,7 @@ impl Feeder {
             } else if ahead <= self.fed + BLOCKS_AHEAD {
                 library.transfers(cx, ahead);
             } else {
-                library.catalogue(cx, cx.terms.volume_of(ahead));
+                library.outline(cx, cx.terms.volume_of(ahead));
             }
         }
         while self.proven < tip + BLOCKS_AHEAD && self.hand_over(cx, library).is_some() {}
@@ -55,7 +55,7 @@ impl Feeder {
     fn hand_over(&mut self, cx: &mut Context, library: &mut Library) -> Option<()> {
         self.search(cx, library)?;
         let volume = Some(cx.terms.volume_of(self.fed + 1)).filter(|&volume| volume < self.dropped_below)?;
-        let (header, finality) = library.catalogue(cx, volume)?.entry(self.fed + 1);
+        let (header, finality) = library.outline(cx, volume)?.entry(self.fed + 1);
         let block = library.block(cx, header.height)?;
         self.fed += 1;
         if finality.is_some() {
@@ -77,7 +77,7 @@ impl Feeder {
     /// handed over before the next search, for the last copy of that certificate may have been lost.
     fn search(&mut self, cx: &mut Context, library: &mut Library) -> Option<()> {
         while let Some(searched) = self.searched.filter(|&searched| searched < self.fed) {
-            match library.catalogue(cx, cx.terms.volume_of(searched + 1))?.entry(searched + 1) {
+            match library.outline(cx, cx.terms.volume_of(searched + 1))?.entry(searched + 1) {
                 (_, Some(_)) => self.fed = searched,
                 (_, None) => self.searched = Some(searched + 1),
             }

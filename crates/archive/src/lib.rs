@@ -2,8 +2,8 @@
 //!
 //! The final chain is cut into **volumes** of a few dozen blocks, and each volume into **stripes**. A stripe is coded
 //! into one **cell** for each validator, sized by stake, so that the cells of any 40% of the stake give it back. A
-//! validator's cells of one volume are its **share**. It drops the volume's blocks only once 80% of the stake has told it
-//! that their shares are durable.
+//! validator's cells of one volume are its **share**. It drops the volume's blocks only if its disk is short of room, and
+//! 80% of the stake has told it that their shares are durable.
 //!
 //! An [`Archivist`] does all of that for one validator, apart from consensus. It has no sockets, clocks, threads or
 //! unseeded randomness, and reaches the disk only through the [`Disk`] that it is lent. So the node and the simulator drive
@@ -25,8 +25,10 @@ mod library;
 mod maker;
 mod mender;
 mod message;
+mod outline;
 mod policy;
 mod question;
+mod rescue;
 mod roll;
 mod route;
 mod seats;

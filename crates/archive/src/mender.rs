@@ -6,6 +6,7 @@
 use std::io;
 use std::time::Duration;
 
+use rand::Rng;
 use tidewater_chain::ValidatorId;
 use tidewater_rotor::Time;
 
@@ -15,11 +16,11 @@ use crate::context::Context;
 use crate::library::Library;
 use crate::maker::Maker;
 use crate::policy::{
-    LEAST_REMAKING_RATE, MOST_REMAKING_RATE, MOST_VOLUMES_AHEAD, PATIENCE, REMAKING_STEP, STRIPE_BYTES,
+    LEAST_REMAKING_RATE, MOST_REMAKING_RATE, MOST_VOLUMES_AHEAD, PATIENCE, REMAKING_STEP, REST, STRIPE_BYTES,
     TIMEOUT, time_for,
 };
 use crate::route::Route;
-use crate::{Outlook, Volume};
+use crate::{Outlook, Volume, rescue};
 
 /// How it has gone since shares were first found lacking.
 struct Spell {
@@ -61,10 +62,33 @@ impl Spell {
     }
 }
 
+/// All who have lost a volume may need it from one holder. Asked by all at once, it gives each too little to finish a stripe. So one who
+/// fails stays away for a random time, which doubles until few enough are asking.
+#[derive(Default)]
+struct Backoff {
+    failures: u32,
+    until: Option<Time>,
+}
+
+impl Backoff {
+    fn is_waiting(&self, now: Time) -> bool {
+        self.until.is_some_and(|until| now < until)
+    }
+
+    /// A try that the wait itself has cut short does not count.
+    fn on_failure(&mut self, cx: &mut Context) {
+        if self.until.is_none_or(|until| cx.now >= until + PATIENCE) {
+            self.failures = cx.terms.committee().size().ilog2().min(self.failures + 1);
+            self.until = Some(cx.now + (PATIENCE * (1 << self.failures)).mul_f64(cx.rng.random()));
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Mender {
     pub(crate) maker: Maker,
     route: Route,
+    backoff: Backoff,
     spell: Option<Spell>,
     pub(crate) appeal: Option<Appeal>,
 }
@@ -93,8 +117,19 @@ impl Mender {
         library: &mut Library,
         taken: Option<Volume>,
     ) -> io::Result<()> {
+        let stuck = self.maker.stuck_on(cx.now);
+        library.shelf.on_stuck(cx, stuck);
+        if stuck.is_some_and(|volume| library.is_scarce(cx, volume)) {
+            self.backoff.on_failure(cx);
+        }
         let (lacking, end) = (library.shelf.lacking(), cx.terms.volume_of(cx.disk.first()));
-        self.maker.offer(cx, None, |cx, _| self.route.take(cx, lacking, (end, taken)))?;
+        // Rescued volumes go first, for peers can fetch them only once we have a share. One that cannot be read holds up no other.
+        let skips_rescued = stuck.is_some_and(|volume| cx.is_rescued(volume));
+        self.maker.offer(cx, None, |cx, _| {
+            let is_free = |it: &Volume| *it < end && Some(*it) != taken && lacking.contains(it);
+            let rescued = rescue::volumes(cx).filter(is_free).find(|&volume| cx.is_rescued(volume));
+            rescued.filter(|_| !skips_rescued).or_else(|| self.route.take(cx, lacking, (end, taken)))
+        })?;
         let has_work = self.maker.volume().is_some() || lacking.range(..end).next().is_some();
         if has_work != self.spell.is_some() {
             self.spell = has_work.then(|| Spell::new(cx.now));
@@ -105,8 +140,16 @@ impl Mender {
         if cx.outlook.is_behind {
             return Ok(());
         }
-        if let Some(bytes) = self.maker.step(cx, library, spell.rate)? {
+        if self.backoff.is_waiting(cx.now) && self.maker.volume().is_some_and(|it| library.is_scarce(cx, it))
+        {
+            self.maker.give_up_at(cx.now + REST);
+        } else if let Some(bytes) = self.maker.step(cx, library, spell.rate)? {
+            self.backoff.failures = self.backoff.failures.saturating_sub(1);
             (spell.shares, spell.bytes) = (spell.shares + 1, spell.bytes + bytes as u64);
+        }
+        // Or a stretch of lost volumes would hold up all others, and those that are restored would be found late.
+        if self.maker.place().is_some_and(|(volume, stripe)| library.is_lost(cx, volume, stripe as u8)) {
+            self.maker.give_up_at(cx.now + REST);
         }
         // Our own round pays only for the gifts that were true, so no donor can hold it up with false or slow ones.
         if let Some(appeal) = &mut self.appeal
@@ -128,8 +171,11 @@ impl Mender {
         for (volume, coded) in
             self.maker.place().into_iter().chain(next.into_iter().map(|volume| (volume, 0)))
         {
-            let Some(catalogue) = library.catalogue(cx, volume) else { continue };
-            let headers = &catalogue.manifest.headers;
+            let Some(outline) = library.outline(cx, volume) else { continue };
+            if self.backoff.is_waiting(cx.now) && library.is_scarce(cx, volume) {
+                continue;
+            }
+            let headers = outline.headers();
             for (stripe, places) in (0..).zip(block_stripes(headers)).skip(coded) {
                 let length = bytes_of(&headers[places]);
                 if bytes == 0 && length > STRIPE_BYTES / MOST_VOLUMES_AHEAD {

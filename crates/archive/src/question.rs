@@ -139,8 +139,7 @@ fn narrow(
     volumes: &mut Range<Volume>,
 ) -> Option<Option<Height>> {
     let middle = volumes.start.midpoint(volumes.end - 1);
-    let catalogue = library.catalogue(cx, middle)?;
-    match catalogue.manifest.headers.iter().find(|header| header.slot >= slot) {
+    match library.outline(cx, middle)?.headers().iter().find(|header| header.slot >= slot) {
         Some(header) if header.parent.slot < slot => return Some(Some(header.height)),
         Some(_) => volumes.end = middle,
         None => volumes.start = middle + 1,
@@ -156,7 +155,11 @@ fn search(
     id: &TransferId,
     may_scan: &mut bool,
 ) -> Option<Vec<Height>> {
-    let manifest = &library.catalogue(cx, volume)?.manifest;
+    let Some(catalogue) = library.catalogue(cx, volume) else {
+        let outline = library.outline(cx, volume).filter(|_| std::mem::take(may_scan))?;
+        return scan(cx, library, outline.headers(), passed, id);
+    };
+    let manifest = &catalogue.manifest;
     let (before, mut heights) = (block_stripes(&manifest.headers).len(), Vec::new());
     for stripe in index::stripes_for(&manifest.first_keys, id).map(|stripe| (before + stripe) as u8) {
         let Some(keys) = library.stripe(cx, volume, stripe) else {
@@ -199,8 +202,7 @@ fn prove(
             headers.extend(unproven.iter().filter(|header| header.height >= next));
             continue;
         }
-        let Some((header, finality)) = own.or_else(|| Some(library.catalogue(cx, volume)?.entry(next)))
-        else {
+        let Some((header, finality)) = own.or_else(|| Some(library.outline(cx, volume)?.entry(next))) else {
             // One certificate can settle many volumes, and each takes round trips. So it sends for as many again.
             let passed = (volume - cx.terms.volume_of(height)).min(cx.terms.volumes_ahead() as Volume);
             for ahead in volume + 1..cx.terms.volume_of(cx.disk.first()).min(volume + 1 + passed) {

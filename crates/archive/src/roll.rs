@@ -11,7 +11,7 @@ use tidewater_chain::{Hash, Stake, ValidatorId, quorum};
 use tidewater_rotor::Time;
 
 use crate::context::{Context, Terms};
-use crate::policy::{BUSY_TICK, TIMEOUT};
+use crate::policy::{ANSWERING_PERCENT, BUSY_TICK, HOLDING_PERCENT, TIMEOUT};
 use crate::{Message, Volume, Word, volume_blocks};
 
 /// How many are called in one tick: 1,200 in 1.5 s.
@@ -28,6 +28,8 @@ pub(crate) struct Roll {
     round: u32,
     uncalled: Vec<ValidatorId>,
     call_at: Time,
+    /// When the last of the first round was called.
+    all_called_at: Option<Time>,
 }
 
 /// Between two rounds.
@@ -76,6 +78,7 @@ impl Roll {
         let rest = self.uncalled.len().saturating_sub(CALLS_PER_TICK);
         self.uncalled.drain(rest..).for_each(|peer| cx.send(peer, Message::Call(volume)));
         self.call_at = cx.now + if rest == 0 { pause(cx.terms) } else { BUSY_TICK };
+        self.all_called_at = self.all_called_at.or((rest == 0).then_some(cx.now));
     }
 
     pub(crate) fn on_word(&mut self, from: ValidatorId, word: Word) {
@@ -94,6 +97,20 @@ impl Roll {
 
     pub(crate) fn stake(&self, terms: &Terms, test: impl Fn(&Word) -> bool) -> Stake {
         self.those(terms, test).map(|(_, stake)| stake).sum()
+    }
+
+    /// Whether so much stake, ours included, holds shares with the digest of `ours` that the whole blocks may go.
+    pub(crate) fn is_safe(&self, terms: &Terms, ours: Hash) -> bool {
+        let holding = terms.committee().stake(terms.me) + self.stake(terms, |word| word.share == Some(ours));
+        terms.committee().reaches(holding, HOLDING_PERCENT)
+    }
+
+    /// Whether the honest may have too few shares to decode. It takes their own word, so being cut off among liars is not enough.
+    pub(crate) fn shows_loss(&self, cx: &Context) -> bool {
+        let (terms, committee) = (cx.terms, cx.terms.committee());
+        self.all_called_at.is_some_and(|at| cx.now >= at + TIMEOUT)
+            && committee.reaches(committee.stake(terms.me) + self.stake(terms, |_| true), ANSWERING_PERCENT)
+            && !committee.reaches(self.stake(terms, |word| word.share.is_some()), ANSWERING_PERCENT)
     }
 
     /// The digest that the most stake names, if that must include an honest validator.

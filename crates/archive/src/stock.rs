@@ -15,6 +15,8 @@ pub struct Stock {
     /// How many of their shares are missing or damaged, and whether the last one's is.
     pub(crate) lacking: u64,
     pub(crate) is_last_lacking: bool,
+    /// How many of those it has tried to make, in vain.
+    pub(crate) stuck: u64,
     /// How many of the others have cells that are yet to be read.
     pub(crate) unchecked: u64,
     /// The bytes of history and the time that remaking a share has taken on average.
@@ -26,6 +28,8 @@ pub struct Stock {
 pub struct Shortfall {
     /// The shares that are missing, damaged, or yet to be looked for or checked.
     pub shares: u64,
+    /// Those of them that it has tried to make, and for which its peers sent too little.
+    pub stuck: u64,
     /// The history that it must fetch for them and the time that this will take, if they are like those remade so far.
     pub left: Option<(u64, Duration)>,
 }
@@ -43,6 +47,6 @@ impl Stock {
         let shares = self.lacking + unseen - u64::from(is_fresh);
         let left = self.cost.map(|(bytes, time)| (bytes * shares, time.mul_f64(shares as f64)));
         let shares = shares + self.unchecked;
-        (shares > 0).then_some(Shortfall { shares, left })
+        (shares > 0).then_some(Shortfall { shares, stuck: self.stuck, left })
     }
 }

@@ -12,6 +12,7 @@ mod genesis;
 mod keys;
 mod output;
 mod query;
+mod restore;
 mod sign;
 mod signals;
 mod status;
@@ -80,6 +81,7 @@ enum Command {
     Follow(follow::Follow),
     Status(status::ShowStatus),
     Confirm(validator::Confirm),
+    Restore(restore::Restore),
     /// Print completions for a shell
     #[command(after_help = "Example:\n  source <(tidewater completions bash)")]
     Completions {
@@ -123,6 +125,7 @@ impl Command {
             Self::Follow(command) => command.run(out),
             Self::Status(command) => return block_on(command.run(out)),
             Self::Confirm(command) => command.run(out),
+            Self::Restore(command) => block_on(command.run(out)),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Cli::command(), "tidewater", &mut script);

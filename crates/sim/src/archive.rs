@@ -1,7 +1,7 @@
 //! Does for a simulated validator's archivist what the node does for a real one, and plays the clients who ask it.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -17,7 +17,7 @@ use super::oracle::Verdict;
 use super::world::{Happening, World};
 use super::{HostId, Micros};
 
-/// A disk as an archivist sees it.
+/// A disk as an archivist sees it. It is always short of room, and has none for rescued blocks: no run may lose a volume.
 struct View<'a> {
     disk: &'a mut Disk,
     /// The power fails before a share is durable.
@@ -40,6 +40,22 @@ impl archive::Disk for View<'_> {
 
     fn tip(&self) -> Height {
         self.disk.height()
+    }
+
+    fn has_room_from(&mut self, _: Height) -> bool {
+        false
+    }
+
+    fn next_rescued(&self, _: Height) -> Option<Height> {
+        None
+    }
+
+    fn rescue(&mut self, _: Height) -> io::Result<bool> {
+        Ok(false)
+    }
+
+    fn release(&mut self, _: RangeInclusive<Height>) -> io::Result<()> {
+        Ok(())
     }
 
     fn header(&self, height: Height) -> Option<Header> {

@@ -27,6 +27,8 @@ pub struct Archive {
     pub(crate) ids: Arc<IdIndex>,
     pub(crate) evidence: Arc<Mutex<Vec<Evidence>>>,
     pub(crate) leaps: Arc<Mutex<Leaps>>,
+    /// The file system's free bytes, at the last look.
+    pub(crate) free: Arc<Mutex<Option<u64>>>,
     unreached: Arc<Unreached>,
     /// The most recently used first.
     cache: Arc<Mutex<VecDeque<Arc<Block>>>>,
@@ -43,7 +45,10 @@ impl Archive {
         unreached: Arc<Unreached>,
     ) -> Self {
         let (evidence, leaps) = (Arc::new(Mutex::new(evidence)), Arc::new(Mutex::new(leaps)));
-        Self { reader, ids, evidence, leaps, unreached, cache: Arc::default(), stretch: Arc::default() }
+        let (free, cache, stretch) = Default::default();
+        let archive = Self { reader, ids, evidence, leaps, free, unreached, cache, stretch };
+        archive.measure_free_bytes();
+        archive
     }
 
     /// The height of the last final block.
@@ -210,6 +215,7 @@ impl Archive {
         self.keep(block);
         *self.reader.tip.write() = *block.header();
         self.unreached.on_final(block.header());
+        self.measure_free_bytes();
     }
 
     /// A final block, if it is in memory. This never waits for the disk.

@@ -6,6 +6,9 @@ use std::collections::btree_map::Entry;
 use std::fs::{self, File};
 use std::path::PathBuf;
 
+use tidewater_chain::Hash;
+
+use crate::Rescued;
 use crate::error::{Context, Result};
 use crate::files::{PacedFile, if_present, sync_path};
 use crate::folder::{Folder, SHARES};
@@ -18,12 +21,18 @@ const FILES_PER_FOLDER: u64 = 4096;
 /// Reads and writes the files.
 pub struct Shares {
     dir: PathBuf,
+    chain_id: Hash,
     drafts: BTreeMap<u64, PacedFile>,
 }
 
 impl Shares {
     pub(crate) fn of(folder: &Folder) -> Self {
-        Self { dir: folder.dir.join(SHARES), drafts: BTreeMap::new() }
+        Self { dir: folder.dir.join(SHARES), chain_id: folder.label.chain_id, drafts: BTreeMap::new() }
+    }
+
+    /// Opens the whole blocks that are kept beside the shares.
+    pub fn rescued(&self) -> Result<Rescued> {
+        Rescued::open(self.dir.join("rescued"), self.chain_id)
     }
 
     fn folder(&self, volume: u64) -> PathBuf {

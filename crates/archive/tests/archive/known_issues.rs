@@ -4,25 +4,6 @@ use tidewater_archive::{Message, Parcel};
 
 use crate::world::World;
 
-/// The fourth disk goes before the first has its shares again. On an old chain, days between disks are as few as a second is here.
-#[test]
-#[should_panic(expected = "these volumes are lost")]
-fn disks_that_are_emptied_faster_than_shares_are_remade_lose_no_block() {
-    let mut world = World::archived(&[1; 5], &[6_400; 48]);
-    assert_eq!(world.lost_to_disks_in_turn(1.0), [0; 0], "these volumes are lost");
-}
-
-/// Only a read can show it, and the scrub takes a sixteenth of the chain's age to come round.
-#[test]
-#[should_panic(expected = "it says that it is whole")]
-fn one_whose_cell_rots_while_it_runs_is_not_whole() {
-    let mut world = World::archived(&[1; 5], &[100; 160]);
-    let sound = world.members[0].disk.files.clone();
-    world.members[0].disk.files.get_mut(&7).unwrap()[0] ^= 1;
-    world.run_until(|world| world.shortfall(0).is_none());
-    assert!(world.members[0].disk.files == sound, "it says that it is whole");
-}
-
 /// Liars with 19% say nothing, and 2% is down.
 #[test]
 #[should_panic(expected = "nothing is dropped")]
@@ -31,19 +12,6 @@ fn blocks_are_dropped_while_just_over_a_fifth_is_silent() {
     (0..2).for_each(|id| world.stop(id));
     world.run_for(60.0);
     assert!(world.members[2].disk.first > 1, "nothing is dropped");
-}
-
-/// Validator 0 has two blocks of a volume of which no share is left. The later volumes are all well.
-#[test]
-#[should_panic(expected = "nothing more is dropped")]
-fn a_volume_that_is_lost_does_not_stop_the_dropping_of_later_ones() {
-    let mut world = World::archived(&[1; 5], &[100; 8]);
-    world.members.iter_mut().for_each(|member| drop(member.disk.files.remove(&0)));
-    world.members[0].disk.first = 1;
-    world.members[0].disk.leap(2, 4);
-    (0..5).for_each(|id| world.start(id));
-    world.run_for(300.0);
-    assert!(world.members[0].disk.first > 8, "nothing more is dropped");
 }
 
 /// A peer keeps asking for cells, as it does for clients who read old blocks. The line carries 30 Mbit/s.

@@ -47,7 +47,7 @@ pub(crate) struct Devnet {
     /// Validator k serves HTTP on PORT + k, and the follower on the next. A new chain takes the validators' numbers for UDP too
     #[arg(long, value_name = "PORT", default_value_t = 8700, value_parser = value_parser!(u16).range(1..))]
     api_port: u16,
-    /// How many of the latest blocks each validator keeps whole [default: 216000, a day]
+    /// How many of the latest blocks each validator keeps whole [default: all that the disk has room for]
     #[arg(long, value_name = "N")]
     retain_blocks: Option<u64>,
 }

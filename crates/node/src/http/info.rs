@@ -31,7 +31,11 @@ pub(super) async fn status(State(api): Shared) -> Reply<Json<Status>> {
 #[utoipa::path(get, path = "/metrics", tag = "validator",
     responses((status = 200, description = "The metrics", body = String)))]
 pub(super) async fn metrics(State(api): Shared) -> Response {
-    let text = api.node.metrics.render(api.node.backend.scrape().await);
+    let mut now = api.node.backend.scrape().await;
+    if let Some(bytes) = api.node.archive.free_bytes() {
+        now.gauge("disk_free_bytes", "What the data folder's file system has left", bytes as f64);
+    }
+    let text = api.node.metrics.render(now);
     ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()
 }
 

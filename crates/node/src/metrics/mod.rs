@@ -242,10 +242,15 @@ impl Scrape {
 
     /// An estimate that cannot be made yet is not a number.
     pub(crate) fn lacking(&mut self, lacking: Option<Lacking>) {
-        let Lacking { shares, bytes, seconds } =
-            lacking.unwrap_or(Lacking { shares: 0, bytes: Some(0), seconds: Some(0) });
+        let Lacking { shares, stuck, bytes, seconds } =
+            lacking.unwrap_or(Lacking { shares: 0, stuck: 0, bytes: Some(0), seconds: Some(0) });
         let [bytes, seconds] = [bytes, seconds].map(|it| it.map_or(f64::NAN, |it| it as f64));
         self.gauge("archive_lacking_shares", "Shares yet to be made, or made again", shares as f64);
+        self.gauge(
+            "archive_stuck_shares",
+            "Those that it has tried to make from peers, in vain",
+            stuck as f64,
+        );
         self.gauge("archive_lacking_bytes", "History to fetch for them, by those remade so far", bytes);
         self.gauge("archive_lacking_seconds", "How long that will take, at the pace so far", seconds);
     }

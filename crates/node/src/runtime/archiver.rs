@@ -1,23 +1,20 @@
 //! The thread that owns the archivist. It shares nothing with the core but the send queue, where it goes last.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tidewater_archive::{self as archive, Answer, Archivist, Outlook, Output, Question, Stock, Volume};
-use tidewater_chain::{BlockId, Finality, Header, Height, Priority, Recipients, Transfer, ValidatorId};
+use tidewater_archive::{self as archive, Answer, Archivist, Outlook, Output, Question, Stock};
+use tidewater_chain::{BlockId, Priority, Recipients, ValidatorId};
 use tidewater_ledger::FairQueue;
-use tidewater_store::{Error, Shares};
+use tidewater_store::Room;
 use tidewater_validator::{Event, Message, Time};
 use tokio::sync::oneshot;
 
-use super::Handle;
 use super::disk::Task;
+use super::holdings::Holdings;
 use super::mailbox::Mailbox;
 use crate::hooks::WrapArchive;
-use crate::service::report_failure;
 
 /// Twice what the archivist awaits at once.
 const MAX_MESSAGES: usize = 8192;
@@ -26,23 +23,33 @@ const MAX_QUESTIONS: usize = 64;
 /// Added to the thread's niceness, so that coding takes only what live blocks leave.
 const NICENESS: i32 = 10;
 
+/// Something that the operator wants done.
+type Errand = Box<dyn FnOnce(&Archivist, &Holdings) + Send>;
+
 struct Queues {
     messages: FairQueue<archive::Message>,
     questions: Vec<(Question, oneshot::Sender<Answer>)>,
     damaged: Option<BlockId>,
+    errand: Option<Errand>,
 }
 
 pub(super) struct Archiver {
     queues: Mailbox<Queues>,
     outlook: parking_lot::Mutex<Outlook>,
     stock: parking_lot::Mutex<Stock>,
+    room: parking_lot::Mutex<Option<Room>>,
 }
 
 impl Archiver {
     pub(super) fn new(peers: usize) -> Self {
-        let queues =
-            Queues { messages: FairQueue::new(peers, MAX_MESSAGES), questions: Vec::new(), damaged: None };
-        Self { queues: Mailbox::new(queues), outlook: Default::default(), stock: Default::default() }
+        let queues = Queues {
+            messages: FairQueue::new(peers, MAX_MESSAGES),
+            questions: Vec::new(),
+            damaged: None,
+            errand: None,
+        };
+        let (outlook, stock, room) = Default::default();
+        Self { queues: Mailbox::new(queues), outlook, stock, room }
     }
 
     /// Queues peers' messages, and returns how many found no room.
@@ -73,26 +80,40 @@ impl Archiver {
         *self.stock.lock()
     }
 
+    pub(super) fn room(&self) -> Option<Room> {
+        *self.room.lock()
+    }
+
+    /// Does `work` between two turns. There is one operator, so it takes the place of any that has not begun.
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Archivist, &Holdings) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (reply, outcome) = oneshot::channel();
+        let errand: Errand = Box::new(|archivist, disk| drop(reply.send(work(archivist, disk))));
+        self.queues.put(|queues| queues.errand = Some(errand));
+        outcome.await.context("the validator is stopping")?
+    }
+
     pub(super) fn serve(
         &self,
-        node: &Handle,
         archivist: Archivist,
-        shares: Shares,
+        disk: Holdings,
         wrap: Option<WrapArchive>,
     ) -> Result<()> {
         // On Linux this is for the calling thread alone. Elsewhere it would slow the whole process.
         #[cfg(target_os = "linux")]
         let _ = rustix::process::nice(NICENESS);
-        let (disk, started) = (Disk { node, shares }, Instant::now());
+        let started = Instant::now();
         let mut worker =
             Worker { archivist, disk, wrap, replies: BTreeMap::new(), tickets: 0, out: Vec::new() };
         loop {
-            let (mut messages, mut questions, mut damaged) = (Vec::new(), Vec::new(), None);
+            let (mut messages, mut questions, mut damaged, mut errand) = (Vec::new(), Vec::new(), None, None);
             let take = |queues: &mut Queues| {
                 messages.extend(std::iter::from_fn(|| queues.messages.pop()).take(MESSAGES_PER_TURN));
                 questions.append(&mut queues.questions);
-                damaged = queues.damaged.take();
-                !messages.is_empty() || !questions.is_empty() || damaged.is_some()
+                (damaged, errand) = (queues.damaged.take(), queues.errand.take());
+                !messages.is_empty() || !questions.is_empty() || damaged.is_some() || errand.is_some()
             };
             if !self.queues.take_until(started + worker.archivist.deadline().since_start(), take) {
                 return Ok(());
@@ -104,11 +125,13 @@ impl Archiver {
             }
             questions.into_iter().for_each(|(question, reply)| worker.ask(now(), question, reply));
             damaged.inspect(|&block| worker.archivist.mend(now(), block));
+            errand.into_iter().for_each(|errand| errand(&worker.archivist, &worker.disk));
             if worker.archivist.deadline() <= now() {
                 let outlook = *self.outlook.lock();
                 let turn = worker.archivist.turn(now(), &mut worker.disk, outlook, &mut worker.out);
                 turn.context("the validator has stopped, for it cannot write its shares")?;
                 *self.stock.lock() = worker.archivist.stock(now());
+                *self.room.lock() = worker.disk.room;
             }
             worker.obey()?;
         }
@@ -121,7 +144,7 @@ impl Archiver {
 
 struct Worker<'a> {
     archivist: Archivist,
-    disk: Disk<'a>,
+    disk: Holdings<'a>,
     wrap: Option<WrapArchive>,
     replies: BTreeMap<u64, oneshot::Sender<Answer>>,
     tickets: u64,
@@ -157,66 +180,5 @@ impl Worker<'_> {
             }
         }
         Ok(())
-    }
-}
-
-struct Disk<'a> {
-    node: &'a Handle,
-    shares: Shares,
-}
-
-impl Disk<'_> {
-    fn found<T>(&self, read: Result<Option<T>, Error>) -> Option<T> {
-        read.inspect_err(|error| report_failure(error, self.node)).ok()?
-    }
-}
-
-impl archive::Disk for Disk<'_> {
-    fn first(&self) -> Height {
-        self.node.archive.first()
-    }
-
-    fn base(&self) -> Height {
-        self.node.archive.leaps().base
-    }
-
-    fn left_behind(&self) -> Vec<Range<Height>> {
-        self.node.archive.leaps().left_behind
-    }
-
-    fn tip(&self) -> Height {
-        self.node.archive.height()
-    }
-
-    fn header(&self, height: Height) -> Option<Header> {
-        self.found(self.node.archive.header(height))
-    }
-
-    fn certificates(&self, height: Height) -> Option<Option<Finality>> {
-        self.found(self.node.archive.finality(height).map(Some))
-    }
-
-    fn transfers(&self, height: Height) -> Option<Vec<Transfer>> {
-        self.found(self.node.archive.transfers(height))
-    }
-
-    fn size(&self, volume: Volume) -> Option<u64> {
-        self.found(self.shares.size(volume).map(Some))
-    }
-
-    fn read(&self, volume: Volume, offset: u64, length: usize) -> Option<Vec<u8>> {
-        self.found(self.shares.read(volume, offset, length).map(Some))
-    }
-
-    fn append(&mut self, volume: Volume, bytes: &[u8]) -> io::Result<()> {
-        self.shares.append(volume, bytes).map_err(io::Error::other)
-    }
-
-    fn discard(&mut self, volume: Volume) -> io::Result<()> {
-        self.shares.discard(volume).map_err(io::Error::other)
-    }
-
-    fn publish(&mut self, volume: Volume) -> io::Result<()> {
-        self.shares.publish(volume).map_err(io::Error::other)
     }
 }

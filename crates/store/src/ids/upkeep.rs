@@ -5,6 +5,8 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 
+use tidewater_chain::Height;
+
 use super::run::{Item, Run, RunWriter, Span};
 use super::{BlockKeys, IdIndex, Tiers};
 use crate::error::{Error, Result};
@@ -14,6 +16,9 @@ const FAN_IN: usize = 8;
 
 /// Beyond this many runs, even an uneven merge is worth its cost.
 const MAX_RUNS: usize = 48;
+
+/// After so many keys, a merge gives way to one of the runs that have come since.
+const MERGE_STEP: u64 = 1 << 16;
 
 pub(super) enum Chore {
     Fill(Span),
@@ -34,12 +39,14 @@ impl Tiers {
         }
         match self.gaps().last() {
             Some(gap) if self.stuck_on.is_none() => Some(Chore::Fill(gap)),
-            _ => self.cheapest_merge().map(|runs| Chore::Merge(runs.to_vec())),
+            _ => self.cheapest_merge(0).map(|runs| Chore::Merge(runs.to_vec())),
         }
     }
 
-    /// A merge should leave each key in a run at least four times as large, or keys are written too often.
-    fn cheapest_merge(&self) -> Option<&[Arc<Run>]> {
+    /// A merge should leave each key in a run at least four times as large, or keys are written too often. It
+    /// takes only runs `above` that height.
+    fn cheapest_merge(&self, above: Height) -> Option<&[Arc<Run>]> {
+        let later = &self.runs[self.runs.partition_point(|run| run.name.span.first <= above)..];
         let size = |run: &Arc<Run>| run.name.pages + 1;
         let total = |runs: &&[Arc<Run>]| runs.iter().map(size).sum::<u64>();
         let is_even = |runs: &&[Arc<Run>]| runs.iter().all(|run| 4 * size(run) <= total(runs));
@@ -47,8 +54,8 @@ impl Tiers {
             runs.is_sorted_by(|low, high| low.name.span.last + 1 == high.name.span.first)
                 && u32::try_from(runs[FAN_IN - 1].name.span.last - runs[0].name.span.first).is_ok()
         };
-        let windows = self.runs.windows(FAN_IN).filter(is_joinable);
-        windows.filter(|runs| self.runs.len() > MAX_RUNS || is_even(runs)).min_by_key(total)
+        let windows = later.windows(FAN_IN).filter(is_joinable);
+        windows.filter(|runs| later.len() > MAX_RUNS || is_even(runs)).min_by_key(total)
     }
 
     /// Adds `run` in place of any that it overlaps.
@@ -143,13 +150,21 @@ impl IdIndex {
         for (source, items) in sources.iter_mut().enumerate() {
             heads.extend(items.next().transpose()?.map(|item| Reverse((item, source))));
         }
-        let mut writer = self.writer(span)?;
+        let (mut writer, mut written) = (self.writer(span)?, 0u64);
         while let Some(mut head) = heads.peek_mut() {
             if self.closing.has_begun() {
                 return Ok(());
             }
             let Reverse((item, source)) = *head;
             writer.push(item)?;
+            written += 1;
+            // The largest merge grows with the blocks that are held, to hours. New runs would pile up by the hundred meanwhile, each
+            // an open file, and a read for every search.
+            if written.is_multiple_of(MERGE_STEP)
+                && let Some(later) = self.view().cheapest_merge(last)
+            {
+                self.merge(later)?;
+            }
             match sources[source].next().transpose()? {
                 Some(next) => *head = Reverse((next, source)),
                 None => drop(PeekMut::pop(head)),
@@ -173,5 +188,34 @@ impl IdIndex {
             };
             items.into_iter().filter_map(lift).chain(error)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_chain::testing::TestChain;
+
+    use super::*;
+    use crate::ids::Key;
+    use crate::seal::encode;
+
+    #[test]
+    fn runs_that_come_during_a_long_merge_are_merged_before_it_ends() -> Result<()> {
+        let (dir, test) = (tempfile::tempdir().unwrap(), TestChain::new(&[1]));
+        let accounts = dir.path().join("accounts");
+        std::fs::write(&accounts, Vec::from_iter(test.allocations.iter().flat_map(encode))).unwrap();
+        let store = crate::open(dir.path().join("data"), test.chain.clone(), &accounts, 0)?;
+        let index = &store.archive.ids;
+        for height in 1..=2 * FAN_IN as Height {
+            let mut writer = index.writer(Span { first: height, last: height })?;
+            let keys = if height <= FAN_IN as Height { MERGE_STEP / 4 } else { 1 };
+            (0..keys).try_for_each(|hash| writer.push(Item { key: Key::new(hash, 0), rise: 0 }))?;
+            let run = writer.finish()?;
+            index.change(|tiers| tiers.adopt(run));
+        }
+        index.merge(&index.view().runs[..FAN_IN])?;
+        let found: Result<Vec<_>> = index.view().runs.iter().map(|run| Ok(run.find(0)?.len())).collect();
+        assert_eq!(found?, [FAN_IN; 2]);
+        Ok(())
     }
 }

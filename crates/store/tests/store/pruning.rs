@@ -61,6 +61,31 @@ fn the_log_and_the_index_stop_growing() {
 }
 
 #[test]
+fn the_room_of_dropped_blocks_counts_as_returning_until_their_files_go() {
+    let world = with_small_files(1500);
+    let mut store = world.open();
+    // So a day has 100 blocks.
+    let room =
+        |store: &Opened, first| store.archive.room(first, std::time::Duration::from_secs(864)).unwrap();
+    world.advance(&mut store, 401);
+    let whole = room(&store, 1);
+    assert_eq!(whole.held / whole.daily, 4);
+
+    store.log.drop_below(301).unwrap();
+    append(&mut store, &world.copy_of(301));
+    let dropped = room(&store, 301);
+    assert_eq!(dropped.returning / whole.daily, 3, "a block that was mended must not hide those after it");
+    assert_eq!(dropped.returning + dropped.held, whole.returning + whole.held);
+
+    for height in (500..=1500).step_by(100) {
+        world.advance(&mut store, height);
+        eventually(|| store.log.wants_checkpoint());
+        store.log.checkpoint(store.ledger.snapshot());
+    }
+    assert!(room(&store, 301).returning < 2 * world.limits.segment_bytes);
+}
+
+#[test]
 fn the_oldest_checkpoint_still_has_its_blocks() {
     let world = with_small_files(1200);
     advance_dropping(&world, &mut world.open(), 1200, 1);

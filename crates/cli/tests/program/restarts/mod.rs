@@ -4,6 +4,7 @@ mod anchors;
 mod chain;
 mod intact;
 mod known_issues;
+mod lost_blocks;
 mod moves;
 mod old;
 mod strangers;

@@ -72,10 +72,11 @@ function judge(status, heard) {
   return ["good", "Healthy", `${hears}, enough for blocks to be final in one round.`];
 }
 
-function explainLack({ shares, bytes, seconds }) {
+function explainLack({ shares, stuck, bytes, seconds }) {
   const left = bytes === null ? "" : `By those remade so far, about ${number(Math.ceil(bytes / 1e6))} MB and ${duration(seconds * 1000)} are left.`;
   const lacks = `It lacks, or has yet to check, ${number(shares)} of its shares of old blocks.`;
-  return [lacks, left, "Until it has them, no other validator should give up its own."];
+  const lost = `Its peers have sent too little to make ${number(stuck)} of them. If they are up, its operator should run "tidewater restore".`;
+  return [lacks, stuck ? lost : left, "Until it has them, no other validator should give up its own."];
 }
 
 function judgeFollower({ sources, serving, healthy, slot, finalized_slot, since_final_ms }) {
