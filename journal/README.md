@@ -149,6 +149,7 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 - [When a restarted validator may vote](restarts.md): the fence
 - [Whose answers set a fence](who-sets-the-fence.md): a fork, and its cure
 - [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word; partly *replaced*
+- [One anchor, in one place](one-anchor.md): `/run/tidewater`, no signature without its lock, and how local chains do without root
 - [Answers after everyone has lost power](receipts-and-power-cuts.md): why no answer trails a receipt
 
 ## Clients and operators

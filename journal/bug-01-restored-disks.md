@@ -1,5 +1,7 @@
 # 1. Restored disks forked the chain
 
+*The anchor has since moved to [one place](one-anchor.md), which replaces the links, turns, spares and notes below.*
+
 **Found** on `136a673` by an independent attacker of restarts and votes; and by the first check of the promises; and by an independent reader of our own notes and failing seeds.
 
 **How it showed.** Validators that were restored from backups resumed by themselves, and replaced blocks that merchants had receipts for. Nobody lied, and nobody confirmed anything.

@@ -1,5 +1,7 @@
 # 2. A validator on its own intact disk waited for an operator
 
+*The anchor has since moved to [one place](one-anchor.md), which replaces the links, turns, spares and notes below.*
+
 **Found** on `136a673` by an independent attacker of restarts and votes; and by the first check of the promises; and by an independent reader of our own notes and failing seeds.
 
 **How it showed.** With 20% crashed and 19% silent, which is within the promises, a validator of 2% was killed and started again on its own disk. Only 61% could answer it,

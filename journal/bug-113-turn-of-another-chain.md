@@ -1,5 +1,7 @@
 # 113. A turn on one chain passed for one on another
 
+*The anchor has since moved to [one place](one-anchor.md), which replaces the links, turns, spares and notes below.*
+
 **Found** on `a947bfe3` by an independent tester of the anchor. It came with `5a087c6c`.
 
 **How it showed.** A key had voted in a rehearsal. Another user of the machine copied the ending of its [turn](bug-90-change-of-user.md)'s name to the name for the new chain, and every `init` there was refused.

@@ -1,5 +1,7 @@
 # 114. An upgrade hid another user's turn
 
+*The anchor has since moved to [one place](one-anchor.md), which replaces the links, turns, spares and notes below.*
+
 **Found** on `a947bfe3` by an independent tester of the anchor. It came with `5a087c6c`.
 
 **How it showed.** On `15cec84e` one user ran a validator of 35%, and then another did, on a copy of its folder. After an upgrade the first started on its old folder, in a stall. Its anchor vouched for that, and the chain forked.

@@ -1,5 +1,7 @@
 # 115. A life under another boot id left the usual anchor vouching
 
+*The anchor has since moved to [one place](one-anchor.md), which replaces the links, turns, spares and notes below.*
+
 **Found** on `a947bfe3` by an independent tester of the anchor.
 
 **How it showed.** One user ran a validator on the host, and then in a container with the host's `/dev/shm`, a boot id of its own and a config that named another anchor. Back on the host, the first life's folder resumed by itself in a stall, and the chain forked.

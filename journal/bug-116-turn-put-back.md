@@ -1,5 +1,7 @@
 # 116. A stranger can put back a turn
 
+*The anchor has since moved to [one place](one-anchor.md), which replaces the links, turns, spares and notes below.*
+
 **Found** on `a947bfe3` by an independent tester of the anchor. It came with `5a087c6c`, since which every key that signs leaves [a turn](bug-90-change-of-user.md). It is open.
 
 **How it showed.** A logout cleared the validator's files from `/dev/shm`, and a stranger made a file with the name that its turn had. On an intact disk, with its anchor on a device, the validator then waited for `confirm` in a stall.

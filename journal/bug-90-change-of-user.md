@@ -1,5 +1,7 @@
 # 90. A change of user left the anchor behind
 
+*The anchor has since moved to [one place](one-anchor.md), which replaces the links, turns, spares and notes below.*
+
 **Found** on `c5ddc3a` by an independent tester of operations.
 
 **How it showed.** A validator with 25% of the stake and the default config was launched from a login, and then became a service on a copy of its folder. Later, in a stall, the first folder was run again from that login.

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use tidewater_chain::{Chain, Entry, Genesis, GenesisError, Member, ValidatorId, ValidatorKeys};
+use tidewater_chain::{Chain, Entry, Genesis, GenesisError, Hash, Member, ValidatorId, ValidatorKeys};
 use tidewater_net::{Peer, Versions};
 use tidewater_store::Owner;
 
@@ -40,7 +40,8 @@ impl Identity {
             bail!("no validator in {genesis} is named {name:?}; correct `moved` in the config");
         }
         let (is_on_device, former_anchor) = (config.anchor_on_device, config.anchor.clone());
-        let owner = Owner { validator: me, anchors, is_on_device, former_anchor };
+        let former_secret = Hash::of(&[b"tidewater turns", &keys.link_secret()]);
+        let owner = Owner { validator: me, anchors, is_on_device, former_anchor, former_secret };
         Ok(Self { chain: Arc::new(chain), me, keys, owner, moved: config.moved.clone() })
     }
 

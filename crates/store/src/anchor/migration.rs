@@ -12,6 +12,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, StatxFlags};
+use tidewater_chain::Hash;
 
 use super::lock::{Locked, inode};
 use super::place::{has_form_of_anchor, options};
@@ -49,9 +50,18 @@ impl FormerAnchors {
     /// Locks them, and changes nothing.
     pub(super) fn find(owner: &Owner, folder: &Folder, lock: &AnchorLock) -> Result<Self> {
         let kin = find_kin(&format!("tidewater-{}-{}", folder.label.chain_id, owner.validator))?;
-        let users = BTreeSet::from_iter(kin.iter().map(|(_, file)| file.uid()));
         let own = lock.place.path.symlink_metadata().context("read", &lock.place.path)?;
         let trusts = |file: &Metadata| lock.place.trusts(file) || file.uid() == own.uid();
+        let turns = Vec::from_iter(kin.iter().filter(|(path, _)| is_turn(path, owner, lock)));
+        // That user's anchor could not be retired, nor told from a stranger's file.
+        if let Some((turn, _)) = turns.iter().find(|(_, file)| !trusts(file) && lock.mark().is_none()) {
+            return Err(Error::AnchorUnfit {
+                path: turn.clone(),
+                problem: "shows that another user has it, from release 0.1.0".into(),
+                command: format!("chown -h {} {1} {1}.*", own.uid(), turn.with_extension("").display()),
+            });
+        }
+        let users = Vec::from_iter(turns.iter().map(|(_, file)| file.uid()));
         let kin = Vec::from_iter(kin.into_iter().filter(|(_, file)| trusts(file)));
         let links = kin.iter().filter_map(|(path, _)| link_to_named(path));
         let standing = Vec::from_iter(links.filter(|name| !name.ends_with("-none")));
@@ -93,7 +103,7 @@ impl FormerAnchors {
                 found.push(Former { path, file, seed, mark });
             }
         }
-        found.iter_mut().for_each(|former| former.mark.is_left_behind |= is_any_foreign);
+        found.iter_mut().for_each(|former| former.mark.is_left_behind |= is_any_foreign || users.len() > 1);
         Ok(Self(found))
     }
 
@@ -148,6 +158,16 @@ fn leads(owner: &Owner, folder: &Folder, kin: &[(PathBuf, Metadata)]) -> Result<
         add(fs::read_link(link).context("read", link)?, name.ends_with("-device").then(|| delete(link)));
     }
     Ok(leads)
+}
+
+/// Whether `path` is a link that notes who has run the key. Only the key gives such a name.
+fn is_turn(path: &Path, owner: &Owner, lock: &AnchorLock) -> bool {
+    let number = || path.extension()?.to_str()?.strip_prefix("turn-")?.split('-').next()?.parse::<u64>().ok();
+    let (Some(number), usual) = (number(), path.with_extension("")) else { return false };
+    let memory = rustix::fs::statvfs(SHARED_MEMORY).ok().map(|it| it.f_fsid).filter(|&id| id != 0);
+    let memory = memory.unwrap_or(lock.seeds.boot).to_le_bytes();
+    let secret = Hash::of(&[&owner.former_secret.0, usual.as_os_str().as_encoded_bytes(), &memory]);
+    path == usual.with_extension(format!("turn-{number}-{}", Hash::of(&[&secret.0, &number.to_le_bytes()])))
 }
 
 /// The ending of `path`, if it is that of a link to a named anchor.

@@ -47,12 +47,14 @@ pub struct Owner {
     pub is_on_device: bool,
     /// The anchor that the config named for release 0.1.0.
     pub former_anchor: Option<PathBuf>,
+    /// Something that only its key gives, by which that release named the links that note who has run it.
+    pub former_secret: Hash,
 }
 
 impl Owner {
     /// A validator whose anchor is in the folder `anchors` until the next reboot.
     pub fn new(validator: ValidatorId, anchors: PathBuf) -> Self {
-        Self { validator, anchors, is_on_device: false, former_anchor: None }
+        Self { validator, anchors, is_on_device: false, former_anchor: None, former_secret: Hash::ZERO }
     }
 
     /// The file of its anchor.

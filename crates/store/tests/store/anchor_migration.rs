@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, lchown, symlink};
 use std::path::{Path, PathBuf};
 
-use tidewater_chain::Record;
+use tidewater_chain::{Hash, Record};
 use tidewater_store::{Error, Owner};
 use xxhash_rust::xxh3::xxh3_64_with_seed as checksum;
 
@@ -44,13 +44,15 @@ impl Upgrade {
         self.owner.anchor(self.world.test.chain.id())
     }
 
+    fn seed(&self, is_on_device: bool) -> u64 {
+        let boot = (!is_on_device).then(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap());
+        checksum(&borsh::to_vec(&(self.world.test.chain.id(), self.owner.validator, boot)).unwrap(), 0)
+    }
+
     /// Writes the anchor's mark to `path`, as release 0.1.0 did.
     fn copy_mark(&self, path: &Path, is_on_device: bool) {
-        let boot = (!is_on_device).then(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap());
-        let seed =
-            checksum(&borsh::to_vec(&(self.world.test.chain.id(), self.owner.validator, boot)).unwrap(), 0);
         let mark = &fs::read(self.anchor()).unwrap()[..MARK_BYTES];
-        fs::write(path, [mark, &checksum(mark, seed).to_le_bytes()].concat()).unwrap();
+        fs::write(path, [mark, &checksum(mark, self.seed(is_on_device)).to_le_bytes()].concat()).unwrap();
     }
 
     /// As if release 0.1.0 had cast the votes so far.
@@ -64,6 +66,18 @@ impl Upgrade {
         let file = named.metadata().unwrap();
         let link = self.usual.with_extension(format!("for-1-2-{:x}-{:x}", file.dev(), file.ino()));
         symlink(named, &link).unwrap();
+        link
+    }
+
+    /// The link by which release 0.1.0 noted a user of the key.
+    fn take_turn(&self, number: u64) -> PathBuf {
+        let memory = rustix::fs::statvfs("/dev/shm").unwrap().f_fsid;
+        let memory = if memory == 0 { self.seed(false) } else { memory }.to_le_bytes();
+        let secret =
+            Hash::of(&[&self.owner.former_secret.0, self.usual.to_str().unwrap().as_bytes(), &memory]);
+        let proof = Hash::of(&[&secret.0, &number.to_le_bytes()]);
+        let link = self.usual.with_extension(format!("turn-{number}-{proof}"));
+        symlink(&self.usual, &link).unwrap();
         link
     }
 
@@ -90,6 +104,7 @@ impl Drop for Upgrade {
 fn an_upgrade_takes_over_from_the_usual_anchor_or_a_spare() {
     for ending in ["", "5e5e"] {
         let it = Upgrade::new();
+        it.take_turn(0);
         it.move_mark(&it.usual.with_extension(ending), false);
         it.takes_over_from(&it.usual.with_extension(ending));
     }
@@ -139,14 +154,25 @@ fn an_upgrade_does_not_believe_a_named_anchor_whose_link_is_down_or_gone() {
 }
 
 #[test]
-fn an_upgrade_does_not_believe_an_anchor_after_another_user_has_run_the_key() {
+fn an_upgrade_does_not_believe_an_anchor_after_a_change_of_user() {
     let it = Upgrade::new();
     it.move_mark(&it.usual, false);
-    let turn = it.usual.with_extension("turn-1-5e");
-    if symlink(&it.usual, &turn).and_then(|()| lchown(turn, Some(4321), None)).is_err() {
+    (0..2).for_each(|number| drop(it.take_turn(number)));
+    assert!(!it.is_anchored());
+}
+
+#[test]
+fn an_upgrade_waits_for_the_anchor_of_another_user_of_the_key_but_not_for_a_stranger() {
+    let it = Upgrade::new();
+    it.move_mark(&it.usual, false);
+    let (turn, forged) = (it.take_turn(0), it.usual.with_extension(format!("turn-1-{}", Hash::ZERO)));
+    symlink(&it.usual, &forged).unwrap();
+    if [&turn, &forged].iter().try_for_each(|link| lchown(link, Some(4321), None)).is_err() {
         return eprintln!("skipped: this user cannot give a file away");
     }
-    assert!(!it.is_anchored());
+    assert!(matches!(open(&it.world, &it.owner), Err(Error::AnchorUnfit { .. })));
+    lchown(turn, Some(0), None).unwrap();
+    it.takes_over_from(&it.usual);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::common::eventually;
 
 /// All run for a while on other machines, and then go back to the folders that they left. `leave` and `come_back` are what
 /// happens to the anchor at `{}` on the first machine.
-pub(super) fn move_and_come_back(leave: &str, come_back: &str) -> (Chain, Noted) {
+fn move_and_come_back(leave: &str, come_back: &str) -> (Chain, Noted) {
     let mut chain = Chain::launched(9);
     let with_anchors = |chain: &Chain, line: &str| {
         let line = |id| line.replace("{}", chain.folder.anchor(id).to_str().unwrap());
@@ -25,6 +25,15 @@ pub(super) fn move_and_come_back(leave: &str, come_back: &str) -> (Chain, Noted)
     chain.reboot(0..9);
     with_anchors(&chain, come_back);
     (chain, noted)
+}
+
+/// A limit. The six read and hear just what they would after a kill of all with three left dead, and must resume from that.
+#[test]
+#[should_panic(expected = "the chain has forked")]
+fn keys_that_come_back_to_machines_which_kept_their_anchors_fork_nothing() {
+    let (mut chain, noted) = move_and_come_back("mv {} {}-kept", "mv {}-kept {}");
+    chain.start(0..6);
+    chain.keeps(0, &noted);
 }
 
 #[test]
