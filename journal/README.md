@@ -84,6 +84,8 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 ### Links and bans
 
 - [The transport: Noise over UDP, or QUIC datagrams](transport.md): why the links are not QUIC
+- [A small MTU](small-mtu.md): why long messages go in halves, and not in IP fragments
+- [A second copy of a key](second-copy.md): when it exits, and why nothing else is taken for one
 - [Validators that move, or sit behind NAT](moving.md): following a peer without letting anyone steer its traffic
 - [Protocol versions](versions.md): why there are two numbers, and what a rolling upgrade cost
 - [Links that move, and the latest rules, attacked](links-attacked.md): dead neighbours, silent name servers, and five more

@@ -26,6 +26,8 @@ A second copy takes over the links once the first is cut off for a second. When 
 **Attacked,** by reading only. No way was found to stop an honest validator by that rule: each certificate that reaches it has been verified, the archive's too, and it passes over slots below the fence and those whose votes are no longer kept. A leap changes neither.
 The wider rule was read again, and held: one place signs votes and records each first, the log gives back all from its tip on, and nothing else is signed under a vote's domain. The simulator's oracle fails any seed in which a sound log is revoked.
 
+Later, [a copy that is told of the other was made to exit](second-copy.md).
+
 **What stays open.** Two copies that do not hear of each other each read and hear just what a single one would with the other side cut off, and that one must vote. Peers could lease each key to one copy at a time, but two quorums of 60% need share
 only the liars and the copied keys themselves. Where those are under 20% nothing forks anyway. [The model](../spec/README.md#trusting-a-log) has that for a copy that follows the other: a lease helps only if it needs more stake than is sure to answer, and then silent liars beside a crashed fifth can keep an honest validator from starting.
-So no fix is possible. It is [a known issue](../README.md#known-issues), and such a validator counts among the liars.
+So no fix is possible. It is [a limit](../README.md#limits), and such a validator counts among the liars.

@@ -120,6 +120,12 @@ pub struct Links {
     pub addresses: Vec<String>,
     /// Those that have not answered for 3 s, by cause.
     pub unreachable: Vec<Unreachable>,
+    /// Those to whom its longest datagrams vanish, for the path's MTU is too small for them. They get long messages in halves.
+    #[serde(default)]
+    pub small_mtu: Vec<u16>,
+    /// Those whom long messages do not reach at all: the halves vanish too, or the link's version has none.
+    #[serde(default)]
+    pub too_small_mtu: Vec<u16>,
 }
 
 /// The links that use one version of the link protocol.

@@ -44,7 +44,8 @@ Launch a chain among strangers:
   tidewater config > validator.toml && tidewater init && tidewater run  # each
 
 Exit status: 0 done; 1 failed, invalid or unhealthy; 2 bad arguments; 3 a transfer may have taken effect, or may
-yet, so do not pay again. Once a transfer has left, 1 means only that it is proven to have expired.";
+yet, so do not pay again. Once a transfer has left, 1 means only that it is proven to have expired.
+4 the validator's key is already running elsewhere, so do not start it again.";
 
 /// A payments chain on the Alpenglow protocol, with receipts that anyone can check offline.
 #[derive(Parser)]
@@ -95,7 +96,13 @@ fn main() -> ExitCode {
     let out = Output { json: cli.json };
     let status = cli.command.run(out).unwrap_or_else(|error| {
         out.error(&error);
-        if error.is::<Unfinished>() { ExitCode::from(3) } else { ExitCode::FAILURE }
+        if error.is::<Unfinished>() {
+            ExitCode::from(3)
+        } else if error.is::<tidewater_node::SecondCopy>() {
+            ExitCode::from(4)
+        } else {
+            ExitCode::FAILURE
+        }
     });
     console::finish();
     status

@@ -52,9 +52,15 @@ pub fn run(bytes: &[u8]) -> bool {
             3..=4 => {
                 let (message, mut datagram) = ([&step.to_le_bytes(), script.bytes(4)].concat(), Vec::new());
                 let peer = 1 - side as u16;
-                if let Ok(to) = endpoints[side].seal(peer, &message, &mut datagram) {
+                let parts = if step % 4 == 3 { 2 } else { 1 };
+                let seal = if parts == 2 { Endpoint::seal_halves } else { Endpoint::seal };
+                if let Ok(to) = seal(&endpoints[side], peer, &message, &mut datagram) {
                     undelivered.insert((side as u16, message));
-                    wire.push(Outgoing { peer, to, datagram });
+                    wire.extend(datagram.chunks(datagram.len() / parts).map(|part| Outgoing {
+                        peer,
+                        to,
+                        datagram: part.to_vec(),
+                    }));
                 }
             }
             5 => {

@@ -11,6 +11,7 @@ use tidewater_chain::Stake;
 
 use crate::{
     Cause, Config, DropReason, MAX_MESSAGE_BYTES, Trouble, Versions,
+    halves::MAX_HALF_BYTES,
     handshake::Hello,
     link::{Link, Received, Step},
     mirror::Mirror,
@@ -55,6 +56,12 @@ pub struct Survey {
     pub answering: BTreeMap<u16, SocketAddr>,
     /// The peers that cannot be reached.
     pub troubles: Vec<Trouble>,
+    /// Of the others, those to whom the longest datagrams vanish, so that long messages go in halves.
+    pub small_mtu: Vec<u16>,
+    /// And those whom long messages do not reach at all.
+    pub too_small_mtu: Vec<u16>,
+    /// The peers by whose word another process has answered them with our key since we started.
+    pub met_copy: Vec<u16>,
 }
 
 /// One validator's end of every link. Each link has its own lock, so sending and receiving run in parallel, and nobody holds two.
@@ -115,10 +122,17 @@ impl Endpoint {
 
     /// Appends to `out` the datagram that carries `message` to a peer, and says where to send it.
     pub fn seal(&self, to: u16, message: &[u8], out: &mut Vec<u8>) -> Result<SocketAddr, DropReason> {
-        if message.len() > MAX_MESSAGE_BYTES {
-            return Err(DropReason::TooLong);
-        }
-        self.link(to)?.seal(message, out)
+        self.link(to)?.seal(within_limit(message)?, out)
+    }
+
+    /// Whether messages of this length, which are about to leave, may be too long for the path to that peer.
+    pub fn needs_halves(&self, to: u16, message_bytes: usize) -> bool {
+        message_bytes > MAX_HALF_BYTES && self.link(to).is_ok_and(|mut link| link.needs_halves())
+    }
+
+    /// As [`Self::seal`], but appends two datagrams of equal length.
+    pub fn seal_halves(&self, to: u16, message: &[u8], out: &mut Vec<u8>) -> Result<SocketAddr, DropReason> {
+        self.link(to)?.seal_halves(within_limit(message)?, out)
     }
 
     /// Opens links, retries, and searches for lost peers. Returns how long to wait before the next call.
@@ -154,6 +168,13 @@ impl Endpoint {
         }
     }
 
+    /// Notes that the operating system found a datagram too long for the way to `address`.
+    pub fn on_too_long(&self, now: Duration, peer: u16, address: SocketAddr) {
+        if let Some(mut link) = self.link(peer).ok().filter(|link| link.route.is_at(address)) {
+            link.mtu.on_refusal(now);
+        }
+    }
+
     /// Whether `peer` has shown that there is a machine at `address`.
     pub(crate) fn is_alive(&self, now: Duration, peer: u16, address: SocketAddr) -> bool {
         self.link(peer).is_ok_and(|link| link.route.is_alive(now, address))
@@ -173,13 +194,22 @@ impl Endpoint {
             versions: BTreeMap::new(),
             answering: BTreeMap::new(),
             troubles: Vec::new(),
+            small_mtu: Vec::new(),
+            too_small_mtu: Vec::new(),
+            met_copy: Vec::new(),
         };
         for (peer, link) in self.each_link() {
             survey.answering.extend(link.settled_address().map(|address| (peer, address)));
+            survey.met_copy.extend(link.has_met_copy().then_some(peer));
             if let Some(cause) = link.route.trouble(now) {
                 survey.troubles.push(Trouble { peer, address: link.route.address(), cause });
             } else if let Some(version) = link.version() {
                 survey.versions.entry(version).or_default().push(peer);
+                if link.loses_long_messages() {
+                    survey.too_small_mtu.push(peer);
+                } else if link.mtu.is_small() {
+                    survey.small_mtu.push(peer);
+                }
             }
         }
         survey
@@ -248,4 +278,8 @@ impl Endpoint {
         let link = self.links.get(usize::from(peer)).filter(|_| peer != self.config.me);
         link.map(Mutex::lock).ok_or(DropReason::UnknownPeer)
     }
+}
+
+fn within_limit(message: &[u8]) -> Result<&[u8], DropReason> {
+    (message.len() <= MAX_MESSAGE_BYTES).then_some(message).ok_or(DropReason::TooLong)
 }

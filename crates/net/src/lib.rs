@@ -10,10 +10,12 @@
 mod config;
 mod endpoint;
 mod family;
+mod halves;
 mod handshake;
 mod link;
 mod mirror;
 mod moderator;
+mod mtu;
 mod neighbours;
 mod network;
 mod packet;

@@ -38,6 +38,12 @@ pub(crate) enum Kind {
     Introduction = 9,
     /// "I keep my link with another who has your key, and still answers."
     Taken = 10,
+    /// "Does a datagram of this length get through?"
+    Gauge = 11,
+    /// "One of that length has."
+    Gauged = 12,
+    /// Half of a message.
+    Half = 13,
 }
 
 impl Kind {
@@ -59,7 +65,21 @@ pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T, DropReason> 
 pub(crate) fn parse_prefix(datagram: &[u8]) -> Option<(Kind, u16)> {
     use Kind::*;
     let &[kind, low, high] = datagram.first_chunk()?;
-    let kind = *[Hello, Welcome, Challenge, Probe, Ack, Data, Refusal, Errand, Introduction, Taken]
-        .get(usize::from(kind).checked_sub(1)?)?;
+    let kind = *[
+        Hello,
+        Welcome,
+        Challenge,
+        Probe,
+        Ack,
+        Data,
+        Refusal,
+        Errand,
+        Introduction,
+        Taken,
+        Gauge,
+        Gauged,
+        Half,
+    ]
+    .get(usize::from(kind).checked_sub(1)?)?;
     (datagram.len() <= MAX_DATAGRAM_BYTES).then_some((kind, u16::from_le_bytes([low, high])))
 }

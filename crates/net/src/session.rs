@@ -4,6 +4,7 @@ use snow::{HandshakeState, StatelessTransportState};
 
 use crate::{
     DropReason,
+    halves::Halves,
     packet::{HEADER_BYTES, Kind, OVERHEAD_BYTES, PREFIX_BYTES},
     replay::ReplayWindow,
 };
@@ -19,6 +20,7 @@ pub(crate) struct Session {
     window: ReplayWindow,
     /// The highest counter among the peer's probes and acks.
     last_report: u64,
+    pub(crate) halves: Halves,
 }
 
 /// An authenticated datagram, seen for the first time.
@@ -39,6 +41,7 @@ impl Session {
             next_counter: 0,
             window: ReplayWindow::new(),
             last_report: 0,
+            halves: Halves::default(),
         }))
     }
 

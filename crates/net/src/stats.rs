@@ -26,7 +26,7 @@ pub enum DropReason {
     WrongVersion,
     /// Received on a new session from another address than the peer's, which may yet answer.
     Elsewhere,
-    /// Not sent: longer than [`crate::MAX_MESSAGE_BYTES`].
+    /// Not sent: longer than [`crate::MAX_MESSAGE_BYTES`], or than our interface's MTU.
     TooLong,
     /// Not sent: its priority's queue was full.
     QueueFull,
@@ -80,7 +80,7 @@ impl Traffic {
 pub struct Stats {
     /// Everything that arrived, valid or not.
     pub received: Traffic,
-    /// What was sent to open and confirm links.
+    /// What was sent to open, confirm and measure links.
     pub sent_handshake: Traffic,
     /// Handshakes completed, in either role.
     pub handshakes: u64,

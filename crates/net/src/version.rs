@@ -2,6 +2,7 @@
 //!
 //! 3. The messages of `tidewater_validator::Message`, on links that follow a peer to another address.
 //! 4. Introductions, by which two validators find each other through a third.
+//! 5. Gauges of the path's MTU, and long messages in halves.
 //!
 //! Versions 1 and 2 had other messages. A change to any message needs a new version, or two builds would link up and then
 //! drop each other's in silence.
@@ -14,6 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The first version with introductions.
 pub(crate) const INTRODUCTIONS: u16 = 4;
+/// The first with gauges and halves.
+pub(crate) const HALVES: u16 = 5;
 
 /// A range of versions. A link uses the newest that both its ends speak.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,7 +29,7 @@ pub struct Versions {
 
 impl Versions {
     /// All that this build can speak.
-    pub const BUILT: Self = Self { oldest: 3, newest: 4 };
+    pub const BUILT: Self = Self { oldest: 3, newest: 5 };
 
     /// Whether this is some of [`Self::BUILT`], and nothing else.
     pub fn are_built(self) -> bool {

@@ -85,7 +85,9 @@ impl UdpWire {
 
     /// The receive buffer that the kernel granted. Raise `net.core.rmem_max` if it is under 16 MiB.
     pub fn receive_buffer_bytes(&self) -> io::Result<usize> {
-        self.state.recv_buffer_size((&self.socket).into())
+        // Linux reports twice what was set, to allow for its own bookkeeping.
+        let factor = if cfg!(target_os = "linux") { 2 } else { 1 };
+        Ok(self.state.recv_buffer_size((&self.socket).into())? / factor)
     }
 
     fn transmit(

@@ -135,9 +135,10 @@ impl World {
 fn datagrams_have_the_documented_shapes() {
     let world = World::linked();
     let shapes: Vec<_> = world.recording.iter().map(|(_, bytes)| (bytes[0], bytes[1], bytes.len())).collect();
-    assert_eq!(shapes, [(1, 0, 89), (2, 1, 71), (4, 0, 56), (5, 1, 71), (4, 1, 63), (5, 0, 71)]);
+    assert_eq!(shapes[..5], [(1, 0, 89), (2, 1, 71), (4, 0, 56), (5, 1, 71), (4, 1, 63)]);
+    assert_eq!(shapes[5..], [(11, 0, 1451), (5, 0, 71), (12, 1, 33), (11, 1, 1451), (12, 0, 33)]);
     let longest = world.seal(B, &[0; MAX_MESSAGE_BYTES]);
-    assert_eq!((&longest[..3], &longest[7..15]), (&[6, 1, 0][..], &2u64.to_le_bytes()[..]));
+    assert_eq!((&longest[..3], &longest[7..15]), (&[6, 1, 0][..], &4u64.to_le_bytes()[..]));
     assert_eq!((longest.len(), MAX_DATAGRAM_BYTES), (1451, 1451));
 }
 

@@ -5,11 +5,10 @@
 #![cfg(target_os = "linux")]
 
 mod common;
+mod namespace;
 
 use std::{
-    env,
     net::{SocketAddr, UdpSocket},
-    process::Command,
     sync::{Arc, mpsc},
     thread,
     time::Duration,
@@ -24,30 +23,8 @@ const LIARS: usize = 8;
 const VOTES: usize = 4000;
 const PATIENCE: Duration = Duration::from_secs(20);
 
-const INSIDE: &str = "TIDEWATER_IN_NAMESPACE";
 const SETUP: &str = "ip link set lo up && ip link add name near type veth peer name far \
     && ip addr add 10.9.0.1/24 dev near && ip link set near up && ip link set far up";
-
-/// Says whether this is the run inside the namespace. If not, that run has passed, or cannot be had.
-fn is_inside() -> bool {
-    if env::var_os(INSIDE).is_some() {
-        return true;
-    }
-    let isolated = |script: String| {
-        let mut command = Command::new("unshare");
-        command.args(["-rn", "sh", "-c", &script]).env(INSIDE, "1");
-        command
-    };
-    if isolated(SETUP.into()).output().is_ok_and(|it| it.status.success()) {
-        let mut test = isolated(format!("{SETUP} && exec \"$0\" --exact \"$1\""));
-        let run =
-            test.arg(env::current_exe().unwrap()).arg(thread::current().name().unwrap()).output().unwrap();
-        assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stdout));
-    } else {
-        eprintln!("skipped: this machine gives no network namespace");
-    }
-    false
-}
 
 /// What validator `liar` says to the victim, to have it call `address`.
 fn introduction(victim: &Config, liar: usize) -> impl Fn(SocketAddr) -> Vec<u8> + use<> {
@@ -63,7 +40,7 @@ fn introduction(victim: &Config, liar: usize) -> impl Fn(SocketAddr) -> Vec<u8> 
 /// Each liar names 250 dead addresses, four times a second. The victim meanwhile votes, to a friend on the same network.
 #[test]
 fn liars_who_name_dead_neighbours_do_not_fill_the_send_buffer() {
-    if !is_inside() {
+    if !namespace::is_inside(SETUP) {
         return;
     }
     let wires = [(); 2].map(|()| UdpWire::bind(([0; 4], 0).into()).unwrap());

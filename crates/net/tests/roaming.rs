@@ -1,6 +1,10 @@
 //! Endpoints that move, sit behind NAT and differ in version, among attackers who copy, forge and relay datagrams.
 
 mod common;
+#[path = "roaming/copies.rs"]
+mod copies;
+#[path = "roaming/mtu.rs"]
+mod mtu;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,6 +31,8 @@ const ACK: u8 = 5;
 const DATA: u8 = 6;
 const ERRAND: u8 = 8;
 const INTRODUCTION: u8 = 9;
+const TAKEN: u8 = 10;
+const GAUGE: u8 = 11;
 
 fn published(id: usize) -> SocketAddr {
     ([10, 0, 0, id as u8], 8600).into()
@@ -517,7 +523,7 @@ fn a_link_uses_the_newest_version_that_both_speak_and_none_is_a_named_trouble() 
     world.restart(speaking(A, 3, 3), published(A), Gate::Open);
     world.mends_within_ms(1000);
     let versions = world.host(B).endpoint.survey(Duration::ZERO).versions;
-    assert_eq!(versions, [(3, vec![0]), (4, vec![2, 3, 4, 5])].into());
+    assert_eq!(versions, [(3, vec![0]), (5, vec![2, 3, 4, 5])].into());
     world.restart(speaking(B, 4, 4), published(B), Gate::Open);
     world.run_ms(8000);
     assert_eq!(world.deaf(), [(A, B), (B, A)]);
@@ -525,7 +531,7 @@ fn a_link_uses_the_newest_version_that_both_speak_and_none_is_a_named_trouble() 
         let theirs = Versions { oldest: version, newest: version };
         assert_eq!(world.causes(id), [(other, Cause::WrongVersion(theirs))]);
     }
-    assert!(Endpoint::new(speaking(A, 4, 5)).is_err() && Endpoint::new(speaking(A, 4, 3)).is_err());
+    assert!(Endpoint::new(speaking(A, 4, 6)).is_err() && Endpoint::new(speaking(A, 4, 3)).is_err());
 }
 
 #[test]
@@ -583,7 +589,7 @@ fn among_twelve_hundred_the_lost_cost_about_a_datagram_a_second_each() {
         }
     }
     println!("datagrams in each second: {sent:?}");
-    assert_eq!(sent[0], 3 * (PEERS - 1), "a hello, a probe and an ack");
+    assert_eq!(sent[0], 5 * (PEERS - 1), "a hello, a probe, an ack, a gauge, and the answer to one");
     // Those who are up send no message either, which is the worst case: each is probed every 4 or 5 s.
     assert!(sent[40..].iter().sum::<u16>() / 20 < 600 && sent[1..].iter().all(|&second| second < 2200));
 }

@@ -1,6 +1,7 @@
 //! Whole networks over real UDP sockets on loopback.
 
 mod common;
+mod namespace;
 
 use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
@@ -10,7 +11,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_net::{Cause, DropReason, MAX_MESSAGE_BYTES, Network, Priority, Recipients, UdpWire};
+use tidewater_net::{
+    Cause, Config, DropReason, MAX_MESSAGE_BYTES, Network, Priority, Recipients, UdpWire, Versions,
+};
 
 /// Only a broken network waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -67,7 +70,13 @@ fn messages_of_every_length_reach_every_recipient_at_every_priority() {
         for recipient in [0, 2, 3] {
             assert_eq!(nodes[recipient].take(messages.len()), expected);
         }
-        wait_until(|| nodes[1].network.stats().sent(priority).datagrams == 3 * messages.len() as u64);
+        // Until a path has been gauged, a long message takes one more datagram, and a label in each half.
+        wait_until(|| {
+            let (sent, bytes) =
+                (nodes[1].network.stats().sent(priority), 3 * lengths.iter().sum::<usize>() as u64);
+            let split = sent.datagrams.checked_sub(3 * messages.len() as u64);
+            split.is_some_and(|split| sent.bytes == bytes + 31 * sent.datagrams + 4 * split)
+        });
     }
 }
 
@@ -116,6 +125,39 @@ fn a_peer_of_a_family_that_we_lack_is_named() {
         wait_until(|| !node.network.survey().troubles.is_empty());
         assert_eq!(node.network.survey().troubles[0].cause, Cause::NoRoute);
     }
+}
+
+#[test]
+fn an_interface_with_the_least_mtu_loses_no_message_in_either_family() {
+    if !namespace::is_inside("ip link set lo up mtu 1280") {
+        return;
+    }
+    let lengths = [[MAX_MESSAGE_BYTES; 35].as_slice(), &[1301, 1301, 1202, 1419, 713, 713, 712, 0]].concat();
+    let messages = Vec::from_iter((0..).zip(lengths).map(|(index, length)| Bytes::from(vec![index; length])));
+    for host in ["127.0.0.1:0", "[::1]:0"].into_iter().take(if lacks_ipv6() { 1 } else { 2 }) {
+        let wires = [(); 2].map(|()| UdpWire::bind(host.parse().unwrap()).unwrap());
+        let addresses = wires.each_ref().map(|wire| wire.local_addr().unwrap());
+        let nodes = Vec::from_iter((0..).zip(wires).map(|(me, wire)| Node::start(me, wire, &addresses)));
+        wait_until(|| nodes[0].network.survey().small_mtu == [1]);
+        nodes[0].network.send(Recipients::One(1), Priority::Live, messages.clone());
+        assert!(nodes[1].take(messages.len()).iter().all(|(_, message)| messages.contains(message)));
+    }
+}
+
+#[test]
+fn a_small_interface_is_named_as_the_cause_where_a_peer_knows_no_halves() {
+    if !namespace::is_inside("ip link set lo up mtu 1450") {
+        return;
+    }
+    let [ours, theirs] = [(); 2].map(|()| UdpWire::bind(([127, 0, 0, 1], 0).into()).unwrap());
+    let addresses = [&ours, &theirs].map(|wire| wire.local_addr().unwrap());
+    let old = Config { versions: Versions { oldest: 3, newest: 4 }, ..common::config(1, &addresses) };
+    let (node, _old) =
+        (Node::start(0, ours, &addresses), Network::start(old, Arc::new(theirs), drop).unwrap());
+    wait_until(|| {
+        node.network.send(Recipients::One(1), Priority::Live, vec![vec![0; MAX_MESSAGE_BYTES].into()]);
+        node.network.survey().too_small_mtu == [1]
+    });
 }
 
 fn lacks_ipv6() -> bool {

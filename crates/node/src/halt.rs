@@ -10,7 +10,8 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{Notify, oneshot};
 
-/// SIGINT and SIGTERM. From its making on they are kept, and no longer end the process.
+/// SIGINT and SIGTERM. From its making on they are kept, and no longer end the process. SIGHUP is ignored: a node has nothing to
+/// reload, and neither a closed terminal nor a rotated log should stop it.
 pub struct Signals {
     interrupt: Signal,
     terminate: Signal,
@@ -22,6 +23,8 @@ impl Signals {
     pub fn listen() -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listen = |kind| runtime.block_on(async { signal(kind) });
+        // The handler outlasts the listener.
+        drop(listen(SignalKind::hangup())?);
         let (interrupt, terminate) = (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
         Ok(Self { interrupt, terminate, runtime })
     }

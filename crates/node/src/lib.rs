@@ -40,7 +40,7 @@ pub use hooks::Hooks;
 pub use key_file::{read_seed, write_seed};
 pub use node::{Node, init, run};
 pub use operator::{Confirmation, confirm, restore_block, wanted_blocks};
-pub use runtime::wall_clock_ms;
+pub use runtime::{SecondCopy, wall_clock_ms};
 pub use validator_key::ValidatorKey;
 
 /// What another kind of node needs to serve the same API.

@@ -16,7 +16,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use tidewater_api::{Lacking, Phase, Status};
 use tidewater_chain::Header;
-use tidewater_net::{Priority, Stats, Traffic};
+use tidewater_net::{Priority, Stats, Survey, Traffic};
 use tidewater_validator as validator;
 
 use self::process::ProcessorTime;
@@ -255,7 +255,7 @@ impl Scrape {
         self.gauge("archive_lacking_seconds", "How long that will take, at the pace so far", seconds);
     }
 
-    pub(crate) fn network(&mut self, stats: &Stats) {
+    pub(crate) fn network(&mut self, stats: &Stats, survey: &Survey) {
         let sent = |amount: fn(Traffic) -> u64| {
             let all = Priority::ALL.map(|priority| (priority.label(), stats.sent(priority)));
             let all = all.into_iter().chain([("handshake", stats.sent_handshake)]);
@@ -269,6 +269,21 @@ impl Scrape {
         let drops = stats.drops().map(|(reason, count)| (reason, count as f64));
         self.counters("net_drops", "Datagrams dropped", "reason", drops);
         self.gauge("net_peers_linked", "Validators with which a link is up", stats.peers_linked as f64);
+        self.gauge(
+            "net_peers_unreachable",
+            "Validators whose addresses have not answered for 3 s",
+            survey.troubles.len() as f64,
+        );
+        self.gauge(
+            "net_peers_small_mtu",
+            "Validators that get long messages in halves",
+            survey.small_mtu.len() as f64,
+        );
+        self.gauge(
+            "net_peers_too_small_mtu",
+            "Validators that long messages do not reach",
+            survey.too_small_mtu.len() as f64,
+        );
     }
 
     /// Adds a gauge.

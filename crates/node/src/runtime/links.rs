@@ -40,6 +40,8 @@ pub(super) fn describe(survey: Survey, chain: &Chain) -> Links {
         versions: survey.versions.into_iter().map(version).collect(),
         addresses: survey.own_addresses.iter().map(ToString::to_string).collect(),
         unreachable: groups.into_iter().map(|(_, group)| group).collect(),
+        small_mtu: survey.small_mtu,
+        too_small_mtu: survey.too_small_mtu,
     }
 }
 
@@ -59,10 +61,16 @@ fn cause(cause: net::Cause) -> Cause {
 #[derive(Default)]
 pub(super) struct Complaints {
     due: HashMap<Cause, Time>,
+    mtu_due: Time,
 }
 
 impl Complaints {
     pub(super) fn check(&mut self, now: Time, links: Links, chain: &Chain) {
+        if !links.too_small_mtu.is_empty() && now >= self.mtu_due {
+            self.mtu_due = now + REPEAT_INTERVAL;
+            let peers = links.too_small_mtu.len();
+            tracing::warn!(peers, "long datagrams vanish on the way to some peers; check the path's MTU");
+        }
         for Unreachable { cause, detail, validators, address } in links.unreachable {
             if cause != Cause::NoAnswer && self.due.get(&cause).is_none_or(|due| now >= *due) {
                 self.due.insert(cause, now + REPEAT_INTERVAL);

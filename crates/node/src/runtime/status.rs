@@ -1,7 +1,7 @@
 //! The machine's status, as the API gives it.
 
 use tidewater_api::{Code, Health, Lacking, Links, Phase, Problem, Stall, Status, Tally, Unanswered};
-use tidewater_chain::{Chain, ValidatorId, quorum};
+use tidewater_chain::{Chain, Stake, ValidatorId, quorum};
 use tidewater_validator as validator;
 
 use crate::service::{NEAR_TIP_SLOTS, explain};
@@ -20,7 +20,7 @@ pub(super) fn describe(
         name: chain.genesis().validators[usize::from(me)].entry.name.clone(),
         phase: phase(status.phase),
         serving: status.serving,
-        healthy: check_health(&status, chain).is_ok(),
+        healthy: check_health(&status, &links, chain).is_ok(),
         height: status.tip.height,
         slot: status.tip.slot,
         unix_ms: status.tip.time.unix_ms,
@@ -51,10 +51,16 @@ pub(super) fn describe(
 }
 
 /// Healthy is a validator that serves, votes and is heard, whose disk answers, and whose chain moves. All that reports on it goes by this.
-pub(super) fn check_health(status: &validator::Status, chain: &Chain) -> Result<Health, Problem> {
+pub(super) fn check_health(
+    status: &validator::Status,
+    links: &Links,
+    chain: &Chain,
+) -> Result<Health, Problem> {
     let (behind, quiet) = (status.finalized_slot.saturating_sub(status.tip.slot), status.since_final);
     let percent = |stake| u128::from(stake) * 100 / u128::from(chain.committee(status.tip.slot).total());
     let heard = percent(status.heard_stake);
+    let committee = chain.committee(status.tip.slot);
+    let beyond_mtu = links.too_small_mtu.iter().map(|&peer| committee.stake(peer)).sum::<Stake>();
     if status.banned {
         Err(explain(Code::Banned, format!("{}% of the stake has banned it", percent(status.banned_by_stake))))
     } else if status.hung_disk {
@@ -64,6 +70,14 @@ pub(super) fn check_health(status: &validator::Status, chain: &Chain) -> Result<
             Code::Unavailable,
             "its peers do not hear it, so no vote or transfer of its gets anywhere",
         ))
+    } else if !committee.reaches(committee.total() - beyond_mtu, quorum::CERTIFICATE) {
+        Err(explain(
+            Code::Unavailable,
+            format!(
+                "the path's MTU is too small: long datagrams vanish on the way to {}% of the stake",
+                percent(beyond_mtu)
+            ),
+        ))
     } else if !status.serving || behind > NEAR_TIP_SLOTS.into() {
         Err(explain(
             Code::CatchingUp,
@@ -71,7 +85,7 @@ pub(super) fn check_health(status: &validator::Status, chain: &Chain) -> Result<
         ))
     } else if quiet > chain.slot_time() * NEAR_TIP_SLOTS
         || status.stall.is_some()
-        || !chain.committee(status.tip.slot).reaches(status.heard_stake, quorum::CERTIFICATE)
+        || !committee.reaches(status.heard_stake, quorum::CERTIFICATE)
     {
         let seconds = quiet.as_secs();
         Err(explain(

@@ -210,9 +210,13 @@ impl Chain {
         Noted { height, header: self.header(0, height) }
     }
 
+    pub(super) fn holds(&self, id: u16, noted: &Noted) -> bool {
+        self.header(id, noted.height) == noted.header
+    }
+
     #[track_caller]
     pub(super) fn keeps(&self, id: u16, noted: &Noted) {
-        assert!(self.header(id, noted.height) == noted.header, "the chain has forked");
+        assert!(self.holds(id, noted), "the chain has forked");
     }
 
     /// Waits until each says that it lacks its log.

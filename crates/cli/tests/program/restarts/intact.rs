@@ -1,5 +1,7 @@
 //! Disks that have lost nothing.
 
+use rustix::process::Signal;
+
 use super::chain::Chain;
 use crate::common::eventually;
 
@@ -104,4 +106,11 @@ fn a_chain_that_has_never_voted_is_launched_again() {
     chain.kill(0..2);
     chain.each(0..5, "rm -r v#/data");
     chain.launch();
+}
+
+#[test]
+fn a_validator_runs_on_after_sighup() {
+    let chain = Chain::launched(1);
+    chain.signal(0, Signal::HUP);
+    chain.goes_on();
 }

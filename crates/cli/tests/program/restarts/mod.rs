@@ -7,5 +7,6 @@ mod known_issues;
 mod lost_blocks;
 mod moves;
 mod old;
+mod second_copy;
 mod strangers;
 mod users;

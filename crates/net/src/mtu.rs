@@ -1,0 +1,100 @@
+//! Path MTU discovery: which of our datagrams get through to one peer.
+//!
+//! We send *gauges*, which are only padding, and the peer names the length of each that it gets. Silence proves nothing, for the
+//! peer may be down. A length is too long only once shorter gauges have been answered several times, and it has not.
+//! Nothing rests on ICMP or on IP fragments, which many networks drop and any stranger can forge.
+
+use std::time::Duration;
+
+use crate::{MAX_MESSAGE_BYTES, halves::MAX_HALF_BYTES};
+
+/// The lengths of the gauges. The empty one shows that the peer answers at all.
+const GAUGES: [usize; 3] = [0, MAX_HALF_BYTES, MAX_MESSAGE_BYTES];
+/// So many answers to the empty gauge, with none to a longer one between, show that one to be too long.
+const MISSES: u8 = 5;
+const TRIES_PER_ROUND: u8 = 2 * MISSES;
+const TRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The time between rounds. In a large committee it grows, so that all links together begin about 40 a second.
+const ROUND_INTERVAL: Duration = Duration::from_secs(5);
+const ROUND_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(25);
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct PathMtu {
+    /// Whether a gauge of full length has ever got through.
+    has_fitted: bool,
+    whole_misses: u8,
+    half_misses: u8,
+    /// Whether a long message has been sent since the last gauge.
+    is_used: bool,
+    /// How many this round has had.
+    tries: u8,
+    tried_at: Option<Duration>,
+    refused_at: Duration,
+}
+
+impl PathMtu {
+    /// Whether a long message that is about to leave must be split. It must until the path is known, so a start loses none.
+    pub(crate) fn needs_halves(&mut self) -> bool {
+        self.is_used = true;
+        !self.fits()
+    }
+
+    /// Whether the longest datagrams vanish.
+    pub(crate) fn is_small(&self) -> bool {
+        self.whole_misses >= MISSES
+    }
+
+    /// Whether their halves do too.
+    pub(crate) fn loses_halves(&self) -> bool {
+        self.half_misses >= MISSES
+    }
+
+    /// The lengths of the gauges to send now. A path that fits gets one a round, and none while it is idle.
+    pub(crate) fn poll(&mut self, now: Duration, validators: usize) -> &'static [usize] {
+        let interval = match self.tries {
+            0 if self.fits() && !self.is_used => return &[],
+            0 => ROUND_INTERVAL.max(ROUND_INTERVAL_PER_VALIDATOR * validators as u32),
+            _ => TRY_INTERVAL,
+        };
+        if self.tried_at.is_some_and(|at| now < at + interval) {
+            return &[];
+        }
+        let gauges: &[usize] =
+            if self.tries == 0 && !self.is_small() { &[MAX_MESSAGE_BYTES] } else { &GAUGES };
+        (self.tries, self.tried_at, self.is_used) = ((self.tries + 1) % TRIES_PER_ROUND, Some(now), false);
+        gauges
+    }
+
+    /// The peer has got a gauge of this length.
+    pub(crate) fn on_answer(&mut self, length: usize) {
+        match length {
+            MAX_MESSAGE_BYTES => (self.has_fitted, self.whole_misses, self.half_misses) = (true, 0, 0),
+            MAX_HALF_BYTES => self.half_misses = 0,
+            _ => {
+                self.whole_misses = self.whole_misses.saturating_add(1);
+                self.half_misses = self.half_misses.saturating_add(1);
+            }
+        }
+        if length == MAX_MESSAGE_BYTES || (length == MAX_HALF_BYTES && self.is_small()) || self.loses_halves()
+        {
+            self.tries = 0;
+        }
+    }
+
+    /// Our own interface has refused a datagram for its length.
+    pub(crate) fn on_refusal(&mut self, now: Duration) {
+        (self.whole_misses, self.refused_at) = (MISSES, now);
+    }
+
+    /// For a link whose version has no gauges, where nothing else would show that the MTU has been raised.
+    pub(crate) fn forget_old_refusal(&mut self, now: Duration) {
+        if now >= self.refused_at + REFUSAL_LIFETIME {
+            self.whole_misses = 0;
+        }
+    }
+
+    fn fits(&self) -> bool {
+        self.has_fitted && !self.is_small()
+    }
+}
