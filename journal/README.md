@@ -161,6 +161,8 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 - [What a client checks, and what that costs](client.md): trusting no validator
 - [A second client, from the documents alone](typescript-client.md): a test of the documents
 - [A proven no within ten seconds](till.md): a short proof that a transfer is absent, and the till
+- [Clients that never go back](clients-never-go-back.md): a floor, a barrier before each balance, and signing by a block's date
+- [One URL, many nodes](one-url-many-nodes.md): balancers, names, buffering proxies, and secrets in a URL
 - [Addresses with a checksum](addresses.md): one form everywhere, JSON included
 - [A node for exchanges](follower.md): whom to ask for each block, and which database
 - [A read barrier](read-barrier.md): how a node knows that it has the latest block, with no clock

@@ -1,5 +1,7 @@
 # 120. Cut-off validators had clients sign transfers that had expired
 
+*Replaced* by [clients that never go back](clients-never-go-back.md).
+
 **How it showed.** An independent tester of the clients cut two of seven validators off from their peers, but not from a client, which listed those two and a healthy one that was 30 ms away.
 After 75 s every transfer of either client ended in a true `expired`, and at a till after 10 s. With the two dead, all were paid. Nobody lied, and no money was lost.
 

@@ -185,6 +185,9 @@ pub struct SourceStatus {
     /// The age of its last barrier that the follower has reached. It is `null` if that is over 10 s, or if the source has since
     /// answered `catching_up`.
     pub since_moved_ms: Option<u64>,
+    /// Whether no transfer can reach the chain through it now.
+    #[serde(default)]
+    pub takes_no_transfers: bool,
     /// How many blocks came from it.
     pub blocks: u64,
     /// How many of its answers failed their checks.

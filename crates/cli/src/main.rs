@@ -6,6 +6,7 @@ mod console;
 mod daemon;
 mod dates;
 mod devnet;
+mod failure;
 mod files;
 mod follow;
 mod genesis;
@@ -26,8 +27,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
+use crate::failure::Failure;
 use crate::output::Output;
-use crate::transfer::Unfinished;
 
 /// Most of what a validator allocates is freed by another thread, which the C library does slowly.
 #[global_allocator]
@@ -96,13 +97,7 @@ fn main() -> ExitCode {
     let out = Output { json: cli.json };
     let status = cli.command.run(out).unwrap_or_else(|error| {
         out.error(&error);
-        if error.is::<Unfinished>() {
-            ExitCode::from(3)
-        } else if error.is::<tidewater_node::SecondCopy>() {
-            ExitCode::from(4)
-        } else {
-            ExitCode::FAILURE
-        }
+        failure::exit_status(&error)
     });
     console::finish();
     status
@@ -114,13 +109,13 @@ impl Command {
             Self::Devnet(command) => block_on(command.run(out)),
             // A run that cannot even begin knows nothing of earlier attempts.
             Self::Transfer(command) => {
-                block_on(async { Ok(command.run(out).await) }).map_err(Unfinished::unless_expired)?
+                block_on(async { Ok(command.run(out).await) }).map_err(Failure::unfinished)?
             }
             Self::Sign(command) => command.run(),
-            Self::Submit(command) => block_on(command.run(out)).map_err(Unfinished::unless_expired),
+            Self::Submit(command) => block_on(command.run(out)).map_err(Failure::unfinished),
             Self::Balance(command) => block_on(command.run(out)),
             Self::Statement(command) => block_on(command.run(out)),
-            Self::Receipt(command) => block_on(command.run(out)).map_err(Unfinished::unless_expired),
+            Self::Receipt(command) => block_on(command.run(out)).map_err(Failure::unfinished),
             Self::Verify(command) => command.run(out),
             Self::Keygen(command) => command.run(out),
             Self::Address(command) => command.run(out),

@@ -9,6 +9,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
 
 use crate::console::{STDERR, STDOUT};
+use crate::failure;
 
 /// How results are printed.
 #[derive(Debug, Clone, Copy)]
@@ -35,7 +36,9 @@ impl Output {
 
     pub(crate) fn error(self, error: &anyhow::Error) {
         let text = format!("{error:#}");
-        note(&if self.json { ascii(&json!({ "error": text })) } else { format!("error: {text}") });
+        let (code, reason) = failure::code_and_reason(error);
+        let data = json!({ "error": text, "code": code, "reason": reason });
+        note(&if self.json { ascii(&data) } else { format!("error: {text}") });
     }
 }
 

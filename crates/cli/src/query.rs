@@ -15,6 +15,8 @@ use crate::output::Output;
 use crate::transfer::{default_receipt_path, show_receipt};
 
 /// Print an account's balance, on a validator's word unless it is to be proven
+///
+/// The node must first confirm with its peers that it is up to date, so the balance reflects every earlier receipt.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  tidewater balance $(tidewater address alice.key) --genesis devnet/genesis.json"
@@ -27,6 +29,11 @@ pub(crate) struct Balance {
     /// Take it from the latest certified snapshot, up to a minute ago, and check its proof
     #[arg(long)]
     proven: bool,
+    // Off by default. It saves a round among the validators, and works while they cannot be reached. It is off because the
+    // balance may be old. Turn it on when you know the height that matters. See journal/clients-never-go-back.md.
+    /// Take any balance as of this height or later, even from a node that cannot confirm that it is up to date
+    #[arg(long, value_name = "HEIGHT", conflicts_with = "proven")]
+    min_height: Option<u64>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -40,7 +47,13 @@ impl Balance {
             let answer = json!({ "address": address, "balance": balance.to_string(), "height": height, "proof": proof });
             return out.show(&format!("{balance} at height {height}, proven"), &answer);
         }
-        let account = client.balance(&self.address).await?;
+        let account = match self.min_height {
+            Some(height) => client.balance_since(&self.address, height).await?,
+            None => client
+                .balance(&self.address)
+                .await
+                .context("no current balance (--min-height 0 takes an old one)")?,
+        };
         out.show(&format!("{} at height {}", account.balance, account.height), &json!(account))
     }
 }

@@ -148,9 +148,8 @@ async fn block_from(
         Some(frames) => frames,
         None => within(silence, Stretches::blocks(validator, height, true)).await?,
     };
-    let mut block = frames.next(silence).await?.ok_or(Fault::Absent)?;
-    client.complete(validator, &mut block.proof).await?;
-    Ok((ProvenBlock::check(block, height, &*client.verifier)?, frames))
+    let block = frames.next(silence).await?.ok_or(Fault::Absent)?;
+    Ok((client.check_block(validator, block, height).await?, frames))
 }
 
 /// The place and the proven height of one validator after another, round and round, with a pause before each.

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_api::{Account, Code, SlotStatus, Status, TransferStatus};
+use tidewater_api::{FinalBlock, SlotStatus, TransferStatus};
 use tidewater_chain::{
-    Address, BalanceProof, Chain, Evidence, FinalityProof, Height, Receipt, Slot, SlotOutcome, TransferId,
-    ValidatorId, Verifier,
+    Chain, Evidence, FinalityProof, Height, Receipt, Slot, SlotOutcome, TransferId, ValidatorId, Verifier,
 };
 
 use crate::failover::{Heard, Roster, optional, until};
+use crate::heights::Floor;
 use crate::stretches::has_gap;
 use crate::{Blocks, CachingVerifier, Endpoint, Error, Fault, ProvenBlock, Stretches, check_proof};
 
@@ -33,11 +33,15 @@ impl Timing {
 }
 
 /// Talks to a chain through validators that it does not trust. One that is dead, slow or lying costs time; the
-/// client turns to the next. Clones share connections and the cache of checked signatures.
+/// client turns to the next. Clones share connections, checked signatures and the highest height proven.
 #[derive(Debug, Clone)]
 pub struct Client {
     pub(crate) verifier: Arc<CachingVerifier>,
     pub(crate) roster: Arc<Roster>,
+    /// The highest block that is proven final.
+    pub(crate) floor: Arc<Floor>,
+    /// The latest snapshot that a balance has been given from.
+    pub(crate) snapshot_floor: Arc<Floor>,
     pub(crate) timing: Timing,
     pub(crate) at_till: bool,
 }
@@ -49,6 +53,8 @@ impl Client {
         Self {
             verifier: Arc::new(CachingVerifier::new(chain)),
             roster: Arc::new(Roster::new(validators)),
+            floor: Arc::default(),
+            snapshot_floor: Arc::default(),
             timing,
             at_till: false,
         }
@@ -76,63 +82,36 @@ impl Client {
         self.verifier.chain()
     }
 
-    /// An account's balance, as it is now, on one validator's word. To know that you were paid, use a receipt or
-    /// [`Self::blocks`].
-    pub async fn balance(&self, address: &Address) -> Result<Account, Error> {
-        let answer = self.roster.ask(&self.timing, |validator| async {
-            self.serving(validator).await?;
-            let account = validator.account(address).await?;
-            (account.address == *address).then_some(account).ok_or(Fault::Wrong("another account's balance"))
-        });
-        answer.await.map_err(Error::Unanswered)
-    }
-
-    /// An account's balance in a certified snapshot, and the proof, whose header says as of when. An old snapshot has a
-    /// good proof too, so this asks every validator, and takes the latest of a majority.
-    pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
-        self.proven_balance_since(address, 0, None).await
-    }
-
-    /// Like [`Self::proven_balance`], for a caller who knows which snapshots are recent. Only those from height `since` on count
-    /// towards the majority, and one of them ends the wait after the `grace`. If none comes, the answer is an older one.
-    pub async fn proven_balance_since(
-        &self,
-        address: &Address,
-        since: Height,
-        grace: Option<Duration>,
-    ) -> Result<(u64, BalanceProof), Error> {
-        let question = |validator| async move {
-            let proof = Endpoint::balance_proof(validator, address).await?;
-            Ok((proof.verify(address, &*self.verifier)?, proof))
-        };
-        let answers =
-            self.roster.survey(&self.timing, grace, None, question, |it| it.1.snapshot.height() >= since);
-        let latest =
-            answers.await.map_err(Error::Unanswered)?.into_iter().max_by_key(|it| it.1.snapshot.height());
-        Ok(latest.expect("a survey without answers is an error"))
-    }
-
     /// The receipt of a transfer, however old. `None` if no validator has one, which proves nothing.
     ///
     /// Validators need the transfer's `expires` to find it in blocks that they no longer hold whole.
     pub async fn receipt(&self, id: &TransferId, expires: Option<Height>) -> Result<Option<Receipt>, Error> {
+        let look_up = |node: Endpoint| async move {
+            let answer = node.transfer(id, expires).await?;
+            matches!(answer, TransferStatus::Final { .. }).then_some(answer).ok_or(Fault::Absent)
+        };
         let question = |validator| async move {
-            self.check_receipt(validator, id, Endpoint::transfer(validator, id, expires).await?).await
+            let answer = self.timing.persist_slowly(|| Endpoint::find(validator, self.floor.get(), look_up));
+            self.check_receipt(validator, id, answer.await?).await
         };
         optional(self.roster.ask(&self.timing, question).await)
     }
 
     /// A slot's irrevocable outcome and its proof, or `None` while it is undecided.
     pub async fn slot(&self, slot: Slot) -> Result<Option<(SlotOutcome, FinalityProof)>, Error> {
-        let answer = self.roster.ask(&self.timing, |validator| async {
-            match validator.slot(slot).await? {
+        let look_up = |node: Endpoint| async move {
+            match node.slot(slot).await? {
                 // The proof says which it is. The label is only the validator's word.
-                SlotStatus::Final { mut proof, .. } | SlotStatus::Skipped { mut proof, .. } => {
-                    self.complete(validator, &mut proof).await?;
-                    Ok((proof.verify_slot(slot, &*self.verifier)?, proof))
-                }
+                SlotStatus::Final { proof, .. } | SlotStatus::Skipped { proof, .. } => Ok(proof),
                 SlotStatus::Undecided { .. } => Err(Fault::Absent),
             }
+        };
+        let answer = self.roster.ask(&self.timing, |validator| async {
+            let mut proof = self.timing.persist_slowly(|| validator.find(self.floor.get(), look_up)).await?;
+            self.complete(validator, &mut proof).await?;
+            let outcome = proof.verify_slot(slot, &*self.verifier)?;
+            self.floor.raise(proof.header.height);
+            Ok((outcome, proof))
         });
         optional(answer.await)
     }
@@ -156,7 +135,13 @@ impl Client {
     pub async fn evidence(&self) -> Result<Vec<(ValidatorId, Evidence)>, Error> {
         let check = |evidence: Evidence| Ok((evidence.verify(&*self.verifier)?, evidence));
         let answer = self.roster.ask(&self.timing, |validator| async {
-            validator.evidence().await?.evidence.into_iter().map(check).collect()
+            self.timing
+                .persist_slowly(|| validator.evidence())
+                .await?
+                .evidence
+                .into_iter()
+                .map(check)
+                .collect()
         });
         answer.await.map_err(Error::Unanswered)
     }
@@ -173,6 +158,7 @@ impl Client {
         }
         self.complete(validator, &mut receipt.block).await?;
         receipt.verify(&*self.verifier)?;
+        self.floor.raise(receipt.block.header.height);
         Ok(*receipt)
     }
 
@@ -198,46 +184,49 @@ impl Client {
         Ok(())
     }
 
-    /// The status of a validator that claims to be on this chain and to answer for it.
-    async fn serving(&self, validator: &Endpoint) -> Result<Status, Fault> {
-        let status = validator.status().await?;
-        if status.chain_id != self.chain().id() {
-            return Err(Fault::OtherChain(status.chain_id));
-        }
-        if !status.serving {
-            return Err(Fault::Refused { code: Code::CatchingUp, retry_after: None });
-        }
-        Ok(status)
-    }
-
-    pub(crate) async fn height_from(&self, validator: &Endpoint) -> Result<Height, Fault> {
-        Ok(self.proven_status(validator).await?.height)
-    }
-
-    /// The status of a validator that serves. Its height is proven, and the rest is its word.
-    pub(crate) async fn proven_status(&self, validator: &Endpoint) -> Result<Status, Fault> {
-        let status = self.serving(validator).await?;
-        if status.height > 0 {
-            let proof = Stretches::abridged(validator, status.height, false).await?.proof;
-            Stretches::reached(&proof, status.height, &*self.verifier)?;
-        }
-        Ok(status)
-    }
-
     pub(crate) async fn block_from(
         &self,
         validator: &Endpoint,
         height: Height,
     ) -> Result<ProvenBlock, Fault> {
-        let mut block = Stretches::abridged(validator, height, true).await?;
-        self.complete(validator, &mut block.proof).await?;
-        ProvenBlock::check(block, height, &*self.verifier)
+        self.check_block(validator, self.fetch_block(validator, height, true).await?, height).await
     }
 
     async fn proof_from(&self, validator: &Endpoint, height: Height) -> Result<FinalityProof, Fault> {
-        let mut proof = Stretches::abridged(validator, height, false).await?.proof;
+        self.check_header(validator, self.fetch_block(validator, height, false).await?.proof, height).await
+    }
+
+    /// A block as `validator` tells it. If it is known to be final, a node that has yet to reach it cannot say that there is none.
+    async fn fetch_block(
+        &self,
+        validator: &Endpoint,
+        height: Height,
+        transfers: bool,
+    ) -> Result<FinalBlock, Fault> {
+        let least = if height <= self.floor.get() { height } else { 0 };
+        let question = |node: Endpoint| async move { Stretches::abridged(&node, height, transfers).await };
+        self.timing.persist_slowly(|| validator.find(least, question)).await
+    }
+
+    pub(crate) async fn check_block(
+        &self,
+        validator: &Endpoint,
+        mut block: FinalBlock,
+        height: Height,
+    ) -> Result<ProvenBlock, Fault> {
+        self.complete(validator, &mut block.proof).await?;
+        ProvenBlock::check(block, height, &*self.verifier).inspect(|_| self.floor.raise(height))
+    }
+
+    pub(crate) async fn check_header(
+        &self,
+        validator: &Endpoint,
+        mut proof: FinalityProof,
+        height: Height,
+    ) -> Result<FinalityProof, Fault> {
         self.complete(validator, &mut proof).await?;
         check_proof(&proof, height, &*self.verifier)?;
+        self.floor.raise(height);
         Ok(proof)
     }
 }

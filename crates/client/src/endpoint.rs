@@ -1,24 +1,26 @@
 //! One validator's API, route by route.
 
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
+use hyper::Method;
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, CONTENT_TYPE};
-use hyper::{Request, Uri};
 use serde::de::DeserializeOwned;
 use tidewater_api::{
-    Account, BINARY, Event, EvidenceList, FinalBlock, NDJSON, Position, Problem, SlotStatus, Statement,
-    Status, StreamEvent, TransferStatus,
+    Account, BINARY, Barrier, Event, EvidenceList, FinalBlock, NDJSON, Position, Problem, SlotStatus,
+    Statement, Status, StreamEvent, TransferStatus,
 };
 use tidewater_chain::{
     Address, BalanceProof, Excerpt, Height, Slot, SnapshotCertificate, Transfer, TransferId,
 };
 
-use crate::transport::{self, Outgoing, Pool};
-use crate::{Fault, Frames, Lines, Submitter};
+use crate::location::Location;
+use crate::transport::{Outgoing, Pool};
+use crate::{BadUrl, Fault, Frames, Lines, Submitter};
 
 const JSON: &str = "application/json";
 
@@ -28,40 +30,38 @@ const MAX_ANSWER_BYTES: usize = 16 << 20;
 /// So many descendants come with an abridged receipt, which then needs no room at a busy server.
 const FEW_IN_JSON: u32 = 128;
 
-/// Text that is not the address of an API.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is not a validator's address; write it as HOST:PORT, http://HOST:PORT or https://HOST")]
-pub struct BadUrl(String);
-
 /// One validator's API, parsed from `HOST:PORT` or an `http` or `https` URL. Clones share connections.
 ///
 /// It returns what the validator said, **unchecked**, and sets no deadlines. [`crate::Client`] does both.
+///
+/// A `USER:PASSWORD@` in the URL is sent as HTTP Basic credentials. Neither that nor the URL's path is ever displayed.
 #[derive(Debug, Clone)]
 pub struct Endpoint {
-    url: String,
+    pub(crate) location: Arc<Location>,
     http: Pool,
     is_abridged: bool,
+    min_height: Height,
 }
 
 impl FromStr for Endpoint {
     type Err = BadUrl;
 
     fn from_str(text: &str) -> Result<Self, BadUrl> {
-        let scheme = if text.contains("://") { "" } else { "http://" };
-        let url = format!("{scheme}{}", text.trim_end_matches('/'));
-        let uri = url.parse::<Uri>().ok().filter(|uri| uri.query().is_none());
-        match uri.as_ref().and_then(Uri::scheme_str) {
-            Some(scheme @ ("http" | "https")) => {
-                Ok(Self { http: transport::pool(scheme == "https"), url, is_abridged: false })
-            }
-            _ => Err(BadUrl(text.to_owned())),
-        }
+        let location = Arc::<Location>::new(text.parse()?);
+        Ok(Self { http: Pool::new(location.is_tls()), location, is_abridged: false, min_height: 0 })
     }
 }
 
 impl std::fmt::Display for Endpoint {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(&self.url)
+        self.location.fmt(f)
+    }
+}
+
+/// Compares whole URLs. Two that differ may be displayed alike.
+impl PartialEq for Endpoint {
+    fn eq(&self, other: &Self) -> bool {
+        self.location == other.location
     }
 }
 
@@ -75,6 +75,17 @@ impl Endpoint {
         Self { is_abridged: true, ..self }
     }
 
+    /// The same validator, asked with `min_height`: it waits a moment for that height, or else says `catching_up`. Only balances,
+    /// statements, and look-ups of a transfer, a slot or a block take that.
+    pub fn since(self, min_height: Height) -> Self {
+        Self { min_height, ..self }
+    }
+
+    /// Whether its URL has a part that is not displayed.
+    pub fn has_secret(&self) -> bool {
+        self.location.has_secret()
+    }
+
     /// Any route that answers with JSON.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Fault> {
         parse(self.open(path, JSON).await?).await
@@ -83,6 +94,11 @@ impl Endpoint {
     /// How the validator is doing.
     pub async fn status(&self) -> Result<Status, Fault> {
         self.get("/v1/status").await
+    }
+
+    /// Passes a read barrier: no block that was final before the call is above the answer, and the node has come so far.
+    pub async fn barrier(&self) -> Result<Barrier, Fault> {
+        self.get("/v1/barrier").await
     }
 
     /// An account's balance.
@@ -187,36 +203,50 @@ impl Endpoint {
         let mut json = Vec::new();
         tidewater_api::write_line(transfer, &mut json);
         let path = self.with_proof(format!("/v1/transfers?wait_ms={}", wait.as_millis()));
-        let request = Request::post(format!("{}{path}", self.url));
+        let request = self.location.request(Method::POST, &path);
         parse(self.send(request.header(CONTENT_TYPE, JSON), Full::from(json).boxed()).await?).await
     }
 
     /// Opens a full-duplex stream: transfers go in, and their outcomes come out as they happen.
     pub async fn submit_stream(&self) -> Result<(Submitter, Lines<StreamEvent>), Fault> {
         let (submitter, body) = Submitter::new();
-        let request = Request::post(self.with_proof(format!("{}/v1/transfers/stream", self.url)));
-        Ok((submitter, Lines::new(self.send(request.header(CONTENT_TYPE, NDJSON), body).await?)))
+        Ok((submitter, self.submit_lines(body).await?))
+    }
+
+    /// Submits `transfers` in one finite request, which passes a proxy that holds back a stream. The answer ends once each has
+    /// its outcome.
+    pub async fn submit_batch(&self, transfers: &[Transfer]) -> Result<Lines<StreamEvent>, Fault> {
+        self.submit_lines(Full::new(crate::stream::lines(transfers)).boxed()).await
+    }
+
+    async fn submit_lines(&self, body: Outgoing) -> Result<Lines<StreamEvent>, Fault> {
+        let request = self.location.request(Method::POST, &self.with_proof("/v1/transfers/stream".into()));
+        self.send(request.header(CONTENT_TYPE, NDJSON), body).await.map(Lines::new)
     }
 
     fn with_proof(&self, path: String) -> String {
-        let separator = if path.contains('?') { '&' } else { '?' };
-        if self.is_abridged { format!("{path}{separator}descendants={FEW_IN_JSON}") } else { path }
+        if self.is_abridged { with_parameter(&path, "descendants", FEW_IN_JSON.into()) } else { path }
     }
 
     async fn open(&self, path: &str, accept: &str) -> Result<Incoming, Fault> {
-        self.send(Request::get(format!("{}{path}", self.url)).header(ACCEPT, accept), Outgoing::default())
-            .await
+        let path =
+            if self.min_height > 0 { &with_parameter(path, "min_height", self.min_height) } else { path };
+        self.send(self.location.request(Method::GET, path).header(ACCEPT, accept), Outgoing::default()).await
     }
 
     async fn send(&self, request: hyper::http::request::Builder, body: Outgoing) -> Result<Incoming, Fault> {
         let request = request.body(body).map_err(Fault::unreachable)?;
-        let (head, body) = self.http.request(request).await.map_err(Fault::unreachable)?.into_parts();
+        let (head, body) = self.http.send(request).await?.into_parts();
         if head.status.is_success() {
             return Ok(body);
         }
         let problem = serde_json::from_slice::<Problem>(&collect(body).await?);
-        Err(problem.map_or_else(|_| Fault::malformed(format_args!("HTTP {}", head.status)), Fault::from))
+        Err(problem.map_or_else(|_| Fault::of_proxy(head.status), Fault::from))
     }
+}
+
+fn with_parameter(path: &str, name: &str, value: u64) -> String {
+    format!("{path}{}{name}={value}", if path.contains('?') { '&' } else { '?' })
 }
 
 async fn collect(body: Incoming) -> Result<Bytes, Fault> {

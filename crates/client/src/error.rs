@@ -3,6 +3,7 @@
 use std::fmt::Write;
 use std::time::Duration;
 
+use hyper::StatusCode;
 use tidewater_api::{Code, Problem};
 use tidewater_chain::{Hash, Height, ProofError, TransferId};
 
@@ -34,6 +35,17 @@ pub enum Fault {
     /// It says that it started from a snapshot, and has no statements below this height.
     #[error("started from a snapshot, so its statements begin at height {0}")]
     BeginsAt(Height),
+    /// Its answer is older than one that is known or was asked for. That is no lie, and counts as [`Code::CatchingUp`].
+    #[error("has come only to height {height}, and the answer needs height {wanted}")]
+    Behind {
+        /// How far it has come.
+        height: Height,
+        /// How far it must.
+        wanted: Height,
+    },
+    /// It knows no read barrier or no `min_height`.
+    #[error("cannot show that its answer is current; upgrade it to Tidewater 0.2.0, or ask another")]
+    Outdated,
     /// It sent something that the API never sends.
     #[error("sent an answer that cannot be read ({0}); check that this is a Tidewater validator's API port")]
     Malformed(String),
@@ -49,11 +61,14 @@ pub enum Fault {
 }
 
 impl Fault {
+    pub(crate) const CATCHING_UP: Self = Self::Refused { code: Code::CatchingUp, retry_after: None };
+
     /// The code that the validator refused with, if it did.
     pub fn code(&self) -> Option<Code> {
         match self {
             Self::Refused { code, .. } => Some(*code),
             Self::NoStatements | Self::BeginsAt(_) => Some(Code::NotFound),
+            Self::Behind { .. } => Some(Code::CatchingUp),
             _ => None,
         }
     }
@@ -61,6 +76,22 @@ impl Fault {
     /// Every account has a statement, so what was not found is the route.
     pub(crate) fn of_statement(self) -> Self {
         if matches!(self, Self::Refused { code: Code::NotFound, .. }) { Self::NoStatements } else { self }
+    }
+
+    pub(crate) fn is_absence(&self) -> bool {
+        *self == Self::Absent || self.code() == Some(Code::NotFound)
+    }
+
+    /// An HTTP error that is not the API's own.
+    pub(crate) fn of_proxy(status: StatusCode) -> Self {
+        match status.as_u16() {
+            401 | 403 => {
+                Self::Unreachable(format!("HTTP {status}: its proxy may want a password or a key in the URL"))
+            }
+            429 => Self::Refused { code: Code::Busy, retry_after: None },
+            500.. => Self::Unreachable(format!("HTTP {status} from its proxy")),
+            _ => Self::Malformed(format!("HTTP {status}")),
+        }
     }
 
     /// Names the root cause, for the layers above it say only "connection error".

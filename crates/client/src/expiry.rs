@@ -4,7 +4,7 @@ use parking_lot::Mutex;
 use tidewater_chain::{BlockId, Header, Height, Receipt, Transfer, TransferId};
 
 use crate::failover::{Faults, Heard};
-use crate::{Client, Endpoint, Error, Fault, Stretches, check_proof};
+use crate::{Client, Endpoint, Error, Fault, Stretches};
 
 /// A walk down the chain from a transfer's last height. Validators take turns at it, and whatever one of them has proven
 /// stays proven, so neither a broken answer nor a slow one sets it back.
@@ -45,11 +45,10 @@ impl Client {
         // Its own, so that a validator cannot get the next payment by being quick with a block.
         let roster = self.roster.fork();
         let last_header = async |validator: &Endpoint| {
-            let mut frames = Stretches::blocks(validator, expires, false).await?;
-            let mut proof = frames.next(self.timing.request).await?.ok_or(Fault::Absent)?.proof;
-            self.complete(validator, &mut proof).await?;
+            let mut frames = self.timing.persist(|| Stretches::blocks(validator, expires, false)).await?;
+            let proof = frames.next(self.timing.request).await?.ok_or(Fault::Absent)?.proof;
             // It has just answered, and the next in turn may be silent.
-            check_proof(&proof, expires, &*self.verifier).map(|()| (proof.header, roster.fork_at(validator)))
+            Ok((self.check_header(validator, proof, expires).await?.header, roster.fork_at(validator)))
         };
         let (last, roster) = match expires {
             0 => (Header::GENESIS, roster.fork()),
@@ -70,7 +69,10 @@ impl Client {
         if height < lowest {
             return Ok(None);
         }
-        let mut excerpts = validator.excerpts(id, *expires, height).await?;
+        // That block is proven final, so a node that lacks it is behind.
+        let name = |fault: Fault| if fault.is_absence() { Fault::CATCHING_UP } else { fault };
+        let open = || async move { validator.excerpts(id, *expires, height).await.map_err(name) };
+        let mut excerpts = self.timing.persist_slowly(open).await?;
         while height >= lowest {
             let excerpt = excerpts.next().await?.ok_or(Fault::Wrong("it leaves out a block"))?;
             // A fingerprint is half an id, and a sender can make two that share one. The block has the last word.

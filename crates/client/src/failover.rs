@@ -9,7 +9,6 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
-use tidewater_api::Code;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -38,8 +37,6 @@ pub(crate) struct Roster {
     preferred: AtomicUsize,
     /// Whether that is still only the first on the list.
     is_untried: AtomicBool,
-    /// By place, whether it has once misled us with an answer that was out of date.
-    has_misled: Arc<[AtomicBool]>,
     /// A request that waits for a long proof is not out of time.
     pub(crate) stretches: Arc<Stretches>,
 }
@@ -47,7 +44,6 @@ pub(crate) struct Roster {
 impl Roster {
     pub(crate) fn new(endpoints: Vec<Endpoint>) -> Self {
         Self {
-            has_misled: endpoints.iter().map(|_| false.into()).collect(),
             endpoints: endpoints.into_iter().map(Endpoint::abridged).collect(),
             preferred: AtomicUsize::new(0),
             is_untried: true.into(),
@@ -61,7 +57,6 @@ impl Roster {
             endpoints: self.endpoints.clone(),
             preferred: self.preferred().into(),
             is_untried: false.into(),
-            has_misled: self.has_misled.clone(),
             stretches: self.stretches.clone(),
         }
     }
@@ -72,14 +67,23 @@ impl Roster {
     }
 
     fn place_of(&self, validator: &Endpoint) -> Option<usize> {
-        self.endpoints.iter().position(|it| it.to_string() == validator.to_string())
+        self.endpoints.iter().position(|it| it == validator)
     }
 
-    /// From now on no survey ends early on the word of `validator`. That is for good, or a liar would mislead us by turns.
-    pub(crate) fn doubt(&self, validator: &Endpoint) {
-        if let Some(place) = self.place_of(validator) {
-            self.has_misled[place].store(true, Ordering::Relaxed);
+    /// Takes what some validators have said of their health. A new client goes on with one of them, a healthy one if it can.
+    ///
+    /// After that only one that is not healthy loses its place, or a liar would win its own back with a quick answer.
+    pub(crate) fn prefer_healthy(&self, health: &[(&Endpoint, bool)]) {
+        let first =
+            |is_healthy| self.in_turn().find(|(_, it)| health.contains(&(it, is_healthy))).map(|it| it.0);
+        let is_open = self.is_untried.load(Ordering::Relaxed) || first(false) == Some(self.preferred());
+        if is_open && let Some(place) = first(true).or(first(false)) {
+            self.prefer(place);
         }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.endpoints.len()
     }
 
     pub(crate) fn is_majority(&self, count: usize) -> bool {
@@ -141,12 +145,7 @@ impl Roster {
         question: impl Fn(&'a Endpoint) -> F,
         heard: &Heard,
     ) -> T {
-        let question = &question;
-        let ask = |place: usize, pause: Option<Duration>| async move {
-            OptionFuture::from(pause.map(sleep)).await;
-            let endpoint = &self.endpoints[place];
-            (place, self.stretches.within(endpoint, timing.request, question(endpoint)).await)
-        };
+        let ask = |place, pause| self.ask_after(pause, place, timing, &question);
         let (mut waiting, mut asked) = (self.in_turn(), FuturesUnordered::new());
         let (first, slow_at) = (self.preferred(), Instant::now() + timing.patience);
         loop {
@@ -191,68 +190,52 @@ impl Roster {
             .collect()
     }
 
-    /// Puts `question` to all at once, and returns the good answers when more than half have given one, or none is
-    /// left to answer.
+    /// Puts `question` to all at once, and returns the good answers, of which there is at least one.
     ///
-    /// A liar can always be the quickest, so a few answers end the wait only after the `grace`, if there is one. Exactly half
-    /// end it after [`Timing::patience`], for one validator of two may be paused. So do more, if no majority `is_fresh`. But
-    /// until one is fresh only the `stale_grace` ends it. An answer from a validator [in doubt](Self::doubt) starts no such wait.
-    ///
-    /// A new client goes on with one that answered. After that a survey moves nobody, or a liar that had lost its place would
-    /// win it back with a quick answer that costs it nothing.
+    /// After each, `wait` says from those so far how much longer the rest may take, if it sets a limit. Until all have been
+    /// heard, or there is one, they are asked again and again: a better answer may come long before the silent are given up.
     pub(crate) async fn survey<'a, T, F: Future<Output = Result<T, Fault>>>(
         &'a self,
         timing: &Timing,
-        grace: Option<Duration>,
-        stale_grace: Option<Duration>,
         question: impl Fn(&'a Endpoint) -> F,
-        is_fresh: impl Fn(&T) -> bool,
+        wait: impl Fn(&[&T]) -> Option<Duration>,
     ) -> Result<Vec<T>, Faults> {
-        let question = &question;
-        let ask = |place: usize, pause: Option<Duration>| async move {
-            OptionFuture::from(pause.map(sleep)).await;
-            let endpoint = &self.endpoints[place];
-            (place, self.stretches.within(endpoint, timing.request, question(endpoint)).await)
-        };
+        let ask = |place, pause| self.ask_after(pause, place, timing, &question);
         let mut asked = FuturesUnordered::from_iter(self.in_turn().map(|(place, _)| ask(place, None)));
         let (mut answers, mut faults, mut deadline) = (BTreeMap::new(), BTreeMap::new(), None);
-        let mut fresh = Vec::new();
-        while !self.is_majority(fresh.len()) && answers.len() + faults.len() < self.endpoints.len() {
+        while (0..self.len()).any(|place| !answers.contains_key(&place) && !faults.contains_key(&place)) {
             let next = match deadline {
+                Some(deadline) if deadline <= Instant::now() => None,
                 Some(deadline) => timeout_at(deadline, asked.next()).await.unwrap_or(None),
                 None => asked.next().await,
             };
-            match next {
-                Some((place, Ok(answer))) => {
-                    faults.remove(&place);
-                    fresh.extend(is_fresh(&answer).then_some(place));
-                    answers.insert(place, answer);
-                }
-                Some((place, Err(fault))) => {
-                    // It may be back long before the silent are given up.
-                    asked.extend(answers.is_empty().then(|| ask(place, Some(pause_after(&fault)))));
-                    faults.insert(place, fault);
-                }
-                None => break,
+            let Some((place, answer)) = next else { break };
+            let pause = answer.as_ref().map_or_else(pause_after, |_| timing.patience);
+            match answer {
+                Ok(answer) => drop(answers.insert(place, answer)),
+                Err(fault) => drop(faults.insert(place, (self.endpoints[place].to_string(), fault))),
             }
-            let is_in_doubt = |place: &usize| self.has_misled[*place].load(Ordering::Relaxed);
-            let wait = match answers.len() {
-                _ if answers.keys().all(is_in_doubt) => None,
-                _ if fresh.iter().all(is_in_doubt) => stale_grace,
-                count if 2 * count >= self.endpoints.len() => {
-                    grace.into_iter().chain([timing.patience]).min()
-                }
-                _ => grace,
-            };
-            deadline = deadline.into_iter().chain(wait.map(|wait| Instant::now() + wait)).min();
+            let limit = wait(&Vec::from_iter(answers.values())).map(|wait| Instant::now() + wait);
+            deadline = deadline.into_iter().chain(limit).min();
+            asked.extend(deadline.is_none().then(|| ask(place, Some(pause))));
         }
-        let faults =
-            Vec::from_iter(faults.into_iter().map(|(place, it)| (self.endpoints[place].to_string(), it)));
-        let (place, _) = self.in_turn().find(|(place, _)| answers.contains_key(place)).ok_or(faults)?;
-        if self.is_untried.load(Ordering::Relaxed) {
-            self.prefer(place);
+        if answers.is_empty() {
+            Err(faults.into_values().collect())
+        } else {
+            Ok(answers.into_values().collect())
         }
-        Ok(answers.into_values().collect())
+    }
+
+    async fn ask_after<'a, T, F: Future<Output = Result<T, Fault>>>(
+        &'a self,
+        pause: Option<Duration>,
+        place: usize,
+        timing: &Timing,
+        question: &impl Fn(&'a Endpoint) -> F,
+    ) -> (usize, Result<T, Fault>) {
+        OptionFuture::from(pause.map(sleep)).await;
+        let endpoint = &self.endpoints[place];
+        (place, self.stretches.within(endpoint, timing.request, question(endpoint)).await)
     }
 }
 
@@ -270,11 +253,9 @@ fn pause_after(fault: &Fault) -> Duration {
 
 /// `None` if no validator had the thing and at least one said so.
 pub(crate) fn optional<T>(answer: Result<T, Faults>) -> Result<Option<T>, Error> {
-    let absent =
-        |(_, fault): &(String, Fault)| *fault == Fault::Absent || fault.code() == Some(Code::NotFound);
     match answer {
         Ok(answer) => Ok(Some(answer)),
-        Err(faults) if faults.iter().any(absent) => Ok(None),
+        Err(faults) if faults.iter().any(|(_, fault)| fault.is_absence()) => Ok(None),
         Err(faults) => Err(Error::Unanswered(faults)),
     }
 }

@@ -1,67 +1,143 @@
-//! How far the chain has come. An old height has a good proof too, so no one validator can say.
+//! How far the chain has come. An old height has a good proof too, so a height counts only if its block is dated now, or
+//! its node has passed a read barrier. See journal/clients-never-go-back.md.
 
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use futures_util::future::join_all;
-use tidewater_api::Status;
-use tidewater_chain::Height;
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tidewater_api::{Code, Status};
+use tidewater_chain::{Header, Height};
 
-use crate::{Client, Endpoint, Error};
+use crate::{Client, Endpoint, Error, Fault, Stretches, Timing};
 
-/// A height that a validator has proven.
-#[derive(Clone)]
-pub(crate) struct Proven {
-    pub(crate) height: Height,
-    pub(crate) came: Instant,
-    by: Endpoint,
-    /// One that is not may be cut off, and its height old.
-    is_healthy: bool,
+/// The highest of some heights that have been proven. No node's word may raise it, or a liar could stop every read.
+#[derive(Debug, Default)]
+pub(crate) struct Floor(AtomicU64);
+
+impl Floor {
+    pub(crate) fn get(&self) -> Height {
+        self.0.load(Relaxed)
+    }
+
+    pub(crate) fn raise(&self, proven: Height) {
+        self.0.fetch_max(proven, Relaxed);
+    }
+}
+
+/// A proven height that its node has shown to be current.
+struct Tip {
+    height: Height,
+    came: Instant,
+    /// How old its block was then, if its date shows that it is current. A liar can make up a barrier, but not a date.
+    dated_age: Option<Duration>,
+    /// Whether its leader's clock read now. That holds after a stall too, while the date lags. But a lying leader may write any.
+    is_leaders_now: bool,
 }
 
 impl Client {
-    /// A height that the chain is proven to have reached. An old height has a good proof too, so this asks every
-    /// validator, and takes the best of a majority. It waits for more if some of those say that they are not healthy.
+    /// A height that the chain is proven to have reached, and no lower than any that this client has seen proven.
+    ///
+    /// It asks every validator, and takes the best of a majority that show their heights to be current. While the chain moves
+    /// and this machine's clock is right, the slow are given [`Timing::patience`]. Otherwise they are given up to [`Timing::request`].
     pub async fn height(&self) -> Result<Height, Error> {
-        Ok(best(&self.heights().await?))
+        self.likely_height().await.map(|_| self.floor.get())
     }
 
-    /// Those of a majority, or of all that answer.
-    pub(crate) async fn heights(&self) -> Result<Vec<Proven>, Error> {
-        // An old height costs a till no more than a proven no, and so does a long wait.
-        let (asked, grace) = (Instant::now(), self.at_till.then_some(self.timing.patience * 2));
-        let question = |validator| async move {
-            let Status { height, healthy, .. } = self.proven_status(validator).await?;
-            Ok(Proven { height, came: Instant::now(), by: validator.clone(), is_healthy: healthy })
+    /// Raises the floor as [`Self::height`] says, and adds the blocks that have likely come while slow validators were awaited.
+    pub(crate) async fn likely_height(&self) -> Result<Height, Error> {
+        let health = Mutex::new(Vec::new());
+        let question = |validator| self.tip_from(validator, &health);
+        let wait = |tips: &[&Tip]| match tips {
+            _ if self.roster.is_majority(tips.len()) => Some(Duration::ZERO),
+            _ if tips.iter().any(|it| it.dated_age.is_some()) => Some(self.timing.patience),
+            _ => tips.iter().any(|it| it.is_leaders_now).then_some(self.timing.patience * 3),
         };
-        let heights = self.roster.survey(&self.timing, grace, grace, question, |it| it.is_healthy);
-        let heights = heights.await.map_err(Error::Unanswered)?;
-        if self.at_till && !self.roster.is_majority(heights.iter().filter(|it| it.is_healthy).count()) {
-            tokio::spawn(self.clone().hear_the_rest(asked, heights.clone()));
-        }
-        Ok(heights)
+        let tips = match self.roster.survey(&self.timing, question, wait).await {
+            Err(faults) if health.lock().is_empty() => return Err(Error::Unanswered(faults)),
+            // In a stall none may be current. At worst, an old height makes a transfer that is proven to have expired.
+            tips => tips.unwrap_or_default(),
+        };
+        self.roster.prefer_healthy(&health.lock());
+        let age = |tip: &Tip| match tip.dated_age {
+            // Without a majority this may be a liar's, and as old as it could be.
+            Some(age) if !self.roster.is_majority(tips.len()) => age + tip.came.elapsed(),
+            // Every transfer's life allows for one silent validator already.
+            _ => tip.came.elapsed().saturating_sub(self.timing.patience),
+        };
+        Ok(tips.iter().map(|tip| tip.height + self.blocks_in(age(tip))).fold(self.floor.get(), Height::max))
     }
 
-    /// A till has gone by a few `early` answers. If a slower validator proves more than the chain can have grown since they
-    /// were `asked` for, they were old, and the till will not go by those validators alone again.
-    async fn hear_the_rest(self, asked: Instant, early: Vec<Proven>) {
-        let (client, early) = (&self, &early);
-        let hear = |validator| async move {
-            let height = timeout(client.timing.request, client.height_from(validator)).await;
-            let possible = best(early) + client.blocks_in(asked.elapsed() + client.timing.patience);
-            if height.is_ok_and(|height| height.is_ok_and(|height| height > possible)) {
-                early.iter().for_each(|it| client.roster.doubt(&it.by));
+    /// Once `validator` has proven any height, `health` is told whether it says that it is healthy.
+    async fn tip_from<'a>(
+        &self,
+        validator: &'a Endpoint,
+        health: &Mutex<Vec<(&'a Endpoint, bool)>>,
+    ) -> Result<Tip, Fault> {
+        let status = self.serving(validator).await?;
+        let mut header = self.reach(validator, status.height).await?;
+        health.lock().push((validator, status.healthy));
+        if self.recent_age(header.time.unix_ms).is_none() {
+            let barrier = self.barrier(validator).await?;
+            if barrier > header.height {
+                header = self.reach(validator, barrier).await?;
+            }
+        }
+        Ok(Tip {
+            height: header.height,
+            came: Instant::now(),
+            dated_age: self.recent_age(header.time.unix_ms),
+            is_leaders_now: self.recent_age(header.time.leader_ms).is_some(),
+        })
+    }
+
+    /// The age of a time that is within six slots of our clock, either way.
+    fn recent_age(&self, unix_ms: u64) -> Option<Duration> {
+        let tolerance = Timing::of(self.chain()).patience * 2;
+        let (now, then) = (UNIX_EPOCH.elapsed().ok()?, Duration::from_millis(unix_ms));
+        (now.abs_diff(then) <= tolerance).then(|| now.saturating_sub(then))
+    }
+
+    /// On the word of `validator`, a height that no block was above when it was asked. One that is cut off gives none.
+    pub(crate) async fn barrier(&self, validator: &Endpoint) -> Result<Height, Fault> {
+        match self.timing.persist(|| validator.barrier()).await {
+            Err(fault) if fault.code() == Some(Code::NotFound) => Err(Fault::Outdated),
+            answer => Ok(answer?.height),
+        }
+    }
+
+    /// The status of a validator that claims to be on this chain and to answer for it.
+    pub(crate) async fn serving(&self, validator: &Endpoint) -> Result<Status, Fault> {
+        let question = || async {
+            match validator.status().await? {
+                status if status.chain_id != self.chain().id() => Err(Fault::OtherChain(status.chain_id)),
+                status => status.serving.then_some(status).ok_or(Fault::CATCHING_UP),
             }
         };
-        join_all(Vec::from_iter(self.roster.in_turn().map(|(_, validator)| hear(validator)))).await;
+        self.timing.persist(question).await
+    }
+
+    /// The proven height of `validator`, however old.
+    pub(crate) async fn height_from(&self, validator: &Endpoint) -> Result<Height, Fault> {
+        let height = self.serving(validator).await?.height;
+        self.reach(validator, height).await.map(|_| height)
+    }
+
+    /// Has `validator` prove that the chain has come to `height`, and gives a final header that is at least so high.
+    ///
+    /// To lack a height that it has just named is no lie, for another node may answer at the same URL.
+    pub(crate) async fn reach(&self, validator: &Endpoint, height: Height) -> Result<Header, Fault> {
+        if height == 0 {
+            return Ok(Header::GENESIS);
+        }
+        let question = |node: Endpoint| async move { Stretches::abridged(&node, height, false).await };
+        let block = self.timing.persist(|| validator.find(height, question)).await?;
+        let header = Stretches::reached(&block.proof, height, &*self.verifier)?;
+        self.floor.raise(header.height);
+        Ok(header)
     }
 
     /// How many blocks the chain makes in `time`, if no slot is skipped.
     pub(crate) fn blocks_in(&self, time: Duration) -> Height {
         (time.as_millis() / self.chain().slot_time().as_millis()) as Height
     }
-}
-
-fn best(heights: &[Proven]) -> Height {
-    heights.iter().map(|it| it.height).fold(0, Height::max)
 }

@@ -26,9 +26,13 @@
 //! | a height | a proof that the chain has come at least that far; the best of a majority of the validators |
 //! | [`Client::balance`], `None`, [`Error::heard`] | the word of the validators asked |
 //!
+//! A client and its clones remember the highest height that they have proven, by a receipt or otherwise. They give no height,
+//! [`Client::balance`], end of a statement or `None` from a node that is below it.
+//!
 //! [`Endpoint`] is the layer below: one validator, and no checks. It also opens the full-duplex stream for
 //! submitting in bulk, whose answers [`Receipts`] checks.
 
+mod balances;
 mod blocks;
 mod client;
 mod endpoint;
@@ -36,8 +40,11 @@ mod error;
 mod expiry;
 mod failover;
 mod heights;
+mod location;
 mod reader;
 mod receipts;
+mod resolver;
+mod retries;
 mod statements;
 mod stream;
 mod stretches;
@@ -47,8 +54,9 @@ mod verifier;
 
 pub use blocks::{Blocks, ProvenBlock, check_proof};
 pub use client::{Client, Timing};
-pub use endpoint::{BadUrl, Endpoint};
+pub use endpoint::Endpoint;
 pub use error::{Error, Fault};
+pub use location::BadUrl;
 pub use reader::{Frames, Lines, within};
 pub use receipts::Receipts;
 pub use statements::Statements;

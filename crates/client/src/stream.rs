@@ -37,13 +37,17 @@ impl Submitter {
 
     /// Sends `transfers`, one a line. It waits while the connection is backed up.
     pub async fn send(&self, transfers: &[Transfer]) -> Result<(), StreamClosed> {
-        let mut lines = Vec::with_capacity(transfers.len() * 420);
-        transfers.iter().for_each(|transfer| tidewater_api::write_line(transfer, &mut lines));
-        self.send_raw(lines.into()).await
+        self.send_raw(lines(transfers)).await
     }
 
     /// Sends bytes as they are: lines that were encoded beforehand, each with its newline.
     pub async fn send_raw(&self, lines: Bytes) -> Result<(), StreamClosed> {
         self.0.send(lines).await.map_err(|_| StreamClosed)
     }
+}
+
+pub(crate) fn lines(transfers: &[Transfer]) -> Bytes {
+    let mut lines = Vec::with_capacity(transfers.len() * 420);
+    transfers.iter().for_each(|transfer| tidewater_api::write_line(transfer, &mut lines));
+    lines.into()
 }

@@ -15,6 +15,7 @@ use tidewater_chain::{FinalityProof, Header, Height, ProofError, Verifier};
 use tokio::time::{sleep, timeout};
 
 use crate::failover::RETRY_PAUSE;
+use crate::location::Location;
 use crate::{Endpoint, Fault, Frames, check_proof};
 
 /// So many descendants come with a block.
@@ -41,7 +42,7 @@ struct Walks {
 ///
 /// It keeps the last stretch of each validator apart, so that a liar neither holds up nor spoils another's.
 #[derive(Debug, Default)]
-pub struct Stretches(Mutex<HashMap<String, Arc<Walks>>>);
+pub struct Stretches(Mutex<HashMap<Arc<Location>, Arc<Walks>>>);
 
 impl Stretches {
     /// Gives `work` another `limit` for as long as pages come from `validator`, since no one limit is enough for every stretch.
@@ -146,7 +147,7 @@ impl Stretches {
     }
 
     fn walks_at(&self, validator: &Endpoint) -> Arc<Walks> {
-        self.0.lock().entry(validator.to_string()).or_default().clone()
+        self.0.lock().entry(validator.location.clone()).or_default().clone()
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_api::Code;
-use tidewater_chain::{AccountKey, Address, Height, Payment, Receipt, Reference, Transfer, Verifier};
+use tidewater_chain::{AccountKey, Address, Payment, Receipt, Reference, Transfer, Verifier};
 use tokio::time::{sleep, timeout};
 
 use crate::failover::{Heard, until};
@@ -35,20 +35,14 @@ impl Client {
         reference: Reference,
     ) -> Result<Transfer, Error> {
         check_receiver(&receiver)?;
-        let heights = self.heights().await?.into_iter();
-        let expires = heights.map(|it| it.height + self.validity(it.came.elapsed())).fold(0, Height::max);
+        let validity =
+            if self.at_till { self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
+        let wanted = self.likely_height().await? + validity;
+        let expires = wanted.min(self.floor.get() + self.chain().replay_window() * 3 / 4);
         Ok(key.sign(
             &self.chain().id(),
             Payment { sender: key.address(), receiver, amount, reference, expires },
         ))
-    }
-
-    /// How far above a height of this `age` a transfer expires. Every validity allows for one silent validator already.
-    fn validity(&self, age: Duration) -> Height {
-        let wanted =
-            if self.at_till { self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
-        (wanted + self.blocks_in(age.saturating_sub(self.timing.patience)))
-            .min(self.chain().replay_window() * 3 / 4)
     }
 
     /// Gives [`Error::Invalid`] for a transfer that this chain would never take. It asks nobody.
@@ -67,12 +61,32 @@ impl Client {
     ///
     /// "Expired" invites the sender to pay again, so it is not taken on any validator's word: see [`Self::audit`].
     pub async fn submit(&self, transfer: &Transfer) -> Result<Receipt, Error> {
+        self.submit_noting(transfer, |_| {}).await
+    }
+
+    /// Like [`Self::submit`], and tells `on_decline` whenever a validator says that the balances do not allow the transfer.
+    ///
+    /// That has no proof. But if the transfer then expires it is the likely reason, and to sign it again is unlikely to help.
+    pub async fn submit_noting(
+        &self,
+        transfer: &Transfer,
+        on_decline: impl Fn(Code),
+    ) -> Result<Receipt, Error> {
         self.check(transfer)?;
         let (id, expires) = (transfer.id(&self.chain().id()), transfer.payment.expires);
         let (heard, taken) = (Heard::default(), AtomicBool::new(false));
         let offer = async |validator: &Endpoint| {
-            let answer = validator.submit(transfer, self.timing.request / 2).await?;
-            let receipt = self.check_receipt(validator, &id, answer).await;
+            let send = || validator.submit(transfer, self.timing.request / 2);
+            // With no second URL to turn to, the only other nodes are those behind this one.
+            let answer = if self.roster.len() == 1 { self.timing.persist(send).await } else { send().await };
+            if let Err(Fault::Refused {
+                code: code @ (Code::InsufficientFunds | Code::BelowLeastBalance),
+                ..
+            }) = answer
+            {
+                on_decline(code);
+            }
+            let receipt = self.check_receipt(validator, &id, answer?).await;
             taken.fetch_or(receipt == Err(Fault::Absent), Relaxed);
             receipt
         };

@@ -1,4 +1,4 @@
-//! Connections to one validator: plain, or with TLS to a proxy in front of it.
+//! Connections to one URL: plain, or with TLS to a proxy.
 
 use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
@@ -6,10 +6,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::combinators::BoxBody;
+use hyper::body::Incoming;
+use hyper::{Request, Response};
 use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::{Client, connect::HttpConnector};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::{HttpConnector, HttpInfo, capture_connection};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::{ClientConfig, RootCertStore};
+
+use crate::Fault;
+use crate::resolver::Resolver;
+
+/// A name's addresses share this, so that one which drops packets leaves time for the next.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// A connection is dropped when idle for this long, before the validator would close it under a request.
 const IDLE_CONNECTION: Duration = Duration::from_secs(60);
@@ -22,18 +31,43 @@ static SYSTEM_TRUST: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
 });
 
 pub(crate) type Outgoing = BoxBody<Bytes, Infallible>;
-pub(crate) type Pool = Client<HttpsConnector<HttpConnector>, Outgoing>;
 
-/// A pool of connections, for `https` URLs if `tls` and otherwise for `http` ones.
-pub(crate) fn pool(tls: bool) -> Pool {
-    let mut tcp = HttpConnector::new();
-    tcp.set_nodelay(true);
-    tcp.enforce_http(false);
-    let trust = if tls { SYSTEM_TRUST.clone() } else { trusting(RootCertStore::empty()) };
-    Client::builder(TokioExecutor::new())
-        .pool_timer(TokioTimer::new())
-        .pool_idle_timeout(IDLE_CONNECTION)
-        .build((tcp, trust).into())
+/// Clones share connections.
+#[derive(Debug, Clone)]
+pub(crate) struct Pool {
+    http: Client<HttpsConnector<HttpConnector<Resolver>>, Outgoing>,
+    resolver: Resolver,
+}
+
+impl Pool {
+    /// For `https` URLs if `tls`, and otherwise for `http` ones.
+    pub(crate) fn new(tls: bool) -> Self {
+        let resolver = Resolver::default();
+        let mut tcp = HttpConnector::new_with_resolver(resolver.clone());
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        tcp.enforce_http(false);
+        let trust = if tls { SYSTEM_TRUST.clone() } else { trusting(RootCertStore::empty()) };
+        let http = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_CONNECTION)
+            .build((tcp, trust).into());
+        Self { http, resolver }
+    }
+
+    /// A connection that brings a server's error is not used again, for a new one may lead to another node.
+    pub(crate) async fn send(&self, mut request: Request<Outgoing>) -> Result<Response<Incoming>, Fault> {
+        let connection = capture_connection(&mut request);
+        let response = self.http.request(request).await.map_err(Fault::unreachable)?;
+        let is_answer = !response.status().is_server_error();
+        if let Some(ends) = response.extensions().get::<HttpInfo>() {
+            self.resolver.on_response(ends.remote_addr().ip(), is_answer);
+        }
+        if !is_answer && let Some(connection) = &*connection.connection_metadata() {
+            connection.poison();
+        }
+        Ok(response)
+    }
 }
 
 #[allow(

@@ -3,10 +3,12 @@
 #[path = "../examples/deposits/books.rs"]
 mod books;
 mod fake;
+#[path = "liars/freshness.rs"]
+mod freshness;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tidewater_api::{Code, FinalBlock, Inclusion, Position, Statement};
 use tidewater_chain::testing::{TestChain, account_key};
@@ -22,6 +24,22 @@ use crate::fake::{CHAIN, Conduct, HEIGHT, client, paid, receipt_of};
 fn certify(proof: &mut FinalityProof, chain: &TestChain, voters: &[u16]) {
     let claim = Claim::FastFinal(proof.header.id(&CHAIN.chain.id()));
     proof.finality = Finality::OneRound(chain.certificate(claim, voters));
+}
+
+/// Dates a block so many milliseconds ago. The fake's are otherwise dated 1970, as they seem to a client with a wrong clock.
+fn date<const AGE_MS: u64>(block: &mut FinalBlock) {
+    block.proof.header.time.unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - AGE_MS;
+    certify(&mut block.proof, &CHAIN, &[0, 1, 2, 3]);
+}
+
+/// At the tip of a chain that moves.
+fn live() -> Conduct {
+    Conduct { block: date::<0>, ..Conduct::default() }
+}
+
+/// Honest, but it has had no block since the first, and still says that it is healthy.
+fn cut_off() -> Conduct {
+    Conduct { tip: 1, no_barrier: Some(Code::CatchingUp), ..Conduct::default() }
 }
 
 /// A client that gives up soon, for tests in which no outcome can come.
@@ -171,11 +189,11 @@ async fn a_till_proves_its_answer_though_nobody_says_expired() {
 #[tokio::test]
 async fn the_wait_for_a_majority_does_not_use_up_a_tills_transfer() {
     let paused = Conduct { paused: true, ..Conduct::default() };
-    let till = client(&[Conduct::default(), paused, paused]).await.at_till();
+    let till = client(&[live(), paused, paused]).await.at_till();
     let (patience, request) = (Duration::from_secs(1), Duration::from_secs(5));
     let till = till.with_timing(Timing { patience, request, submit: request });
     let signed = till.sign(&account_key(0), account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
-    // Ten blocks pass after the patience has, less the time that the one answer took.
+    // Two blocks pass while the others are awaited.
     assert!((HEIGHT + 13..HEIGHT + VALIDITY_BLOCKS).contains(&signed.payment.expires), "{signed:?}");
 }
 
@@ -196,13 +214,13 @@ async fn an_old_height_loses_to_honest_ones_however_much_sooner_it_comes() {
         assert_eq!(client(&[stale, honest, honest, honest]).await.height().await, Ok(HEIGHT));
     }
     let paused = Conduct { paused: true, ..Conduct::default() };
-    assert_eq!(client(&[paused, Conduct::default()]).await.height().await, Ok(HEIGHT));
+    assert_eq!(client(&[paused, live()]).await.height().await, Ok(HEIGHT));
 }
 
 #[tokio::test]
-async fn so_do_those_of_a_majority_that_says_that_it_is_cut_off() {
-    let cut_off = Conduct { height: |_| 1, healthy: false, ..Conduct::default() };
-    // Longer than the plain client waits for the rest once it has a healthy answer.
+async fn the_old_height_of_an_unhealthy_majority_loses_to_a_slow_honest_one() {
+    let cut_off = Conduct { healthy: false, ..cut_off() };
+    // Longer than a client waits for the rest once it has a current answer.
     let far = Conduct { delay: Duration::from_millis(2500), ..Conduct::default() };
     let validators = [far, cut_off, cut_off];
     let (plain, till) = (client(&validators).await, client(&validators).await.at_till());
@@ -446,7 +464,7 @@ async fn a_statement_lists_a_deposit_however_long_its_proof() {
 /// A request may take far longer than this test waits, so a slow machine changes nothing.
 #[tokio::test]
 async fn a_till_signs_soon_though_most_of_its_nodes_are_silent() {
-    let (honest, silent) = (Conduct::default(), Conduct { paused: true, ..Conduct::default() });
+    let (honest, silent) = (live(), Conduct { paused: true, ..Conduct::default() });
     let (patience, long) = (Duration::from_millis(100), Duration::from_secs(600));
     let till = client(&[honest, honest, silent, silent, silent]).await.at_till();
     let (till, key) = (till.with_timing(Timing { patience, request: long, submit: long }), account_key(9));
@@ -457,8 +475,11 @@ async fn a_till_signs_soon_though_most_of_its_nodes_are_silent() {
 #[tokio::test]
 async fn one_that_has_failed_is_asked_again_while_all_others_are_silent() {
     static HAS_FAILED: std::sync::Once = std::sync::Once::new();
-    let starting =
-        Conduct { block: |it| HAS_FAILED.call_once(|| it.proof.header.slot += 1), ..Conduct::default() };
+    let block = |it: &mut FinalBlock| {
+        date::<0>(it);
+        HAS_FAILED.call_once(|| it.proof.header.slot += 1);
+    };
+    let starting = Conduct { block, ..Conduct::default() };
     let (silent, long) = (Conduct { paused: true, ..Conduct::default() }, Duration::from_secs(600));
     let timing = Timing { patience: Duration::from_millis(100), request: long, submit: long };
     let till = client(&[starting, silent, silent]).await.at_till().with_timing(timing);
@@ -487,45 +508,36 @@ async fn a_till_does_not_go_on_signing_by_one_whose_height_has_proved_old() {
     }
 }
 
-mod known_issues {
-    use super::*;
+/// The honest are slow, but answer well within a request's time.
+#[tokio::test]
+async fn an_old_height_loses_to_slow_honest_ones_at_a_till_too() {
+    let stale = Conduct { height: |_| 1, ..Conduct::default() };
+    let honest = Conduct { delay: Duration::from_secs(20), ..Conduct::default() };
+    let till = client(&[stale, honest, honest]).await.at_till();
+    let (patience, long) = (Duration::from_millis(100), Duration::from_secs(600));
+    let till = till.with_timing(Timing { patience, request: long, submit: long });
+    let signed = till.sign(&account_key(0), account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
+    assert!(signed.payment.expires >= HEIGHT + 12, "it signs by the liar's height");
+}
 
-    /// The honest are slow, but answer well within a request's time.
-    #[tokio::test]
-    #[should_panic(expected = "it signs by the liar's height")]
-    async fn an_old_height_loses_to_slow_honest_ones_at_a_till_too() {
-        let stale = Conduct { height: |_| 1, ..Conduct::default() };
-        let honest = Conduct { delay: Duration::from_secs(20), ..Conduct::default() };
-        let till = client(&[stale, honest, honest]).await.at_till();
-        let (patience, long) = (Duration::from_millis(100), Duration::from_secs(600));
-        let till = till.with_timing(Timing { patience, request: long, submit: long });
-        let signed =
-            till.sign(&account_key(0), account_key(1).address(), 1, Reference([0; 16])).await.unwrap();
-        assert!(signed.payment.expires >= HEIGHT + 12, "it signs by the liar's height");
-    }
+/// Among collectors, that is what they say for a while after each old block that reaches them.
+#[tokio::test]
+async fn a_majority_that_is_cut_off_loses_though_it_says_that_it_is_healthy() {
+    let cut_off = cut_off();
+    let far = Conduct { delay: Duration::from_secs(20), ..Conduct::default() };
+    let height = client(&[far, cut_off, cut_off]).await.height().await.unwrap();
+    assert!(height == HEIGHT, "it takes their old height");
+}
 
-    /// Among collectors, that is what they say for a while after each old block that reaches them.
-    #[tokio::test]
-    #[should_panic(expected = "it takes their old height")]
-    async fn a_majority_that_is_cut_off_loses_though_it_says_that_it_is_healthy() {
-        let cut_off = Conduct { height: |_| 1, ..Conduct::default() };
-        let far = Conduct { delay: Duration::from_secs(20), ..Conduct::default() };
-        let height = client(&[far, cut_off, cut_off]).await.height().await.unwrap();
-        assert!(height == HEIGHT, "it takes their old height");
-    }
+#[tokio::test]
+async fn a_till_waits_for_a_slow_healthy_one_if_the_others_are_cut_off() {
+    let cut_off = Conduct { healthy: false, ..cut_off() };
+    let far = Conduct { delay: Duration::from_secs(20), ..Conduct::default() };
+    let height = client(&[far, cut_off, cut_off]).await.at_till().height().await.unwrap();
+    assert!(height == HEIGHT, "it takes their old height");
+}
 
-    #[tokio::test]
-    #[should_panic(expected = "it takes their old height")]
-    async fn or_though_the_healthy_one_is_slower_than_a_till_waits() {
-        let cut_off = Conduct { height: |_| 1, healthy: false, ..Conduct::default() };
-        let far = Conduct { delay: Duration::from_secs(20), ..Conduct::default() };
-        let height = client(&[far, cut_off, cut_off]).await.at_till().height().await.unwrap();
-        assert!(height == HEIGHT, "it takes their old height");
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "it waits for the silent one")]
-    async fn away_from_a_till_the_unhealthy_give_a_height_though_one_is_silent() {
-        has_a_height_beside_a_silent_one(|client| client, Duration::from_secs(3)).await;
-    }
+#[tokio::test]
+async fn away_from_a_till_the_unhealthy_give_a_height_though_one_is_silent() {
+    has_a_height_beside_a_silent_one(|client| client, Duration::from_secs(3)).await;
 }

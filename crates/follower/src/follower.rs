@@ -1,6 +1,5 @@
 //! Starting and stopping.
 
-use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -72,9 +71,9 @@ impl Follower {
     /// Opens the port and the data folder, fetches a snapshot if it is to, and starts the threads.
     pub fn start(config: Config) -> Result<Self> {
         let Config { chain, accounts, data_dir, retain_blocks, from_snapshot, api, sources } = config;
-        let distinct: HashSet<_> = sources.iter().map(Endpoint::to_string).collect();
+        let is_repeated = (1..sources.len()).any(|place| sources[..place].contains(&sources[place]));
         ensure!(!sources.is_empty(), "there is nobody to follow; name the APIs of several validators");
-        ensure!(distinct.len() == sources.len(), "a source is named twice; name each once");
+        ensure!(!is_repeated, "a source is named twice; name each once");
         let least = 2 * chain.replay_window();
         ensure!(
             retain_blocks.is_none_or(|blocks| blocks >= least),

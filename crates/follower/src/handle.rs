@@ -101,6 +101,8 @@ impl Handle {
             Err(explain(Code::Unavailable, format!("{heard}, {barriers}")))
         } else if unindexed > NEAR_TIP_SLOTS.into() {
             Err(explain(Code::CatchingUp, format!("its statements lack the last {unindexed} blocks")))
+        } else if !self.sources.can_relay() {
+            Err(explain(Code::Unavailable, "it can pass transfers on to none of its sources"))
         } else {
             Ok(Health { phase: status.phase, height: status.height })
         }

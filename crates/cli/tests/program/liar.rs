@@ -79,6 +79,26 @@ async fn a_strangers_text_is_escaped() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn no_error_or_help_shows_the_secrets_of_a_url() {
+    let (folder, api) = merchant_and_liar(422, json!(Problem::from(Code::InsufficientFunds))).await;
+    let url = api.replace("--api ", "http://shop:hunter2@");
+    let address = folder.ok("address shop.key");
+    for (command, words) in [
+        (format!("submit signed.json --api {url}"), "--api \"${TIDEWATER_API"),
+        (format!("balance {address} --api {url}/hunter2"), "/...: "),
+        (format!("status --api {url}/hunter2"), "NOT healthy"),
+        (format!("balance {address} --api {url}/?key=hunter2"), "invalid value for --api"),
+        (format!("follow --sources {url}/?key=hunter2"), "invalid value for --sources"),
+        ("follow --help".to_owned(), "TIDEWATER_SOURCES"),
+        ("balance --help".to_owned(), "TIDEWATER_API"),
+    ] {
+        let variables = [("TIDEWATER_API", &url), ("TIDEWATER_SOURCES", &url)];
+        let said = printable(&folder.command(&command).envs(variables).output().unwrap());
+        assert!(said.contains(words) && !said.contains("hunter2"), "{command}: {said}");
+    }
+}
+
 #[test]
 fn a_saved_transfer_may_have_left_before_so_no_mishap_settles_it() {
     let (folder, chain) = (Folder::new(), TestChain::new(&[1]));

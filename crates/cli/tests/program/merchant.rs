@@ -86,3 +86,27 @@ fn a_till_gets_a_proven_yes_or_no_though_its_first_validator_is_paused() {
     assert!((0..10).any(|_| pay(7)));
     assert_eq!(folder.json(&format!("balance {bob} --api {api}"))["balance"], "1000000107");
 }
+
+#[test]
+fn a_json_error_has_a_code_and_a_declined_payment_its_likely_reason() {
+    let (folder, port) = (Folder::new(), free_ports(1));
+    let (devnet, _) = folder.devnet(1, port);
+    let (bob, api) = (folder.ok("address bob.key"), format!("--api 127.0.0.1:{port}"));
+    let fail = |command: &str| {
+        let output = folder.run(&format!("{command} {api} --json"));
+        let error: Value = serde_json::from_slice(&output.stderr).unwrap();
+        json!([output.status.code(), error["code"], error["reason"]])
+    };
+    let overdraw = format!("transfer --key alice.key --to {bob} --amount 9999999999");
+    assert_eq!(fail(&overdraw), json!([3, "unfinished", "insufficient_funds"]));
+    // On a busy machine it can expire before any node has judged it.
+    assert!(
+        (0..10).any(|_| fail(&format!("{overdraw} --till")) == json!([1, "expired", "insufficient_funds"]))
+    );
+    folder.write("late.json", folder.ok(&format!("sign --key alice.key --to {bob} --amount 1 --expires 1")));
+    assert_eq!(fail("submit late.json"), json!([1, "expired", null]));
+    assert_eq!(fail(&format!("balance {bob} --genesis missing.json")), json!([1, "failed", null]));
+    assert!(devnet.stop(Signal::TERM));
+    assert_eq!(fail(&format!("balance {bob}")), json!([1, "unanswered", null]));
+    assert_eq!(fail(&overdraw), json!([1, "unanswered", null]));
+}

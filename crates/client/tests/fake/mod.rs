@@ -2,19 +2,21 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, Query, Request, State};
 use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_api::{
-    BlockQuery, Code, EvidenceList, ExcerptsQuery, FinalBlock, Phase, Position, Problem, ProofQuery,
+    Account, BlockQuery, Code, EvidenceList, ExcerptsQuery, FinalBlock, Phase, Position, Problem, ProofQuery,
     SlotStatus, Statement, StatementQuery, Status, TransferStatus, abridge, write_line,
 };
 use tidewater_chain::testing::TestChain;
@@ -23,6 +25,7 @@ use tidewater_chain::{
     Signer, Transfer, TransferId, Vote,
 };
 use tidewater_client::{Client, Endpoint, Timing};
+use tower_service::Service;
 
 /// The chain's height. The block at height `h` is in slot `2h`, and holds [`paid`] `(h, 0..3)`.
 pub(crate) const HEIGHT: Height = 6;
@@ -80,6 +83,12 @@ pub(crate) struct Conduct {
     pub(crate) paused: bool,
     /// What its status says of that.
     pub(crate) healthy: bool,
+    /// Its last block, for its status, its barrier, a balance, a single block and `min_height`.
+    pub(crate) tip: Height,
+    /// Refuses a read barrier so.
+    pub(crate) no_barrier: Option<Code>,
+    /// Its proxy answers in its place.
+    pub(crate) dead: bool,
 }
 
 impl Default for Conduct {
@@ -97,6 +106,9 @@ impl Default for Conduct {
             receipt_delay: Duration::ZERO,
             paused: false,
             healthy: true,
+            tip: HEIGHT,
+            no_barrier: None,
+            dead: false,
         }
     }
 }
@@ -106,17 +118,37 @@ type Stretch = Arc<Mutex<Option<FinalityProof>>>;
 
 /// A client of fake validators, in this order.
 pub(crate) async fn client(validators: &[Conduct]) -> Client {
-    let endpoints = stream::iter(validators).then(|conduct| conduct.serve()).collect().await;
+    client_of(stream::iter(validators).then(|conduct| serve(conduct.router())).collect().await)
+}
+
+/// A client of one URL, at which these validators take turns, a request each.
+pub(crate) async fn balanced(validators: &[Conduct]) -> Client {
+    let (routers, turn) =
+        (Vec::from_iter(validators.iter().map(|it| it.router())), Arc::new(AtomicUsize::new(0)));
+    let pass_on =
+        move |request: Request| routers[turn.fetch_add(1, Relaxed) % routers.len()].clone().call(request);
+    let balancer = Router::new().fallback(move |request| pass_on(request).map(Result::unwrap));
+    client_of(vec![serve(balancer).await])
+}
+
+fn client_of(endpoints: Vec<Endpoint>) -> Client {
     let limit = Duration::from_secs(60);
     let timing = Timing { patience: Duration::from_secs(1), request: limit, submit: limit };
     Client::new(Arc::clone(&CHAIN.chain), endpoints).with_timing(timing)
 }
 
+async fn serve(router: Router) -> Endpoint {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = listener.local_addr().unwrap().to_string().parse().unwrap();
+    tokio::spawn(async move { axum::serve(listener, router).await });
+    endpoint
+}
+
 impl Conduct {
-    async fn serve(self) -> Endpoint {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let endpoint = listener.local_addr().unwrap().to_string().parse().unwrap();
-        let router = Router::new()
+    fn router(self) -> Router {
+        Router::new()
+            .route("/v1/barrier", get(barrier))
+            .route("/v1/accounts/{address}", get(account))
             .route("/v1/status", get(status))
             .route("/v1/transfers", post(submit))
             .route("/v1/transfers/{id}/excerpts", get(excerpts))
@@ -126,14 +158,9 @@ impl Conduct {
             .route("/v1/accounts/{address}/transfers", get(statement))
             .route("/v1/accounts/{address}/transfers/stream", get(statements))
             .route("/v1/evidence", get(evidence))
-            .layer(Extension(Stretch::default()));
-        tokio::spawn(async move {
-            if self.paused {
-                std::future::pending::<()>().await;
-            }
-            axum::serve(listener, router.with_state(self)).await
-        });
-        endpoint
+            .layer(Extension(Stretch::default()))
+            .layer(from_fn_with_state(self, admit))
+            .with_state(self)
     }
 
     fn final_block(&self, height: Height) -> Option<FinalBlock> {
@@ -155,6 +182,33 @@ fn refuse(code: Code) -> Response {
     (StatusCode::from_u16(code.status()).unwrap(), Json(Problem::from(code))).into_response()
 }
 
+async fn admit(
+    State(conduct): State<Conduct>,
+    Query(query): Query<HashMap<String, String>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    if conduct.paused {
+        std::future::pending().await
+    } else if conduct.dead {
+        StatusCode::BAD_GATEWAY.into_response()
+    } else if query.get("min_height").is_some_and(|it| it.parse::<Height>().unwrap() > conduct.tip) {
+        refuse(Code::CatchingUp)
+    } else {
+        next.run(request).await
+    }
+}
+
+async fn barrier(State(conduct): State<Conduct>) -> Response {
+    let height = (conduct.height)(conduct.tip);
+    conduct.no_barrier.map_or(Json(serde_json::json!({ "height": height })).into_response(), refuse)
+}
+
+async fn account(State(conduct): State<Conduct>, Path(address): Path<Address>) -> Json<Account> {
+    let height = (conduct.height)(conduct.tip);
+    Json(Account { address, balance: (1..=height).sum(), height })
+}
+
 async fn status(State(conduct): State<Conduct>) -> Json<Status> {
     tokio::time::sleep(conduct.delay).await;
     Json(Status {
@@ -165,7 +219,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
         phase: Phase::Voting,
         serving: true,
         healthy: conduct.healthy,
-        height: (conduct.height)(HEIGHT),
+        height: (conduct.height)(conduct.tip),
         slot: 2 * HEIGHT,
         unix_ms: 0,
         finalized_slot: 2 * HEIGHT,
@@ -236,7 +290,10 @@ async fn block(
         FinalBlock::write_frame(&proof, None, &mut frame);
         return frame.into_response();
     }
-    conduct.frame(height).map_or_else(|| refuse(Code::NotFound), IntoResponse::into_response)
+    conduct
+        .frame(height)
+        .filter(|_| height <= conduct.tip)
+        .map_or_else(|| refuse(Code::NotFound), IntoResponse::into_response)
 }
 
 /// Sends the frames in small pieces, so that none arrives whole.

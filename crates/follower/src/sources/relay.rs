@@ -1,57 +1,156 @@
-//! Keeps a stream of transfers open to each source.
+//! Passes transfers on to a source: on one endless stream, or in batches while no stream opens. A proxy that reads a whole
+//! request before it passes it on, as nginx does by default, lets only batches through. See journal/one-url-many-nodes.md.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tidewater_api::StreamEvent;
 use tidewater_chain::Transfer;
-use tidewater_client::{Lines, Submitter, within};
+use tidewater_client::{Fault, Lines, Submitter, within};
 use tokio::sync::mpsc;
 use tokio::task::consume_budget;
 use tokio::time::{sleep, timeout};
 
 use super::watch::RECONNECT_INTERVAL;
-use super::{News, SourceId, Sources};
+use super::{News, Source, SourceId, Sources};
 
 /// Small, for a source that reads nothing is found out only after thousands of writes.
 const TRANSFERS_PER_WRITE: usize = 32;
+/// About 50 kB. nginx stops sending a body once its answer has begun, so a batch must fit a socket's buffer.
+const TRANSFERS_PER_BATCH: usize = 128;
+/// Each holds a connection until its transfers are final.
+const MAX_OPEN_BATCHES: usize = 32;
+/// A stream that does not open is tried less and less often, down to this.
+const MAX_STREAM_PAUSE: Duration = Duration::from_secs(60);
 
 pub(super) async fn relay(
     sources: Arc<Sources>,
-    source: SourceId,
-    mut transfers: mpsc::Receiver<Vec<Transfer>>,
+    id: SourceId,
+    transfers: mpsc::Receiver<Vec<Transfer>>,
     core: mpsc::Sender<impl From<News>>,
 ) {
-    let patience = sources.timing.patience;
-    loop {
-        if let Ok((submitter, answers)) =
-            within(patience * 2, sources.all[source].endpoint.submit_stream()).await
-        {
-            // These have gone to another source since.
-            while transfers.try_recv().is_ok() {}
-            let _ = core.send(News::Link { source, is_up: true }.into()).await;
-            tokio::select! {
-                () = write(&submitter, &mut transfers, patience) => {}
-                () = drain(answers, patience) => {}
-            }
-            let _ = core.send(News::Link { source, is_up: false }.into()).await;
-        }
-        sleep(RECONNECT_INTERVAL).await;
+    let (source, patience) = (&sources.all[id], sources.timing.patience);
+    let mut relay = Relay { source, id, patience, transfers, core, is_up: false };
+    tokio::select! {
+        () = relay.run() => {}
+        () = watch_for_dead_end(source, patience * 2) => {}
     }
 }
 
-/// Ends when the source has stopped reading.
-async fn write(submitter: &Submitter, transfers: &mut mpsc::Receiver<Vec<Transfer>>, patience: Duration) {
-    while let Some(transfers) = transfers.recv().await {
-        for some in transfers.chunks(TRANSFERS_PER_WRITE) {
-            let Ok(Ok(())) = timeout(patience, submitter.send(some)).await else { return };
+/// A banned validator takes a stream, and then refuses all that comes on it. So does a follower that can pass nothing on.
+async fn watch_for_dead_end(source: &Source, interval: Duration) {
+    loop {
+        sleep(interval).await;
+        if let Ok(status) = within(interval, source.endpoint.status()).await {
+            let is_stuck =
+                status.validator.is_none() && status.sources.iter().all(|it| it.takes_no_transfers);
+            source.set_dead_end(status.banned || is_stuck);
         }
     }
+}
+
+async fn open_stream(source: &Source, patience: Duration) -> (Submitter, Lines<StreamEvent>) {
+    let mut pause = RECONNECT_INTERVAL;
+    loop {
+        if let Ok(stream) = within(patience * 2, source.endpoint.submit_stream()).await {
+            return stream;
+        }
+        pause = if source.takes_transfers() { MAX_STREAM_PAUSE.min(pause * 2) } else { RECONNECT_INTERVAL };
+        sleep(pause).await;
+    }
+}
+
+struct Relay<'a, I> {
+    source: &'a Source,
+    id: SourceId,
+    patience: Duration,
+    transfers: mpsc::Receiver<Vec<Transfer>>,
+    core: mpsc::Sender<I>,
+    /// What the core was last told.
+    is_up: bool,
+}
+
+impl<I: From<News>> Relay<'_, I> {
+    async fn run(&mut self) {
+        let (source, patience) = (self.source, self.patience);
+        loop {
+            let (submitter, answers) = tokio::select! {
+                stream = open_stream(source, patience) => stream,
+                () = self.in_batches() => return,
+            };
+            self.report(Ok(())).await;
+            let ended = tokio::select! {
+                () = self.write(&submitter) => Ok(()),
+                ended = drain(answers, patience) => ended,
+            };
+            self.report(ended.and(Err(Fault::Unreachable("the stream has ended".into())))).await;
+            sleep(RECONNECT_INTERVAL).await;
+        }
+    }
+
+    async fn report(&mut self, state: Result<(), Fault>) {
+        let is_up = state.is_ok();
+        if std::mem::replace(&mut self.is_up, is_up) != is_up {
+            // These go to another source, or have gone.
+            while self.transfers.try_recv().is_ok() {}
+            let _ = self.core.send(News::Link { source: self.id, is_up }.into()).await;
+        }
+        self.source.on_relay(state);
+    }
+
+    /// Ends when the source has stopped reading.
+    async fn write(&mut self, submitter: &Submitter) {
+        while let Some(transfers) = self.transfers.recv().await {
+            for some in transfers.chunks(TRANSFERS_PER_WRITE) {
+                let Ok(Ok(())) = timeout(self.patience, submitter.send(some)).await else { return };
+            }
+        }
+    }
+
+    /// Gives the stream a head start. Ends only with the core.
+    async fn in_batches(&mut self) {
+        loop {
+            sleep(RECONNECT_INTERVAL).await;
+            let Err(fault) = self.send_batches().await else { return };
+            self.report(Err(fault)).await;
+        }
+    }
+
+    /// An empty batch shows whether the source takes any: at first, and whenever nothing else has for a while.
+    async fn send_batches(&mut self) -> Result<(), Fault> {
+        let (source, patience) = (self.source, self.patience);
+        send_batch(source, Vec::new(), patience).await?;
+        self.report(Ok(())).await;
+        let (mut unsent, mut open) = (Vec::new(), FuturesUnordered::new());
+        loop {
+            tokio::select! {
+                Some(sent) = open.next() => sent?,
+                more = self.transfers.recv(), if unsent.len() < TRANSFERS_PER_BATCH => {
+                    let Some(more) = more else { return Ok(()) };
+                    unsent.extend(more);
+                }
+                () = sleep(patience), if open.is_empty() => open.push(send_batch(source, Vec::new(), patience)),
+            }
+            while !unsent.is_empty() && open.len() < MAX_OPEN_BATCHES {
+                let batch = unsent.drain(..unsent.len().min(TRANSFERS_PER_BATCH));
+                open.push(send_batch(source, batch.collect(), patience));
+            }
+        }
+    }
+}
+
+async fn send_batch(source: &Source, transfers: Vec<Transfer>, patience: Duration) -> Result<(), Fault> {
+    let answers = within(patience * 2, source.endpoint.submit_batch(&transfers)).await?;
+    // A source stops reading a request whose answer nobody waits for. By now it has read it.
+    timeout(patience * 2, drain(answers, patience)).await.unwrap_or(Ok(()))
 }
 
 /// Ends when even the heartbeats do. The answers are of no other use: receipts are made from our own blocks.
-async fn drain(mut answers: Lines<StreamEvent>, patience: Duration) {
-    while let Ok(Some(_)) = within(patience, answers.next()).await {
+async fn drain(mut answers: Lines<StreamEvent>, patience: Duration) -> Result<(), Fault> {
+    while within(patience, answers.next()).await?.is_some() {
         consume_budget().await;
     }
+    Ok(())
 }

@@ -20,6 +20,7 @@ const LEAST_TIME: Duration = Duration::from_millis(1);
 
 const OUTDATED: &str =
     "has no /v1/barrier, so it cannot confirm that we are up to date; it needs release 0.2.0 or later";
+const NO_RELAY: &str = "takes no transfers from us, for it";
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Contact {
@@ -44,9 +45,17 @@ struct Record {
     confirmed_at: Option<Instant>,
     is_outdated: bool,
     fault: Option<Fault>,
+    /// Whether transfers can be passed on to it, once that has been tried.
+    relay: Option<Result<(), Fault>>,
+    /// Whether it says that it cannot pass them on in its turn.
+    is_dead_end: bool,
 }
 
 impl Record {
+    fn takes_transfers(&self) -> bool {
+        self.relay == Some(Ok(())) && !self.is_dead_end
+    }
+
     fn expected(&self) -> Duration {
         self.took.mul_f64(0.5f64.powf(self.at.elapsed().div_duration_f64(HALF_LIFE))).max(LEAST_TIME)
     }
@@ -69,6 +78,8 @@ impl Source {
             confirmed_at: None,
             is_outdated: false,
             fault: None,
+            relay: None,
+            is_dead_end: false,
         };
         Self {
             endpoint: endpoint.abridged(),
@@ -143,6 +154,21 @@ impl Source {
         self.contact.subscribe().wait_for(is_decided).await.is_ok_and(|contact| has_it(&contact))
     }
 
+    pub(super) fn on_relay(&self, state: Result<(), Fault>) {
+        let before = self.record.lock().relay.replace(state.clone());
+        if let (Err(fault), None | Some(Ok(()))) = (state, before) {
+            tracing::warn!(source = %self.endpoint, "this source {NO_RELAY} {fault}");
+        }
+    }
+
+    pub(super) fn takes_transfers(&self) -> bool {
+        self.record.lock().takes_transfers()
+    }
+
+    pub(super) fn set_dead_end(&self, is_dead_end: bool) {
+        self.record.lock().is_dead_end = is_dead_end;
+    }
+
     /// The lower, the sooner it is asked.
     pub(super) fn rank(&self) -> (bool, Duration) {
         let record = self.record.lock();
@@ -158,6 +184,7 @@ impl Source {
     pub(super) fn describe(&self) -> SourceStatus {
         let record = self.record.lock();
         let age = record.confirmed_at.map(|at| at.elapsed()).filter(|&age| age <= BARRIER_LIFE);
+        let no_relay = record.relay.clone().and_then(Result::err).map(|fault| format!("{NO_RELAY} {fault}"));
         SourceStatus {
             url: self.endpoint.to_string(),
             height: self.height(),
@@ -169,7 +196,9 @@ impl Source {
                 .fault
                 .as_ref()
                 .map(Fault::to_string)
-                .or_else(|| record.is_outdated.then(|| OUTDATED.to_owned())),
+                .or_else(|| record.is_outdated.then(|| OUTDATED.to_owned()))
+                .or(no_relay),
+            takes_no_transfers: !record.takes_transfers(),
         }
     }
 }

@@ -1,0 +1,112 @@
+//! What an account holds.
+
+use std::time::Duration;
+
+use tidewater_api::Account;
+use tidewater_chain::{Address, BalanceProof, Height};
+
+use crate::{Client, Endpoint, Error, Fault};
+
+impl Client {
+    /// An account's balance, on one validator's word. To know that you were paid, use a receipt or [`Self::blocks`].
+    ///
+    /// Unless that validator lies, it reflects every transfer that was final before the call, whoever made it: the validator
+    /// must first pass a read barrier. One that is cut off cannot, so if all are, the answer is an error.
+    pub async fn balance(&self, address: &Address) -> Result<Account, Error> {
+        let answer = self.roster.ask(&self.timing, |validator| async {
+            self.serving(validator).await?;
+            self.balance_from(validator, address, self.barrier(validator).await?).await
+        });
+        answer.await.map_err(Error::Unanswered)
+    }
+
+    /// Like [`Self::balance`] without the barrier, so it is quicker, and works while the chain stands still. The answer is as of
+    /// `min_height` or later, and of no height below one that this client has proven. Beyond that it may be of any age.
+    pub async fn balance_since(&self, address: &Address, min_height: Height) -> Result<Account, Error> {
+        let answer = self.roster.ask(&self.timing, |validator| async {
+            self.serving(validator).await?;
+            self.balance_from(validator, address, min_height).await
+        });
+        answer.await.map_err(Error::Unanswered)
+    }
+
+    async fn balance_from(
+        &self,
+        validator: &Endpoint,
+        address: &Address,
+        least: Height,
+    ) -> Result<Account, Fault> {
+        let wanted = least.max(self.floor.get());
+        let question = |node: Endpoint| async move {
+            match node.account(address).await? {
+                account if account.address != *address => Err(Fault::Wrong("another account's balance")),
+                Account { height, .. } if height < wanted => Err(Fault::Behind { height, wanted }),
+                account => Ok(account),
+            }
+        };
+        self.timing.persist(|| validator.find(wanted, question)).await
+    }
+
+    /// An account's balance in a certified snapshot, and the proof, whose header says as of when. That is up to a minute ago, so
+    /// it may trail a receipt, but not a snapshot that this client has given before.
+    ///
+    /// An old snapshot has a good proof too, so this takes the latest of a majority of the validators, each past a read barrier.
+    pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
+        let wanted = self.snapshot_floor.get();
+        let question = |validator| async move {
+            self.barrier(validator).await?;
+            let answer = self.balance_proof_from(validator, address).await?;
+            let height = answer.1.snapshot.height();
+            (height >= wanted).then_some(answer).ok_or(Fault::Behind { height, wanted })
+        };
+        let answer = self.latest_proof(question, wanted, None).await?;
+        self.snapshot_floor.raise(answer.1.snapshot.height());
+        Ok(answer)
+    }
+
+    /// Like [`Self::proven_balance`] without the barrier, for a caller who knows which snapshots are recent. Only those from height
+    /// `since` on count towards the majority, and one of them ends the wait after the `grace`. If none comes, the answer is an
+    /// older one.
+    pub async fn proven_balance_since(
+        &self,
+        address: &Address,
+        since: Height,
+        grace: Option<Duration>,
+    ) -> Result<(u64, BalanceProof), Error> {
+        self.latest_proof(|validator| self.balance_proof_from(validator, address), since, grace).await
+    }
+
+    async fn latest_proof<'a, F: Future<Output = Result<(u64, BalanceProof), Fault>>>(
+        &'a self,
+        question: impl Fn(&'a Endpoint) -> F,
+        since: Height,
+        grace: Option<Duration>,
+    ) -> Result<(u64, BalanceProof), Error> {
+        let wait = |answers: &[&(u64, BalanceProof)]| {
+            match answers.iter().filter(|it| it.1.snapshot.height() >= since).count() {
+                0 => None,
+                recent if self.roster.is_majority(recent) => Some(Duration::ZERO),
+                // One validator of two may be paused.
+                _ if 2 * answers.len() >= self.roster.len() => {
+                    grace.into_iter().chain([self.timing.patience]).min()
+                }
+                _ => grace,
+            }
+        };
+        let answers = self.roster.survey(&self.timing, question, wait).await.map_err(Error::Unanswered)?;
+        Ok(answers
+            .into_iter()
+            .max_by_key(|it| it.1.snapshot.height())
+            .expect("a survey without answers is an error"))
+    }
+
+    async fn balance_proof_from(
+        &self,
+        validator: &Endpoint,
+        address: &Address,
+    ) -> Result<(u64, BalanceProof), Fault> {
+        let proof = self.timing.persist_slowly(|| validator.balance_proof(address)).await?;
+        Ok((proof.verify(address, &*self.verifier)?, proof))
+            .inspect(|it| self.floor.raise(it.1.snapshot.height()))
+    }
+}

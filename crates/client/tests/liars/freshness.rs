@@ -1,0 +1,127 @@
+//! Answers that are true but old, and URLs that lead to several nodes.
+
+use super::*;
+use crate::fake::balanced;
+
+fn shop() -> Address {
+    account_key(1).address()
+}
+
+async fn last_page(client: &Client) -> Result<Statement, Error> {
+    client.statement(&shop(), Position::start_of(HEIGHT)).await
+}
+
+#[tokio::test]
+async fn a_new_client_takes_no_balance_from_a_node_that_is_cut_off() {
+    assert_eq!(client(&[cut_off(), Conduct::default()]).await.balance(&shop()).await.unwrap().height, HEIGHT);
+    let alone = client(&[cut_off()]).await;
+    assert!(alone.balance(&shop()).await.unwrap_err().heard(Code::CatchingUp));
+    assert!(alone.proven_balance(&shop()).await.unwrap_err().heard(Code::CatchingUp));
+    assert!(alone.balance_since(&shop(), 2).await.unwrap_err().heard(Code::CatchingUp));
+    assert_eq!(alone.balance_since(&shop(), 0).await.unwrap().height, 1);
+}
+
+#[tokio::test]
+async fn no_balance_or_height_is_below_the_clients_own_receipt_though_the_barrier_is_false() {
+    let client = client(&[Conduct { height: |_| 1, ..Conduct::default() }]).await;
+    client.clone().submit(&paid(4, 1)).await.unwrap();
+    assert_eq!(only_fault(client.balance(&shop()).await), Fault::Behind { height: 1, wanted: 4 });
+    assert_eq!(only_fault(client.balance_since(&shop(), 0).await), Fault::Behind { height: 1, wanted: 4 });
+    assert_eq!(client.height().await, Ok(4));
+}
+
+#[tokio::test]
+async fn a_block_that_the_client_knows_to_be_final_is_never_said_not_to_exist() {
+    let client = client(&[cut_off()]).await;
+    client.submit(&paid(4, 1)).await.unwrap();
+    assert!(client.block(3).await.unwrap_err().heard(Code::CatchingUp));
+    assert_eq!(client.block(5).await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_height_that_is_only_claimed_does_not_stop_later_reads() {
+    let boaster = Conduct { height: |height| height + 1000, ..Conduct::default() };
+    let client = client(&[boaster, Conduct::default()]).await;
+    client.balance(&shop()).await.unwrap();
+    assert_eq!(client.height().await, Ok(HEIGHT));
+}
+
+#[tokio::test]
+async fn a_node_without_a_barrier_can_be_signed_by_but_is_told_to_upgrade_for_a_balance() {
+    let client = client(&[Conduct { no_barrier: Some(Code::NotFound), ..Conduct::default() }]).await;
+    assert_eq!(client.height().await, Ok(HEIGHT));
+    assert_eq!(only_fault(client.balance(&shop()).await), Fault::Outdated);
+}
+
+#[tokio::test]
+async fn a_follower_that_is_cut_off_gives_its_receipts_but_cannot_end_a_statement() {
+    let page = |it: &mut Statement| it.more = false;
+    let client = client(&[Conduct { page, ..cut_off() }]).await;
+    let first = client.statement(&shop(), Position::start_of(1)).await.unwrap();
+    assert_eq!((first.transfers.len(), first.more), (1, true));
+    let idle = client.statement(&account_key(7).address(), Position::start_of(1)).await;
+    assert!(idle.unwrap_err().heard(Code::CatchingUp));
+}
+
+#[tokio::test]
+async fn a_statement_that_ends_beyond_the_chain_gives_the_true_height() {
+    let page = |it: &mut Statement| it.next = Position::start_of(20_270_108);
+    let answer = last_page(&client(&[Conduct { page, ..Conduct::default() }]).await).await;
+    assert_eq!(only_fault(answer), Fault::Behind { height: HEIGHT, wanted: 20_270_107 });
+}
+
+#[tokio::test]
+async fn one_url_answers_though_a_node_behind_it_is_late_cut_off_dead_or_silent() {
+    let good = Conduct::default();
+    let late = Conduct { tip: HEIGHT - 1, ..cut_off() };
+    let check = async |nodes: [Conduct; 2]| {
+        assert_eq!(balanced(&nodes).await.height().await, Ok(HEIGHT));
+        assert_eq!(balanced(&nodes).await.balance(&shop()).await.unwrap().height, HEIGHT);
+        assert!(!last_page(&balanced(&nodes).await).await.unwrap().more);
+        assert_eq!(balanced(&nodes).await.submit(&paid(2, 1)).await.ok(), receipt_of(&paid(2, 1)));
+    };
+    let others = [late, cut_off(), Conduct { dead: true, ..good }, Conduct { paused: true, ..good }];
+    futures_util::future::join_all(others.into_iter().flat_map(|it| [[good, it], [it, good]]).map(check))
+        .await;
+}
+
+#[tokio::test]
+async fn a_transfer_goes_first_to_a_node_that_is_healthy() {
+    static TRANSFERS: AtomicUsize = AtomicUsize::new(0);
+    let unhealthy = Conduct { healthy: false, receipt: |_| _ = TRANSFERS.fetch_add(1, Relaxed), ..live() };
+    let long = Duration::from_secs(60);
+    let client = client(&[unhealthy, live()]).await.with_timing(Timing {
+        patience: long,
+        request: long,
+        submit: long,
+    });
+    client.height().await.unwrap();
+    client.submit(&paid(1, 0)).await.unwrap();
+    assert_eq!(TRANSFERS.load(Relaxed), 0);
+}
+
+#[tokio::test]
+async fn a_height_that_is_a_little_old_takes_nothing_from_a_tills_transfer() {
+    let silent = Conduct { paused: true, ..Conduct::default() };
+    let till =
+        client(&[Conduct { block: date::<1600>, ..Conduct::default() }, silent, silent]).await.at_till();
+    let signed = till.sign(&account_key(0), shop(), 1, Reference([0; 16])).await.unwrap();
+    // Four blocks had come since that one, and two more while the others were awaited.
+    assert!(signed.payment.expires >= HEIGHT + 4 + 2 + 12, "{signed:?}");
+}
+
+#[tokio::test]
+async fn while_the_date_lags_after_a_stall_a_till_does_not_wait_out_silent_nodes() {
+    let block = |it: &mut FinalBlock| {
+        it.proof.header.time.leader_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        date::<90_000>(it);
+    };
+    let (silent, long) = (Conduct { paused: true, ..Conduct::default() }, Duration::from_secs(600));
+    let timing = Timing { patience: Duration::from_millis(100), request: long, submit: long };
+    let till = client(&[silent, silent, Conduct { block, ..Conduct::default() }])
+        .await
+        .at_till()
+        .with_timing(timing);
+    let height = tokio::time::timeout(Duration::from_secs(60), till.height()).await;
+    assert_eq!(height.expect("it waits for the silent"), Ok(HEIGHT));
+}
