@@ -160,6 +160,8 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 
 - [What a client checks, and what that costs](client.md): trusting no validator
 - [A second client, from the documents alone](typescript-client.md): a test of the documents
+- [What a JavaScript caller can pass](typescript-arguments.md): a rounded amount, and its siblings
+- [The TypeScript client's statements, and its till's wait](typescript-connections.md): polling, to spare a browser's six connections
 - [A proven no within ten seconds](till.md): a short proof that a transfer is absent, and the till
 - [Clients that never go back](clients-never-go-back.md): a floor, a barrier before each balance, and signing by a block's date
 - [One URL, many nodes](one-url-many-nodes.md): balancers, names, buffering proxies, and secrets in a URL

@@ -84,10 +84,13 @@ export class Pages {
   /** A gap ends a page. Any other is a false proof, or one page could make us hold a long stretch hundreds of times. */
   async #read(api: Api, from: string): Promise<Statement> {
     const path = `/v1/accounts/${this.address}/transfers?from=${from}&${ABRIDGED}`;
-    const page = await api.request(path).catch((error) => {
-      // Every account has a statement, so what was not found is the route.
-      throw hasCode(error, ["not_found"]) && !error.meaning ? new Problem("not_found", 0, NO_STATEMENTS) : error;
-    });
+    const page = await api
+      .sparing()
+      .request(path)
+      .catch((error) => {
+        // Every account has a statement, so what was not found is the route.
+        throw hasCode(error, ["not_found"]) && !error.meaning ? new Problem("not_found", 0, NO_STATEMENTS) : error;
+      });
     const transfers = items(page.transfers);
     if (transfers.length) transfers.push(await this.stretches.completeReceipt(api, transfers.pop()));
     return inTurns(checkStatement(this.tip.chain, this.address, from, { ...page, transfers }), api.signal);
