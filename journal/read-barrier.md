@@ -25,7 +25,7 @@ The first plan was to reuse a restart's rule: take the highest claim, cap it by 
 - Only voters count. Any number of disks may then be old.
 
 **A wrong guess.** The asker's own answer was read once, when the round began. If it did not vote yet and its stake was needed, the round never ended while questions kept coming.
-Unit tests and real runs passed. In the simulator 98 of 400 seeds failed for it, and none has since: they check 63,259 barriers against the chain.
+The tests with real nodes passed. In the simulator 98 of 400 seeds failed for it, and none has since: they check 63,259 barriers against the chain.
 
 ## What it costs
 

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_chain::{SLOTS_PER_WINDOW, Slot, ValidatorId, quorum};
+use tidewater_chain::{Header, SLOTS_PER_WINDOW, Slot, ValidatorId, quorum};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::context::Context;
@@ -41,8 +41,12 @@ struct Round {
 }
 
 impl Barrier {
-    pub(crate) fn on_question(&mut self, now: Time, ticket: u64) {
-        (self.waiting, self.asked_at) = (Some(ticket), now);
+    /// If it can, a round begins at once.
+    pub(crate) fn on_question(&mut self, cx: &mut Context, view: View, lifecycle: &Lifecycle, ticket: u64) {
+        (self.waiting, self.asked_at) = (Some(ticket), cx.now);
+        if self.is_free(cx) {
+            self.tick(cx, view, lifecycle);
+        }
     }
 
     pub(crate) fn on_welcome(&mut self, from: ValidatorId, welcome: &Welcome) {
@@ -57,7 +61,7 @@ impl Barrier {
         if cx.now >= self.asked_at + QUESTION_LIFE {
             (self.waiting, self.round) = (None, None);
         }
-        let is_free = self.round.is_none() && self.began_at.is_none_or(|at| cx.now >= at + interval(cx));
+        let is_free = self.is_free(cx);
         if let Some(ticket) = self.waiting.take_if(|_| is_free) {
             let (size, nonce) = (cx.committee().size(), cx.rng.random());
             self.round =
@@ -69,20 +73,30 @@ impl Barrier {
         if let Some(round) = self.round.as_ref().filter(|it| it.answers[usize::from(cx.me)].is_none()) {
             self.on_welcome(cx.me, &lifecycle.welcome(view.votor(), round.nonce).0);
         }
-        let (Some(round), tip) = (&mut self.round, view.ledger().tip()) else { return };
-        let counted = (0..).zip(&round.answers).filter(|(_, slot)| slot.is_some_and(|slot| slot <= tip.slot));
-        let stake = counted.map(|(id, _)| cx.committee().stake(id)).sum();
-        if cx.committee().reaches(stake, quorum::CERTIFICATE) {
-            cx.effects.push(Command::BarrierPassed { ticket: round.ticket, height: tip.height });
-            self.round = None;
-            return;
-        }
+        self.settle(cx, view.ledger().tip());
+        let Some(round) = &mut self.round else { return };
         let retry = cx.spaced(cx.timing.hello_interval).max(interval(cx));
         let called = round.calls.next(cx.now, retry, |peer| round.answers[usize::from(peer)].is_none());
         if !called.is_empty() {
             let hello = Message::Hello(Box::new(Hello::for_barrier(round.nonce)));
             cx.effects.send_all(Recipients::Many(called.into()), vec![hello]);
         }
+    }
+
+    /// Ends the round if enough answers count. To be called after an answer, and when the ledger has a new `tip`.
+    pub(crate) fn settle(&mut self, cx: &mut Context, tip: &Header) {
+        let is_passed = |round: &mut Round| {
+            let counted =
+                (0..).zip(&round.answers).filter(|(_, slot)| slot.is_some_and(|slot| slot <= tip.slot));
+            cx.committee().reaches(counted.map(|(id, _)| cx.committee().stake(id)).sum(), quorum::CERTIFICATE)
+        };
+        if let Some(Round { ticket, .. }) = self.round.take_if(is_passed) {
+            cx.effects.push(Command::BarrierPassed { ticket, height: tip.height });
+        }
+    }
+
+    fn is_free(&self, cx: &Context) -> bool {
+        self.round.is_none() && self.began_at.is_none_or(|at| cx.now >= at + interval(cx))
     }
 }
 

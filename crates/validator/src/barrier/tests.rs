@@ -10,6 +10,7 @@ const AT_GENESIS: Welcome =
 /// Validator 0, at the genesis. It does not vote yet, so its own stake does not count.
 struct Asker {
     bench: Bench,
+    lifecycle: Lifecycle,
     barrier: Barrier,
     nonce: u128,
     hellos: usize,
@@ -20,22 +21,24 @@ impl Asker {
     /// It has begun a round for ticket 1.
     fn among(validators: usize) -> Self {
         let bench = Bench::new(&vec![1; validators]);
-        let mut asker = Self { bench, barrier: Barrier::default(), nonce: 0, hellos: 0, passed: Vec::new() };
+        let lifecycle = Lifecycle::new(&bench.cx, 0, &Recovered::default());
+        let mut asker =
+            Self { bench, lifecycle, barrier: Barrier::default(), nonce: 0, hellos: 0, passed: Vec::new() };
         asker.ask(1);
         asker
     }
 
     fn ask(&mut self, ticket: u64) {
-        self.barrier.on_question(self.bench.cx.now, ticket);
+        let bench = &mut self.bench;
+        self.barrier.on_question(&mut bench.cx, view!(bench), &self.lifecycle, ticket);
         self.tick(1);
     }
 
     fn tick(&mut self, ticks: usize) {
         let bench = &mut self.bench;
-        let lifecycle = Lifecycle::new(&bench.cx, 0, &Recovered::default());
         for _ in 0..ticks {
             bench.wait(bench.cx.timing.tick);
-            self.barrier.tick(&mut bench.cx, view!(bench), &lifecycle);
+            self.barrier.tick(&mut bench.cx, view!(bench), &self.lifecycle);
         }
         for command in bench.commands() {
             match command {
