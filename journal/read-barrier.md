@@ -45,6 +45,16 @@ Five validators ran on loopback, three of them of 0.1.0, with debug builds for t
 That validator was then cut off three times for 12 s, and the last follower restarted meanwhile. It served 0.4 s after each heal, and never from before its start. After a pause of 11.5 s, a validator and a follower each served the tip in 0.18 s, where the wait was 2.5 s.
 No barrier was too low, and nobody was banned.
 
+In those runs a round began and ended only on a tick. It now begins with the question, and ends with the answer or block that completes it. Among four validators, 20 barriers each way:
+
+| | median | longest |
+|---|---|---|
+| on ticks, asked now and then | 36 ms | 62 ms |
+| at once, asked now and then | 1.6 ms | 6.9 ms |
+| at once, asked back to back | 201 ms | 208 ms |
+
+That is what a barrier adds to `tidewater balance`, which took 13 ms without. The last row is the limit on rounds: peers answer 16 questions a second, and lost votes need some of those. To read many balances, ask for one barrier and pass it as `min_height`.
+
 ## Followers
 
 A barrier is unsigned, so a follower needs half of its sources, and counts each once it has reached that height. Rounds are shared for each count of hops: with one queue, a ring would wait for itself.

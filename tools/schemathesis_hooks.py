@@ -24,5 +24,7 @@ def before_call(_context, case, _kwargs):
     """A node rightly answers 503 to a height that it lacks, and to a barrier with no time or hops left."""
     query = case.query if isinstance(case.query, dict) else {}
     sound = {"hops": 8, "wait_ms": 10_000} if case.path == "/v1/barrier" else {"min_height": 0}
+    if case.path.endswith("}/transfers") and str(query.get("from")).replace(".", "", 1).lstrip("+").isdigit():
+        sound["from"] = 1
     for name in sound.keys() & query.keys():
         query[name] = sound[name]
