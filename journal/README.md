@@ -27,6 +27,7 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 - [Two slots to a window](window-length.md): four slots to a leader, two, or one; *replaced*
 - [The slot clock](slot-clock.md): closing blocks on a cadence; 400 ms against 200
 - [A time in the header](block-time.md): steps and leaps, so that no vote hangs on a clock
+- [A time that can leap back](leap-back.md): protocol 2, a launch with no start, and both ends of a date
 
 ### Leaders that fail or lie
 
@@ -223,7 +224,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [13. Another validator's folder, and two copies of one key](bug-13-foreign-folder.md): the label names its owner, and what a copy can notice
 - [14. Any local user could answer for `confirm`](bug-14-confirm-socket.md): a name that is drawn at each start
 - [15. Money at an address of small order](bug-15-small-order.md): the ledger now refuses all 14
-- [16. Wrong clocks misdated every block for years](bug-16-clocks.md): a jump is believed only if the chain bears it out; there is no way back
+- [16. Wrong clocks misdated every block for years](bug-16-clocks.md): a jump is believed only if the chain bears it out; protocol 1 has no way back
 - [17. A transfer's fate could depend on whether its parent was final yet](bug-17-colliding-fingerprints.md): a replay is sought by fingerprint and expiry everywhere
 - [18. A broken log killed or hung a node](bug-18-broken-log.md): a thread for each stream, behind a queue that drops lines
 - [19. Two small keys stopped all repair](bug-19-choked-repair.md): datagrams are charged, and peers take turns in the queue

@@ -1,5 +1,7 @@
 # 16. Wrong clocks misdated every block for years
 
+Protocol 2 closes what this page leaves open: see [a time that can leap back](leap-back.md). The rest describes protocol 1.
+
 **Found** on `136a673` by an independent attacker of logs, disks and clocks.
 
 **How it showed.** The clocks of all eight validators were ten years fast for 50 s. The chain's time leapt there and stayed, so every later receipt proved the same false date.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_archive::{DEFAULT_RETAINED_BLOCKS, check_retention};
-use tidewater_chain::{DEFAULT_REPLAY_WINDOW, MAX_VALIDATORS};
+use tidewater_chain::{DEFAULT_REPLAY_WINDOW, MAX_VALIDATORS, PROTOCOL, PROTOCOLS};
 
 use crate::expect::Bounds;
 use crate::fault::{Timed, Who};
@@ -22,6 +22,8 @@ use crate::profile::Profile;
 pub struct Scenario {
     /// Decides keys, load and who fails.
     pub seed: u64,
+    /// The version of the chain's rules. Who leads when follows from it and the seed.
+    pub protocol: u16,
     /// How many validators there are, the groups' included.
     pub validators: u64,
     /// How many followers there are. They have the numbers after the validators'.
@@ -101,6 +103,7 @@ impl Default for Scenario {
     fn default() -> Self {
         Self {
             seed: 1,
+            protocol: PROTOCOL,
             validators: 16,
             followers: 0,
             follower_cores: None,
@@ -258,6 +261,7 @@ impl Scenario {
 
     fn check(&self) -> Result<()> {
         self.profile.check()?;
+        ensure!(PROTOCOLS.contains(&self.protocol), "protocol must be from 1 to {PROTOCOL}");
         let most = MAX_VALIDATORS as u64;
         ensure!((1..=most).contains(&self.validators), "validators must be from 1 to {most}");
         ensure!(u64::from(self.followers) <= self.validators, "followers must be no more than validators");
@@ -308,6 +312,9 @@ pub struct Flags {
     /// Decides keys, load and who fails [default: 1]
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
+    /// The version of the chain's rules, which also changes who leads when [default: 2]
+    #[arg(long, value_name = "VERSION")]
+    pub protocol: Option<u16>,
     /// Kills up to this share of the stake, a third of the way in
     #[arg(long, value_name = "P")]
     pub crash_percent: Option<f64>,
@@ -341,6 +348,7 @@ impl Flags {
             accounts: self.accounts.unwrap_or(file.accounts),
             seconds: self.seconds.unwrap_or(file.seconds),
             seed: self.seed.unwrap_or(file.seed),
+            protocol: self.protocol.unwrap_or(file.protocol),
             crash_percent: self.crash_percent.unwrap_or(file.crash_percent),
             byzantine_percent: self.byzantine_percent.unwrap_or(file.byzantine_percent),
             lie: self.lie.or(file.lie),

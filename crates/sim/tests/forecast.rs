@@ -12,9 +12,10 @@ use tidewater_sim::forecast::{self, Forecast, Options};
 
 use self::pestered::pestered_at_the_limit;
 
+/// Under protocol 1, for the tests are aimed at the leaders that its seeds have.
 fn scenario(name: &str) -> Scenario {
     let scenario = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name));
-    Flags { scenario, validators: Some(20), ..Flags::default() }.scenario().unwrap()
+    Flags { scenario, validators: Some(20), protocol: Some(1), ..Flags::default() }.scenario().unwrap()
 }
 
 fn play(scenario: Scenario, link_mbit: u32, threads: usize) -> anyhow::Result<Forecast> {

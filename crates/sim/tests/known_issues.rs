@@ -13,7 +13,7 @@ use self::pestered::pestered_at_the_limit;
 
 fn scenario(name: &str) -> Scenario {
     let scenario = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name));
-    Flags { scenario, ..Flags::default() }.scenario().unwrap()
+    Flags { scenario, protocol: Some(1), ..Flags::default() }.scenario().unwrap()
 }
 
 fn forecasts(scenario: Scenario) -> impl Iterator<Item = Forecast> {
