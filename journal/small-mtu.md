@@ -37,6 +37,11 @@ Four validators, each in a network namespace behind a router, on veth pairs. 1,5
 
 None of these bursts skipped a slot on the new build. At 1,500, a link under load costs one gauge and its answer in 5 s, and an idle one nothing. Among 1,200 that is 80 datagrams a second in 40,000, by arithmetic.
 
+An upgrade of four from 0.1.0, in turn, at 1,500 paid all 400 transfers after each step, and no validator counted a malformed datagram. Three slots were skipped in the burst just after the last restart, and we did not find out why.
+
+The review's script for a burst failed in two of four runs on a crowded machine, with four slots skipped. It counts from the launch, and where we looked, all four came before the burst: a validator that starts late sits out nine windows.
+With one started 2 s late, 0.1.0 at 1,500 skips 0 to 12 slots so.
+
 ## What is left
 
 - The pace counts messages, so a validator on a small MTU sends up to twice its 40,000 datagrams a second. We have not run that at scale, and the simulator does not model it.
