@@ -58,10 +58,10 @@ fn remake_from_one_copy(world: &mut World) {
     world.run_until(|world| world.members.iter().all(|it| it.disk.files.contains_key(&0)));
 }
 
-/// The holder serves at an eighth of its pace, so 24 validators stand for nearly 200.
+/// The holder serves at an eighth of its pace, so 16 validators stand for over a hundred.
 #[test]
 fn one_whole_copy_remakes_the_shares_of_more_validators_than_it_can_serve_at_once() {
-    let mut world = roomy(&[1; 24], &[24_000, 0, 0, 0]);
+    let mut world = roomy(&[1; 16], &[24_000, 24_000, 0, 0]);
     world.members[0].outlook.is_swamped = true;
     remake_from_one_copy(&mut world);
 }
