@@ -33,7 +33,20 @@ So a height counts at once if its block is dated within six slots of the client'
   A liar who also leads can plant such a reading in advance. It then still needs every honest node to be that slow. A TypeScript till always stops at nine slots, and so keeps its ten seconds with a wrong clock, and gives that opening to any liar.
 - If no node is current, it signs by the floor. The worst outcome is a proven expiry, and a payment can still be sent in a stall, or through nodes of 0.1.0.
 
+## The price
+
+Four idle validators and a follower ran on one shared machine. Each command ran 20 times, in turns with the release program of 0.1.0. The new program was a debug build.
+
+| whole run of the program, median and worst | 0.1.0 | now |
+|---|---|---|
+| `balance` at a validator | 17 and 111 ms | 51 and 226 ms |
+| `balance` at a follower | 16 and 17 ms | 52 and 237 ms |
+| `transfer`, less the wait for its receipt | 21 and 23 ms | 21 and 24 ms |
+
+Between continents a barrier also costs a round trip to 60% of the stake. We did not measure that.
+
 ## The tests
 
 The four that were expected to fail now pass. Their cut-off nodes had to refuse a barrier, as real ones do. Four others have an honest node beside silent ones, and it now dates its block by the clock, where the fake chain is of 1970.
 Without that they are the slow case above.
+`a_height_is_proven_without_its_stretch` expected a client to follow a liar down from 6,001 to 1. It now expects the highest proven height, with the same limit on the headers fetched.
