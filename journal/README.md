@@ -176,6 +176,7 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 
 - [Trying it as an operator](operator.md): a launch among strangers
 - [Shipping it](shipping.md): a package that restarts nothing, and 200 ms that a proxy added
+- [Files as people save them](saved-files.md): one decoder, no row left out in silence, and what `verify` lets pass
 
 ## The code and its checks
 

@@ -11,5 +11,5 @@
 **The cost.** A kill can leave a draft behind. On a file system without hard links, the file is written as before.
 
 **Attacked.** Another tester found that the first fix could not write there at all, nor in a folder whose parent may not be searched. Both are mended.
-`a_file_is_still_created_and_never_replaced` stands in for such a file system, and fails without the second way of writing.
+`without_hard_links_a_file_is_still_created_and_never_replaced` stands in for such a file system, and fails without the second way of writing.
 `a_transfer_is_saved_in_a_folder_whose_parent_may_not_be_searched` fails if the draft is reached by its whole path, as it was at first.

@@ -14,6 +14,7 @@ use tidewater_node::files::line_breaks;
 use crate::output::progress;
 use crate::{files, keys};
 
+const DELIMITERS: [u8; 3] = *b"\t;,";
 /// How many rows are read to see what separates the cells.
 const SAMPLE_ROWS: usize = 1000;
 /// An error quotes no more of a cell, which might be a secret key that was pasted by mistake.
@@ -77,7 +78,7 @@ fn delimiter(text: &str) -> u8 {
         })
         .count()
     };
-    b"\t;,".iter().copied().max_by_key(addresses).expect("there are three")
+    DELIMITERS.into_iter().max_by_key(addresses).expect("there are three")
 }
 
 /// Where the address and the amount are in a row.
@@ -137,6 +138,10 @@ impl Columns {
             return Ok(None);
         }
         ensure!(!is_comment(cells), "this may be a row or a comment; remove the `#`, or the whole line");
+        ensure!(
+            !address.is_empty(),
+            "the row has no address; fill that in, or remove the row if it is a total or a note"
+        );
         let address = keys::parse_receiver(address).with_context(|| quoted(address))?;
         match amount.split_once('#') {
             Some((number, _comment)) if !number.is_empty() => amount = number.trim_end(),
@@ -155,7 +160,8 @@ impl Columns {
 fn is_comment(cells: &StringRecord) -> bool {
     cells[0].trim_start().strip_prefix('#').map(|rest| rest.trim_start_matches('#')).is_some_and(|rest| {
         let is_bare = rest.is_empty() && filled(cells) == 1;
-        cells.len() == 1 || is_bare || rest.starts_with(char::is_whitespace) || resembles_address(rest)
+        let is_one_cell = cells.len() == 1 && !rest.bytes().any(|it| DELIMITERS.contains(&it));
+        is_one_cell || is_bare || rest.starts_with(char::is_whitespace) || resembles_address(rest)
     })
 }
 
@@ -224,13 +230,24 @@ mod tests {
     }
 
     #[test]
+    fn no_jumble_of_cells_loses_a_row_in_silence() {
+        let pieces = ["@1,5", "@1;5", "#N/A,5", "\n", "\r", ",", "\"", " ", "é", "\u{feff}"];
+        for number in 0..10_000 {
+            let text = String::from_iter([1, 10, 100, 1000].map(|place| pieces[number / place % 10]));
+            let text = format!("{}\n@2,5", text.replace("#N", "\n#N"));
+            assert!(read(&text).ok().is_none_or(|rows| rows.len() == text.matches('5').count()), "{text:?}");
+        }
+    }
+
+    #[test]
     fn a_row_that_cannot_be_read_is_refused_with_its_line_and_cause() {
         for (text, words) in [
             ("@1,5\r\n\r\n#N/A,2000\r\n", "line 3: \"#N/A\": this is not an address"),
             ("@1;5\r#BEZUG!;#BEZUG!\r", "line 2: \"#BEZUG!\""),
             ("#REF!,2000\n@1,5", "line 1: \"#REF!\""),
             ("Konto,Betrag\n@1,5", "must name the columns"),
-            ("@1,5\n,7", "line 2: \"\": this is not an address"),
+            ("@1,5\n,7", "line 2: the row has no address"),
+            ("@1,5\n#N/A;7", "line 2: \"#N/A;7\""),
             ("@1,#N/A", "the amount \"#N/A\""),
             ("@1,1,000", "more than 2 cells"),
             ("address,amount,note\n@1,1,000,", "line 2: there are more than 3 cells"),

@@ -7,6 +7,7 @@ use tidewater_chain::{Address, BalanceProof, Chain, FinalityProof, Header, Recei
 use tidewater_client::ProvenBlock;
 
 use super::{Verdict, check_receipt, describe};
+use crate::dates;
 
 /// A proof covers a range of addresses, and does not say which one was asked for. Without one, all of it is shown.
 pub(super) fn check_balances(
@@ -22,8 +23,9 @@ pub(super) fn check_balances(
             listed.iter().map(|it| (it.address, it.balance)).collect()
         }
     };
-    let height = proof.snapshot.height();
+    let Header { height, time, .. } = proof.snapshot.manifest.header;
     let mut words = format!("Valid: this was held at height {height}, and may have changed since.");
+    words += &format!("\n  time  {}{}", dates::date(time.unix_ms), dates::doubt(&time));
     words.extend(balances.iter().map(|(address, balance)| format!("\n  {address}  {balance}")));
     if address.is_none() {
         words += "\nTo check one account, even if it is not listed, add --address.";
