@@ -98,9 +98,12 @@ pub(crate) fn account_key(path: &Path) -> Result<AccountKey> {
     Ok(AccountKey::from_seed(&read_seed(path)?))
 }
 
-/// The chain refuses an address of small order. It pays one that is no point at all, but nobody means to.
 pub(crate) fn parse_receiver(text: &str) -> Result<Address> {
-    let address: Address = text.parse()?;
+    check_receiver(text.parse()?)
+}
+
+/// The chain refuses an address of small order. It pays one that is no point at all, but nobody means to.
+pub(crate) fn check_receiver(address: Address) -> Result<Address> {
     let is_point = CompressedEdwardsY(address.0).decompress().is_some();
     ensure!(is_point, "no key has this address, so the money would be lost; ask the receiver for its own");
     ensure!(!address.has_small_order(), "anyone can spend from this address; ask the receiver for its own");

@@ -8,10 +8,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use csv::StringRecord;
+use rayon::prelude::*;
 use tidewater_chain::Address;
 use tidewater_node::files::line_breaks;
 
-use crate::output::progress;
+use crate::output::{progress, spinner};
 use crate::{files, keys};
 
 const DELIMITERS: [u8; 3] = *b"\t;,";
@@ -31,15 +32,27 @@ pub(crate) struct Row {
 
 /// The rows of a CSV file, in its order.
 pub(crate) fn read(path: &Path) -> Result<Vec<Row>> {
-    parse(&files::read_text(path)?).map_err(|error| anyhow!("{}, {error:#}", path.display()))
+    let spinner = spinner("Reading the table");
+    let rows = parse(&files::read_text(path)?);
+    drop(spinner);
+    rows.and_then(check_receivers).map_err(|error| anyhow!("{}, {error:#}", path.display()))
+}
+
+/// This takes most of the time, so every core helps.
+fn check_receivers(rows: Vec<Row>) -> Result<Vec<Row>> {
+    let bar = progress("Checking the addresses", rows.len() as u64);
+    let first_fault = rows.par_iter().find_map_first(|row| {
+        bar.inc(1);
+        keys::check_receiver(row.address).with_context(|| format!("line {}", row.line)).err()
+    });
+    first_fault.map_or(Ok(rows), Err)
 }
 
 fn parse(text: &str) -> Result<Vec<Row>> {
     let delimiter = delimiter(text);
     let columns = Columns::find(records(text, delimiter))?;
-    let bar = progress("Reading the table", line_breaks(text) as u64);
     let mut rows = Vec::new();
-    for (line, cells) in bar.wrap_iter(records(text, delimiter)) {
+    for (line, cells) in records(text, delimiter) {
         let read = columns.read(line, &cells).with_context(|| format!("line {line}"));
         rows.extend(read.map_err(|error| {
             if columns.header.is_none() && rows.is_empty() && !resembles_address(&cells[0]) {
@@ -142,7 +155,7 @@ impl Columns {
             !address.is_empty(),
             "the row has no address; fill that in, or remove the row if it is a total or a note"
         );
-        let address = keys::parse_receiver(address).with_context(|| quoted(address))?;
+        let address = address.parse::<Address>().with_context(|| quoted(address))?;
         match amount.split_once('#') {
             Some((number, _comment)) if !number.is_empty() => amount = number.trim_end(),
             _ => ensure!(
