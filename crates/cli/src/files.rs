@@ -20,11 +20,9 @@ pub(crate) struct GenesisFile {
 }
 
 pub(crate) fn read_chain(path: &Path) -> Result<Chain> {
-    let name = path.display();
-    let json = files::read_text(path)
-        .map_err(|error| unreadable(error, format!("the genesis file {name}"), "name it with --genesis"))?;
+    let json = files::read_genesis(path, "name it with --genesis")?;
     let _spinner = spinner("Checking the genesis");
-    Chain::from_json(json.as_bytes()).map_err(escaped).with_context(|| name.to_string())
+    Chain::from_json(json.as_bytes()).map_err(escaped).with_context(|| path.display().to_string())
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {

@@ -78,7 +78,8 @@ impl ListTransfers {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (client, mut from) = (self.connection.client()?, self.from);
         loop {
-            let page = client.statement(&self.address, from).await.map_err(with_remedy)?;
+            let page =
+                client.statement(&self.address, from).await.map_err(|error| with_remedy(error, self.from))?;
             page.transfers
                 .iter()
                 .try_for_each(|receipt| out.show(&self.describe(receipt), &json!(receipt)))?;
@@ -104,16 +105,19 @@ impl ListTransfers {
 }
 
 /// Adds the option that would get a statement.
-fn with_remedy(error: Error) -> anyhow::Error {
+fn with_remedy(error: Error, from: Position) -> anyhow::Error {
     let Error::Unanswered(faults) = &error else { return error.into() };
     let beginnings = faults.iter().filter_map(|(_, fault)| match fault {
         Fault::BeginsAt(height) => Some(height),
         _ => None,
     });
+    let is_short_of_from = |(_, fault): &(_, Fault)| matches!(fault, Fault::Behind { height, .. } if *height < from.height.saturating_sub(1));
     if let Some(first) = beginnings.min() {
         anyhow!("{error}\nUse --from {first}, or for earlier transfers name an older follower with --api.")
     } else if faults.iter().all(|(_, fault)| *fault == Fault::NoStatements) {
         anyhow!("{error}\nName a follower with --api.")
+    } else if faults.iter().all(is_short_of_from) {
+        anyhow!("{error}\n--from is a block's height, not a date, and no follower has come so far.")
     } else {
         error.into()
     }

@@ -28,6 +28,15 @@ pub fn decode(mut file: impl Read) -> io::Result<String> {
     Ok(text.into_owned())
 }
 
+/// The text of a genesis file. `advice` says how to name another, for what is not text may well be the accounts file.
+pub fn read_genesis(path: &Path, advice: &str) -> anyhow::Result<String> {
+    let name = path.display();
+    read_text(path).map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => anyhow::anyhow!("{name} is not a genesis file ({error}); {advice}"),
+        _ => unreadable(error, format!("the genesis file {name}"), advice),
+    })
+}
+
 /// How many lines end in `text`, whether in LF, CRLF or CR.
 pub fn line_breaks(text: &str) -> usize {
     let lone_returns = text.split('\r').skip(1).filter(|rest| !rest.starts_with('\n'));

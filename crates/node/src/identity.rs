@@ -26,9 +26,7 @@ impl Identity {
         let (genesis, key) = (config.genesis.display(), config.key.display());
         let ValidatorKey { seed, anchors } = ValidatorKey::read(&config.key)?;
         let keys = ValidatorKeys::from_seed(&seed);
-        let json = files::read_text(&config.genesis).map_err(|error| {
-            files::unreadable(error, format!("the genesis file {genesis}"), "check `genesis` in the config")
-        })?;
+        let json = files::read_genesis(&config.genesis, "check `genesis` in the config")?;
         let chain = open_chain(json.as_bytes(), config).with_context(|| format!("cannot use {genesis}"))?;
         let me = chain.validator_with(&keys.vote_key()).with_context(|| {
             format!(
