@@ -53,7 +53,7 @@ In those runs a round began and ended only on a tick. It now begins with the que
 | at once, asked now and then | 1.6 ms | 6.9 ms |
 | at once, asked back to back | 201 ms | 208 ms |
 
-That is what a barrier adds to `tidewater balance`, which took 13 ms without. The last row is the limit on rounds: peers answer 16 questions a second, and lost votes need some of those. To read many balances, ask for one barrier and pass it as `min_height`.
+On a busier machine `tidewater balance` took a median of 19 ms with its barrier, 20 ms in 0.1.0, and 202 ms back to back. The last row is the limit on rounds: peers answer 16 questions a second, and lost votes need some of those. To read many balances, ask for one barrier and pass it as `min_height`.
 
 ## Followers
 
