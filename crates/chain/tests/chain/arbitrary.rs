@@ -49,6 +49,7 @@ proptest! {
     fn any_160_bytes_are_one_transfer(bytes in any::<[u8; TRANSFER_BYTES]>()) {
         let transfer = Transfer::from_bytes(&bytes);
         prop_assert_eq!(transfer.to_bytes(), bytes);
+        prop_assert_eq!(borsh::to_vec(&transfer).unwrap(), bytes);
         prop_assert_eq!(chain().check_transfers(&[transfer]), [false]);
     }
 
