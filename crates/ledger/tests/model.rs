@@ -287,6 +287,31 @@ fn a_block_pays_the_right_account_though_its_parent_gave_that_number_to_another(
     assert_eq!(ledger.numbering(ledger.tip().height).unwrap().number(&address(4)), number);
 }
 
+/// Account 3 holds money at the tip, is emptied above it, and is paid again around the block that frees its number.
+#[test]
+fn a_block_far_above_the_tip_pays_an_account_that_loses_its_number_in_between() {
+    for waiting in MAX_NUMBERING_AGE - 4..MAX_NUMBERING_AGE + 2 {
+        let mut ledger = genesis(1);
+        ledger.finalize(&block(&Header::GENESIS, vec![transfer(0, 3, LEAST, 9)])).unwrap();
+        let last = [
+            vec![transfer(0, 4, LEAST, 99)],
+            vec![transfer(0, 3, 2 * LEAST, 99), transfer(0, 5, 3 * LEAST, 99)],
+        ];
+        let mut blocks: Vec<Block> = Vec::new();
+        for transfers in
+            [vec![transfer(3, 0, LEAST, 9)]].into_iter().chain((0..waiting).map(|_| vec![])).chain(last)
+        {
+            let next = block(blocks.last().map_or(ledger.tip(), Block::header), transfers);
+            let mut draft = ledger.begin(next.header().parent).unwrap();
+            ledger.apply_all(&mut draft, next.body().ids(), next.body().transfers(), []).unwrap();
+            ledger.insert(draft, &next);
+            blocks.push(next);
+        }
+        blocks.iter().try_for_each(|block| ledger.finalize(block)).unwrap();
+        assert_eq!([3, 4, 5].map(|account| ledger.balance(&address(account))), [2 * LEAST, LEAST, 3 * LEAST]);
+    }
+}
+
 /// Account 4 gives its number up and then takes that of account 3, so its address is in two places.
 #[test]
 fn no_guess_at_a_number_changes_what_a_transfer_does() {
