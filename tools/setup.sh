@@ -97,17 +97,15 @@ need_cargo_deny() {
     (unset CARGO_TARGET_DIR && CARGO_PROFILE_DEV_DEBUG=0 cargo install --quiet --locked --debug --root "$test_tools" cargo-deny@0.19.0)
 }
 
-# What the checks from outside need: the TypeScript client's, and tools/check_*.py.
+# What ./test needs besides Rust.
 need_test_tools() {
-    test_tools=$PWD/target/test-tools
-    export PATH="$test_tools/bin:$PATH"
-    pip_install 'schemathesis==4.32.5'
-    need_node
+    need_promise_tools
+    pip_install 'schemathesis==4.32.5' 'ruff==0.17.9' 'mypy==2.5.0'
     need_chromium
     need_unpacked promtool promtool prometheus
     need_unpacked prometheus prometheus
-    need_unpacked haproxy haproxy
-    have openssl || apt_install openssl
+    have jq || apt_install jq
+    have xz || apt_install xz-utils
     if have dpkg; then have fakeroot && have dpkg-shlibdeps || apt_install fakeroot dpkg-dev; fi
     have curl || apt_install curl
     have strace || apt_install strace
@@ -126,7 +124,10 @@ need_promise_tools() {
     have ps || apt_install procps
     have openssl || apt_install openssl
     hash -r
-    unshare --map-root-user --net --mount true || fail "each run needs namespaces of its own; allow user namespaces, or run this as root"
+}
+
+have_namespaces() {
+    unshare --map-root-user --net --mount mount -t tmpfs tmpfs /run 2>/dev/null
 }
 
 rust_version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)

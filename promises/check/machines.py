@@ -160,7 +160,7 @@ class Machines:
     def down_reboot(self, nodes):
         """What a validator keeps in memory is gone: its anchor."""
         for node in (node for node in nodes if node < len(self.roles)):
-            anchors = Path(re.search(r"^anchors (.*)", self.config(node).with_suffix(".key").read_text(), re.M)[1])
+            anchors = self.anchors(node)
             assert files(anchors), f"the anchor of validator {node} was not found"
             shutil.rmtree(anchors)
 

@@ -10,6 +10,7 @@ UNMADE = "unmade"  # There, it says how the side client failed.
 FIRST = "136a673"
 BROKEN_AT_FIRST = "B1 B2 B3 B4 B5 B6 B7 B8 B11 B14 B15 B16 B17 B19 B20 D2 D16 D17 D26 D31 D46".split()
 UNDECIDED_AT_FIRST = ["B10", "D51"]
+PROMISED_AT_FIRST = 71
 
 
 def runs(out):
@@ -48,6 +49,7 @@ def write(out):
     lines += ["", f"| promise | on {version} | on {FIRST} | the worst case, or how often it was tried |", "|---|---|---|---|"]
     for promise, (word, detail) in rows.items():
         first = "**broken**" if promise in BROKEN_AT_FIRST else "not decided" if promise in UNDECIDED_AT_FIRST else "held"
+        first = first if promise in promises[:PROMISED_AT_FIRST] else "not promised"
         lines.append(f"| {promise} | {word} | {first} | {' '.join(detail.replace('|', '/').split())} |")
     (out / "table.md").write_text("\n".join(lines) + "\n")
     print(*lines, f"\nThat is saved as {out / 'table.md'}.", sep="\n")

@@ -1,0 +1,35 @@
+"""The judge's rules for what operators.py records, and for a small MTU: D59 to D65."""
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from judge import Judge
+
+
+def decide(j: "Judge") -> None:
+    r = j.r
+    for line in r.lines["anchor"]:
+        node, at = line["validator"], line["at_us"]
+        j.case("D59", line["is_back"] or not r.ran(node, at, at), f"validator {node} runs without its anchor at {r.clock(at)}")
+    for line in r.lines["second-copy"]:
+        node = line["validator"]
+        j.case("D60", line["status"] == 4, f"a second copy of validator {node} gave {line['status']}: {line['text'][-120:]!r}")
+        j.case("D60", j.voted(node, line["sent_us"], line["at_us"]), f"validator {node} stopped voting when its copy started")
+    uncapped = {node for fault in r.lines["fault"] if fault["action"] == "uncap" for node in fault["validators"]}
+    for q in j.requests:
+        if q.get("purpose") == "first-whole" and q["status"] == 200 and q["validator"] in uncapped:
+            j.case("D61", q["body"] <= 1, f"validator {q['validator']} has room, and dropped the blocks below {q['body']}")
+    for line in r.lines["recovered"]:
+        promises = "D63 B20" if line["remedy"] == "restore" else "D62 B20"
+        j.case(promises, line["status"] == 0, f"`restore` gave {line['status']}: {line['text'][-120:]!r}")
+        j.case(promises, not line["missing"], f"validator {line['validator']} did not give {len(line['missing'])} blocks, of which a whole copy was left")
+    last = {node: polls[-1]["body"] for node, polls in j.statuses.items() if polls}
+    for node, status in last.items():
+        if any(order[0] == "mtu" for order in r.orders) and node in r.validators:
+            small, too_small = status["links"]["small_mtu"], status["links"]["too_small_mtu"]
+            peers = {peer for peer in r.validators if peer != node and r.ran(peer, r.end, r.end)}
+            j.case("D64", peers <= set(small) and not too_small, f"validator {node} ends with small_mtu {small}, too_small_mtu {too_small}")
+        if r.lines["install"]:
+            j.case("D65", r.is_upgraded(node, r.end) and status["healthy"], f"node {node} does not end upgraded and healthy")
+            passed = any(q["validator"] == node and q["path"] == "/v1/barrier" and q["status"] == 200 for q in j.requests)
+            j.case("D65", passed, f"node {node} never passed a barrier, so it may still run the old program")
