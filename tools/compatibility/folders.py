@@ -1,0 +1,146 @@
+"""What users have stored: a release writes a chain's folders, and today's program must open them whole."""
+
+import json
+import re
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Any
+
+from sandbox import Sandbox, eventually, fetch, get, wait_for_height, wait_until_healthy
+
+VALIDATORS = range(4)
+FROM_SNAPSHOT, FOLLOWER, LATE_FOLLOWER = 3, 4, 5
+NODES = range(6)
+ACCOUNTS = ("shop", "customer", "supplier")
+REPLAY_WINDOW = 32
+SOURCES = ",".join(f"127.0.0.1:{8700 + node}" for node in VALIDATORS)
+
+
+def start(box: Sandbox, node: int) -> None:
+    command = f"run --config {node}.toml" if node in VALIDATORS else f"follow --data-dir data-{node} --sources {SOURCES}"
+    box.start(str(node), f"exec tidewater {command} --api 127.0.0.1:{8700 + node}" + " --from-snapshot" * (node == LATE_FOLLOWER))
+
+
+def pay(box: Sandbox, label: str, times: int) -> None:
+    order = "tidewater transfer --key test-shop.key --to $(tidewater address test-{}.key) --amount {} --receipt receipts/{}.json --json"
+    commands = [order.format(ACCOUNTS[1 + k % 2], 1000 + k, f"{label}-{k}") + " >> paid.ndjson" for k in range(times)]
+    list(ThreadPoolExecutor(4).map(box.run, commands))
+
+
+def first_whole(node: int) -> int:
+    return int(re.findall(r"\ntidewater_first_whole_height (\d+)", get(node, "/metrics"))[0])
+
+
+def essence(answer: Any) -> Any:
+    """Leaves out the proof of finality, of which a block has many."""
+    if isinstance(answer, dict):
+        return {key: essence(value) for key, value in answer.items() if key not in ("finality", "descendants")}
+    return [essence(item) for item in answer] if isinstance(answer, list) else answer
+
+
+def covers(new: Any, old: Any) -> bool:
+    """Whether the new answer says all that the old one did. It may have more fields."""
+    if isinstance(old, dict):
+        return isinstance(new, dict) and all(key in new and covers(new[key], value) for key, value in old.items())
+    if isinstance(old, list):
+        return isinstance(new, list) and len(new) == len(old) and all(map(covers, new, old))
+    return bool(new == old)
+
+
+def write(box: Sandbox) -> None:
+    """Runs a chain until it has archived volumes, and two nodes have joined from snapshots. Saves its answers too."""
+    box.run("mkdir receipts; " + "; ".join(f"tidewater keygen account test-{name}.key" for name in ACCOUNTS))
+    addresses = [box.run(f"tidewater address test-{name}.key").strip() for name in ACCOUNTS]
+    (box.folder / "balances.csv").write_text(f"# The opening balances\n{addresses[0]},1000000\n")
+    for node in VALIDATORS:
+        box.run(f"tidewater keygen validator test-{node}.key")
+        box.run(f"tidewater entry --key test-{node}.key --name test-{node} --address 127.0.0.1:{8600 + node} > {node}.json")
+        config = box.run("tidewater config")
+        for key, value in {"key": f"test-{node}.key", "data_dir": f"data-{node}", "retain_blocks": REPLAY_WINDOW}.items():
+            config = re.sub(rf"(?m)^{key} = .*", f"{key} = {json.dumps(value)}", config)
+        (box.folder / f"{node}.toml").write_text(config)
+    entries = " ".join(f"{node}.json=25" for node in VALIDATORS)
+    box.run(f"tidewater genesis --name test-keys-only --balances balances.csv --replay-window {REPLAY_WINDOW} {entries}")
+    for node in VALIDATORS:
+        box.run(f"tidewater init --config {node}.toml")
+        start(box, node)
+    start(box, FOLLOWER)
+    wait_until_healthy(*VALIDATORS, FOLLOWER)
+    pay(box, "archived", 24)
+    archived = get(0, "/v1/status")["height"]
+    eventually("all to drop those blocks", lambda: all(first_whole(node) > archived + REPLAY_WINDOW for node in VALIDATORS))
+
+    box.stop(str(FROM_SNAPSHOT))
+    shutil.rmtree(box.folder / f"data-{FROM_SNAPSHOT}")
+    start(box, FROM_SNAPSHOT)
+    start(box, LATE_FOLLOWER)
+    box.wait_for_text(str(FROM_SNAPSHOT), "joined from a certified snapshot")
+    wait_until_healthy(*NODES)
+    eventually("its shares to be made again", lambda: get(FROM_SNAPSHOT, "/v1/status")["lacking"] is None)
+    recent = get(0, "/v1/status")["height"]
+    pay(box, "whole", 12)
+    height = get(0, "/v1/status")["height"] + 1
+    for node in NODES:
+        wait_for_height(node, height + 1)
+
+    paths = [f"/v1/blocks/{h}" for h in range(1, height + 1)]
+    for line in (box.folder / "paid.ndjson").read_text().splitlines():
+        path = f"/v1/transfers/{json.loads(line)['id']}"
+        paths.append(f"{path}?expires={fetch(FOLLOWER, path)['receipt']['transfer']['payment']['expires']}")
+    pages = [(node, f"/v1/accounts/{it}/transfers?from={since}") for it in addresses for node, since in [(FOLLOWER, 1), (LATE_FOLLOWER, recent)]]
+    answers = {
+        "height": height,
+        "archived": archived,
+        "chain_id": get(0, "/v1/status")["chain_id"],
+        "history": {path: essence(fetch(FOLLOWER, path)) for path in paths},
+        "balances": {address: fetch(0, f"/v1/accounts/{address}")["balance"] for address in addresses},
+        "statements": [(node, path, essence(fetch(node, path)["transfers"])) for node, path in pages],
+    }
+    (box.folder / "answers.json").write_text(json.dumps(answers))
+    for node in NODES:
+        box.stop(str(node), signal.SIGKILL if node % 2 else signal.SIGTERM)
+
+
+def check(box: Sandbox) -> None:
+    old = json.loads((box.folder / "answers.json").read_text())
+    receipts = sorted(box.folder.glob("receipts/*.json"))
+    assert len(receipts) == 36, "the fixture lacks receipts"
+    for receipt in receipts:
+        box.run(f"tidewater verify receipts/{receipt.name}")
+
+    def require_height(node: int) -> None:
+        wait_for_height(node, old["height"])
+        status = get(node, "/v1/status")
+        assert status["chain_id"] == old["chain_id"] and not status["lacks_log"], f"node {node} did not take its folder: {status}"
+
+    def require_history(node: int) -> None:
+        for path, answer in old["history"].items():
+            assert covers(fetch(node, path), answer), f"node {node} has another answer to {path}"
+
+    def confirm(node: int) -> bool:
+        box.attempt(f"tidewater confirm --config {node}.toml")
+        return bool(get(node, "/v1/status")["phase"] == "voting")
+
+    for node in NODES:  # Alone, a node has only its own folder to go by.
+        start(box, node)
+        require_height(node)
+        if node == FOLLOWER:
+            require_history(node)
+        box.stop(str(node))
+        assert not re.search("ERROR|damage", box.log(str(node))), f"node {node} found fault with its folder:\n{box.log(str(node))}"
+
+    for node in NODES:
+        start(box, node)
+    # The anchors were in memory, so this is a start after a reboot of all.
+    list(ThreadPoolExecutor().map(lambda node: eventually(f"validator {node} to vote", partial(confirm, node)), VALIDATORS))
+    wait_until_healthy(*NODES)
+    assert first_whole(FROM_SNAPSHOT) > old["archived"], "no old block would be read from the archive"
+    list(ThreadPoolExecutor(len(NODES)).map(require_history, NODES))
+    for address, balance in old["balances"].items():
+        for node in NODES:
+            assert fetch(node, f"/v1/accounts/{address}")["balance"] == balance, f"node {node} has another balance of {address}"
+    for node, path, transfers in old["statements"]:
+        assert transfers and covers(fetch(node, f"{path}&min_height={old['height']}")["transfers"], transfers), f"node {node} has another {path}"
+    pay(box, "today", 1)
