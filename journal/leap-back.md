@@ -34,9 +34,10 @@ Every operator assembles the genesis alone and compares its id, so no default ma
 | default to now, or to midnight | Operators get different ids: always, or across a midnight |
 | require `--start-ms` | The documented commands stop working. A launch is hours or days after the agreed moment, so the first 38 s of receipts are always that much too early |
 | no transfers until the first leap | Every launch waits 38 s, and the time is still 38 s behind then |
-| **with no start, the first block takes its leader's clock** | Chosen, and the only one built. A receipt signed at 09:57:53 was dated 09:57:53.741 |
+| with no start, the first block takes its leader's clock | Built first, in 77613939, and taken out. A receipt signed at 09:57:53 was dated 09:57:53.741. But one false first leader could date the launch in any year, with no doubt shown in its window |
+| **default to the median of the times at which the entries were made** | Chosen. The documented commands work, all get one id, and the protocol needs no special case |
 
-The price is that a false first leader misdates the launch, until a leap undoes it or, if it is under 20 minutes ahead, the truth catches up. `--start-ms` avoids that.
+We found the fourth row's fault when the list of promises needed a new exception to "never leaps to the future". The median's price is that of the second row: the first receipts are dated too early, and show both ends. `--start-ms` avoids that.
 It may be agreed in advance, so `genesis` refuses only what must be a slip, and `init` refuses a start that has not come. `run` checks nothing, for no clock may keep a validator from voting.
 
 ## The validator's clock

@@ -81,8 +81,7 @@ pub struct Parameters {
     /// validator must remember to refuse replays.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub replay_window: Height,
-    /// Where blocks' time begins, in milliseconds since 1970 (UTC). It should be shortly before the launch. Under
-    /// protocol 2, 0 means that it begins at the first leader's clock.
+    /// Where blocks' time begins, in milliseconds since 1970 (UTC). It should be shortly before the launch.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub start_ms: UnixMs,
 }

@@ -79,12 +79,7 @@ impl TimeRule {
     /// The time of a block in `slot` on `parent`, whose leader's clock reads `clock_ms`.
     pub fn after(&self, parent: &Header, slot: Slot, clock_ms: UnixMs) -> BlockTime {
         let leader_ms = clock_ms.min(LATEST_TIME_MS);
-        let was = match (parent.slot, self.start_ms) {
-            // One leader's word is taken only where the others can undo it.
-            (0, 0) if self.may_leap_back() => leader_ms,
-            (0, start_ms) => start_ms,
-            _ => parent.time.unix_ms,
-        };
+        let was = if parent.slot == 0 { self.start_ms } else { parent.time.unix_ms };
         let mut unix_ms = leader_ms.clamp(was, was.saturating_add(TIME_STEP_SLOTS * u64::from(self.slot_ms)));
         let BlockTime { mut leap_ms, mut leap_support, .. } = parent.time;
         let mut is_back = self.may_leap_back() && leap_support > 0 && leap_ms < was;

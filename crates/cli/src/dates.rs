@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewater_chain::{BlockTime, PROTOCOL, UnixMs};
 use time::UtcDateTime;
 use time::format_description::well_known::Rfc3339;
@@ -17,9 +17,9 @@ const YEAR_MS: u64 = 365 * 86_400_000;
 #[derive(clap::Args, Clone, Copy)]
 pub(crate) struct Start {
     /// Where blocks' time begins, in milliseconds since 1970. Give the time of the launch: `init` is refused before it,
-    /// and after it the first minute's blocks are dated too early [default: the first leader's clock]
-    #[arg(long, value_name = "MS", default_value_t = 0, hide_default_value = true)]
-    pub(crate) start_ms: UnixMs,
+    /// and after it the first minute's blocks are dated too early [default: the median of the times at which the entries were made]
+    #[arg(long, value_name = "MS")]
+    start_ms: Option<UnixMs>,
     /// The version of the chain's rules. Release 0.1.0 runs only version 1, whose time begins in 1970 without
     /// --start-ms, and never comes back from a false date
     #[arg(long, value_name = "VERSION", default_value_t = PROTOCOL)]
@@ -28,17 +28,29 @@ pub(crate) struct Start {
 }
 
 impl Start {
-    /// Refuses a start that can only be a slip.
-    pub(crate) fn checked(self) -> Result<Self> {
-        let likely = EARLIEST_START_MS..=tidewater_node::wall_clock_ms() + YEAR_MS;
+    /// The genesis's `start_ms`, given when each entry was made. Refuses a start that can only be a slip.
+    ///
+    /// The median is the same for every operator, and no single clock moves it. See journal/leap-back.md.
+    pub(crate) fn start_ms(self, made_ms: impl Iterator<Item = Option<UnixMs>>) -> Result<UnixMs> {
+        let start_ms = match (self.start_ms, self.protocol) {
+            (Some(0) | None, 1) => return Ok(0),
+            (Some(given), _) => given,
+            (None, _) => {
+                let mut times: Vec<_> = made_ms.collect::<Option<_>>().context(
+                    "an entry does not say when it was made; agree on the time of the launch, and give it as \
+                     --start-ms, in milliseconds, as `date +%s000` prints it",
+                )?;
+                times.sort_unstable();
+                times[(times.len() - 1) / 2]
+            }
+        };
         ensure!(
-            self.start_ms == 0 || likely.contains(&self.start_ms),
-            "--start-ms {} is {}, which is before 2001-09-09 or over a year ahead of this machine's clock; leave it out, \
-             or give the time of the launch in milliseconds, as `date +%s000` prints it",
-            self.start_ms,
-            date(self.start_ms)
+            (EARLIEST_START_MS..=tidewater_node::wall_clock_ms() + YEAR_MS).contains(&start_ms),
+            "the start, {start_ms}, is {}, which is before 2001-09-09 or over a year ahead of this machine's clock; give \
+             --start-ms the time of the launch in milliseconds, as `date +%s000` prints it",
+            date(start_ms)
         );
-        Ok(self)
+        Ok(start_ms)
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewater_chain::{Accounts, Allocation, Chain, Entry, Genesis, Member, Parameters, Stake};
+use tidewater_chain::{Accounts, Allocation, Chain, Genesis, Member, Parameters, Stake, UnixMs};
 
 use crate::dates::Start;
 use crate::output::{Output, spinner};
@@ -58,14 +58,15 @@ pub(crate) struct Assemble {
 
 impl Assemble {
     pub(crate) fn run(self, out: Output) -> Result<()> {
-        let Start { start_ms, protocol } = self.start.checked()?;
-        let (members, allocations) = (read_members(&self.validators)?, read_balances(&self.balances)?);
+        let (members, made_ms): (Vec<_>, Vec<_>) = read_members(&self.validators)?.into_iter().unzip();
+        let start_ms = self.start.start_ms(made_ms.into_iter())?;
+        let allocations = read_balances(&self.balances)?;
         let least_balance = choose_least_balance(self.least_balance, &allocations)?;
         let Self { slot_ms, relay_cap_percent, replay_window, .. } = self;
         let parameters = Parameters { slot_ms, relay_cap_percent, least_balance, replay_window, start_ms };
         let path = self.out.join(GENESIS_FILE);
         fs::create_dir_all(&self.out).with_context(|| format!("cannot create {}", self.out.display()))?;
-        let chain = write(&path, protocol, self.name, parameters, members, &allocations)?;
+        let chain = write(&path, self.start.protocol, self.name, parameters, members, &allocations)?;
 
         let (id, Genesis { validators, accounts, .. }) = (chain.id(), chain.genesis());
         let words = format!(
@@ -134,20 +135,20 @@ fn parse_member(text: &str) -> Result<(PathBuf, Stake)> {
     Ok((path.into(), stake.parse().context("the stake must be a whole number")?))
 }
 
-/// The members, by name.
-fn read_members(files: &[(PathBuf, Stake)]) -> Result<Vec<Member>> {
+/// The members, by name, each with the time at which its entry was made.
+fn read_members(files: &[(PathBuf, Stake)]) -> Result<Vec<(Member, Option<UnixMs>)>> {
     let (mut members, mut names, mut addresses) = (Vec::new(), HashSet::new(), HashSet::new());
     for (path, stake) in files {
-        let entry: Entry = files::read_json(path, "a validator's entry")?;
+        let keys::EntryFile { entry, made_ms } = files::read_json(path, "a validator's entry")?;
         keys::check_labels(&entry).with_context(|| path.display().to_string())?;
         ensure!(
             names.insert(entry.name.clone()) && addresses.insert(entry.address.clone()),
             "{} has the name or the address of another entry; each validator needs its own",
             path.display()
         );
-        members.push(Member { stake: *stake, entry });
+        members.push((Member { stake: *stake, entry }, made_ms));
     }
-    members.sort_by(|a, b| a.entry.name.cmp(&b.entry.name));
+    members.sort_by(|(a, _), (b, _)| a.entry.name.cmp(&b.entry.name));
     Ok(members)
 }
 

@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_chain::{AccountKey, Address, Entry, LinkKey, ValidatorKeys};
-use tidewater_node::{ValidatorKey, read_seed, write_seed};
+use tidewater_chain::{AccountKey, Address, Entry, LinkKey, UnixMs, ValidatorKeys};
+use tidewater_node::{ValidatorKey, read_seed, wall_clock_ms, write_seed};
 
 use crate::output::{Output, print};
 
@@ -80,11 +81,21 @@ pub(crate) struct MakeEntry {
     address: String,
 }
 
+/// What `entry` prints, and `genesis` reads.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct EntryFile {
+    #[serde(flatten)]
+    pub(crate) entry: Entry,
+    /// When it was made. This is not signed, and serves only to choose the genesis's start.
+    pub(crate) made_ms: Option<UnixMs>,
+}
+
 impl MakeEntry {
     pub(crate) fn run(self) -> Result<()> {
         let entry = entry(&ValidatorKey::read(&self.key)?.seed, self.name, self.address);
         check_labels(&entry)?;
-        print(&serde_json::to_string_pretty(&entry)?)
+        print(&serde_json::to_string_pretty(&EntryFile { entry, made_ms: Some(wall_clock_ms()) })?)
     }
 }
 

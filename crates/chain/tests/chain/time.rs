@@ -53,12 +53,8 @@ fn first_times(protocol: u16, start_ms: UnixMs) -> [UnixMs; 2] {
 fn the_first_block_steps_from_the_start_in_the_genesis() {
     for protocol in PROTOCOLS {
         assert_eq!(first_times(protocol, FAR_MS), [FAR_MS, FAR_MS + STEP_MS]);
+        assert_eq!(first_times(protocol, 0), [0, STEP_MS]);
     }
-}
-
-#[test]
-fn with_no_start_the_first_block_has_its_leaders_clock_but_for_protocol_1() {
-    assert_eq!([1, 2].map(|protocol| first_times(protocol, 0)), [[0, STEP_MS], [0, NOW_MS]]);
 }
 
 #[test]
@@ -146,7 +142,7 @@ pub(crate) fn cases() -> Vec<TimeCase> {
     let (past, future, still) = (T - 6 * TEN, T + 6 * TEN, (T, 0, 0));
     // The slots of the parent and the child, the parent, the clock, and the child under each protocol.
     let rows = [
-        ("the first block, with no start", [0, 1], (0, 0, 0), T, [(800, T, 1), still]),
+        ("the first block", [0, 1], (0, 0, 0), T, [(800, T, 1); 2]),
         ("a step", [4, 5], still, T + 400, [(T + 400, 0, 0); 2]),
         ("a leap is proposed", [4, 5], still, future, [(T + 800, future, 1); 2]),
         ("two windows are skipped", [4, 13], (T, future, 9), future, [(T + 800, future, 8); 2]),

@@ -72,8 +72,7 @@ impl Dating {
 
     fn time_after(&self, parent: (u64, Time), slot: u64, clock_ms: u64) -> Time {
         let (leader_ms, far_ms) = (clock_ms.min(LATEST_MS), 1_500 * self.slot_ms.max(400));
-        let has_no_start = (self.protocol, parent.0, self.start_ms) == (2, 0, 0);
-        let was = if has_no_start { leader_ms } else { self.was(parent) };
+        let was = self.was(parent);
         let mut unix_ms = leader_ms.max(was).min(was + 2 * self.slot_ms);
         let Time { mut leap_ms, mut leap_support, .. } = parent.1;
         let mut back = self.protocol == 2 && leap_support > 0 && leap_ms < was;

@@ -125,7 +125,11 @@ impl Folder {
 
         // The genesis gets its real name last, so that a folder which has one is whole.
         let draft = self.path.join("genesis.draft.json");
-        let parameters = Parameters { least_balance: LEAST_BALANCE, ..Parameters::default() };
+        let parameters = Parameters {
+            least_balance: LEAST_BALANCE,
+            start_ms: tidewater_node::wall_clock_ms(),
+            ..Parameters::default()
+        };
         let chain = genesis::write(&draft, PROTOCOL, "devnet".to_owned(), parameters, members, &allocations)?;
         self.make_keys_local(&chain)?;
         for validator in 0..count {

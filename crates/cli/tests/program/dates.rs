@@ -7,7 +7,7 @@ use crate::common::{Folder, eventually, free_ports};
 use crate::launch::{ASSEMBLE, prepare};
 
 #[test]
-fn a_launch_with_no_start_dates_its_first_receipt_by_the_clock() {
+fn a_launch_with_no_start_dates_its_first_receipt_after_its_entries_were_made() {
     let (began_ms, port) = (wall_clock_ms(), free_ports(2));
     let folder = prepare(port);
     folder.ok(&format!("{ASSEMBLE} ana.json=1"));
@@ -19,6 +19,25 @@ fn a_launch_with_no_start_dates_its_first_receipt_by_the_clock() {
     folder.ok(&format!("transfer --key alice.key --to {bob} --amount 5 --receipt paid.json {api}"));
     let dated_ms = folder.json("verify paid.json")["unix_ms"].as_u64().unwrap();
     assert!((began_ms..=wall_clock_ms()).contains(&dated_ms), "{dated_ms}");
+}
+
+#[test]
+fn one_false_entry_does_not_move_the_start_and_an_undated_one_needs_the_flag() {
+    let (folder, now_ms) = (prepare(9000), wall_clock_ms());
+    let write_entry = |name: &str, made_ms: Option<u64>| {
+        folder.ok(&format!("keygen validator {name}.key"));
+        let entry = folder.ok(&format!("entry --key {name}.key --name {name} --address {name}.example:8600"));
+        let mut entry: Value = serde_json::from_str(&entry).unwrap();
+        entry["made_ms"] = made_ms.into();
+        folder.write(&format!("{name}.json"), &entry);
+    };
+    write_entry("slow", Some(5));
+    write_entry("right", Some(now_ms));
+    write_entry("fast", Some(now_ms * 10));
+    write_entry("undated", None);
+    folder.fails(&format!("{ASSEMBLE} right.json=1 undated.json=1"), &["--start-ms"]);
+    let made = folder.json(&format!("{ASSEMBLE} fast.json=1 slow.json=1 right.json=1"));
+    assert_eq!(made["parameters"]["start_ms"], now_ms);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use super::status;
 use crate::cluster::Cluster;
 use crate::faults::Fault;
 use crate::plan::Plan;
-use crate::wall_clocks::{DAY_MS, Jump, LAUNCH_MS, WallClocks, true_time};
+use crate::wall_clocks::{DAY_MS, Jump, WallClocks, true_time};
 use crate::world::World;
 use crate::{Micros, SECOND};
 
@@ -117,9 +117,12 @@ fn liars_cannot_keep_the_time_ahead() {
 }
 
 #[test]
-fn a_launch_with_no_start_is_dated_right_from_its_first_blocks() {
-    let wall_clocks = WallClocks { late_launch_ms: LAUNCH_MS as i64, jumps: Vec::new() };
-    let plan = Plan { protocol: 2, wall_clocks, heal_at: 10 * SECOND, ..Plan::calm(0, vec![1; 5]) };
-    let tips = tips(&plan, (2..10).map(|seconds| seconds * SECOND));
-    assert!(tips.iter().all(|(_, ahead_ms)| (-1_000..0).contains(ahead_ms)), "{tips:?}");
+fn one_fast_clock_cannot_date_the_launch_in_the_future() {
+    for host in 0..5 {
+        let wall_clocks =
+            WallClocks { late_launch_ms: 0, jumps: vec![Jump { at: 0, host, ahead_ms: DAY_MS }] };
+        let plan = Plan { protocol: 2, wall_clocks, heal_at: 10 * SECOND, ..Plan::calm(0, vec![1; 5]) };
+        let tips = tips(&plan, (2..10).map(|seconds| seconds * SECOND));
+        assert!(tips.iter().all(|(_, ahead_ms)| ahead_ms.abs() < 10_000), "{tips:?}");
+    }
 }

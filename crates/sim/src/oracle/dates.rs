@@ -49,10 +49,6 @@ impl<'a> Dates<'a> {
     ) -> Verdict {
         if header.height == 1 {
             self.has_false_start = header.time.unix_ms > true_time(now) + FAR_MS;
-            if (self.plan.protocol, self.time) == (2, 0) {
-                paths.reach("time: begun by the first leader");
-                self.time = header.time.leader_ms;
-            }
         }
         let (time, before) = (header.time.unix_ms, std::mem::replace(&mut self.time, header.time.unix_ms));
         // Between two looks at its wall clock a validator counts by one that drifts, and it may be paused for long.
