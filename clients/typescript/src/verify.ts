@@ -72,17 +72,23 @@ function linked(chain: Chain, header: Header, id: BlockId): Header {
   return header;
 }
 
+/** By the hash alone, the keys of an early epoch could certify a child of any later block. */
+function parentOf(chain: Chain, child: Header, header: Header): Header {
+  const follows = child.slot > header.slot && child.height === header.height + 1;
+  ensure(follows, "BrokenChain", "a descendant must have a later slot than its parent, and the next height");
+  return linked(chain, header, child.parent);
+}
+
 /** From the certificates backwards, so that nothing is read or hashed beyond the first thing that is false. */
 export function* checkProof(chain: Chain, json: unknown): Steps<FinalityProof> {
   const [proof, unread] = [outline(json), items(readObject(json).descendants)];
   const { block, certificates } = claimedFinal(proof.finality);
-  const headerAt = (place: number, id: BlockId) =>
-    linked(chain, place < 0 ? proof.header : Header.read(unread[place]), id);
-  let header = headerAt(unread.length - 1, block);
+  const headerAt = (place: number) => (place < 0 ? proof.header : Header.read(unread[place]));
+  let header = linked(chain, headerAt(unread.length - 1), block);
   for (const certificate of certificates) verifyCertificate(chain, certificate);
   for (let place = unread.length - 1; place >= 0; place--) {
     proof.descendants.push(header);
-    header = headerAt(place - 1, header.parent);
+    header = parentOf(chain, header, headerAt(place - 1));
     yield;
   }
   proof.descendants.reverse();
@@ -93,7 +99,7 @@ export function* checkProof(chain: Chain, json: unknown): Steps<FinalityProof> {
 export function* checkAncestors(chain: Chain, child: Header, unread: unknown[]): Steps<Header[]> {
   const ancestors: Header[] = [];
   for (let place = unread.length - 1; place >= 0; place--) {
-    yield void ancestors.push(linked(chain, Header.read(unread[place]), (ancestors.at(-1) ?? child).parent));
+    yield void ancestors.push(parentOf(chain, ancestors.at(-1) ?? child, Header.read(unread[place])));
   }
   return ancestors;
 }

@@ -87,6 +87,14 @@ impl Header {
     pub fn id(&self, chain_id: &Hash) -> BlockId {
         BlockId { slot: self.slot, hash: Domain::Block.hash(chain_id, self) }
     }
+
+    /// Whether it names `parent`, and has a later slot and the next height. With the name alone, the keys of an early
+    /// epoch could certify a child of any later block.
+    pub fn is_child_of(&self, parent: &Self, chain_id: &Hash) -> bool {
+        self.slot > parent.slot
+            && self.height.checked_sub(1) == Some(parent.height)
+            && self.parent == parent.id(chain_id)
+    }
 }
 
 /// A block's transfers, with their ids and their tree.

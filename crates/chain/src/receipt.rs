@@ -60,8 +60,8 @@ impl FinalityProof {
         let reached = self
             .descendants
             .iter()
-            .try_fold(block, |parent, header| (header.parent == parent).then(|| header.id(&chain_id)));
-        if reached != Some(certified) {
+            .try_fold(&self.header, |parent, header| header.is_child_of(parent, &chain_id).then_some(header));
+        if reached.map(|last| last.id(&chain_id)) != Some(certified) {
             return Err(ProofError::BrokenChain);
         }
         self.finality.verify(verifier).map(|_| block)

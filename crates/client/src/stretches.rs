@@ -176,6 +176,6 @@ fn beyond_gap(proof: &FinalityProof, height: Height) -> Option<FinalityProof> {
 /// Checks that `ancestors` are the parent of `child`, and its parent, and so on.
 fn check_ancestors(child: &Header, ancestors: &[Header], verifier: &dyn Verifier) -> Result<(), ProofError> {
     let mut links = once(child).chain(ancestors).zip(ancestors);
-    let are_linked = links.all(|(child, parent)| child.parent == parent.id(&verifier.chain().id()));
+    let are_linked = links.all(|(child, parent)| child.is_child_of(parent, &verifier.chain().id()));
     are_linked.then_some(()).ok_or(ProofError::BrokenChain)
 }

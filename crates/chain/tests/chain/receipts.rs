@@ -37,7 +37,25 @@ fn finality_cases() -> Vec<Case<Receipt>> {
             (TEST.certificate(notar, first), TEST.certificate(last_word, second));
         under(Finality::TwoRounds { notarization, finalization })
     };
+    let through_child = |edit: fn(&mut Header)| {
+        let child = edited(BLOCKS[1].header(), edit);
+        let finality = one_round(child.id(&chain().id()));
+        receipt(FinalityProof { header: *BLOCKS[0].header(), descendants: vec![child], finality }, 0)
+    };
     vec![
+        ("a certified child in the next epoch", through_child(|it| it.slot = 10_000_000_001), Ok(())),
+        (
+            "a certified child in its parent's slot",
+            through_child(|it| it.slot = it.parent.slot),
+            Err(BrokenChain),
+        ),
+        (
+            "a certified child in an earlier slot",
+            through_child(|it| it.slot = it.parent.slot - 1),
+            Err(BrokenChain),
+        ),
+        ("a certified child at its parent's height", through_child(|it| it.height -= 1), Err(BrokenChain)),
+        ("a certified child two heights on", through_child(|it| it.height += 1), Err(BrokenChain)),
         ("final through two descendants", far.clone(), Ok(())),
         ("a descendant missing", with(|headers| _ = headers.remove(0)), Err(BrokenChain)),
         ("descendants out of order", with(|headers| headers.reverse()), Err(BrokenChain)),

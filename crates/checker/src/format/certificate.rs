@@ -163,10 +163,14 @@ impl Proof {
             [Claim::Notar(block), Claim::Final(slot)] if slot == block.slot => block,
             _ => bail!("WrongCertificate"),
         };
-        let mut reached = self.header.id(chain);
+        let (mut reached, mut height) = (self.header.id(chain), self.header.height);
         for header in &self.descendants {
             ensure!(header.parent == reached, "BrokenChain");
-            reached = header.id(chain);
+            ensure!(
+                header.slot > reached.slot && height.checked_add(1) == Some(header.height),
+                "BrokenChain"
+            );
+            (reached, height) = (header.id(chain), header.height);
         }
         ensure!(reached == certified, "BrokenChain");
         Ok(certificates)
