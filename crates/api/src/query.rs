@@ -70,7 +70,7 @@ impl From<&Chain> for Validators {
             stake: member.stake,
             entry: member.entry.clone(),
         });
-        Self { total_stake: chain.committee(0).total(), validators: validators.collect() }
+        Self { total_stake: chain.genesis_committee().total(), validators: validators.collect() }
     }
 }
 

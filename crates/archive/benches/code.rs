@@ -15,7 +15,7 @@ fn main() {
 fn setting(validators: u64) -> (Code, Vec<u8>) {
     let stakes: Vec<_> = (1..=validators).map(|rank| 1_000_000_000 / rank).collect();
     let stripe = (0..LENGTH / 32).flat_map(|number| merkle::leaf(&number.to_le_bytes()).0).collect();
-    (Code::new(TestChain::new(&stakes).chain.committee(0)), stripe)
+    (Code::new(TestChain::new(&stakes).chain.genesis_committee()), stripe)
 }
 
 #[divan::bench(args = [16, 1200], sample_count = 20)]

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewater_chain::{Signers, ValidatorId};
+use tidewater_chain::{ValidatorId, ValidatorSet};
 use tidewater_rotor::{Time, Urn};
 
 use crate::catalogue::Catalogue;
@@ -56,7 +56,7 @@ pub(crate) struct Appeal {
     count: usize,
     appeal_at: Time,
     /// Each appeal has one offer answered.
-    unanswered: Signers,
+    unanswered: ValidatorSet,
     ready: InUse<ValidatorId, Volume>,
     pickups: BTreeMap<ValidatorId, Pickup>,
     pickup_at: Time,
@@ -72,7 +72,7 @@ impl Appeal {
             first_peer: cx.rng.random_range(0..validators),
             count: 0,
             appeal_at: cx.now,
-            unanswered: Signers::default(),
+            unanswered: ValidatorSet::default(),
             ready: InUse::new(),
             pickups: BTreeMap::new(),
             pickup_at: cx.now,

@@ -22,6 +22,8 @@ pub fn volume_blocks(chain: &Chain) -> Height {
 /// What never changes.
 pub(crate) struct Terms {
     pub(crate) chain: Arc<Chain>,
+    /// Whose stake the volumes are coded for.
+    pub(crate) committee: Arc<Committee>,
     pub(crate) verifier: Arc<dyn Verifier>,
     pub(crate) me: ValidatorId,
     pub(crate) code: Code,
@@ -30,7 +32,7 @@ pub(crate) struct Terms {
 
 impl Terms {
     pub(crate) fn committee(&self) -> &Committee {
-        self.chain.committee(0)
+        &self.committee
     }
 
     pub(crate) fn peers(&self) -> impl Iterator<Item = ValidatorId> {

@@ -13,24 +13,24 @@ use std::ops::Range;
 use blst::{MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine, min_sig as bls};
 
 use crate::keys::{VOTE_SUITE, parse_point};
-use crate::{Chain, ValidatorId, VoteSignature};
+use crate::{Committee, ValidatorId, VoteSignature};
 
 /// A guess costs two pairings, so it is not worth making where halving takes three.
 const MIN_GUESSED: usize = 16;
 
 /// See [`crate::Verifier::find_bad_votes`].
 pub(crate) fn find(
-    chain: &Chain,
+    committee: &Committee,
     message: &[u8],
     signatures: &[(ValidatorId, VoteSignature)],
     limit: usize,
 ) -> Vec<ValidatorId> {
     let mut search = Search::new(message, limit);
     for (voter, signature) in signatures {
-        match chain.vote_key(*voter).zip(parse_point(signature)) {
-            Some((key, signature)) => {
+        match committee.keys(*voter).zip(parse_point(signature)) {
+            Some((keys, signature)) => {
                 search.voters.push(*voter);
-                search.keys.push(*key);
+                search.keys.push(keys.vote);
                 search.signatures.push(signature);
             }
             None => _ = search.culprits.insert(*voter),

@@ -1,26 +1,17 @@
 //! Blocks: a header that votes are cast on, and the transfers under it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::Tree;
+use crate::timeline::first_of_epoch;
 use crate::{Batch, BlockTime, Domain, Hash, Height, Register, Slot, Transfer, TransferId};
 
 /// The most transfers that a block may hold: 3.84 MB.
 pub const MAX_BLOCK_TRANSFERS: usize = 24_000;
-
-/// How many slots beyond a validator's last final block it takes on transfers.
-pub const MAX_SLOTS_OF_TRANSFERS: Slot = 64;
-
-/// Whether a validator whose last final block is in slot `tip` puts transfers into a block of `slot`, or executes any.
-///
-/// Liars can keep a chain certified but not final for as long as a fifth of the stake is away, and every block of it
-/// must be held. Further out the chain goes on with empty blocks, so what is held stops growing.
-pub fn takes_transfers(tip: Slot, slot: Slot) -> bool {
-    slot.saturating_sub(tip) <= MAX_SLOTS_OF_TRANSFERS
-}
 
 /// Names a block. Ids order by slot.
 #[derive(
@@ -86,6 +77,11 @@ impl Header {
     /// The block's slot and hash on the chain `chain_id`.
     pub fn id(&self, chain_id: &Hash) -> BlockId {
         BlockId { slot: self.slot, hash: Domain::Block.hash(chain_id, self) }
+    }
+
+    /// The slots that had a leader, and that this block passes over. Those beyond an earlier epoch's end had none.
+    pub fn skipped_slots(&self) -> Range<Slot> {
+        self.parent.slot.saturating_add(1).max(first_of_epoch(self.slot)).min(self.slot)..self.slot
     }
 
     /// Whether it names `parent`, and has a later slot and the next height. With the name alone, the keys of an early

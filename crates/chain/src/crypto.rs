@@ -48,19 +48,22 @@ pub trait Verifier: Send + Sync {
     /// a single signer, for good keys can sum to the identity, which is refused.
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool;
 
-    /// Whether `attested` is the sum of its signers' attestations of `digest`. What is said of [`Self::check_votes`] holds.
-    fn check_attested(&self, digest: &Hash, attested: &Aggregate) -> bool {
-        self.chain().check_sum(&Domain::Attestation.message(&self.chain().id(), digest), 0, attested)
+    /// Whether `attested` is the sum of its signers' attestations of `digest`, in the epoch of `slot`. What is said of
+    /// [`Self::check_votes`] holds.
+    fn check_attested(&self, slot: Slot, digest: &Hash, attested: &Aggregate) -> bool {
+        self.chain().check_sum(&Domain::Attestation.message(&self.chain().id(), digest), slot, attested)
     }
 
     /// Validators whose attestations of `digest` are bad. As [`Self::find_bad_votes`], it may miss some.
     fn find_bad_attestations(
         &self,
+        slot: Slot,
         digest: &Hash,
         signatures: &[(ValidatorId, VoteSignature)],
     ) -> Vec<ValidatorId> {
         let is_bad = |&&(signer, signature): &&_| {
-            !self.check_attested(digest, &Aggregate { signers: [signer].into_iter().collect(), signature })
+            let signers = self.chain().committee(slot).signers([signer]);
+            !self.check_attested(slot, digest, &Aggregate { signers, signature })
         };
         signatures.iter().filter(is_bad).map(|&(signer, _)| signer).collect()
     }
@@ -83,7 +86,8 @@ pub trait Verifier: Send + Sync {
 
     /// Whether `voter` signed `signed`.
     fn check_vote(&self, voter: ValidatorId, signed: &SignedVote) -> bool {
-        let votes = Aggregate { signers: [voter].into_iter().collect(), signature: signed.signature };
+        let signers = self.chain().committee(signed.vote.slot()).signers([voter]);
+        let votes = Aggregate { signers, signature: signed.signature };
         self.check_votes(&signed.vote, &votes)
     }
 
@@ -118,10 +122,12 @@ pub trait Signer: Send + Sync {
 
 impl Chain {
     fn check_sum(&self, message: &[u8], slot: Slot, sum: &Aggregate) -> bool {
-        if !sum.signers.fits(self.committee(slot).size()) {
+        let committee = self.committee(slot);
+        if !sum.signers.fits(committee.size()) {
             return false;
         }
-        let keys: Option<Vec<_>> = sum.signers.iter().map(|signer| self.vote_key(signer)).collect();
+        let keys: Option<Vec<_>> =
+            committee.ids_of(&sum.signers).map(|signer| Some(&committee.keys(signer)?.vote)).collect();
         let (Some(keys), Some(signature)) = (keys, parse_point(&sum.signature)) else { return false };
         signature.fast_aggregate_verify(true, message, VOTE_SUITE, &keys) == BLST_ERROR::BLST_SUCCESS
     }
@@ -133,8 +139,9 @@ impl Chain {
         value: &impl BorshSerialize,
         signature: &Signature,
     ) -> bool {
+        let Some(keys) = self.committee(slot).keys(self.leader(slot)) else { return false };
         tidewater_ed25519::verify(&Signed {
-            key: &self.genesis().validators[usize::from(self.leader(slot))].entry.slice_key.0,
+            key: &keys.slice.0,
             message: &domain.message(&self.id(), value),
             signature: &signature.0,
         })
@@ -163,16 +170,18 @@ impl Verifier for Chain {
         signatures: &[(ValidatorId, VoteSignature)],
         limit: usize,
     ) -> Vec<ValidatorId> {
-        crate::bad_votes::find(self, &Domain::Vote.message(&self.id(), vote), signatures, limit)
+        let message = Domain::Vote.message(&self.id(), vote);
+        crate::bad_votes::find(self.committee(vote.slot()), &message, signatures, limit)
     }
 
     fn find_bad_attestations(
         &self,
+        slot: Slot,
         digest: &Hash,
         signatures: &[(ValidatorId, VoteSignature)],
     ) -> Vec<ValidatorId> {
         let message = Domain::Attestation.message(&self.id(), digest);
-        crate::bad_votes::find(self, &message, signatures, signatures.len())
+        crate::bad_votes::find(self.committee(slot), &message, signatures, signatures.len())
     }
 
     fn check_slice(&self, slice: &SignedSlice) -> bool {

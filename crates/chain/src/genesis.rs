@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use blst::{BLST_ERROR, min_sig as bls};
@@ -9,10 +10,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::committee::PublicKeys;
 use crate::keys::{POSSESSION_SUITE, parse_point};
 use crate::{
     Address, BlockId, BlockTime, Committee, Domain, Hash, Header, Height, LATEST_TIME_MS, LinkKey,
-    MAX_VALIDATORS, SliceKey, Slot, Stake, TimeRule, UnixMs, ValidatorId, ValidatorKeys, VoteKey,
+    MAX_VALIDATORS, SliceKey, Slot, Stake, TimeRule, Timeline, UnixMs, ValidatorId, ValidatorKeys, VoteKey,
     VoteSignature,
 };
 
@@ -310,8 +312,8 @@ impl Genesis {
 pub struct Chain {
     genesis: Genesis,
     id: Hash,
-    committee: Committee,
-    vote_keys: Vec<bls::PublicKey>,
+    committee: Arc<Committee>,
+    pub(crate) timeline: Timeline,
 }
 
 impl Chain {
@@ -332,14 +334,14 @@ impl Chain {
     /// Like [`Self::new`] without the proofs of possession, for a genesis whose chain id is known to have passed.
     pub fn reopen(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.check_shape()?;
-        let parse = |Member { entry, .. }: &Member| {
-            bls::PublicKey::uncompress(&entry.vote_key.0)
-                .map_err(|_| GenesisError::Possession(entry.name.clone()))
+        let parse = |Member { entry, stake }: &Member| match bls::PublicKey::uncompress(&entry.vote_key.0) {
+            Ok(vote) => Ok((*stake, PublicKeys { vote, slice: entry.slice_key })),
+            Err(_) => Err(GenesisError::Possession(entry.name.clone())),
         };
-        let vote_keys = genesis.validators.iter().map(parse).collect::<Result<_, _>>()?;
+        let members = genesis.validators.iter().map(parse).collect::<Result<_, _>>()?;
         let id = genesis.chain_id();
-        let committee = Committee::new(id, genesis.validators.iter().map(|member| member.stake));
-        Ok(Self { genesis, id, committee, vote_keys })
+        let committee = Arc::new(Committee::new(id, members));
+        Ok(Self { genesis, id, committee, timeline: Timeline::default() })
     }
 
     /// The chain's id.
@@ -359,8 +361,18 @@ impl Chain {
 
     /// The committee that decides a slot. There is one epoch so far, but callers name the slot so that more can
     /// follow.
-    pub fn committee(&self, _slot: Slot) -> &Committee {
+    pub fn committee(&self, _slot: Slot) -> &Arc<Committee> {
         &self.committee
+    }
+
+    /// The validators that the genesis lists, for what is set up from that. Votes are counted by [`Self::committee`].
+    pub fn genesis_committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
+    /// The slots that the chain uses.
+    pub fn timeline(&self) -> &Timeline {
+        &self.timeline
     }
 
     /// The leader of `slot`.
@@ -404,9 +416,5 @@ impl Chain {
     pub fn validator_with(&self, key: &VoteKey) -> Option<ValidatorId> {
         let place = self.genesis.validators.iter().position(|member| member.entry.vote_key == *key);
         place.map(|place| place as ValidatorId)
-    }
-
-    pub(crate) fn vote_key(&self, validator: ValidatorId) -> Option<&bls::PublicKey> {
-        self.vote_keys.get(usize::from(validator))
     }
 }

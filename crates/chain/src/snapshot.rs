@@ -45,14 +45,15 @@ impl SnapshotCertificate {
     /// Checks the signers' stake and their signature.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         let (chain, signers) = (verifier.chain(), &self.attested.signers);
-        let committee = chain.committee(self.manifest.header.slot);
+        let slot = self.manifest.header.slot;
+        let committee = chain.committee(slot);
         if !signers.fits(committee.size()) {
             return Err(ProofError::UnknownSigner);
         }
         if !committee.reaches(committee.stake_of(signers), quorum::CERTIFICATE) {
             return Err(ProofError::TooLittleStake);
         }
-        let is_signed = verifier.check_attested(&self.manifest.digest(&chain.id()), &self.attested);
+        let is_signed = verifier.check_attested(slot, &self.manifest.digest(&chain.id()), &self.attested);
         is_signed.then_some(()).ok_or(ProofError::BadSignature)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::{
     AccountKey, AccountNumber, AccountNumbers, Accounts, Address, Aggregate, Allocation, Certificate, Chain,
     Claim, Entry, Genesis, Hash, Height, KeySigner, LinkKey, Member, Parameters, Payment, Reference, Signer,
-    Stake, Transfer, ValidatorId, ValidatorKeys, Verifier, Vote,
+    Slot, Stake, Timeline, Transfer, ValidatorId, ValidatorIndex, ValidatorKeys, Verifier, Vote,
 };
 
 /// How many accounts a [`TestChain`] funds.
@@ -44,16 +44,24 @@ impl TestChain {
         Self { chain: Arc::new(Chain::reopen(genesis).expect("the stakes are sound")), allocations }
     }
 
+    /// The same, as if its first epochs had ended in these slots, and left the committee as it was.
+    pub fn with_boundaries(stakes: &[Stake], boundaries: &[Slot]) -> Self {
+        let mut test = Self::new(stakes);
+        Arc::get_mut(&mut test.chain).expect("it is not shared yet").timeline = Timeline::new(boundaries);
+        test
+    }
+
     /// Signs as `validator`.
     pub fn signer(&self, validator: ValidatorId) -> KeySigner {
         KeySigner::new(self.chain.id(), validator_keys(validator))
     }
 
-    /// The summed signatures of `voters` over `vote`, or `None` if there are no voters.
+    /// The summed signatures of `voters` over `vote`, or `None` if there are no voters. Strangers get a bit too.
     pub fn aggregate(&self, vote: Vote, voters: &[ValidatorId]) -> Option<Aggregate> {
         let signatures: Vec<_> =
             voters.iter().map(|&voter| self.signer(voter).sign_vote(vote).signature).collect();
-        Some(Aggregate { signers: voters.iter().copied().collect(), signature: self.chain.sum(&signatures)? })
+        let signers = voters.iter().copied().map(ValidatorIndex).collect();
+        Some(Aggregate { signers, signature: self.chain.sum(&signatures)? })
     }
 
     /// A certificate signed by `voters`, whether or not they are enough.

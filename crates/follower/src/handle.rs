@@ -83,7 +83,7 @@ impl Handle {
     }
 
     fn check_health(&self, status: &Status) -> Result<Health, Problem> {
-        let behind = status.finalized_slot - status.slot;
+        let behind = self.sources.chain().timeline().distance(status.slot, status.finalized_slot);
         let unindexed = status.height.saturating_sub(self.index.height());
         let heard = format!("it hears {} of its {} sources", heard(status), status.sources.len());
         let confirmed = status.sources.iter().filter(|source| source.since_moved_ms.is_some()).count();

@@ -73,7 +73,7 @@ pub fn genesis(bytes: &[u8]) -> bool {
     let Some(Ok(chain)) = parse::<Genesis>(bytes).map(Chain::reopen) else { return false };
     let (genesis, leader) = (chain.genesis(), chain.leader(u64::MAX));
     genesis.validators[usize::from(leader)].entry.is_signed();
-    let relays = Relays::new(chain.committee(0), genesis.parameters.relay_cap_percent);
+    let relays = Relays::new(chain.genesis_committee(), genesis.parameters.relay_cap_percent);
     assert!(relays.allowance(leader) > 0);
     true
 }

@@ -58,10 +58,9 @@ impl Peer {
     ) -> Fate {
         if plot.lie_as(Role::Peer, slot) == Some(Lie::FalseWelcome) {
             let heard = to.first().and_then(|asker| self.heard.get(asker));
-            let reminder = |SignedVote { vote, signature }| Reminder {
-                vote,
-                voters: Aggregate { signers: to.iter().copied().collect(), signature },
-            };
+            let signers = plot.committee().signers(to.iter().copied());
+            let reminder =
+                |SignedVote { vote, signature }| Reminder { vote, voters: Aggregate { signers, signature } };
             match plot.rng.random_range(0..6) {
                 0 => {
                     *welcome = Welcome {

@@ -63,7 +63,7 @@ impl Plot {
     }
 
     pub(super) fn committee(&self) -> &Committee {
-        self.chain().committee(0)
+        self.chain().genesis_committee()
     }
 
     pub(super) fn is_liar(&self, validator: ValidatorId) -> bool {

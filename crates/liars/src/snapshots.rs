@@ -53,7 +53,7 @@ impl Forger {
                     // Signed well, but by too little stake.
                     1..4 => {
                         it.manifest.header.height += plot.chain().snapshot_blocks();
-                        it.attested.signers = [plot.me].into_iter().collect();
+                        it.attested.signers = plot.committee().signers([plot.me]);
                         it.attested.signature = plot.signer.attest(&it.manifest.digest(&plot.chain().id()));
                     }
                     _ => it = oldest.clone(),

@@ -98,11 +98,8 @@ impl Voter {
         };
         let claims = [Claim::FastFinal(block), Claim::Notar(block), Claim::Skip(slot), Claim::Final(slot)];
         let claim = claims[plot.rng.random_range(0..claims.len())];
-        let signers = if plot.rng.random() {
-            plot.committee().ids().collect()
-        } else {
-            [plot.me].into_iter().collect()
-        };
+        let named = if plot.rng.random() { plot.committee().ids() } else { plot.me..plot.me + 1 };
+        let signers = plot.committee().signers(named);
         let votes = Aggregate { signers, signature: self.sign(plot, claim.vote()).signature };
         Certificate { claim, votes: Some(votes), fallback_votes: None }
     }
@@ -159,7 +156,8 @@ mod tests {
             assert!(!test.chain.check_vote(me, &signed));
             signed.signature
         });
-        let sum = Aggregate { signers: (0..2).collect(), signature: test.chain.sum(&signatures).unwrap() };
+        let signers = test.chain.genesis_committee().signers(0..2);
+        let sum = Aggregate { signers, signature: test.chain.sum(&signatures).unwrap() };
         assert!(test.chain.check_votes(&vote, &sum));
     }
 }

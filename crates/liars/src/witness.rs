@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use tidewater_chain::{
-    Aggregate, BlockId, Certificate, Claim, Hash, Slot, ValidatorId, Vote, VoteSignature, word_digest,
+    Aggregate, BlockId, Certificate, Claim, Hash, Slot, ValidatorId, ValidatorIndex, Vote, VoteSignature,
+    word_digest,
 };
 use tidewater_scenario::lie::{Lie, Role};
 use tidewater_validator::{Command, Message, SealedHeader};
@@ -26,7 +27,8 @@ impl Order {
     /// Liars have only the validators' messages, so an order travels as a certificate that no vote is in.
     pub(super) fn to_message(&self) -> Message {
         let claim = if self.with_vote { Claim::Notar } else { Claim::NotarFallback }(self.subject);
-        let side = Aggregate { signers: self.side.iter().copied().collect(), signature: BLANK };
+        let side =
+            Aggregate { signers: self.side.iter().copied().map(ValidatorIndex).collect(), signature: BLANK };
         Message::Certificate(Box::new(Certificate { claim, votes: Some(side), fallback_votes: None }))
     }
 
@@ -34,7 +36,7 @@ impl Order {
         let side = certificate.votes.as_ref().filter(|votes| votes.signature == BLANK)?;
         let (Claim::Notar(subject) | Claim::NotarFallback(subject)) = certificate.claim else { return None };
         let with_vote = certificate.claim == Claim::Notar(subject);
-        Some(Self { subject, side: side.signers.iter().collect(), with_vote })
+        Some(Self { subject, side: side.signers.iter().map(|bit| bit.0).collect(), with_vote })
     }
 }
 
@@ -105,7 +107,7 @@ pub(super) fn on_sum(plot: &Plot, seal: Box<SealedHeader>, mut sum: Box<Aggregat
                 plot.signer.attest(&word_digest(&plot.chain().id(), seal.header.id(&plot.chain().id())));
             // That verifies, and lacks only the stake.
             if slot.is_multiple_of(2) {
-                sum.signers = [plot.me].into_iter().collect();
+                sum.signers = plot.committee().signers([plot.me]);
             }
         }
         _ => {}

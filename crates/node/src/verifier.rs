@@ -6,7 +6,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tidewater_chain::{
-    Aggregate, Chain, Hash, SignedSlice, Transfer, ValidatorId, Verifier, Vote, VoteSignature,
+    Aggregate, Chain, Hash, SignedSlice, Slot, Transfer, ValidatorId, Verifier, Vote, VoteSignature,
 };
 
 /// From one to two times this many transfers are remembered, in 11 MB: more than a leader is sent in its window.
@@ -92,10 +92,11 @@ impl Verifier for RememberingVerifier {
 
     fn find_bad_attestations(
         &self,
+        slot: Slot,
         digest: &Hash,
         signatures: &[(ValidatorId, VoteSignature)],
     ) -> Vec<ValidatorId> {
-        self.chain.find_bad_attestations(digest, signatures)
+        self.chain.find_bad_attestations(slot, digest, signatures)
     }
 
     fn find_bad_votes(

@@ -105,7 +105,7 @@ impl Report {
             regions.map(|(name, place)| (name, traffic.waits(|offer| offer.region == place))).collect();
         let killed = history.faults().filter(|(_, fault)| matches!(fault, Fault::Kill { .. }));
         let killed: BTreeSet<_> = killed.flat_map(|(_, fault)| fault.victims()).collect();
-        let slots = slots::measure(plan, &history);
+        let slots = slots::measure(plan, chain.timeline(), &history);
         let times: Vec<_> = history.traces.par_iter().map(|trace| split::Times::new(trace)).collect();
         let cost = cost::measure(plan, dir, load, &slots.finals)?;
         let (split, split_transfers) = split::measure(&chain, &times, &traffic.traced);

@@ -42,8 +42,8 @@ struct Turn {
 pub(super) fn measure(plan: &Plan, chain: &Chain, history: &History, finals: &[(Micros, Header)]) -> Skips {
     let mut turns = Vec::new();
     for pair in finals.windows(2).filter(|pair| pair[0].1.height + 1 == pair[1].1.height) {
-        let [(since_us, parent), (to_us, child)] = [pair[0], pair[1]];
-        for slot in parent.slot + 1..=child.slot {
+        let [(since_us, _), (to_us, child)] = [pair[0], pair[1]];
+        for slot in child.skipped_slots().chain([child.slot]) {
             let (leader, during) = (chain.leader(slot), since_us..to_us);
             if plan.is_honest(leader) && could_lead(history, leader, slot, &during) {
                 let cut_off = history.was_cut_off(plan, leader, &during);

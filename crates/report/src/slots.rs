@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewater_api::Event;
-use tidewater_chain::{Claim, Header, Height, Slot, ValidatorId};
+use tidewater_chain::{Claim, Header, Height, Slot, Timeline, ValidatorId};
 use tidewater_scenario::clock::{Micros, SECOND, to_ms};
 use tidewater_scenario::fault::Fault;
 use tidewater_scenario::plan::Plan;
@@ -47,7 +47,7 @@ struct Watch {
     finals: Vec<(Micros, Header)>,
 }
 
-pub(super) fn measure(plan: &Plan, history: &History) -> Slots {
+pub(super) fn measure(plan: &Plan, timeline: &Timeline, history: &History) -> Slots {
     let mut watches = watches(history);
     let mut blocks = BTreeMap::<Height, (Micros, Header)>::new();
     for &(at_us, header) in watches.iter().flat_map(|watch| &watch.finals) {
@@ -55,7 +55,7 @@ pub(super) fn measure(plan: &Plan, history: &History) -> Slots {
         first.0 = first.0.min(at_us);
     }
     // Outcomes are timed as clients saw them. Only the certificates do not wait for a backlog to be fetched.
-    let [_, finalized] = slowest_views(&history.excused(plan), history, &watches);
+    let [_, finalized] = slowest_views(timeline, &history.excused(plan), history, &watches);
     let finality_after_heal_ms = after_heals(history, &watches).map(to_ms);
     let firsts: Vec<_> = blocks.values().copied().collect();
     for disturbed in history.disturbances() {
@@ -67,7 +67,7 @@ pub(super) fn measure(plan: &Plan, history: &History) -> Slots {
     let intervals = Spans::new(steps().map(|pair| pair[1].0.saturating_sub(pair[0].0)).collect());
     let one_round =
         blocks.iter().filter(|(_, header)| watches.iter().any(|w| w.one_round.contains(&header.slot)));
-    let [certified, _] = slowest_views(&history.excused(plan), history, &watches);
+    let [certified, _] = slowest_views(timeline, &history.excused(plan), history, &watches);
     let late = finalized.count() - finalized.count_within(PROMISED_US);
     Slots {
         blocks: blocks.len() as u64,
@@ -181,10 +181,10 @@ impl Watch {
 
     /// For each slot that began during the watch: its start, its certificate, and its irrevocable outcome. A slot
     /// starts when all earlier ones are certified. What had not come by the end of the watch counts as coming then.
-    fn slots(&self) -> Vec<(Slot, Micros, [Micros; 2])> {
+    fn slots(&self, timeline: &Timeline) -> Vec<(Slot, Micros, [Micros; 2])> {
         let Some(&(mut start_us, first)) = self.finals.first() else { return Vec::new() };
         let mut slots = Vec::new();
-        for slot in first.slot + 1.. {
+        for slot in timeline.after(first.slot) {
             let deciding = self.finals.get(self.finals.partition_point(|(_, header)| header.slot < slot));
             let final_us = deciding.map(|(at_us, _)| *at_us);
             let certified_us = self.certified.get(&slot).copied().into_iter().chain(final_us).min();
@@ -207,11 +207,16 @@ fn joined(history: &History, watches: &[Watch]) -> impl Iterator<Item = Watch> {
 }
 
 /// Both readings of the two-second promise, each slot as the slowest watcher saw it.
-fn slowest_views(excused_for_all: &[Range<Micros>], history: &History, watches: &[Watch]) -> [Spans; 2] {
+fn slowest_views(
+    timeline: &Timeline,
+    excused_for_all: &[Range<Micros>],
+    history: &History,
+    watches: &[Watch],
+) -> [Spans; 2] {
     let mut slowest = [BTreeMap::<Slot, Micros>::new(), BTreeMap::new()];
     for watch in joined(history, watches) {
         let excused = [excused_for_all, &history.outages[usize::from(watch.validator)]].concat();
-        for (slot, start_us, ends_us) in watch.slots() {
+        for (slot, start_us, ends_us) in watch.slots(timeline) {
             for (slowest, end_us) in slowest.iter_mut().zip(ends_us) {
                 if let Some(span) = unexcused(start_us.min(end_us)..end_us, &excused) {
                     slowest.entry(slot).and_modify(|longest| *longest = span.max(*longest)).or_insert(span);
@@ -257,7 +262,20 @@ mod tests {
         let block = |at_us, slot| (at_us, Header { slot, ..Header::GENESIS });
         let certified = [(2, 50), (3, 400)].into();
         let watch = Watch { certified, finals: vec![block(100, 1), block(500, 3)], ..Watch::new(0, 9000) };
-        assert_eq!(watch.slots(), [(2, 100, [50, 500]), (3, 100, [400, 500]), (4, 400, [9000, 9000])]);
+        assert_eq!(
+            watch.slots(&Timeline::default()),
+            [(2, 100, [50, 500]), (3, 100, [400, 500]), (4, 400, [9000, 9000])]
+        );
+    }
+
+    #[test]
+    fn the_slot_after_a_boundary_block_is_the_first_of_the_next_epoch() {
+        let block = |at_us, slot| (at_us, Header { slot, ..Header::GENESIS });
+        let first = tidewater_chain::SLOTS_PER_EPOCH + 1;
+        let watch =
+            Watch { finals: vec![block(100, 1), block(500, 2), block(900, first)], ..Watch::new(0, 1000) };
+        let expected = [(2, 100, [500; 2]), (first, 500, [900; 2]), (first + 1, 900, [1000; 2])];
+        assert_eq!(watch.slots(&Timeline::new(&[2])), expected);
     }
 
     #[test]
@@ -277,7 +295,7 @@ mod tests {
             History { lines: Vec::new(), traces: Vec::new(), load: 0..8_000_000, outages: vec![vec![down]] };
         let longest_ms = |after: Option<Watch>| {
             let watches: Vec<_> = [watch(0, &[(400, 1), (800, 2)], &[])].into_iter().chain(after).collect();
-            slowest_views(std::slice::from_ref(&excused), &history, &watches)
+            slowest_views(&Timeline::default(), std::slice::from_ref(&excused), &history, &watches)
                 .map(|spans| spans.percentile_ms(100.0))
         };
         let late = watch(4_500, &[(7_500, 4), (7_900, 5)], &[(3, 7_100)]);

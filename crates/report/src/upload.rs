@@ -23,7 +23,7 @@ pub(super) struct Upload {
 }
 
 pub(super) fn measure(chain: &Chain, cost: &Cost) -> Upload {
-    let committee = chain.committee(0);
+    let committee = chain.genesis_committee();
     let relays = Relays::new(committee, chain.genesis().parameters.relay_cap_percent);
     let relayed = |spender: &Spender| total(&spender.counters, "relay_bytes") / spender.seconds;
     let all: f64 = cost.by_validator.iter().map(relayed).sum();

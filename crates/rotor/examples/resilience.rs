@@ -27,7 +27,7 @@ enum Silent {
 
 fn main() {
     let test = TestChain::new(&stakes());
-    let committee = test.chain.committee(0);
+    let committee = test.chain.genesis_committee();
     println!(
         "| needed / sent | cap | silent | busiest relay | 20% | and loss | 25% | and loss | 40% | and loss |"
     );

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_chain::{Batch, BlockId, Hash, Header, MAX_BLOCK_TRANSFERS, Signers, ValidatorId};
+use tidewater_chain::{Batch, BlockId, Hash, Header, MAX_BLOCK_TRANSFERS, ValidatorId, ValidatorSet};
 
 use crate::attempt::{Attempt, Ending};
 use crate::{BlockReply, BlockRequest, Time, Urn, segment};
@@ -97,9 +97,9 @@ pub(crate) struct Fetch {
     asked: BTreeMap<ValidatorId, Time>,
     sources: BTreeMap<ValidatorId, Source>,
     /// Peers that have been asked for being among the nearest.
-    neighbours: Signers,
+    neighbours: ValidatorSet,
     /// Peers whose first answer was too slow to believe.
-    retimed: Signers,
+    retimed: ValidatorSet,
     next_search: Time,
     searches: usize,
 }

@@ -8,12 +8,12 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_chain::{Hash, MAX_MESSAGE_BYTES, Signature, SignedSlice, Signer, SliceHeader, merkle};
+use tidewater_chain::{Hash, MAX_MESSAGE_BYTES, Signature, SignedSlice, Signer, SliceHeader, Slot, merkle};
 
 use crate::code::MAX_PIECES;
 use crate::tree::{self, NODE_BYTES, Node, Tree};
 
-/// Enough for 13,000 years of 400 ms.
+/// Only a slot's low bytes are sent, which span almost 110 epochs. [`Piece::near`] supplies the rest.
 const SLOT_BYTES: usize = 5;
 
 /// The slot, the rest of the header, the signature, the piece's index and the longest path.
@@ -67,6 +67,17 @@ impl Piece {
         let mut parts = self.parts.clone();
         change(&mut parts);
         Self::rooted(parts)
+    }
+
+    /// The piece as one reads it who is at `our_slot`: of the nearest slot that has the low bytes that were sent.
+    pub fn near(mut self, our_slot: Slot) -> Self {
+        const SPAN: Slot = 1 << (8 * SLOT_BYTES);
+        let lowest = our_slot.saturating_sub(SPAN / 2);
+        let slot = lowest.saturating_add(self.slice.header.slot.wrapping_sub(lowest) % SPAN);
+        match std::mem::replace(&mut self.parts.slice.header.slot, slot) == slot {
+            true => self,
+            false => Self::rooted(self.parts),
+        }
     }
 
     /// The same piece under another signature.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 use tidewater_chain::{
-    Aggregate, BlockId, Chain, Payment, Seal, Signature, SignedSlice, SignedVote, Signer, SliceHeader,
+    Aggregate, BlockId, Chain, Payment, Seal, Signature, SignedSlice, SignedVote, Signer, SliceHeader, Slot,
     Transfer, ValidatorId, Verifier, Vote, VoteSignature,
 };
 
@@ -80,13 +80,15 @@ impl Verifier for StandInVerifier {
     }
 
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
-        let expected = votes.signers.iter().fold(0, |sum, signer| sum ^ tag((signer, *vote)));
-        votes.signers.fits(self.0.committee(vote.slot()).size()) && tag_of(&votes.signature) == Some(expected)
+        let committee = self.0.committee(vote.slot());
+        let expected = committee.ids_of(&votes.signers).fold(0, |sum, signer| sum ^ tag((signer, *vote)));
+        votes.signers.fits(committee.size()) && tag_of(&votes.signature) == Some(expected)
     }
 
-    fn check_attested(&self, digest: &tidewater_chain::Hash, attested: &Aggregate) -> bool {
-        let expected = attested.signers.iter().fold(0, |sum, signer| sum ^ tag((signer, digest)));
-        attested.signers.fits(self.0.committee(0).size()) && tag_of(&attested.signature) == Some(expected)
+    fn check_attested(&self, slot: Slot, digest: &tidewater_chain::Hash, attested: &Aggregate) -> bool {
+        let committee = self.0.committee(slot);
+        let expected = committee.ids_of(&attested.signers).fold(0, |sum, signer| sum ^ tag((signer, digest)));
+        attested.signers.fits(committee.size()) && tag_of(&attested.signature) == Some(expected)
     }
 
     fn check_seal(&self, seal: &Seal) -> bool {

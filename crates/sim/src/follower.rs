@@ -38,7 +38,7 @@ pub(super) struct Closing {
 
 impl Follower {
     pub(super) fn new(plan: &Plan, cluster: &Cluster) -> Self {
-        let (rng, disk) = (seed::rng(plan.seed, "follower", 0), Disk::new(cluster.chain.id()));
+        let (rng, disk) = (seed::rng(plan.seed, "follower", 0), Disk::new(&cluster.chain));
         Self {
             rng,
             disk,

@@ -67,7 +67,7 @@ impl Host {
         Self {
             id,
             honest: !plan.byzantine.contains(&id),
-            disk: Disk::new(cluster.chain.id()),
+            disk: Disk::new(&cluster.chain),
             process: None,
             life: 0,
             paused_until: 0,

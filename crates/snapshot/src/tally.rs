@@ -49,13 +49,13 @@ impl Attestations {
     /// Sums them and checks the sum: one pairing. If that fails, returns the forgers.
     pub fn certify(self, verifier: &dyn Verifier) -> Result<SnapshotCertificate, Vec<ValidatorId>> {
         let Self { manifest, signatures } = self;
+        let (chain, slot) = (verifier.chain(), manifest.header.slot);
         let (signers, summands): (Vec<_>, Vec<_>) = signatures.iter().copied().unzip();
         let certificate = verifier.sum(&summands).map(|signature| SnapshotCertificate {
             manifest,
-            attested: Aggregate { signers: signers.into_iter().collect(), signature },
+            attested: Aggregate { signers: chain.committee(slot).signers(signers), signature },
         });
-        let forgers =
-            || verifier.find_bad_attestations(&manifest.digest(&verifier.chain().id()), &signatures);
+        let forgers = || verifier.find_bad_attestations(slot, &manifest.digest(&chain.id()), &signatures);
         certificate.filter(|it| it.verify(verifier).is_ok()).ok_or_else(forgers)
     }
 }

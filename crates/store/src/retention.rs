@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{BlockId, Header, Height, PartId, Slot, takes_transfers};
+use tidewater_chain::{BlockId, Header, Height, PartId, Slot, Timeline};
 
 /// The most that one record may take up. A full block's transfers fit.
 pub const MAX_RECORD_BYTES: usize = 1 << 22;
@@ -109,8 +109,11 @@ impl Leaps {
 /// it even if their own chains have been shortened too.
 pub fn recovered<T>(
     blocks: impl IntoIterator<Item = (BlockId, T)>,
+    timeline: &Timeline,
     tip: Slot,
     decided: Slot,
 ) -> impl Iterator<Item = (BlockId, T)> {
-    blocks.into_iter().filter(move |(block, _)| block.slot > decided || takes_transfers(tip, block.slot))
+    blocks
+        .into_iter()
+        .filter(move |(block, _)| block.slot > decided || timeline.takes_transfers(tip, block.slot))
 }

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::{Chain, Committee, Signer, Slot, UnixMs, ValidatorId, Verifier, Window};
+use tidewater_rotor::Relays;
 
 use crate::effects::Effects;
 use crate::policy::Timing;
 use crate::{Time, Tuning};
 
-/// It holds no state of the protocol, so no component can reach another through it.
+/// It holds no committee, which is each epoch's own, and no state of the protocol, so no component can reach another through it.
 pub(crate) struct Context {
     pub(crate) chain: Arc<Chain>,
-    /// The last final block's slot, which says whose committee it is.
+    /// The last final block's slot.
     pub(crate) tip_slot: Slot,
     pub(crate) me: ValidatorId,
     pub(crate) signer: Arc<dyn Signer>,
@@ -48,13 +49,17 @@ impl Context {
     }
 
     /// The most datagrams that we send in a second.
-    pub(crate) fn pace(&self) -> u64 {
-        self.tuning.pace(&self.chain, self.me).map_or(u32::MAX, NonZeroU32::get).into()
+    pub(crate) fn pace(&self, committee: &Committee) -> u64 {
+        self.tuning.pace(&self.chain, committee, self.me).map_or(u32::MAX, NonZeroU32::get).into()
     }
 
-    /// The committee of the slots in play.
-    pub(crate) fn committee(&self) -> &Committee {
-        self.chain.committee(self.tip_slot)
+    pub(crate) fn relays(&self, committee: &Committee) -> Relays {
+        Relays::new(committee, self.chain.genesis().parameters.relay_cap_percent)
+    }
+
+    /// How many slots come after the last final block's, up to and including `slot`.
+    pub(crate) fn slots_to(&self, slot: Slot) -> u64 {
+        self.chain.timeline().distance(self.tip_slot, slot)
     }
 
     pub(crate) fn leader(&self, window: Window) -> ValidatorId {
@@ -67,17 +72,17 @@ impl Context {
     }
 
     /// Whether the committee is large enough to gain from sending its votes through collectors.
-    pub(crate) fn has_collectors(&self) -> bool {
+    pub(crate) fn has_collectors(&self, committee: &Committee) -> bool {
         let collectors = usize::from(self.tuning.vote_collectors);
-        collectors > 0 && self.committee().size() > 2 * collectors
+        collectors > 0 && committee.size() > 2 * collectors
     }
 
     /// Whether a stall's votes go round a few peers at a time, and not to all at once.
-    pub(crate) fn has_rounds(&self) -> bool {
-        self.has_collectors() && self.has_long_fan_outs()
+    pub(crate) fn has_rounds(&self, committee: &Committee) -> bool {
+        self.has_collectors(committee) && self.has_long_fan_outs(committee)
     }
 
-    pub(crate) fn has_long_fan_outs(&self) -> bool {
-        self.tuning.has_long_fan_outs(self.committee().size())
+    pub(crate) fn has_long_fan_outs(&self, committee: &Committee) -> bool {
+        self.tuning.has_long_fan_outs(committee.size())
     }
 }

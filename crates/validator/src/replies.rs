@@ -1,7 +1,7 @@
 //! What we send only because a peer has asked, other than repair. All of it goes ahead of blocks, and whoever asks decides
 //! how much there is. So it is counted in datagrams, and peers take turns at it by stake.
 
-use tidewater_chain::{Height, Slot, ValidatorId};
+use tidewater_chain::{Committee, Height, Slot, ValidatorId};
 use tidewater_rotor::{Budget, Desk, Limits};
 
 use crate::context::Context;
@@ -27,10 +27,10 @@ struct Rationed<T> {
 }
 
 impl<T> Rationed<T> {
-    fn new(cx: &Context, limits: Limits) -> Self {
-        let peers = cx.committee().size();
+    fn new(committee: &Committee, limits: Limits) -> Self {
+        let peers = committee.size();
         let shares = Budget::new(peers, limits.to_all.div_ceil(peers as u64));
-        Self { desk: Desk::new(cx.committee(), limits), shares }
+        Self { desk: Desk::new(committee, limits), shares }
     }
 
     fn ask(&mut self, now: Time, peer: ValidatorId, request: T) {
@@ -55,16 +55,16 @@ pub(crate) struct Replies {
 }
 
 impl Replies {
-    pub(crate) fn new(cx: &Context) -> Self {
-        let to_all = replies_per_s(cx.pace());
+    pub(crate) fn new(cx: &Context, committee: &Committee) -> Self {
+        let to_all = replies_per_s(cx.pace(committee));
         let questions =
             Limits { to_one: to_all, to_all, line: QUESTIONS_WAITING, patience: QUESTION_PATIENCE };
         let words =
             Limits { to_one: WORDS_PER_PEER_PER_S, to_all, line: WORDS_WAITING, patience: WORD_PATIENCE };
         Self {
-            asking: Budget::new(cx.committee().size(), ANSWERS_PER_PEER_PER_S),
-            questions: Rationed::new(cx, questions),
-            words: Rationed::new(cx, words),
+            asking: Budget::new(committee.size(), ANSWERS_PER_PEER_PER_S),
+            questions: Rationed::new(committee, questions),
+            words: Rationed::new(committee, words),
         }
     }
 
@@ -119,7 +119,7 @@ mod tests {
     #[test]
     fn liars_cause_only_a_part_of_the_pace_in_replies_and_others_are_still_answered() {
         let mut bench = Bench::new(&[vec![1; 230], vec![970]].concat());
-        let (mut ours, mut datagrams, mut answered) = (Replies::new(&bench.cx), 0, 0);
+        let (mut ours, mut datagrams, mut answered) = (Replies::new(&bench.cx, &bench.committee), 0, 0);
         for ms in 0..4_000 {
             bench.wait(Duration::from_millis(1));
             let now = bench.cx.now;
@@ -137,7 +137,11 @@ mod tests {
                 answered += usize::from(to.as_slice() == [1] && messages.len() == 10);
             }
         }
-        assert_eq!(bench.cx.pace(), 40_000, "a larger stake would have a pace that these liars cannot reach");
+        assert_eq!(
+            bench.cx.pace(&bench.committee),
+            40_000,
+            "a larger stake would have a pace that these liars cannot reach"
+        );
         assert!(datagrams / 4 < 40_000 * 27 / 100, "{datagrams} datagrams in 4 s");
         assert_eq!(answered, 8);
     }
@@ -145,7 +149,7 @@ mod tests {
     #[test]
     fn one_who_asks_without_pause_gets_an_equal_share_and_one_who_seldom_does_a_burst() {
         let mut bench = Bench::new(&[1; 1_000]);
-        let mut ours = Replies::new(&bench.cx);
+        let mut ours = Replies::new(&bench.cx, &bench.committee);
         let mut given_in = |seconds: u32, peer| {
             for _ in 0..seconds * 10 {
                 bench.wait(Duration::from_millis(100));
@@ -163,7 +167,7 @@ mod tests {
     #[test]
     fn among_1200_a_stall_has_all_its_pongs_and_answers_beside_liars() {
         let mut bench = Bench::new(&[1; 1_200]);
-        let (mut ours, mut asked, mut given) = (Replies::new(&bench.cx), [0; 2], [0; 2]);
+        let (mut ours, mut asked, mut given) = (Replies::new(&bench.cx, &bench.committee), [0; 2], [0; 2]);
         for ms in 0..3_400 {
             bench.wait(Duration::from_millis(1));
             let now = bench.cx.now;

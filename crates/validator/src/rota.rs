@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use tidewater_chain::Committee;
+
 use crate::context::Context;
 use crate::policy::peers::TICKS_MADE_UP;
 use crate::{Message, Recipients, Time};
@@ -19,9 +21,15 @@ pub(crate) struct Rota {
 impl Rota {
     /// Sends `messages` to those whose turn has come, so that each has them once in a `round`. To be called on every tick for
     /// as long as that is wanted.
-    pub(crate) fn send(&mut self, cx: &mut Context, round: Duration, messages: Vec<Message>) {
+    pub(crate) fn send(
+        &mut self,
+        cx: &mut Context,
+        committee: &Committee,
+        round: Duration,
+        messages: Vec<Message>,
+    ) {
         let passed = cx.now.saturating_since(std::mem::replace(&mut self.moved_at, cx.now));
-        let (size, me) = (cx.committee().size(), usize::from(cx.me));
+        let (size, me) = (committee.size(), usize::from(cx.me));
         let from = self.place % size as f64;
         self.place = from + passed.min(cx.timing.tick * TICKS_MADE_UP).div_duration_f64(round) * size as f64;
         let turns = (from as usize..self.place as usize).map(|turn| (me + turn) % size);
@@ -43,7 +51,7 @@ mod tests {
         let (mut bench, mut rota, mut turns) = (Bench::new(&[1; 64]), Rota::default(), vec![0; 64]);
         for _ in 0..ticks {
             bench.wait(Duration::from_millis(tick_ms));
-            rota.send(&mut bench.cx, Duration::from_millis(640), vec![Message::Ready]);
+            rota.send(&mut bench.cx, &bench.committee, Duration::from_millis(640), vec![Message::Ready]);
         }
         for command in bench.commands() {
             let Command::Send { to, .. } = command else { continue };

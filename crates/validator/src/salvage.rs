@@ -34,7 +34,7 @@ impl Salvage {
             return;
         }
         self.read_at = Some(cx.now + cx.timing.retry);
-        for (block, header) in blocks.next_final_to_fetch(cx.now).take(SALVAGE_READS) {
+        for (block, header) in blocks.next_final_to_fetch(cx).take(SALVAGE_READS) {
             self.reading.push(if header.is_some() { Query::Block(block) } else { Query::Header(block) });
         }
         self.reading.push(Query::Proofs { from: blocks.ledger().tip().height + 1, peer: cx.me });

@@ -6,9 +6,10 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{Block, Body, Claim, Record, Recovered, Slot, Stake, ValidatorId};
+use tidewater_chain::{Block, Body, Claim, Committee, Record, Recovered, Slot, Stake, ValidatorId};
 use tidewater_ledger::Ledger;
 use tidewater_rotor::Relays;
+use tidewater_votor::Votor;
 
 use crate::blocks::Blocks;
 use crate::consensus::{self, Consensus};
@@ -17,9 +18,18 @@ use crate::peers::Peers;
 use crate::policy::Timing;
 use crate::{Command, Message, Time, Tuning};
 
+/// Lends a [`Bench`]'s components as a view.
+macro_rules! view {
+    ($bench:ident) => {
+        $crate::view::View { peers: &$bench.peers, consensus: &$bench.consensus, blocks: &$bench.blocks }
+    };
+}
+pub(crate) use view;
+
 pub(crate) struct Bench {
     pub(crate) test: TestChain,
     pub(crate) cx: Context,
+    pub(crate) committee: Arc<Committee>,
     pub(crate) relays: Relays,
     pub(crate) peers: Peers,
     pub(crate) consensus: Consensus,
@@ -47,13 +57,22 @@ impl Bench {
             rng: ChaCha8Rng::seed_from_u64(1),
             effects: Default::default(),
         };
-        let relays = Relays::new(cx.committee(), None);
-        let consensus =
-            Consensus::new(&cx, test.chain.genesis_block(), Duration::ZERO, &Recovered::default());
+        let committee = test.chain.genesis_committee().clone();
+        let relays = Relays::new(&committee, None);
+        let votor = Votor::new(committee.clone(), 1, me, cx.signer.clone(), test.chain.genesis_block());
+        let consensus = Consensus::new(&cx, votor, Duration::ZERO, &Recovered::default());
         let ledger = Ledger::genesis(&test.chain, test.allocations.iter().copied(), 0).unwrap();
-        let mut blocks = Blocks::new(&mut cx, &relays, ledger, Vec::new());
+        let mut blocks = Blocks::new(&mut cx, &committee, &relays, ledger, Vec::new());
         blocks.follow_head(&cx, consensus.votor());
-        Self { peers: Peers::new(&mut cx, &relays), test, cx, relays, consensus, blocks }
+        Self {
+            peers: Peers::new(&mut cx, &committee, &relays),
+            test,
+            cx,
+            committee,
+            relays,
+            consensus,
+            blocks,
+        }
     }
 
     pub(crate) fn wait(&mut self, time: Duration) {
@@ -94,13 +113,13 @@ impl Bench {
     /// Starts again from genesis with these blocks, as if the log had given them back.
     pub(crate) fn hold(&mut self, blocks: &[Arc<Block>]) {
         let ledger = Ledger::genesis(&self.test.chain, self.test.allocations.iter().copied(), 0).unwrap();
-        self.blocks = Blocks::new(&mut self.cx, &self.relays, ledger, blocks.to_vec());
+        self.blocks = Blocks::new(&mut self.cx, &self.committee, &self.relays, ledger, blocks.to_vec());
         self.blocks.follow_head(&self.cx, self.consensus.votor());
     }
 
     /// Has consensus take a certificate that all the others have signed.
     pub(crate) fn certify(&mut self, claim: Claim) {
-        let others = Vec::from_iter(self.cx.committee().ids().filter(|&id| id != self.cx.me));
+        let others = Vec::from_iter(self.committee.ids().filter(|&id| id != self.cx.me));
         self.consensus.on_certificate(others[0], self.test.certificate(claim, &others));
         self.settle();
     }

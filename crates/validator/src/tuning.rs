@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use tidewater_archive::DEFAULT_RETAINED_BLOCKS;
-use tidewater_chain::{Chain, Height, MAX_BLOCK_TRANSFERS, ValidatorId};
+use tidewater_chain::{Chain, Committee, Height, MAX_BLOCK_TRANSFERS, ValidatorId};
 use tidewater_rotor::{MAX_NEEDED, Relays};
 
 /// The fewest pieces that may rebuild a full slice. A full block must fit the slice indexes left once its parent is ready.
@@ -58,8 +58,8 @@ impl Tuning {
     /// The most datagrams a second that validator `me` sends. A processor writes 1,200 in 5 ms, and the queues on the way out
     /// drop what they cannot hold, whatever its priority. The default is five times what an equal share of the relaying comes
     /// to at full load, and a larger share gets more in proportion.
-    pub fn pace(&self, chain: &Chain, me: ValidatorId) -> Option<NonZeroU32> {
-        let (committee, cap) = (chain.committee(0), chain.genesis().parameters.relay_cap_percent);
+    pub fn pace(&self, chain: &Chain, committee: &Committee, me: ValidatorId) -> Option<NonZeroU32> {
+        let cap = chain.genesis().parameters.relay_cap_percent;
         let equal_shares = Relays::new(committee, cap).share(me) * committee.size() as f64;
         NonZeroU32::new((f64::from(self.send_datagrams_per_s) * equal_shares.max(1.0)) as u32)
     }

@@ -1,6 +1,8 @@
 //! The chain as this validator sees it, for the components that act on it.
 
-use tidewater_chain::Window;
+use std::sync::Arc;
+
+use tidewater_chain::{Committee, Window};
 use tidewater_ledger::Ledger;
 use tidewater_votor::Votor;
 
@@ -19,7 +21,11 @@ pub(crate) struct View<'a> {
 /// Lends a [`View`] while another field is borrowed to be changed, which a method could not.
 macro_rules! view {
     ($holder:ident) => {
-        $crate::view::View { peers: &$holder.peers, consensus: &$holder.consensus, blocks: &$holder.blocks }
+        $crate::view::View {
+            peers: &$holder.peers,
+            consensus: &$holder.epoch.consensus,
+            blocks: &$holder.blocks,
+        }
     };
 }
 pub(crate) use view;
@@ -27,6 +33,11 @@ pub(crate) use view;
 impl<'a> View<'a> {
     pub(crate) fn votor(self) -> &'a Votor {
         self.consensus.votor()
+    }
+
+    /// The committee of the epoch in play.
+    pub(crate) fn committee(self) -> &'a Arc<Committee> {
+        self.votor().committee()
     }
 
     pub(crate) fn ledger(self) -> &'a Ledger {

@@ -1,6 +1,8 @@
 //! Checks of the witnesses' signatures, as jobs that run away from the voting.
 
-use tidewater_chain::{Aggregate, BlockId, Hash, ValidatorId, Verifier, VoteSignature, quorum, word_digest};
+use tidewater_chain::{
+    Aggregate, BlockId, Hash, Slot, ValidatorId, Verifier, VoteSignature, quorum, word_digest,
+};
 
 /// A witness, and its signature.
 pub(crate) type Word = (ValidatorId, VoteSignature);
@@ -53,17 +55,17 @@ impl WordCheck {
             sum.signers.fits(committee.size())
                 && committee.reaches(committee.stake_of(&sum.signers), quorum::CERTIFICATE)
         };
-        let is_good = |sum: &Aggregate| verifier.check_attested(&digest, sum);
+        let is_good = |sum: &Aggregate| verifier.check_attested(block.slot, &digest, sum);
         let finding = match self.task {
-            Task::Sum(words) => match add_up(verifier, &words).filter(is_good) {
+            Task::Sum(words) => match add_up(verifier, block.slot, &words).filter(is_good) {
                 Some(sum) if is_enough(&sum) => Finding::Decided(sum),
                 Some(_) => Finding::Short(words),
                 None => Finding::Spoilt(words),
             },
             Task::Search(mut words) => {
-                let mut forgers = verifier.find_bad_attestations(&digest, &words);
+                let mut forgers = verifier.find_bad_attestations(block.slot, &digest, &words);
                 words.retain(|(witness, _)| !forgers.contains(witness));
-                confirm(verifier, &digest, &words, &mut forgers);
+                confirm(verifier, block.slot, &digest, &words, &mut forgers);
                 words.retain(|(witness, _)| !forgers.contains(witness));
                 Finding::Searched { good: words, forgers }
             }
@@ -84,18 +86,29 @@ impl WordsChecked {
     }
 }
 
-fn add_up(verifier: &dyn Verifier, words: &[Word]) -> Option<Aggregate> {
-    let (signers, signatures): (_, Vec<_>) = words.iter().copied().unzip();
+fn add_up(verifier: &dyn Verifier, slot: Slot, words: &[Word]) -> Option<Aggregate> {
+    let (signers, signatures): (Vec<_>, Vec<_>) = words.iter().copied().unzip();
+    let signers = verifier.chain().committee(slot).signers(signers);
     Some(Aggregate { signers, signature: verifier.sum(&signatures)? })
 }
 
 /// A search may miss forgers. This halves what it has left until every part verifies, and adds those that it finds so.
-fn confirm(verifier: &dyn Verifier, digest: &Hash, words: &[Word], forgers: &mut Vec<ValidatorId>) {
-    if words.is_empty() || add_up(verifier, words).is_some_and(|sum| verifier.check_attested(digest, &sum)) {
+fn confirm(
+    verifier: &dyn Verifier,
+    slot: Slot,
+    digest: &Hash,
+    words: &[Word],
+    forgers: &mut Vec<ValidatorId>,
+) {
+    if words.is_empty()
+        || add_up(verifier, slot, words).is_some_and(|sum| verifier.check_attested(slot, digest, &sum))
+    {
         return;
     }
     match words {
         [(forger, _)] => forgers.push(*forger),
-        _ => words.chunks(words.len().div_ceil(2)).for_each(|half| confirm(verifier, digest, half, forgers)),
+        _ => words
+            .chunks(words.len().div_ceil(2))
+            .for_each(|half| confirm(verifier, slot, digest, half, forgers)),
     }
 }

@@ -10,7 +10,7 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{BlockId, Hash, SignedVote, Signer, Signers, Slot, ValidatorId, Vote};
+use tidewater_chain::{BlockId, Hash, SignedVote, Signer, Slot, ValidatorId, ValidatorSet, Vote};
 use tidewater_votor::{Output, Votor};
 
 const VALIDATORS: ValidatorId = 1200;
@@ -48,9 +48,15 @@ fn measure(name: &str, test: &TestChain, rounds: &[Round], lies: impl Fn(Slot, V
     let signer = Arc::new(test.signer(VALIDATORS - 1));
     // A point of the group, so that only a pairing can tell.
     let bad = signer.sign_vote(Vote::Skip(0)).signature;
-    let mut votor = Votor::new(test.chain.clone(), VALIDATORS - 1, signer, test.chain.genesis_block());
+    let mut votor = Votor::new(
+        test.chain.genesis_committee().clone(),
+        1,
+        VALIDATORS - 1,
+        signer,
+        test.chain.genesis_block(),
+    );
     let (mut times, mut checking) = (Vec::new(), Duration::ZERO);
-    let (mut longest, mut banned) = (Duration::ZERO, Signers::default());
+    let (mut longest, mut banned) = (Duration::ZERO, ValidatorSet::default());
     for (slot, round) in (1..).zip(rounds) {
         let start = Instant::now();
         for &(voter, vote) in round {

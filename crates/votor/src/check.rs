@@ -119,7 +119,8 @@ fn sift(verifier: &dyn Verifier, vote: Vote, mut signatures: Vec<Signed>) -> Sif
 }
 
 fn verify(verifier: &dyn Verifier, vote: &Vote, signatures: &[Signed]) -> Option<Aggregate> {
-    let (signers, signatures): (_, Vec<_>) = signatures.iter().copied().unzip();
+    let (signers, signatures): (Vec<_>, Vec<_>) = signatures.iter().copied().unzip();
+    let signers = verifier.chain().committee(vote.slot()).signers(signers);
     let group = Aggregate { signers, signature: verifier.sum(&signatures)? };
     verifier.check_votes(vote, &group).then_some(group)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_chain::{BlockId, Certificate, Chain, Claim, Slot, Vote, Window};
+use tidewater_chain::{BlockId, Certificate, Claim, Committee, Slot, Vote, Window};
 
 use crate::SKIP_AHEAD_WINDOWS;
 use crate::certificates::SlotCertificates;
@@ -24,6 +24,8 @@ const HORIZON_WINDOWS: u64 = 2 * (SKIP_AHEAD_WINDOWS + 1);
 
 #[derive(Debug, Clone)]
 pub(crate) struct Pool {
+    /// The epoch's first slot. Nothing before it is taken.
+    pub(crate) first_slot: Slot,
     pub(crate) votes: BTreeMap<Slot, SlotVotes>,
     certificates: BTreeMap<Slot, SlotCertificates>,
     parent_ready: ParentReady,
@@ -34,8 +36,9 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    pub(crate) fn new(tip: BlockId) -> Self {
+    pub(crate) fn new(first_slot: Slot, tip: BlockId) -> Self {
         Self {
+            first_slot,
             votes: BTreeMap::new(),
             certificates: BTreeMap::new(),
             parent_ready: ParentReady::new(tip),
@@ -82,12 +85,12 @@ impl Pool {
 
     /// The blocks that have the stake that `SafeToNotar` asks for, in slots that may need one: above the final one, not
     /// passed, and not far beyond the ready window.
-    pub(crate) fn supported_blocks(&self, chain: &Chain) -> impl Iterator<Item = BlockId> {
+    pub(crate) fn supported_blocks(&self, committee: &Committee) -> impl Iterator<Item = BlockId> {
         let last = self.parent_ready.highest().plus(HORIZON_WINDOWS).last();
         let slots =
             self.votes.range(self.finalized.slot + 1..=last).filter(|&(&slot, _)| !self.is_passed(slot));
-        slots.flat_map(move |(&slot, votes)| {
-            votes.contenders().filter(move |&block| votes.safe_to_notar(chain.committee(slot), block))
+        slots.flat_map(move |(_, votes)| {
+            votes.contenders().filter(move |&block| votes.safe_to_notar(committee, block))
         })
     }
 
@@ -100,7 +103,7 @@ impl Pool {
 
     /// The lowest slot in which we vote, and take votes of every kind. It never falls.
     pub(crate) fn vote_floor(&self) -> Slot {
-        self.certificate_floor().max(self.behind_ready()).max(1)
+        self.certificate_floor().max(self.behind_ready()).max(self.first_slot)
     }
 
     fn behind_ready(&self) -> Slot {
@@ -130,12 +133,12 @@ impl Pool {
             // These only let the chain move on, and it has.
             Claim::Skip(_) | Claim::NotarFallback(_) => slot > self.finalized.slot,
             Claim::FastFinal(block) | Claim::Notar(block) if slot == self.finalized.slot => {
-                slot > 0 && block == self.finalized
+                block == self.finalized
             }
             Claim::FastFinal(block) if self.awaited.contains(&block) => true,
-            _ => slot > 0 && slot >= self.certificate_floor(),
+            _ => slot >= self.certificate_floor(),
         };
-        matters && self.certificates(slot).is_none_or(|held| held.wants(claim))
+        slot >= self.first_slot && matters && self.certificates(slot).is_none_or(|held| held.wants(claim))
     }
 
     /// Adds a verified certificate that the pool [wants](Self::wants).

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_chain::{BlockId, Chain, Committee, Slot, Vote, Window, quorum};
+use tidewater_chain::{BlockId, Committee, Slot, Vote, Window, quorum};
 
 use crate::pool::Pool;
 use crate::votes::{SlotVotes, is_first_round};
@@ -127,16 +127,16 @@ impl Rules {
     }
 
     /// Applies the rules to every window that we know anything about.
-    pub(crate) fn apply_everywhere(&mut self, chain: &Chain, pool: &Pool) {
+    pub(crate) fn apply_everywhere(&mut self, committee: &Committee, pool: &Pool) {
         let mut windows: Vec<_> = self.slots.keys().map(|&slot| Window::of(slot)).collect();
         windows.dedup();
         for window in windows {
-            self.apply(chain, pool, window);
+            self.apply(committee, pool, window);
         }
     }
 
     /// Casts every vote that is due in `window`. Where a good vote and a bad one are both due, the good one wins.
-    pub(crate) fn apply(&mut self, chain: &Chain, pool: &Pool, window: Window) {
+    pub(crate) fn apply(&mut self, committee: &Committee, pool: &Pool, window: Window) {
         // `checkPendingBlocks`: Algorithm 2, lines 27 to 29.
         for slot in window.slots() {
             self.try_notar(pool, slot);
@@ -151,7 +151,7 @@ impl Rules {
             self.try_skip_window(pool, window);
         }
         for slot in window.slots() {
-            self.try_fall_back(chain, pool, slot);
+            self.try_fall_back(committee, pool, slot);
         }
     }
 
@@ -194,12 +194,11 @@ impl Rules {
     }
 
     /// Definition 16: both events need our own first vote, and that it was for something else.
-    fn try_fall_back(&mut self, chain: &Chain, pool: &Pool, slot: Slot) {
+    fn try_fall_back(&mut self, committee: &Committee, pool: &Pool, slot: Slot) {
         let (Some(ours), Some(votes)) = (self.first_vote(slot), pool.votes.get(&slot)) else { return };
         if slot <= pool.finalized().slot || !self.may_vote(pool, slot) {
             return;
         }
-        let committee = chain.committee(slot);
         for block in votes.contenders().filter(|&block| ours != Vote::Notar(block) && !pool.is_passed(slot)) {
             if votes.safe_to_notar(committee, block)
                 && self.has_certified_parent(pool, block)

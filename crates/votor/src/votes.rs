@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_chain::{
-    Aggregate, BlockId, Certificate, Claim, Committee, SignedVote, Signers, Slot, Stake, ValidatorId, Vote,
-    quorum,
+    Aggregate, BlockId, Certificate, Claim, Committee, SignedVote, Slot, Stake, ValidatorId, ValidatorSet,
+    Vote, quorum,
 };
 
 use crate::check::{Check, Sifted};
@@ -21,7 +21,7 @@ const MAX_SEARCHES: usize = 4;
 /// Everyone who cast one particular vote.
 #[derive(Debug, Clone, Default)]
 struct Tally {
-    voters: Signers,
+    voters: ValidatorSet,
     /// The stake of `voters`. It never falls.
     claimed: Stake,
     /// Voters whose signatures nobody has looked at.
@@ -37,9 +37,9 @@ struct Tally {
     /// The stake that is waiting for a search, in one, or cleared.
     doubtful_stake: Stake,
     /// Voters whose signatures were thrown out. Each may send another, once it is listened to again.
-    struck: Signers,
+    struck: ValidatorSet,
     /// Voters who were caught elsewhere after their signatures had gone to a check. They get no further search.
-    caught: Signers,
+    caught: ValidatorSet,
     /// The sum of all that verified. It is never taken apart.
     verified: Option<Aggregate>,
     verified_stake: Stake,
@@ -116,7 +116,7 @@ impl SlotVotes {
         self.ballots.get(usize::from(voter)).map_or(&[], Vec::as_slice)
     }
 
-    pub(crate) fn voters(&self, vote: &Vote) -> Signers {
+    pub(crate) fn voters(&self, vote: &Vote) -> ValidatorSet {
         self.tallies.get(vote).map(|tally| tally.voters.clone()).unwrap_or_default()
     }
 

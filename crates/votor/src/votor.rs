@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_chain::{
-    Aggregate, BlockId, Certificate, Chain, Claim, Committee, Finality, SignedVote, Signer, Signers, Slot,
-    Stake, ValidatorId, Verified, Vote, Window,
+    Aggregate, BlockId, Certificate, Claim, Committee, Finality, SignedVote, Signer, Slot, Stake,
+    ValidatorId, ValidatorSet, Verified, Vote, Window,
 };
 
 use crate::certifier::{self, Inbox};
@@ -18,17 +18,20 @@ use crate::{Output, SKIP_AHEAD_WINDOWS};
 /// The most parents that [`Votor::ready_parents`] returns.
 const MAX_READY_PARENTS: usize = 16;
 
-/// One validator's voting. Feed it events, then [`poll`](Self::poll) until there is nothing more.
+/// One validator's voting in one epoch. Feed it events, then [`poll`](Self::poll) until there is nothing more.
 #[derive(Clone)]
 pub struct Votor {
-    chain: Arc<Chain>,
+    committee: Arc<Committee>,
+    /// The block that it started from, and where that stands: itself, or in the slot before the epoch's first.
+    tip: BlockId,
+    stand_in: BlockId,
     me: ValidatorId,
     signer: Arc<dyn Signer>,
     pool: Pool,
     rules: Rules,
     inbox: Inbox,
     /// Validators that have been caught, or are being checked, for conflicting votes.
-    accused: Signers,
+    accused: ValidatorSet,
     outputs: VecDeque<Output>,
 }
 
@@ -36,15 +39,27 @@ pub struct Votor {
 impl Votor {
     /// Starts after `tip`, the last final block on disk. It never votes in `tip`'s slot or before, and only observes
     /// until [`Self::vote_from`].
-    pub fn new(chain: Arc<Chain>, me: ValidatorId, signer: Arc<dyn Signer>, tip: BlockId) -> Self {
+    ///
+    /// `committee` decides the slots from `first_slot` on. A `tip` before that is the boundary block of the epoch before,
+    /// and stands in the slot just before `first_slot`. So slots are consecutive within a Votor.
+    pub fn new(
+        committee: Arc<Committee>,
+        first_slot: Slot,
+        me: ValidatorId,
+        signer: Arc<dyn Signer>,
+        tip: BlockId,
+    ) -> Self {
+        let stand_in = BlockId { slot: tip.slot.max(first_slot - 1), ..tip };
         Self {
-            chain,
+            committee,
+            tip,
+            stand_in,
             me,
             signer,
-            pool: Pool::new(tip),
-            rules: Rules::new(tip.slot),
+            pool: Pool::new(first_slot, stand_in),
+            rules: Rules::new(stand_in.slot),
             inbox: Inbox::default(),
-            accused: Signers::default(),
+            accused: ValidatorSet::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -77,7 +92,7 @@ impl Votor {
     /// `block` is valid, executed and written, but is not to get our notar vote yet. That is enough for `SafeToNotar`.
     pub fn on_held(&mut self, block: BlockId, parent: BlockId) {
         if self.pool.is_open(block.slot) {
-            self.rules.on_held(&self.pool, block, parent);
+            self.rules.on_held(&self.pool, block, self.placed(parent));
             self.apply_rules(Window::of(block.slot));
         }
     }
@@ -85,7 +100,7 @@ impl Votor {
     /// Algorithm 1's `Block`: `block` is valid, executed and written. A slot may have several, in any order.
     pub fn on_block(&mut self, block: BlockId, parent: BlockId) {
         if self.pool.is_open(block.slot) {
-            self.rules.on_block(&self.pool, block, parent);
+            self.rules.on_block(&self.pool, block, self.placed(parent));
             self.apply_rules(Window::of(block.slot));
         }
     }
@@ -93,7 +108,7 @@ impl Votor {
     /// Only `block`'s parent link is known. That is enough for `SafeToNotar` if 40% of the stake has voted for it.
     pub fn on_header(&mut self, block: BlockId, parent: BlockId) {
         if self.pool.is_open(block.slot) {
-            self.rules.on_header(&self.pool, block, parent);
+            self.rules.on_header(&self.pool, block, self.placed(parent));
             self.apply_rules(Window::of(block.slot));
         }
     }
@@ -118,7 +133,7 @@ impl Votor {
     /// An unverified vote from the voter's own link, or our own vote once it is synced.
     pub fn on_vote(&mut self, from: ValidatorId, vote: SignedVote) {
         let slot = vote.vote.slot();
-        if self.is_member(from, slot) && (self.pool.is_open(slot) || self.pool.awaits(vote.vote)) {
+        if self.is_member(from) && (self.pool.is_open(slot) || self.pool.awaits(vote.vote)) {
             self.look_for_conflict(from, vote);
             self.count(from, vote);
         }
@@ -127,7 +142,7 @@ impl Votor {
     /// An unverified certificate for any slot. It costs nothing unless we [want](Self::wants) it. A peer that
     /// sends one that does not verify is a culprit.
     pub fn on_certificate(&mut self, from: ValidatorId, certificate: Certificate) {
-        if self.is_member(from, certificate.claim.slot()) && self.pool.wants(certificate.claim) {
+        if self.is_member(from) && self.pool.wants(certificate.claim) {
             self.inbox.push(from, certificate);
             self.check_inbox();
         }
@@ -171,12 +186,27 @@ impl Votor {
 
 /// Queries.
 impl Votor {
+    /// Whose stake it counts.
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
+    /// The first slot of its epoch.
+    pub fn first_slot(&self) -> Slot {
+        self.pool.first_slot
+    }
+
+    /// `block`, in the slot where it stands here. That is its own, unless it is the boundary block. See [`Self::new`].
+    pub fn placed(&self, block: BlockId) -> BlockId {
+        if block == self.tip { self.stand_in } else { block }
+    }
+
     /// How many entries it keeps for slots and blocks.
     pub fn footprint(&self) -> usize {
         self.pool.footprint() + self.rules.footprint()
     }
 
-    /// The highest block known to be final.
+    /// The highest block known to be final, as it is [placed](Self::placed).
     pub fn finalized(&self) -> BlockId {
         self.pool.finalized()
     }
@@ -196,6 +226,7 @@ impl Votor {
         let mut parents: Vec<_> = self.pool.parent_ready().parents(window).collect();
         parents.sort_by_key(|&block| block != self.finalized() && !self.pool.proves(Claim::Notar(block)));
         parents.truncate(MAX_READY_PARENTS);
+        parents.iter_mut().filter(|block| **block == self.stand_in).for_each(|block| *block = self.tip);
         parents
     }
 
@@ -206,12 +237,12 @@ impl Votor {
 
     /// The blocks in play that have enough notar votes for `SafeToNotar` (Definition 16).
     pub fn supported_blocks(&self) -> impl Iterator<Item = BlockId> {
-        self.pool.supported_blocks(&self.chain)
+        self.pool.supported_blocks(&self.committee)
     }
 
     /// Definition 15's `ParentReady`.
     pub fn is_parent_ready(&self, window: Window, parent: BlockId) -> bool {
-        self.pool.parent_ready().is_ready(window, parent)
+        self.pool.parent_ready().is_ready(window, self.placed(parent))
     }
 
     /// Whether `slot` has a skip certificate. A block of it may still become final, as an ancestor.
@@ -268,25 +299,27 @@ impl Votor {
         is_sought: impl Fn(&Vote) -> bool,
     ) -> Option<(Vote, Aggregate)> {
         let alone = |signed: &SignedVote| {
-            (signed.vote, Aggregate { signers: [voter].into_iter().collect(), signature: signed.signature })
+            (signed.vote, Aggregate { signers: self.committee.signers([voter]), signature: signed.signature })
         };
         let slots: BTreeSet<_> = self.pool.slots_from(from.max(self.pool.vote_floor())).collect();
         slots.into_iter().rev().find_map(|slot| {
             let mut sent = self.pool.votes.get(&slot).into_iter().flat_map(|votes| votes.ballot(voter));
             let mut certified = self.certificates(slot).flat_map(Certificate::parts);
             sent.find(|signed| is_sought(&signed.vote)).map(alone).or_else(|| {
-                let found = certified.find(|(vote, it)| it.signers.contains(voter) && is_sought(vote));
+                let found = certified
+                    .find(|(vote, it)| self.committee.is_among(voter, &it.signers) && is_sought(vote));
                 found.map(|(vote, voters)| (vote, voters.clone()))
             })
         })
     }
 
     /// Who has cast `vote`, by their own word or a certificate's.
-    pub fn voters(&self, vote: &Vote) -> Signers {
+    pub fn voters(&self, vote: &Vote) -> ValidatorSet {
         let mut voters =
             self.pool.votes.get(&vote.slot()).map(|votes| votes.voters(vote)).unwrap_or_default();
         let parts = self.certificates(vote.slot()).flat_map(Certificate::parts);
-        voters.extend(parts.filter(|(signed, _)| signed == vote).flat_map(|(_, part)| part.signers.iter()));
+        let parts = parts.filter(|(signed, _)| signed == vote);
+        voters.extend(parts.flat_map(|(_, part)| self.committee.ids_of(&part.signers)));
         voters
     }
 
@@ -297,7 +330,7 @@ impl Votor {
 
     /// Whether `block` has a notar-fallback certificate or better.
     pub fn is_block_certified(&self, block: BlockId) -> bool {
-        self.pool.parent_ready().is_certified(block)
+        self.pool.parent_ready().is_certified(self.placed(block))
     }
 
     /// The stake that has voted to skip `slot` in the first round.
@@ -315,14 +348,14 @@ impl Votor {
 }
 
 impl Votor {
-    fn is_member(&self, peer: ValidatorId, slot: Slot) -> bool {
-        self.chain.committee(slot).ids().contains(&peer)
+    fn is_member(&self, peer: ValidatorId) -> bool {
+        self.committee.ids().contains(&peer)
     }
 
     fn count(&mut self, voter: ValidatorId, signed: SignedVote) {
         let slot = signed.vote.slot();
         if (slot >= self.pool.vote_floor() || self.pool.awaits(signed.vote))
-            && self.pool.votes.entry(slot).or_default().insert(self.chain.committee(slot), voter, signed)
+            && self.pool.votes.entry(slot).or_default().insert(&self.committee, voter, signed)
         {
             self.certify(slot);
             self.apply_rules(Window::of(slot));
@@ -341,7 +374,7 @@ impl Votor {
     fn on_sifted(&mut self, sifted: Sifted, take_in: fn(&mut SlotVotes, &Committee, Sifted)) {
         let (slot, culprits) = (sifted.vote.slot(), sifted.culprits.clone());
         if let Some(votes) = self.pool.votes.get_mut(&slot) {
-            take_in(votes, self.chain.committee(slot), sifted);
+            take_in(votes, &self.committee, sifted);
         }
         self.blame(&culprits);
         self.certify(slot);
@@ -349,8 +382,8 @@ impl Votor {
 
     fn blame(&mut self, culprits: &[ValidatorId]) {
         for &culprit in culprits {
-            for (&slot, votes) in &mut self.pool.votes {
-                votes.distrust(self.chain.committee(slot), culprit);
+            for votes in self.pool.votes.values_mut() {
+                votes.distrust(&self.committee, culprit);
             }
             self.outputs.push_back(Output::Culprit(culprit));
         }
@@ -363,12 +396,10 @@ impl Votor {
 
     /// Makes the certificates that `slot`'s verified votes allow, and has votes checked that would allow more.
     fn certify(&mut self, slot: Slot) {
-        while let Some(certificate) =
-            certifier::next_certificate(&self.pool, self.chain.committee(slot), slot)
-        {
+        while let Some(certificate) = certifier::next_certificate(&self.pool, &self.committee, slot) {
             self.on_verified(Verified::assume(certificate));
         }
-        let checks = certifier::check_votes(&mut self.pool, self.chain.committee(slot), slot);
+        let checks = certifier::check_votes(&mut self.pool, &self.committee, slot);
         self.outputs.extend(checks.into_iter().map(Output::Check));
     }
 
@@ -386,12 +417,12 @@ impl Votor {
     }
 
     fn apply_rules(&mut self, window: Window) {
-        self.rules.apply(&self.chain, &self.pool, window);
+        self.rules.apply(&self.committee, &self.pool, window);
         self.act();
     }
 
     fn apply_rules_everywhere(&mut self) {
-        self.rules.apply_everywhere(&self.chain, &self.pool);
+        self.rules.apply_everywhere(&self.committee, &self.pool);
         self.act();
     }
 

@@ -33,7 +33,7 @@ proptest! {
         length in prop_oneof![1..3000_usize, 1..700_000_usize],
         seed: u64,
     ) {
-        let (code, stripe) = (Code::new(TestChain::new(&stakes).chain.committee(0)), stripe(length));
+        let (code, stripe) = (Code::new(TestChain::new(&stakes).chain.genesis_committee()), stripe(length));
         let mut ids: Vec<_> = (0..stakes.len() as ValidatorId).collect();
         ids.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
         let cells: Vec<_> = two_fifths(&stakes, ids).into_iter().map(|id| (id, code.encode(&stripe, id))).collect();
@@ -50,7 +50,7 @@ fn a_large_committee_keeps_under_three_times_the_history() {
     let zipf = (1..=1200).map(|rank| 1_000_000_000 / rank).collect();
     let whale = [vec![1 << 40], vec![1; 1199]].concat();
     for stakes in [vec![7; 1200], zipf, whale] {
-        let code = Code::new(TestChain::new(&stakes).chain.committee(0));
+        let code = Code::new(TestChain::new(&stakes).chain.genesis_committee());
         // A full block, and its 8 bytes of index for each transfer.
         let coded: usize = (0..1200).map(|id| code.cell_bytes(id, 24_000 * 168)).sum();
         assert!(coded < 3 * 24_000 * 160, "{coded}");
@@ -65,7 +65,7 @@ fn a_large_committee_keeps_under_three_times_the_history() {
 /// Shares lie on disks for years, so a new release of the library must not change a byte of them.
 #[test]
 fn the_code_is_pinned() {
-    let code = Code::new(TestChain::new(&[19, 20, 7, 31, 23]).chain.committee(0));
+    let code = Code::new(TestChain::new(&[19, 20, 7, 31, 23]).chain.genesis_committee());
     let (_, leaves) = code.encode(&stripe(600_001), 0);
     let root: Hash = merkle::Tree::new(&leaves).root();
     assert_eq!(root.to_string(), "af985c4713e417fc59732e5ec5c8430af567091083da45d9a3991768660da5d6");

@@ -58,7 +58,7 @@ fn publish(entry: &mut Entry, key: bls::PublicKey, secret: &bls::SecretKey) {
 }
 
 fn aggregate(signers: &[ValidatorId], signature: VoteSignature) -> Aggregate {
-    Aggregate { signers: signers.iter().copied().collect(), signature }
+    Aggregate { signers: signers.iter().copied().map(ValidatorIndex).collect(), signature }
 }
 
 /// Validator 9's key is its own less those of validators with 59% of the stake.

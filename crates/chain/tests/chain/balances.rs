@@ -25,7 +25,7 @@ fn proof(index: usize, signers: &[ValidatorId]) -> BalanceProof {
     let manifest = Manifest { header: *BLOCKS[2].header(), pages: 3, root: tree.root() };
     let attest = |&signer: &ValidatorId| TEST.signer(signer).attest(&manifest.digest(&chain().id()));
     let signature = chain().sum(&Vec::from_iter(signers.iter().map(attest))).unwrap();
-    let attested = Aggregate { signers: signers.iter().copied().collect(), signature };
+    let attested = Aggregate { signers: signers.iter().copied().map(ValidatorIndex).collect(), signature };
     let snapshot = SnapshotCertificate { manifest, attested };
     BalanceProof { page: pages[index].clone(), index: index as u32, path: tree.path(index), snapshot }
 }
@@ -56,10 +56,14 @@ pub(crate) fn cases() -> Vec<Case<(Address, BalanceProof), u64>> {
         ("another height", with(|it| it.snapshot.manifest.header.height += 1), Err(BadSignature)),
         ("another count of pages", with(|it| it.snapshot.manifest.pages = 4), Err(BadSignature)),
         ("59% of the stake", (address(20), proof(0, P59)), Err(TooLittleStake)),
-        ("a signer who did not", with(|it| _ = it.snapshot.attested.signers.insert(2)), Err(BadSignature)),
+        (
+            "a signer who did not",
+            with(|it| _ = it.snapshot.attested.signers.insert(ValidatorIndex(2))),
+            Err(BadSignature),
+        ),
         (
             "a signer who is no validator",
-            with(|it| _ = it.snapshot.attested.signers.insert(10)),
+            with(|it| _ = it.snapshot.attested.signers.insert(ValidatorIndex(10))),
             Err(UnknownSigner),
         ),
         (

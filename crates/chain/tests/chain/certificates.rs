@@ -141,6 +141,6 @@ fn a_vote_binds_its_kind_its_voter_and_its_chain() {
 #[test]
 fn a_signer_beyond_any_committee_is_not_overlooked() {
     let mut votes = TEST.aggregate(Vote::Skip(1), P60).unwrap();
-    votes.signers.insert(5000);
+    votes.signers.insert(ValidatorIndex(5000));
     assert!(!chain().check_votes(&Vote::Skip(1), &votes));
 }

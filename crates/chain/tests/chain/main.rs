@@ -13,4 +13,5 @@ mod receipts;
 mod registers;
 mod schedule;
 mod time;
+mod timeline;
 mod vectors;

@@ -79,7 +79,7 @@ impl Folder {
                 .with_context(|| format!("cannot make a chain in {name}; use an empty --dir"));
         }
         let chain = files::read_chain(&self.genesis())?;
-        let count = chain.committee(0).ids().end;
+        let count = chain.genesis_committee().ids().end;
         ensure!(self.config(0).exists(), "{name} holds a genesis but no devnet; choose another --dir");
         ensure!(
             validators.is_none_or(|asked| asked == count),
@@ -93,7 +93,7 @@ impl Folder {
     /// Gives the validators a folder of anchors that takes no root.
     fn make_keys_local(&self, chain: &Chain) -> Result<()> {
         let anchors = PathBuf::from(format!("/dev/shm/tidewater-devnet-{}", chain.id()));
-        chain.committee(0).ids().try_for_each(|validator| {
+        chain.genesis_committee().ids().try_for_each(|validator| {
             ValidatorKey::make_local(&self.home(validator).join(Config::default().key), anchors.clone())
         })
     }

@@ -192,7 +192,7 @@ impl Liar<'_> {
         let Some(&seal) = self.script.recent(&seals, 8) else { return vec![Message::Ready] };
         vec![match (self.script.below(8), Message::word(&TEST.chain.id(), seal, &Stamp(LIAR))) {
             (0, Message::Witnessed(seal, signature)) => {
-                let signers = (self.script.below(4) as u16..=LIAR).collect();
+                let signers = TEST.chain.genesis_committee().signers(self.script.below(4) as u16..=LIAR);
                 Message::Words(seal, Box::new(tidewater_chain::Aggregate { signers, signature: *signature }))
             }
             (1..4, _) => Message::Seal(Box::new(seal)),

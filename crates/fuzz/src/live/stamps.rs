@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Aggregate, BlockId, Chain, Hash, Seal, Signature, SignedSlice, SignedVote, Signer, SliceHeader, Transfer,
-    ValidatorId, Verifier, Vote, VoteSignature, Window,
+    Aggregate, BlockId, Chain, Hash, Seal, Signature, SignedSlice, SignedVote, Signer, SliceHeader, Slot,
+    Transfer, ValidatorId, Verifier, Vote, VoteSignature, Window,
 };
 
 /// The validator that the script plays. It has just under a fifth of the stake.
@@ -38,9 +38,12 @@ fn same(one: &[u8], other: &[u8]) -> bool {
     Hash::of(&[one]) == Hash::of(&[other])
 }
 
-fn is_sum_over(message: &impl borsh::BorshSerialize, claimed: &Aggregate) -> bool {
-    let sum = claimed.signers.iter().map(|signer| mark(signer, message)).reduce(u128::wrapping_add);
-    sum.is_some_and(|sum| same(&write::<96>(sum), &claimed.signature.0))
+fn is_sum_over(slot: Slot, message: &impl borsh::BorshSerialize, claimed: &Aggregate) -> bool {
+    let committee = TEST.chain.committee(slot);
+    let sum =
+        committee.ids_of(&claimed.signers).map(|signer| mark(signer, message)).reduce(u128::wrapping_add);
+    claimed.signers.fits(committee.size())
+        && sum.is_some_and(|sum| same(&write::<96>(sum), &claimed.signature.0))
 }
 
 pub(crate) struct Stamp(pub(crate) ValidatorId);
@@ -81,11 +84,11 @@ impl Verifier for Checker {
     }
 
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
-        is_sum_over(vote, votes)
+        is_sum_over(vote.slot(), vote, votes)
     }
 
-    fn check_attested(&self, digest: &Hash, attested: &Aggregate) -> bool {
-        is_sum_over(digest, attested)
+    fn check_attested(&self, slot: Slot, digest: &Hash, attested: &Aggregate) -> bool {
+        is_sum_over(slot, digest, attested)
     }
 
     fn check_seal(&self, seal: &Seal) -> bool {

@@ -79,7 +79,9 @@ impl Tactic for Smother {
         let most = relays.iter().map(|&relay| scene.relays.allowance(relay)).max().unwrap_or(0);
         let slots = Vec::from_iter(window.slots().map(|slot| junk(scene, slot, most)));
         for relay in relays {
-            let Some(pace) = Tuning::default().pace(scene.plot.chain(), relay) else { continue };
+            let Some(pace) = Tuning::default().pace(scene.plot.chain(), scene.plot.committee(), relay) else {
+                continue;
+            };
             let each = Duration::from_secs(scene.plot.peers().count() as u64) / pace.get();
             // The earlier slots keep the relay busy until the window is skipped, and the last has all of its allowance.
             let early = (HEAD_START + RESIGNS_AFTER).div_duration_f32(each) as usize / (slots.len() - 1);

@@ -133,7 +133,8 @@ impl Metrics {
             (false, _) => "descendant",
         };
         self.blocks.get_or_create(&[("rounds", rounds)]).inc();
-        self.skipped_slots.inc_by(header.slot.saturating_sub(header.parent.slot + 1));
+        let skipped = header.skipped_slots();
+        self.skipped_slots.inc_by(skipped.end - skipped.start);
         self.transfers.inc_by(header.transfers.into());
     }
 

@@ -39,6 +39,6 @@ impl std::error::Error for SecondCopy {}
 #[test]
 fn only_a_fifth_of_the_stake_can_stop_a_validator_as_a_second_copy() {
     let test = tidewater_chain::testing::TestChain::new(&[800, 100, 99, 1]);
-    let stops = |met_copy| SecondCopy::check(met_copy, test.chain.committee(0)).is_err();
+    let stops = |met_copy| SecondCopy::check(met_copy, test.chain.genesis_committee()).is_err();
     assert_eq!([stops(&[1, 2]), stops(&[1, 2, 3])], [false, true]);
 }

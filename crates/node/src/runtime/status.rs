@@ -27,7 +27,7 @@ pub(super) fn describe(
         finalized_slot: status.finalized_slot,
         since_final_ms: status.since_final.as_millis() as u64,
         heard_stake: status.heard_stake,
-        total_stake: chain.committee(status.tip.slot).total(),
+        total_stake: status.committee.total(),
         silent: status.silent,
         banned: status.banned,
         banned_by_stake: status.banned_by_stake,
@@ -56,10 +56,11 @@ pub(super) fn check_health(
     links: &Links,
     chain: &Chain,
 ) -> Result<Health, Problem> {
-    let (behind, quiet) = (status.finalized_slot.saturating_sub(status.tip.slot), status.since_final);
-    let percent = |stake| u128::from(stake) * 100 / u128::from(chain.committee(status.tip.slot).total());
+    let (behind, quiet) =
+        (chain.timeline().distance(status.tip.slot, status.finalized_slot), status.since_final);
+    let percent = |stake| u128::from(stake) * 100 / u128::from(status.committee.total());
     let heard = percent(status.heard_stake);
-    let committee = chain.committee(status.tip.slot);
+    let committee = &status.committee;
     let beyond_mtu = links.too_small_mtu.iter().map(|&peer| committee.stake(peer)).sum::<Stake>();
     if status.banned {
         Err(explain(Code::Banned, format!("{}% of the stake has banned it", percent(status.banned_by_stake))))

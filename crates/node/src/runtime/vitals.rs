@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tidewater_chain::Stake;
 use tidewater_validator::{Phase, Status, Time};
 
 /// How often the status is looked at. It is also how long a start may take without comment.
@@ -23,14 +22,13 @@ enum Condition {
 }
 
 pub(super) struct Vitals {
-    total_stake: Stake,
     condition: Condition,
     reported_at: Time,
 }
 
 impl Vitals {
-    pub(super) fn new(total_stake: Stake) -> Self {
-        Self { total_stake, condition: Condition::Moving, reported_at: Time::ZERO }
+    pub(super) fn new() -> Self {
+        Self { condition: Condition::Moving, reported_at: Time::ZERO }
     }
 
     /// Logs each change of condition, and a bad one again from time to time.
@@ -52,7 +50,8 @@ impl Vitals {
         }
         self.reported_at = now;
         let (height, slot, silent) = (status.tip.height, status.tip.slot, status.silent.len());
-        let heard_percent = (u128::from(status.heard_stake) * 100 / u128::from(self.total_stake)) as u64;
+        let heard_percent =
+            (u128::from(status.heard_stake) * 100 / u128::from(status.committee.total())) as u64;
         match condition {
             Condition::Banned => {
                 tracing::error!(

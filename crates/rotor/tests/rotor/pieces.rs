@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tidewater_chain::testing::{TestChain, validator_keys};
-use tidewater_chain::{Evidence, KeySigner, SignedSlice, Signer, SliceHeader, Verifier};
+use tidewater_chain::{Evidence, KeySigner, SLOTS_PER_EPOCH, SignedSlice, Signer, SliceHeader, Verifier};
 use tidewater_rotor::{
     Assembler, CodedSlice, MAX_PIECE_BYTES, MAX_SLICES, Piece, PieceRequest, Redundancy, Refusal, Time, Via,
 };
@@ -218,4 +218,24 @@ fn many_signatures_over_one_header_neither_split_its_pieces_nor_cost_a_check_eac
     });
     assert_eq!(rebuilds.count(), 1);
     assert_eq!(verifier.checks.into_inner(), 1);
+}
+
+#[test]
+fn a_piece_gets_its_whole_slot_back_from_a_reader_in_the_same_or_a_neighbouring_epoch() {
+    let [before, after] = [109, 110].map(|epoch| epoch * SLOTS_PER_EPOCH + 1);
+    assert!((before..after).contains(&(1 << 40)), "the five bytes that are sent run out between them");
+    let far = 900_000 * SLOTS_PER_EPOCH;
+    for (slot, readers) in [
+        (1, [0, SLOTS_PER_EPOCH + 1]),
+        (before, [before, after]),
+        (after, [before, after]),
+        (far + 1, [far - 9, far + 9]),
+    ] {
+        let leader = TEST.signer(TEST.chain.leader(slot));
+        let sent = CodedSlice::encode(slot, 0, true, noise(200, 0), Redundancy::MOST, &leader).piece(3);
+        for reader in readers {
+            let read = borsh::from_slice::<Piece>(&borsh::to_vec(&sent).unwrap()).unwrap().near(reader);
+            assert!(read == sent && TEST.chain.check_slice(&read.slice), "slot {slot}, read at {reader}");
+        }
+    }
 }

@@ -7,7 +7,7 @@ use tidewater_rotor::{MAX_PIECE_BYTES, Relays};
 use crate::fixture::rng;
 
 fn relays(stakes: &[Stake], cap_percent: Option<u32>) -> Relays {
-    Relays::new(TestChain::new(stakes).chain.committee(0), cap_percent)
+    Relays::new(TestChain::new(stakes).chain.genesis_committee(), cap_percent)
 }
 
 /// How many of a slice's pieces each of the first eight validators gets.

@@ -41,7 +41,7 @@ pub(crate) fn begin(plan: &Arc<Plan>, out: &Path, start_us: Micros) -> Result<Ve
         let thread = thread::Builder::new().name("flood".to_owned()).spawn(move || {
             thread::sleep(until(start_us));
             let sent = match flood {
-                Flood::Stranger => stranger::flood(address, chain.committee(0).size() as u16, end_us),
+                Flood::Stranger => stranger::flood(address, chain.genesis_committee().size() as u16, end_us),
                 Flood::Crowd => crowd::HASTY.flood(address, end_us),
                 Flood::Squatters => crowd::SQUATTERS.flood(address, end_us),
                 Flood::OldReceipts => old_receipts::flood(address, chain.id(), end_us),

@@ -43,7 +43,7 @@ impl Flooder {
             inner,
             signer,
             chain_id: chain.id(),
-            peers: chain.committee(0).ids().filter(|id| !liars.contains(id)).collect(),
+            peers: chain.genesis_committee().ids().filter(|id| !liars.contains(id)).collect(),
             penniless: AccountKey::from_seed(&rand::random()),
             overheard: HashMap::new(),
             next_round: Time::MAX,

@@ -47,7 +47,7 @@ fn assert_one_chain(forgetful: &[(Stake, Mishap)]) {
     let cluster = Cluster::new(&plan);
     let mut world = World::new(&plan, &cluster, false);
     assert_eq!(world.run_until(40 * SECOND + SECOND / 2), Ok(()));
-    movers.for_each(|host| world.hosts[host].disk = Disk::new(cluster.chain.id()));
+    movers.for_each(|host| world.hosts[host].disk = Disk::new(&cluster.chain));
     assert_eq!(world.run_until(45 * SECOND), Ok(()));
 
     show_the_true_chain_up_to_the_fence(&mut world, twin);

@@ -80,7 +80,8 @@ fn send_slices(world: &mut World, after: Micros, block: &Block, slices: Range<u8
 fn sum(world: &World, vote: Vote, voters: Range<HostId>) -> Option<Aggregate> {
     let signatures =
         Vec::from_iter(ids(voters.clone()).map(|id| world.cluster.signer(id).sign_vote(vote).signature));
-    Some(Aggregate { signers: ids(voters).collect(), signature: world.cluster.verifier.sum(&signatures)? })
+    let signers = world.cluster.chain.genesis_committee().signers(ids(voters));
+    Some(Aggregate { signers, signature: world.cluster.verifier.sum(&signatures)? })
 }
 
 fn run_to(world: &mut World, window: Window) {

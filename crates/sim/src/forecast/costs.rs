@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidewater_chain::{
-    Aggregate, Chain, Record, Seal, SignedSlice, Transfer, ValidatorId, Verifier, Vote, VoteSignature,
+    Aggregate, Chain, Record, Seal, SignedSlice, Slot, Transfer, ValidatorId, Verifier, Vote, VoteSignature,
 };
 use tidewater_rotor::BlockReply;
 use tidewater_validator::{Answer, Event, Message, Outcome, Recipients};
@@ -155,9 +155,9 @@ impl Verifier for Meter {
         self.charge(PAIRING + POINT * votes.signers.iter().count() as Nanos).check_votes(vote, votes)
     }
 
-    fn check_attested(&self, digest: &tidewater_chain::Hash, attested: &Aggregate) -> bool {
+    fn check_attested(&self, slot: Slot, digest: &tidewater_chain::Hash, attested: &Aggregate) -> bool {
         let cost = PAIRING + POINT * attested.signers.iter().count() as Nanos;
-        self.charge(cost).check_attested(digest, attested)
+        self.charge(cost).check_attested(slot, digest, attested)
     }
 
     fn find_bad_votes(
@@ -173,10 +173,11 @@ impl Verifier for Meter {
 
     fn find_bad_attestations(
         &self,
+        slot: Slot,
         digest: &tidewater_chain::Hash,
         signatures: &[(ValidatorId, VoteSignature)],
     ) -> Vec<ValidatorId> {
-        let culprits = self.verifier.find_bad_attestations(digest, signatures);
+        let culprits = self.verifier.find_bad_attestations(slot, digest, signatures);
         self.charge(PAIRING * (1 + PAIRINGS_PER_CULPRIT * culprits.len() as Nanos));
         culprits
     }

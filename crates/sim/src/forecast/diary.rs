@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_chain::{Claim, Slot, ValidatorId};
+use tidewater_chain::{Claim, Slot, Timeline, ValidatorId};
 use tidewater_validator::{Counter, Message, Note, Phase};
 
 use super::received::Received;
@@ -130,8 +130,9 @@ impl Diary {
         self.second(now).busy[thread as usize] += cost;
     }
 
-    pub(super) fn on_final(&mut self, now: Nanos, slot: Slot) {
-        for slot in std::mem::replace(&mut self.decided_below, slot + 1)..=slot {
+    pub(super) fn on_final(&mut self, now: Nanos, timeline: &Timeline, slot: Slot) {
+        let first = std::mem::replace(&mut self.decided_below, timeline.next(slot));
+        for slot in [first].into_iter().chain(timeline.after(first)).take_while(|&it| it <= slot) {
             let milestones = self.slot(slot);
             milestones.decided.get_or_insert(now);
             milestones.certified.get_or_insert(now);

@@ -145,7 +145,7 @@ impl Figures<'_> {
         let wait = |heal: Nanos| {
             let slots = self.steady().flat_map(|diary| &diary.slots);
             let before = slots.filter(|(_, it)| it.decided.is_some_and(|at| at < heal)).map(|(slot, _)| slot);
-            let next = before.max().map_or(1, |slot| slot + 1);
+            let next = before.max().map_or(1, |&slot| self.stage.chain.timeline().next(slot));
             let decided = |diary: &Diary| diary.slots.get(&next).and_then(|it| it.decided);
             self.steady().map(|diary| decided(diary).unwrap_or(self.run.end) - heal).max()
         };

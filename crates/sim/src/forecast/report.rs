@@ -174,7 +174,7 @@ fn seconds(diaries: &[Diary]) -> Vec<String> {
 
 /// What some relays carried, beside what their stake and the cap predict.
 fn relays(stage: &Stage, diaries: &[Diary]) -> Vec<String> {
-    let relays = Relays::new(stage.chain.committee(0), stage.plan.scenario.relay_cap_percent);
+    let relays = Relays::new(stage.chain.genesis_committee(), stage.plan.scenario.relay_cap_percent);
     let relayed =
         |diary: &Diary| diary.seconds.iter().map(|it| it.bytes[Traffic::Relay as usize]).collect::<Vec<_>>();
     let total = diaries.iter().flat_map(relayed).sum::<u64>().max(1);

@@ -83,7 +83,8 @@ pub(super) fn rows(stage: &Stage, diaries: &[Diary], run: &Range<Nanos>) -> Vec<
     let decided = blocks.keys().max().copied().unwrap_or(0);
     let heard_of =
         diaries.iter().filter_map(|diary| diary.slots.keys().max().copied()).fold(decided, Slot::max);
-    for slot in 1..=heard_of + 1 {
+    let timeline = stage.chain.timeline();
+    for slot in timeline.after(0).take_while(|&slot| slot <= timeline.next(heard_of)) {
         let seen: Vec<_> = stage.steady.iter().map(|&id| at(id, slot)).collect();
         let leader_id = stage.chain.leader(slot);
         let Milestones { closed, leader_bytes, .. } = at(leader_id, slot);

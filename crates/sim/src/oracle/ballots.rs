@@ -2,8 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
-use tidewater_chain::{Block, BlockId, Certificate, Claim, Finality, Slot, Stake, ValidatorId, Vote, Window};
+use tidewater_chain::{
+    Block, BlockId, Certificate, Chain, Claim, Finality, Slot, Stake, ValidatorId, Vote, Window,
+};
 
 use super::{Verdict, require};
 use crate::disk::Disk;
@@ -22,6 +25,7 @@ struct Tally {
 
 pub(super) struct Ballots<'a> {
     plan: &'a Plan,
+    chain: Arc<Chain>,
     slots: BTreeMap<Slot, Tally>,
     /// Of the blocks that honest validators hold.
     parents: BTreeMap<BlockId, BlockId>,
@@ -46,8 +50,8 @@ fn excludes(a: Claim, b: Claim) -> bool {
 }
 
 impl<'a> Ballots<'a> {
-    pub(super) fn new(plan: &'a Plan) -> Self {
-        Self { plan, slots: BTreeMap::new(), parents: BTreeMap::new() }
+    pub(super) fn new(plan: &'a Plan, chain: Arc<Chain>) -> Self {
+        Self { plan, chain, slots: BTreeMap::new(), parents: BTreeMap::new() }
     }
 
     pub(super) fn on_held(&mut self, block: &Block) {
@@ -141,7 +145,8 @@ impl<'a> Ballots<'a> {
         let has_claim =
             |claim: Claim| self.slots.get(&claim.slot()).is_some_and(|it| it.claims.contains(&claim));
         let is_ready = |parent: &BlockId| {
-            is_certified(parent) && (parent.slot + 1..slot).map(Claim::Skip).all(has_claim)
+            let between = self.chain.timeline().after(parent.slot).take_while(|&it| it < slot);
+            is_certified(parent) && between.map(Claim::Skip).all(has_claim)
         };
         let has_given_up = || (slot..=Window::of(slot).last()).all(has_voted_in);
         match vote {
@@ -174,11 +179,9 @@ impl<'a> Ballots<'a> {
         let Certificate { claim, votes, fallback_votes } = certificate;
         let mut signers = BTreeSet::new();
         for (vote, part) in [(Some(claim.vote()), votes), (claim.fallback_vote(), fallback_votes)] {
-            for (vote, signer) in vote
-                .zip(part.as_ref())
-                .iter()
-                .flat_map(|(vote, part)| part.signers.iter().map(|id| (*vote, id)))
-            {
+            for (vote, signer) in vote.zip(part.as_ref()).iter().flat_map(|(vote, part)| {
+                self.chain.committee(claim.slot()).ids_of(&part.signers).map(|id| (*vote, id))
+            }) {
                 signers.insert(signer);
                 if !self.plan.byzantine.contains(&signer) {
                     self.check_durable(signer, vote)?;

@@ -2,8 +2,9 @@
 //! (`docs/restarts.md`): those that an operator's blunder has made to resume, though no answer showed them a lost vote.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use tidewater_chain::{Certificate, Claim, Recovered, Slot, Stake, ValidatorId, Vote, Window};
+use tidewater_chain::{Certificate, Chain, Claim, Recovered, Slot, Stake, ValidatorId, Vote, Window};
 use tidewater_validator::{Hello, Message, Status, Time, Validator, Welcome};
 
 use super::{Verdict, require};
@@ -33,6 +34,7 @@ struct Life {
 
 pub(super) struct Memory<'a> {
     plan: &'a Plan,
+    chain: Arc<Chain>,
     starts: u64,
     lives: Vec<Life>,
     /// The last window that each has begun to lead, in any of its lives.
@@ -46,10 +48,11 @@ pub(super) struct Memory<'a> {
 }
 
 impl<'a> Memory<'a> {
-    pub(super) fn new(plan: &'a Plan) -> Self {
+    pub(super) fn new(plan: &'a Plan, chain: Arc<Chain>) -> Self {
         let (had_old_disk, found_old, misled, excused) = Default::default();
         Self {
             plan,
+            chain,
             starts: 0,
             lives: plan.stakes.iter().map(|_| Life::default()).collect(),
             led: vec![0; plan.stakes.len()],
@@ -157,10 +160,14 @@ impl<'a> Memory<'a> {
 
     /// A notar-fallback certificate is left out, for it gives way to a better one, which may have other signers.
     pub(super) fn on_certified(&mut self, id: ValidatorId, certificate: &Certificate) {
+        let committee = self.chain.committee(certificate.claim.slot()).clone();
         for (vote, part) in
             certificate.parts().filter(|_| !matches!(certificate.claim, Claim::NotarFallback(_)))
         {
-            part.signers.iter().filter(|&signer| signer != id).for_each(|signer| self.hear(id, signer, vote));
+            committee
+                .ids_of(&part.signers)
+                .filter(|&signer| signer != id)
+                .for_each(|signer| self.hear(id, signer, vote));
         }
     }
 

@@ -9,10 +9,11 @@
 //! *Byzantine stake cannot hold it up.* One that names too high a slot is merely not counted. Correct validators have 60%
 //! without it, and the final chain passes their slots as long as it grows.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_chain::{Header, SLOTS_PER_WINDOW, Slot, ValidatorId, quorum};
+use tidewater_chain::{Committee, Header, SLOTS_PER_WINDOW, Slot, ValidatorId, quorum};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::context::Context;
@@ -35,6 +36,8 @@ struct Round {
     /// The last question that came before it began.
     ticket: u64,
     nonce: u128,
+    /// Who is asked.
+    committee: Arc<Committee>,
     calls: Calls,
     /// What [`last_notar_slot`] makes of each validator's answer.
     answers: Vec<Option<Slot>>,
@@ -44,7 +47,7 @@ impl Barrier {
     /// If it can, a round begins at once.
     pub(crate) fn on_question(&mut self, cx: &mut Context, view: View, lifecycle: &Lifecycle, ticket: u64) {
         (self.waiting, self.asked_at) = (Some(ticket), cx.now);
-        if self.is_free(cx) {
+        if self.is_free(cx, view.committee()) {
             self.tick(cx, view, lifecycle);
         }
     }
@@ -61,11 +64,11 @@ impl Barrier {
         if cx.now >= self.asked_at + QUESTION_LIFE {
             (self.waiting, self.round) = (None, None);
         }
-        let is_free = self.is_free(cx);
+        let is_free = self.is_free(cx, view.committee());
         if let Some(ticket) = self.waiting.take_if(|_| is_free) {
-            let (size, nonce) = (cx.committee().size(), cx.rng.random());
-            self.round =
-                Some(Round { ticket, nonce, calls: Calls::new(cx.me, size), answers: vec![None; size] });
+            let (committee, nonce) = (view.committee().clone(), cx.rng.random());
+            let (calls, answers) = (Calls::new(cx.me, committee.size()), vec![None; committee.size()]);
+            self.round = Some(Round { ticket, nonce, committee, calls, answers });
             self.began_at = Some(cx.now);
             cx.effects.count(Counter::BarrierRounds, 1);
         }
@@ -75,7 +78,7 @@ impl Barrier {
         }
         self.settle(cx, view.ledger().tip());
         let Some(round) = &mut self.round else { return };
-        let retry = cx.spaced(cx.timing.hello_interval).max(interval(cx));
+        let retry = cx.spaced(cx.timing.hello_interval).max(interval(&round.committee));
         let called = round.calls.next(cx.now, retry, |peer| round.answers[usize::from(peer)].is_none());
         if !called.is_empty() {
             let hello = Message::Hello(Box::new(Hello::for_barrier(round.nonce)));
@@ -85,24 +88,23 @@ impl Barrier {
 
     /// Ends the round if enough answers count. To be called after an answer, and when the ledger has a new `tip`.
     pub(crate) fn settle(&mut self, cx: &mut Context, tip: &Header) {
-        let is_passed = |round: &mut Round| {
-            let counted =
-                (0..).zip(&round.answers).filter(|(_, slot)| slot.is_some_and(|slot| slot <= tip.slot));
-            cx.committee().reaches(counted.map(|(id, _)| cx.committee().stake(id)).sum(), quorum::CERTIFICATE)
+        let is_passed = |Round { committee, answers, .. }: &mut Round| {
+            let counted = (0..).zip(&*answers).filter(|(_, slot)| slot.is_some_and(|slot| slot <= tip.slot));
+            committee.reaches(counted.map(|(id, _)| committee.stake(id)).sum(), quorum::CERTIFICATE)
         };
         if let Some(Round { ticket, .. }) = self.round.take_if(is_passed) {
             cx.effects.push(Command::BarrierPassed { ticket, height: tip.height });
         }
     }
 
-    fn is_free(&self, cx: &Context) -> bool {
-        self.round.is_none() && self.began_at.is_none_or(|at| cx.now >= at + interval(cx))
+    fn is_free(&self, cx: &Context, committee: &Committee) -> bool {
+        self.round.is_none() && self.began_at.is_none_or(|at| cx.now >= at + interval(committee))
     }
 }
 
 /// The least time from the start of one round to that of the next.
-fn interval(cx: &Context) -> Duration {
-    LEAST_INTERVAL.max(TIME_PER_PEER * cx.committee().size() as u32)
+fn interval(committee: &Committee) -> Duration {
+    LEAST_INTERVAL.max(TIME_PER_PEER * committee.size() as u32)
 }
 
 /// The sender has cast no notar vote beyond this slot.

@@ -1,8 +1,7 @@
 use tidewater_chain::Recovered;
 
 use super::*;
-use crate::testing::Bench;
-use crate::view::view;
+use crate::testing::{Bench, view};
 
 const AT_GENESIS: Welcome =
     Welcome { nonce: 0, finalized: 0, certified: 0, voted: 0, voting: true, forgotten: None };
@@ -21,7 +20,7 @@ impl Asker {
     /// It has begun a round for ticket 1.
     fn among(validators: usize) -> Self {
         let bench = Bench::new(&vec![1; validators]);
-        let lifecycle = Lifecycle::new(&bench.cx, 0, &Recovered::default());
+        let lifecycle = Lifecycle::new(&bench.cx, &bench.committee, 0, &Recovered::default());
         let mut asker =
             Self { bench, lifecycle, barrier: Barrier::default(), nonce: 0, hellos: 0, passed: Vec::new() };
         asker.ask(1);

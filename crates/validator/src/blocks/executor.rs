@@ -57,20 +57,21 @@ impl Executor {
     }
 
     /// Whether we are so far behind finality that we stop serving, and only catch up.
-    pub(super) fn is_behind(&self, votor: &Votor) -> bool {
-        self.trails_by_over(BEHIND_SLOTS, votor)
+    pub(super) fn is_behind(&self, cx: &Context, votor: &Votor) -> bool {
+        self.trails_by_over(cx, BEHIND_SLOTS, votor)
     }
 
     /// Whether finality is over so many `slots` beyond all that we have executed of the chain. The tip would be no measure:
     /// when a long stretch becomes final at once, everybody's is far behind for a moment, and nobody lacks anything.
-    pub(super) fn trails_by_over(&self, slots: Slot, votor: &Votor) -> bool {
-        let from = votor.finalized().slot.saturating_sub(slots);
+    pub(super) fn trails_by_over(&self, cx: &Context, slots: Slot, votor: &Votor) -> bool {
+        let from = cx.chain.timeline().back(votor.finalized().slot, slots);
         self.ledger.tip().slot < from && !self.held.has_executed_certified_from(from)
     }
 
     /// `window` is the one that is ready.
     pub(super) fn move_to(&mut self, cx: &Context, window: Window) {
-        self.incoming.retain(|&slot, _| slot > cx.tip_slot && slot + KEPT_SLOTS >= window.first());
+        let kept_from = cx.chain.timeline().back(window.first(), KEPT_SLOTS);
+        self.incoming.retain(|&slot, _| slot > cx.tip_slot && slot >= kept_from);
     }
 }
 

@@ -16,7 +16,7 @@ mod wanted;
 
 use std::sync::Arc;
 
-use tidewater_chain::{Batch, Block, BlockId, Header, Slot, ValidatorId};
+use tidewater_chain::{Batch, Block, BlockId, Committee, Header, Slot, ValidatorId};
 use tidewater_ledger::Ledger;
 use tidewater_rotor::{BlockReply, Relays};
 use tidewater_votor::Votor;
@@ -29,11 +29,11 @@ pub(crate) use self::incoming::OwnSlice;
 use self::receiver::{Finding, Receiver};
 pub(crate) use self::relay::relay;
 use self::resolver::Resolver;
+use crate::Forged;
 use crate::consensus::{Arriving, Consensus};
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::policy::blocks::KEPT_SLOTS;
-use crate::{Forged, Time};
 
 /// What the other components need to know.
 #[derive(Debug)]
@@ -59,9 +59,15 @@ pub(crate) struct Blocks {
 /// What concerns more than one part.
 impl Blocks {
     /// `logged` are the blocks above the ledger's tip that the log gave back.
-    pub(crate) fn new(cx: &mut Context, relays: &Relays, ledger: Ledger, logged: Vec<Arc<Block>>) -> Self {
+    pub(crate) fn new(
+        cx: &mut Context,
+        committee: &Committee,
+        relays: &Relays,
+        ledger: Ledger,
+        logged: Vec<Arc<Block>>,
+    ) -> Self {
         Self {
-            receiver: Receiver::new(cx, relays),
+            receiver: Receiver::new(cx, committee, relays),
             executor: Executor::new(cx, ledger, logged),
             resolver: Resolver::new(cx),
         }
@@ -81,7 +87,7 @@ impl Blocks {
     /// To be called whenever a certificate or a final block may have moved the chain's head.
     pub(crate) fn follow_head(&mut self, cx: &Context, votor: &Votor) {
         // One who is closing a gap keeps the slices that come meanwhile, or it would have to fetch those blocks too.
-        self.receiver.move_to(cx, votor.ready_window(), self.executor.trails_by_over(KEPT_SLOTS, votor));
+        self.receiver.move_to(cx, votor.ready_window(), self.executor.trails_by_over(cx, KEPT_SLOTS, votor));
         self.executor.move_to(cx, votor.ready_window());
     }
 
@@ -100,10 +106,11 @@ impl Blocks {
     /// The final blocks whose turn it is to be fetched, each with its header if we have that.
     pub(crate) fn next_final_to_fetch(
         &mut self,
-        now: Time,
-    ) -> impl Iterator<Item = (BlockId, Option<Header>)> {
+        cx: &Context,
+    ) -> impl Iterator<Item = (BlockId, Option<Header>)> + use<> {
         let tip = *self.ledger().tip();
-        self.executor.held.next_to_fetch(now, &tip, true).into_iter().map(|(block, it)| (block, it.header))
+        let next = self.executor.held.next_to_fetch(cx.now, cx.chain.timeline(), &tip, true);
+        next.into_iter().map(|(block, it)| (block, it.header))
     }
 
     /// See [`Resolver::on_reply`].
@@ -145,8 +152,8 @@ impl Blocks {
     }
 
     /// See [`Executor::is_behind`].
-    pub(crate) fn is_behind(&self, votor: &Votor) -> bool {
-        self.executor.is_behind(votor)
+    pub(crate) fn is_behind(&self, cx: &Context, votor: &Votor) -> bool {
+        self.executor.is_behind(cx, votor)
     }
 
     /// What the block of `slot` builds on, by the block or by its slices so far.

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use tidewater_chain::{Claim, SignedVote, Signers, Slot, ValidatorId, Vote, Window, quorum};
+use tidewater_chain::{Claim, Committee, SignedVote, Slot, ValidatorId, ValidatorSet, Vote, Window, quorum};
 
 use super::outlook::Outlook;
 use crate::context::Context;
@@ -68,7 +68,7 @@ fn seats(cx: &Context, slot: Slot) -> impl Iterator<Item = ValidatorId> {
 
 /// Those who collect the votes of `slot`, without us.
 pub(crate) fn of(cx: &Context, peers: &Peers, slot: Slot) -> Arc<[ValidatorId]> {
-    let seated: Signers = seats(cx, slot).collect();
+    let seated: ValidatorSet = seats(cx, slot).collect();
     peers.all().iter().copied().filter(|&peer| seated.contains(peer)).collect()
 }
 
@@ -78,12 +78,17 @@ pub(crate) fn include_us(cx: &Context, slot: Slot) -> bool {
 
 /// To whom we send a certificate or a sum of words, if we collect for `slot`. The far ones have nearer collectors, and gossip
 /// fills the gaps. They are measured by stake, for liars may be most of the heads.
-pub(crate) fn audience(cx: &Context, peers: &Peers, slot: Slot) -> Option<Vec<ValidatorId>> {
-    (cx.has_collectors() && include_us(cx, slot)).then(|| {
-        let mut left = cx.committee().total() * CERTIFICATE_COPIES / u64::from(cx.tuning.vote_collectors);
+pub(crate) fn audience(
+    cx: &Context,
+    committee: &Committee,
+    peers: &Peers,
+    slot: Slot,
+) -> Option<Vec<ValidatorId>> {
+    (cx.has_collectors(committee) && include_us(cx, slot)).then(|| {
+        let mut left = committee.total() * CERTIFICATE_COPIES / u64::from(cx.tuning.vote_collectors);
         let fits = |&peer: &ValidatorId| {
             let has_room = left > 0;
-            left = left.saturating_sub(cx.committee().stake(peer));
+            left = left.saturating_sub(committee.stake(peer));
             has_room
         };
         peers.nearest_first().iter().copied().take_while(fits).collect()
@@ -99,22 +104,22 @@ fn is_overdue(cx: &Context, outlook: Outlook, at: Time, vote: Vote) -> bool {
     } else {
         cx.now >= at + cx.timing.overdue + cx.queue
             || !outlook.relies_on_collectors(cx)
-            || is_contested(cx, outlook, slot)
+            || is_contested(outlook, slot)
     }
 }
 
 /// Whether only a one-round certificate could still use `vote`. Two rounds are often a sign of full queues, which a vote
 /// from all to all in each slot would keep full.
 fn can_wait(cx: &Context, Outlook { votor, .. }: Outlook, vote: Vote) -> bool {
-    cx.has_long_fan_outs()
+    cx.has_long_fan_outs(votor.committee())
         && matches!(vote, Vote::Notar(block) if !votor.wants(&Claim::Notar(block)) || block.slot <= votor.finalized().slot)
 }
 
 /// Whether `slot` is likely to need the fallback votes: more than liars could make up have voted to skip it, in play.
-fn is_contested(cx: &Context, Outlook { votor, .. }: Outlook, slot: Slot) -> bool {
+fn is_contested(Outlook { votor, .. }: Outlook, slot: Slot) -> bool {
     Window::of(slot) <= votor.ready_window()
         && !votor.is_certified(slot)
-        && cx.committee().reaches(votor.skip_stake(slot), quorum::SOME_HONEST)
+        && votor.committee().reaches(votor.skip_stake(slot), quorum::SOME_HONEST)
 }
 
 /// A final slot is not enough for a notar vote, or collectors could keep back a one-round certificate.

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Signers, Slot, ValidatorId, Window};
+use tidewater_chain::{Slot, ValidatorId, ValidatorSet, Window};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::collectors;
@@ -44,7 +44,8 @@ impl Heartbeat {
     ) {
         let (slot, next) = (outlook.votor.ready_window().first(), cx.now + cx.timing.word_after_word);
         // From then on the votes that go to all speak for us, or those that go round.
-        let is_collected = cx.has_rounds() || outlook.has_waited_under(cx, cx.timing.standstill);
+        let is_collected =
+            cx.has_rounds(outlook.votor.committee()) || outlook.has_waited_under(cx, cx.timing.standstill);
         // One who is about to lead is not put off, or those who are less crowded would skip its window.
         let delay = cx.spaced(cx.timing.word_after_word) - cx.timing.word_after_word;
         let is_due_to_all = |delay| cx.now >= self.to_all_at + delay;
@@ -69,7 +70,7 @@ impl Heartbeat {
         let to = if Window::of(fence) <= ready.plus(ANNOUNCED_WINDOWS) && leads_soon(cx, fence) {
             peers.everyone()
         } else {
-            let leaders: Signers = cx.coming_leaders(ready.first(), ANNOUNCED_WINDOWS).collect();
+            let leaders: ValidatorSet = cx.coming_leaders(ready.first(), ANNOUNCED_WINDOWS).collect();
             Recipients::Many(leaders.iter().filter(|&leader| leader != cx.me).collect())
         };
         cx.effects.send_all(to, vec![Message::Returning(fence)]);
@@ -96,7 +97,7 @@ pub(super) fn hail_leaders(cx: &mut Context, peers: &Peers, outlook: Outlook) {
 
 /// Whether all are listening for our words, where most validators are heard only by collectors.
 fn is_watched(cx: &Context, outlook: Outlook) -> bool {
-    cx.has_collectors() && leads_soon(cx, outlook.votor.ready_window().first())
+    cx.has_collectors(outlook.votor.committee()) && leads_soon(cx, outlook.votor.ready_window().first())
 }
 
 fn leads_soon(cx: &Context, from: Slot) -> bool {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Claim, Signers, Slot, ValidatorId, Vote, Window, quorum};
+use tidewater_chain::{Claim, Slot, ValidatorId, ValidatorSet, Vote, Window, quorum};
 use tidewater_votor::Votor;
 
 use crate::Time;
@@ -37,7 +37,7 @@ impl Outlook<'_> {
 
     /// Whether collectors are in use, and the chain has not waited so long for its next certificate.
     pub(super) fn has_waited_under(self, cx: &Context, limit: Duration) -> bool {
-        cx.has_collectors()
+        cx.has_collectors(self.votor.committee())
             && (self.progress.waited(cx.now) < limit || self.votor.is_certified(self.progress.awaited()))
     }
 
@@ -64,21 +64,21 @@ impl Outlook<'_> {
 
     /// Whether an earlier block of its window has needed fallback votes, and an honest validator will not vote in `slot`. A
     /// block there is unlikely to be notarized either, and only a later window can make it final.
-    pub(super) fn is_divided(self, cx: &Context, slot: Slot) -> bool {
+    pub(super) fn is_divided(self, slot: Slot) -> bool {
         let has_fallen_back =
             |slot| self.votor.certificates(slot).any(|it| matches!(it.claim, Claim::NotarFallback(_)));
-        cx.committee().reaches(self.votor.skip_stake(slot), quorum::SOME_HONEST)
+        self.votor.committee().reaches(self.votor.skip_stake(slot), quorum::SOME_HONEST)
             && (Window::of(slot).first()..slot).any(has_fallen_back)
     }
 
     /// Whether an honest validator has voted to skip `slot`, and those who are left are too few to notarize a block. Each
     /// block from there to the window's end would take a round of fallback votes, and none could become final by itself.
     pub(super) fn is_spoilt(self, cx: &Context, peers: &Peers, slot: Slot) -> bool {
-        let committee = cx.committee();
+        let committee = self.votor.committee();
         committee.reaches(self.votor.skip_stake(slot), quorum::SOME_HONEST) && {
             let skippers = self.votor.voters(&Vote::Skip(slot));
             // Collectors' certificates leave out the farthest voters, so not all who have just gone unheard are gone.
-            let silent = Signers::from_iter(peers.silent(cx, cx.now, self.progress.is_stalled(cx.now)));
+            let silent = ValidatorSet::from_iter(peers.silent(cx, cx.now, self.progress.is_stalled(cx.now)));
             let is_left = |&id: &ValidatorId| {
                 !skippers.contains(id)
                     && (!silent.contains(id) || peers.presence().is_expected(cx.now, id, slot))
@@ -90,7 +90,7 @@ impl Outlook<'_> {
 
     /// Whether to follow those who have given up on `slot`. While a fifth is down, its skip certificate needs us too.
     /// Over 40% leave too few to notarize a block.
-    pub(super) fn is_abandoned(self, cx: &Context, slot: Slot) -> bool {
-        cx.committee().exceeds(self.votor.skip_stake(slot), quorum::SOME_ALIVE)
+    pub(super) fn is_abandoned(self, slot: Slot) -> bool {
+        self.votor.committee().exceeds(self.votor.skip_stake(slot), quorum::SOME_ALIVE)
     }
 }

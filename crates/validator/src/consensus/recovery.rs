@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_chain::{BlockId, Claim, SignedVote, Signers, Slot, ValidatorId, Vote, Window, quorum};
+use tidewater_chain::{BlockId, Claim, SignedVote, Slot, ValidatorId, ValidatorSet, Vote, Window, quorum};
 use tidewater_votor::{SKIP_AHEAD_WINDOWS, Votor};
 
 use super::collectors;
@@ -72,7 +72,7 @@ impl Recovery {
         let lacks = [
             self.lack_of_outcome(cx, outlook),
             lack_of_progress(cx, outlook),
-            lack_of_skip(cx, outlook),
+            lack_of_skip(outlook),
             of_parent,
         ];
         let earliest = lacks.iter().flatten().map(|lack| lack.slot).min();
@@ -86,13 +86,13 @@ impl Recovery {
         let in_play = Window::of(progress.awaited()).first() - 1;
         let from = earliest.min(in_play).max(votor.finalized().slot + 1);
         let awaited = lacks.iter().flatten().filter_map(|lack| lack.awaited);
-        let missing: Signers =
+        let missing: ValidatorSet =
             awaited.flat_map(|vote| missing_voters(votor, peers.heard(cx.now), vote)).collect();
 
         let longest = if is_swamped { cx.timing.standstill } else { cx.timing.retry };
         self.gap = (self.gap * 2).clamp(cx.timing.retry, longest);
         self.next_ask = cx.now + self.gap + cx.timing.tick.mul_f32(cx.rng.random());
-        let mut asked: Signers = peers
+        let mut asked: ValidatorSet = peers
             .trusted()
             .only(|peer| missing.contains(peer))
             .draw(&mut cx.rng, MISSING_VOTERS_ASKED)
@@ -120,10 +120,11 @@ fn lack_of_progress(cx: &Context, outlook: Outlook) -> Option<Lack> {
 
 /// The first skip certificate that may have passed us by, in the window in play or one that is skipped ahead. We have no
 /// vote there to grow overdue, and if we lead next the others will be waiting as soon as that window comes up.
-fn lack_of_skip(cx: &Context, Outlook { votor, progress }: Outlook) -> Option<Lack> {
+fn lack_of_skip(Outlook { votor, progress }: Outlook) -> Option<Lack> {
     let is_left_out = |&slot: &Slot| {
         let is_skipping = || {
-            slot == progress.awaited() && cx.committee().reaches(votor.skip_stake(slot), quorum::SOME_ALIVE)
+            slot == progress.awaited()
+                && votor.committee().reaches(votor.skip_stake(slot), quorum::SOME_ALIVE)
         };
         let has_skipped = || Window::of(slot).slots().any(|other| votor.is_skip_certified(other));
         votor.first_vote(slot).is_none() && !votor.is_certified(slot) && (has_skipped() || is_skipping())
@@ -140,7 +141,7 @@ fn is_trailing(outlook: Outlook) -> bool {
 /// The current leader, who may be us, has built on `parent`. If that is not ready here, this is the first certificate
 /// that we lack between it and the window.
 fn lack_of_parent(votor: &Votor, parent: BlockId) -> Option<Lack> {
-    let window = votor.ready_window();
+    let (window, parent) = (votor.ready_window(), votor.placed(parent));
     if votor.first_vote(window.first()).is_some()
         || votor.is_parent_ready(window, parent)
         || parent.slot < votor.finalized().slot

@@ -41,7 +41,7 @@ impl Standstill {
         }
         self.offered_at = cx.now;
         self.pages_offered += 1;
-        let peer = ((usize::from(cx.me) + self.pages_offered) % cx.committee().size()) as ValidatorId;
+        let peer = ((usize::from(cx.me) + self.pages_offered) % votor.committee().size()) as ValidatorId;
         let first = votor.finalized().slot + 1;
         let pages = votor.highest_certified().saturating_sub(first) / ASK_SLOTS + 1;
         let from = first + cx.rng.random_range(0..pages) * ASK_SLOTS;
@@ -81,7 +81,7 @@ impl Standstill {
         let last = votor.ready_window().last().max(progress.awaited());
         votes.truncate(votes.partition_point(|signed| signed.vote.slot() <= last).max(VOTES_PER_MESSAGE));
         let messages = if votes.is_empty() { vec![Message::Ready] } else { Message::votes(&votes) };
-        self.rota.send(cx, cx.spaced(cx.timing.vote_round), messages);
+        self.rota.send(cx, votor.committee(), cx.spaced(cx.timing.vote_round), messages);
     }
 }
 

@@ -9,7 +9,7 @@
 //! block whose words are overdue. That may grow at once: words are not overdue on a healthy network, so a heal ends its use.
 //! The exception is a needed validator that has restarted. Its vote to skip ends the wait, however long that has grown.
 
-use tidewater_chain::{Signers, ValidatorId};
+use tidewater_chain::{ValidatorId, ValidatorSet};
 
 use crate::policy::consensus::{MAX_STRETCH_STEPS, STEPS_FOR_WORDS, TIMEOUT_GROWTH};
 
@@ -25,9 +25,9 @@ pub(super) struct Stretch {
     steps_if_slow: u8,
     steps_for_words: u8,
     /// All who have been among those enough, since timeouts began to grow or they first left.
-    answered: Signers,
+    answered: ValidatorSet,
     /// Those who have left after they had answered.
-    left: Signers,
+    left: ValidatorSet,
 }
 
 impl Stretch {
@@ -78,9 +78,9 @@ impl Stretch {
     }
 
     /// Takes those who answer promptly, if they are enough. One who is new among them may be all that was lacking.
-    pub(super) fn on_probe(&mut self, prompt: Option<Signers>) {
+    pub(super) fn on_probe(&mut self, prompt: Option<ValidatorSet>) {
         self.is_prompt = prompt.is_some();
-        if prompt.iter().flat_map(Signers::iter).filter(|&it| self.answered.insert(it)).count() > 0 {
+        if prompt.iter().flat_map(ValidatorSet::iter).filter(|&it| self.answered.insert(it)).count() > 0 {
             (self.steps_if_prompt, self.steps_for_words) = (0, 0);
         }
     }
@@ -112,7 +112,7 @@ mod tests {
     /// Each timeout comes after a probe that found `prompt`.
     fn time_out(stretch: &mut Stretch, times: usize, prompt: Option<std::ops::Range<u16>>) {
         for _ in 0..times {
-            stretch.on_probe(prompt.clone().map(Signers::from_iter));
+            stretch.on_probe(prompt.clone().map(ValidatorSet::from_iter));
             stretch.grow();
         }
     }

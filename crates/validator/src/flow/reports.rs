@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use tidewater_chain::{Signers, Stake, ValidatorId};
+use tidewater_chain::{Committee, Stake, ValidatorId, ValidatorSet};
 
 use crate::context::Context;
 use crate::policy::flow::{FOLLOWED_PERCENT, LEADERS_TOLD};
@@ -27,16 +27,17 @@ impl Reports {
         self.note(cx.now, cx.me, report);
         let next = |&window: &_| Some(view.next_live_window(cx, window));
         let coming = std::iter::successors(Some(view.votor().ready_window()), next).take(LEADERS_TOLD);
-        let leaders: Signers = coming.map(|window| cx.leader(window)).filter(|&id| id != cx.me).collect();
-        if report != Report::WELL && leaders != Signers::default() {
+        let leaders: ValidatorSet =
+            coming.map(|window| cx.leader(window)).filter(|&id| id != cx.me).collect();
+        if report != Report::WELL && leaders != ValidatorSet::default() {
             cx.effects.send_all(Recipients::Many(leaders.iter().collect()), vec![Message::Report(report)]);
         }
     }
 
-    pub(super) fn tally(&mut self, cx: &Context) {
+    pub(super) fn tally(&mut self, cx: &Context, committee: &Committee) {
         self.latest.retain(|_, (_, at)| cx.now < *at + cx.timing.report_life);
-        let capacity = self.percentile(cx, |report| report.capacity);
-        let loss = self.percentile(cx, |report| Reverse(report.lost_percent));
+        let capacity = self.percentile(committee, |report| report.capacity);
+        let loss = self.percentile(committee, |report| Reverse(report.lost_percent));
         self.followed =
             capacity.zip(loss).map(|(capacity, Reverse(lost_percent))| Report { capacity, lost_percent });
     }
@@ -47,8 +48,7 @@ impl Reports {
     }
 
     /// The least `measure` that the followed share of the stake reports or undercuts, if so much has reported.
-    fn percentile<T: Ord + Copy>(&self, cx: &Context, measure: impl Fn(&Report) -> T) -> Option<T> {
-        let committee = cx.committee();
+    fn percentile<T: Ord + Copy>(&self, committee: &Committee, measure: impl Fn(&Report) -> T) -> Option<T> {
         let mut reports: Vec<_> =
             self.latest.iter().map(|(&id, (it, _))| (measure(it), committee.stake(id))).collect();
         reports.sort_unstable();

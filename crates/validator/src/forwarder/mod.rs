@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, Block, Height, Slot, Transfer, TransferId, ValidatorId, Window};
+use tidewater_chain::{Batch, Block, Committee, Height, Slot, Transfer, TransferId, ValidatorId, Window};
 use tidewater_ledger::{Forwarded, Ledger};
 
 use self::courier::Courier;
@@ -24,13 +24,16 @@ use crate::{Admission, Counter, Message, Note, Recipients, Time};
 pub(crate) struct Forwarder {
     outbox: Outbox,
     courier: Courier,
+    /// Among how many forwarders a block is shared.
+    validators: usize,
 }
 
 impl Forwarder {
-    pub(crate) fn new(cx: &Context, seed: u64, first_number: u32) -> Self {
+    pub(crate) fn new(cx: &Context, committee: &Committee, seed: u64, first_number: u32) -> Self {
         Self {
             outbox: Outbox::new(seed),
-            courier: Courier::new(cx.committee().size(), cx.timing, first_number),
+            courier: Courier::new(committee.size(), cx.timing, first_number),
+            validators: committee.size(),
         }
     }
 
@@ -55,7 +58,7 @@ impl Forwarder {
         block_limit: usize,
         batch: &Batch,
     ) -> Vec<Admission> {
-        let equal_share = (block_limit / cx.committee().size()).max(TRANSFERS_PER_MESSAGE);
+        let equal_share = (block_limit / self.validators).max(TRANSFERS_PER_MESSAGE);
         ledger.warm(batch.transfers().iter().map(|transfer| &transfer.payment));
         let admit = |(id, transfer): (&TransferId, &Transfer)| {
             let (payment, height) = (&transfer.payment, ledger.tip().height);
@@ -144,7 +147,7 @@ impl Forwarder {
         // Between all validators that is a block, or two slots of the load, however unequal their parts are. A backlog counts
         // for nothing, but a load that rises need not wait until blocks have shown it. Clients choose how steeply it does.
         let inflow = if self.outbox.is_congested(cx.now) { 0 } else { self.courier.inflow(cx.now) };
-        let (usual, steepest_rise) = (self.outbox.usual_per_block(), RISE_CREDIT / cx.committee().size());
+        let (usual, steepest_rise) = (self.outbox.usual_per_block(), RISE_CREDIT / self.validators);
         let credit = inflow.clamp(usual, usual + steepest_rise) + TRANSFERS_PER_MESSAGE;
         // Nothing is unanswered when we lead ourselves, so little credit would only cut a backlog into crumbs.
         self.courier.aim(cx.leader(window), if cx.leader(window) == cx.me { MAX_AT_ONCE } else { credit });
@@ -175,7 +178,7 @@ impl Forwarder {
         // That the chain has gone on is not enough: if its blocks are late in reaching us, all would seem left out.
         let is_over = |window: Window| {
             window.last() <= cx.tip_slot
-                || is_lost(cx, view, window)
+                || is_lost(view, window)
                 || view.blocks.held().in_slot(window.last()).next().is_some()
         };
         // What an earlier leader still has is left with it to the end, for the oldest are just what it is including.
@@ -216,16 +219,16 @@ fn target(cx: &Context, view: View) -> Window {
         view.blocks.receiver.due_at(cx, view.peers, window.last()).is_some_and(|end| arrival >= end)
     };
     let ready = view.votor().ready_window();
-    let is_over = is_lost(cx, view, ready) || is_too_late(ready);
+    let is_over = is_lost(view, ready) || is_too_late(ready);
     if is_over { view.next_live_window(cx, ready) } else { ready }
 }
 
 /// Whether no more blocks of `window` will stand. If we have given it up and its blocks come all the same, we may have been
 /// alone in that. The certificate that would overrule us can take most of the window, so we go by the others' skip votes.
-fn is_lost(cx: &Context, view: View, window: Window) -> bool {
+fn is_lost(view: View, window: Window) -> bool {
     let goes_on = || {
         view.blocks.held().in_slot(window.first()).next().is_some()
-            && !view.consensus.is_abandoned(cx, window.last())
+            && !view.consensus.is_abandoned(window.last())
     };
     view.consensus.is_given_up(window) && !goes_on()
 }

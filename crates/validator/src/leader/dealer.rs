@@ -45,7 +45,7 @@ impl Dealer {
     pub(super) fn seat(&mut self, cx: &mut Context, peers: &Peers) {
         let (presence, me, now) = (peers.presence(), cx.me, cx.now);
         // Having heard few, we may be the one who is cut off, and a block through few relays would overload them.
-        let informed = cx.committee().reaches(presence.heard_stake(), quorum::CERTIFICATE);
+        let informed = peers.committee().reaches(presence.heard_stake(), quorum::CERTIFICATE);
         let others_can = peers.heard(now).iter().any(|&peer| !peers.is_in_household(peer));
         let present = |relay| {
             let is_spared = others_can && peers.is_in_household(relay);
@@ -99,7 +99,7 @@ impl Dealer {
         gone_by: Time,
     ) -> Vec<Piece> {
         let (mut ours, mut echoes, header) = (Vec::new(), Vec::new(), coded.slice().header);
-        for Hand { relay, pieces, at } in self.hands(cx, &dealt, gone_by) {
+        for Hand { relay, pieces, at } in self.hands(cx, peers, &dealt, gone_by) {
             if relay == cx.me {
                 ours.extend(pieces.iter().map(|&index| coded.piece(index)));
                 continue;
@@ -120,10 +120,10 @@ impl Dealer {
         ours
     }
 
-    fn hands(&mut self, cx: &mut Context, dealt: &[usize], gone_by: Time) -> Vec<Hand> {
+    fn hands(&mut self, cx: &mut Context, peers: &Peers, dealt: &[usize], gone_by: Time) -> Vec<Hand> {
         let Some(seating) = &mut self.seating else { return Vec::new() };
         let hands = seating.deal(dealt.len(), &mut cx.rng);
-        let longest = if cx.has_long_fan_outs() { LONGEST_SPREAD } else { Duration::ZERO };
+        let longest = if cx.has_long_fan_outs(peers.committee()) { LONGEST_SPREAD } else { Duration::ZERO };
         let (step, count) = (gone_by.saturating_since(cx.now).min(longest) / PARTS as u32, hands.len());
         let at = |place: usize| cx.now + step * (place * PARTS / count) as u32;
         (0..)
@@ -145,7 +145,11 @@ mod tests {
         dealer.seat(&mut cx, &peers);
         let all = Vec::from_iter(0..256);
         let gone_by = Time::from_millis(gone_by_ms);
-        dealer.hands(&mut cx, &all, gone_by).iter().map(|hand| hand.at.since_start().as_millis()).collect()
+        dealer
+            .hands(&mut cx, &peers, &all, gone_by)
+            .iter()
+            .map(|hand| hand.at.since_start().as_millis())
+            .collect()
     }
 
     #[test]

@@ -9,9 +9,11 @@ mod intake;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_chain::{Block, BlockId, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window};
+use tidewater_chain::{
+    Block, BlockId, Committee, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window,
+};
 use tidewater_ledger::Forwarded;
-use tidewater_rotor::{CodedSlice, Piece, Redundancy, Relays};
+use tidewater_rotor::{CodedSlice, Piece, Redundancy};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use self::answers::Answers;
@@ -46,12 +48,12 @@ pub(crate) struct Leader {
 /// Taking transfers in.
 impl Leader {
     /// `led` is the last slot that the log says we had claimed.
-    pub(crate) fn new(cx: &Context, relays: Relays, seed: u64, led: Slot) -> Self {
+    pub(crate) fn new(cx: &Context, committee: &Committee, seed: u64, led: Slot) -> Self {
         Self {
-            intake: Intake::new(cx.committee().size(), seed),
+            intake: Intake::new(committee.size(), seed),
             answers: Answers::default(),
             builder: None,
-            dealer: Dealer::new(relays),
+            dealer: Dealer::new(cx.relays(committee)),
             due: None,
             begun: Window::of(led),
             claimed: BTreeMap::new(),
@@ -183,7 +185,7 @@ impl Leader {
         // The final chain may have passed its parent by.
         view.ledger().contains(builder.footing().block()).then_some(())?;
         let builder = self.builder.insert(builder);
-        let has_more = builder.fill(cx.now, &mut self.intake, view.ledger());
+        let has_more = builder.fill(cx.now, cx.chain.timeline(), &mut self.intake, view.ledger());
         let Some(Cut { slice, payload, gone_by, is_closing }) = builder.poll(cx.now, cx.clock_ms()) else {
             self.due = if has_more { Some(cx.now) } else { builder.deadline() };
             return None;
@@ -323,7 +325,7 @@ fn may_lead(view: View, from: Slot, slot: Slot) -> bool {
 /// up to `parent`, show that someone is lacking. A stall without blocks does not, however long it was.
 fn is_in_the_way(cx: &Context, view: View, slot: Slot, parent: BlockId) -> bool {
     let hurry_from = view.ledger().tip().height + HURRY_AFTER_BLOCKS;
-    view.consensus.is_divided(cx, slot)
+    view.consensus.is_divided(slot)
         || (view.ledger().height_of(parent) >= Some(hurry_from)
             && view.peers.presence().is_anyone_fenced_beyond(cx.now, slot))
 }

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_chain::{Signers, Stake, ValidatorId, quorum};
+use tidewater_chain::{Committee, Stake, ValidatorId, ValidatorSet, quorum};
 
 use crate::Time;
 use crate::context::Context;
@@ -33,7 +33,7 @@ struct Poll {
 
 #[derive(Debug, Default)]
 struct Side {
-    peers: Signers,
+    peers: ValidatorSet,
     stake: Stake,
     answers: Vec<(Duration, Stake)>,
 }
@@ -51,8 +51,8 @@ impl Crowding {
     }
 
     /// Takes a pong that was so much `late`r than the way to its sender explains.
-    pub(super) fn on_pong(&mut self, cx: &Context, peer: ValidatorId, late: Duration) {
-        let (committee, timing) = (cx.committee(), &cx.timing);
+    pub(super) fn on_pong(&mut self, cx: &Context, committee: &Committee, peer: ValidatorId, late: Duration) {
+        let timing = &cx.timing;
         // Where few are left to answer, those who have gone would keep their places for ever.
         self.latest.retain(|&(other, _, at)| other != peer && cx.now < at + timing.remeasure);
         self.latest.truncate(LATEST_PONGS - 1);

@@ -4,15 +4,19 @@
 //! machine is spared the long fan-outs that others can make as well: relaying, and sending certificates to all.
 
 use crate::policy::peers::NEGLIGIBLE_SHARE;
-use tidewater_chain::{Signers, ValidatorId};
+use tidewater_chain::{ValidatorId, ValidatorSet};
 
 /// Those who are spared while one of them leads: all at our address, or failing that we alone, or none if even we are
 /// needed. `addresses` are as in the genesis.
-pub(super) fn household(me: ValidatorId, addresses: &[&str], share: impl Fn(ValidatorId) -> f64) -> Signers {
+pub(super) fn household(
+    me: ValidatorId,
+    addresses: &[&str],
+    share: impl Fn(ValidatorId) -> f64,
+) -> ValidatorSet {
     let host = |id: ValidatorId| addresses[usize::from(id)].rsplit_once(':').map(|(host, _)| host);
     let at_ours = (0..addresses.len() as ValidatorId).filter(|&id| host(id) == host(me)).collect();
-    let is_negligible = |ids: &Signers| ids.iter().map(&share).sum::<f64>() < NEGLIGIBLE_SHARE;
-    [at_ours, Signers::from_iter([me])].into_iter().find(is_negligible).unwrap_or_default()
+    let is_negligible = |ids: &ValidatorSet| ids.iter().map(&share).sum::<f64>() < NEGLIGIBLE_SHARE;
+    [at_ours, ValidatorSet::from_iter([me])].into_iter().find(is_negligible).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Committee, Signers, Slot, Stake, ValidatorId, quorum};
+use tidewater_chain::{Committee, Slot, Stake, ValidatorId, ValidatorSet, quorum};
 
 use crate::Time;
 use crate::policy::Timing;
@@ -142,7 +142,7 @@ impl Presence {
     }
 
     /// The peers that are voting, and have answered a ping promptly, `within` so long.
-    pub(super) fn prompt(&self, now: Time, within: Duration) -> Signers {
+    pub(super) fn prompt(&self, now: Time, within: Duration) -> ValidatorSet {
         let is_recent = |at: Option<Time>| at.is_some_and(|at| now < at + within);
         let peers = (0..).zip(&self.peers);
         peers

@@ -179,7 +179,7 @@ fn pings_that_were_lost_in_a_partition_do_not_make_us_unheard_when_it_heals() {
             bench.wait(gap);
             (1..4).for_each(|peer| bench.peers.hear(bench.cx.now, peer));
         }
-        bench.peers.presence().are_we_unheard(bench.cx.committee())
+        bench.peers.presence().are_we_unheard(&bench.committee)
     };
     assert!(!is_unheard_after(&mut bench, Duration::from_secs(12), 1));
     assert!(is_unheard_after(&mut bench, Duration::from_secs(1), 12));

@@ -77,7 +77,7 @@ impl Joiner {
     pub(super) fn tick(&mut self, cx: &mut Context, view: View, best: Option<&Manifest>) {
         let (tip, finalized) = (view.ledger().tip(), view.votor().finalized().slot);
         // No fewer slots than blocks lie between.
-        let may_be_far = finalized.saturating_sub(tip.slot) > longest_walk(cx, tip.height);
+        let may_be_far = cx.chain.timeline().distance(tip.slot, finalized) > longest_walk(cx, tip.height);
         let is_fetching = matches!(self.stage, Stage::Fetching(..));
         if (may_be_far || is_fetching) && cx.now >= self.next_ask {
             self.next_ask = cx.now + cx.timing.retry;

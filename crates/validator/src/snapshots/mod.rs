@@ -123,7 +123,8 @@ impl Snapshots {
                 let ours =
                     Attestation { height: image.height(), digest, signature: cx.signer.attest(&digest) };
                 self.tally.add(cx.me, ours);
-                self.own = Own::Attesting(image, Round::new(cx, ours));
+                let committee = cx.chain.committee(image.manifest().header.slot).clone();
+                self.own = Own::Attesting(image, Round::new(cx, &committee, ours));
             }
             Done::Certified(certificate) => {
                 self.is_checking = false;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use tidewater_chain::Committee;
 use tidewater_snapshot::Attestation;
 
 use crate::context::Context;
@@ -21,8 +22,8 @@ pub(super) struct Round {
 }
 
 impl Round {
-    pub(super) fn new(cx: &mut Context, attestation: Attestation) -> Self {
-        let first = cx.rng.random_range(0..cx.chain.committee(cx.tip_slot).size());
+    pub(super) fn new(cx: &mut Context, committee: &Committee, attestation: Attestation) -> Self {
+        let first = cx.rng.random_range(0..committee.size());
         Self { attestation, first, sent: 0, resume_at: cx.now, pause: cx.timing.standstill }
     }
 

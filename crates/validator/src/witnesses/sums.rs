@@ -1,8 +1,9 @@
 //! Comes by a sum of words for one block: makes one of those that it is given, or takes a peer's.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tidewater_chain::{Aggregate, BlockId, Stake, ValidatorId, quorum};
+use tidewater_chain::{Aggregate, BlockId, Committee, Stake, ValidatorId, quorum};
 
 use crate::Job;
 use crate::context::Context;
@@ -10,8 +11,9 @@ use crate::peers::Peers;
 use crate::policy::consensus::{WORD_SEARCHES, WORDS_SEARCHED};
 use crate::word_check::{Finding, Task, Word, WordCheck};
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Sums {
+    committee: Arc<Committee>,
     sum: Option<Aggregate>,
     /// Words that nobody has looked at, and those that a sum or a search has passed.
     unchecked: Heap,
@@ -33,25 +35,39 @@ struct Heap {
 }
 
 impl Heap {
-    fn add(&mut self, cx: &Context, words: &[Word]) {
-        self.stake += stake_of(cx, words);
+    fn add(&mut self, committee: &Committee, words: &[Word]) {
+        self.stake += stake_of(committee, words);
         self.words.extend(words);
     }
 
     /// Takes the heaviest, for a search costs the same for every word, and liars may be most of the heads.
-    fn take(&mut self, cx: &Context, count: usize) -> Vec<Word> {
-        self.words.sort_by_key(|&(witness, _)| cx.committee().stake(witness));
+    fn take(&mut self, committee: &Committee, count: usize) -> Vec<Word> {
+        self.words.sort_by_key(|&(witness, _)| committee.stake(witness));
         let taken = self.words.split_off(self.words.len().saturating_sub(count));
-        self.stake -= stake_of(cx, &taken);
+        self.stake -= stake_of(committee, &taken);
         taken
     }
 }
 
-fn stake_of(cx: &Context, words: &[Word]) -> Stake {
-    words.iter().map(|&(witness, _)| cx.committee().stake(witness)).sum()
+fn stake_of(committee: &Committee, words: &[Word]) -> Stake {
+    words.iter().map(|&(witness, _)| committee.stake(witness)).sum()
 }
 
 impl Sums {
+    pub(super) fn new(committee: Arc<Committee>) -> Self {
+        Self {
+            committee,
+            sum: None,
+            unchecked: Heap::default(),
+            good: Heap::default(),
+            is_summing: false,
+            is_wary: false,
+            searches: 0,
+            offered: BTreeMap::new(),
+            is_checking_offer: false,
+        }
+    }
+
     pub(super) fn sum(&self) -> Option<&Aggregate> {
         self.sum.as_ref()
     }
@@ -64,7 +80,7 @@ impl Sums {
     /// Takes each witness's word once at most.
     pub(super) fn on_word(&mut self, cx: &mut Context, block: BlockId, word: Word) {
         if self.sum.is_none() {
-            self.unchecked.add(cx, &[word]);
+            self.unchecked.add(&self.committee, &[word]);
             self.check_words(cx, block);
         }
     }
@@ -94,20 +110,20 @@ impl Sums {
         match finding {
             _ if self.sum.is_some() => return false,
             Finding::Decided(sum) => {
-                *self = Self { sum: Some(sum), ..Self::default() };
+                *self = Self { sum: Some(sum), ..Self::new(self.committee.clone()) };
                 return true;
             }
             Finding::Short(words) => {
                 self.is_summing = false;
-                self.good.add(cx, &words);
+                self.good.add(&self.committee, &words);
             }
             Finding::Spoilt(words) => {
                 (self.is_summing, self.is_wary) = (false, true);
-                self.unchecked.add(cx, &words);
+                self.unchecked.add(&self.committee, &words);
             }
             Finding::Searched { good, .. } => {
                 self.searches = self.searches.saturating_sub(1);
-                self.good.add(cx, &good);
+                self.good.add(&self.committee, &good);
             }
             Finding::Forged(_) => self.is_checking_offer = false,
         }
@@ -117,7 +133,7 @@ impl Sums {
     }
 
     fn check_words(&mut self, cx: &mut Context, block: BlockId) {
-        let decides = |stake| cx.committee().reaches(stake, quorum::CERTIFICATE);
+        let decides = |stake| self.committee.reaches(stake, quorum::CERTIFICATE);
         // Words are tried as they come, so that a search need not wait for the farthest witnesses, nor go through the nearest.
         let is_due =
             self.unchecked.words.len() >= WORDS_SEARCHED || decides(self.good.stake + self.unchecked.stake);
@@ -129,7 +145,7 @@ impl Sums {
         }
         while self.is_wary && !self.is_summing && self.searches < WORD_SEARCHES && self.unchecked.stake > 0 {
             self.searches += 1;
-            let words = self.unchecked.take(cx, WORDS_SEARCHED);
+            let words = self.unchecked.take(&self.committee, WORDS_SEARCHED);
             run(cx, block, Task::Search(words));
         }
     }

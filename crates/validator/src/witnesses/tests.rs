@@ -1,11 +1,10 @@
 use std::time::Duration;
 
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{Claim, Header, Signer, Vote};
+use tidewater_chain::{Claim, Header, Signer, ValidatorIndex, Vote};
 
 use super::*;
-use crate::testing::Bench;
-use crate::view::view;
+use crate::testing::{Bench, view};
 use crate::word_check::Finding;
 use crate::{Command, Job};
 
@@ -30,7 +29,7 @@ impl Voter {
     }
 
     fn on(bench: Bench) -> Self {
-        let mut witnesses = Witnesses::new(0);
+        let mut witnesses = Witnesses::new(bench.committee.clone(), 1, 0);
         witnesses.on_executed(A.id(&bench.cx.chain.id()), bench.test.chain.genesis_block());
         Self(bench, witnesses)
     }
@@ -218,7 +217,11 @@ fn the_log_says_that_we_have_been_a_witness_in_the_first_window_and_a_restart_si
     let mut voter = Voter::new();
     assert_eq!(voter.1.on_resumed(&mut voter.0.cx, voter.0.consensus.votor()), Window(1));
     assert_eq!(voter.0.written(), [Record::Leading(1)]);
-    assert_eq!(Witnesses::new(1).on_resumed(&mut voter.0.cx, voter.0.consensus.votor()), Window(2));
+    assert_eq!(
+        Witnesses::new(voter.0.committee.clone(), 1, 1)
+            .on_resumed(&mut voter.0.cx, voter.0.consensus.votor()),
+        Window(2)
+    );
 }
 
 impl Voter {
@@ -232,7 +235,7 @@ impl Voter {
     }
 
     fn others(&self) -> Vec<ValidatorId> {
-        self.0.cx.committee().ids().filter(|&id| id != self.0.cx.me).collect()
+        self.0.committee.ids().filter(|&id| id != self.0.cx.me).collect()
     }
 
     fn take(&mut self, from: ValidatorId, testimony: Testimony) {
@@ -244,7 +247,7 @@ impl Voter {
     fn sum(&self, block: Header, witnesses: &[ValidatorId]) -> Aggregate {
         let signatures = Vec::from_iter(witnesses.iter().map(|&it| signature(&self.0, it, block)));
         let signature = self.0.cx.verifier.sum(&signatures).unwrap();
-        Aggregate { signers: witnesses.iter().copied().collect(), signature }
+        Aggregate { signers: self.0.committee.signers(witnesses.iter().copied()), signature }
     }
 
     /// Runs its checks until there are no more. Returns the forgers that they found, and what it sent to how many.
@@ -305,7 +308,7 @@ fn the_search_for_bad_words_does_not_wait_for_three_fifths_and_what_has_added_up
 fn a_sum_clears_a_block_and_is_passed_on_but_no_false_one_does_or_keeps_it_out() {
     let mut voter = Voter::among_collectors(10, false);
     let others = voter.others();
-    let beyond = Aggregate { signers: (0..11).collect(), ..voter.sum(A, &others) };
+    let beyond = Aggregate { signers: (0..11).map(ValidatorIndex).collect(), ..voter.sum(A, &others) };
     let false_ones = [voter.sum(A, &others[..5]), voter.sum(B, &others), beyond];
     others.iter().zip(false_ones.clone()).for_each(|(&liar, sum)| voter.take(liar, Testimony::Sum(sum)));
     assert_eq!(voter.work(), (others[..3].to_vec(), Vec::new()));

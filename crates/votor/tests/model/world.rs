@@ -83,7 +83,8 @@ impl World {
     /// A real [`Votor`] that has just started from a log of `votes`. It only observes so far.
     pub(crate) fn start(&self, node: usize, votes: Bits) -> Votor {
         let signer = Arc::new(Trusting(self.chain.clone()));
-        let mut votor = Votor::new(self.chain.clone(), node as ValidatorId, signer, self.tip);
+        let mut votor =
+            Votor::new(self.chain.genesis_committee().clone(), 1, node as ValidatorId, signer, self.tip);
         let log: Vec<_> = self.votes_in(votes).chain([Vote::Notar(self.tip)]).map(sign).collect();
         votor.restore(&log, &[]);
         votor

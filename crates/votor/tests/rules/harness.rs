@@ -49,7 +49,13 @@ impl Node {
 
     pub(crate) fn observer(test: TestChain, tip: Option<BlockId>) -> Self {
         let genesis = test.chain.genesis_block();
-        let votor = Votor::new(test.chain.clone(), 0, Arc::new(test.signer(0)), tip.unwrap_or(genesis));
+        let votor = Votor::new(
+            test.chain.genesis_committee().clone(),
+            1,
+            0,
+            Arc::new(test.signer(0)),
+            tip.unwrap_or(genesis),
+        );
         Self { test, genesis, votor, outputs: Vec::new(), held: None }
     }
 

@@ -1,0 +1,125 @@
+//! Whole validators in an epoch whose slots do not follow on from their last final block's.
+
+use std::collections::VecDeque;
+
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Body, Header, SLOTS_PER_EPOCH};
+
+use super::*;
+
+/// Five validators, with links, disks and workers that take no time.
+struct Cluster {
+    test: TestChain,
+    boundary: BlockId,
+    /// Those that are running.
+    validators: Vec<Validator>,
+    now: Time,
+    /// What each has announced.
+    finals: [Vec<Header>; 5],
+}
+
+impl Cluster {
+    /// At the start of `epoch`. Each one before has ended in its second slot.
+    fn at_epoch(epoch: u64) -> Self {
+        let boundaries = Vec::from_iter((0..epoch).map(|it| it * SLOTS_PER_EPOCH + 2));
+        let test = TestChain::with_boundaries(&[1; 5], &boundaries);
+        let (chain, first_slot) = (&test.chain, epoch * SLOTS_PER_EPOCH + 1);
+        let boundary =
+            Block::seal(&chain.id(), *boundaries.last().unwrap(), &Header::GENESIS, 1, Body::default());
+        let log = || Recovered { fence: Some(0), is_anchored: true, ..Recovered::default() };
+        let start = |me| {
+            let mut ledger = Ledger::genesis(chain, test.allocations.iter().copied(), 0).unwrap();
+            ledger.finalize(&boundary).unwrap();
+            let mut it = Validator::new(Setup {
+                chain: chain.clone(),
+                me,
+                signer: Arc::new(test.signer(me)),
+                verifier: chain.clone(),
+                ledger,
+                recovered: log(),
+                seed: [me as u8; 32],
+                tuning: Tuning::default(),
+            });
+            let committee = chain.committee(first_slot);
+            it.epoch = Epoch::new(&it.cx, committee, first_slot, boundary.id(), &log(), Draws::default());
+            it.blocks.follow_head(&it.cx, it.epoch.consensus.votor());
+            it
+        };
+        let validators = (0..5).map(start).collect();
+        Self { boundary: boundary.id(), validators, test, now: Time::ZERO, finals: Default::default() }
+    }
+
+    /// Hands `event` to validator `to`, and carries out all that follows from it.
+    fn deliver(&mut self, to: ValidatorId, event: Event) {
+        let (mut events, mut commands) = (VecDeque::from([(to, event)]), Vec::new());
+        while let Some((id, event)) = events.pop_front() {
+            let Some(validator) = self.validators.iter_mut().find(|it| it.id() == id) else { continue };
+            validator.handle(self.now, event, &mut commands);
+            let arrival = |sent: &Message| Event::Message {
+                from: id,
+                message: Message::decode(sent.encode()).unwrap(),
+            };
+            for command in commands.drain(..) {
+                match command {
+                    Command::Send { to, messages, .. } => {
+                        for &peer in to.as_slice() {
+                            events.extend(messages.iter().map(|it| (peer, arrival(it))));
+                        }
+                    }
+                    Command::Run(job) => events.push_back((id, Event::Done(job.run(&*self.test.chain)))),
+                    Command::Sync(sync) => events.push_back((id, Event::Synced(sync))),
+                    Command::Final { block, proof } => {
+                        assert_eq!(proof.whole().verify(&*self.test.chain), Ok(block.id()));
+                        self.finals[usize::from(id)].push(*block.header());
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn run_until(&mut self, is_done: impl Fn(&Status) -> bool) {
+        while !self.validators.iter().all(|it| is_done(&it.status(self.now))) {
+            assert!(self.now < Time::from_millis(20_000), "the chain does not get there");
+            self.now += Duration::from_millis(10);
+            (0..5).for_each(|id| self.deliver(id, Event::Tick));
+        }
+    }
+
+    /// The epoch's first five blocks, on which all agree. A client submits a transfer as soon as it can.
+    fn first_blocks(&mut self) -> Vec<Header> {
+        self.run_until(|status| status.serving);
+        let (id, transfer) = (self.validators[0].id(), self.test.transfer(0, 1, 5, 0, 9));
+        let batch = Arc::new(Batch::new(&self.test.chain.id(), vec![transfer]));
+        self.deliver(id, Event::Submit { ticket: 0, batch });
+        self.run_until(|status| {
+            assert!(status.serving, "the jump in slots looks like a lag");
+            status.tip.height > 5
+        });
+        let blocks = |id: ValidatorId| self.finals[usize::from(id)][..5].to_vec();
+        assert!(self.validators.iter().all(|it| blocks(it.id()) == blocks(id)));
+        blocks(id)
+    }
+}
+
+/// From epoch 110 on, a piece does not carry the whole of its slot.
+#[test]
+fn a_later_epoch_builds_on_the_boundary_block_and_pays_in_its_first_slot() {
+    for epoch in [1, 110] {
+        let (mut cluster, base) = (Cluster::at_epoch(epoch), epoch * SLOTS_PER_EPOCH);
+        let blocks = cluster.first_blocks();
+        assert_eq!(Vec::from_iter(blocks.iter().map(|it| it.slot - base)), [1, 2, 3, 4, 5]);
+        assert_eq!((blocks[0].parent, blocks[0].transfers), (cluster.boundary, 1));
+    }
+}
+
+#[test]
+fn a_later_epoch_whose_first_leader_is_dead_builds_on_the_boundary_block_in_the_next_leaders_window() {
+    let mut cluster = Cluster::at_epoch(1);
+    let (chain, first) = (cluster.test.chain.clone(), SLOTS_PER_EPOCH + 1);
+    cluster.validators.retain(|it| it.id() != chain.leader(first));
+    let next = (first..).find(|&slot| chain.leader(slot) != chain.leader(first)).unwrap();
+    let blocks = cluster.first_blocks();
+    assert_eq!((blocks[0].parent, blocks[0].skipped_slots()), (cluster.boundary, first..next));
+    assert_eq!(blocks.iter().map(|it| it.transfers).sum::<u32>(), 1);
+}
