@@ -184,3 +184,22 @@ fn a_volume_that_is_lost_does_not_stop_the_dropping_of_later_ones() {
     assert!(world.members[0].disk.first > 8, "nothing more is dropped");
     assert_eq!(world.members[0].disk.rescued, [1, 2].into(), "they are the last copies");
 }
+
+#[test]
+fn shares_that_are_deleted_under_running_validators_do_not_let_whole_blocks_go() {
+    for is_restored in [true, false] {
+        let mut world =
+            if is_restored { World::archived(&STAKES, &TRANSFERS) } else { roomy(&STAKES, &TRANSFERS) };
+        for id in 0..STAKES.len() {
+            world.word_of(id, 0);
+            world.members[id].disk.files.remove(&0);
+            world.members[id].disk.room = 0;
+        }
+        assert!(matches!(world.word_of(0, 0), Message::Word(0, word) if word.share.is_none()));
+        world.members[3].disk.rescued.extend((1..=4).filter(|_| is_restored));
+        world.run_until(|world| {
+            world.members.iter().all(|it| it.disk.first > 4 && it.disk.rescued.is_empty())
+        });
+        world.check(4, Question::Block(1), 1);
+    }
+}
