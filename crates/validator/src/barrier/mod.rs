@@ -1,10 +1,12 @@
 //! The read barrier, as in Raft's ReadIndex: finds a height that covers every block that was final before the question.
 //!
 //! A round sends hellos with a fresh nonce. Each answer names a slot beyond which its sender has voted for no block, and counts
-//! once our ledger has reached that slot. The barrier is passed when 60% of the stake counts.
+//! once every slot from our ledger's tip to that one has a skip certificate, or the tip has reached it. The barrier is passed when
+//! 60% of the stake counts.
 //!
 //! *It is never too low.* A block is final by its own certificates or a descendant's, which take notar votes from 60%. Those
-//! voters share a correct validator with the 60% that count, and it answered after it had voted.
+//! voters share a correct validator with the 60% that count, and it answered after it had voted. No block in a slot with a
+//! skip certificate is final by its own certificates.
 //!
 //! *Byzantine stake cannot hold it up.* One that names too high a slot is merely not counted. Correct validators have 60%
 //! without it, and the final chain passes their slots as long as it grows.
@@ -29,6 +31,8 @@ pub(crate) struct Barrier {
     asked_at: Time,
     round: Option<Round>,
     began_at: Option<Time>,
+    /// What [`skipped_through`] last gave. It stays true as the tip moves.
+    skipped_through: Slot,
 }
 
 #[derive(Debug)]
@@ -76,6 +80,9 @@ impl Barrier {
         if let Some(round) = self.round.as_ref().filter(|it| it.answers[usize::from(cx.me)].is_none()) {
             self.on_welcome(cx.me, &lifecycle.welcome(view.votor(), round.nonce).0);
         }
+        if self.round.is_some() {
+            self.skipped_through = skipped_through(cx, view);
+        }
         self.settle(cx, view.ledger().tip());
         let Some(round) = &mut self.round else { return };
         let retry = cx.spaced(cx.timing.hello_interval).max(interval(&round.committee));
@@ -88,8 +95,9 @@ impl Barrier {
 
     /// Ends the round if enough answers count. To be called after an answer, and when the ledger has a new `tip`.
     pub(crate) fn settle(&mut self, cx: &mut Context, tip: &Header) {
+        let reached = tip.slot.max(self.skipped_through);
         let is_passed = |Round { committee, answers, .. }: &mut Round| {
-            let counted = (0..).zip(&*answers).filter(|(_, slot)| slot.is_some_and(|slot| slot <= tip.slot));
+            let counted = (0..).zip(&*answers).filter(|(_, slot)| slot.is_some_and(|slot| slot <= reached));
             committee.reaches(counted.map(|(id, _)| committee.stake(id)).sum(), quorum::CERTIFICATE)
         };
         if let Some(Round { ticket, .. }) = self.round.take_if(is_passed) {
@@ -105,6 +113,16 @@ impl Barrier {
 /// The least time from the start of one round to that of the next.
 fn interval(committee: &Committee) -> Duration {
     LEAST_INTERVAL.max(TIME_PER_PEER * committee.size() as u32)
+}
+
+/// Every slot after our ledger's tip, up to this one, has a skip certificate.
+fn skipped_through(cx: &Context, view: View) -> Slot {
+    let (votor, tip) = (view.votor(), view.ledger().tip().slot);
+    let (window, finalized) = (votor.ready_window(), votor.finalized());
+    // In a long stall the early certificates are no longer kept, but `ParentReady` stands for them.
+    let is_ready = finalized.slot == tip && votor.is_parent_ready(window, finalized);
+    let known = if is_ready { window.first() - 1 } else { tip };
+    cx.chain.timeline().after(known).take_while(|&slot| votor.is_skip_certified(slot)).last().unwrap_or(known)
 }
 
 /// The sender has cast no notar vote beyond this slot.

@@ -1,4 +1,4 @@
-use tidewater_chain::Recovered;
+use tidewater_chain::{Claim, Recovered};
 
 use super::*;
 use crate::testing::{Bench, view};
@@ -82,6 +82,20 @@ fn a_barrier_does_not_wait_for_windows_that_are_skipped_ahead() {
     let mut asker = Asker::among(10);
     asker.hear(1..=6, Welcome { certified: 12, ..AT_GENESIS });
     assert_eq!(asker.passed, [1]);
+}
+
+#[test]
+fn a_barrier_passes_in_a_stall_only_if_every_slot_that_has_votes_has_a_skip_certificate() {
+    for (last, open_slot) in
+        [(2, None), (2, Some(2)), (41, None), (41, Some(1)), (41, Some(20)), (41, Some(41))]
+    {
+        let mut asker = Asker::among(10);
+        asker.hear(1..=6, Welcome { voted: last, certified: last, ..AT_GENESIS });
+        (1..=last).filter(|&it| Some(it) != open_slot).for_each(|it| asker.bench.certify(Claim::Skip(it)));
+        asker.bench.commands();
+        asker.tick(1);
+        assert_eq!(asker.passed == [1], open_slot.is_none(), "{last}, {open_slot:?}");
+    }
 }
 
 #[test]
