@@ -53,7 +53,7 @@ fn parse(text: &str) -> Result<Vec<Row>> {
     let columns = Columns::find(records(text, delimiter))?;
     let mut rows = Vec::new();
     for (line, cells) in records(text, delimiter) {
-        let read = columns.read(line, &cells).with_context(|| format!("line {line}"));
+        let read = columns.read(line, &cells, delimiter).with_context(|| format!("line {line}"));
         rows.extend(read.map_err(|error| {
             if columns.header.is_none() && rows.is_empty() && !resembles_address(&cells[0]) {
                 anyhow!("{error:#}\nA header must name the columns `address` and `amount`.")
@@ -135,7 +135,7 @@ impl Columns {
         Ok(Self { address: 0, amount: 1, named: 2, header: None })
     }
 
-    fn read(&self, line: usize, cells: &StringRecord) -> Result<Option<Row>> {
+    fn read(&self, line: usize, cells: &StringRecord, delimiter: u8) -> Result<Option<Row>> {
         let hides_rows =
             |cell: &str| cell.split_once(['\r', '\n']).is_some_and(|(_, below)| mentions_address(below));
         ensure!(
@@ -164,8 +164,21 @@ impl Columns {
                 self.named
             ),
         }
+        let next = cells.get(self.amount + 1).unwrap_or_default();
+        ensure!(
+            delimiter != b',' || !may_be_one_number(cell(self.amount), next),
+            "{} may be one amount or two cells; write amounts with no separators, or make the amount the last column",
+            quoted(&format!("{amount},{next}"))
+        );
         Ok(Some(Row { line, address, amount: parse_amount(amount)? }))
     }
+}
+
+/// Whether two cells may be a number that was typed with commas: `1,000`, `1000,000`, `1,00,000` or `12,50`.
+fn may_be_one_number(first: &str, second: &str) -> bool {
+    let digits = second.bytes().take_while(u8::is_ascii_digit).count();
+    let is_group = digits == 3 || (digits == 2 && second.trim_end().len() == 2);
+    is_group && (first.trim().len() <= 3 || second.starts_with('0'))
 }
 
 /// A spreadsheet writes a failed look-up as `#N/A`, `#REF!` and so on, in the user's language. So `#` makes a comment of a
@@ -235,6 +248,8 @@ mod tests {
             "\"# a, b\",\r\n\"@1\",\"500\",,\r\n,,\r\n@2,7,\r\n",
             "Address;Amount\n@1;500\n@2;7\n",
             "Balance by address\t\t\n\nName\tOpening balance\tADDRESS\n#1\t500\t@1\n\"Bo,\nInc\"\t7\t@2\n",
+            "address,amount,note\n@1,500,2027-01-08\n@2,7,12 March\n",
+            "address;amount;invoice\n@1;500;100\n@2;7;101\n",
             "#,address,amount\n1,@1,500\n2,@2,7\n",
         ] {
             let clean = [(account_key(1).address(), 500), (account_key(2).address(), 7)];
@@ -264,6 +279,11 @@ mod tests {
             ("@1,#N/A", "the amount \"#N/A\""),
             ("@1,1,000", "more than 2 cells"),
             ("address,amount,note\n@1,1,000,", "line 2: there are more than 3 cells"),
+            ("address,amount,note\n@1,1,000", "line 2: \"1,000\" may be one amount"),
+            ("address,amount,note\n@1,12,500.00 # bonus", "may be one amount"),
+            ("address,amount,note\n@1,1000,000", "may be one amount"),
+            ("address,amount,note,by\n@1,1,00,000", "may be one amount"),
+            ("address,amount,note\n@1,12,50", "may be one amount"),
             ("@1;1.000", "the amount \"1.000\""),
             ("@1,1.23E+11", "exponent"),
             ("@1", "no amount"),
