@@ -54,7 +54,10 @@ async fn payments_through_a_follower_outlast_its_deaths_and_its_sources() {
     let told = String::from_utf8(folder.run(&format!("statement {alice} --api {api}")).stderr).unwrap();
     assert!(told.contains("That is all up to height"), "{told}");
     folder.write("statement.json", folder.ok(&format!("statement {alice} --api {api} --json")));
-    assert_eq!(folder.json("verify statement.json")["transfers"].as_array().unwrap().len(), paid.len());
+    assert_eq!(
+        folder.json("verify statement.json --kind statement")["transfers"].as_array().unwrap().len(),
+        paid.len()
+    );
     folder.fails(&format!("statement {alice} --api {api} --from 20270108"), &["not a date"]);
     folder.fails(&format!("statement {alice} --api 127.0.0.1:{}", port + 1), &["Name a follower with --api"]);
     assert!(follower.stop(Signal::TERM));

@@ -29,6 +29,7 @@ fn a_file_is_valid_only_if_all_that_can_be_read_in_it_is() {
     let shouted = receipt["transfer"]["payment"]["sender"].as_str().unwrap().to_uppercase();
     let edited = |from: &str, to: &str| receipt.to_string().replacen(from, to, 1);
     let printed = with(&with(&answer, "", "took_ms", json!(171)), "", "file", json!("my café.json"));
+    let stranger = tidewater_chain::testing::account_key(77).address();
     let cases = [
         ("what --json prints", printed.to_string().replace('é', "\\u00e9"), true),
         ("a receipt from Windows", format!("\u{feff}{receipt:#}\n").replace('\n', "\r\n"), true),
@@ -38,6 +39,8 @@ fn a_file_is_valid_only_if_all_that_can_be_read_in_it_is() {
             with(&printed, "", "file", json!(forged.to_string())).to_string(),
             false,
         ),
+        ("a stranger as the file's name", with(&printed, "", "file", json!(stranger)).to_string(), false),
+        ("the sender in the file's name", with(&printed, "", "file", json!(shouted)).to_string(), true),
         ("an amount beside the file", with(&printed, "", "amount", json!("9")).to_string(), false),
         ("a forgery after a receipt", format!("{receipt}\n{forged}"), false),
         ("a receipt twice", format!("{receipt}\n{receipt}"), false),
@@ -69,32 +72,32 @@ fn a_file_is_valid_only_if_all_that_can_be_read_in_it_is() {
     assert_eq!(Vec::from_iter(cases.iter().filter(is_misjudged).map(|it| it.0)), [""; 0]);
 }
 
-/// A folder with the genesis of the vectors, in which `verify` is asked about one document after another.
-struct Judge(Folder);
+/// A folder with the genesis of the vectors, in which `verify` is asked about one document of a kind after another.
+struct Judge(Folder, &'static str);
 
 impl Judge {
-    fn new() -> Self {
+    fn of(kind: &'static str) -> Self {
         let folder = Folder::new();
         folder.write("genesis.json", &vectors()["genesis"]);
-        Self(folder)
+        Self(folder, kind)
     }
 
     #[track_caller]
     fn accepts(&self, document: &Value, options: &str) -> Value {
         self.0.write("sent.json", document);
-        self.0.json(&format!("verify sent.json {options}"))
+        self.0.json(&format!("verify sent.json --kind {} {options}", self.1))
     }
 
     #[track_caller]
     fn refuses(&self, document: &Value, cause: &str) {
         self.0.write("sent.json", document);
-        self.0.fails("verify sent.json", &["NOT valid", cause]);
+        self.0.fails(&format!("verify sent.json --kind {}", self.1), &["NOT valid", cause]);
     }
 }
 
 #[test]
 fn a_balance_proof_is_checked_offline() {
-    let (judge, vectors) = (Judge::new(), vectors());
+    let (judge, vectors) = (Judge::of("balance"), vectors());
     for case in vectors["balances"].as_array().unwrap() {
         let (address, proof) = (case["input"]["address"].as_str().unwrap(), &case["input"]["proof"]);
         let (balance, height) =
@@ -120,7 +123,7 @@ fn a_balance_proof_is_checked_offline() {
 
 #[test]
 fn a_block_and_its_slot_are_checked_offline() {
-    let (judge, vectors) = (Judge::new(), vectors());
+    let (judge, vectors) = (Judge::of("block"), vectors());
     let (proof, transfers) = (&vectors["receipts"][0]["input"]["block"], &vectors["blocks"][0]["transfers"]);
     let block = json!({ "proof": proof, "transfers": transfers });
     assert_eq!(judge.accepts(&block, "")["transfers"], 5);
@@ -128,6 +131,7 @@ fn a_block_and_its_slot_are_checked_offline() {
     judge.refuses(&with(&block, "", "transfers", json!([])), "not those of the block");
     judge.refuses(&with(&block, "/proof/header", "height", json!(9)), "forged");
 
+    let judge = Judge::of("slot");
     let slot = json!({ "status": "final", "slot": proof["header"]["slot"], "proof": proof });
     assert_eq!(judge.accepts(&slot, "")["status"], "final");
     judge.refuses(&with(&slot, "", "status", json!("skipped")), "the slot is final");
@@ -135,7 +139,7 @@ fn a_block_and_its_slot_are_checked_offline() {
 
 #[test]
 fn a_statement_page_is_checked_offline_and_its_unproven_fields_are_named() {
-    let (judge, vectors) = (Judge::new(), vectors());
+    let (judge, vectors) = (Judge::of("statement"), vectors());
     let receipt = &vectors["receipts"][0]["input"];
     let page = json!({ "transfers": [receipt], "next": "9.0", "more": false });
     let verdict = judge.accepts(&page, "");
@@ -144,4 +148,27 @@ fn a_statement_page_is_checked_offline_and_its_unproven_fields_are_named() {
     judge.refuses(&with(&page, "/transfers/0/transfer/payment", "amount", json!("999999")), "transfer 1");
     judge.refuses(&with(&page, "", "transfers", json!([receipt, receipt])), "twice");
     judge.refuses(&with(&page, "", "transfers", json!([])), "proves nothing");
+}
+
+/// A merchant's script goes by the exit status alone.
+#[test]
+fn a_true_proof_of_another_kind_does_not_pass_for_a_receipt() {
+    let (judge, vectors) = (Judge::of("receipt"), vectors());
+    let receipt = &vectors["receipts"][0]["input"];
+    let proof = &receipt["block"];
+    for (kind, document) in [
+        ("balance", vectors["balances"][0]["input"]["proof"].clone()),
+        ("block", json!({ "proof": proof })),
+        ("slot", json!({ "status": "final", "slot": proof["header"]["slot"], "proof": proof })),
+        ("statement", json!({ "transfers": [receipt], "next": "9.0", "more": false })),
+        ("statement", json!([receipt])),
+    ] {
+        judge.0.write("sent.json", &document);
+        judge.0.fails("verify sent.json", &[&format!("--kind {kind}")]);
+        judge.0.fails("verify sent.json --kind receipt", &["NOT"]);
+        judge.0.ok(&format!("verify sent.json --kind {kind}"));
+    }
+    judge.accepts(receipt, "");
+    // `statement --json` prints a bare receipt for an account with one transfer.
+    assert_eq!(Judge::of("statement").accepts(receipt, "")["transfers"].as_array().unwrap().len(), 1);
 }
