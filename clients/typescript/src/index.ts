@@ -1,6 +1,7 @@
 export { addressOf, keyOf } from "./address.js";
 export { Chain, type Unsigned } from "./chain.js";
-export { Client, type Balance } from "./client.js";
+export { type Balance } from "./balances.js";
+export { Client } from "./client.js";
 export { Account } from "./crypto.js";
 export { Expired, Invalid, Problem, Unanswered, type Check, type Reason } from "./errors.js";
 export { verifyEvidence } from "./evidence.js";

@@ -59,7 +59,9 @@ export class Tip {
 
   /** On the node's word, no block that was final anywhere before this request is above the height that it gives. */
   async barrier(api: Api): Promise<number> {
-    const answer = await api.request("/v1/barrier").catch((error) => {
+    // The nonce gets past a cache that disregards `no-store`.
+    const nonce = Math.floor(Math.random() * Number.MAX_SAFE_INTEGER);
+    const answer = await api.request(`/v1/barrier?nonce=${nonce}`).catch((error) => {
       throw hasCode(error, ["not_found"])
         ? new Problem("outdated", 0, "has no read barrier; upgrade this node")
         : error;

@@ -108,6 +108,7 @@ test("a call refuses what is no signal, and a position that a number has changed
     block: [1],
     balance: [receiver],
     provenBalance: [receiver],
+    provenBalanceSince: [receiver, 0],
     statement: [receiver, "1"],
   };
   for (const [name, given] of Object.entries(calls))

@@ -18,7 +18,7 @@ const { height } = receipt.block.header;
 const honest: Script = async () => [200, { height, proof: receipt.block, status: "final", receipt }];
 const paused: Script = () => new Promise(() => {});
 const isSubmit = (path: string) => path.split("?")[0] === "/v1/transfers";
-const isBarrier = (path: string) => path === "/v1/barrier";
+const isBarrier = (path: string) => path.split("?")[0] === "/v1/barrier";
 const refusal = (code: string): [number, unknown] => [422, { code }];
 
 async function client(context: TestContext, scripts: Script[], options: Options = {}): Promise<Client> {
@@ -109,7 +109,7 @@ test("a false balance is passed over for one that is proven", async (context) =>
   const [good, forged] = [named("an account"), named("another balance")];
   const scripts = [forged, good, good].map(({ input }): Script => async (path) => [
     200,
-    isBarrier(path) ? { height } : input.proof,
+    path.endsWith("/proof") ? input.proof : { height, balance: good.result, proof: receipt.block },
   ]);
   const { balance } = await (await client(context, scripts)).provenBalance(good.input.address);
   assert.equal(balance, BigInt(good.result));

@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "../src/index.js";
 import { readVectors, TIMEOUT } from "./harness.js";
 import { balancer, chain, DATE_MS, frozen, nodeAt, NOT_FOUND, PAID_AT, payer, receipt, shop } from "./nodes.js";
-import { transfer, type Node } from "./nodes.js";
+import { transfer, type Answer, type Node } from "./nodes.js";
 
 const id = chain.transferId(transfer.payment);
 const ORDER = { receiver: shop, amount: 1n };
@@ -148,4 +148,49 @@ test("no answer may come from a cache", async (context) => {
   const { mock } = context.mock.method(globalThis, "fetch");
   await new Client(chain, [await balancer(context, [nodeAt(3)])]).balance(shop);
   assert.deepEqual(new Set(mock.calls.map((call) => call.arguments[1]?.cache)), new Set(["no-store"]));
+});
+
+test("a proxy that caches in spite of no-store gives no old balance", async (context) => {
+  const [cache, nodes] = [new Map<string, ReturnType<Node>>(), [nodeAt(3)]];
+  const proxy: Node = (url, request) =>
+    cache.set(url.href, cache.get(url.href) ?? nodes[0]!(url, request)).get(url.href)!;
+  const client = new Client(chain, [await balancer(context, [proxy])]);
+  assert.equal((await client.balance(shop)).balance, 0n);
+  nodes[0] = nodeAt(PAID_AT);
+  assert.equal((await client.balance(shop)).balance, 250n);
+});
+
+test("a node that is cut off cannot tell a new client that a paid transfer has no receipt", async (context) => {
+  const nodes = [nodeAt(3, false)];
+  const client = new Client(chain, [await balancer(context, nodes)], { onFailure: () => (nodes[0] = nodeAt(PAID_AT)) });
+  assert.deepEqual(await client.receipt(id), receipt);
+  assert.equal(await new Client(chain, [await balancer(context, [nodeAt(3)])]).receipt(id), undefined);
+});
+
+test("a balance of any age is asked for with min_height, unless the node does not know that", async (context) => {
+  for (const knows of [true, false]) {
+    const refusal: Answer = knows ? [503, { code: "catching_up" }] : [400, { code: "malformed" }];
+    const node: Node = (url, request) =>
+      url.searchParams.has("min_height") === knows || url.pathname === "/v1/status"
+        ? nodeAt(3, false)(url, request)
+        : refusal;
+    const client = new Client(chain, [await balancer(context, [node])]);
+    assert.equal((await client.balanceSince(shop, 0, AbortSignal.timeout(20_000))).height, 3);
+  }
+});
+
+test("a proven balance is not given while a node shows that it has changed since", async (context) => {
+  const { input, result } = (await readVectors()).balances.find((it: any) => it.valid);
+  const height = input.proof.snapshot.manifest.header.height + 9;
+  let balance = result;
+  const node: Node = (url, request) =>
+    url.pathname.startsWith("/v1/accounts")
+      ? [200, url.pathname.endsWith("/proof") ? input.proof : { balance, height }]
+      : nodeAt(height)(url, request);
+  const failed = new AbortController();
+  const client = new Client(chain, [await balancer(context, [node])], { onFailure: (_, why) => failed.abort(why) });
+  assert.equal((await client.provenBalance(input.address)).balance, BigInt(result));
+  balance = `${result}1`;
+  await assert.rejects(client.provenBalance(input.address, failed.signal), { code: "catching_up" });
+  assert.equal((await client.provenBalanceSince(input.address, 0)).balance, BigInt(result));
 });

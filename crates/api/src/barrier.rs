@@ -28,6 +28,8 @@ pub struct BarrierQuery {
     pub hops: Option<u8>,
     /// How long to wait before answering `catching_up`: 3,000 by default, and 10,000 at most.
     pub wait_ms: Option<u64>,
+    /// Any number, which the node ignores. A random one gets past a cache that disregards `no-store`.
+    pub nonce: Option<u64>,
 }
 
 impl BarrierQuery {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tidewater_api::Position;
 use tidewater_chain::{Address, Payment, Receipt, TransferId};
@@ -11,8 +11,10 @@ use tidewater_client::{Error, Fault};
 use crate::connection::Connection;
 use crate::dates;
 use crate::files;
-use crate::output::Output;
+use crate::output::{Output, spinner};
 use crate::transfer::{default_receipt_path, show_receipt};
+
+const NOT_CURRENT: &str = "no current balance (--min-height 0 takes an old one)";
 
 /// Print an account's balance, on a validator's word unless it is to be proven
 ///
@@ -25,14 +27,14 @@ pub(crate) struct Balance {
     /// The account
     address: Address,
     // Off by default. It makes a balance as hard to forge as a receipt; what the check costs was not measured. It is off
-    // because the answer is up to a minute old. Turn it on when you do not trust the node. See journal/snapshots.md.
-    /// Take it from the latest certified snapshot, up to a minute ago, and check its proof
+    // because the answer can take a minute. Turn it on when you do not trust the node. See journal/snapshots.md.
+    /// Take it from a certified snapshot, and check its proof. If it has changed since the last, wait up to a minute for the next
     #[arg(long)]
     proven: bool,
     // Off by default. It saves a round among the validators, and works while they cannot be reached. It is off because the
     // balance may be old. Turn it on when you know the height that matters. See journal/clients-never-go-back.md.
     /// Take any balance as of this height or later, even from a node that cannot confirm that it is up to date
-    #[arg(long, value_name = "HEIGHT", conflicts_with = "proven")]
+    #[arg(long, value_name = "HEIGHT")]
     min_height: Option<u64>,
     #[command(flatten)]
     connection: Connection,
@@ -42,17 +44,23 @@ impl Balance {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let client = self.connection.client()?;
         if self.proven {
-            let (balance, proof) = client.proven_balance(&self.address).await?;
+            let spinner = spinner("Waiting for a snapshot that proves the balance");
+            let (balance, proof) = match self.min_height {
+                Some(least) => client.proven_balance_since(&self.address, least, None).await?,
+                None => client.proven_balance(&self.address).await.context(NOT_CURRENT)?,
+            };
+            drop(spinner);
             let (address, height) = (self.address, proof.snapshot.height());
+            ensure!(
+                Some(height) >= self.min_height,
+                "the latest snapshot is of height {height}; ask again in a minute"
+            );
             let answer = json!({ "address": address, "balance": balance.to_string(), "height": height, "proof": proof });
             return out.show(&format!("{balance} at height {height}, proven"), &answer);
         }
         let account = match self.min_height {
             Some(height) => client.balance_since(&self.address, height).await?,
-            None => client
-                .balance(&self.address)
-                .await
-                .context("no current balance (--min-height 0 takes an old one)")?,
+            None => client.balance(&self.address).await.context(NOT_CURRENT)?,
         };
         out.show(&format!("{} at height {}", account.balance, account.height), &json!(account))
     }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use tidewater_api::Account;
+use parking_lot::Mutex;
+use tidewater_api::{Account, Code};
 use tidewater_chain::{Address, BalanceProof, Height};
+use tokio::time::{Instant, sleep};
 
 use crate::{Client, Endpoint, Error, Fault};
 
@@ -37,35 +39,62 @@ impl Client {
         least: Height,
     ) -> Result<Account, Fault> {
         let wanted = least.max(self.floor.get());
-        let question = |node: Endpoint| async move {
-            match node.account(address).await? {
+        let node = validator.clone().since(wanted);
+        let question = || async {
+            let answer = match node.account(address).await {
+                // A node of 0.1.0 knows no `min_height`.
+                Err(fault) if fault.code() == Some(Code::Malformed) => validator.account(address).await,
+                answer => answer,
+            };
+            match answer? {
                 account if account.address != *address => Err(Fault::Wrong("another account's balance")),
                 Account { height, .. } if height < wanted => Err(Fault::Behind { height, wanted }),
                 account => Ok(account),
             }
         };
-        self.timing.persist(|| validator.find(wanted, question)).await
+        self.timing.persist(question).await
     }
 
-    /// An account's balance in a certified snapshot, and the proof, whose header says as of when. That is up to a minute ago, so
-    /// it may trail a receipt, but not a snapshot that this client has given before.
+    /// An account's balance in a certified snapshot, and the proof, whose header says as of when.
     ///
-    /// An old snapshot has a good proof too, so this takes the latest of a majority of the validators, each past a read barrier.
+    /// An old snapshot has a good proof too, so this takes the latest of a majority of the validators, and asks each for its
+    /// [`Self::balance`] as well. If one says that the balance has changed since, it waits for the next snapshot, which can take
+    /// a minute, and [`crate::Timing::submit`] at most.
     pub async fn proven_balance(&self, address: &Address) -> Result<(u64, BalanceProof), Error> {
-        let wanted = self.snapshot_floor.get();
+        let (least, current) = (self.snapshot_floor.get(), &Mutex::new(Vec::new()));
         let question = |validator| async move {
-            self.barrier(validator).await?;
-            let answer = self.balance_proof_from(validator, address).await?;
-            let height = answer.1.snapshot.height();
-            (height >= wanted).then_some(answer).ok_or(Fault::Behind { height, wanted })
+            let account = self.balance_from(validator, address, self.barrier(validator).await?).await?;
+            // A liar could otherwise name a height that no snapshot will reach.
+            self.reach(validator, account.height).await?;
+            current.lock().push(account);
+            self.balance_proof_from(validator, address).await
         };
-        let answer = self.latest_proof(question, wanted, None).await?;
-        self.snapshot_floor.raise(answer.1.snapshot.height());
-        Ok(answer)
+        let (began, mut answer) = (Instant::now(), self.latest_proof(question, least, None).await?);
+        loop {
+            let height = answer.1.snapshot.height();
+            let wanted = current
+                .lock()
+                .iter()
+                .filter(|it| it.balance != answer.0)
+                .map(|it| it.height)
+                .fold(least, Height::max);
+            if height >= wanted {
+                self.snapshot_floor.raise(height);
+                return Ok(answer);
+            }
+            if began.elapsed() >= self.timing.submit {
+                let faults =
+                    self.roster.in_turn().map(|(_, it)| (it.to_string(), Fault::Behind { height, wanted }));
+                return Err(Error::Unanswered(faults.collect()));
+            }
+            sleep(self.timing.patience).await;
+            let later = self.proven_balance_since(address, height + 1, Some(Duration::ZERO)).await;
+            answer = later.ok().filter(|it| it.1.snapshot.height() > height).unwrap_or(answer);
+        }
     }
 
-    /// Like [`Self::proven_balance`] without the barrier, for a caller who knows which snapshots are recent. Only those from height
-    /// `since` on count towards the majority, and one of them ends the wait after the `grace`. If none comes, the answer is an
+    /// Like [`Self::proven_balance`] without the barrier or the wait, for a caller who knows which snapshots are recent. Only those
+    /// from height `since` on count towards the majority, and one of them ends the wait after the `grace`. If none comes, the answer is an
     /// older one.
     pub async fn proven_balance_since(
         &self,

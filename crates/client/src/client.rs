@@ -18,7 +18,8 @@ use crate::{Blocks, CachingVerifier, Endpoint, Error, Fault, ProvenBlock, Stretc
 pub struct Timing {
     /// When a validator has been silent for this long, the next is asked too.
     pub patience: Duration,
-    /// The most that one request may take, or one page of a long proof.
+    /// The most that one request may take, or one page of a long proof. Once a till has one current height, it waits three
+    /// eighths of this at most for others.
     pub request: Duration,
     /// The most that [`Client::submit`] takes in all.
     pub submit: Duration,
@@ -29,6 +30,11 @@ impl Timing {
     pub fn of(chain: &Chain) -> Self {
         let patience = (chain.slot_time() * 3).max(Duration::from_secs(1));
         Self { patience, request: patience * 8, submit: patience * 100 }
+    }
+
+    /// Nine slots by default. A till that waited longer for silent validators could not have its no within ten seconds.
+    pub(crate) fn till_wait(&self) -> Duration {
+        self.request / 8 * 3
     }
 }
 
@@ -82,7 +88,8 @@ impl Client {
         self.verifier.chain()
     }
 
-    /// The receipt of a transfer, however old. `None` if no validator has one, which proves nothing.
+    /// The receipt of a transfer, however old. `None` if no validator has one. That proves nothing, but is as current as
+    /// [`Self::balance`].
     ///
     /// Validators need the transfer's `expires` to find it in blocks that they no longer hold whole.
     pub async fn receipt(&self, id: &TransferId, expires: Option<Height>) -> Result<Option<Receipt>, Error> {
@@ -91,8 +98,12 @@ impl Client {
             matches!(answer, TransferStatus::Final { .. }).then_some(answer).ok_or(Fault::Absent)
         };
         let question = |validator| async move {
-            let answer = self.timing.persist_slowly(|| Endpoint::find(validator, self.floor.get(), look_up));
-            self.check_receipt(validator, id, answer.await?).await
+            let mut answer = self.timing.persist_slowly(|| look_up(Endpoint::clone(validator))).await;
+            if answer.as_ref().is_err_and(Fault::is_absence) {
+                let wanted = self.barrier(validator).await?.max(self.floor.get());
+                answer = self.timing.persist_slowly(|| look_up(validator.clone().since(wanted))).await;
+            }
+            self.check_receipt(validator, id, answer?).await
         };
         optional(self.roster.ask(&self.timing, question).await)
     }

@@ -40,7 +40,7 @@ pub struct Endpoint {
     pub(crate) location: Arc<Location>,
     http: Pool,
     is_abridged: bool,
-    min_height: Height,
+    min_height: Option<Height>,
 }
 
 impl FromStr for Endpoint {
@@ -48,7 +48,7 @@ impl FromStr for Endpoint {
 
     fn from_str(text: &str) -> Result<Self, BadUrl> {
         let location = Arc::<Location>::new(text.parse()?);
-        Ok(Self { http: Pool::new(location.is_tls()), location, is_abridged: false, min_height: 0 })
+        Ok(Self { http: Pool::new(location.is_tls()), location, is_abridged: false, min_height: None })
     }
 }
 
@@ -76,9 +76,9 @@ impl Endpoint {
     }
 
     /// The same validator, asked with `min_height`: it waits a moment for that height, or else says `catching_up`. Only balances,
-    /// statements, and look-ups of a transfer, a slot or a block take that.
+    /// statements, and look-ups of a transfer, a slot or a block take that. With 0 it answers however old its last block is.
     pub fn since(self, min_height: Height) -> Self {
-        Self { min_height, ..self }
+        Self { min_height: Some(min_height), ..self }
     }
 
     /// Whether its URL has a part that is not displayed.
@@ -98,7 +98,7 @@ impl Endpoint {
 
     /// Passes a read barrier: no block that was final before the call is above the answer, and the node has come so far.
     pub async fn barrier(&self) -> Result<Barrier, Fault> {
-        self.get("/v1/barrier").await
+        self.get(&format!("/v1/barrier?nonce={}", rand::random::<u64>())).await
     }
 
     /// An account's balance.
@@ -230,7 +230,7 @@ impl Endpoint {
 
     async fn open(&self, path: &str, accept: &str) -> Result<Incoming, Fault> {
         let path =
-            if self.min_height > 0 { &with_parameter(path, "min_height", self.min_height) } else { path };
+            if let Some(least) = self.min_height { &with_parameter(path, "min_height", least) } else { path };
         self.send(self.location.request(Method::GET, path).header(ACCEPT, accept), Outgoing::default()).await
     }
 

@@ -50,7 +50,8 @@ impl Client {
         let wait = |tips: &[&Tip]| match tips {
             _ if self.roster.is_majority(tips.len()) => Some(Duration::ZERO),
             _ if tips.iter().any(|it| it.dated_age.is_some()) => Some(self.timing.patience),
-            _ => tips.iter().any(|it| it.is_leaders_now).then_some(self.timing.patience * 3),
+            _ if tips.iter().any(|it| it.is_leaders_now) => Some(self.timing.patience * 3),
+            _ => (self.at_till && !tips.is_empty()).then_some(self.timing.till_wait()),
         };
         let tips = match self.roster.survey(&self.timing, question, wait).await {
             Err(faults) if health.lock().is_empty() => return Err(Error::Unanswered(faults)),

@@ -246,8 +246,10 @@ async fn has_a_height_beside_a_silent_one(place: fn(Client) -> Client, limit: Du
 
 #[tokio::test]
 async fn in_a_stall_the_unhealthy_still_give_a_height() {
-    let stalled = Conduct { healthy: false, ..Conduct::default() };
-    assert_eq!(client(&[stalled; 3]).await.height().await, Ok(HEIGHT));
+    for no_barrier in [None, Some(Code::CatchingUp)] {
+        let stalled = Conduct { healthy: false, no_barrier, ..Conduct::default() };
+        assert_eq!(client(&[stalled; 3]).await.height().await, Ok(HEIGHT));
+    }
 }
 
 /// Whether a validator that takes `delay` over each true block still feeds the stream at the last one.

@@ -1,6 +1,6 @@
 //! A validator's API over a fixed, really signed chain, which tells whatever lie a test asks for.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
@@ -21,8 +21,9 @@ use tidewater_api::{
 };
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Address, Batch, Block, Claim, Evidence, Excerpt, Finality, FinalityProof, Header, Height, Receipt,
-    Signer, Transfer, TransferId, Vote,
+    AccountPage, Address, Aggregate, BalanceProof, Batch, Block, Claim, Evidence, Excerpt, Finality,
+    FinalityProof, Header, Height, Listing, Manifest, Page, Receipt, Signer, SnapshotCertificate, Transfer,
+    TransferId, Verifier, Vote, merkle,
 };
 use tidewater_client::{Client, Endpoint, Timing};
 use tower_service::Service;
@@ -85,6 +86,8 @@ pub(crate) struct Conduct {
     pub(crate) healthy: bool,
     /// Its last block, for its status, its barrier, a balance, a single block and `min_height`.
     pub(crate) tip: Height,
+    /// The height of its latest snapshot.
+    pub(crate) snapshot: fn() -> Height,
     /// Refuses a read barrier so.
     pub(crate) no_barrier: Option<Code>,
     /// Its proxy answers in its place.
@@ -107,6 +110,7 @@ impl Default for Conduct {
             paused: false,
             healthy: true,
             tip: HEIGHT,
+            snapshot: || 1,
             no_barrier: None,
             dead: false,
         }
@@ -131,6 +135,22 @@ pub(crate) async fn balanced(validators: &[Conduct]) -> Client {
     client_of(vec![serve(balancer).await])
 }
 
+/// A client behind a proxy that ignores `no-store`. Asked for a URL again, it answers as the node did at height 1, if it could have.
+pub(crate) async fn behind_a_cache() -> Client {
+    let (then, now) = (Conduct { tip: 1, ..Conduct::default() }.router(), Conduct::default().router());
+    let seen = Arc::new(Mutex::new(HashSet::new()));
+    let pass_on = move |request: Request| {
+        let url = request.uri().to_string();
+        let node = if url.contains(&format!("min_height={HEIGHT}")) || seen.lock().insert(url) {
+            &now
+        } else {
+            &then
+        };
+        node.clone().call(request).map(Result::unwrap)
+    };
+    client_of(vec![serve(Router::new().fallback(pass_on)).await])
+}
+
 fn client_of(endpoints: Vec<Endpoint>) -> Client {
     let limit = Duration::from_secs(60);
     let timing = Timing { patience: Duration::from_secs(1), request: limit, submit: limit };
@@ -149,6 +169,8 @@ impl Conduct {
         Router::new()
             .route("/v1/barrier", get(barrier))
             .route("/v1/accounts/{address}", get(account))
+            .route("/v1/accounts/{address}/proof", get(balance_proof))
+            .route("/v1/transfers/{id}", get(look_up))
             .route("/v1/status", get(status))
             .route("/v1/transfers", post(submit))
             .route("/v1/transfers/{id}/excerpts", get(excerpts))
@@ -206,7 +228,41 @@ async fn barrier(State(conduct): State<Conduct>) -> Response {
 
 async fn account(State(conduct): State<Conduct>, Path(address): Path<Address>) -> Json<Account> {
     let height = (conduct.height)(conduct.tip);
-    Json(Account { address, balance: (1..=height).sum(), height })
+    Json(Account { address, balance: balance(address, height), height })
+}
+
+fn paid_up_to(height: Height) -> impl Iterator<Item = &'static Transfer> {
+    BLOCKS.iter().take(height as usize).flat_map(|(block, _)| block.body().transfers())
+}
+
+fn balance(address: Address, height: Height) -> u64 {
+    paid_up_to(height).filter(|it| it.payment.receiver == address).map(|it| it.payment.amount).sum()
+}
+
+/// The snapshot has one page, with only this account.
+async fn balance_proof(State(conduct): State<Conduct>, Path(address): Path<Address>) -> Json<BalanceProof> {
+    let header = BLOCKS[(conduct.snapshot)() as usize - 1].1.header;
+    let accounts = vec![Listing { address, number: 0, balance: balance(address, header.height) }];
+    let page = AccountPage { accounts, next: None };
+    let manifest = Manifest { header, pages: 1, root: merkle::leaf(&Page::Accounts(page.clone()).encode()) };
+    let signatures = [0, 1, 2].map(|id| CHAIN.signer(id).attest(&manifest.digest(&CHAIN.chain.id())));
+    let attested = Aggregate {
+        signers: CHAIN.chain.genesis_committee().signers(0..3),
+        signature: CHAIN.chain.sum(&signatures).unwrap(),
+    };
+    Json(BalanceProof {
+        page,
+        index: 0,
+        path: Vec::new(),
+        snapshot: SnapshotCertificate { manifest, attested },
+    })
+}
+
+async fn look_up(State(conduct): State<Conduct>, Path(id): Path<TransferId>) -> Json<TransferStatus> {
+    let receipt = paid_up_to(conduct.tip).find(|it| it.id(&CHAIN.chain.id()) == id).and_then(receipt_of);
+    Json(
+        receipt.map_or(TransferStatus::Unknown { id }, |it| TransferStatus::Final { id, receipt: it.into() }),
+    )
 }
 
 async fn status(State(conduct): State<Conduct>) -> Json<Status> {

@@ -1,7 +1,7 @@
 //! Answers that are true but old, and URLs that lead to several nodes.
 
 use super::*;
-use crate::fake::balanced;
+use crate::fake::{balanced, behind_a_cache};
 
 fn shop() -> Address {
     account_key(1).address()
@@ -124,4 +124,49 @@ async fn while_the_date_lags_after_a_stall_a_till_does_not_wait_out_silent_nodes
         .with_timing(timing);
     let height = tokio::time::timeout(Duration::from_secs(60), till.height()).await;
     assert_eq!(height.expect("it waits for the silent"), Ok(HEIGHT));
+}
+
+#[tokio::test]
+async fn a_proxy_that_caches_in_spite_of_no_store_gives_no_old_balance() {
+    let client = behind_a_cache().await;
+    for _ in 0..2 {
+        assert_eq!(client.balance(&shop()).await.unwrap().height, HEIGHT);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_cannot_say_that_a_paid_transfer_has_no_receipt() {
+    let id = |height| paid(height, 1).id(&CHAIN.chain.id());
+    let alone = client(&[cut_off()]).await;
+    assert!(alone.receipt(&id(4), None).await.unwrap_err().heard(Code::CatchingUp));
+    assert_eq!(alone.receipt(&id(1), None).await, Ok(receipt_of(&paid(1, 1))));
+    let mixed = balanced(&[cut_off(), Conduct::default()]).await;
+    assert_eq!(mixed.receipt(&id(4), None).await, Ok(receipt_of(&paid(4, 1))));
+    assert_eq!(mixed.receipt(&id(HEIGHT + 1), None).await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_proven_balance_waits_for_a_later_snapshot_only_if_the_balance_has_changed() {
+    static ASKED: AtomicUsize = AtomicUsize::new(0);
+    let snapshot = || if ASKED.fetch_add(1, Relaxed) < 2 { 2 } else { HEIGHT };
+    let (balance, proof) =
+        client(&[Conduct { snapshot, ..Conduct::default() }]).await.proven_balance(&shop()).await.unwrap();
+    assert_eq!((balance, proof.snapshot.height()), ((1..=HEIGHT).sum(), HEIGHT));
+
+    let never_later = hasty(client(&[Conduct::default()]).await);
+    assert_eq!(never_later.proven_balance(&account_key(7).address()).await.unwrap().0, 0);
+    assert_eq!(
+        only_fault(never_later.proven_balance(&shop()).await),
+        Fault::Behind { height: 1, wanted: HEIGHT }
+    );
+}
+
+/// Every block is dated 1970. Had the till waited for the silent to time out, it would add the blocks of all that time.
+#[tokio::test]
+async fn a_till_with_a_wrong_clock_does_not_wait_out_silent_nodes() {
+    let (silent, request) = (Conduct { paused: true, ..Conduct::default() }, Duration::from_secs(40));
+    let timing = Timing { patience: Duration::from_secs(1), request, submit: request };
+    let till = client(&[silent, silent, Conduct::default()]).await.at_till().with_timing(timing);
+    let signed = till.sign(&account_key(0), shop(), 1, Reference([0; 16])).await.unwrap();
+    assert!((35..90).contains(&(signed.payment.expires - HEIGHT - 12)), "{signed:?}");
 }

@@ -1,12 +1,15 @@
 //! Finds out whether we have the latest block, by passing read barriers on to the sources.
 //!
 //! A barrier is not signed. One that is too high never counts, for a source's answer counts only once we have reached it.
-//! One that is too low cannot be told from a true one, so half of the sources must count.
+//! One that is too low cannot be told from a true one, so half of the sources must count. Exactly half may all lie, so a client's
+//! barrier then gives one more source a moment.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use tidewater_api::{Barrier, MAX_BARRIER_HOPS, MAX_BARRIER_WAIT};
 use tidewater_chain::Height;
@@ -60,13 +63,27 @@ pub(super) async fn serve(sources: Arc<Sources>, hops: u8) {
 
 async fn round(sources: &Sources, hops: u8) -> Height {
     let proven = sources.frontier().height;
-    let insist = |source| async move {
-        while pass(sources, source, hops).await.is_err() {
-            sleep(RECONNECT_INTERVAL).await;
-        }
+    let attempt = |id: SourceId, pause: Option<Duration>| async move {
+        OptionFuture::from(pause.map(sleep)).await;
+        (id, pass(sources, &sources.all[id], hops).await)
     };
-    let answers = FuturesUnordered::from_iter(sources.all.iter().map(insist));
-    answers.take(sources_needed(sources.all.len())).count().await;
+    let mut open = FuturesUnordered::from_iter((0..sources.all.len()).map(|id| attempt(id, None)));
+    let mut awaited = Vec::from_iter(sources.all.iter().map(Source::counts));
+    let (mut passed, mut grace) = (0, pin!(OptionFuture::from(None)));
+    let needed = sources_needed(sources.all.len());
+    while passed < needed || (2 * passed == sources.all.len() && awaited.contains(&true)) {
+        let (id, outcome) = tokio::select! {
+            answer = open.select_next_some() => answer,
+            Some(()) = &mut grace => break,
+        };
+        awaited[id] = false;
+        if outcome.is_ok() {
+            passed += 1;
+            grace.set((passed == needed).then(|| sleep(sources.timing.patience)).into());
+        } else {
+            open.push(attempt(id, Some(RECONNECT_INTERVAL)));
+        }
+    }
     sources.stored(proven).await
 }
 
@@ -74,7 +91,8 @@ async fn round(sources: &Sources, hops: u8) -> Height {
 async fn pass(sources: &Sources, source: &Source, hops: u8) -> Result<Height, Fault> {
     // Only its status shows that it is on our chain.
     source.in_contact().await;
-    let path = format!("/v1/barrier?hops={hops}&wait_ms={}", MAX_BARRIER_WAIT.as_millis());
+    let (wait_ms, nonce) = (MAX_BARRIER_WAIT.as_millis(), rand::random::<u64>());
+    let path = format!("/v1/barrier?hops={hops}&wait_ms={wait_ms}&nonce={nonce}");
     within(MAX_BARRIER_WAIT, async {
         let Barrier { height } = source.endpoint.get(&path).await?;
         sources.stored(height).await;

@@ -56,6 +56,10 @@ impl Record {
         self.relay == Some(Ok(())) && !self.is_dead_end
     }
 
+    fn barrier_age(&self) -> Option<Duration> {
+        self.confirmed_at.map(|at| at.elapsed()).filter(|&age| age <= BARRIER_LIFE)
+    }
+
     fn expected(&self) -> Duration {
         self.took.mul_f64(0.5f64.powf(self.at.elapsed().div_duration_f64(HALF_LIFE))).max(LEAST_TIME)
     }
@@ -110,6 +114,11 @@ impl Source {
         if !std::mem::replace(&mut record.is_outdated, is_outdated) && is_outdated {
             tracing::warn!(source = %self.endpoint, "this source {OUTDATED}");
         }
+    }
+
+    /// Whether it is heard, and has lately passed a barrier.
+    pub(super) fn counts(&self) -> bool {
+        self.height().is_some() && self.record.lock().barrier_age().is_some()
     }
 
     /// Waits until it is heard.
@@ -183,7 +192,7 @@ impl Source {
 
     pub(super) fn describe(&self) -> SourceStatus {
         let record = self.record.lock();
-        let age = record.confirmed_at.map(|at| at.elapsed()).filter(|&age| age <= BARRIER_LIFE);
+        let age = record.barrier_age();
         let no_relay = record.relay.clone().and_then(Result::err).map(|fault| format!("{NO_RELAY} {fault}"));
         SourceStatus {
             url: self.endpoint.to_string(),

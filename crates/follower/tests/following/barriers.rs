@@ -1,9 +1,11 @@
 //! Read barriers through followers.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use tidewater_api::{Barrier, Code};
-use tidewater_chain::Height;
+use tidewater_chain::testing::TestChain;
+use tidewater_chain::{Chain, Height};
 use tidewater_client::Fault;
 
 use crate::behind::refusal;
@@ -29,6 +31,23 @@ async fn a_minority_of_sources_can_neither_lower_a_barrier_nor_hold_it_up() {
     assert_eq!(refusal(ask(&stage, "").await), Some(Code::CatchingUp));
     stage.world.sources_trail_at.store(0, SeqCst);
     assert_eq!(first_answer(&stage, "").await, 13);
+}
+
+/// Slots are so long that the follower's patience outlasts any request.
+#[tokio::test]
+async fn half_of_the_sources_cannot_lower_a_barrier_while_another_answers_and_are_enough_once_it_refuses() {
+    let test = TestChain::new(&[1; 5]);
+    let mut genesis = test.chain.genesis().clone();
+    genesis.parameters.slot_ms = 20_000;
+    let mut stage = Stage::on(TestChain { chain: Chain::reopen(genesis).unwrap().into(), ..test }, 3);
+    stage.follow(&[Conduct::Stale(3), Conduct::Distant(Duration::from_secs(1))]).await;
+    stage
+        .status_when("both count", |it| it.serving && it.sources.iter().all(|it| it.since_moved_ms.is_some()))
+        .await;
+    stage.grow(10);
+    assert_eq!(first_answer(&stage, "").await, 13);
+    stage.world.sources_are_behind.store(true, SeqCst);
+    assert_eq!(ask(&stage, "?wait_ms=10000").await, Ok(Barrier { height: 13 }));
 }
 
 #[tokio::test]

@@ -5,7 +5,8 @@ use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use futures_util::stream::unfold;
 use tidewater_api::{
-    Account, Code, Event, EvidenceList, MinHeightQuery, NDJSON, Problem, ProofQuery, SlotStatus, write_line,
+    Account, BarrierQuery, Code, Event, EvidenceList, MinHeightQuery, NDJSON, Problem, ProofQuery,
+    SlotStatus, write_line,
 };
 use tidewater_archive::Question;
 use tidewater_chain::{Address, BalanceProof, Slot};
@@ -16,11 +17,19 @@ use crate::service::explain;
 
 /// An account's final balance.
 ///
-/// It reflects every receipt that this validator has given.
+/// It reflects every receipt that this validator has given. Without `min_height`, a node whose last block is over six slots old
+/// first passes a read barrier, or else says `catching_up`.
 #[utoipa::path(get, path = "/v1/accounts/{address}", tag = "chain",
     params(("address" = Address, Path), MinHeightQuery),
     responses((status = 200, description = "The balance", body = Account)))]
-pub(super) async fn account(State(api): Shared, Path(address): Path<Address>) -> Reply<Json<Account>> {
+pub(super) async fn account(
+    State(api): Shared,
+    Path(address): Path<Address>,
+    Query(query): Query<MinHeightQuery>,
+) -> Reply<Json<Account>> {
+    if api.node.needs_barrier(query) {
+        api.node.barrier(BarrierQuery::default()).await?;
+    }
     let read = || api.node.backend.account(address);
     let (least, account) = (api.node.height(), read().await?);
     if account.height >= least {

@@ -8,7 +8,9 @@ use axum::extract::{FromRequest, Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use tidewater_api::{Code, LookUpQuery, MinHeightQuery, Problem, ProofQuery, SubmitQuery, TransferStatus};
+use tidewater_api::{
+    BarrierQuery, Code, LookUpQuery, MinHeightQuery, Problem, ProofQuery, SubmitQuery, TransferStatus,
+};
 use tidewater_chain::{Hash, Receipt, Transfer};
 use tokio::sync::mpsc;
 use tokio::time::{timeout, timeout_at};
@@ -105,7 +107,7 @@ async fn wait(
 /// A transfer's status, and its receipt however old.
 ///
 /// A validator indexes only the blocks that it holds whole. Once it has dropped any, it answers `expiry_needed` where it
-/// cannot be sure without `expires`.
+/// cannot be sure without `expires`. Any answer but a receipt is as current as a balance.
 #[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers",
     params(("id" = Hash, Path), LookUpQuery, ProofQuery, MinHeightQuery),
     responses((status = 200, description = "What this validator knows", body = TransferStatus)))]
@@ -114,7 +116,18 @@ pub(super) async fn look_up(
     Path(id): Path<Hash>,
     Query(query): Query<LookUpQuery>,
     Query(form): Query<ProofQuery>,
+    Query(since): Query<MinHeightQuery>,
 ) -> Reply<Json<TransferStatus>> {
+    let is_doubtful = api.node.needs_barrier(since);
+    let found = find(&api, id, query, form).await?;
+    if !is_doubtful || matches!(*found, TransferStatus::Final { .. }) {
+        return Ok(found);
+    }
+    api.node.barrier(BarrierQuery::default()).await?;
+    find(&api, id, query, form).await
+}
+
+async fn find(api: &Api, id: Hash, query: LookUpQuery, form: ProofQuery) -> Reply<Json<TransferStatus>> {
     let serving = api.node.check_serving();
     // In this order, a transfer that becomes final between the two looks is found by the second.
     let pending = api.node.backend.is_pending(id).await?;

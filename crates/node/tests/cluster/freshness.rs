@@ -40,6 +40,21 @@ async fn a_validator_that_is_cut_off_passes_no_barrier_and_gives_no_balance_belo
 }
 
 #[tokio::test]
+async fn a_validator_that_has_long_been_cut_off_gives_an_old_balance_only_if_asked_for_one() {
+    let (cluster, is_cut_off) = with_one_that(|event| matches!(event, Event::Message { .. })).await;
+    is_cut_off.store(true, SeqCst);
+    cluster.wait_for(0, |status| status.since_final_ms > 2_500).await;
+    let paths =
+        [format!("/v1/accounts/{}", account_key(0).address()), format!("/v1/transfers/{}", "0".repeat(64))];
+    for path in &paths {
+        assert_eq!(cluster.get(0, path).await.0.status(), 503, "{path}");
+        assert_eq!(cluster.get(0, &format!("{path}?min_height=0")).await.0.status(), 200, "{path}");
+    }
+    is_cut_off.store(false, SeqCst);
+    assert_eq!(get_patiently(&cluster, 0, &paths[0]).await.0.status(), 200);
+}
+
+#[tokio::test]
 async fn every_read_that_can_be_out_of_date_takes_min_height_and_no_answer_may_be_cached() {
     let (cluster, address) = (Cluster::running(1).await, account_key(0).address());
     let of_account =

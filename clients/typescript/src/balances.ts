@@ -1,0 +1,79 @@
+// What an account holds. With no height to go by, an answer must reflect a read barrier.
+
+import { money, struct, u64 } from "./codec.js";
+import { hasCode } from "./errors.js";
+import type { Api } from "./http.js";
+import { ensureReached, type Tip } from "./tip.js";
+import { verifyBalance, type ProvenBalance } from "./verify.js";
+
+const Balance = struct({ balance: money, height: u64 });
+
+/** What an account held after the block at `height`. */
+export interface Balance {
+  balance: bigint;
+  height: number;
+}
+
+export class Balances {
+  /** The latest snapshot that a balance has been given from. */
+  #snapshotHeight = 0;
+
+  constructor(readonly tip: Tip) {}
+
+  /** On one node's word. */
+  claimed(address: string, since: number | undefined, signal?: AbortSignal): Promise<Balance> {
+    const { chain, floor, validators } = this.tip;
+    return validators.ask(async (api) => {
+      if ((await api.request("/v1/status")).chain_id !== chain.id) throw new Error("it serves another chain");
+      return read(api, address, Math.max(floor, since ?? (await this.tip.barrier(api))));
+    }, signal);
+  }
+
+  /** From the latest snapshot of a majority, or else from the first one that is late enough. */
+  async proven(address: string, since: number | undefined, signal?: AbortSignal): Promise<ProvenBalance> {
+    const { chain, floor, validators } = this.tip;
+    const [path, least] = [`/v1/accounts/${address}/proof`, Math.max(this.#snapshotHeight, since ?? 0)];
+    const [answers, current] = [new Map<string, ProvenBalance>(), [] as Balance[]];
+    const question = async (api: Api, endIn = (_: number) => {}) => {
+      if (since === undefined) {
+        const claim = await read(api, address, Math.max(floor, await this.tip.barrier(api)));
+        // A liar could otherwise name a height that no snapshot will reach.
+        if (claim.height > this.tip.floor) await this.tip.proveAt(api, claim.height);
+        current.push(claim);
+      }
+      answers.set(api.url, verifyBalance(chain, address, await api.request(path)));
+      // One of two may be paused.
+      if (2 * answers.size >= validators.count) endIn(validators.options.patienceMs);
+    };
+    await validators.survey(question, signal);
+    if (!answers.size) {
+      await validators.ask(question, signal);
+      await validators.survey(question, signal);
+    }
+    const wanted = ({ balance }: Balance) =>
+      Math.max(least, ...current.filter((it) => it.balance !== balance).map((it) => it.height));
+    let latest = [...answers.values()].reduce((best, other) => (other.height > best.height ? other : best));
+    while (latest.height < wanted(latest)) {
+      const next = latest.height + 1;
+      const later = async (api: Api) => {
+        const answer = verifyBalance(chain, address, await api.sparing().since(next).request(path));
+        ensureReached(answer.height, next);
+        return answer;
+      };
+      // A validator that has just started has no snapshot, but will have the next.
+      latest = await validators.fork().ask(later, signal, ["not_found"]);
+    }
+    this.#snapshotHeight = Math.max(this.#snapshotHeight, latest.height);
+    this.tip.note(latest.proof.snapshot.manifest.header);
+    return latest;
+  }
+}
+
+async function read(api: Api, address: string, least: number): Promise<Balance> {
+  const path = `/v1/accounts/${address}`;
+  // A node of 0.1.0 knows no `min_height`.
+  const plainly = (error: unknown) => (hasCode(error, ["malformed"]) ? api.request(path) : Promise.reject(error));
+  const { balance, height } = Balance.read(await api.since(least).request(path).catch(plainly));
+  ensureReached(height, least);
+  return { balance: BigInt(balance), height };
+}
