@@ -3,6 +3,7 @@
 //! What a source says of a transfer has no proof, so none of it counts. A transfer that the blocks go on lacking is
 //! given to the next source. Waits are counted in blocks, so a chain that stands still is sent nothing twice.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
@@ -55,7 +56,8 @@ impl Links {
 }
 
 pub(crate) struct Outbox {
-    pending: HashMap<TransferId, Pending>,
+    /// Ordered, so that a simulator seed replays.
+    pending: BTreeMap<TransferId, Pending>,
     /// What each sender's pending transfers add up to.
     promised: HashMap<Address, u128>,
     links: Links,
@@ -66,7 +68,7 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub(crate) fn new(sources: usize) -> Self {
         let links = Links(vec![Link::default(); sources]);
-        Self { pending: HashMap::default(), promised: HashMap::default(), links, preferred: 0 }
+        Self { pending: BTreeMap::new(), promised: HashMap::default(), links, preferred: 0 }
     }
 
     pub(crate) fn len(&self) -> usize {
