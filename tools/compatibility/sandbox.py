@@ -37,6 +37,7 @@ def eventually(what: str, attempt: Callable[[], T]) -> T:
         try:
             if result := attempt():
                 return result
+            failure = None
         except OSError as error:
             failure = error
         time.sleep(0.1)
