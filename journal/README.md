@@ -28,6 +28,7 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 - [The slot clock](slot-clock.md): closing blocks on a cadence; 400 ms against 200
 - [A time in the header](block-time.md): steps and leaps, so that no vote hangs on a clock
 - [A time that can leap back](leap-back.md): protocol 2, a launch with no start, and both ends of a date
+- [Preparing for epochs](preparing-for-epochs.md): whose stake is counted, slots that jump, and what a change of committee still needs
 
 ### Leaders that fail or lie
 
