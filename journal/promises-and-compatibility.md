@@ -36,4 +36,4 @@ A fixture cannot hold an anchor, which is sealed to a boot. Only `upgrade` tries
 
 - The first rule for a small MTU wanted every peer named in the status, and so failed on a peer that the scenario had killed. It now wants every running peer.
 - The first `restore` run left D63 undecided, for the judge skipped those rules when the chain could not be fetched, which is just when they matter. They now always run.
-- That run found a bug. With every share removed under running validators, `restore --heights` gave 0, and blocks 1 to 8 stayed `unavailable` at all six.
+- That run found a bug. With every share removed under running validators, `restore --heights` gave 0, and blocks 1 to 8 stayed `unavailable` at all six. Validators had vouched for shares whose files were gone. With that mended, the same scenario breaks nothing.
