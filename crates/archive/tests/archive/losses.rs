@@ -203,3 +203,15 @@ fn shares_that_are_deleted_under_running_validators_do_not_let_whole_blocks_go()
         world.check(4, Question::Block(1), 1);
     }
 }
+
+#[test]
+fn restored_blocks_do_not_go_on_the_word_of_peers_whose_shares_have_rotted_unread() {
+    let mut world = World::archived(&STAKES, &TRANSFERS);
+    for member in &mut world.members[1..] {
+        member.disk.files.get_mut(&0).unwrap()[0] ^= 1;
+    }
+    world.members[0].disk.rescued.extend(1..=4);
+    world.run_until(|world| world.members[0].disk.rescued.is_empty());
+    world.run_for(10.0);
+    world.check(4, Question::Block(1), 1);
+}
