@@ -22,9 +22,9 @@ export class Balances {
 
   /** On one node's word. */
   claimed(address: string, since: number | undefined, signal?: AbortSignal): Promise<Balance> {
-    const { chain, floor, validators } = this.tip;
+    const { floor, validators } = this.tip;
     return validators.ask(async (api) => {
-      if ((await api.request("/v1/status")).chain_id !== chain.id) throw new Error("it serves another chain");
+      await this.tip.checkChain(api);
       return read(api, address, Math.max(floor, since ?? (await this.tip.barrier(api))));
     }, signal);
   }

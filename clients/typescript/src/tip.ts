@@ -57,6 +57,11 @@ export class Tip {
     if (header.height > this.floor) this.#header = structuredClone(header);
   }
 
+  /** An answer with no proof does not show which chain it is about. */
+  async checkChain(api: Api): Promise<void> {
+    if ((await api.request("/v1/status")).chain_id !== this.chain.id) throw new Error("it serves another chain");
+  }
+
   /** On the node's word, no block that was final anywhere before this request is above the height that it gives. */
   async barrier(api: Api): Promise<number> {
     // The nonce gets past a cache that disregards `no-store`.

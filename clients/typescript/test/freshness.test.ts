@@ -194,3 +194,11 @@ test("a proven balance is not given while a node shows that it has changed since
   await assert.rejects(client.provenBalance(input.address, failed.signal), { code: "catching_up" });
   assert.equal((await client.provenBalanceSince(input.address, 0)).balance, BigInt(result));
 });
+
+test("a node of another chain cannot say that a paid transfer has no receipt", async (context) => {
+  const foreign: Node = (url, request) =>
+    url.pathname === "/v1/status" ? [200, { chain_id: "00".repeat(32) }] : nodeAt(3)(url, request);
+  const failed = new AbortController();
+  const client = new Client(chain, [await balancer(context, [foreign])], { onFailure: (_, why) => failed.abort(why) });
+  await assert.rejects(client.receipt(id, failed.signal), /another chain/);
+});

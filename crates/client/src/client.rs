@@ -100,6 +100,7 @@ impl Client {
         let question = |validator| async move {
             let mut answer = self.timing.persist_slowly(|| look_up(Endpoint::clone(validator))).await;
             if answer.as_ref().is_err_and(Fault::is_absence) {
+                self.serving(validator).await?;
                 let wanted = self.barrier(validator).await?.max(self.floor.get());
                 answer = self.timing.persist_slowly(|| look_up(validator.clone().since(wanted))).await;
             }

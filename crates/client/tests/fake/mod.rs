@@ -22,8 +22,8 @@ use tidewater_api::{
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
     AccountPage, Address, Aggregate, BalanceProof, Batch, Block, Claim, Evidence, Excerpt, Finality,
-    FinalityProof, Header, Height, Listing, Manifest, Page, Receipt, Signer, SnapshotCertificate, Transfer,
-    TransferId, Verifier, Vote, merkle,
+    FinalityProof, Hash, Header, Height, Listing, Manifest, Page, Receipt, Signer, SnapshotCertificate,
+    Transfer, TransferId, Verifier, Vote, merkle,
 };
 use tidewater_client::{Client, Endpoint, Timing};
 use tower_service::Service;
@@ -90,6 +90,8 @@ pub(crate) struct Conduct {
     pub(crate) snapshot: fn() -> Height,
     /// Refuses a read barrier so.
     pub(crate) no_barrier: Option<Code>,
+    /// Says that it serves another chain.
+    pub(crate) foreign: bool,
     /// Its proxy answers in its place.
     pub(crate) dead: bool,
 }
@@ -112,6 +114,7 @@ impl Default for Conduct {
             tip: HEIGHT,
             snapshot: || 1,
             no_barrier: None,
+            foreign: false,
             dead: false,
         }
     }
@@ -269,7 +272,7 @@ async fn status(State(conduct): State<Conduct>) -> Json<Status> {
     tokio::time::sleep(conduct.delay).await;
     Json(Status {
         version: String::new(),
-        chain_id: CHAIN.chain.id(),
+        chain_id: if conduct.foreign { Hash::ZERO } else { CHAIN.chain.id() },
         validator: Some(0),
         name: String::new(),
         phase: Phase::Voting,

@@ -146,6 +146,13 @@ async fn a_node_that_is_cut_off_cannot_say_that_a_paid_transfer_has_no_receipt()
 }
 
 #[tokio::test]
+async fn a_node_of_another_chain_cannot_say_that_a_paid_transfer_has_no_receipt() {
+    let client = client(&[Conduct { foreign: true, tip: 1, ..Conduct::default() }]).await;
+    let answer = client.receipt(&paid(4, 1).id(&CHAIN.chain.id()), None).await;
+    assert_eq!(only_fault(answer), Fault::OtherChain(Hash::ZERO));
+}
+
+#[tokio::test]
 async fn a_proven_balance_waits_for_a_later_snapshot_only_if_the_balance_has_changed() {
     static ASKED: AtomicUsize = AtomicUsize::new(0);
     let snapshot = || if ASKED.fetch_add(1, Relaxed) < 2 { 2 } else { HEIGHT };
