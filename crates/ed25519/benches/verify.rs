@@ -1,27 +1,29 @@
 //! The cost of signatures over transfer-sized messages, each under its own key.
 //!
-//! Every verification benchmark works through the same stream of 1,800 signatures, cut into batches.
+//! Every verification benchmark works through the same stream of 2,048 signatures, cut into batches.
 
 use divan::counter::ItemsCount;
 use divan::{Bencher, black_box};
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
-use tidewater_ed25519::{
-    Signed, SigningKey, backend, verify, verify_all_portable, verify_each, verify_each_portable,
-};
+use tidewater_ed25519::{Backend, Signed, SigningKey, verify};
 
 const MESSAGE_BYTES: usize = 144;
-const STREAM_LEN: usize = 1800;
-const BATCH_LENS: [usize; 4] = [2, 8, 64, 900];
+const STREAM_LEN: usize = 2048;
+const BATCH_LENS: [usize; 6] = [2, 8, 32, 128, 256, 1024];
 const FORGED_PERCENTS: [usize; 3] = [0, 5, 100];
 
 fn main() {
-    println!("`fastest` is {}", backend());
     divan::main();
 }
 
-fn bench_stream(bencher: Bencher, batch_len: usize, forged_percent: usize, path: fn(&[Signed]) -> Vec<bool>) {
+fn bench_stream(
+    bencher: Bencher,
+    batch_len: usize,
+    forged_percent: usize,
+    path: impl Fn(&[Signed]) -> Vec<bool> + Sync,
+) {
     let mut rng = StdRng::seed_from_u64(1);
     let mut owned: Vec<_> = (0..STREAM_LEN)
         .map(|_| {
@@ -38,7 +40,7 @@ fn bench_stream(bencher: Bencher, batch_len: usize, forged_percent: usize, path:
     let stream: Vec<_> =
         owned.iter().map(|(key, message, signature)| Signed { key, message, signature }).collect();
     bencher.counter(ItemsCount::new(STREAM_LEN)).bench(|| {
-        assert_eq!(stream.chunks(batch_len).flat_map(path).filter(|valid| !valid).count(), forged);
+        assert_eq!(stream.chunks(batch_len).flat_map(&path).filter(|valid| !valid).count(), forged);
     });
 }
 
@@ -47,19 +49,13 @@ fn single(bencher: Bencher) {
     bench_stream(bencher, STREAM_LEN, 0, |batch| batch.iter().map(verify).collect());
 }
 
-#[divan::bench(consts = BATCH_LENS, args = FORGED_PERCENTS, sample_count = 20)]
-fn portable<const BATCH_LEN: usize>(bencher: Bencher, forged_percent: usize) {
-    bench_stream(bencher, BATCH_LEN, forged_percent, verify_each_portable);
+fn cases() -> impl Iterator<Item = (Backend, usize)> {
+    Backend::available().flat_map(|backend| FORGED_PERCENTS.map(|percent| (backend, percent)))
 }
 
-#[divan::bench(consts = BATCH_LENS, args = FORGED_PERCENTS, sample_count = 20)]
-fn fastest<const BATCH_LEN: usize>(bencher: Bencher, forged_percent: usize) {
-    bench_stream(bencher, BATCH_LEN, forged_percent, verify_each);
-}
-
-#[divan::bench(consts = [8, 64, 256, 900, STREAM_LEN], sample_count = 20)]
-fn portable_all<const BATCH_LEN: usize>(bencher: Bencher) {
-    bench_stream(bencher, BATCH_LEN, 0, |batch| vec![verify_all_portable(batch)]);
+#[divan::bench(consts = BATCH_LENS, args = cases(), sample_count = 20)]
+fn batches<const BATCH_LEN: usize>(bencher: Bencher, (backend, forged_percent): (Backend, usize)) {
+    bench_stream(bencher, BATCH_LEN, forged_percent, |batch| backend.verify_each(batch));
 }
 
 #[divan::bench]

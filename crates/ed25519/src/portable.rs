@@ -16,8 +16,7 @@ const FIRST_GROUP_LEN: usize = 8;
 /// Larger groups save little, and a forgery in one costs more to find.
 const MAX_GROUP_LEN: usize = 256;
 
-/// [`verify_each`](crate::verify_each) as a processor without AVX-512 runs it, for tests and benchmarks.
-pub fn verify_each(batch: &[Signed]) -> Vec<bool> {
+pub(crate) fn verify_each(batch: &[Signed]) -> Vec<bool> {
     let mut verdicts = vec![false; batch.len()];
     let mut terms = batch.iter().enumerate().filter_map(|(index, signed)| Term::decode(index, signed));
     let (mut checked, mut forged) = (0, 0);
@@ -32,8 +31,8 @@ pub fn verify_each(batch: &[Signed]) -> Vec<bool> {
     }
 }
 
-/// [`verify_all`](crate::verify_all) as a processor without AVX-512 runs it, for tests and benchmarks.
-pub fn verify_all(batch: &[Signed]) -> bool {
+/// With no forgery to find, one large sum will do.
+pub(crate) fn verify_all(batch: &[Signed]) -> bool {
     let terms: Option<Vec<_>> =
         batch.iter().enumerate().map(|(index, signed)| Term::decode(index, signed)).collect();
     terms.is_some_and(|terms| terms.is_empty() || weighted_sum(&terms).is_small_order())

@@ -1,0 +1,41 @@
+//! Finds an instruction set at run time, and compiles code for it without any flag to the compiler.
+
+#![expect(unsafe_code, reason = "calls functions that have target features")]
+
+use super::avx2::Avx2;
+use super::ifma::Ifma;
+use super::lanes::Lanes;
+
+pub(super) trait Instructions: Lanes {
+    /// The library is faster for fewer signatures than this. See `journal/signature-sum.md`.
+    const MIN_BATCH_LEN: usize;
+
+    fn is_present() -> bool;
+    /// Runs `work` in a function that may use these instructions. It is fast only if marked `#[inline(always)]`.
+    fn run<T>(work: impl FnOnce() -> T) -> T;
+}
+
+macro_rules! instructions {
+    ($lanes:ty, min_batch_len = $min:literal, features = [$($feature:tt),*]) => {
+        impl Instructions for $lanes {
+            const MIN_BATCH_LEN: usize = $min;
+
+            fn is_present() -> bool {
+                $(is_x86_feature_detected!($feature))&&*
+            }
+
+            fn run<T>(work: impl FnOnce() -> T) -> T {
+                $(#[target_feature(enable = $feature)])*
+                fn with_features<T>(work: impl FnOnce() -> T) -> T {
+                    work()
+                }
+                assert!(Self::is_present());
+                // SAFETY: the processor has just been asked for these very features.
+                unsafe { with_features(work) }
+            }
+        }
+    };
+}
+
+instructions!(Ifma, min_batch_len = 2, features = ["avx512f", "avx512dq", "avx512ifma"]);
+instructions!(Avx2, min_batch_len = 2, features = ["avx2"]);

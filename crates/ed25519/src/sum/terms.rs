@@ -1,0 +1,106 @@
+//! Turns each signature into the term `[z]R + [z k]A - [z S]B`, where `z` is a secret random weight.
+
+use rand::RngExt;
+
+use super::instructions::Instructions;
+use super::point::{self, Decoded};
+use super::{hash, scalar};
+use crate::signed::Signed;
+
+/// The chance that forgeries cancel in a sum is 2⁻¹²⁶. Two bits are left free, so that signed digits fit 128 bits.
+const WEIGHT_BITS: u32 = 126;
+
+pub(super) struct Term {
+    /// The signature's place in the batch.
+    pub(super) index: usize,
+    pub(super) r: Decoded,
+    pub(super) key: Decoded,
+    /// `z`.
+    pub(super) weight: [u64; 2],
+    /// `z k`, reduced.
+    pub(super) key_factor: [u64; 4],
+    s: [u64; 4],
+}
+
+/// The terms of a batch's well-formed signatures, in order.
+pub(super) struct Terms {
+    pub(super) list: Vec<Term>,
+    pub(super) batch_len: usize,
+    malformed: Vec<usize>,
+}
+
+impl Terms {
+    pub(super) fn new<V: Instructions>(batch: &[Signed]) -> Self {
+        let (mut list, mut malformed) = (Vec::with_capacity(batch.len()), Vec::new());
+        let (mut rng, mut buffers) = (rand::rng(), Default::default());
+        for (group, first) in batch.chunks(V::COUNT).zip((0..).step_by(V::COUNT)) {
+            let pairs = group.iter().map(|signed| [&signed.signature.as_chunks().0[0], signed.key]);
+            let points = V::run(
+                #[inline(always)]
+                || point::decode::<V>(pairs),
+            );
+            let hashes = V::run(
+                #[inline(always)]
+                || hash::challenges::<V>(group, &mut buffers),
+            );
+            for (lane, signed) in group.iter().enumerate() {
+                let (index, s) = (first + lane, scalar::words(&signed.signature.as_chunks().0[1]));
+                let (&[Some(r), Some(key)], true) = (&points[lane], scalar::is_reduced(s)) else {
+                    malformed.push(index);
+                    continue;
+                };
+                let weight = [rng.random(), rng.random::<u64>() >> (128 - WEIGHT_BITS)];
+                let key_factor = scalar::reduce(scalar::multiply(weight, scalar::reduce(hashes[lane])));
+                list.push(Term { index, r, key, weight, key_factor, s });
+            }
+        }
+        Self { list, batch_len: batch.len(), malformed }
+    }
+
+    /// The indices of the signatures that have no term: `S` is not reduced, or `R` or the key is no point.
+    pub(super) fn malformed(&self) -> impl Iterator<Item = usize> {
+        self.malformed.iter().copied()
+    }
+}
+
+/// The factor of `B` in the sum of these terms. It is at most the group's order.
+pub(super) fn base_factor<'a>(terms: impl IntoIterator<Item = &'a Term>) -> [u64; 4] {
+    let products = terms.into_iter().map(|term| scalar::multiply(term.weight, term.s));
+    scalar::negate(scalar::reduce(products.fold([0; 8], scalar::add)))
+}
+
+/// Two faults that no verdict shows, unless a forgery is made for them.
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::edwards::CompressedEdwardsY;
+    use rand::SeedableRng;
+
+    use super::super::{Avx2, Ifma};
+    use super::*;
+
+    fn in_each_instruction_set(batch: &[Signed]) -> impl Iterator<Item = Terms> {
+        let ifma = Ifma::is_present().then(|| Terms::new::<Ifma>(batch));
+        ifma.into_iter().chain(Avx2::is_present().then(|| Terms::new::<Avx2>(batch)))
+    }
+
+    #[test]
+    fn only_a_point_of_the_curve_decodes() {
+        let mut rng = rand::rngs::StdRng::seed_from_u64(0);
+        let keys: [[u8; 32]; 200] = std::array::from_fn(|_| rng.random());
+        let batch = keys.each_ref().map(|key| Signed { key, message: b"", signature: &[0; 64] });
+        let no_points = (0..keys.len()).filter(|&at| CompressedEdwardsY(keys[at]).decompress().is_none());
+        for terms in in_each_instruction_set(&batch) {
+            assert_eq!(terms.malformed, Vec::from_iter(no_points.clone()));
+        }
+    }
+
+    #[test]
+    fn weights_have_126_bits_that_are_drawn_anew_for_each_batch() {
+        let batch = [Signed { key: &[0; 32], message: b"", signature: &[0; 64] }; 64];
+        let weight = |term: &Term| u128::from(term.weight[0]) | u128::from(term.weight[1]) << 64;
+        for (first, second) in in_each_instruction_set(&batch).zip(in_each_instruction_set(&batch)) {
+            let changes = first.list.iter().zip(&second.list).map(|(a, b)| weight(a) ^ weight(b));
+            assert_eq!(changes.fold(0, |bits, change| bits | change), (1 << 126) - 1);
+        }
+    }
+}
