@@ -18,7 +18,7 @@ use super::scalar;
 use super::terms::{self, Term, Terms};
 
 /// Larger groups share more doublings, but more of them hold a forgery. See `journal/signature-sum.md`.
-pub(super) const MAX_GROUP_LEN: usize = 8;
+pub(super) const MAX_GROUP_LEN: usize = 4;
 
 /// Part of the shuffled terms, of which nothing is known or which holds a forgery.
 struct Group {
@@ -28,6 +28,12 @@ struct Group {
 }
 
 impl Group {
+    /// No other term in `range` may have lost its weight.
+    fn new(range: Range<usize>, terms: &mut [Term]) -> Self {
+        terms[range.start].drop_weight();
+        Self { range, sum: None }
+    }
+
     /// The terms to add up next, and those whose sum then follows by subtraction.
     fn split(&self) -> [Range<usize>; 2] {
         let Range { start, end } = self.range;
@@ -38,7 +44,7 @@ impl Group {
 
 pub(super) struct Search<'a, V> {
     terms: &'a Terms,
-    shuffled: Vec<&'a Term>,
+    shuffled: Vec<Term>,
     waiting: VecDeque<Group>,
     /// For each signature of the batch, whether it has been shown to be valid.
     pub(super) accepted: Vec<bool>,
@@ -49,11 +55,11 @@ pub(super) struct Search<'a, V> {
 
 impl<'a, V: Instructions> Search<'a, V> {
     pub(super) fn new(terms: &'a Terms) -> Self {
-        let mut shuffled = Vec::from_iter(&terms.list);
+        let mut shuffled = terms.list.clone();
         shuffled.shuffle(&mut rand::rng());
         let len = shuffled.len();
         let count = len.div_ceil(MAX_GROUP_LEN).next_multiple_of(V::COUNT).min(len);
-        let group = |at| Group { range: at * len / count..(at + 1) * len / count, sum: None };
+        let group = |at| Group::new(at * len / count..(at + 1) * len / count, &mut shuffled);
         let (waiting, accepted) = ((0..count).map(group).collect(), vec![false; terms.batch_len]);
         Self { terms, shuffled, waiting, accepted, multiples: Vec::new(), lanes: PhantomData }
     }
@@ -63,7 +69,7 @@ impl<'a, V: Instructions> Search<'a, V> {
         // A step costs the same however many lanes are in use, so the last few terms get one each.
         if self.waiting.iter().flat_map(|group| group.range.clone()).nth(V::COUNT).is_none() {
             let places = self.waiting.iter().flat_map(|group| group.range.clone());
-            self.waiting = places.map(|at| Group { range: at..at + 1, sum: None }).collect();
+            self.waiting = places.map(|at| Group::new(at..at + 1, &mut self.shuffled)).collect();
         }
         let groups = Vec::from_iter(self.waiting.drain(..V::COUNT.min(self.waiting.len())));
         let (mut members, mut wholes) = ([&[][..]; MAX_LANES], [Stored::IDENTITY; MAX_LANES]);
@@ -136,7 +142,7 @@ impl<'a> Column<'a> {
 
 /// The products that make up each lane's sum. A lane with fewer terms than another is filled with factors of zero.
 fn columns<'a, V: Instructions>(
-    members: [&[&Term]; MAX_LANES],
+    members: [&[Term]; MAX_LANES],
     multiples: &'a mut Vec<Stored>,
 ) -> Vec<Column<'a>> {
     static BASE_TABLE: OnceLock<Vec<Stored>> = OnceLock::new();
@@ -146,14 +152,14 @@ fn columns<'a, V: Instructions>(
         tables[..table_len(BASE_WIDTH)].to_vec()
     });
     let longest = members.iter().map(|terms| terms.len()).max().unwrap_or(0);
-    let rows = (0..longest).map(|row| members.map(|terms| terms.get(row).copied()));
+    let rows = (0..longest).map(|row| members.map(|terms| terms.get(row)));
     multiples.clear();
     multiples.reserve(2 * longest * V::COUNT * table_len(WIDTH));
     for row in rows.clone() {
         push_multiples::<V>(row.map(|term| term.map_or(&Decoded::BASE, |it| &it.r)), WIDTH, multiples);
         push_multiples::<V>(row.map(|term| term.map_or(&Decoded::BASE, |it| &it.key)), WIDTH, multiples);
     }
-    let base_factors = members.map(|terms| terms::base_factor(terms.iter().copied()));
+    let base_factors = members.map(terms::base_factor);
     let mut columns = vec![Column::new(base_table, BASE_WIDTH, base_factors)];
     for (row, tables) in rows.zip(multiples.chunks(2 * V::COUNT * table_len(WIDTH))) {
         let (of_r, of_key) = tables.split_at(tables.len() / 2);
@@ -195,6 +201,9 @@ fn sum_columns<V: Lanes>(columns: &[Column]) -> Point<V> {
             let (Some(word), 0) = (words.get(bit / 64), bit & (width - 1)) else { continue };
             let bits = V::load(word).shr(bit as u64 % 64).and(V::splat((1 << width) - 1));
             let (digits, firsts) = (bits.sub(V::splat(1 << (width - 1))), V::load(firsts));
+            if digits.words() == [0; MAX_LANES] {
+                continue;
+            }
             let places = digits.select(firsts.sub(digits), firsts.add(digits)).words();
             sum = sum.add_cached(Cached::gather(table, &places), digits);
         }

@@ -10,6 +10,7 @@ use crate::signed::Signed;
 /// The chance that forgeries cancel in a sum is 2⁻¹²⁶. Two bits are left free, so that signed digits fit 128 bits.
 const WEIGHT_BITS: u32 = 126;
 
+#[derive(Clone)]
 pub(super) struct Term {
     /// The signature's place in the batch.
     pub(super) index: usize,
@@ -19,7 +20,15 @@ pub(super) struct Term {
     pub(super) weight: [u64; 2],
     /// `z k`, reduced.
     pub(super) key_factor: [u64; 4],
+    k: [u64; 4],
     s: [u64; 4],
+}
+
+impl Term {
+    /// Makes `z` one, which is cheaper. At most one term of any sum may be so: it takes two for forgeries to cancel.
+    pub(super) fn drop_weight(&mut self) {
+        (self.weight, self.key_factor) = ([1, 0], self.k);
+    }
 }
 
 /// The terms of a batch's well-formed signatures, in order.
@@ -50,8 +59,9 @@ impl Terms {
                     continue;
                 };
                 let weight = [rng.random(), rng.random::<u64>() >> (128 - WEIGHT_BITS)];
-                let key_factor = scalar::reduce(scalar::multiply(weight, scalar::reduce(hashes[lane])));
-                list.push(Term { index, r, key, weight, key_factor, s });
+                let k = scalar::reduce(hashes[lane]);
+                let key_factor = scalar::reduce(scalar::multiply(weight, k));
+                list.push(Term { index, r, key, weight, key_factor, k, s });
             }
         }
         Self { list, batch_len: batch.len(), malformed }
@@ -64,8 +74,8 @@ impl Terms {
 }
 
 /// The factor of `B` in the sum of these terms. It is at most the group's order.
-pub(super) fn base_factor<'a>(terms: impl IntoIterator<Item = &'a Term>) -> [u64; 4] {
-    let products = terms.into_iter().map(|term| scalar::multiply(term.weight, term.s));
+pub(super) fn base_factor(terms: &[Term]) -> [u64; 4] {
+    let products = terms.iter().map(|term| scalar::multiply(term.weight, term.s));
     scalar::negate(scalar::reduce(products.fold([0; 8], scalar::add)))
 }
 
