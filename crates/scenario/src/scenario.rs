@@ -199,7 +199,7 @@ pub struct Machines {
     pub machine_datagrams_per_s: Option<u64>,
     /// What a machine may send, in Mbit/s. It can save up a second's worth, and the rest is dropped with no queue.
     pub machine_mbit: Option<u64>,
-    /// The workers take this many times as long as was measured.
+    /// The workers take this many times as long as was measured. Above 1, as was measured without AVX-512.
     pub slowdown: u64,
     /// With this, each machine draws how many times as long its workers take, from `slowdown` up to this.
     pub slowest: Option<u64>,

@@ -21,9 +21,31 @@ const PAIRING: Nanos = MS;
 const POINT: Nanos = 450;
 const PAIRINGS_PER_CULPRIT: Nanos = 4;
 
-/// `signature-verifier`: one alone, and up to eight together.
+/// `signature-sum`: one alone, which is also what the library takes to judge a forgery.
 const SIGNATURE: Nanos = 47_000;
-const EIGHT_SIGNATURES: Nanos = 78_000;
+
+/// `signature-sum`: the ways to check a batch, each as a fixed cost and a cost for each signature.
+#[derive(Clone, Copy)]
+struct Batches([(Nanos, Nanos); 2]);
+
+impl Batches {
+    const AVX512: Self = Self([(45_000, 4_000), (200_000, 2_500)]);
+    const AVX2: Self = Self([(45_000, 17_000), (500_000, 9_750)]);
+
+    /// A machine that is slowed has no AVX-512 either.
+    fn at(slowdown: f64) -> Self {
+        if slowdown > 1.0 { Self::AVX2 } else { Self::AVX512 }
+    }
+
+    fn cost(self, count: usize, forged: usize) -> Nanos {
+        let [groups, sum] = self.0.map(|(fixed, each)| fixed + each * count as Nanos);
+        match (count, forged) {
+            (0 | 1, _) => SIGNATURE * count as Nanos,
+            (_, 0) => groups.min(sum),
+            _ => groups + sum + SIGNATURE * forged as Nanos,
+        }
+    }
+}
 
 /// `lean-pieces`; encoding is scaled from `slices`. The receiving thread hashes each piece as it parses it. Coding is for
 /// each needed piece, and is charged as at twice the pieces.
@@ -115,19 +137,21 @@ pub(super) fn of_read(answer: &Answer) -> Nanos {
     }
 }
 
-pub(super) fn of_signatures(count: usize) -> Nanos {
-    if count == 1 { SIGNATURE } else { EIGHT_SIGNATURES * count.div_ceil(8) as Nanos }
-}
-
 /// Checks stand-in signatures, and adds up what real ones would have cost.
 pub(super) struct Meter {
     verifier: StandInVerifier,
+    batches: Batches,
     spent: AtomicU64,
 }
 
 impl Meter {
-    pub(super) fn new(verifier: StandInVerifier) -> Self {
-        Self { verifier, spent: AtomicU64::new(0) }
+    pub(super) fn new(verifier: StandInVerifier, slowdown: f64) -> Self {
+        Self { verifier, batches: Batches::at(slowdown), spent: AtomicU64::new(0) }
+    }
+
+    /// What so many valid signatures would add.
+    pub(super) fn of_signatures(&self, count: usize) -> Nanos {
+        self.batches.cost(count, 0)
     }
 
     /// The cost since the last reading.
@@ -191,6 +215,15 @@ impl Verifier for Meter {
     }
 
     fn check_transfers(&self, transfers: &[Transfer]) -> Vec<bool> {
-        self.charge(of_signatures(transfers.len())).check_transfers(transfers)
+        let verdicts = self.verifier.check_transfers(transfers);
+        self.charge(self.batches.cost(transfers.len(), verdicts.iter().filter(|&&valid| !valid).count()));
+        verdicts
+    }
+
+    /// The first forgery that the library judges ends the check.
+    fn check_all_transfers(&self, transfers: &[Transfer]) -> bool {
+        let all_valid = self.verifier.check_all_transfers(transfers);
+        self.charge(self.batches.cost(transfers.len(), usize::from(!all_valid)));
+        all_valid
     }
 }
