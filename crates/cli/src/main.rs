@@ -23,6 +23,7 @@ mod validator;
 mod verify;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -48,9 +49,12 @@ Exit status: 0 done; 1 failed, invalid or unhealthy; 2 bad arguments; 3 a transf
 yet, so do not pay again. Once a transfer has left, 1 means only that it is proven to have expired.
 4 the validator's key is already running elsewhere, so do not start it again.";
 
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} (signatures: {})", env!("CARGO_PKG_VERSION"), tidewater_ed25519::backend()));
+
 /// A payments chain on the Alpenglow protocol, with receipts that anyone can check offline.
 #[derive(Parser)]
-#[command(name = "tidewater", version, after_help = EXAMPLES)]
+#[command(name = "tidewater", version = VERSION.as_str(), after_help = EXAMPLES)]
 struct Cli {
     // Off by default, for people read text. Turn it on in scripts, which then need not parse prose. It has nothing to measure,
     // and no page in the journal.

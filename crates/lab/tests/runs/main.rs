@@ -40,9 +40,7 @@ impl Lab {
     }
 
     fn command(dir: &Path, arguments: &str) -> Command {
-        // Cargo's variable for this path has a hyphen in its name, and the shell of .cargo/rustc-wrapper drops it.
-        let deps = std::env::current_exe().unwrap().with_file_name("");
-        let mut command = Command::new(deps.with_file_name("tidewater-lab"));
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-lab"));
         command.current_dir(dir).args(arguments.split(' ')).stdin(Stdio::null());
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command
