@@ -129,7 +129,8 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 
 ### The processor
 
-- [The signature verifier](signature-verifier.md): which Ed25519, and in what batches
+- [The signature verifier](signature-verifier.md): which Ed25519, and in what batches; partly *replaced*
+- [One sum over a batch](signature-sum.md): our own arithmetic in vector lanes, its roofline, and what forgeries cost
 - [What a full block costs](full-blocks.md): the first profile
 - [The processor, after the pieces became lean](processor.md): the latest one
 

@@ -1,5 +1,7 @@
 # The signature verifier
 
+[Our own sum](signature-sum.md) has since replaced `ed25519-simd` and the compiler wrapper.
+
 ## The problem
 
 Every validator checks every transfer. One Ed25519 check takes 47 µs, so 48,000 transfers a second take
