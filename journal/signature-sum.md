@@ -98,3 +98,6 @@ hold that for 6 ms. A follower has the same API, and does not check final blocks
 
 It charges the new costs, scaled to a quiet machine, and the library's check for each forgery. A machine with a `slowdown` pays the costs of AVX2. They are at least
 the old ones at every size, so no test of slow workers became easier.
+
+**One forecast test failed on the new timing:** `a_backlog_does_not_bring_an_overload_back_…`, with 23.5% of honest slots skipped against its limit of 20. It plays seed 1 alone. On seeds 0 to 23 the old
+timing gave 14.0 to 17.5%, and the new one 14.0 to 18.4% on all but that seed. We take it for [the known relapse](bug-52-tight-line.md#what-stays-open), but have not traced it. We changed neither the test nor the costs to make it pass.
