@@ -190,6 +190,7 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 - [The checker](checker.md): a judge that shares no code
 - [Checking new promises, and old releases](promises-and-compatibility.md): what `only` may hide, and a fixture in place of an old build
 - [Fuzzing](fuzzing.md): every decoder
+- [Proving the field code](proving-the-field-code.md): the proof, the fuzzing and the model review of our signature arithmetic
 - [What readers suspected of votes, restarts and stalls](suspected-votes.md): six suspicions, and one that is still undecided
 - [The lab's crates](lab-crates.md): imports that run one way, and the check that keeps them so
 

@@ -1,4 +1,5 @@
-//! Fuzz targets for every decoder of network, API and disk bytes. Each takes any bytes, and panics only on a bug.
+//! Fuzz targets for every decoder of network, API and disk bytes, and for our signature arithmetic. Each takes any
+//! bytes, and panics only on a bug.
 //!
 //! `cargo test` runs each on a fixed number of seeded mutations. `fuzz/run` runs them under libFuzzer, for as long as
 //! you like. See `journal/fuzzing.md`.
@@ -9,6 +10,7 @@ pub mod live;
 pub mod pieces;
 mod script;
 mod seeds;
+pub mod signatures;
 
 /// A function to fuzz.
 #[derive(Debug, Clone, Copy)]
@@ -24,7 +26,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 12] = [
     Target { name: "links", run: links::run, seeds: seeds::scripts, test_runs: 500 },
     Target { name: "message", run: decoders::message, seeds: seeds::messages, test_runs: 100_000 },
     Target { name: "validator", run: live::run, seeds: seeds::scripts, test_runs: 200 },
@@ -36,4 +38,5 @@ pub const TARGETS: [Target; 11] = [
     Target { name: "bundle", run: decoders::bundle, seeds: seeds::bundles, test_runs: 20_000 },
     Target { name: "config", run: decoders::config, seeds: seeds::configs, test_runs: 20_000 },
     Target { name: "store", run: decoders::store, seeds: seeds::store, test_runs: 50_000 },
+    Target { name: "signatures", run: signatures::run, seeds: seeds::batches, test_runs: 300 },
 ];

@@ -41,6 +41,11 @@ pub(crate) fn scripts() -> Vec<Vec<u8>> {
         .collect()
 }
 
+/// Many short scripts, because the first bytes settle what kind of batch it is.
+pub(crate) fn batches() -> Vec<Vec<u8>> {
+    (0..600).map(|seed| ChaCha8Rng::seed_from_u64(seed).random_iter().take(400).collect()).collect()
+}
+
 pub(crate) fn messages() -> Vec<Vec<u8>> {
     let lines = include_str!("../../validator/tests/messages.txt").lines();
     lines.filter_map(|line| const_hex::decode(line.split_once(' ')?.1).ok()).collect()
