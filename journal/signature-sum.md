@@ -14,7 +14,7 @@ wrapper and an unstable flag, so a build from outside the checkout did not get i
 | `commonware-cryptography-curve25519`, which is alpha and brings about 125 crates | 3.2 | 18.5 |
 | **our own sum, with every step in vector lanes** | **1.33** | **5.9** |
 
-We took our own, on three conditions. It may only accept, and `ed25519-zebra` judges whatever it refuses. Its field code is proven. And the lab's checker does not use it.
+We took our own, on three conditions. It may only accept, and `ed25519-zebra` judges whatever it refuses. Its field code is [proven](proving-the-field-code.md). And the lab's checker does not use it.
 
 ## How it works
 
