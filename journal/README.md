@@ -155,6 +155,7 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 - [Whose answers set a fence](who-sets-the-fence.md): a fork, and its cure
 - [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word; partly *replaced*
 - [One anchor, in one place](one-anchor.md): `/run/tidewater`, no signature without its lock, and how local chains do without root
+- [The one anchor, attacked](one-anchor-attacked.md): the forks that a second model found, the note that came back, and what stays open
 - [Answers after everyone has lost power](receipts-and-power-cuts.md): why no answer trails a receipt
 
 ## Clients and operators

@@ -65,5 +65,7 @@ Neither systemd nor a container was run.
 
 ## What cannot be closed
 
+[A later test](one-anchor-attacked.md) found more forks, and closed the usual case of a downgrade.
+
 A key that votes under another `/run/tidewater`, and [comes back](bug-01-restored-disks.md#what-stays-open-a-key-that-comes-back) to the folder and the anchor that it left. That is another machine, a container with a folder of its own, or a folder that root has swapped while the validator was down.
 A downgrade whose anchor is then cleared away is the same. And to delete the anchor of a validator that is stopped or frozen is a reboot, after which a false `init` is taken.

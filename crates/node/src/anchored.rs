@@ -74,3 +74,62 @@ impl Drop for AnchorWatch {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+    use std::{env, fs};
+
+    use tidewater_chain::ValidatorKeys;
+    use tidewater_chain::testing::TestChain;
+    use tidewater_store::{Limits, Owner};
+
+    use super::*;
+
+    const KIND: &str = "TIDEWATER_TEST_SIGNATURE";
+    const FOLDER: &str = "TIDEWATER_TEST_FOLDER";
+
+    fn zeroed<T: borsh::BorshDeserialize>() -> T {
+        T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
+    }
+
+    /// No thread watches the anchor here, and nothing is synced.
+    fn sign_before_and_after_losing_the_anchor(kind: &str, dir: &std::path::Path) {
+        let (test, owner, accounts) =
+            (TestChain::new(&[1]), Owner::new(0, dir.join("run")), dir.join("accounts"));
+        let allocations = test.allocations.iter().flat_map(|it| borsh::to_vec(it).unwrap());
+        fs::write(&accounts, Vec::from_iter(allocations)).unwrap();
+        let (chain, data) = (test.chain.id(), dir.join("data"));
+        let store = tidewater_store::open_as(Some(&owner), data, test.chain, &accounts, 1, Limits::default());
+        let keys = KeySigner::new(chain, ValidatorKeys::from_seed(&[0; 32]));
+        let signer = AnchoredSigner { keys, lock: store.unwrap().log.anchor_lock().unwrap() };
+        let sign = || {
+            match kind {
+                "vote" => _ = signer.sign_vote(zeroed()),
+                "attestation" => _ = signer.attest(&Hash::ZERO),
+                "slice" => _ = signer.sign_slice(zeroed()),
+                _ => _ = signer.seal(zeroed()),
+            }
+            eprintln!("signed");
+        };
+        sign();
+        fs::remove_file(owner.anchor(chain)).and_then(|()| fs::write(owner.anchor(chain), "other")).unwrap();
+        sign();
+    }
+
+    /// The signer ends its process, so this test runs itself for each kind of signature.
+    #[test]
+    fn nothing_is_signed_once_the_anchor_is_lost() {
+        if let (Ok(kind), Some(dir)) = (env::var(KIND), env::var_os(FOLDER)) {
+            return sign_before_and_after_losing_the_anchor(&kind, dir.as_ref());
+        }
+        for kind in ["vote", "attestation", "slice", "seal"] {
+            let (dir, mut test) = (tempfile::tempdir().unwrap(), Command::new(env::current_exe().unwrap()));
+            test.args(["--nocapture", "nothing_is_signed_once_the_anchor_is_lost"]);
+            let output = test.env(KIND, kind).env(FOLDER, dir.path()).output().unwrap();
+            let said = String::from_utf8(output.stderr).unwrap();
+            let signatures = said.lines().filter(|&line| line == "signed").count();
+            assert_eq!((signatures, output.status.code()), (1, Some(1)), "{kind}: {said}");
+        }
+    }
+}

@@ -18,6 +18,9 @@ use crate::seal::{checksum, encode, seal, unseal};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
+/// What a mark of release 0.1.0 has in the place of a [`Seal`]'s tag.
+pub(super) const UNTAGGED: u16 = 0;
+
 /// These seal a validator's marks. They are the same for every data folder, so that its anchor also belies those that it has
 /// used before.
 #[derive(Clone, Copy)]
@@ -33,14 +36,33 @@ impl Seeds {
         let boot = if_present(fs::read(BOOT_ID)).context("read", Path::new(BOOT_ID))?;
         Ok(Self { device: seed(None), boot: seed(boot) })
     }
+}
 
-    /// For this very `file` in this boot, so that one which was saved somewhere and put back says nothing.
-    fn of_file(&self, file: &Metadata, place: &Place) -> Result<u64> {
+/// Ties a mark to one file, so that a copy which was saved somewhere and put back vouches for nothing.
+///
+/// The checksum is that of release 0.1.0, so that a downgrade can withdraw the mark. The file's id goes in the two bytes that
+/// were spare, and is mixed into the folder's.
+#[derive(Clone, Copy)]
+struct Seal {
+    seed: u64,
+    tag: u16,
+    mask: u32,
+}
+
+impl Seal {
+    fn new(seed: u64, memory: Option<u64>, file: &Metadata) -> Self {
         let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-        // A container's `/run` may be on its disk, and outlast it. Its shared memory does not.
-        let memory = if place.is_in_memory()? { &place.dir } else { Path::new(SHARED_MEMORY) };
-        let memory = rustix::fs::statvfs(memory).ok().map(|it| it.f_fsid);
-        Ok(checksum(self.boot, &encode(&(memory, file.ino(), born.map(|it| it.as_nanos())))))
+        let id = checksum(seed, &encode(&(memory, file.ino(), born.map(|it| it.as_nanos()))));
+        Self { seed, tag: ((id >> u32::BITS) as u16).max(UNTAGGED + 1), mask: id as u32 }
+    }
+
+    fn close(self, mark: Mark) -> Vec<u8> {
+        seal(self.seed, &(Mark { folder: mark.folder ^ self.mask, ..mark }, self.tag), BYTES)
+    }
+
+    fn open(self, bytes: &[u8]) -> Option<Mark> {
+        let (mark, tag): (Mark, u16) = unseal(self.seed, bytes)?;
+        (tag == self.tag).then_some(Mark { folder: mark.folder ^ self.mask, ..mark })
     }
 }
 
@@ -71,8 +93,10 @@ pub(super) fn inode(file: &Metadata) -> (u64, u64) {
 struct Held {
     file: Arc<Locked>,
     inode: (u64, u64),
-    seed: u64,
+    seal: Seal,
     mark: Option<Mark>,
+    /// Whether it showed a vote when we took it, be it under another file's seal or another boot's.
+    had_vote: bool,
     is_unreadable: bool,
     has_synced: bool,
 }
@@ -86,13 +110,17 @@ impl Held {
             // So that no later write can fail for want of room.
             file.0.write_all_at(&[0; BYTES], 0).context("write", path)?;
         }
-        let (own, bytes) = (seeds.of_file(&found, place)?, reads.read(&file.0, 0, BYTES));
-        let bytes = bytes.context("read", path)?.if_read();
+        // A container's `/run` may be on its disk, and outlast it. Its shared memory does not.
+        let memory = if place.is_in_memory()? { &place.dir } else { Path::new(SHARED_MEMORY) };
+        let for_boot = Seal::new(seeds.boot, rustix::fs::statvfs(memory).ok().map(|it| it.f_fsid), &found);
+        let for_device = Seal::new(seeds.device, None, &found);
+        let bytes = reads.read(&file.0, 0, BYTES).context("read", path)?.if_read();
         Ok(Self {
             file: Arc::new(file),
             inode: inode(&found),
-            seed: if place.is_on_device { seeds.device } else { own },
-            mark: bytes.as_ref().and_then(|it| unseal(own, it).or_else(|| unseal(seeds.device, it))),
+            seal: if place.is_on_device { for_device } else { for_boot },
+            mark: bytes.as_ref().and_then(|it| for_boot.open(it).or_else(|| for_device.open(it))),
+            had_vote: bytes.as_ref().is_some_and(|it| Mark::shows_vote(it)),
             is_unreadable: bytes.is_none(),
             has_synced: false,
         })
@@ -156,7 +184,7 @@ impl AnchorLock {
     }
 
     pub(super) fn shows_vote(&self) -> bool {
-        self.held.lock().as_ref().map_or(true, Held::shows_vote)
+        self.held.lock().as_ref().map_or(true, |held| held.had_vote || held.shows_vote())
     }
 
     pub(super) fn write(&self, mark: Mark) -> Result<()> {
@@ -178,8 +206,7 @@ impl AnchorLock {
 
     fn store(&self, held: &mut Held, mark: Mark) -> Result<()> {
         held.mark = Some(mark);
-        write_over(&held.file.0, 0, &seal(held.seed, &mark, BYTES), &self.reads)
-            .context("write", &self.place.path)
+        write_over(&held.file.0, 0, &held.seal.close(mark), &self.reads).context("write", &self.place.path)
     }
 
     fn sync(&self, file: &Locked) -> Result<()> {

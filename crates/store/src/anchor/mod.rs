@@ -8,6 +8,7 @@
 
 mod lock;
 mod migration;
+mod note;
 mod place;
 
 use std::ops::Range;
@@ -74,6 +75,13 @@ struct Mark {
     folder: u32,
 }
 
+impl Mark {
+    /// This needs no seal. A key that has voted has done so for good, however old the `bytes` that show it.
+    fn shows_vote(mut bytes: &[u8]) -> bool {
+        Self::deserialize(&mut bytes).is_ok_and(|mark| mark.has_voted)
+    }
+}
+
 /// What an anchor says of a log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -109,7 +117,7 @@ pub(crate) struct Anchor {
 impl Anchor {
     pub(crate) fn claim(owner: &Owner, folder: &Folder, purpose: Purpose) -> Result<Self> {
         let lock = AnchorLock::take(owner, folder, purpose)?;
-        let former = FormerAnchors::find(owner, folder, &lock)?;
+        let mut former = FormerAnchors::find(owner, folder, &lock)?;
         let vote = lock.shows_vote().then_some(&lock.place.path).or(former.with_vote());
         // Before anything changes, so that a refusal costs nothing and can be repeated.
         if let (Purpose::Init, Some(path)) = (purpose, vote) {
@@ -117,6 +125,7 @@ impl Anchor {
         }
         let has_voted = vote.is_some();
         former.hand_over(&lock, folder)?;
+        note::replace(&folder.dir, &lock.place)?;
         Ok(Self {
             lock: Arc::new(lock),
             _former: former,
@@ -146,11 +155,12 @@ impl Anchor {
         if tail != Some(mark.tail) && has_damage_in_no_pledge(hashed)? {
             tail = None;
         }
+        let is_of_folder = mark.folder == folder_id(self.salt);
         Ok(match tail {
             _ if end < mark.end => Verdict::Old,
             Some(tail) if tail != mark.tail => Verdict::Old,
-            None if mark.folder != folder_id(self.salt) => Verdict::Old,
-            Some(_) if watermark <= mark.end && !mark.is_left_behind => {
+            None if !is_of_folder => Verdict::Old,
+            Some(_) if is_of_folder && watermark <= mark.end && !mark.is_left_behind => {
                 self.follows = true;
                 Verdict::Whole
             }

@@ -49,7 +49,7 @@ impl Place {
     /// Opens the anchor's file, and makes it and its folder if need be. On a device that takes a key that `is_new`, for a
     /// folder without the file may be a bare mount point.
     pub(super) fn open(&self, is_new: bool) -> Result<File> {
-        let is_elsewhere = self.check_folder()?.is_symlink() || self.is_on_device;
+        let is_elsewhere = self.check_folder()?;
         let user = fs::metadata(&self.dir).context("read", &self.dir)?.uid();
         let file = match options().open(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound && is_elsewhere && !is_new => {
@@ -88,8 +88,8 @@ impl Place {
         sync_path(&self.dir).map(|()| file)
     }
 
-    /// Gives what has the folder's name, which may be a link to it.
-    fn check_folder(&self) -> Result<Metadata> {
+    /// Says whether the folder is on a device of its own. A link may lead nowhere else.
+    fn check_folder(&self) -> Result<bool> {
         let dir = &self.dir;
         if if_present(dir.symlink_metadata()).context("read", dir)?.is_none() {
             self.make_folder()?;
@@ -106,10 +106,11 @@ impl Place {
             return Err(self.anothers(dir));
         }
         self.check_mode(dir, &folder)?;
-        if self.is_on_device {
+        let is_elsewhere = entry.is_symlink() || self.is_on_device;
+        if is_elsewhere {
             self.check_device()?;
         }
-        Ok(entry)
+        Ok(is_elsewhere)
     }
 
     fn make_folder(&self) -> Result<()> {

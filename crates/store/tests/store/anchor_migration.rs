@@ -13,6 +13,7 @@ use crate::world::{Backup, Memory, World, append};
 
 /// Where a mark says that it vouches for nothing.
 const IS_LEFT_BEHIND: usize = 16;
+const FOLDER_ID: usize = 18;
 const MARK_BYTES: usize = 24;
 
 struct Upgrade {
@@ -51,7 +52,10 @@ impl Upgrade {
 
     /// Writes the anchor's mark to `path`, as release 0.1.0 did.
     fn copy_mark(&self, path: &Path, is_on_device: bool) {
-        let mark = &fs::read(self.anchor()).unwrap()[..MARK_BYTES];
+        let label = fs::read(self.world.path("label")).unwrap();
+        let (_chain, salt): (Hash, u64) = borsh::BorshDeserialize::deserialize(&mut &label[..]).unwrap();
+        let folder = (checksum(&[], salt) as u32).to_le_bytes();
+        let mark = &[&fs::read(self.anchor()).unwrap()[..FOLDER_ID], &folder, &[0; 2]].concat()[..];
         fs::write(path, [mark, &checksum(mark, self.seed(is_on_device)).to_le_bytes()].concat()).unwrap();
     }
 
@@ -119,7 +123,10 @@ fn an_upgrade_takes_over_from_a_named_anchor_whether_or_not_the_config_still_nam
         it.owner.former_anchor = is_in_config.then(|| named.clone());
         match (is_on_device, is_in_config) {
             (false, _) => drop(it.link_to(&named)),
-            (true, false) => fs::write(it.world.path("anchored-at"), named.to_str().unwrap()).unwrap(),
+            (true, false) => {
+                fs::write(it.world.path("anchored-at"), named.to_str().unwrap()).unwrap();
+                symlink(&named, it.usual.with_extension("for-1-2-device")).unwrap();
+            }
             (true, true) => {}
         }
         it.takes_over_from(&named);
@@ -184,6 +191,63 @@ fn the_new_anchor_vouches_for_no_copy_after_the_old_release_has_voted_again() {
     fs::write(it.anchor(), before).unwrap();
     backup.restore();
     assert!(!it.is_anchored() && !it.is_anchored(), "an old log is anchored");
+}
+
+/// The key may have voted on another folder, between two reboots.
+#[test]
+fn an_upgrade_does_not_believe_a_device_that_only_the_data_folder_names() {
+    let it = Upgrade::new();
+    let named = it.memory.path().join("named");
+    it.move_mark(&named, true);
+    fs::write(it.world.path("anchored-at"), named.to_str().unwrap()).unwrap();
+    assert!(!it.is_anchored());
+    assert_eq!(fs::read(named).unwrap()[IS_LEFT_BEHIND], 1, "the old anchor still vouches");
+}
+
+/// This does what that release does at its start. Its own anchor may then be cleared away.
+#[test]
+fn the_old_release_can_find_and_withdraw_the_new_anchor() {
+    let it = Upgrade::new();
+    let noted = fs::read_to_string(it.world.path("anchored-in-memory-at")).unwrap();
+    let mut mark = fs::read(&noted).unwrap();
+    let seal = |mark: &[u8]| checksum(mark, it.seed(false)).to_le_bytes();
+    assert_eq!(mark.split_off(MARK_BYTES), seal(&mark));
+    mark[IS_LEFT_BEHIND] = 1;
+    fs::write(noted, [&mark[..], &seal(&mark)].concat()).unwrap();
+    assert!(!it.is_anchored());
+}
+
+/// The operator may then go back to the old release, which could not find the new anchor.
+#[test]
+fn an_upgrade_that_cannot_note_the_new_anchor_leaves_both_as_they_were() {
+    let it = Upgrade::new();
+    it.move_mark(&it.usual, false);
+    let (before, note) = (fs::read(&it.usual).unwrap(), it.world.path("anchored-in-memory-at"));
+    fs::remove_file(&note).and_then(|()| fs::create_dir(&note)).unwrap();
+    assert!(open(&it.world, &it.owner).is_err());
+    assert_eq!([fs::read(&it.usual).unwrap(), fs::read(it.anchor()).unwrap()], [before, vec![0; 32]]);
+}
+
+/// That user could not withdraw the new anchor.
+#[test]
+fn a_start_waits_for_the_anchor_of_another_user_who_has_run_the_old_release_since() {
+    let it = Upgrade::new();
+    if lchown(it.take_turn(0), Some(4321), None).is_err() {
+        return eprintln!("skipped: this user cannot give a file away");
+    }
+    assert!(matches!(open(&it.world, &it.owner), Err(Error::AnchorUnfit { .. })));
+}
+
+#[test]
+fn a_false_init_by_the_old_release_does_not_cost_the_true_log_its_anchor() {
+    let (it, other) = (Upgrade::new(), Memory::new());
+    let (owner, chain) = (other.owner(it.owner.validator), &it.world.test.chain);
+    let truth = fs::read(it.anchor()).unwrap();
+    tidewater_store::init_as(Some(&owner), other.path().join("new"), chain).unwrap();
+    fs::copy(owner.anchor(chain.id()), it.anchor()).unwrap();
+    it.copy_mark(&it.usual, false);
+    fs::write(it.anchor(), truth).unwrap();
+    it.takes_over_from(&it.usual);
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! An anchor that goes from under its validator, and one on a device.
 
 use std::fs;
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use tempfile::TempDir;
 
 use super::chain::Chain;
-use crate::common::eventually;
+use crate::common::{Process, eventually};
 
 /// Gives the key of a chain of one a second config, `v0/copy.toml`, with a folder and ports of its own.
 fn configure_a_copy(chain: &Chain) {
@@ -63,11 +64,18 @@ pub(super) fn is_refused(chain: &mut Chain, words: &str) {
 #[track_caller]
 fn does_not_start(chain: &mut Chain, words: &str) {
     chain.start(0..1);
+    eventually("a refusal", || {
+        let log = chain.folder.read("0.log");
+        assert!(chain.status(0).is_null(), "it runs, and may leave its anchor behind");
+        log.contains("error: ")
+    });
     is_refused(chain, words);
 }
 
 const TURN_ON: &str = "sed -i 's/^anchor_on_device.*/anchor_on_device = true/' v#/validator.toml";
 const TURN_OFF: &str = "sed -i 's/^anchor_on_device.*/anchor_on_device = false/' v#/validator.toml";
+const OTHER_BOOT_ID: &str = "echo other > boot && mount --bind boot /proc/sys/kernel/random/boot_id";
+const RESTORE: &str = "rm -r v#/data/* && cp -a copy#/. v#/data";
 const LINK: &str = "ln -s $(realpath mnt)/drive run/tidewater";
 
 /// One validator, stopped and backed up, whose anchor is on the device `mnt/drive`. `run` stands for `/run`.
@@ -84,18 +92,116 @@ fn stopped_with_a_device() -> (Chain, TempDir) {
     (chain, device)
 }
 
-/// A mark that holds only until a reboot is bound to its file too, so a new file stands for a new boot.
+/// Starts a chain of one after `mounts` of its own, if this user may make them.
+pub(super) fn start_after(chain: &mut Chain, mounts: &str) -> bool {
+    let unshare = |line: &str| {
+        let mut command = Command::new("unshare");
+        command.args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
+        command.args(["--mount", "sh", "-c", &format!("{mounts} && exec {line}")]);
+        command.arg(env!("CARGO_BIN_EXE_tidewater")).current_dir(chain.folder.path("v0"));
+        command
+    };
+    if !unshare("true").status().is_ok_and(|status| status.success()) {
+        eprintln!("skipped: this user may not mount a file system of its own");
+        return false;
+    }
+    let log = fs::File::create(chain.folder.path("0.log")).unwrap();
+    let process = Process(unshare("\"$0\" run").stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    chain.running.insert(0, process);
+    true
+}
+
 #[test]
 fn an_anchor_on_a_device_outlasts_a_reboot_and_tells_copies() {
     let (mut chain, _device) = stopped_with_a_device();
-    chain.each(0..1, "cd mnt && mv drive before && cp -a before drive");
-    chain.start(0..1);
+    if !start_after(&mut chain, OTHER_BOOT_ID) {
+        chain.start(0..1);
+    }
     chain.needs_no_operator(0);
     chain.goes_on();
     chain.kill(0..1);
     chain.roll_back(0..1);
     chain.start(0..1);
     chain.lack_logs(0..1);
+}
+
+#[test]
+fn an_anchor_in_memory_vouches_for_nothing_under_another_boot_id_but_still_refuses_init() {
+    let mut chain = Chain::launched(1);
+    chain.kill(0..1);
+    if start_after(&mut chain, OTHER_BOOT_ID) {
+        goes_on_when_confirmed(&mut chain);
+        chain.each(0..1, "rm -r v#/data");
+        chain.folder.fails(&Chain::on(0, "init"), &["has voted"]);
+    }
+}
+
+#[track_caller]
+fn goes_on_when_confirmed(chain: &mut Chain) {
+    chain.await_operators(0..1);
+    chain.confirm(0..1);
+    chain.goes_on();
+    chain.kill(0..1);
+}
+
+/// A backup of all the machine's files takes in the device's too.
+#[test]
+fn a_copy_of_an_anchor_on_a_device_vouches_for_nothing() {
+    let (mut chain, _device) = stopped_with_a_device();
+    chain.each(0..1, "cd mnt && mv drive before && cp -a before drive");
+    chain.start(0..1);
+    chain.await_operators(0..1);
+}
+
+/// A snapshot of the machine takes the link and the setting back with the data folder.
+#[test]
+fn a_device_vouches_for_no_copy_after_a_run_without_its_link_and_its_setting() {
+    let (mut chain, _device) = stopped_with_a_device();
+    chain.each(0..1, &format!("rm run/tidewater && {TURN_OFF}"));
+    chain.start(0..1);
+    goes_on_when_confirmed(&mut chain);
+    chain.each(0..1, &format!("{RESTORE} && rm -r run/tidewater && {LINK} && {TURN_ON}"));
+    chain.start(0..1);
+    chain.await_operators(0..1);
+}
+
+#[test]
+fn a_device_that_is_away_is_given_up_only_by_deleting_the_note_of_it() {
+    let (mut chain, _device) = stopped_with_a_device();
+    chain.each(0..1, &format!("mv mnt/drive mnt/unmounted && rm run/tidewater && {TURN_OFF}"));
+    // The second is the note of a container, whose volume was mounted in the place of the link.
+    for line in
+        ["true".to_owned(), format!("printf {} > v#/data/anchored-at", chain.folder.anchor(0).display())]
+    {
+        chain.each(0..1, &line);
+        does_not_start(&mut chain, "data/anchored-at");
+    }
+    chain.each(0..1, "rm v#/data/anchored-at");
+    chain.start(0..1);
+    chain.await_operators(0..1);
+}
+
+#[test]
+fn a_damaged_note_of_the_device_needs_no_operator() {
+    let (mut chain, _device) = stopped_with_a_device();
+    chain.each(0..1, "printf '/dam\\0aged' > v#/data/anchored-at");
+    chain.start(0..1);
+    eventually("it starts", || {
+        assert!(!chain.folder.read("0.log").contains("error: "), "it waits for its operator");
+        !chain.status(0).is_null()
+    });
+    chain.needs_no_operator(0);
+}
+
+#[test]
+fn a_validator_does_not_start_while_there_is_no_room_for_its_anchor() {
+    let mut chain = Chain::prepare(1);
+    chain.init(0..1);
+    let folder = chain.folder.anchors().display().to_string();
+    let fill = format!("mount -t tmpfs -o size=4k,mode=700 none {folder} && echo > {folder}/junk");
+    if start_after(&mut chain, &fill) {
+        is_refused(&mut chain, "No space left");
+    }
 }
 
 /// Without its device the folder is missing, or is a bare mount point.
@@ -110,12 +216,22 @@ fn a_missing_device_stops_the_start_whatever_the_config_and_the_data_folder_say(
             does_not_start(&mut chain, "mount its device");
         }
     }
-    chain.each(
-        0..1,
-        "rmdir mnt/drive && mv mnt/unmounted mnt/drive && rm -r v#/data/* && cp -a copy#/. v#/data",
-    );
+    chain.each(0..1, &format!("rmdir mnt/drive && mv mnt/unmounted mnt/drive && {RESTORE}"));
     chain.start(0..1);
     chain.needs_no_operator(0);
+}
+
+/// The first is a device that has failed, and is still mounted.
+#[test]
+fn a_device_that_is_read_only_or_in_memory_stops_the_start() {
+    let (mut chain, _device) = stopped_with_a_device();
+    for (mount, words) in
+        [("--bind -o ro ../mnt/drive", "Read-only"), ("-t tmpfs -o mode=700 none", "does not lead to one")]
+    {
+        if start_after(&mut chain, &format!("mount {mount} ../mnt/drive")) {
+            is_refused(&mut chain, words);
+        }
+    }
 }
 
 /// A reboot has taken a link that was made by hand, and the package may have made a plain folder in its place.
@@ -148,12 +264,14 @@ fn a_missing_device_that_a_config_of_the_first_release_names_stops_the_start() {
     does_not_start(&mut chain, "mount its device");
 }
 
+/// A snapshot can be rolled back with no reboot.
 #[test]
-fn a_device_is_refused_on_the_file_system_of_the_data_folder() {
+fn a_link_to_the_file_system_of_the_data_folder_is_refused_whatever_the_config_says() {
     let chain = Chain::prepare(1);
     let anchors = chain.folder.anchors();
-    chain.each(0..1, &format!("mkdir -m 700 beside && ln -s $PWD/beside {} && {TURN_ON}", anchors.display()));
-    for command in ["init", "run"] {
+    chain.each(0..1, &format!("mkdir -m 700 beside && ln -s $PWD/beside {}", anchors.display()));
+    for (setting, command) in [TURN_ON, TURN_OFF].into_iter().flat_map(|it| [(it, "init"), (it, "run")]) {
+        chain.each(0..1, setting);
         chain.folder.fails(&Chain::on(0, command), &["on the file system of the data folder"]);
     }
 }

@@ -43,6 +43,14 @@ fn keys_that_come_back_stand_if_their_anchors_were_removed_as_they_left() {
     chain.await_operators(0..6);
 }
 
+/// A backup by hard links keeps a file that is merely deleted. So the guide has it overwritten.
+#[test]
+fn keys_that_come_back_stand_if_their_shredded_anchors_are_put_back_from_hard_links() {
+    let (mut chain, _) = move_and_come_back("ln {} {}-kept && shred -u {}", "mv {}-kept {}");
+    chain.start(0..6);
+    chain.await_operators(0..6);
+}
+
 #[test]
 fn a_second_copy_of_a_key_does_not_start_on_the_same_machine() {
     let chain = Chain::launched(1);

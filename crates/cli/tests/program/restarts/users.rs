@@ -69,7 +69,10 @@ impl Machine {
     /// Runs the command that a `refusal` gives.
     fn obey(&self, refusal: &str) {
         let command = refusal.split_once("`sudo ").unwrap().1.split_once('`').unwrap().0;
-        assert!(command.contains(" /run/tidewater"), "{refusal}");
+        assert!(
+            [" /run/tidewater", " /dev/shm/tidewater-"].iter().any(|it| command.contains(it)),
+            "{refusal}"
+        );
         self.0.each(0..1, &command.replace(" /run/", " run/"));
     }
 
@@ -130,6 +133,34 @@ fn root_makes_the_anchor_for_the_owner_of_the_data_folder() {
     machine.0.goes_on();
     machine.0.kill(0..1);
     machine.vote(FIRST);
+}
+
+/// The key is of a devnet of release 0.1.0, which has been run by hand.
+#[test]
+fn root_retires_another_users_anchor_when_a_devnet_takes_over_the_key() {
+    let Some(mut machine) = Machine::launched() else { return };
+    machine.0.each(0..1, "cp -p v#/validator.key plain.key && chown -R 0 v#");
+    ValidatorKey::make_local(&machine.0.folder.path("v0/validator.key"), "/run/devnet".into()).unwrap();
+    machine.start(ROOT);
+    machine.0.await_operators(0..1);
+    machine.0.kill(0..1);
+    machine.0.restore(0..1);
+    machine.0.each(0..1, "mv plain.key v#/validator.key");
+    machine.start(FIRST);
+    machine.0.await_operators(0..1);
+}
+
+/// As when release 0.1.0 was once run with `sudo`.
+#[test]
+fn an_upgrade_gives_the_command_that_hands_over_an_old_anchor_of_roots() {
+    let Some(mut machine) = Machine::launched() else { return };
+    let former = format!("/dev/shm/tidewater-{}", machine.0.folder.anchor(0).file_name().unwrap().display());
+    machine.0.each(0..1, &format!("umask 077 && touch {former} {former}.5e5e"));
+    machine.start(FIRST);
+    is_refused(&mut machine.0, "another user has it");
+    machine.obey(&machine.0.folder.read("0.log"));
+    machine.vote(FIRST);
+    machine.0.each(0..1, &format!("rm {former} {former}.5e5e"));
 }
 
 /// A local chain's folder is in shared memory, where its name is free after a reboot.
