@@ -70,7 +70,8 @@ as well as each backend, and all must agree with `ed25519-zebra`. `./test` runs 
 | too small a multiple of p in subtraction | missed | caught |
 | full reduction wrong for p − 1 | missed | caught |
 
-With nothing planted, libFuzzer ran 5,230 batches in seven minutes on a shared core, and found no disagreement. That is a short run.
+With nothing planted, there was no disagreement in 15,000 seeded scripts, nor in 7,815 runs under libFuzzer, which took eleven minutes
+of a shared core. That is a short run.
 
 ## The review
 
