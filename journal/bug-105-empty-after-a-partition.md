@@ -18,4 +18,10 @@ Nothing was final until 2.6 s after the heal, and ten blocks were empty.
 **No fix was tried.** Counting the unheard as gone under collectors is what [gave up windows that could be notarized](bug-41-late-outcomes.md). Without collectors the seed passes, but that also shifts its run.
 None of 100 other draws of its leaders and delays failed in this way. Three showed [bug 107](bug-107-slot-left-behind.md).
 
-**The test.** `transfers_move_after_a_long_partition_in_which_some_have_skipped_ahead`, in [the simulator's attacks](../crates/sim/src/attacks/known_issues.rs), plays the seed. It is expected to fail. Any change can shift a seed, so its passing alone will not show a fix.
+**The test** first played the seed, and stopped failing when other changes shifted its run. [It now scripts the cause](../crates/sim/src/attacks/empty_after_a_partition.rs), with the seed's stakes and three windows that 34% have voted to skip.
+It is expected to fail, and all twelve seeds do: four for "transfers move", and eight for "two seconds". Without collectors all twelve pass.
+
+The script showed that **the same cause breaks promise 4:** a slot in those windows waits over 2 s for its outcome, though every leader there is honest and voting. A run ends at the oracle's first complaint.
+
+Distance decides it. With places drawn at random none of twelve seeds failed, though the two that we traced took their rounds of fallback votes. Eight fixed layouts failed in three to eight seeds of eight.
+The test has one of the worst, in which the larger skipper is 150 ms from both leaders.

@@ -19,4 +19,8 @@ Nor did it show in 60 other draws of this seed's leaders and delays, each played
 
 **No fix was tried.** A validator that holds a slot's final certificate, and no notarization, could ask at once. Here that would have been 0.26 s sooner. But the two can also just arrive out of order, so it would add questions to a healthy chain.
 
-**The test.** `a_leader_that_was_given_the_losing_block_keeps_its_window`, in [the simulator's attacks](../crates/sim/src/attacks/known_issues.rs), plays the seed. It is expected to fail. Any change can shift a seed, so its passing alone will not show a fix.
+**The test** first played the seed, and stopped failing when other changes shifted its run. [It now scripts the cause](../crates/sim/src/attacks/losing_block.rs): the leader is handed a block that loses, and the winner's certificate misses it until it asks.
+It is expected to fail, and all twelve seeds do, with the leader 150 ms from the others, and with 100 ms too. If the certificate is let through, all twelve pass.
+
+The seed had `skip_on_equivocation` off, but the bug does not need that. The liar must only give the leader its seal no sooner than the others theirs.
+In a first script it came 0.4 s sooner. The leader then showed it to the others, the slot was skipped, and it kept its window.

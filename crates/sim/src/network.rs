@@ -38,7 +38,7 @@ fn kind(message: &Message) -> u8 {
 
 pub(super) struct Network {
     /// Hosts lie on a line, in microseconds.
-    places: Vec<Micros>,
+    pub(super) places: Vec<Micros>,
     /// What each host's own line adds, either way, until the healing.
     pub(super) detours: Vec<Micros>,
     pub(super) cuts: Vec<u64>,

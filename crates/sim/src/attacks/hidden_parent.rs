@@ -6,20 +6,17 @@
 
 use std::ops::Range;
 
-use tidewater_chain::{
-    Aggregate, Block, Body, Certificate, Claim, Header, Slot, Stake, ValidatorId, Vote, Window,
-};
-use tidewater_rotor::{Basis, CodedSlice, Contents, Packer, Redundancy};
+use tidewater_chain::{Aggregate, Certificate, Claim, Stake, ValidatorId, Vote, Window};
 use tidewater_scenario::lie::Lie;
-use tidewater_validator::{Event, Message, SealedHeader};
+use tidewater_validator::Message;
 
+use super::by_hand::{seal, send, send_slices};
 use super::{script, status};
 use crate::cluster::Cluster;
 use crate::faults::Fault;
-use crate::host::Input;
 use crate::network::Weather;
 use crate::plan::Plan;
-use crate::world::{Happening, World};
+use crate::world::World;
 use crate::{HostId, MS, Micros, SECOND};
 
 /// With 19.5%, 19.5%, 22% and 39%.
@@ -38,42 +35,6 @@ fn stakes() -> Vec<Stake> {
 
 fn ids(hosts: Range<HostId>) -> impl Iterator<Item = ValidatorId> {
     hosts.map(|host| host as ValidatorId)
-}
-
-fn send(world: &mut World, after: Micros, from: ValidatorId, to: Range<HostId>, message: &Message) {
-    for host in to {
-        let event = Event::Message { from, message: message.clone() };
-        world.agenda.add(world.now + after, Happening::Input(host, None, Input::Event(Box::new(event))));
-    }
-}
-
-/// Makes an empty block of two slices on `parent`, and sends all its seal.
-fn seal(world: &mut World, slot: Slot, parent: &Header) -> Block {
-    let (chain, leader) = (&world.cluster.chain, world.cluster.chain.leader(slot));
-    let block =
-        Block::seal_at(&chain.id(), slot, parent, chain.time_after(parent, slot, 0), 2, Body::default());
-    let seal = SealedHeader::new(block.id(), *block.header(), &*world.cluster.signer(leader));
-    send(
-        world,
-        0,
-        leader,
-        DOOMED.start..REST.end,
-        &Message::word(&world.cluster.chain.id(), seal, &*world.cluster.signer(leader)),
-    );
-    block
-}
-
-fn send_slices(world: &mut World, after: Micros, block: &Block, slices: Range<u8>, to: Range<HostId>) {
-    let Header { slot, parent, .. } = *block.header();
-    let (leader, payload) =
-        (world.cluster.chain.leader(slot), Contents::payload(Basis::On(parent), 0, Packer::new(0)));
-    for index in slices {
-        let signer = world.cluster.signer(leader);
-        let coded = CodedSlice::encode(slot, index, index == 1, payload.clone(), Redundancy::MOST, &*signer);
-        for piece in (0..coded.total()).map(|index| Message::Piece(Box::new(coded.piece(index)))) {
-            send(world, after, leader, to.clone(), &piece);
-        }
-    }
 }
 
 /// The oracle checks that the honest among the `voters` did cast it.
@@ -107,7 +68,7 @@ fn attack(plan: &Plan, dies: bool) {
         assert_eq!(world.run_until(world.now + MS), Ok(()));
     }
     let tip = status(&world, WHALE.start).tip;
-    let parent = seal(&mut world, Window(2).first(), &tip);
+    let parent = seal(&mut world, 0, Window(2).first(), &tip, DOOMED.start..REST.end);
     send_slices(&mut world, 0, &parent, 0..2, DOOMED);
     send_slices(&mut world, 300 * MS, &parent, 0..1, REST);
     send_slices(&mut world, 560 * MS, &parent, 0..2, WHALE);
@@ -127,7 +88,7 @@ fn attack(plan: &Plan, dies: bool) {
         fallback_votes: sum(&world, Vote::NotarFallback(parent.id()), WHALE),
     };
     send(&mut world, 0, 0, WHALE, &Message::Certificate(Box::new(certificate)));
-    let child = seal(&mut world, Window(3).first(), parent.header());
+    let child = seal(&mut world, 0, Window(3).first(), parent.header(), DOOMED.start..REST.end);
     send_slices(&mut world, 0, &child, 0..2, WHALE);
 
     assert_eq!(world.run_until(12 * SECOND), Ok(()), "seed {}", plan.seed);

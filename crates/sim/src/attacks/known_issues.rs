@@ -118,15 +118,7 @@ fn and_on_slow_disks_beside_a_liar_they_have_their_outcomes_within_two_seconds()
 /// A partition of half a minute, beside a liar who falls silent and a validator that loses its disk.
 const LONG_PARTITION: u64 = 123_001_685;
 
-/// 34% have voted to skip two windows. Under collectors the others still count on the liar and the lost disk, and do not
-/// join them. So nothing is final for 3 s, and until then blocks must be empty.
-#[test]
-#[should_panic(expected = "passes it over too")]
-fn transfers_move_after_a_long_partition_in_which_some_have_skipped_ahead() {
-    assert_eq!(play(&Plan::draw_for_protocol_1(LONG_PARTITION), false).0, Ok(()));
-}
-
-/// The same faults with other leaders and delays. Only the liar has slot 7's certificate, and its votes have been dropped.
+/// Those faults, with other leaders and delays. Only the liar has slot 7's certificate, and its votes have been dropped.
 #[test]
 #[should_panic(expected = "ms for slot 7")]
 fn a_slot_that_a_long_partition_has_left_behind_is_certified_within_two_seconds_of_the_heal() {
@@ -137,12 +129,4 @@ fn a_slot_that_a_long_partition_has_left_behind_is_certified_within_two_seconds_
             "seed {seed}"
         );
     }
-}
-
-/// A liar makes two blocks for its last slot, and is that slot's only collector. Gossip misses the next leader, who learns
-/// which block was notarized only by asking, and has yet to fetch it then.
-#[test]
-#[should_panic(expected = "slot 209 of 0 is skipped")]
-fn a_leader_that_was_given_the_losing_block_keeps_its_window() {
-    assert_eq!(play(&Plan::draw_for_protocol_1(124_062_470), false).0, Ok(()));
 }
