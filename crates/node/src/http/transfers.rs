@@ -118,7 +118,8 @@ pub(super) async fn look_up(
     Query(form): Query<ProofQuery>,
     Query(since): Query<MinHeightQuery>,
 ) -> Reply<Json<TransferStatus>> {
-    let is_doubtful = api.node.needs_barrier(since);
+    // Once its last height is final, no later block can change the answer.
+    let is_doubtful = api.node.needs_barrier(since) && query.expires.is_none_or(|it| it > api.node.height());
     let found = find(&api, id, query, form).await?;
     if !is_doubtful || matches!(*found, TransferStatus::Final { .. }) {
         return Ok(found);
