@@ -2,20 +2,23 @@
 //!
 //!     cargo run --release -p tidewater-net --example full_load
 //!
-//! This process is the validator that is measured, the hub. A child process plays all of its peers.
+//! This process is the validator that is measured, the hub. A child process plays all of its peers. The traffic is that of
+//! one among 1,200 at 48,000 transfers a second: 6,000 pieces and 700 votes a second each way, nearly all of them alone.
 
 #[path = "../../tests/common/mod.rs"]
 mod common;
 mod spokes;
 
 use std::{
-    env,
+    collections::BTreeMap,
+    env, fs,
     io::{self, BufRead, BufReader, Write},
     net::SocketAddr,
     process::{Command, Stdio},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
+        mpsc,
     },
     thread,
     time::{Duration, Instant, UNIX_EPOCH},
@@ -33,7 +36,7 @@ const VALIDATORS: u16 = 1200;
 const LOAD_MS: u64 = 10_000;
 
 /// Kinds of traffic: a name, messages at once, bytes in each.
-const KINDS: [(&str, usize, usize); 3] = [("votes", 1, 150), ("pieces", 4, 1400), ("bursts", 64, 1400)];
+const KINDS: [(&str, usize, usize); 3] = [("votes", 1, 150), ("pieces", 1, 1400), ("bursts", 64, 1400)];
 const VOTE: usize = 0;
 const PIECES: usize = 1;
 /// A leader's pieces for one large relay.
@@ -63,8 +66,14 @@ fn measure() -> io::Result<()> {
     drop(reservation);
 
     let (start, (cpu_before_us, rss_before_kib)) = (Instant::now(), usage()?);
-    let count = |batch: Vec<_>| _ = RECEIVED.fetch_add(batch.len() as u64, Ordering::Relaxed);
-    let hub = Network::start(common::config(0, &addresses), Arc::new(UdpWire::bind(address)?), count)?;
+    let (to_core, batches) = mpsc::channel::<Vec<_>>();
+    let count = |batch: Vec<(u16, Bytes)>| {
+        RECEIVED.fetch_add(batch.len() as u64, Ordering::Relaxed);
+        batch.iter().for_each(|(_, message)| record_latency(message));
+    };
+    thread::Builder::new().name("core".into()).spawn(move || batches.into_iter().for_each(count))?;
+    let deliver = move |batch| _ = to_core.send(batch);
+    let hub = Network::start(common::config(0, &addresses), Arc::new(UdpWire::bind(address)?), deliver)?;
     while hub.stats().peers_linked < addresses.len() - 1 {
         thread::sleep(Duration::from_millis(10));
     }
@@ -74,7 +83,12 @@ fn measure() -> io::Result<()> {
     println!("linked in {linked_in:.0?} with {} ms of CPU", (cpu_linked_us - cpu_before_us) / 1000);
 
     writeln!(peers.stdin.as_ref().expect("piped"))?;
+    let threads_before = thread_usage()?;
     let sent = offer_load(&hub);
+    for (name, [nanos, wakes]) in thread_usage()? {
+        let [nanos, wakes] = [nanos - threads_before[&name][0], wakes - threads_before[&name][1]];
+        println!("{name}: {} µs and {} wake-ups a second", nanos / LOAD_MS, wakes * 1000 / LOAD_MS);
+    }
     let ((cpu_us, rss_kib), received) = (usage()?, RECEIVED.load(Ordering::Relaxed));
     let cpu_us = (cpu_us - cpu_linked_us) as f64;
     println!("sent {sent} messages, received {received}");
@@ -84,17 +98,18 @@ fn measure() -> io::Result<()> {
         cpu_us / (sent + received) as f64
     );
     println!("{:.1} KiB a peer", (rss_kib - rss_before_kib) as f64 / f64::from(VALIDATORS));
+    print_latencies("the hub");
     drop(peers.stdin.take());
     lines.for_each(|line| println!("{line}"));
     peers.wait().map(drop)
 }
 
-/// 6,000 votes and 17,000 pieces a second, and a burst to a different peer each slot. Returns the count.
+/// Votes and pieces for everyone, and a burst to a different peer each slot. Returns the count.
 fn offer_load(hub: &Network) -> u64 {
     let (everyone, mut sent) = (Recipients::Many((1..VALIDATORS).collect()), 0);
     each_millisecond(|ms| {
         let plan =
-            [(VOTE, 200, Priority::Urgent), (PIECES, 282, Priority::Live), (BURST, 400, Priority::Live)];
+            [(VOTE, 1700, Priority::Urgent), (PIECES, 200, Priority::Live), (BURST, 400, Priority::Live)];
         for (kind, _, priority) in
             plan.into_iter().filter(|&(kind, gap_ms, _)| ms % gap_ms == kind as u64 * 60)
         {
@@ -119,17 +134,23 @@ fn play_peers(hub: SocketAddr) -> io::Result<()> {
     }
     let (mut voters, mut relays) = (spokes.iter().cycle(), spokes.iter().rev().cycle());
     each_millisecond(|ms| {
-        voters.by_ref().take(6).for_each(|spoke| spoke.send(&messages(VOTE)));
-        relays.by_ref().take(4 + usize::from(ms % 4 == 0)).for_each(|spoke| spoke.send(&messages(PIECES)));
+        // A slice's pieces come in a wave.
+        let (votes, pieces) = (usize::from(ms % 10 < 7), (ms % 39 / 3) as usize);
+        voters.by_ref().take(votes).for_each(|spoke| spoke.send(&messages(VOTE)));
+        relays.by_ref().take(pieces).for_each(|spoke| spoke.send(&messages(PIECES)));
     });
     io::stdin().read_line(&mut String::new())?;
-    for ((name, ..), latencies) in KINDS.iter().zip(&LATENCIES_US) {
+    print_latencies("the peers");
+    Ok(())
+}
+
+fn print_latencies(place: &str) {
+    for ((name, ..), latencies) in KINDS.iter().zip(&LATENCIES_US).filter(|(_, it)| !it.lock().is_empty()) {
         let mut latencies = latencies.lock();
         latencies.sort();
         let [p50, p99] = [50, 99].map(|rank| latencies[latencies.len() * rank / 100] as f64 / 1e3);
-        println!("{name}: {} arrived, p50 {p50:.1} ms, p99 {p99:.1} ms", latencies.len());
+        println!("{name}: {} reached {place}, p50 {p50:.2} ms, p99 {p99:.2} ms", latencies.len());
     }
-    Ok(())
 }
 
 fn each_millisecond(mut step: impl FnMut(u64)) {
@@ -159,11 +180,22 @@ fn clock_us() -> u64 {
 /// Processor time in microseconds, and resident memory in KiB. (`max_rss` would be our launcher's.)
 fn usage() -> io::Result<(i64, i64)> {
     let usage = getrusage(UsageWho::RUSAGE_SELF)?;
-    let status = std::fs::read_to_string("/proc/self/status")?;
+    let status = fs::read_to_string("/proc/self/status")?;
     let rss_kib =
         status.split_whitespace().skip_while(|word| *word != "VmRSS:").find_map(|word| word.parse().ok());
     Ok((
         (usage.user_time() + usage.system_time()).num_microseconds(),
         rss_kib.ok_or(io::ErrorKind::NotFound)?,
     ))
+}
+
+/// For each thread by its name, the nanoseconds that it has run, and how often it was put on a processor.
+fn thread_usage() -> io::Result<BTreeMap<String, [u64; 2]>> {
+    let read = |task: io::Result<fs::DirEntry>| {
+        let task = task?.path();
+        let counts = fs::read_to_string(task.join("schedstat"))?;
+        let counts: Vec<u64> = counts.split_whitespace().filter_map(|word| word.parse().ok()).collect();
+        Ok((fs::read_to_string(task.join("comm"))?.trim().to_owned(), [counts[0], counts[2]]))
+    };
+    fs::read_dir("/proc/self/task")?.map(read).collect()
 }
