@@ -16,6 +16,8 @@ use crate::{
     link::{Link, Received, Step},
     mirror::Mirror,
     packet::{Kind, OVERHEAD_BYTES, parse_prefix},
+    prefetch::prefetch,
+    session::Way,
     timers::Budget,
     trouble::Refusal,
 };
@@ -133,6 +135,14 @@ impl Endpoint {
     /// As [`Self::seal`], but appends two datagrams of equal length.
     pub fn seal_halves(&self, to: u16, message: &[u8], out: &mut Vec<u8>) -> Result<SocketAddr, DropReason> {
         self.link(to)?.seal_halves(within_limit(message)?, out)
+    }
+
+    /// Prepares for the datagrams that follow the present one, whose peers are `upcoming`. Only its link says where a session
+    /// is, so a link is fetched one datagram before its session.
+    pub(crate) fn prefetch(&self, way: Way, upcoming: [Option<u16>; 2]) {
+        let [next, after_next] = upcoming.map(|peer| self.links.get(usize::from(peer?)));
+        next.and_then(Mutex::try_lock).inspect(|link| link.prefetch_session(way));
+        after_next.into_iter().for_each(prefetch);
     }
 
     /// Opens links, retries, and searches for lost peers. Returns how long to wait before the next call.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::wire::BATCH;
+use crate::wire::GULP;
 
 /// The pause grows with the committee, as the bursts do.
 const PAUSE_PER_PEER: Duration = Duration::from_micros(5);
@@ -26,7 +26,7 @@ impl Moderator {
     /// neither does a read that may have left some behind.
     pub(crate) fn pause_after(&mut self, now: Duration, datagrams: usize) -> Option<Duration> {
         let in_burst = self.woken_at.replace(now).is_some_and(|before| now < before + self.pause * 2);
-        (in_burst && datagrams < BATCH).then_some(self.pause)
+        (in_burst && datagrams < GULP).then_some(self.pause)
     }
 }
 
@@ -39,7 +39,7 @@ mod tests {
         let (mut moderator, ms) = (Moderator::new(200), Duration::from_millis);
         assert_eq!(moderator.pause_after(ms(10), 1), None);
         assert_eq!(moderator.pause_after(ms(11), 1), Some(ms(1)));
-        assert_eq!(moderator.pause_after(ms(12), BATCH), None);
+        assert_eq!(moderator.pause_after(ms(12), GULP), None);
         assert_eq!(moderator.pause_after(ms(20), 1), None);
     }
 }

@@ -1,11 +1,13 @@
 //! The keys and counters that one handshake yields.
 
-use snow::{HandshakeState, StatelessTransportState};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use snow::HandshakeState;
 
 use crate::{
     DropReason,
     halves::Halves,
     packet::{HEADER_BYTES, Kind, OVERHEAD_BYTES, PREFIX_BYTES},
+    prefetch::prefetch,
     replay::ReplayWindow,
 };
 
@@ -15,12 +17,20 @@ pub(crate) struct Session {
     me: u16,
     /// The protocol version that the two ends agreed on.
     pub(crate) version: u16,
-    keys: StatelessTransportState,
+    /// Noise's two transport keys. `snow` would keep each in a box of its own, which cannot be prefetched.
+    sealing: LessSafeKey,
+    opening: LessSafeKey,
     next_counter: u64,
     window: ReplayWindow,
     /// The highest counter among the peer's probes and acks.
     last_report: u64,
     pub(crate) halves: Halves,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Way {
+    In,
+    Out,
 }
 
 /// An authenticated datagram, seen for the first time.
@@ -30,19 +40,39 @@ pub(crate) struct Opened<'a> {
 }
 
 impl Session {
-    pub(crate) fn new(me: u16, finished: HandshakeState, version: u16) -> Option<Box<Self>> {
+    pub(crate) fn new(me: u16, mut finished: HandshakeState, version: u16) -> Option<Box<Self>> {
         let id = *finished.get_handshake_hash().first_chunk()?;
-        let keys = finished.into_stateless_transport_mode().ok()?;
+        let (first, second) =
+            finished.is_handshake_finished().then(|| finished.dangerously_get_raw_split())?;
+        let keys = if finished.is_initiator() { [first, second] } else { [second, first] };
+        let [sealing, opening] =
+            keys.map(|key| UnboundKey::new(&AES_256_GCM, &key).ok().map(LessSafeKey::new));
         Some(Box::new(Self {
             id,
             me,
             version,
-            keys,
+            sealing: sealing?,
+            opening: opening?,
             next_counter: 0,
             window: ReplayWindow::new(),
             last_report: 0,
             halves: Halves::default(),
         }))
+    }
+
+    /// Prefetches what a datagram that goes this `way` reads.
+    pub(crate) fn prefetch(&self, way: Way) {
+        prefetch(&self.id);
+        match way {
+            Way::Out => {
+                prefetch(&self.next_counter);
+                prefetch(&self.sealing);
+            }
+            Way::In => {
+                prefetch(&self.window);
+                prefetch(&self.opening);
+            }
+        }
     }
 
     pub(crate) fn next_counter(&self) -> u64 {
@@ -65,11 +95,11 @@ impl Session {
         out.extend_from_slice(&kind.prefix(self.me));
         out.extend_from_slice(&self.id);
         out.extend_from_slice(&self.next_counter.to_le_bytes());
-        out.resize(start + OVERHEAD_BYTES + body.len(), 0);
+        out.extend_from_slice(body);
         let (header, sealed) = out[start..].split_at_mut(HEADER_BYTES);
-        self.keys
-            .write_message_with_additional_data(self.next_counter, header, body, sealed)
-            .expect("the body is short, and a 64-bit counter outlasts the machine");
+        let tag =
+            self.sealing.seal_in_place_separate_tag(nonce(self.next_counter), Aad::from(header), sealed);
+        out.extend_from_slice(tag.expect("the body is short").as_ref());
         self.next_counter += 1;
     }
 
@@ -88,11 +118,59 @@ impl Session {
         if !self.window.is_fresh(counter) {
             return Err(DropReason::Replayed);
         }
-        let length = self
-            .keys
-            .read_message_with_additional_data(counter, header, sealed, out)
+        let out = out.get_mut(..sealed.len()).ok_or(DropReason::Malformed)?;
+        out.copy_from_slice(sealed);
+        let body = self
+            .opening
+            .open_in_place(nonce(counter), Aad::from(header), out)
             .map_err(|_| DropReason::Forged)?;
         self.window.record(counter);
-        Ok(Opened { counter, body: &out[..length] })
+        Ok(Opened { counter, body })
+    }
+}
+
+/// As Noise makes it for AES-GCM.
+fn nonce(counter: u64) -> Nonce {
+    let mut bytes = [0; NONCE_LEN];
+    bytes[4..].copy_from_slice(&counter.to_be_bytes());
+    Nonce::assume_unique_for_key(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MAX_DATAGRAM_BYTES;
+
+    /// The initiator's end and the responder's. Transport does not depend on the pattern, so it is the simplest.
+    fn shake_hands() -> [HandshakeState; 2] {
+        let builder = || snow::Builder::new("Noise_NN_25519_AESGCM_SHA256".parse().unwrap());
+        let mut ends = [builder().build_initiator().unwrap(), builder().build_responder().unwrap()];
+        for writer in [0, 1] {
+            let mut message = [0; 64];
+            let length = ends[writer].write_message(&[], &mut message).unwrap();
+            ends[1 - writer].read_message(&message[..length], &mut []).unwrap();
+        }
+        ends
+    }
+
+    #[test]
+    fn either_end_exchanges_datagrams_with_the_noise_librarys_own_transport() {
+        for turn in [0, 1] {
+            let mut ends = shake_hands();
+            ends.rotate_left(turn);
+            let [ours, theirs] = ends;
+            let mut ours = Session::new(3, ours, 3).unwrap();
+            let theirs = theirs.into_stateless_transport_mode().unwrap();
+            for (counter, body) in [(0, &[][..]), (1, b"vote"), (0x0102_0304_0506, &[7; 1420])] {
+                ours.next_counter = counter;
+                let (mut datagram, mut out) = (ours.sealed(Kind::Data, body), [0; MAX_DATAGRAM_BYTES]);
+                let (header, sealed) = datagram.split_at_mut(HEADER_BYTES);
+                let length =
+                    theirs.read_message_with_additional_data(counter, header, sealed, &mut out).unwrap();
+                assert_eq!(&out[..length], body);
+                theirs.write_message_with_additional_data(counter, header, body, sealed).unwrap();
+                assert_eq!(ours.open(&datagram, &mut out).unwrap().body, body);
+            }
+        }
     }
 }

@@ -25,10 +25,15 @@ pub const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
 const SEND_BUFFER_BYTES: usize = 2 << 20;
 const SEND_PATIENCE_MS: u8 = 10;
 /// How many runs one system call may return, and the longest that the kernel makes a run.
-pub(crate) const BATCH: usize = 16;
+const BATCH: usize = 16;
 const MAX_RUN_BYTES: usize = 64 << 10;
+/// One `receive` reads until the sockets are empty or it has this many datagrams, for each wakes the thread that gets them.
+pub(crate) const GULP: usize = 4 * BATCH;
 /// The sidings, the main socket, and the pipe that says when we close.
 const MAX_WATCHED: usize = MAX_SIDINGS + 2;
+
+/// A datagram, after its source.
+pub type Arrival<'a> = (SocketAddr, &'a [u8]);
 
 /// Carries datagrams, promising nothing. Wrap one to delay, lose or cut off traffic.
 pub trait Wire: Send + Sync {
@@ -36,8 +41,8 @@ pub trait Wire: Send + Sync {
     /// Both of the network's threads call this, so it must not block for long.
     fn send(&self, peer: u16, address: SocketAddr, run: &[u8], segment_bytes: usize) -> io::Result<()>;
 
-    /// Waits for datagrams, and hands a bounded batch of them to `each`, one by one with their sources. It may hand over none.
-    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &[u8])) -> io::Result<()>;
+    /// Waits for datagrams, and hands a bounded number of them to `each`, several at a time. It may hand over none.
+    fn receive(&self, each: &mut dyn FnMut(&[Arrival])) -> io::Result<()>;
 
     /// Names the validators' addresses, so that in a flood their datagrams can be kept apart from strangers'.
     fn prefer(&self, addresses: Vec<SocketAddr>);
@@ -71,6 +76,8 @@ impl UdpWire {
             .map_err(|error| io::Error::new(error.kind(), format!("cannot bind UDP {address}: {error}")))?;
         enlarge_buffers(&socket);
         let state = UdpSocketState::new((&socket).into())?;
+        #[cfg(target_os = "linux")]
+        decline_details(&socket);
         let (closed, open) = io::pipe()?;
         let receiving = Mutex::new((from_fn(|_| vec![0; MAX_RUN_BYTES]), Sidings::default()));
         let (is_ipv6, open, (preferred, neighbours)) =
@@ -116,6 +123,41 @@ impl UdpWire {
         }
     }
 
+    /// Gives each socket a turn, without waiting. Returns how many datagrams they had.
+    fn read(
+        &self,
+        buffers: &mut [Vec<u8>; BATCH],
+        sidings: &mut Sidings,
+        each: &mut dyn FnMut(&[Arrival]),
+    ) -> io::Result<usize> {
+        let mut slices = buffers.each_mut().map(|buffer| IoSliceMut::new(buffer));
+        let mut metas = [RecvMeta::default(); BATCH];
+        let count = match self.state.recv((&self.socket).into(), &mut slices, &mut metas) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            outcome => outcome?,
+        };
+        let mut arrivals = Vec::with_capacity(count);
+        for (run, meta) in slices.iter().zip(&metas).take(count) {
+            let datagrams = run[..meta.len].chunks(meta.stride.max(1));
+            let source = canonical(meta.addr);
+            if count == BATCH {
+                sidings.on_backlog(&self.socket, source, datagrams.len().max(1));
+            }
+            arrivals.extend(datagrams.map(|datagram| (source, datagram)));
+        }
+        each(&arrivals);
+        // Empty datagrams are not handed over, but count.
+        let mut datagrams = arrivals.len().max(count);
+        if count < BATCH {
+            sidings.on_main_emptied();
+        }
+        sidings.receive(&mut buffers[0], &mut |source, datagram| {
+            datagrams += 1;
+            each(&[(source, datagram)]);
+        });
+        Ok(datagrams)
+    }
+
     fn wait<'a>(
         &self,
         sockets: impl IntoIterator<Item = &'a UdpSocket>,
@@ -149,30 +191,22 @@ impl Wire for UdpWire {
         run.chunks(segment_bytes).try_for_each(|datagram| self.transmit(address, datagram, None))
     }
 
-    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &[u8])) -> io::Result<()> {
+    fn receive(&self, each: &mut dyn FnMut(&[Arrival])) -> io::Result<()> {
         let (buffers, sidings) = &mut *self.receiving.lock();
         if let Some(known) = self.preferred.lock().take() {
             sidings.prefer(&self.socket, known);
         }
-        self.wait(sidings.sockets().chain([&self.socket]), PollFlags::POLLIN, PollTimeout::NONE)?;
-        let mut slices = buffers.each_mut().map(|buffer| IoSliceMut::new(buffer));
-        let mut metas = [RecvMeta::default(); BATCH];
-        let count = match self.state.recv((&self.socket).into(), &mut slices, &mut metas) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
-            outcome => outcome?,
-        };
-        for (run, meta) in slices.iter().zip(&metas).take(count) {
-            let datagrams = run[..meta.len].chunks(meta.stride.max(1));
-            let source = canonical(meta.addr);
-            if count == BATCH {
-                sidings.on_backlog(&self.socket, source, datagrams.len().max(1));
-            }
-            datagrams.for_each(|datagram| each(source, datagram));
+        // After a pause there is nearly always something to read, so we ask only once we have tried.
+        let mut last = self.read(buffers, sidings, each)?;
+        if last == 0 {
+            self.wait(sidings.sockets().chain([&self.socket]), PollFlags::POLLIN, PollTimeout::NONE)?;
+            last = self.read(buffers, sidings, each)?;
         }
-        if count < BATCH {
-            sidings.on_main_emptied();
+        let mut total = last;
+        while last >= BATCH && total < GULP {
+            last = self.read(buffers, sidings, each)?;
+            total += last;
         }
-        sidings.receive(&mut buffers[0], each);
         Ok(())
     }
 
@@ -198,6 +232,16 @@ fn bind_both_families(address: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
+/// `quinn-udp` has the kernel report each datagram's time of arrival, destination and congestion marks. We read none of them.
+#[cfg(target_os = "linux")]
+fn decline_details(socket: &UdpSocket) {
+    let _ = setsockopt(socket, sockopt::ReceiveTimestampns, &false);
+    let _ = setsockopt(socket, sockopt::Ipv4PacketInfo, &false);
+    let _ = setsockopt(socket, sockopt::IpRecvTos, &false);
+    let _ = setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &false);
+    let _ = setsockopt(socket, sockopt::Ipv6RecvTClass, &false);
+}
+
 /// Best effort: small buffers cost loss in bursts, never a wrong answer.
 fn enlarge_buffers(socket: &UdpSocket) {
     let _ = setsockopt(socket, sockopt::RcvBuf, &RECEIVE_BUFFER_BYTES);
@@ -207,5 +251,27 @@ fn enlarge_buffers(socket: &UdpSocket) {
     {
         let _ = setsockopt(socket, sockopt::RcvBufForce, &RECEIVE_BUFFER_BYTES);
         let _ = setsockopt(socket, sockopt::SndBufForce, &SEND_BUFFER_BYTES);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_is_handed_over_in_order_and_in_gulps_that_are_bounded_but_span_several_reads() {
+        let wire = UdpWire::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (peer, sent) =
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), Vec::from_iter(0..(GULP + 2 * BATCH) as u8));
+        sent.iter().for_each(|&number| _ = peer.send_to(&[number], wire.local_addr().unwrap()).unwrap());
+        let mut gulps: Vec<Vec<u8>> = Vec::new();
+        while gulps.concat().len() < sent.len() {
+            let mut gulp = Vec::new();
+            wire.receive(&mut |arrivals| gulp.extend(arrivals.iter().map(|(_, datagram)| datagram[0])))
+                .unwrap();
+            gulps.push(gulp);
+        }
+        assert_eq!(gulps.concat(), sent);
+        assert_eq!(gulps.iter().map(Vec::len).max(), Some(GULP));
     }
 }

@@ -42,6 +42,8 @@ const PIECES: usize = 1;
 /// A leader's pieces for one large relay.
 const BURST: usize = 2;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 static RECEIVED: AtomicU64 = AtomicU64::new(0);
 static LATENCIES_US: [Mutex<Vec<u64>>; 3] = [const { Mutex::new(Vec::new()) }; 3];
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use tidewater_api::Status;
-use tidewater_net::Wire;
+use tidewater_net::{Arrival, Wire};
 use tidewater_node::Hooks;
 
 use crate::harness::Cluster;
@@ -23,7 +23,7 @@ impl Wire for Hop {
         fitting.try_for_each(|datagram| self.socket.send(peer, address, datagram, datagram.len()))
     }
 
-    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &[u8])) -> io::Result<()> {
+    fn receive(&self, each: &mut dyn FnMut(&[Arrival])) -> io::Result<()> {
         self.socket.receive(each)
     }
 

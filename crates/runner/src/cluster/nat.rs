@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{io, mem, thread};
 
 use parking_lot::Mutex;
-use tidewater_net::{UdpWire, Wire};
+use tidewater_net::{Arrival, UdpWire, Wire};
 
 pub(super) struct Nat(Mutex<Arc<Mapping>>);
 
@@ -51,12 +51,11 @@ impl Wire for Nat {
         mapping.outside.send(peer, address, run, segment_bytes)
     }
 
-    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &[u8])) -> io::Result<()> {
+    fn receive(&self, each: &mut dyn FnMut(&[Arrival])) -> io::Result<()> {
         let mapping = self.mapping();
-        mapping.outside.receive(&mut |source, datagram| {
-            if mapping.contacted.lock().contains(&source) {
-                each(source, datagram);
-            }
+        mapping.outside.receive(&mut |arrivals| {
+            let is_expected = |(source, _): &Arrival| mapping.contacted.lock().contains(source);
+            each(&Vec::from_iter(arrivals.iter().copied().filter(is_expected)));
         })
     }
 

@@ -11,7 +11,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::ValidatorId;
-use tidewater_net::Wire;
+use tidewater_net::{Arrival, Wire};
 use tidewater_scenario::fault::Fault;
 use tidewater_scenario::plan::Plan;
 use tidewater_scenario::seed;
@@ -195,7 +195,7 @@ impl Wire for Shaped {
         Ok(())
     }
 
-    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &[u8])) -> io::Result<()> {
+    fn receive(&self, each: &mut dyn FnMut(&[Arrival])) -> io::Result<()> {
         self.socket.receive(each)
     }
 
