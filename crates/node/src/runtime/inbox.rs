@@ -71,7 +71,7 @@ impl Inbox {
         let messages: Vec<_> = datagrams.into_iter().filter_map(decode).collect();
         self.metrics.count_drops("undecodable", received - messages.len());
         let (mut dropped, mut archived) = ([0; CLASSES.len()], Vec::new());
-        self.queues.with(|queues| {
+        self.queues.put(|queues| {
             for (from, message) in messages {
                 let class = message.priority() as usize;
                 match message {
@@ -86,25 +86,6 @@ impl Inbox {
         for (class, count) in CLASSES.iter().zip(dropped) {
             self.metrics.count_drops(class.label, count);
         }
-    }
-
-    /// Wakes the core's thread, if any message waits.
-    pub(super) fn announce(&self) {
-        if self.queues.with(|it| it.messages.iter().any(|queue| !queue.is_empty())) {
-            self.queues.put(|_| ());
-        }
-    }
-
-    /// A turn of messages only, without waiting.
-    pub(super) fn take_messages(&self, lowest: Priority) -> Vec<Event> {
-        let mut turn = Vec::new();
-        self.queues.with(|Queues { messages, .. }| {
-            for (queue, class) in messages.iter_mut().zip(&CLASSES).take(lowest as usize + 1) {
-                let taken = iter::from_fn(|| queue.pop()).take(class.per_turn);
-                turn.extend(taken.map(|(from, message)| Event::Message { from, message }));
-            }
-        });
-        turn
     }
 
     pub(super) fn report(&self, result: Event) {

@@ -30,11 +30,6 @@ impl<T> Mailbox<T> {
         result
     }
 
-    /// Changes the contents, and wakes nobody.
-    pub(super) fn with<R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
-        change(&mut self.state.lock().contents)
-    }
-
     /// Waits until `take` finds something. `None` means that the mailbox is closed.
     pub(super) fn take<R>(&self, mut take: impl FnMut(&mut T) -> Option<R>) -> Option<R> {
         let mut state = self.state.lock();
