@@ -86,6 +86,7 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 ### Links and bans
 
 - [The transport: Noise over UDP, or QUIC datagrams](transport.md): why the links are not QUIC
+- [What a datagram costs](datagrams.md): the roofline, cold links, and why the core is still woken
 - [A small MTU](small-mtu.md): why long messages go in halves, and not in IP fragments
 - [A second copy of a key](second-copy.md): when it exits, and why nothing else is taken for one
 - [Validators that move, or sit behind NAT](moving.md): following a peer without letting anyone steer its traffic
