@@ -1,6 +1,7 @@
 //! What every validator keeps whole of a volume: its blocks' headers and certificates, and the root of all its cells.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::merkle::Tree;
@@ -43,13 +44,20 @@ pub(crate) fn decode_transfers(bytes: &[u8]) -> impl Iterator<Item = Transfer> {
     bytes.as_chunks().0.iter().map(Transfer::from_bytes)
 }
 
+/// The block of `header`, if it is still in memory.
+pub(crate) fn recent_block(disk: &dyn Disk, header: &Header) -> Option<Arc<Block>> {
+    disk.recent(header.height).filter(|block| block.header() == header)
+}
+
 /// These blocks' transfers, if our log has them all.
 pub(crate) fn read_stripe(disk: &dyn Disk, headers: &[Header]) -> Option<Vec<u8>> {
     let mut bytes = Vec::with_capacity(bytes_of(headers));
     for header in headers.iter().filter(|header| header.transfers > 0) {
-        disk.transfers(header.height)?
-            .iter()
-            .for_each(|transfer| bytes.extend_from_slice(&transfer.to_bytes()));
+        let add = |transfer: &Transfer| bytes.extend_from_slice(&transfer.to_bytes());
+        match recent_block(disk, header) {
+            Some(block) => block.body().transfers().iter().for_each(add),
+            None => disk.transfers(header.height)?.iter().for_each(add),
+        }
     }
     Some(bytes)
 }

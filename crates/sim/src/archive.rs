@@ -2,11 +2,12 @@
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewater_archive::{self as archive, Output, Question, Volume};
-use tidewater_chain::{Finality, Header, Height, Transfer};
+use tidewater_chain::{Block, Finality, Header, Height, Transfer};
 use tidewater_scenario::seed;
 use tidewater_validator::{Event, Message};
 
@@ -69,6 +70,11 @@ impl archive::Disk for View<'_> {
     fn transfers(&self, height: Height) -> Option<Vec<Transfer>> {
         let sound = self.disk.whole_or_left(height).filter(|it| !self.disk.rotten.contains(&it.block.id()));
         sound.map(|it| it.block.body().transfers().to_vec())
+    }
+
+    fn recent(&self, height: Height) -> Option<Arc<Block>> {
+        let sound = self.disk.whole_or_left(height).filter(|it| !self.disk.rotten.contains(&it.block.id()));
+        sound.filter(|_| height == self.tip()).map(|it| it.block.clone())
     }
 
     fn size(&self, volume: Volume) -> Option<u64> {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -130,6 +131,10 @@ impl Disk for Holdings<'_> {
 
     fn transfers(&self, height: Height) -> Option<Vec<Transfer>> {
         self.found(self.node.archive.transfers(height)).or_else(|| self.found(self.rescued.transfers(height)))
+    }
+
+    fn recent(&self, height: Height) -> Option<Arc<Block>> {
+        self.node.archive.cached(height)
     }
 
     fn size(&self, volume: Volume) -> Option<u64> {
