@@ -8,6 +8,7 @@ mod bundle;
 mod download;
 mod image;
 mod message;
+mod order;
 mod restore;
 mod sources;
 mod tally;

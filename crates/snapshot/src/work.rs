@@ -9,8 +9,8 @@ use crate::{Attestations, Image, restore};
 
 /// A job for a thread that nothing waits for.
 pub enum Work {
-    /// Make an image, and free these older ones.
-    Hash(Box<Snapshot>, Vec<Arc<Image>>),
+    /// Make an image, with the help of an earlier one, and free these older ones.
+    Hash(Box<Snapshot>, Option<Arc<Image>>, Vec<Arc<Image>>),
     /// Make a certificate.
     Certify(Box<Attestations>),
     /// Check a certificate from this peer.
@@ -38,9 +38,9 @@ impl Work {
     /// Does it.
     pub fn run(self, verifier: &dyn Verifier) -> Done {
         match self {
-            Self::Hash(snapshot, retired) => {
+            Self::Hash(snapshot, earlier, retired) => {
                 drop(retired);
-                Done::Hashed(Arc::new(Image::new(*snapshot)))
+                Done::Hashed(Arc::new(Image::after(earlier.as_deref(), *snapshot)))
             }
             Self::Certify(attestations) => {
                 attestations.certify(verifier).map_or_else(Done::Forged, |it| Done::Certified(Box::new(it)))
@@ -60,7 +60,7 @@ impl Work {
 impl std::fmt::Debug for Work {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
-            Self::Hash(snapshot, _) => write!(f, "Hash(height {})", snapshot.tip().height),
+            Self::Hash(snapshot, ..) => write!(f, "Hash(height {})", snapshot.tip().height),
             Self::Certify(_) => write!(f, "Certify"),
             Self::Check(from, certificate) => write!(f, "Check(height {} from {from})", certificate.height()),
             Self::Restore(manifest, ..) => write!(f, "Restore(height {})", manifest.header.height),

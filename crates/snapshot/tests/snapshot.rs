@@ -104,6 +104,27 @@ fn a_restored_ledger_goes_on_just_as_the_one_that_it_came_from() {
 }
 
 #[test]
+fn an_image_that_is_made_after_any_other_equals_one_that_is_made_afresh() {
+    let (mut world, stranger) = (World::new(1), World::new(2).image_after(20, 40));
+    // Busy stretches give old numbers to new accounts, and quiet ones leave most pages as they were.
+    let stretches =
+        [(30, 40), (70, 0), (1, 0), (1, 1), (1, 1), (1, 2), (5, 40), (80, 40), (1, 1), (66, 0), (2, 3)];
+    let snapshots = Vec::from_iter(
+        stretches
+            .repeat(2)
+            .into_iter()
+            .map(|(blocks, tries)| (world.image_after(blocks, tries), world.ledger.snapshot())),
+    );
+    for (afresh, snapshot) in &snapshots {
+        for other in snapshots.iter().map(|(image, _)| image).chain([&stranger]) {
+            let image = Image::after(Some(other), snapshot.clone());
+            assert_eq!(image.manifest(), afresh.manifest(), "after {other:?}");
+            assert!(pages(&image) == pages(afresh), "{image:?} after {other:?}");
+        }
+    }
+}
+
+#[test]
 fn an_image_holds_still_and_proves_every_balance_while_numbers_go_to_other_accounts() {
     let mut world = World::new(1);
     let image = Arc::new(world.image_after(100, 40));

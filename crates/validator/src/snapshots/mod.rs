@@ -88,8 +88,10 @@ impl Snapshots {
             Own::Hashing => return cx.effects.count(Counter::SnapshotsLeftOut, 1),
             Own::Attesting(image, _) => Some(image),
         };
-        let retired = self.shelf.drain(self.shelf.len().min(1)..).map(|it| it.image).chain(uncertified);
-        cx.effects.run(Job::Snapshot(Work::Hash(Box::new(ledger.snapshot()), retired.collect())));
+        let retired =
+            self.shelf.drain(self.shelf.len().min(1)..).map(|it| it.image).chain(uncertified).collect();
+        let earlier = self.shelf.first().map(|it| it.image.clone());
+        cx.effects.run(Job::Snapshot(Work::Hash(Box::new(ledger.snapshot()), earlier, retired)));
     }
 
     pub(crate) fn on_attestation(&mut self, from: ValidatorId, attestation: Attestation) {
