@@ -1,7 +1,7 @@
 //! One datagram's worth of a slice, and its form on the wire.
 //!
-//! The root is not sent. It is worked out from the piece's own data and path when the piece is parsed, with no memory of
-//! other pieces. So a piece that is genuine to its relay is genuine to everyone, even if its leader has found a collision.
+//! The root is not sent. It is worked out from the piece's own data and path when the piece is parsed, and depends on
+//! no other piece. So a piece that is genuine to its relay is genuine to everyone, even if its leader has found a collision.
 
 use std::io::{self, Read, Write};
 use std::ops::Deref;
