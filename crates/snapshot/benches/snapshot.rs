@@ -7,8 +7,8 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Accounts, Address, Allocation, Batch, Block, Body, Chain, Genesis, Payment, Reference, Signature, Spent,
-    Transfer,
+    Accounts, Address, Allocation, Batch, Block, Body, Chain, Genesis, Parameters, Payment, Reference,
+    Signature, Spent, Transfer,
 };
 use tidewater_ledger::{Ledger, SpentBlock};
 use tidewater_snapshot::{Image, restore};
@@ -16,6 +16,7 @@ use tidewater_snapshot::{Image, restore};
 /// A replay window of 256 blocks at 48,000 transfers a second.
 const BLOCKS: u64 = 256;
 const TRANSFERS: usize = 19_200;
+const LEAST_BALANCE: u64 = 1 << 26;
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
     let (began, outcome) = (Instant::now(), work());
@@ -36,10 +37,14 @@ fn pay(
     let skews = [0.6, 1.1].map(|skew| Zipf::new(accounts.len() as f64, skew).expect("there are accounts"));
     let transfer = |index| {
         let [sender, receiver] = skews.map(|skew| accounts[rng.sample(skew) as usize - 1].address);
-        let receiver = if index < opening { Address(rng.random()) } else { receiver };
+        let (receiver, amount) =
+            if index < opening { (Address(rng.random()), LEAST_BALANCE) } else { (receiver, 1) };
+        // Openings are paid for evenly, so that no busy sender runs dry.
+        let sender =
+            if index < opening { accounts[rng.random_range(0..accounts.len())].address } else { sender };
         let (reference, expires) = (Reference(rng.random()), tip.height + BLOCKS);
         Transfer {
-            payment: Payment { sender, receiver, amount: 1, reference, expires },
+            payment: Payment { sender, receiver, amount, reference, expires },
             signature: Signature([0; 64]),
         }
     };
@@ -58,7 +63,9 @@ fn main() {
         };
         let allocations = Vec::from_iter((0..accounts).map(allocate));
         let opening = Accounts::of(allocations.iter().copied()).expect("the supply is small");
-        let genesis = Genesis { accounts: opening, ..TestChain::new(&[1; 4]).chain.genesis().clone() };
+        let parameters = Parameters { least_balance: LEAST_BALANCE, ..Parameters::default() };
+        let genesis =
+            Genesis { accounts: opening, parameters, ..TestChain::new(&[1; 4]).chain.genesis().clone() };
         let chain = Chain::reopen(genesis).expect("only the accounts differ");
         let mut ledger =
             Ledger::genesis(&chain, allocations.iter().copied(), 1).expect("they are the genesis's");
