@@ -4,29 +4,13 @@ use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use super::{Block, Compress, LANES, State};
-
-const K: [u32; 64] = [
-    0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
-    0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
-    0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
-    0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
-    0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
-    0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
-    0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
-    0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
-];
+use super::{Block, Compress, K, LANES, State};
 
 #[allow(unsafe_code, reason = "the processor is asked for AVX-512 when the program runs")]
-pub(super) fn detect() -> Option<Compress> {
+pub(super) fn detect() -> Option<Compress<LANES>> {
     let is_there = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw");
     // SAFETY: it is given out only if the processor has both features.
-    is_there.then_some(|states, lanes, blocks| unsafe { compress(states, lanes, blocks) })
-}
-
-/// Repeats `$body` with constant indexes, so that the arrays stay in registers.
-macro_rules! unrolled {
-    ($index:ident in [$($value:literal)*] $body:block) => { $({ const $index: usize = $value; $body })* };
+    is_there.then_some(|states, lanes| unsafe { compress(states, lanes) })
 }
 
 /// Four perfect shuffles turn rows into columns.
@@ -46,7 +30,7 @@ fn transpose(mut rows: [__m512i; LANES]) -> [__m512i; LANES] {
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
-fn compress(states: &mut [State; LANES], lanes: &[&[Block]; LANES], blocks: usize) {
+fn compress(states: &mut [State; LANES], lanes: &[&[Block]; LANES]) {
     use {
         _mm512_add_epi32 as add, _mm512_ror_epi32 as ror, _mm512_srli_epi32 as shr,
         _mm512_ternarylogic_epi32 as mix,
@@ -61,7 +45,7 @@ fn compress(states: &mut [State; LANES], lanes: &[&[Block]; LANES], blocks: usiz
     }
     let mut sums = [_mm512_setzero_si512(); 8];
     unrolled!(I in [0 1 2 3 4 5 6 7] { sums[I] = transmute!(columns[I]) });
-    for block in 0..blocks {
+    for block in 0..lanes[0].len() {
         let mut w = [_mm512_setzero_si512(); LANES];
         for (row, lane) in w.iter_mut().zip(lanes) {
             *row = _mm512_shuffle_epi8(transmute!(lane[block]), big_endian);
