@@ -5,12 +5,12 @@
 
 use std::cell::Cell;
 
-use reed_solomon_simd::engine::{
-    DefaultEngine, Engine, GF_MODULUS, GF_ORDER, GfElement, ShardsRefMut, tables,
-};
+use reed_solomon_simd::engine::{Engine, GF_MODULUS, GF_ORDER, GfElement, ShardsRefMut, tables};
 use reed_solomon_simd::rate::{
     DecoderWork, EncoderWork, HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder,
 };
+
+use crate::FastestEngine;
 
 /// How a slice is cut.
 #[derive(Debug, Clone, Copy)]
@@ -28,9 +28,9 @@ thread_local! {
     static DECODER_WORK: Cell<Option<DecoderWork>> = const { Cell::new(None) };
 }
 
-/// Builds the library's tables, once for the process, so that the first slice does not wait for them.
+/// Builds the engine's tables, once for the process, so that the first slice does not wait for them.
 pub(crate) fn prepare() {
-    DefaultEngine::new();
+    FastestEngine::default();
 }
 
 /// Pads `payload` and appends the spare pieces.
@@ -38,7 +38,7 @@ pub(crate) fn extend(shape: Shape, mut payload: Vec<u8>) -> Vec<u8> {
     let Shape { needed, spare, piece_bytes } = shape;
     payload.reserve_exact((shape.total() * piece_bytes).saturating_sub(payload.len()));
     payload.resize(shape.payload_bytes(), 0);
-    let (engine, work) = (DefaultEngine::new(), ENCODER_WORK.take());
+    let (engine, work) = (FastestEngine::default(), ENCODER_WORK.take());
     let mut encoder = HighRateEncoder::new(needed, spare, piece_bytes, engine, work).expect(LEGAL);
     for piece in payload.chunks(piece_bytes) {
         encoder.add_original_shard(piece).expect(LEGAL);
@@ -56,7 +56,7 @@ pub(crate) fn decode<'a>(shape: Shape, pieces: impl Iterator<Item = (usize, &'a 
     payload.resize(shape.payload_bytes(), 0);
     let mut place =
         |index: usize, data: &[u8]| payload[index * piece_bytes..][..piece_bytes].copy_from_slice(data);
-    let (engine, work) = (FewPieces(DefaultEngine::new()), DECODER_WORK.take());
+    let (engine, work) = (FewPieces(FastestEngine::default()), DECODER_WORK.take());
     let mut decoder = HighRateDecoder::new(needed, spare, piece_bytes, engine, work).expect(LEGAL);
     for (index, data) in pieces {
         if index < needed {
@@ -71,9 +71,9 @@ pub(crate) fn decode<'a>(shape: Shape, pieces: impl Iterator<Item = (usize, &'a 
     Some(payload)
 }
 
-/// The library's engine, less its fixed cost: it evaluates the erasure locator at all 65,536 points of the field,
+/// The engine, less the library's fixed cost: it evaluates the erasure locator at all 65,536 points of the field,
 /// though its decoder reads only one for each piece.
-struct FewPieces(DefaultEngine);
+struct FewPieces(FastestEngine);
 
 impl Engine for FewPieces {
     fn fft(
@@ -120,6 +120,7 @@ impl Engine for FewPieces {
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng};
+    use reed_solomon_simd::engine::DefaultEngine;
 
     use super::*;
 
