@@ -49,17 +49,19 @@ impl Batches {
 
 /// `lean-pieces`; encoding is scaled from `slices`. The receiving thread hashes each piece as it parses it. Coding is for
 /// each needed piece, and is charged as at twice the pieces.
-const HASH_PIECE: Nanos = 2_700;
+const HASH_PIECE: Nanos = 1_900;
 const ENCODE_PIECE: Nanos = 3_200;
-const REBUILD_PIECE: Nanos = 4_600;
-const HASH_TRANSFER: Nanos = 500;
+/// `cost-of-a-transfer`: with AVX-512, and at most without.
+const REBUILD_PIECE: [Nanos; 2] = [2_600, 4_600];
+const HASH_TRANSFER: [Nanos; 2] = [230, 500];
 
-/// `ledger`: with ten million accounts. A leader first tries transfers one by one. The block's tree is included.
-const APPLY: Nanos = 800;
+/// `cost-of-a-transfer`: with ten million accounts. A leader first queues and tries transfers. The block's tree is included.
+const APPLY: Nanos = 550;
+const ADMIT: Nanos = 800;
 /// `account-numbers`: looking up both of a transfer's accounts.
 const NUMBERS: Nanos = 350;
-const TRY: Nanos = 1_600;
-const FINALIZE: Nanos = 130;
+const TRY: Nanos = 1_200;
+const FINALIZE: Nanos = 150;
 
 /// `log`: the median after a full block.
 pub(super) const SYNC: Nanos = 3_200_000;
@@ -89,7 +91,7 @@ pub(super) fn of_parsing(message: &Message) -> Nanos {
 pub(super) fn of_event(event: &Event) -> Nanos {
     let message = match event {
         Event::Message { message, .. } => message,
-        Event::Submit { batch, .. } => return TICK + APPLY * batch.ids().len() as Nanos,
+        Event::Submit { batch, .. } => return TICK + ADMIT * batch.ids().len() as Nanos,
         _ => return TICK,
     };
     EVENT
@@ -97,7 +99,9 @@ pub(super) fn of_event(event: &Event) -> Nanos {
             Message::Votes(votes) => VOTE * votes.len() as Nanos,
             Message::Witnessed(..) | Message::Words(..) => VOTE,
             Message::Relay { .. } | Message::Piece(_) | Message::RepairedPiece(_) => FILE_PIECE,
-            Message::Block(BlockReply::Chunk { transfers, .. }) => HASH_TRANSFER * transfers.len() as Nanos,
+            Message::Block(BlockReply::Chunk { transfers, .. }) => {
+                HASH_TRANSFER[1] * transfers.len() as Nanos
+            }
             _ => 0,
         }
 }
@@ -119,20 +123,21 @@ pub(super) fn of_record(record: &Record, leads: impl Fn(u64) -> bool) -> Nanos {
     }
 }
 
-/// A job that came to `outcome`, and whose checks the [`Meter`] put at `metered`.
-pub(super) fn of_job(outcome: &Outcome, metered: Nanos) -> Nanos {
+/// A job that came to `outcome`, and whose checks the [`Meter`] put at `metered`. A machine that is slowed has no AVX-512.
+pub(super) fn of_job(outcome: &Outcome, metered: Nanos, slowdown: f64) -> Nanos {
+    let [rebuild, hash] = [REBUILD_PIECE, HASH_TRANSFER].map(|costs| costs[usize::from(slowdown > 1.0)]);
     JOB + match outcome {
         Outcome::Encoded(coded) => ENCODE_PIECE * Nanos::from(coded.slice().header.needed),
-        Outcome::Rebuilt { slice, .. } => REBUILD_PIECE * Nanos::from(slice.header.needed),
-        Outcome::Hashed(.., batch) => HASH_TRANSFER * batch.ids().len() as Nanos,
-        Outcome::Forwarded { genuine, .. } => metered + HASH_TRANSFER * genuine.len() as Nanos,
+        Outcome::Rebuilt { slice, .. } => rebuild * Nanos::from(slice.header.needed),
+        Outcome::Hashed(.., batch) => hash * batch.ids().len() as Nanos,
+        Outcome::Forwarded { genuine, .. } => metered + hash * genuine.len() as Nanos,
         _ => metered,
     }
 }
 
 pub(super) fn of_read(answer: &Answer) -> Nanos {
     match answer {
-        Answer::Block(block) => READ + HASH_TRANSFER * Nanos::from(block.header().transfers),
+        Answer::Block(block) => READ + HASH_TRANSFER[1] * Nanos::from(block.header().transfers),
         _ => READ,
     }
 }
