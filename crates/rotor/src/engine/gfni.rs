@@ -9,6 +9,7 @@ use std::arch::x86_64::*;
 use std::sync::LazyLock;
 
 use reed_solomon_simd::engine::{Engine, GF_MODULUS, GfElement, ShardsRefMut, tables};
+use tidewater_chain::lanes::avx512_allowed;
 use zerocopy::transmute;
 
 type Block = [u8; 64];
@@ -68,7 +69,8 @@ impl Gfni {
         static MATRICES: LazyLock<[[Matrices; 256]; 2]> = LazyLock::new(|| {
             [0, 8].map(|shift| std::array::from_fn(|byte| matrices((byte << shift) as GfElement)))
         });
-        let is_there = is_x86_feature_detected!("avx512f")
+        let is_there = avx512_allowed()
+            && is_x86_feature_detected!("avx512f")
             && is_x86_feature_detected!("avx512bw")
             && is_x86_feature_detected!("gfni");
         is_there.then(|| Self {

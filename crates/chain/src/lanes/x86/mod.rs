@@ -1,6 +1,6 @@
 //! The compressions that only some x86-64 processors have.
 
-use super::{Block, Compress, Engine, LANES, State};
+use super::{Block, Compress, Engine, LANES, State, avx512_allowed};
 
 /// Repeats `$body` with constant indexes, so that the arrays stay in registers.
 macro_rules! unrolled {
@@ -23,5 +23,5 @@ const K: [u32; 64] = [
 ];
 
 pub(super) fn detect() -> Engine {
-    Engine { wide: avx512::detect(), pair: sha_ni::detect() }
+    Engine { wide: avx512::detect().filter(|_| avx512_allowed()), pair: sha_ni::detect() }
 }
