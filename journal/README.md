@@ -133,7 +133,8 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 - [The signature verifier](signature-verifier.md): which Ed25519, and in what batches; partly *replaced*
 - [One sum over a batch](signature-sum.md): our own arithmetic in vector lanes, its roofline, and what forgeries cost
 - [What a full block costs](full-blocks.md): the first profile
-- [The processor, after the pieces became lean](processor.md): the latest one
+- [The processor, after the pieces became lean](processor.md): the second profile
+- [What a transfer costs besides its signature](cost-of-a-transfer.md): each step against its roofline
 
 ### The ledger and the disk
 
