@@ -47,6 +47,14 @@ Our first version wrote the note last, which was a wrong guess. A kill at each w
 - **An upgrade under load.** Four validators went up, down and up again in turn, and were then all killed. All 4,423 payments of 16 clients were final and in the balance, with no `confirm` and no evidence.
 - **Frozen and running validators** whose anchor, link, device or data folder was taken away let no old log vote.
 
+## Random sequences
+
+A driver drew such steps for one validator, alone or among four. It checked that only the folder that last voted was ever trusted, that it needed no `confirm` while it had its anchor, and that every payment was in the balance.
+Its first form missed even the known forks, for they need the backup from just before the last run. With a step that rolls the data, config, link, user and program back together, it found the unmended program trusting an old log in 10 of 87 sequences.
+
+After the main fixes that happened in none of 268 sequences on a chain of one, and in 3 of 33 among four. One was a run of 0.1.0 on an empty folder. The other two rolled back to a snapshot from before the device, voted, and rolled forward again. Both are limits, below.
+Release 0.1.0 itself trusted an old log four times.
+
 ## What cannot be closed
 
 In each of these the validator reads exactly what it read at a time when it had to go on.
@@ -54,7 +62,7 @@ In each of these the validator reads exactly what it read at a time when it had 
 - **A second `init` once the anchor is deleted.** The machine is as it was before the first. A mark beside the key would be restored or copied with the key, and a mounted secret has no room for one.
 - **Old bytes in the very file,** as `cp` writes them, or a snapshot of the device. Only the file's time of change would tell, which no mark can know before it is written, and which `chown` moves too.
 - **A run of 0.1.0 that cannot withdraw the anchor,** because its folder has no note or its user no access, and whose own anchor is then cleared away. No trace of it is left. Deleting the anchor before a downgrade prevents it.
-- **A run without the device, the link, the setting and the note,** as on an empty folder. That is a run under another `/run/tidewater`.
+- **A run without a device's link, setting and note,** as after a rollback to a snapshot from before the device. That is a run under another `/run/tidewater`.
 
 **An anchor of 0.1.0 cannot stay on its device unaided.** Only its config and its folder lead there. After a reboot a run with another config has neither, so to go on believing that file would keep the fork that the new design removed. Only root can make a path that every run takes.
 Refusing the start would take a validator down to spare it a `confirm`, so the warning stays.
