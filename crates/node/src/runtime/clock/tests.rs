@@ -163,4 +163,25 @@ mod under_protocol_1 {
         fs::write(&note, format!("another{}", fs::read_to_string(&note).unwrap())).unwrap();
         assert_eq!(kept_errors(dir.path(), [RIGHT]), [0]);
     }
+
+    /// The price of believing no jump ahead. Protocol 2 can leap back, and so does not pay it.
+    mod known_issues {
+        use super::*;
+
+        /// Most clocks have drifted, or have stood still while their machines were moved, and the chain has followed them.
+        #[test]
+        #[should_panic(expected = "the time stays behind")]
+        fn slow_clocks_that_are_put_right_together_are_believed_in_the_end() {
+            let [.., last] = errors([(0, -60, -60), (1, 0, -60), (DAY as u64, 0, -60)]);
+            assert!(last == 0, "the time stays behind");
+        }
+
+        /// After a power cut of all, machines whose clocks have no battery start long before the last block.
+        #[test]
+        #[should_panic(expected = "the time stays behind")]
+        fn clocks_that_started_before_the_last_block_are_believed_once_they_are_set() {
+            let errors = errors([(0, -DECADE, -DAY), (1, 0, -DAY), (2, DECADE, -DAY)]);
+            assert!(errors == [-DECADE, 0, 0], "the time stays behind");
+        }
+    }
 }
