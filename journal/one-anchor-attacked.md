@@ -42,7 +42,7 @@ Our first version wrote the note last, which was a wrong guess. A kill at each w
 
 ## What held
 
-- **Races.** Of four starts of one key at once, as root and as its user, exactly one ran in each of 40 rounds.
+- **Races.** Of four starts of one key at once, as root and as its user, exactly one ran in each of 40 rounds. With 0.1.0 as one of them, on copies from before the upgrade, two stayed up in 5 of 40. The likely cause is that a logout had left it neither an old anchor nor a note to meet our lock by. Whether both voted was not checked.
 - **Second copies.** No lone validator exited in 36 restarts and moves, 12 of them with a fifth of all datagrams lost. All 9 stray copies exited with status 4, and of two that started together exactly one stayed, 9 times. Delay and reordering were not tried.
 - **An upgrade under load.** Four validators went up, down and up again in turn, and were then all killed. All 4,423 payments of 16 clients were final and in the balance, with no `confirm` and no evidence.
 - **Frozen and running validators** whose anchor, link, device or data folder was taken away let no old log vote.
