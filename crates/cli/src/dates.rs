@@ -30,7 +30,7 @@ pub(crate) struct Start {
 impl Start {
     /// The genesis's `start_ms`, given when each entry was made. Refuses a start that can only be a slip.
     ///
-    /// The median is the same for every operator, and no single clock moves it. See journal/leap-back.md.
+    /// The median is the same for every operator, and no minority of clocks moves it. See journal/leap-back.md.
     pub(crate) fn start_ms(self, made_ms: impl Iterator<Item = Option<UnixMs>>) -> Result<UnixMs> {
         let start_ms = match (self.start_ms, self.protocol) {
             (Some(0) | None, 1) => return Ok(0),
