@@ -174,6 +174,7 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 - [Addresses with a checksum](addresses.md): one form everywhere, JSON included
 - [A node for exchanges](follower.md): whom to ask for each block, and which database
 - [A read barrier](read-barrier.md): how a node knows that it has the latest block, with no clock
+- [Trying to get an old answer](read-barrier-attacked.md): random faults against the barrier, misleading files for `verify`, and blocks that `restore` lost
 - [The follower, attacked](follower-attacked.md): statements that skip or stand still, and a flood that starves the checkers
 - [The till, the program and the API, attacked](merchants-attacked.md): second attempts, an index that forgot its start, and a height that grew old
 
