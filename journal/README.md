@@ -206,6 +206,7 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 - [One command on each host](one-command-on-each-host.md): running a scenario on many hosts
 - [Benchmarks of the first design](first-benchmarks.md): sixteen validators, commit by commit
 - [Benchmarks of the second design](earlier-benchmarks.md): two slots to a window, and the first runs on many machines
+- [Ten validators, against 0.1.0](ten-validators.md): what each change to the processor's work gained, run by run
 
 ### Large committees
 
