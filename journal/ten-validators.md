@@ -35,3 +35,14 @@ These runs had `--seconds 40`, for lack of time.
 
 The ratio is 0.97, a gain of 0.06 cores, for 14 MB more memory. Every run after is below every run before, but the gain is smaller than the range of the runs before, 0.08.
 What is clear is the core thread, which fell from 0.20 to 0.17. The threads that check blocks hardly moved, from 1.05 to 1.04.
+
+## All the changes together
+
+The first comparison was spoiled. For four of its six runs the host took processors away, and the generator ran so late that they are void. Among the runs above, processors never waited for the host for more than 4 s in all.
+
+| commit | cores | p50 / p99 | memory, MB | lag | seconds waited for the host |
+|---|---|---|---|---|---|
+| 0.1.0 | 1.721; 1.945; 1.864 | **6,693 / 36,570; 1,140 / 12,065; 537** / 816 | 566; 571; 518 | **175; 16.7**; 5.4 | 1,019; 547; 1 |
+| `858dda93` | 1.450; 1.445; 1.266 | **670 / 960; 628 / 983; 530** / 803 | 536; 531; 526 | **13.1; 10.5**; 4.8 | 742; 545; 1 |
+
+The ratio of the medians is **0.78**, and that of the one quiet pair **0.68**. In its void runs 0.1.0 carried only 34,226 and 44,471 a second, and the first also missed the limits on bytes, with 184, and on the block interval, with 411 ms. The new build carried the load.
