@@ -9,7 +9,7 @@ use tidewater_validator::{Command, Event, Machine, Message, Outcome, Time, Valid
 
 use crate::harness::Cluster;
 
-/// A validator whose forwards are lost. Once it is broken, its votes are badly signed.
+/// A validator whose forwards and blocks are lost. Once it is broken, its votes are badly signed.
 struct Faulty {
     validator: Validator,
     is_broken: Arc<AtomicBool>,
@@ -24,7 +24,8 @@ impl Machine for Faulty {
         self.validator.handle(now, event, out);
         for command in out {
             let Command::Send { messages, .. } = command else { continue };
-            messages.retain(|it| !matches!(it, Message::Forward { .. }));
+            // Its peers could fetch that block whole.
+            messages.retain(|it| !matches!(it, Message::Forward { .. } | Message::Block(_)));
             for message in messages.iter_mut().filter(|_| self.is_broken.load(Relaxed)) {
                 if let Message::Votes(votes) = message {
                     votes.iter_mut().for_each(|signed| signed.signature.0[8] ^= 1);
