@@ -67,7 +67,9 @@ Among 32 at 1,000 transfers/s, before these changes, a validator took 0.09 cores
 
 No timer is worth removing: `anchor` and `names` tick ten times a second each, for 0.0004 cores together. The links are a fifth of the whole, so no work on them can halve it.
 
-## Open: one flood failed
+## One flood failed on four cores
 
 `moves` passed with these changes, though its times were void. `floods` failed its one run: a slot took 2,038 ms to become final, and the flooded region's p99 was 3,258 ms, where 3,000 is allowed. Nothing was lost or wrong.
 A build without these changes, and without some others, passed its one run with 1,569 ms for the slowest slot. Seven validators and the flooders shared four cores of a busy machine. The cause has not been found, and may be these changes.
+
+The same seed then ran once on twelve cores, and passed: 1,103 ms for the slowest slot, and a p99 of 2,245 ms. Its validators alone used 7.3 cores, so four had been far too few. That explains a miss, but does not compare the two builds on starved cores.

@@ -69,3 +69,8 @@ All four then lost one volume. After `restore` at that one, all four were whole 
 - Nothing brings back a block of which every copy is gone, and rot shows only when it is read. Whole blocks are not scrubbed.
 - A small holder beside many liars who also claim the blocks is found slowly, for sources are drawn by stake. Liars who bring a true digest to 20%, and overstate their certificates, can keep others from taking the catalogue. Restoring at validators with 20% ends both. Neither was run.
 - The simulator's disks are always short of room, and never lose a volume. So only the archive's own tests and one test of the program cover this.
+
+## The lab's `archive` scenario
+
+On four cores of a busy machine, 0.1.0 passed two runs of three. This code passed none of four: one had a slot of 2,269 ms, and in three the generator was too late to count.
+On twenty cores, with the later speed changes, it passed its one run, with 809 ms for the slowest slot and all 209,930 transfers final. Its twelve validators used 2.8 cores there.
