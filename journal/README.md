@@ -193,6 +193,8 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 - [Sieges and slow events](sieges-and-slow-events.md): what the seeds had missed
 - [The checker](checker.md): a judge that shares no code
 - [Checking new promises, and old releases](promises-and-compatibility.md): what `only` may hide, and a fixture in place of an old build
+- [The audit of 0.1.0](audit-of-0.1.0.md): its verdicts, the earlier audits, and every review of a changed test until then
+- [The changed tests of 0.2.0, reviewed](changed-tests-of-0.2.0.md): a halt that the judge excuses, and the promises that the list lacks
 - [Fuzzing](fuzzing.md): every decoder
 - [Proving the field code](proving-the-field-code.md): the proof, the fuzzing and the model review of our signature arithmetic
 - [What readers suspected of votes, restarts and stalls](suspected-votes.md): six suspicions, and one that is still undecided

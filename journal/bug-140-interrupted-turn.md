@@ -17,7 +17,7 @@ That one had had a turn of 6.1 ms, of which the thread had run for 0.2. Each of 
 
 **The cost.** Two system calls for each turn. A crowd's cheap requests took about 5 µs more each, or 3% to 36%.
 
-**Rerun.** In [the check on `70c2f6e`](../docs/audit.md), `crowd` ran once and broke nothing. The slowest answer took 1.5 s, for a request sent as the crowd arrived. It had also passed before the fix, on `1ffa39a`, so one pass proves little.
+**Rerun.** In [the check on `70c2f6e`](audit-of-0.1.0.md), `crowd` ran once and broke nothing. The slowest answer took 1.5 s, for a request sent as the crowd arrived. It had also passed before the fix, on `1ffa39a`, so one pass proves little.
 
 **Attacked.** An independent tester ran 7,500 busy connections beside honest askers. With a third of a core, 149 of 3,016 requests had no answer in 15 s before the fix, and none of 3,111 after.
 With a sixth, 183 of 4,773 had none before, and 23 of 4,780 after. The same runs showed [bug 142](bug-142-pass-in-the-crowd.md).

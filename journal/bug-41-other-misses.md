@@ -2,7 +2,7 @@
 
 **Found** on `136a673` by the first check of the promises; and by an independent reader of our own notes and failing seeds.
 
-[The audit](../docs/audit.md) found these. A word that waited for two syncs is mended. Catching up and the two kinds of restart are mended in part, and the rest are **open**. [Late outcomes behind honest leaders](bug-41-late-outcomes.md) have a page of their own.
+[The audit](audit-of-0.1.0.md) found these. A word that waited for two syncs is mended. Catching up and the two kinds of restart are mended in part, and the rest are **open**. [Late outcomes behind honest leaders](bug-41-late-outcomes.md) have a page of their own.
 
 ## A region that was cut off, or paused
 

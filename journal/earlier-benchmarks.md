@@ -79,7 +79,7 @@ In the first and last rows both fell behind, bytes and datagrams passed their ta
 - On b3c6752, each alone on a machine of 8 cores, `bad-links` gave 3,118 on its own seed, and 3,068, 2,915, 2,376, 2,502 and 3,286 on seeds 9101 to 9105. That is still a miss.
   There `junk` and `junk-funded` **failed**, as memory grew by 32.4 and 31.8 MB. That is a step when a validator first leads, and a smaller queue did not lessen it.
   The limit is now in `junk-long` and `junk-funded-long`, which run for 180 s and so allow a third of the leak. They grew by 14.4 and 20.8 MB, in the runs of someone who checked that change.
-- With junk that lasts to the end, and its limit of 2 s [restored](../docs/audit.md#checks-that-were-loosened-after-they-had-failed), both **miss**, in one run each on 71289d9 on a busy machine. `junk-funded` has a p99 of 2,466 ms, and `junk-funded-long` 2,496.
+- With junk that lasts to the end, and its limit of 2 s [restored](audit-of-0.1.0.md#checks-that-were-loosened-after-they-had-failed), both **miss**, in one run each on 71289d9 on a busy machine. `junk-funded` has a p99 of 2,466 ms, and `junk-funded-long` 2,496.
   Without the time that a client gives the liar they have 1,513 and 1,525. The long one's memory grew by 32.0 MB, against 30 (`reports/junk-funded` in commit `692cd68`).
 - The ten threads held 15,000/s, the highest steady rate tried, at a p99 of 909. They worked off the backlog at 19,093 a second, of which 14,569 is 76%.
 - On 0eea6fc, with seed 21 and eight threads each, `overspender` and `junk` passed. `junk-funded` **failed**: an honest validator's memory grew by 31.3 MB, and 30 are allowed.
@@ -190,7 +190,7 @@ Cores exclude the API and the disk. All but the first two rows sent every vote t
 | the same (forecast-steep-storm; 200b0cc) | steep | p99 494 ms, most 523; 1.7 and 14 MB/s; none skipped; within 802 ms | yes |
 | the same, 400 validators (forecast-steep-storm-400; 200b0cc) | steep | p99 492 ms, most 501; 1.8 and 10 MB/s; none skipped; within 804 ms | yes |
 
-On 3b9607f the forecast of `hiccups` **missed** its limit of 10,000 ms for a slot's outcome with 10,438, during its faults ([the audit](../docs/audit.md#the-changed-checks-reviewed)).
+On 3b9607f the forecast of `hiccups` **missed** its limit of 10,000 ms for a slot's outcome with 10,438, during its faults ([the audit](audit-of-0.1.0.md#the-changed-checks-reviewed)).
 
 ### Shared machines
 

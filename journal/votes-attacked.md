@@ -1,6 +1,6 @@
 # The witnesses, the collectors and the restarts, attacked
 
-Someone who wrote none of them read the three for what liars control. [The audit](../docs/audit.md#the-witnesses-argument-checked) has the verdict on the witnesses' argument.
+Someone who wrote none of them read the three for what liars control. [The audit](audit-of-0.1.0.md#the-witnesses-argument-checked) has the verdict on the witnesses' argument.
 
 ## Answers used up the pace
 

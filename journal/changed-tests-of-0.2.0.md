@@ -1,0 +1,80 @@
+# The changed tests of 0.2.0, reviewed
+
+A changed fault test must be as strict as the old one, and someone who did not write the change must check that. This is a model review, by a reader who wrote none of the code or the check.
+It covers `promises/` since `1a4f1dd`, the existing tests that `8e0cc06a` changed, and three that were changed last. A verdict is from reading, unless it gives a figure. [The earlier reviews](audit-of-0.1.0.md#changed-tests) have their own page.
+
+**No older scenario has other faults, times or rates, and no rule was removed. But B11 has a new excuse, and stale reads are tried less than before.**
+
+## B11's new excuse
+
+The judge no longer counts a halt while every validator's disk is rolled back. Only `snapshots-of-all`, `snapshots-of-all-booted` and the new `anchors` do that.
+
+**It is stricter than the old check, and looser than the promise.** The old `only` of the first two left B11 out altogether, so they would have passed with a chain that never resumed. Now it must resume within 10 s of the latest disks' return.
+The halt itself is right, for no running node has the latest blocks, and to go on would lose receipts (B19). But B11 as worded covers old disks, and the list does not mention the excuse. So [the audit](../docs/audit.md) gives those halts too.
+
+- The excuse is dated by the side client's orders, which come 2 s before each kill. It so begins 2 s early, which cannot hide a halt of 10 s that had not already lasted 8.
+- A scenario that rolled all disks back and never put them back would be excused to its end. None does.
+- D59 depends on it, through `means` in `anchors`.
+- Where operators are played, B11 measures how soon the scenario has them confirm. B16 is what shows that wait.
+
+## The check's other changes
+
+| change | verdict |
+|---|---|
+| `only` cannot leave out B8, B11, B15 or D52 to D57 | Stricter |
+| B8 is decided in every run, however short a transfer's life, and whether or not the run ends calm | Stricter. A break of B8 may so be new to the table and not to the system |
+| `backup-fork` must pay every transfer | Stricter, with the same faults |
+| Fourteen scenarios say `protocol = 1` | As strict: they keep their leaders. **What is left:** every older scenario with a liar is among them, so only `chaos` and `short-cut-off` have a lying validator under protocol 2. The other scenarios now have other leaders, and no longer try protocol 1 |
+| `balance --proven` is given `--min-height 0` | As strict, for that is what the command did before. Its new default, which waits for a snapshot, is not tried |
+| The side client's plain requests for a balance are unchanged | **They try less than they did.** A node whose last block is old now refuses them, or passes a barrier first. What it answers from the blocks that it has takes `min_height=0`, which B18 and D57 are never tried with. Requests with a recent `min_height` are judged |
+| The forger gives a false balance of height 1 | Harsher: it used to pass on a true one |
+| The judge knows a balance by the slashes in its path | Stricter: one with a query is now judged too |
+| A reboot removes the validator's folder of anchors | Stricter: each anchor must be found, where one was enough |
+| The side client asks for barriers and balances in every scenario | Harsher: it takes more of each run's cores, so a time compares only roughly with one of 0.1.0 |
+| `--safety-only` | It drops verdicts only when asked, and the whole check does not ask |
+| `doctor.py` | Stricter: every old case is kept, and the record must be sound before it is spoilt |
+| The notes on D6 and D8 | They are the two decided changes. No rule is eased for either |
+
+The new rules have three gaps. D55 and D56 judge only the calls that succeed, so a client that nearly always failed would keep them. D57 is tried only after pauses of over 11 s, where it says 10.
+And D60's "before it votes" is seen only if the copy's vote conflicts with the first's.
+
+The whole check, on `858dda93`, showed a fourth, which reading had missed. D58 takes a node for healthy unless a status says otherwise. In `hung-disks` the follower's status was `busy` and its `/health` 503, and the judge called that a break. The rule is left as it is.
+
+## The anchor's tests, changed in `8e0cc06a`
+
+| change | verdict |
+|---|---|
+| `an_anchor_on_a_device_outlasts_a_reboot_and_tells_copies` imitates the reboot by another boot id, and no longer by a copy of the file | **The old test became wrong,** for a copy must now vouch for nothing, which a new test requires. The new one is closer to a reboot. **But where the user may not mount, it has no reboot at all,** and passes on a plain restart, with a line on stderr. Four of the new tests skip in the same way |
+| `an_upgrade_takes_over_from_a_named_anchor_…` is given 0.1.0's link, for a device that the config no longer names | **It asks less, rightly.** The case without the link must now be refused, by `an_upgrade_does_not_believe_a_device_…`, for the key may have voted on another folder. The changelog says to keep the config's line |
+| `copy_mark` builds a mark in 0.1.0's layout | As strict. It had copied today's bytes, which now differ |
+| `does_not_start` | Stricter: it also fails if the validator answers meanwhile |
+| `a_device_is_refused_on_the_file_system_…`, now `a_link_to_the_file_system_…` | Stricter: with the setting off too |
+| `obey` accepts a command on `/dev/shm/tidewater-` too | As strict in effect: that assertion only guards what the test runs, and the validator must still vote afterwards |
+
+## Three tests that were changed after a failure
+
+| change | verdict |
+|---|---|
+| In `a_banned_validator_sends_its_clients_elsewhere`, the faulty validator's whole blocks are lost too | As strict: no assertion has changed, and the fake only closes one more way for the transfer to leave. That this caused the one failure is likely, and not shown |
+| The made-up descendants in two TypeScript tests of long proofs have later slots and heights | **The old fixtures became wrong,** for such a proof is now refused before it is hashed. The lengths, limits and assertions are the same |
+
+## What the documents promise, and the list lacks
+
+These are not decided from outside.
+
+| promise | source |
+|---|---|
+| **A plain balance or look-up is at most six slots out of date.** D52 to D58 bound it only after a start or a pause | docs/api.md, Up-to-date reads |
+| A proven balance is the current one, by default. D55's words cover it, but no request tries it. `receipt` fails where it cannot be up to date | CHANGELOG.md |
+| **Every path of the signature code gives the same verdicts.** All validators of a run use the same path | SECURITY.md |
+| Under protocol 2, dates come right once wrong clocks are set, and a date in doubt has both its ends shown | docs/time.md |
+| A follower's statement says `catching_up` beyond its next block | docs/follower.md |
+| A follower passes transfers through a proxy that buffers, and is unhealthy while it can pass none | docs/follower.md |
+| No status, log or error shows a URL's password or key | docs/follower.md; CHANGELOG.md |
+| The clients work behind a load balancer, and with dead addresses or a silent name server | CHANGELOG.md |
+| Barriers cost a validator at most 1,000 datagrams a second each way, however many ask | docs/follower.md |
+| An anchor on a device outlasts a reboot, and a copy of it vouches for nothing. The lab's keys keep their anchors in shared memory, so D59 does not try `/run/tidewater` either | docs/restarts.md |
+| A validator can go back to 0.1.0, and a 0.2.0 client pays through a 0.1.0 node. `upgrade` tries the second, though D65 does not say it | CHANGELOG.md |
+| SIGHUP ends no node; a killed `keygen` leaves no file; the status says when blocks are lost | CHANGELOG.md |
+
+The list has nothing on epochs, payouts, watching or fees, and the changelog promises none of them.
