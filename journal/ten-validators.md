@@ -46,3 +46,54 @@ The first comparison was spoiled. For four of its six runs the host took process
 | `858dda93` | 1.450; 1.445; 1.266 | **670 / 960; 628 / 983; 530** / 803 | 536; 531; 526 | **13.1; 10.5**; 4.8 | 742; 545; 1 |
 
 The ratio of the medians is **0.78**, and that of the one quiet pair **0.68**. In its void runs 0.1.0 carried only 34,226 and 44,471 a second, and the first also missed the limits on bytes, with 184, and on the block interval, with 411 ms. The new build carried the load.
+
+So the comparison was made once more, on a fresh machine. The new build had `TIDEWATER_NO_AVX512=1` and the old one `TIDEWATER_PORTABLE_SIGNATURES=true`, which change nothing on this processor. Both times the logs said `avx2` and `portable`.
+
+| commit | cores | p50 / p99 | memory, MB | lag | seconds waited for the host |
+|---|---|---|---|---|---|
+| 0.1.0 | 1.953; 1.918; 1.959 | **539** / 816; **536** / 813; **544** / 821 | 526; 534; 528 | 5.4; 5.4; 5.2 | 4; 5; 43 |
+| `858dda93` | 1.249; 1.302; 1.262 | **528** / 802; **531** / 804; **530** / 803 | 516; 515; 523 | 4.7; 4.9; 4.8 | 1; 1; 1 |
+
+**The ratio is 0.65, which misses 0.50.** The three pairs give 0.64, 0.68 and 0.64. The old build waited more for the host here, and took only 1.86 cores in its quietest run, so 0.65 may be a little kind.
+**With AVX-512 nothing was measured,** for no idle machine had it.
+
+## Where the time goes
+
+These are cores, as medians of that last comparison.
+
+| threads | 0.1.0 | `858dda93` |
+|---|---|---|
+| checking blocks | 1.04 | 0.52 |
+| HTTP | 0.27 | 0.27 |
+| core | 0.20 | 0.16 |
+| workers | 0.19 | 0.14 |
+| receiving and sending | 0.08 | 0.08 |
+| archive | 0.05 | 0.03 |
+| the lab's emulated links | 0.04 | 0.04 |
+| disk and votes | 0.02 | 0.02 |
+
+- **Nearly all of the gain is the signatures':** 0.59 cores of 0.69.
+- **The changes after the signatures show no gain in the total here.** `0f0ce3d6` took 1.265 cores and `858dda93` 1.262, though on different machines and not alternately, and runs of one build differ by 0.05.
+  Those changes are the archive's coding from memory, GFNI, snapshots made from the last one, the hashing of slices and the socket's reads. Only the archive's thread is seen to fall, by 0.01 to 0.02. This processor has no GFNI, and a run is little longer than one interval between snapshots.
+- **Half would be 0.98 cores, so 0.29 more must go.** Checking blocks and HTTP are 0.79 of the 1.26. Each of ten validators takes a tenth of all transfers from clients, so HTTP weighs far more here than among 1,200.
+
+## Before 0.1.0
+
+Earlier builds ran the same scenario on machines without AVX-512. The second and third rows ran alternately.
+
+| machine | validators | commit; seeds | the three runs | cores | memory | bytes, datagrams |
+|---|---|---|---|---|---|---|
+| without AVX-512 | 10 | `3fde481`; 7601 to 7603 | **534** / 815; **536** / 818; **530** / 808 | 1.86 to 1.97 | 533 MB | 167, 0.128 |
+| the same | 10 | `7bc0931`; 7101 to 7103 | 516 / 793; **538** / 817; **542** / 821 | 1.86 to 1.89 | 451 MB | 168, 0.128 |
+| the same | 10 | `25def5c`; the same | **532** / 812; **526** / 798; 520 / 787 | 1.84 to 1.96 | 359 MB | 170, 0.139 |
+
+The fixes after `136a673` ran alternately with it, on seed 1.
+
+| validators | commit | the three runs | cores | memory | bytes, datagrams |
+|---|---|---|---|---|---|
+| 10 | `136a673` | **530** / 814; **525** / 807; **525** / 805 | 1.83 to 1.93 | 525 MB | 167, 0.128 |
+| 10 | `a165e02` | **525** / 806; **525** / 806; **527** / 809 | 1.85 to 1.90 | 521 MB | 167, 0.128 |
+| 10, on another day | `136a673` | **545** / 829; **527** / 807; **526** / 806 | 1.85 to 2.02 | 530 MB | 167 to 168, 0.128 |
+| the same | `ad51ba5` | **527** / 810; **528** / 811; **527** / 809 | 1.88 to 1.92 | 529 MB | 167, 0.128 |
+| 10, on a third | `136a673` | **537** / 822; **527** / 807; **531** / 811 | 1.90 to 2.01 | 523 MB | 167, 0.127 to 0.128 |
+| the same | `e47e454` | **530** / 813; **528** / 810; **529** / 811 | 1.90 to 1.94 | 531 MB | 167 to 168, 0.128 |
