@@ -78,3 +78,15 @@ These are not decided from outside.
 | SIGHUP ends no node; a killed `keygen` leaves no file; the status says when blocks are lost | CHANGELOG.md |
 
 The list has nothing on epochs, payouts, watching or fees, and the changelog promises none of them.
+
+## A control for the unanswered transfers
+
+The check left 56,820 transfers of `cut-off` unanswered, and 7,564 of `liars`. To tell a slower release from a starved machine, the lab ran both scenarios on both releases at once, with the same leaders, three cores each, and no side client. It was one run each, beside a build, and the host took 35% of the processor.
+
+| p50 / p99 in ms; the generator's lag at p99 | 0.1.0 | 0.2.0 |
+|---|---|---|
+| `cut-off` | 6,330 / 28,534; 7,458 | 647 / 1,183; 32 |
+| `liars` | 867 / 3,064; 16 | 870 / 2,733; 18 |
+
+Nothing went unanswered, and all four runs' times are void. So 0.1.0 falls as far behind on starved cores, and nothing points to slower receipts. This does not replace the check's verdict.
+It also leaves out the side client, whose new barriers and TypeScript reads share those three cores. `hundred`, `pester` and the tills had no control.
