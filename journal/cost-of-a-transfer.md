@@ -82,4 +82,4 @@ which all validators must agree on. Either is a change of protocol. Neither was 
 In the bystander's profile SHA-256 is still 0.8 µs, the kernel 0.7, the ledger 0.6, copies 0.3 and votes' signatures 0.2. Pieces are hashed one at a time as they are parsed, even the third that is not needed.
 Every validator still codes and hashes every cell of the archive, which only a change of protocol can spread over a few. A leader executes each transfer twice, and finds its accounts twice.
 
-A bare ledger of ten million accounts, with 59 full blocks and one snapshot, peaked at 1134 MB before and 1143 MB after, in one run each. A running validator's memory at that size has not been measured.
+A bare ledger of ten million accounts, with 59 full blocks and one snapshot, peaked at 1134 MB before and 1143 MB after, in one run each. [A running validator](ten-validators.md#ten-million-accounts) took up to 1,199 MB in runs of 55 s.

@@ -77,6 +77,20 @@ These are cores, as medians of that last comparison.
   Those changes are the archive's coding from memory, GFNI, snapshots made from the last one, the hashing of slices and the socket's reads. Only the archive's thread is seen to fall, by 0.01 to 0.02. This processor has no GFNI, and a run is little longer than one interval between snapshots.
 - **Half would be 0.98 cores, so 0.29 more must go.** Checking blocks and HTTP are 0.79 of the 1.26. Each of ten validators takes a tenth of all transfers from clients, so HTTP weighs far more here than among 1,200.
 
+## Ten million accounts
+
+These runs had `--validators 5 --accounts 10000000 --seconds 55`. The first of 0.1.0 is void, and the host took processors away during it.
+
+| commit | cores | p50 / p99 | memory, MB | lag | seconds waited for the host |
+|---|---|---|---|---|---|
+| 0.1.0 | 2.145; 1.896; 1.846 | **2,188 / 10,311; 536** / 808; **534** / 805 | 1,184; 1,202; 1,208 | **6,555**; 5.4; 5.4 | 349; 6; 1 |
+| `858dda93` | 1.433; 1.450; 1.357 | **534** / 802; **536** / 808; **532** / 803 | 1,199; 1,148; 1,167 | 4.9; 4.9; 4.7 | 8; 54; 1 |
+
+The ratio of the medians is **0.76**, and that of the quietest pair 0.74. Each of five validators has twice as many transfers from clients, so HTTP takes 0.40 cores, nearly as much as checking blocks at 0.43.
+Memory is no more than 0.1.0's. But in both builds it was still growing, with an `honest_rss_growth_mb` of about 140, so a longer run is needed to show where it levels off.
+
+`bench-crash` was not compared, for lack of time. Nor was protocol 2, which new chains use.
+
 ## Before 0.1.0
 
 Earlier builds ran the same scenario on machines without AVX-512. The second and third rows ran alternately.
