@@ -5,7 +5,7 @@ mod namespace;
 
 use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
-    sync::{Arc, mpsc},
+    sync::{Arc, RwLock, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -17,6 +17,14 @@ use tidewater_net::{
 
 /// Only a broken network waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A child process holds a copy of every socket until it has begun its program. So none may start while a port is bound again.
+static CHILDREN: RwLock<()> = RwLock::new(());
+
+fn is_in_namespace(set_up: &str) -> bool {
+    let _starting = CHILDREN.read().unwrap();
+    namespace::is_inside(set_up)
+}
 
 struct Node {
     network: Network,
@@ -83,9 +91,11 @@ fn messages_of_every_length_reach_every_recipient_at_every_priority() {
 #[test]
 fn a_restarted_validator_links_again_unaided() {
     let (mut nodes, addresses) = linked_nodes(2);
+    let no_children = CHILDREN.write().unwrap();
     nodes.pop();
     let before = nodes[0].network.stats().handshakes;
     nodes.push(Node::start(1, UdpWire::bind(addresses[1]).unwrap(), &addresses));
+    drop(no_children);
     wait_until(|| nodes[0].network.stats().handshakes > before);
     for (from, to) in [(0, 1), (1, 0)] {
         wait_until(|| {
@@ -129,7 +139,7 @@ fn a_peer_of_a_family_that_we_lack_is_named() {
 
 #[test]
 fn an_interface_with_the_least_mtu_loses_no_message_in_either_family() {
-    if !namespace::is_inside("ip link set lo up mtu 1280") {
+    if !is_in_namespace("ip link set lo up mtu 1280") {
         return;
     }
     let lengths = [[MAX_MESSAGE_BYTES; 35].as_slice(), &[1301, 1301, 1202, 1419, 713, 713, 712, 0]].concat();
@@ -146,7 +156,7 @@ fn an_interface_with_the_least_mtu_loses_no_message_in_either_family() {
 
 #[test]
 fn a_small_interface_is_named_as_the_cause_where_a_peer_knows_no_halves() {
-    if !namespace::is_inside("ip link set lo up mtu 1450") {
+    if !is_in_namespace("ip link set lo up mtu 1450") {
         return;
     }
     let [ours, theirs] = [(); 2].map(|()| UdpWire::bind(([127, 0, 0, 1], 0).into()).unwrap());
