@@ -2,9 +2,9 @@
 
 Why things are as they are. Each page takes one decision: the problem, the options with their figures, the choice, and what went wrong.
 
-A page tells of the code as it was when the page was written, and is not kept up to date. [The documents](../docs/protocol.md) say what is so now.
+A page tells of the code as it was when the page was written, and is not kept up to date. [The documents](../docs/design/protocol.md) say what is so now.
 A page whose design has since been *replaced* says so at its top.
-A page called *attacked* tells of an attempt to break a design, and is listed after it. [The glossary](../docs/protocol.md#glossary) has the words.
+A page called *attacked* tells of an attempt to break a design, and is listed after it. [The glossary](../docs/design/protocol.md#glossary) has the words.
 
 | subject | is about |
 |---|---|
@@ -18,7 +18,7 @@ A page called *attacked* tells of an attempt to break a design, and is listed af
 | [Measuring](#measuring) | how the figures were got, and the earlier ones |
 | [The bugs](#the-bugs) | each bug that has been found since `136a673`: how it showed, its cause, its fix and what that cost |
 
-To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill](standstill.md), [restored disks](bug-01-restored-disks.md) and [1,200 real validators](twelve-hundred.md).
+To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the standstill](standstill.md), [restored disks](bugs/bug-01-restored-disks.md) and [1,200 real validators](twelve-hundred.md).
 
 ## Agreeing
 
@@ -221,112 +221,112 @@ To read only a few, take [the split vote](bug-23-split-vote.md), [the standstill
 
 The first 47 are numbered by their harm, worst first. Those that are still open are among [the known issues](../README.md#known-issues).
 
-- [1. Restored disks forked the chain](bug-01-restored-disks.md): an anchor outside the data folder, and no trust on answers alone
-- [2. A validator on its own intact disk waited for an operator](bug-02-intact-disk.md): the anchor vouches for it, and what that costs a vote
-- [3. Disks that were replaced in turn destroyed old blocks](bug-03-disks-in-turn.md): a faster pace, an order of one's own, "not whole", and peers who share the remaking
-- [4. Reads that failed for a moment destroyed a sound log](bug-04-failed-reads.md): a failed read is not zeros, and destroys nothing; one at the log's end can still cost a `confirm`
-- [5. Two runs under one `--receipt` paid twice](bug-05-paid-twice.md): a file removed by its name, and doubts that gave status 1
-- [6. `Expired` with no proof](bug-06-expired-without-proof.md): another realm's error passed for an answer
-- [7. `verify` gave 0 for a forgery](bug-07-verify-ignored-the-rest.md): it checked a part of the file
-- [8. Deposits hidden, and deposits credited twice](bug-08-hidden-deposits.md): two keepers of one file of books, and an old gap in a follower's index
-- [9. A failed read was written over a sound share](bug-09-spoilt-share.md): only checked cells are copied, or nothing is dropped
-- [10. Losing `heights` cost every checkpoint](bug-10-lost-heights.md): lost rows are made again from the log
-- [11. Liars stripped certificates from remade volumes](bug-11-stripped-certificates.md): peers say how good their copies are
-- [12. Healthy in a stall, and old balances](bug-12-false-health.md): one judgement of health, and a node that is behind gives only what is proven
-- [13. Another validator's folder, and two copies of one key](bug-13-foreign-folder.md): the label names its owner, and what a copy can notice
-- [14. Any local user could answer for `confirm`](bug-14-confirm-socket.md): a name that is drawn at each start
-- [15. Money at an address of small order](bug-15-small-order.md): the ledger now refuses all 14
-- [16. Wrong clocks misdated every block for years](bug-16-clocks.md): a jump is believed only if the chain bears it out; protocol 1 has no way back
-- [17. A transfer's fate could depend on whether its parent was final yet](bug-17-colliding-fingerprints.md): a replay is sought by fingerprint and expiry everywhere
-- [18. A broken log killed or hung a node](bug-18-broken-log.md): a thread for each stream, behind a queue that drops lines
-- [19. Two small keys stopped all repair](bug-19-choked-repair.md): datagrams are charged, and peers take turns in the queue
-- [20. One key took the whole share for catching up](bug-20-drained-share.md): requests wait, and are served by stake
-- [21. A datagram of 52 bytes cost a megabyte](bug-21-false-lengths.md): no room on the word of a length
-- [22. Liars' questions buried honest votes](bug-22-pestered.md): answers have a part of the pace, and what stays open
-- [23. A split vote outlasted the heal](bug-23-split-vote.md): everyone is a witness, and collectors sum the words
-- [24. A stall fed itself](bug-24-stall-feeds-itself.md): votes go round in turn, and crowded machines repeat things less often
-- [25. An overload outlasted its load](bug-25-overload.md): nothing remembered the size that had failed; its first seconds are still open
-- [26. A validator on a busy machine never caught up](bug-26-slow-catch-up.md): no more old certificates are asked for until the last are checked
-- [27. Machines that freeze again and again](bug-27-repeated-pauses.md): each pause began the wait for a dead leader afresh
-- [28. One bad page of `heights` stopped a validator](bug-28-bad-page-of-heights.md): one copy of each damaged block, and a follower that asks for its height
-- [29. One flipped bit in its index stopped a follower](bug-29-damaged-index.md): a failed merge is looked into
-- [30. One liar could hang a client](bug-30-clients-hung.md): lost timeouts, long forgeries, and pages that get nowhere
-- [31. A long stretch without finality shut followers out](bug-31-long-stretch.md): proofs in pages, and room for every large answer
-- [32. A crowd stopped a follower that was far behind](bug-32-crowded-follower.md): catching up waits for the API
-- [33. Disks filled after an absence](bug-33-disks-fill.md): the shares that are waited for go first
-- [34. A node refused final blocks that it held](bug-34-refused-blocks.md): what proves itself is given at any time
-- [35. One old receipt, asked for without pause, stopped the archivist](bug-35-old-receipt-flood.md): the block is hashed once, clients take turns by address, and those who hoard room are closed
-- [36. One validator took its peers' archives and disks](bug-36-greedy-peers.md): turns there too, and headers without their blocks
-- [37. A damaged block stayed `unavailable`](bug-37-damaged-block-unavailable.md): the oldest of those wanted gives way
-- [38. One that had leapt lacked old answers](bug-38-old-answers-after-a-leap.md): a question keeps its work, and can do without the index
-- [39. A heal that pings do not show](bug-39-unseen-heal.md): timeouts grow blindly only after ten minutes, but at once for overdue words
-- [40. A lost slice among few](bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
-- [41. Outcomes that are late behind honest leaders](bug-41-late-outcomes.md): votes that were spent ahead
-- [41. The other misses of the two seconds](bug-41-other-misses.md): catching up and restarts are mended in part; why the rest stay
-- [42. Liars who lead in a row make blocks smaller](bug-42-smothered.md): all leaders share one pace at a relay
-- [43. Funded transfers waited, or expired](bug-43-expired-or-waiting.md): three ways to wait, mended; fewer blocks in a stretch, tried and left
-- [44. A stranger could pass for a validator's address](bug-44-steering.md): a secret in the key
-- [45. Small ones of the node, with a part of 44](bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line
-- [46. The checks were blind in places](bug-46-blind-checks.md): the excuses that went
-- [47. Documents that were false](bug-47-false-documents.md): thirteen statements, and two more
-- [48. A starting node kept its clients waiting](bug-48-starting-port.md): the port opens last
-- [51. Transfers expired behind the small blocks after a stall](bug-51-slow-start.md): small blocks grow faster
-- [52. An overload came back on a line with little room](bug-52-tight-line.md): small blocks count under a low ceiling
-- [53. Catching up on short volumes took a roll call for each](bug-53-short-volumes.md): their rolls are called together
-- [57. A leader could forget the window at its fence](bug-57-claim-before-a-fence.md): the claim is written again after the fence
-- [62. One wrong bit in its index hid deposits](bug-62-list-of-tables.md): a checksum that the database never reads
-- [63. A flipped bit, and then a leap, gave up sound blocks](bug-63-unreached-blocks.md): the log is searched after damage too
-- [64. A lost label cost the whole folder](bug-64-lost-label.md): its spare was sound, and was not read
-- [65. Dropping stopped, or fell behind](bug-65-dropping-stops.md): a lost row and short volumes
-- [66. A follower's index took descriptors and room](bug-66-greedy-index.md): limits on both
-- [72. Three small ones among peers](bug-72-small-ones-of-the-peers.md): an empty catalogue, forged refusals, and a group's address
-- [73. A stranger's dust stopped an account's statements](bug-73-twin-address.md): the index is keyed by a hash
-- [74. A restart forgot that a sync had failed](bug-74-failed-sync.md): the log's tail is read from the disk, and not from the cache
-- [75. An empty receipt kept a payment from being finished](bug-75-empty-receipt.md): files appear whole or not at all
-- [76. HTTP/2 got round the proxy's limit on connections](bug-76-proxy-http2.md): the proxy no longer speaks it unasked
-- [77. Builds with different messages spoke the same version](bug-77-link-versions.md): the link versions are now 3 and 4
-- [78. Two alerts were wrong after a restore or a new disk](bug-78-two-alerts.md): `OldDisk` was silent, and `NotDropping` was not
-- [79. A leap dropped transfers that had been accepted](bug-79-leap-drops-transfers.md): it keeps those that can still be paid
-- [80. A block that was damaged in every log stopped the chain, though the shares held it](bug-80-damaged-everywhere.md): those who have lost it say so
-- [81. A validator that nobody heard was healthy](bug-81-unheard.md): it goes by its unanswered pings
-- [82. Two small ones of the clients](bug-82-small-ones-of-the-clients.md): a statement's height, and a very long time limit
-- [83. Validators that had all moved lost each other at a restart](bug-83-moved-and-restarted.md): learnt addresses are kept
-- [84. Nobody served the final blocks above a damaged one](bug-84-unreached-blocks.md): a validator serves what its log has above its tip, and reads it back itself
-- [85. After damage, a checkpoint hid the sound blocks above it from a leap](bug-85-hidden-by-a-checkpoint.md): the last of them is named again
-- [86. The clock's note forgot a right setting](bug-86-clock-note.md): it says that the chain has agreed
-- [87. Restarts grew the wait for words that would never come](bug-87-words-that-never-come.md): a spoilt slot ends it
-- [88. A till waited out the silent, though a node had come back](bug-88-survey-asked-once.md): those that fail are asked again
-- [89. One that had lost its disk answered just before it served](bug-89-served-while-waking.md): a pause kept it from serving, and not from answering
-- [90. A change of user left the anchor behind](bug-90-change-of-user.md): users who have the key note their turns, and `init` heeds those
-- [91. An anchor in another subvolume passed for one on another device](bug-91-subvolumes.md): the mounts are compared
-- [92. A follower that was refused cost a validator its anchor](bug-92-refused-follower.md): it reads the label first
-- [93. The blocks of a leader that has just come back can take two rounds](bug-93-two-rounds-after-a-pause.md): the far validators have skipped it ahead; open
-- [94. The lab's clients send a refused transfer again too late](bug-94-slow-resending.md): older ones go first; open
-- [95. The checker took a break in a stream for a slow slot](bug-95-closed-stream.md): the status shows what the break hid
-- [96. A full disk left an empty key file](bug-96-empty-key-file.md): a key appears whole or not at all
-- [97. A follower gave old balances at a heal](bug-97-old-balance-at-a-heal.md): five fixes by hearsay, since replaced by a read barrier
-- [98. One look-up went round among followers for ever](bug-98-look-up-goes-round.md): it ends when its asker leaves
-- [99. The index of another chain hid deposits](bug-99-foreign-index.md): its keys name the chain
-- [100. A damaged transfer made a sound log pass for a copy](bug-100-damaged-tail.md): it can be confirmed; it still needs that
-- [103. A final slot became undecided](bug-103-undecided-again.md): what cannot be read is `unavailable`
-- [104. Blocks that get their last votes together could lack a one-round certificate](bug-104-votes-in-a-heap.md): sixteen slots passed at once; votes that are over 64 slots late are still open
-- [105. After a long partition, blocks can stay empty for three seconds](bug-105-empty-after-a-partition.md): under collectors nobody joins those who skipped ahead; open
-- [106. Committing a long stretch can cost an honest leader its window](bug-106-questions-after-a-stretch.md): votes waited behind questions that nobody could answer; mended in part
-- [107. A slot that a long partition has left behind waits for the next final block](bug-107-slot-left-behind.md): its votes have been dropped; open
-- [108. A leader that a liar has misled can hear too late which block won](bug-108-leader-not-told.md): no collector told it, and gossip missed it; open
-- [110. A start that could not read its log never looked again](bug-110-disk-is-back.md): in a stall it starts again once it can; only 32 pages are tried
-- [111. A devnet did not start once Alice had no money](bug-111-devnet-without-money.md): it goes on without her transfer
-- [112. A refused `init` left its files in an empty folder](bug-112-refused-init.md): it removes what it has made
-- [113. A turn on one chain passed for one on another](bug-113-turn-of-another-chain.md): its name depends on the chain
-- [114. An upgrade hid another user's turn](bug-114-turns-of-earlier-builds.md): the former names are read too; a life on an earlier build can still go unseen
-- [115. A life under another boot id left the usual anchor vouching](bug-115-another-boot-id.md): one that cannot be unsealed is erased
-- [116. A stranger can put back a turn](bug-116-turn-put-back.md): it costs a `confirm`, or a start; open
-- [120. Cut-off validators had clients sign transfers that had expired](bug-120-cut-off-majority.md): the height of one that is not healthy does not end the wait; mended in part
-- [121. A follower had a proven balance, and said `busy`](bug-121-proof-in-hand.md): one recent proof ends the wait after a second
-- [122. A till waited out a silent node while no other was healthy](bug-122-till-waits.md): its six slots run from the first answer
-- [123. With short slots, followers in a line were not healthy](bug-123-short-slots.md): the word is renewed by the slot
-- [124. Each start in one process left a trace open](bug-124-trace-left-open.md): its thread ends with the validator
-- [140. Beside a crowd, one slow turn holds up an answer](bug-140-interrupted-turn.md): turns were timed by the clock; one that really is long is still open
-- [141. One that has lost its disk withholds blocks in a stall](bug-141-withheld-in-a-stall.md): two promises conflict; open
-- [142. A crowd can hold up those who follow blocks](bug-142-pass-in-the-crowd.md): a pass goes to one who waits for the thread; open
-- [144. The proxy's test did not wait for its validator to stop](bug-144-proxy-test-race.md): a race in the test, which broke D51 once
+- [1. Restored disks forked the chain](bugs/bug-01-restored-disks.md): an anchor outside the data folder, and no trust on answers alone
+- [2. A validator on its own intact disk waited for an operator](bugs/bug-02-intact-disk.md): the anchor vouches for it, and what that costs a vote
+- [3. Disks that were replaced in turn destroyed old blocks](bugs/bug-03-disks-in-turn.md): a faster pace, an order of one's own, "not whole", and peers who share the remaking
+- [4. Reads that failed for a moment destroyed a sound log](bugs/bug-04-failed-reads.md): a failed read is not zeros, and destroys nothing; one at the log's end can still cost a `confirm`
+- [5. Two runs under one `--receipt` paid twice](bugs/bug-05-paid-twice.md): a file removed by its name, and doubts that gave status 1
+- [6. `Expired` with no proof](bugs/bug-06-expired-without-proof.md): another realm's error passed for an answer
+- [7. `verify` gave 0 for a forgery](bugs/bug-07-verify-ignored-the-rest.md): it checked a part of the file
+- [8. Deposits hidden, and deposits credited twice](bugs/bug-08-hidden-deposits.md): two keepers of one file of books, and an old gap in a follower's index
+- [9. A failed read was written over a sound share](bugs/bug-09-spoilt-share.md): only checked cells are copied, or nothing is dropped
+- [10. Losing `heights` cost every checkpoint](bugs/bug-10-lost-heights.md): lost rows are made again from the log
+- [11. Liars stripped certificates from remade volumes](bugs/bug-11-stripped-certificates.md): peers say how good their copies are
+- [12. Healthy in a stall, and old balances](bugs/bug-12-false-health.md): one judgement of health, and a node that is behind gives only what is proven
+- [13. Another validator's folder, and two copies of one key](bugs/bug-13-foreign-folder.md): the label names its owner, and what a copy can notice
+- [14. Any local user could answer for `confirm`](bugs/bug-14-confirm-socket.md): a name that is drawn at each start
+- [15. Money at an address of small order](bugs/bug-15-small-order.md): the ledger now refuses all 14
+- [16. Wrong clocks misdated every block for years](bugs/bug-16-clocks.md): a jump is believed only if the chain bears it out; protocol 1 has no way back
+- [17. A transfer's fate could depend on whether its parent was final yet](bugs/bug-17-colliding-fingerprints.md): a replay is sought by fingerprint and expiry everywhere
+- [18. A broken log killed or hung a node](bugs/bug-18-broken-log.md): a thread for each stream, behind a queue that drops lines
+- [19. Two small keys stopped all repair](bugs/bug-19-choked-repair.md): datagrams are charged, and peers take turns in the queue
+- [20. One key took the whole share for catching up](bugs/bug-20-drained-share.md): requests wait, and are served by stake
+- [21. A datagram of 52 bytes cost a megabyte](bugs/bug-21-false-lengths.md): no room on the word of a length
+- [22. Liars' questions buried honest votes](bugs/bug-22-pestered.md): answers have a part of the pace, and what stays open
+- [23. A split vote outlasted the heal](bugs/bug-23-split-vote.md): everyone is a witness, and collectors sum the words
+- [24. A stall fed itself](bugs/bug-24-stall-feeds-itself.md): votes go round in turn, and crowded machines repeat things less often
+- [25. An overload outlasted its load](bugs/bug-25-overload.md): nothing remembered the size that had failed; its first seconds are still open
+- [26. A validator on a busy machine never caught up](bugs/bug-26-slow-catch-up.md): no more old certificates are asked for until the last are checked
+- [27. Machines that freeze again and again](bugs/bug-27-repeated-pauses.md): each pause began the wait for a dead leader afresh
+- [28. One bad page of `heights` stopped a validator](bugs/bug-28-bad-page-of-heights.md): one copy of each damaged block, and a follower that asks for its height
+- [29. One flipped bit in its index stopped a follower](bugs/bug-29-damaged-index.md): a failed merge is looked into
+- [30. One liar could hang a client](bugs/bug-30-clients-hung.md): lost timeouts, long forgeries, and pages that get nowhere
+- [31. A long stretch without finality shut followers out](bugs/bug-31-long-stretch.md): proofs in pages, and room for every large answer
+- [32. A crowd stopped a follower that was far behind](bugs/bug-32-crowded-follower.md): catching up waits for the API
+- [33. Disks filled after an absence](bugs/bug-33-disks-fill.md): the shares that are waited for go first
+- [34. A node refused final blocks that it held](bugs/bug-34-refused-blocks.md): what proves itself is given at any time
+- [35. One old receipt, asked for without pause, stopped the archivist](bugs/bug-35-old-receipt-flood.md): the block is hashed once, clients take turns by address, and those who hoard room are closed
+- [36. One validator took its peers' archives and disks](bugs/bug-36-greedy-peers.md): turns there too, and headers without their blocks
+- [37. A damaged block stayed `unavailable`](bugs/bug-37-damaged-block-unavailable.md): the oldest of those wanted gives way
+- [38. One that had leapt lacked old answers](bugs/bug-38-old-answers-after-a-leap.md): a question keeps its work, and can do without the index
+- [39. A heal that pings do not show](bugs/bug-39-unseen-heal.md): timeouts grow blindly only after ten minutes, but at once for overdue words
+- [40. A lost slice among few](bugs/bug-40-lost-slice-among-few.md): too few echoes, and always the same peer
+- [41. Outcomes that are late behind honest leaders](bugs/bug-41-late-outcomes.md): votes that were spent ahead
+- [41. The other misses of the two seconds](bugs/bug-41-other-misses.md): catching up and restarts are mended in part; why the rest stay
+- [42. Liars who lead in a row make blocks smaller](bugs/bug-42-smothered.md): all leaders share one pace at a relay
+- [43. Funded transfers waited, or expired](bugs/bug-43-expired-or-waiting.md): three ways to wait, mended; fewer blocks in a stretch, tried and left
+- [44. A stranger could pass for a validator's address](bugs/bug-44-steering.md): a secret in the key
+- [45. Small ones of the node, with a part of 44](bugs/bug-45-small-ones-of-the-node.md): `wait_ms`, signals during a start, and shares of the line
+- [46. The checks were blind in places](bugs/bug-46-blind-checks.md): the excuses that went
+- [47. Documents that were false](bugs/bug-47-false-documents.md): thirteen statements, and two more
+- [48. A starting node kept its clients waiting](bugs/bug-48-starting-port.md): the port opens last
+- [51. Transfers expired behind the small blocks after a stall](bugs/bug-51-slow-start.md): small blocks grow faster
+- [52. An overload came back on a line with little room](bugs/bug-52-tight-line.md): small blocks count under a low ceiling
+- [53. Catching up on short volumes took a roll call for each](bugs/bug-53-short-volumes.md): their rolls are called together
+- [57. A leader could forget the window at its fence](bugs/bug-57-claim-before-a-fence.md): the claim is written again after the fence
+- [62. One wrong bit in its index hid deposits](bugs/bug-62-list-of-tables.md): a checksum that the database never reads
+- [63. A flipped bit, and then a leap, gave up sound blocks](bugs/bug-63-unreached-blocks.md): the log is searched after damage too
+- [64. A lost label cost the whole folder](bugs/bug-64-lost-label.md): its spare was sound, and was not read
+- [65. Dropping stopped, or fell behind](bugs/bug-65-dropping-stops.md): a lost row and short volumes
+- [66. A follower's index took descriptors and room](bugs/bug-66-greedy-index.md): limits on both
+- [72. Three small ones among peers](bugs/bug-72-small-ones-of-the-peers.md): an empty catalogue, forged refusals, and a group's address
+- [73. A stranger's dust stopped an account's statements](bugs/bug-73-twin-address.md): the index is keyed by a hash
+- [74. A restart forgot that a sync had failed](bugs/bug-74-failed-sync.md): the log's tail is read from the disk, and not from the cache
+- [75. An empty receipt kept a payment from being finished](bugs/bug-75-empty-receipt.md): files appear whole or not at all
+- [76. HTTP/2 got round the proxy's limit on connections](bugs/bug-76-proxy-http2.md): the proxy no longer speaks it unasked
+- [77. Builds with different messages spoke the same version](bugs/bug-77-link-versions.md): the link versions are now 3 and 4
+- [78. Two alerts were wrong after a restore or a new disk](bugs/bug-78-two-alerts.md): `OldDisk` was silent, and `NotDropping` was not
+- [79. A leap dropped transfers that had been accepted](bugs/bug-79-leap-drops-transfers.md): it keeps those that can still be paid
+- [80. A block that was damaged in every log stopped the chain, though the shares held it](bugs/bug-80-damaged-everywhere.md): those who have lost it say so
+- [81. A validator that nobody heard was healthy](bugs/bug-81-unheard.md): it goes by its unanswered pings
+- [82. Two small ones of the clients](bugs/bug-82-small-ones-of-the-clients.md): a statement's height, and a very long time limit
+- [83. Validators that had all moved lost each other at a restart](bugs/bug-83-moved-and-restarted.md): learnt addresses are kept
+- [84. Nobody served the final blocks above a damaged one](bugs/bug-84-unreached-blocks.md): a validator serves what its log has above its tip, and reads it back itself
+- [85. After damage, a checkpoint hid the sound blocks above it from a leap](bugs/bug-85-hidden-by-a-checkpoint.md): the last of them is named again
+- [86. The clock's note forgot a right setting](bugs/bug-86-clock-note.md): it says that the chain has agreed
+- [87. Restarts grew the wait for words that would never come](bugs/bug-87-words-that-never-come.md): a spoilt slot ends it
+- [88. A till waited out the silent, though a node had come back](bugs/bug-88-survey-asked-once.md): those that fail are asked again
+- [89. One that had lost its disk answered just before it served](bugs/bug-89-served-while-waking.md): a pause kept it from serving, and not from answering
+- [90. A change of user left the anchor behind](bugs/bug-90-change-of-user.md): users who have the key note their turns, and `init` heeds those
+- [91. An anchor in another subvolume passed for one on another device](bugs/bug-91-subvolumes.md): the mounts are compared
+- [92. A follower that was refused cost a validator its anchor](bugs/bug-92-refused-follower.md): it reads the label first
+- [93. The blocks of a leader that has just come back can take two rounds](bugs/bug-93-two-rounds-after-a-pause.md): the far validators have skipped it ahead; open
+- [94. The lab's clients send a refused transfer again too late](bugs/bug-94-slow-resending.md): older ones go first; open
+- [95. The checker took a break in a stream for a slow slot](bugs/bug-95-closed-stream.md): the status shows what the break hid
+- [96. A full disk left an empty key file](bugs/bug-96-empty-key-file.md): a key appears whole or not at all
+- [97. A follower gave old balances at a heal](bugs/bug-97-old-balance-at-a-heal.md): five fixes by hearsay, since replaced by a read barrier
+- [98. One look-up went round among followers for ever](bugs/bug-98-look-up-goes-round.md): it ends when its asker leaves
+- [99. The index of another chain hid deposits](bugs/bug-99-foreign-index.md): its keys name the chain
+- [100. A damaged transfer made a sound log pass for a copy](bugs/bug-100-damaged-tail.md): it can be confirmed; it still needs that
+- [103. A final slot became undecided](bugs/bug-103-undecided-again.md): what cannot be read is `unavailable`
+- [104. Blocks that get their last votes together could lack a one-round certificate](bugs/bug-104-votes-in-a-heap.md): sixteen slots passed at once; votes that are over 64 slots late are still open
+- [105. After a long partition, blocks can stay empty for three seconds](bugs/bug-105-empty-after-a-partition.md): under collectors nobody joins those who skipped ahead; open
+- [106. Committing a long stretch can cost an honest leader its window](bugs/bug-106-questions-after-a-stretch.md): votes waited behind questions that nobody could answer; mended in part
+- [107. A slot that a long partition has left behind waits for the next final block](bugs/bug-107-slot-left-behind.md): its votes have been dropped; open
+- [108. A leader that a liar has misled can hear too late which block won](bugs/bug-108-leader-not-told.md): no collector told it, and gossip missed it; open
+- [110. A start that could not read its log never looked again](bugs/bug-110-disk-is-back.md): in a stall it starts again once it can; only 32 pages are tried
+- [111. A devnet did not start once Alice had no money](bugs/bug-111-devnet-without-money.md): it goes on without her transfer
+- [112. A refused `init` left its files in an empty folder](bugs/bug-112-refused-init.md): it removes what it has made
+- [113. A turn on one chain passed for one on another](bugs/bug-113-turn-of-another-chain.md): its name depends on the chain
+- [114. An upgrade hid another user's turn](bugs/bug-114-turns-of-earlier-builds.md): the former names are read too; a life on an earlier build can still go unseen
+- [115. A life under another boot id left the usual anchor vouching](bugs/bug-115-another-boot-id.md): one that cannot be unsealed is erased
+- [116. A stranger can put back a turn](bugs/bug-116-turn-put-back.md): it costs a `confirm`, or a start; open
+- [120. Cut-off validators had clients sign transfers that had expired](bugs/bug-120-cut-off-majority.md): the height of one that is not healthy does not end the wait; mended in part
+- [121. A follower had a proven balance, and said `busy`](bugs/bug-121-proof-in-hand.md): one recent proof ends the wait after a second
+- [122. A till waited out a silent node while no other was healthy](bugs/bug-122-till-waits.md): its six slots run from the first answer
+- [123. With short slots, followers in a line were not healthy](bugs/bug-123-short-slots.md): the word is renewed by the slot
+- [124. Each start in one process left a trace open](bugs/bug-124-trace-left-open.md): its thread ends with the validator
+- [140. Beside a crowd, one slow turn holds up an answer](bugs/bug-140-interrupted-turn.md): turns were timed by the clock; one that really is long is still open
+- [141. One that has lost its disk withholds blocks in a stall](bugs/bug-141-withheld-in-a-stall.md): two promises conflict; open
+- [142. A crowd can hold up those who follow blocks](bugs/bug-142-pass-in-the-crowd.md): a pass goes to one who waits for the thread; open
+- [144. The proxy's test did not wait for its validator to stop](bugs/bug-144-proxy-test-race.md): a race in the test, which broke D51 once

@@ -2,7 +2,7 @@
 
 At e9ce567 a validator received 450 bytes for each transfer of 160: the erasure code and each piece's wrapping multiply whatever
 a transfer takes. Of the 160, the signature and the reference are 80 and cannot shrink. The two addresses are 64, and nearly
-always name accounts that every validator already has. [docs/distribution.md](../docs/distribution.md#packed-transfers) has the result.
+always name accounts that every validator already has. [docs/design/distribution.md](../docs/design/distribution.md#packed-transfers) has the result.
 
 ## How to name an account
 

@@ -3,7 +3,7 @@
 **The problem.** Twice the needed pieces is a third more traffic than one and a half times. But with 19% of the relays lying and 20% crashed, a quarter of the pieces are lost, and
 the lean code has only a third to spare.
 
-**Who knows the loss?** Not the leader: liars can spare whoever is about to lead. So those who lose pieces [report it](../docs/flow.md), and the leader follows a quarter of the stake.
+**Who knows the loss?** Not the leader: liars can spare whoever is about to lead. So those who lose pieces [report it](../docs/design/flow.md), and the leader follows a quarter of the stake.
 
 Forecasts at 20,000/s; bytes received a transfer, and p99 in ms. b9dcb56 has a switch, `tuning.adapt_code`.
 

@@ -1,7 +1,7 @@
 # The coded archive
 
 With every block full a disk grew by 0.9 TB a day, at each of 1,200 validators. Other chains prune and give old blocks up, but promise 3 says that any honest validator
-can return any final block. [docs/archive.md](../docs/archive.md) describes what was built. This is why.
+can return any final block. [docs/design/archive.md](../docs/design/archive.md) describes what was built. This is why.
 
 The frame was given: under 20% may say falsely that they hold their shares, and another 20% may vanish. So 80% must hold theirs before anyone drops a block, and any 40% must decode.
 

@@ -108,7 +108,7 @@ Numbers are those of [the known issues](../README.md#known-issues), and a *limit
 
 | cause | promises | runs |
 |---|---|---|
-| A limit: [after too many reboots the chain waits for operators](../docs/restarts.md#the-operators-word) | B16; in `reboot-all` also B5, B11, D7 | `reboot-all`, `power-cuts`, `snapshots-of-all-booted`, `unreadable-tail` |
+| A limit: [after too many reboots the chain waits for operators](../docs/design/restarts.md#the-operators-word) | B16; in `reboot-all` also B5, B11, D7 | `reboot-all`, `power-cuts`, `snapshots-of-all-booted`, `unreadable-tail` |
 | 25 and 52. A sudden overload costs leaders their windows, and its backlog brings it back | B5, B14; in `burst-shared` also B6, for six blocks, and D46 | `burst`, `burst-shared`, `slow-workers` |
 | 41. Other misses of the two seconds | B5 | after a restart of all: `kill-all`, `reboots`, `hundred`. A backlog: `cut-off`, `pauses`. Syncs of 900 ms: `slow-disks`. The end of a long stretch: `relapse` |
 | 43. Funded transfers expire | B8 | `relapse` |
@@ -119,11 +119,11 @@ Numbers are those of [the known issues](../README.md#known-issues), and a *limit
 
 ### What is new
 
-- **Three of the proxy's 12 tests failed (D51).** One did not wait for its validator to stop, and left it unhealthy for the next two. That is [bug 144](bug-144-proxy-test-race.md). The test is mended, and the table keeps the verdict.
+- **Three of the proxy's 12 tests failed (D51).** One did not wait for its validator to stop, and left it unhealthy for the next two. That is [bug 144](bugs/bug-144-proxy-test-race.md). The test is mended, and the table keeps the verdict.
 - **`burst-shared` fared worse.** Leaders were skipped again 9 s after the burst had ended, which fits known issue 52. Five more blocks then took two rounds (B6), and a till waited 10.5 s for its no (D46). Its slowest outcome took 6.9 s, where it had taken 4.3. Every transfer was paid. One run cannot tell a change from chance.
 - **In `chaos@476672` an outcome took 6.0 s, and two honest leaders in a row were skipped,** which its `only` hides. A liar withheld its votes, and a restarted validator that was therefore needed took 5 s to resume from its log.
   That fits the wait for a fence in known issue 41, whose row had only the simulator's 2.3 s.
-- **`crowd` broke nothing,** after the fix of [bug 140](bug-140-interrupted-turn.md). Its slowest answer took 1.5 s. It had passed on `1ffa39a` too, so this alone does not show a cure.
+- **`crowd` broke nothing,** after the fix of [bug 140](bugs/bug-140-interrupted-turn.md). Its slowest answer took 1.5 s. It had passed on `1ffa39a` too, so this alone does not show a cure.
 
 ### What the table does not show
 
@@ -139,7 +139,7 @@ A scenario's `only` leaves promises out. So each record was also judged without 
 
 ## The changed promises
 
-[promises.md](../docs/promises.md) was restated in `4ccb3de`: the seven promises at full strength, and their misses in a table of their own. Whoever ran the check read it against that of `136a673`.
+[promises.md](../docs/design/promises.md) was restated in `4ccb3de`: the seven promises at full strength, and their misses in a table of their own. Whoever ran the check read it against that of `136a673`.
 
 **Its seven promises ask no less, and the third and fourth have fewer conditions. But taken with its misses, it tells a user to expect less in several cases.** To list a miss mends nothing. Most were so on `136a673` too, and unknown or unsaid.
 
@@ -152,7 +152,7 @@ A scenario's `only` leaves promises out. So each record was also judged without 
 | Blocks are refused on a hung disk, after damage or a lost disk, and beside a crowd: 20, 35, 103, 140, 141 | **Newly admitted.** It had excused only one that has just started, and the loss of shares |
 | The two seconds are missed after a restart of all, and in 4, 74, 87, 93, 100, 105 to 108 and 110; one round in 25, 93 and 104; transfers expire in 45, 51, 52 and 120 | **Newly admitted.** Slow disks, backlogs, overload and 43 had been |
 | A split no longer outlasts the heal; timeouts grow blindly only after ten minutes; a cut-off validator's and a slow disk's delays are misses, and no longer terms | More. The second lets a fault that spares pings stop the chain for those ten minutes |
-| What the checks let pass | Stricter on old disks, splits, second words and `busy`. The new rows on outcomes and shares belong to new checks, and the one on blocks of 250 was already in the oracle. **One excuse is new:** [a break in a stream of events](bug-95-closed-stream.md) |
+| What the checks let pass | Stricter on old disks, splits, second words and `busy`. The new rows on outcomes and shares belong to new checks, and the one on blocks of 250 was already in the oracle. **One excuse is new:** [a break in a stream of events](bugs/bug-95-closed-stream.md) |
 
 It still promises less than the brief in its fine print: strictly under 20% may lie, a restarted validator counts as crashed until it votes, and lying leaders may put an outcome off. The judge goes by the brief.
 The reviews of each step up to `1ffa39a` are in this file at `e47e454`.
@@ -161,9 +161,9 @@ The reviews of each step up to `1ffa39a` are in this file at `e47e454`.
 
 | commit | held / broke | what was new there | in full in this file at |
 |---|---|---|---|
-| `e47e454` | 60 / 10 | [no answer for 15 s beside a crowd](bug-140-interrupted-turn.md); [blocks withheld in a stall](bug-141-withheld-in-a-stall.md); 1,851 transfers of a short life expired in `chaos@775761` | `70c2f6e` |
-| `1ffa39a` | 59 / 11 | [answers just before `serving`](bug-89-served-while-waking.md); [two rounds after a pause](bug-93-two-rounds-after-a-pause.md); the judge took a leap for a drop; 5,318 transfers expired in `relapse` | `e47e454` |
-| `264b4eb` | 60 / 10 | a till waited 18.8 s, which is [bug 88](bug-88-survey-asked-once.md); 5,699 transfers expired in `relapse` | `1ffa39a` |
+| `e47e454` | 60 / 10 | [no answer for 15 s beside a crowd](bugs/bug-140-interrupted-turn.md); [blocks withheld in a stall](bugs/bug-141-withheld-in-a-stall.md); 1,851 transfers of a short life expired in `chaos@775761` | `70c2f6e` |
+| `1ffa39a` | 59 / 11 | [answers just before `serving`](bugs/bug-89-served-while-waking.md); [two rounds after a pause](bugs/bug-93-two-rounds-after-a-pause.md); the judge took a leap for a drop; 5,318 transfers expired in `relapse` | `e47e454` |
+| `264b4eb` | 60 / 10 | a till waited 18.8 s, which is [bug 88](bugs/bug-88-survey-asked-once.md); 5,699 transfers expired in `relapse` | `1ffa39a` |
 | `014f945` | 60 / 10 | a block missed its one round as an overload began; 174 transfers expired in `relapse`, and 999 of a short life in `chaos@569434` | `264b4eb` |
 | `95dea17` | 61 / 9 | the two bugs below | `014f945` |
 | `74a4c8b` | 57 / 13 | a follower did not fetch from validators that were not serving; an old disk answered early; a restart of all skipped two leaders; one liar was enough to miss the two seconds | `95dea17` |
@@ -171,9 +171,9 @@ The reviews of each step up to `1ffa39a` are in this file at `e47e454`.
 
 None had a fork, a lost receipt, a lost block, a wrong answer or a crash. On `95dea17` B3, B5, B11, B14, B16, D7, D16, D38 and D46 broke, and two bugs were new:
 
-- **Faults that were no overload kept blocks small.** In `chaos@851194` 11,354 of 54,918 funded transfers expired, which its `only` hid. [The ceiling](../docs/flow.md#after-an-overload) caused it: none expired before it, or with it switched off.
-  [The journal](bug-25-overload.md#faults-that-were-no-overload) has the fixes. On `014f945` that seed ran once more, on busy cores, and paid all.
-- **A node that was starting took connections, and answered none** for up to 1.6 s (D16). That is [bug 48](bug-48-starting-port.md), and is mended.
+- **Faults that were no overload kept blocks small.** In `chaos@851194` 11,354 of 54,918 funded transfers expired, which its `only` hid. [The ceiling](../docs/design/flow.md#after-an-overload) caused it: none expired before it, or with it switched off.
+  [The journal](bugs/bug-25-overload.md#faults-that-were-no-overload) has the fixes. On `014f945` that seed ran once more, on busy cores, and paid all.
+- **A node that was starting took connections, and answered none** for up to 1.6 s (D16). That is [bug 48](bugs/bug-48-starting-port.md), and is mended.
 
 ## Changed tests
 
@@ -190,7 +190,7 @@ Whoever ran the check on `70c2f6e` read the changes from `0defad2` to there, and
 | `but_it_keeps_what_was_there_…`, for a refused `init` | New, and it eases nothing. Read |
 | Seven tests that are expected to fail, for issues 97, 98, 140, 141 and 142 | They only add, and each asserts the good outcome. That of 98 reads the clock, but a busy machine can only make it fail as expected. It, that of 140 and the first of 97 ran 10 times, and the rest were read |
 | The follower's tests of dropped blocks, changed after one had failed on a busy machine | **The old test was wrong:** a node may say `busy` after 0.9 s. A longer wait was refused by a reviewer, for it would hide a false `pending`. As that reviewer asked, the three submissions are now repeated on `busy` alone, and require the same answers |
-| The proxy's test of proofs of expiry, changed after it had failed | **The old test was wrong:** [bug 144](bug-144-proxy-test-race.md). It gains one wait, and still fails if the proxy allows nine. A second reader agrees: no limit or assertion has changed |
+| The proxy's test of proofs of expiry, changed after it had failed | **The old test was wrong:** [bug 144](bugs/bug-144-proxy-test-race.md). It gains one wait, and still fails if the proxy allows nine. A second reader agrees: no limit or assertion has changed |
 
 ### Since `dd949ea`
 
@@ -198,18 +198,18 @@ Someone who wrote none of them read the changes from `dd949ea` to `50b372d2`, an
 
 | change | verdict |
 |---|---|
-| The tills in bug 120's two tests, whose patience went from 1 s to 60, and in TypeScript from 50 ms to 5 s | **Looser, but the old tests were wrong.** They had a till wait for longer than its six slots, which was [bug 122](bug-122-till-waits.md). The new ones still require that an unhealthy majority does not end the wait, and the plain clients are as they were. The case that was given up has a row, and in Rust a test that is expected to fail |
+| The tills in bug 120's two tests, whose patience went from 1 s to 60, and in TypeScript from 50 ms to 5 s | **Looser, but the old tests were wrong.** They had a till wait for longer than its six slots, which was [bug 122](bugs/bug-122-till-waits.md). The new ones still require that an unhealthy majority does not end the wait, and the plain clients are as they were. The case that was given up has a row, and in Rust a test that is expected to fail |
 | `4cd7601`: the checker dates a slot by the status, and believes none with a false slot | Stricter: a slot can only begin sooner. **What is left:** a status's `finalized_slot` is still taken on its word in a break, so a false one could hide a late certificate, though not a late outcome |
 | `99e1ad1`: the tests of a crash loop | The two keep their stakes, 100 restarts and limits. The third is timed from the start, and only adds |
 | `promises.md` | **The seven are unchanged, but it admits more misses:** 116 and the wait in 120, which came with fixes; 108, which is new; a slot of over 2 s in 106; and 4, 110 and the rest of 120, which only the journal had. Those of 104 are fewer. It had lost the sixteen slots for which every vote is counted, which are put back |
 | Bug 104's test, which is now ordinary | Stricter: the same 24 slots, and 60 too |
-| Bug 106's test, which is now ordinary | The same plan, seeds and assertion. **But it shows less than its name says,** for [16 of 80 other seeds fail](bug-106-questions-after-a-stretch.md). The issue keeps its row, with two harder tests |
+| Bug 106's test, which is now ordinary | The same plan, seeds and assertion. **But it shows less than its name says,** for [16 of 80 other seeds fail](bugs/bug-106-questions-after-a-stretch.md). The issue keeps its row, with two harder tests |
 | Two tests that were expected to fail are gone: `…_on_its_bare_mount_point`, and the store's `…_once_the_config_has_named_another_…` | Outgrown. `nor_on_the_bare_mount_point` requires that the second life does not start, and `even_if_the_first_was_named_…` that the third waits. Both use the program |
 | `init_is_refused_to_another_user_of_…`, which is now ordinary | Moved unchanged. The case with no turn is still expected to fail |
 | The anchors of the store's and the node's tests, and of `copy_key`, have the lab's name | As strict: they keep the exemption that any anchor named in `/dev/shm` had. So turns are tried almost only by the program's tests, most of which need root |
 | `lose_anchor` removes the links too; four tests of anchors and users remove, move or make other files; `check_package.py` expects a turn | As strict, and more like a reboot. To give up a device now takes making the file, and `nor_on_the_bare_mount_point` requires the refusal until then. Two tests now require that a refused `init` leaves nothing |
 | Two of the follower's tests, which used `has_only_standing_sources` | Outgrown, and as strict: each has one source, which must have no word of motion, and the follower must not be healthy. The fakes of the follower and the client answer the old cases as before, but for the true total of stake |
-| The lab's validator stops where a real one would start again for [bug 110](bug-110-disk-is-back.md) | It excuses nothing, but no scenario tries that fix |
+| The lab's validator stops where a real one would start again for [bug 110](bugs/bug-110-disk-is-back.md) | It excuses nothing, but no scenario tries that fix |
 | The planted bugs `copy-anchored` and `statement-lacks-debits`; the committer's tests | The same bugs, and the same assertions |
 
 The new tests on real clocks were read for races and repeated on crowded cores, and none failed: `outage.rs` 12 times, and 10 times each the program's restarts, the Rust client's `liars`, the follower's `behind` and `lies`, and the store's tests of anchors. After `350dac56`, so were `liars`, all of `following`, the trace's test and TypeScript's `failover`, 10 times each.
@@ -222,7 +222,7 @@ These asked less.
 
 | change | verdict |
 |---|---|
-| The checker reads statuses across a break in a stream, for [bug 95](bug-95-closed-stream.md) | **The old rule was wrong, but the new one was looser, and is mended.** Two doctored records passed it: a slot of 3.4 s between two reads, and a status with a false slot, which hid all later ones. Both are now caught. On two real runs with restarts of all, its longest waits are the old checker's. **What is left:** in a break, a slot begins with the last final block, a little after its certificate. And a stream that stays closed no longer fails the two seconds, if statuses show progress. Run |
+| The checker reads statuses across a break in a stream, for [bug 95](bugs/bug-95-closed-stream.md) | **The old rule was wrong, but the new one was looser, and is mended.** Two doctored records passed it: a slot of 3.4 s between two reads, and a status with a false slot, which hid all later ones. Both are now caught. On two real runs with restarts of all, its longest waits are the old checker's. **What is left:** in a break, a slot begins with the last final block, a little after its certificate. And a stream that stays closed no longer fails the two seconds, if statuses show progress. Run |
 | Bug 87's two tests that are expected to fail | **Stricter than before:** each slot has 2 s, a window still has 8, and the oracle now watches the second. They fail after 25 and 26 restarts. **The clock was moved after a draft had failed,** to the restarted validator's return to voting. That is the fine print's wording, as on `95dea17`, and until then 24% is down. But timed from its start, the second fails at the second restart, and no row of issue 41 described that case. It now has a row, and a test that is expected to fail. Run |
 | `promises.md`, as restated in `4ccb3de` | **Stricter:** the seven are the brief's, with its four cautions, and the misses no longer narrow them. "Healed" and "crashed" mean what they did on `95dea17`. It had stopped saying that the checks let nothing else pass, which is put back. Read |
 | The judge's rule for D34, and `doctor.py` | **The old rule was wrong, for it took a leap for a drop. The new one is the same but just after a leap.** There it trusts the validator's log, and knows only of the blocks that a status had shown. `chaos@250524` breaks the old rule and not the new. All 32 doctored records are caught, with the three early drops. Run |
@@ -253,7 +253,7 @@ These ask less, in part.
 | change | verdict |
 |---|---|
 | `feigned_empty_disks_buy_only_…`, a new test whose window went from 3 s to 15 after it had failed | **Looser on bursts, but the old window was wrong.** With 3 s it fails on the right code, at 0.39 MB/s for one key and 0.54 for three. One key alone varies from 0.32 to 0.42 between such windows, which is more than the quarter that it allows. With 15 s it has 0.39 and 0.45. It still fails if donors ignore queues, and narrowly if their pace goes by the number of keys. **With either window it passes though donors have five times their highest pace,** for they never come near its 4 MB/s. `a_donor_fetches_no_more_than_its_highest_pace` now fails then, with 6.8 MB in a second where the right code has 3.2 |
-| The ceiling's `a_loss_that_many_final_blocks_…`, `liars_who_feign_a_loss_only_now_and_then_…`, and the assertion on retreating in `after_an_overload_blocks_grow_slowly` | The two are rightly removed, for the ceiling no longer hears of losses. **The assertion has no successor:** nothing requires blocks to shrink before windows are lost again. That is now known issue 52, with a test that is expected to fail. By [its authors' forecasts](bug-25-overload.md#what-the-ceiling-broke) the retreat had saved no window |
+| The ceiling's `a_loss_that_many_final_blocks_…`, `liars_who_feign_a_loss_only_now_and_then_…`, and the assertion on retreating in `after_an_overload_blocks_grow_slowly` | The two are rightly removed, for the ceiling no longer hears of losses. **The assertion has no successor:** nothing requires blocks to shrink before windows are lost again. That is now known issue 52, with a test that is expected to fail. By [its authors' forecasts](bugs/bug-25-overload.md#what-the-ceiling-broke) the retreat had saved no window |
 | `liars_who_drop_pieces_after_an_overload_…`, now `an_overload_is_remembered_for_two_minutes_at_most` | As strict on how long a ceiling lasts. What liars can do is left to the forecast `liars_who_drop_pieces_do_not_draw_out_…` |
 | The mangler; the liar that misleads about the archive | They have the new messages too. The mangler makes up half as many roll calls as it did, and a seed now draws other lies |
 | `those_who_have_moved_find_each_other_…`, which was expected to fail | **Replaced, and smaller.** It had four of six move, in the model of links, which has no data folder. It now has two real processes, of which one finds the other by its note. No test has the four |
@@ -319,7 +319,7 @@ The tests in the crates were judged in the same way, each by someone who had not
 | The checker: no old disk is excused | Stricter |
 | The oracle's rules for old disks | Stricter, but for a disk that was falsely confirmed or whose anchor was rolled back. There its double votes are excused, and the bound on those who hold its lost votes is 40% where it was 20% |
 | The model of a restored log | A stronger claim, but it *assumes* a correct anchor. The store's and the program's tests are what try the anchor |
-| The oracle's new limit on outcomes | Right as first written. It was widened by 2 s when seeds failed, which was wrong, and [has been put back](bug-41-late-outcomes.md) |
+| The oracle's new limit on outcomes | Right as first written. It was widened by 2 s when seeds failed, which was wrong, and [has been put back](bugs/bug-41-late-outcomes.md) |
 | The store's tests of damaged rows, which now damage the log's entry too; `bad_sectors`; the outages, now at every call | As strict, or stricter |
 | The follower's `keys_that_began_at_another_height_…`, `behind`, and its fake sources | Stricter |
 | The clients' `a_payment_signed_twice_…`, `bad_transfers_and_tampered_…`, the deposits' test, the TypeScript vectors; the ledger's `numbering` | As strict: the same assertions, one of them moved to `attempts` |
@@ -361,7 +361,7 @@ Figures and verdicts below are of the commits that they name.
 
 ### The witnesses' argument, checked
 
-Someone who wrote none of it redid [the argument](../docs/witnesses.md) for 320 seats, and its sums in exact fractions with a script of their own, on `380949d`.
+Someone who wrote none of it redid [the argument](../docs/design/witnesses.md) for 320 seats, and its sums in exact fractions with a script of their own, on `380949d`.
 **The argument holds under its three assumptions, and a bad draw has a chance of 2.95 in 10 billion slots.** The rows on a word's time and on restarts are from an earlier check, of 208 seats on `99349b5`.
 That found that the code did not keep the first assumption, and it has been mended.
 

@@ -26,7 +26,7 @@ and adds 3.2 s to the recovery from a stall.
 **The price.** For 38 s after a long stall, blocks are dated before it. With a fifth lying and a fifth down, the time takes seven minutes to come right, and fourteen in one try of a hundred.
 A certificate would do it in a round trip, and is the thing to build if that matters.
 
-**What ran.** The tables in [the document](../docs/time.md) come from a model of the rule alone, with leaders drawn at random and honest blocks 400 ms apart. The simulator's aimed tests run
+**What ran.** The tables in [the document](../docs/design/time.md) come from a model of the rule alone, with leaders drawn at random and honest blocks 400 ms apart. The simulator's aimed tests run
 the real validator: with every clock jumping by a day or to the ends of its range, the height at each second is exactly that with right clocks; after an hour with all down, the time is right 90 s later.
 
 **What it cost elsewhere.** The store's row for a height no longer fitted 128 bytes. New fields in the genesis changed every chain's id and so its leaders, and two tests turned out to rely on who leads without saying so.

@@ -64,16 +64,16 @@ These are not decided from outside.
 
 | promise | source |
 |---|---|
-| **A plain balance or look-up is at most six slots out of date.** D52 to D58 bound it only after a start or a pause | docs/api.md, Up-to-date reads |
+| **A plain balance or look-up is at most six slots out of date.** D52 to D58 bound it only after a start or a pause | docs/reference/api.md, Up-to-date reads |
 | A proven balance is the current one, by default. D55's words cover it, but no request tries it. `receipt` fails where it cannot be up to date | CHANGELOG.md |
 | **Every path of the signature code gives the same verdicts.** All validators of a run use the same path | SECURITY.md |
-| Under protocol 2, dates come right once wrong clocks are set, and a date in doubt has both its ends shown | docs/time.md |
-| A follower's statement says `catching_up` beyond its next block | docs/follower.md |
-| A follower passes transfers through a proxy that buffers, and is unhealthy while it can pass none | docs/follower.md |
-| No status, log or error shows a URL's password or key | docs/follower.md; CHANGELOG.md |
+| Under protocol 2, dates come right once wrong clocks are set, and a date in doubt has both its ends shown | docs/design/time.md |
+| A follower's statement says `catching_up` beyond its next block | docs/guide/follower.md |
+| A follower passes transfers through a proxy that buffers, and is unhealthy while it can pass none | docs/guide/follower.md |
+| No status, log or error shows a URL's password or key | docs/guide/follower.md; CHANGELOG.md |
 | The clients work behind a load balancer, and with dead addresses or a silent name server | CHANGELOG.md |
-| Barriers cost a validator at most 1,000 datagrams a second each way, however many ask | docs/follower.md |
-| An anchor on a device outlasts a reboot, and a copy of it vouches for nothing. The lab's keys keep their anchors in shared memory, so D59 does not try `/run/tidewater` either | docs/restarts.md |
+| Barriers cost a validator at most 1,000 datagrams a second each way, however many ask | docs/guide/follower.md |
+| An anchor on a device outlasts a reboot, and a copy of it vouches for nothing. The lab's keys keep their anchors in shared memory, so D59 does not try `/run/tidewater` either | docs/design/restarts.md |
 | A validator can go back to 0.1.0, and a 0.2.0 client pays through a 0.1.0 node. `upgrade` tries the second, though D65 does not say it | CHANGELOG.md |
 | SIGHUP ends no node; a killed `keygen` leaves no file; the status says when blocks are lost | CHANGELOG.md |
 

@@ -35,7 +35,7 @@ Syncs of up to 900 ms were first drawn with the oracle unchanged. 11 seeds of 60
 - After three skipped windows the next comes up before its claim is on disk. We tried claiming it earlier. The leader was then on time, but lost the window all the
   same, for the witnesses' logs reach only as far as may be skipped ahead. Reaching further would lengthen the fence for every restart, so we left it.
 
-So where a sync outlasts a slot, [the oracle allows for these](../docs/promises.md#what-the-checks-let-pass). Up to 300 ms it allows nothing.
+So where a sync outlasts a slot, [the oracle allows for these](../docs/design/promises.md#what-the-checks-let-pass). Up to 300 ms it allows nothing.
 Since [a review](audit-of-0.1.0.md#the-changed-checks-reviewed), each seed is first played without the allowance, and printed as a miss if it needs it.
 
 The witnesses' mend is enough for such disks, so no seed needed timeouts to grow. Crawls do.
@@ -67,10 +67,10 @@ On f6109c4, two of the 75,000 from 61400000 on failed, and the longest run that 
 | seeds | fail | cause | what stands in the way |
 |---|---|---|---|
 | 6217013 on 366e4aa; 20210410, 21053697 and eight more on d0c773a; 30011625 on 7bc0931 | two seconds | A fault that spared pings lasted a minute or more, so timeouts had grown, and a liar led just after the heal. That was about one seed in 200,000. A block that is final on time now resets them, which mended 77200648. How many are left has not been measured. | It is [the heal that is not seen](standstill.md#a-heal-that-pings-do-not-show): before that block, the liar looks like a slow leader. |
-| 61001950 on 7d778ba | transfers move | After two minutes of skipped slots, blocks must be [empty until one is final](../docs/protocol.md#a-chain-that-is-certified-but-not-final). With syncs of 900 ms and a divided window, that took six blocks. The oracle counts them as having had room. | The bound is in slots, for any number of blocks can share a height. Nothing has been changed in the oracle. |
+| 61001950 on 7d778ba | transfers move | After two minutes of skipped slots, blocks must be [empty until one is final](../docs/design/protocol.md#a-chain-that-is-certified-but-not-final). With syncs of 900 ms and a divided window, that took six blocks. The oracle counts them as having had room. | The bound is in slots, for any number of blocks can share a height. Nothing has been changed in the oracle. |
 | 61423713 on f6109c4 | archived answers | One certificate had settled 460 volumes, and a validator that had leapt over them was asked for eight proofs at once. Each got through about 20 catalogues a second, and was given up after 8 s. | Sending ahead was not enough here. A volume had one block; with the usual 64, that is a stretch of over an hour with nothing final. The answer comes once the validator has remade its shares. |
 | 61473523 on f6109c4 | honest leaders | A leader had begun its block early, and its first two slices were lost just before the heal. Two seconds later the voters still lacked them, and skipped it. | It is not traced further: why neither repair nor dealing again brought them is not known. |
-| 566330 on fcc89c4; 61101937 just after 7d778ba | no conflict | One came back on an old disk within a second or so. A copy of its lost votes was still in the network, and reached a peer after that peer had answered. | The copy may come later than any wait. A peer could refuse it by closing the earlier life's session, but [a link](../docs/links.md#sessions) cannot tell that from the second session of a crossed handshake. It is within [the exact assumption](../docs/restarts.md#the-exact-assumption), but the oracle is stricter. 4a0b19e had it excuse this and a silent fifth, and ffd0585 took that back. |
+| 566330 on fcc89c4; 61101937 just after 7d778ba | no conflict | One came back on an old disk within a second or so. A copy of its lost votes was still in the network, and reached a peer after that peer had answered. | The copy may come later than any wait. A peer could refuse it by closing the earlier life's session, but [a link](../docs/design/links.md#sessions) cannot tell that from the second session of a crossed handshake. It is within [the exact assumption](../docs/design/restarts.md#the-exact-assumption), but the oracle is stricter. 4a0b19e had it excuse this and a silent fifth, and ffd0585 took that back. |
 
 ## What seeds found, and what mended it
 
@@ -79,11 +79,11 @@ little. Each mend but the leap's has a test that aims at its cause.
 
 | seeds | fail | cause | mend |
 |---|---|---|---|
-| 560222, 6236327 | honest leaders | Many had resumed from their logs, after they had skipped windows ahead. They were no witnesses up to their [reach](../docs/witnesses.md#restarts), and each window there waited out a timeout. | One that resumes votes to skip what it sits out. That took the place of the rule that a leader gives up its next window. It still costs those windows, but at once. |
+| 560222, 6236327 | honest leaders | Many had resumed from their logs, after they had skipped windows ahead. They were no witnesses up to their [reach](../docs/design/witnesses.md#restarts), and each window there waited out a timeout. | One that resumes votes to skip what it sits out. That took the place of the rule that a leader gives up its next window. It still costs those windows, but at once. |
 | 865540, 882031 | honest leaders | With syncs of 900 ms, the window before a leader's was skipped before its claim was durable. | On a slow disk it claims three windows ahead. On all disks that would be one rule fewer, but a power cut would then cost four windows. |
 | 963020, 30022991 | honest leaders | All could skip three windows ahead, but no reach went beyond the third. So the words for the fourth waited for a sync, which took as long as the timeout. | The reach goes one window further, and a witness begins one window after its fence. Holding the timeout until the sync is done would have let a liar make a slot longer. |
 | 30001948, 30010860 | durable first | A validator voted for old blocks, and leapt to a snapshot while those votes were being synced. They left when it had given the blocks up. Those were final already. | A leap waits for such votes. |
-| 30005044 | live once healed | So many had leapt that under 40% had shares of the early volumes, so nobody could drop them. | [A stripe can be fetched whole](../docs/archive.md#rebuilding). |
+| 30005044 | live once healed | So many had leapt that under 40% had shares of the early volumes, so nobody could drop them. | [A stripe can be fetched whole](../docs/design/archive.md#rebuilding). |
 | 30007862, 30009552, 30009940 | live once healed | Shares were remade one volume at a time, at several round trips each. With volumes of one block that was slower than the oracle's patience. | Up to 24 small volumes are sent for ahead. |
 | 30009975 | live once healed | A validator with a slow disk is always short of room, and so never remade a share. Its peers' disks would have filled. | It remakes at an eighth of the pace. |
 | 40000354, 40026342 and 31 more on 520d920 | archived answers | A validator had leapt to a snapshot, and was asked about a block just below it, in a volume that nobody had coded yet. | [A volume is coded as its blocks become final](archive.md#the-blocks-just-below-a-snapshot). |

@@ -1,7 +1,7 @@
 # Clients that never go back
 
 **The problem.** A follower was cut off for 20 s, and listed before a healthy validator. `tidewater transfer` paid 250 at height 54, and `tidewater balance` then printed 0 at height 3.
-Signing had the same root: it guessed from `healthy`, two grace periods and a list of doubted nodes whether a height was current. Four tests of [45](bug-45-small-ones-of-the-node.md#what-stays-open) and [120](bug-120-cut-off-majority.md) were expected to fail.
+Signing had the same root: it guessed from `healthy`, two grace periods and a list of doubted nodes whether a height was current. Four tests of [45](bugs/bug-45-small-ones-of-the-node.md#what-stays-open) and [120](bugs/bug-120-cut-off-majority.md) were expected to fail.
 
 ## Reading
 

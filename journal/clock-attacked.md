@@ -1,6 +1,6 @@
 # The clock and the flow, attacked
 
-Five liars were aimed at [the rules](../docs/flow.md) by someone who had not written them. Each has a scenario of its name. The figures are
+Five liars were aimed at [the rules](../docs/design/flow.md) by someone who had not written them. Each has a scenario of its name. The figures are
 forecasts, one run each, with 19% lying and windows of two slots, unless they say otherwise. "After" is with the mends in the last column.
 
 | liar | figure | before | after | what it used, and the mend |

@@ -7,7 +7,7 @@ the load generator and the software that delays their datagrams all share those 
 
 ## One machine, against e9ce567
 
-e9ce567 is the last commit before lean pieces, [witnesses](../docs/witnesses.md) and the present [flow control](../docs/flow.md). [Earlier figures](first-benchmarks.md) are in the journal.
+e9ce567 is the last commit before lean pieces, [witnesses](../docs/design/witnesses.md) and the present [flow control](../docs/design/flow.md). [Earlier figures](first-benchmarks.md) are in the journal.
 Each figure is one run on real processes, with 1 million accounts for 60 s unless its scenario says otherwise. Times are in ms. Bytes and datagrams are
 what a validator received for each final transfer. No run had a violation, or a transfer without a receipt.
 

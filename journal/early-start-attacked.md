@@ -1,6 +1,6 @@
 # The early start, attacked
 
-[The rules](../docs/distribution.md#from-slices-to-a-block) were read and attacked by someone who had not written them. No way was found to fork the chain, halt it, void an honest
+[The rules](../docs/design/distribution.md#from-slices-to-a-block) were read and attacked by someone who had not written them. No way was found to fork the chain, halt it, void an honest
 block, or make honest validators differ on one. Three liars did harm, and each has a scenario of its name. The figures are forecasts on five continents with one liar of 19%,
 on seeds that the mends were not made on. "Before" is the same build with that one mend taken out.
 

@@ -44,7 +44,7 @@ So where validators have processor to spare it gains nothing, and costs a few mi
 |---|---|
 | 25def5c, measured earlier on machines like these, twice | 1,349 / 3,669 and 862 / 2,457 |
 | early, while forwarders still sent to both leaders around a change; twice | 871 / 1,815 and 869 / 2,005 |
-| early, each transfer to one leader, with [the new forwarding](../docs/flow.md) | 605 / 881 |
+| early, each transfer to one leader, with [the new forwarding](../docs/design/flow.md) | 605 / 881 |
 
 The copies take room in a first block before the leader can know that they are copies. The early start is worth little until they are gone.
 

@@ -9,7 +9,7 @@ The 2% must sit out nine windows, which is up to 14 s. Finality came back after 
 
 | option | verdict |
 |---|---|
-| resume from the log when nothing is *final* | A run of lying leaders could then have a restored backup trusted, on a chain that does not need it. Since there are anchors, [it does](bug-41-other-misses.md#stake-that-returns-to-a-long-stretch). |
+| resume from the log when nothing is *final* | A run of lying leaders could then have a restored backup trusted, on a chain that does not need it. Since there are anchors, [it does](bugs/bug-41-other-misses.md#stake-that-returns-to-a-long-stretch). |
 | a nearer fence, from the highest vote that the answers name | Liars name any vote. The bound from certificates is tight. |
 | leaders always hurry in a stall | Heights pass three times as fast for nobody's good, and transfers expire by height. |
 | **leaders hurry while someone waits for a fence** | Chosen. The fence is counted in windows, so its argument does not change. |

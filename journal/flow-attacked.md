@@ -1,6 +1,6 @@
 # The flow, attacked
 
-[The controller, forwarding and the pace of sending](../docs/flow.md) were read and attacked by someone who had not written them. The figures are forecasts on five
+[The controller, forwarding and the pace of sending](../docs/design/flow.md) were read and attacked by someone who had not written them. The figures are forecasts on five
 continents, on seeds 11 to 13, which the mends were not made on.
 
 | liar | figure | before | after |

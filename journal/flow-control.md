@@ -27,7 +27,7 @@ Forecasts, 16 validators, seed 11, both sides with the lean pieces and the witne
 No slot took over 820 ms in any of them. The slow machines carried only 28,500/s when offered 30,000: a leader also checks what is forwarded to it, and its first block suffers.
 
 **Deadlines.** A block that had closed and was being checked used to get 260 ms more, and a slot's time counted only from our own last vote. Both were the leader's to steer, and are gone. Δ_timeout went from 600 ms to 480, and the
-header now travels with the seal so that a fetch takes one round trip. The [sum](../docs/flow.md#the-longest-slot) does not fit two seconds without all three.
+header now travels with the seal so that a fetch takes one round trip. The [sum](../docs/design/flow.md#the-longest-slot) does not fit two seconds without all three.
 
 **A hole that a seed found** (1700). Late notar votes wait up to eight slots to go to all, but a validator had finished asking for the one-round certificate after three. Its last ask now comes after them.
 

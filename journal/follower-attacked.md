@@ -37,7 +37,7 @@ The flood was 20 connections: twelve looked up old receipts, and eight asked for
 
 † The load generator ran late too. The first three of these left transfers unanswered.
 
-The victim was smaller than [the guide](../docs/operating.md) asks for that load, but it carried it until the flood came. Among many validators, a flood must reach over 40% of the stake, or over 20% with a fifth down. Every API is public.
+The victim was smaller than [the guide](../docs/guide/operating.md) asks for that load, but it carried it until the flood came. Among many validators, a flood must reach over 40% of the stake, or over 20% with a fifth down. Every API is public.
 
 **A wrong guess** was that lowering the reading threads would do. It did not. Only equal priority removed the skips, and that gives back the one clear gain on saturated machines. Lowering the whole API would make merchants wait
 behind checks on just those machines, which was not measured.
@@ -52,7 +52,7 @@ the flood was not run again. Liars who vote and then stop could still catch one 
 
 ## Left as limits
 
-These came of reading, and were not run. [The follower's limits](../docs/follower.md#limits) and [the API](../docs/api.md#a-balance-with-its-proof) state them.
+These came of reading, and were not run. [The follower's limits](../docs/guide/follower.md#limits) and [the API](../docs/reference/api.md#a-balance-with-its-proof) state them.
 
 - A client that hears only a liar takes a balance proof of any age.
 - Honest sources that are themselves behind can let an empty disk serve too early.

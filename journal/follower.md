@@ -1,7 +1,7 @@
 # A node for exchanges
 
 **The problem.** Only a validator of the genesis could run a node. An exchange had to ask strangers for its balances, and to read every
-block to find its deposits. [docs/follower.md](../docs/follower.md) says what was built.
+block to find its deposits. [docs/guide/follower.md](../docs/guide/follower.md) says what was built.
 
 ## How blocks get to it
 

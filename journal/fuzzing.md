@@ -1,6 +1,6 @@
 # Fuzzing
 
-Nothing may panic on input. Every decoder of network, API and disk bytes has a target in `crates/fuzz`, and each target
+Nothing may panic on input. Every decoder of network, API and disk bytes has a target in `testing/fuzz`, and each target
 also checks something stronger than "no panic".
 
 ## Two ways to run

@@ -1,7 +1,7 @@
 # Keeping blocks while there is room, and taking lost ones back
 
 **The problem.** Validators dropped every block that was a day old, whatever room they had. Four real validators did so with 67 GiB free. Three then lost their shares, and all four said `unavailable`,
-while a follower beside them served the block. Among four, a share is two thirds of the history. So dropping saved little, and turned "any one disk" into "any two". [Faster remaking](bug-03-disks-in-turn.md) had only narrowed that window.
+while a follower beside them served the block. Among four, a share is two thirds of the history. So dropping saved little, and turned "any one disk" into "any two". [Faster remaking](bugs/bug-03-disks-in-turn.md) had only narrowed that window.
 
 ## When is a disk short of room?
 
@@ -57,7 +57,7 @@ We did not try two other ways, for each gives liars a lever. Waiting for as long
 | A command that writes only this validator's share | Rejected. Operators with 40% of the stake would each have to run it, which among 1,200 is 480 |
 | **A command that hands one running validator the whole blocks** | Chosen. That validator is then the one whole copy, and the rest is the case above. The blocks lie in `shares/rescued/`, and go by the same roll call as any |
 
-The same folder closes [the last case in which dropping stopped](bug-65-dropping-stops.md#what-stays-open): what a leap has left of a lost volume moves there, and the log goes on.
+The same folder closes [the last case in which dropping stopped](bugs/bug-65-dropping-stops.md#what-stays-open): what a leap has left of a lost volume moves there, and the log goes on.
 
 A lost volume used to hold up the remaking of others for 8 s at each turn. It is now passed over as soon as the roll and the cells show the loss, and the status counts it.
 

@@ -18,7 +18,7 @@ With short hashes, a leader can find a collision in 2⁶⁴ hashes. We weighed t
 We chose the second. It is less code, it leaves the voting thread only a comparison, and the late pieces that `Assembler::arrivals` counts
 have been checked. It costs about 3% of a core at 48,000 a second. The figures for it are from `cargo bench -p tidewater-rotor`, in the dev
 profile on a busy machine: for a full block's 3,165 needed pieces, parsing and checking took 9.6 ms at best, 25 signatures included, and
-decoding and encoding again took 14.4 ms. No real collision was made: that part is an argument, in [distribution](../docs/distribution.md).
+decoding and encoding again took 14.4 ms. No real collision was made: that part is an argument, in [distribution](../docs/design/distribution.md).
 
 ## The rate
 

@@ -8,7 +8,7 @@
 | a `--start-ms` with one zero too many | 2540, for the chain's life |
 | all clocks two hours slow for the first 3 s after a boot, or two hours fast for 50 s | 7,200 s out, five minutes after the clocks were set |
 
-The last two have one cause. The time could never go back, so an error ahead was for good, and so [a validator could never believe a jump ahead](bug-16-clocks.md), even one that set its clock right.
+The last two have one cause. The time could never go back, so an error ahead was for good, and so [a validator could never believe a jump ahead](bugs/bug-16-clocks.md), even one that set its clock right.
 
 ## The rule
 

@@ -26,7 +26,7 @@ and 1,896 to 2,089 on five fresh ones, where it had been 2,896. Our own send que
   now follows what the slice can spare, and only the pieces in doubt are dealt again.
 - **[The leader's answers to forwards](late-is-not-lost.md)** filled its own queue.
 - **A plain rule.** On the thin links only the leader of the moment is overloaded, so a quarter of the stake took 20 s to report it. Halving the limit while nothing becomes final cut that to 6. All 50,000 transfers were then paid
-  within the minute, and the p99 after it was 739 ms. The first seconds still cost eight leaders in a row, and one slot of 2.8 s. A test in `crates/sim/tests/forecast.rs` plays it.
+  within the minute, and the p99 after it was 739 ms. The first seconds still cost eight leaders in a row, and one slot of 2.8 s. A test in `testing/sim/tests/forecast.rs` plays it.
 
 `forecast-shared-overload`: 1,200 validators offered 48,000/s on machines of 40,000 datagrams a second, seed 77.
 

@@ -7,7 +7,7 @@ vote of a validator that had been away.
 
 ## What was tried
 
-The aimed tests are `lost_blocks_are_passed_…` in `crates/sim/src/tests.rs`. A validator with 20% is the only holder of
+The aimed tests are `lost_blocks_are_passed_…` in `testing/sim/src/tests.rs`. A validator with 20% is the only holder of
 its blocks, and dies at the healing. The skip certificate needs another, with 25%, which was away meanwhile. Each case has four
 seeds. No drawn seed of 150,000 had reached the second or third.
 

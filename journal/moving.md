@@ -3,7 +3,7 @@
 ## The problem
 
 Every datagram went to the address in the genesis, as resolved at the start. A validator that moved was cut off until all others had restarted, and one behind NAT for good.
-A validator listed at an address of IPv6 was cut off from those of IPv4, and nothing said why. [links.md](../docs/links.md#addresses) has the rules that came of this.
+A validator listed at an address of IPv6 was cut off from those of IPv4, and nothing said why. [links.md](../docs/design/links.md#addresses) has the rules that came of this.
 
 ## What was weighed
 

@@ -1,12 +1,12 @@
 # One anchor, in one place
 
-**The problem.** Tester after tester forked [the first anchor](bug-01-restored-disks.md), and each fix added a rule: spares, two notes, signposts, turns. That came to 1,013 lines around an idea of 29, and two runs with the default config still failed.
+**The problem.** Tester after tester forked [the first anchor](bugs/bug-01-restored-disks.md), and each fix added a rule: spares, two notes, signposts, turns. That came to 1,013 lines around an idea of 29, and two runs with the default config still failed.
 After a second user's run, a logout and a restored backup, a final payment of 250 was gone. And when a logout cleared `/dev/shm` under a running validator, it wrote on to a file with no name, a second `init` was taken, and the two copies forked.
 
 All were of one kind: **a run voted without the anchor that a later run believed.** Four choices allowed that: a folder that all can write to, several users, a path in the config, and running on without an anchor.
 So each start had to hunt down every other anchor, and whatever hid one was a fork.
 
-**The decision.** All four are gone. The anchor is in `/run/tidewater`, which one user owns, and nothing is signed without the lock on it. [The design](../docs/restarts.md#the-anchor) has the rules.
+**The decision.** All four are gone. The anchor is in `/run/tidewater`, which one user owns, and nothing is signed without the lock on it. [The design](../docs/design/restarts.md#the-anchor) has the rules.
 We had rejected `/run` for needing root, and had ruled that a missing anchor must never stop a validator, because a stranger might be the cause. That was the wrong guess: in a folder that no stranger can touch, stopping is safe, and it is the only fix.
 
 The options below were judged by reading, and only the chosen ones were built.
@@ -67,5 +67,5 @@ Neither systemd nor a container was run.
 
 [A later test](one-anchor-attacked.md) found more forks, and closed the usual case of a downgrade.
 
-A key that votes under another `/run/tidewater`, and [comes back](bug-01-restored-disks.md#what-stays-open-a-key-that-comes-back) to the folder and the anchor that it left. That is another machine, a container with a folder of its own, or a folder that root has swapped while the validator was down.
+A key that votes under another `/run/tidewater`, and [comes back](bugs/bug-01-restored-disks.md#what-stays-open-a-key-that-comes-back) to the folder and the anchor that it left. That is another machine, a container with a folder of its own, or a folder that root has swapped while the validator was down.
 A downgrade whose anchor is then cleared away is the same. And to delete the anchor of a validator that is stopped or frozen is a reboot, after which a false `init` is taken.

@@ -1,6 +1,6 @@
 # How many witnesses, once fan-outs are paced
 
-*Replaced:* [everyone is a witness now](bug-23-split-vote.md).
+*Replaced:* [everyone is a witness now](bugs/bug-23-split-vote.md).
 
 **The problem.** With links of their own, 1,200 validators were forecast at 588 / 869 ms, where a sketch with 384 witnesses had given 515 / 793. We had suspected the pacing, but a control without it gave the same.
 The slots showed it: all held a block 160 ms after it closed, and it was certified only after 265 ms at the median validator, and 345 at the last.

@@ -57,7 +57,7 @@ The theorems alone caught 26. The other was our wrong guess. We expected a 32-bi
 but that column has no terms that wrap around, so its carry is below 2³⁰ and the changed code is right.
 The test against the processor also found a flaw in the model: its bound for an `or` was true, but could exceed 64 bits.
 
-[The fuzz target](../crates/fuzz/src/signatures.rs) builds batches of up to about 1,100 signatures, with small and mixed orders, unreduced encodings, bytes that
+[The fuzz target](../testing/fuzz/src/signatures.rs) builds batches of up to about 1,100 signatures, with small and mixed orders, unreduced encodings, bytes that
 are no point, `S` out of range, pairs of forgeries that cancel, and repeated and opposite points. It asks the sum and the search alone,
 as well as each backend, and all must agree with `ed25519-zebra`. `./test` runs 600 seeded scripts and 300 mutations of them.
 

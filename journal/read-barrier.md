@@ -1,7 +1,7 @@
 # A read barrier
 
 **The problem.** A node cannot tell from the blocks that reach it whether they are the latest. Followers inferred it from their sources' statuses: the stake heard, the links, an age passed from hop to hop,
-and a second look half a second later. [Five fixes in a row](bug-97-old-balance-at-a-heal.md) each left another way to get an old balance, and three stayed open. A node that woke from a pause just waited 2.5 s.
+and a second look half a second later. [Five fixes in a row](bugs/bug-97-old-balance-at-a-heal.md) each left another way to get an old balance, and three stayed open. A node that woke from a pause just waited 2.5 s.
 A client had no way to ask at all: with a cut-off follower first on its list, it paid at height 54 and then read the balance of height 3.
 
 ## The options
@@ -63,5 +63,5 @@ A follower has its sources wait 10 s and not 3, or one that trails by a few seco
 **The price.** Health now takes half of the sources, where one was enough, though that one could lie. A follower whose source is cut off stays healthy for up to 10 s, where the source's status used to tell sooner. A client that cares asks for a barrier.
 Most stalls pass no barrier, for the blocks that have votes may be final somewhere.
 
-**Hops do not mend [the look-up that goes round](bug-98-look-up-goes-round.md).** Eight hops in a ring of two still take all four turns of each follower. So a follower says `busy` to a look-up that it is already passing on.
+**Hops do not mend [the look-up that goes round](bugs/bug-98-look-up-goes-round.md).** Eight hops in a ring of two still take all four turns of each follower. So a follower says `busy` to a look-up that it is already passing on.
 Two clients that ask for the same old transfer at once pay for that with a retry.

@@ -20,7 +20,7 @@ could, but its oracle did not ask. Once it did, one seed in 2,000 failed.
 | Serve nobody until the window in play is decided | up to four slots at every start, a chain's first included | built, and dropped before it was committed: two forecast tests, whose clients begin at the second block, failed |
 | **Serve nobody until the latest slot that any peer has voted in is decided** | a field in the welcome. Nothing at a launch, and about a slot otherwise. The window bounds what a liar can claim | dc713a1 |
 
-[The argument](../docs/restarts.md#no-answer-trails-a-receipt) is the fence's. The price is that a validator which restarts
+[The argument](../docs/design/restarts.md#no-answer-trails-a-receipt) is the fence's. The price is that a validator which restarts
 during a stall serves nobody until the stall ends.
 
 With it, 20,000 seeds passed, and so did the same cut on 8 machines, once. That one run proves little, since the cut must fall in the gap.

@@ -40,7 +40,7 @@ Our earlier guess, that small regions' budgets refuse, was the least of the thre
 
 **What remains.** The storm leaves 61% voting. If another 1% is away for any reason, its blocks get only fallback certificates,
 and its first slot is decided by the next honest block, about 2.4 s after its start. Liars who withhold their final votes can do
-the same. That is the second reading of [the two-second promise](../docs/promises.md).
+the same. That is the second reading of [the two-second promise](../docs/design/promises.md).
 
 **A gap that was none.** On `bcf8df0` the standard run failed for want of a storm: the liar's window was skipped before its first full
 block. Validators had begun to [follow a fifth's skip votes](withholding.md) when a slice was left out, and some took a slice that had merely been

@@ -1,7 +1,7 @@
 # When a restarted validator may vote
 
 **The problem.** A restored backup looks like a perfect log. A validator that trusts it can sign against its earlier self.
-[docs/restarts.md](../docs/restarts.md) has the rule. This is how we came to it.
+[docs/design/restarts.md](../docs/design/restarts.md) has the rule. This is how we came to it.
 
 | option | why not |
 |---|---|

@@ -1,6 +1,6 @@
 # Restored backups
 
-*Partly replaced:* no number of answers makes a log trusted now. That takes [an anchor](bug-01-restored-disks.md), or the operator's word.
+*Partly replaced:* no number of answers makes a log trusted now. That takes [an anchor](bugs/bug-01-restored-disks.md), or the operator's word.
 
 **The problem.** Two forks, each with a partition and a backup (`sim/attacks/backup.rs`, twelve seeds each, on 25def5c).
 

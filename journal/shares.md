@@ -9,7 +9,7 @@
   can make up. It then forwards its victims' transfers too. The full queue dropped them, and the leader took the honest
   copies for repeats.
 
-What we do is in [the protocol](../docs/protocol.md#from-a-transfer-to-a-receipt).
+What we do is in [the protocol](../docs/design/protocol.md#from-a-transfer-to-a-receipt).
 
 ## The outbox
 

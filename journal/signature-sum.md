@@ -102,5 +102,5 @@ the old ones at every size, so no test of slow workers became easier.
 **One forecast test failed on the new timing:** `a_backlog_does_not_bring_an_overload_back_…`, with 23.5% of honest slots skipped against its limit of 20. It plays seed 1 alone. On seeds 0 to 23 the old
 timing gave 14.0 to 17.5%, and the new one 14.0 to 18.4% on all but that seed. We changed neither the test nor the costs to make it pass.
 
-We guessed at [the known relapse](bug-52-tight-line.md#what-stays-open), but the run has none. It loses seven windows in a row as the burst begins, with one small block after the fourth, and none later. That is [the open fault of a sudden overload](bug-25-overload.md).
+We guessed at [the known relapse](bugs/bug-52-tight-line.md#what-stays-open), but the run has none. It loses seven windows in a row as the burst begins, with one small block after the fourth, and none later. That is [the open fault of a sudden overload](bugs/bug-25-overload.md).
 With the forecast's [lower costs of hashing and execution](cost-of-a-transfer.md) the test passes again. That is a shift of timing and no fix: about one seed in 24 can miss the limit.

@@ -1,6 +1,6 @@
 # Fewer small messages to all
 
-*Partly replaced:* there is no panel of witnesses, for [everyone is a witness now](bug-23-split-vote.md).
+*Partly replaced:* there is no panel of witnesses, for [everyone is a witness now](bugs/bug-23-split-vote.md).
 
 **The problem.** Among 1,200 validators, five to a machine, a quarter of the datagrams were not pieces. Each was part of a burst to 1,200 peers, and most came just as a block's
 closing slices did. The machines dropped a quarter of the witnesses' words, so most slots took the slow rule. And a slot that was 260 ms late made everyone send to everyone.
@@ -56,7 +56,7 @@ The largest validators sit on nearly every panel, and their bursts all begin at 
 
 - Each sent its certificates to all, so a validator got 48 copies of each. It now sends to the nearest fifth of the stake. Fewer collectors would have saved votes too, but with 24 a region of 7% has none of its own in one slot in six.
 - Votes to skip ahead went from all to all, once for each dead leader. They are now routine.
-- Votes went to all once the chain had waited 660 ms, when a block is only late. Nobody needs them before the first votes to skip leave, at 880 ms, so [the longest slot](../docs/flow.md#the-longest-slot) is as long as it was.
+- Votes went to all once the chain had waited 660 ms, when a block is only late. Nobody needs them before the first votes to skip leave, at 880 ms, so [the longest slot](../docs/design/flow.md#the-longest-slot) is as long as it was.
 - The collectors' alarm is gone. Everyone sees the votes to skip, so each can tell for itself that a round is divided.
 - What does go to all is paced, by the distance of each peer, so that none has it later than the deadlines assume.
 

@@ -23,7 +23,7 @@ proves the block too, and a joiner needs no search for a block that names the ro
 
 Over 20% would be enough to include an honest signer. It is 60%, so that a proof of a balance is as hard to forge as a receipt.
 
-The archive's roots are not in the snapshot, as the first design had them. [Its validators count for themselves](../docs/archive.md), and a joiner asks them.
+The archive's roots are not in the snapshot, as the first design had them. [Its validators count for themselves](../docs/design/archive.md), and a joiner asks them.
 
 ## The tree
 

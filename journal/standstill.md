@@ -15,7 +15,7 @@ a slow first block twice as often, so they went too. Liars now cost more time. O
 
 ## The rule
 
-[protocol.md](../docs/protocol.md#the-standstill) states it: offer all that we hold since the last final block, want what that names, and let timeouts grow.
+[protocol.md](../docs/design/protocol.md#the-standstill) states it: offer all that we hold since the last final block, want what that names, and let timeouts grow.
 
 **Offering.** The white paper sends everything to all. Among 1,200 that is a million datagrams for each that a validator holds. We thought of offering only a list of claims, for the peer
 to ask back. But liars could then choose whom we ask, and two validators could answer each other's lists for ever. So the certificates themselves go, 16 slots of them to one peer every 140 ms.
@@ -45,7 +45,7 @@ From a hundredfold that is eighty windows. Two more signs of a heal now reset th
 | A validator returns that had answered and then [left](votes-attacked.md#stake-that-leaves-late-is-not-seen-to-return). | It counts once for each key in a standstill, so a key resets them at most twice, where it was once. |
 
 What is left is a liar who leads between the heal and the first such block. If a fault delays only what leaders send, the rule must wait long for a leader, and a liar can imitate one
-exactly. So a rule can only choose which to give up. We thought through these, and [later took the first](bug-39-unseen-heal.md):
+exactly. So a rule can only choose which to give up. We thought through these, and [later took the first](bugs/bug-39-unseen-heal.md):
 
 - **Growing only after many minutes while pings are prompt** turns one long slot after an outage into minutes more of outage.
 - **Stretching only every other window,** or only for a leader whose slices keep coming, leaves the liar those windows, or a trickle of slices.

@@ -41,7 +41,7 @@ QUIC's connections alone would need about 75 GB. As it comes, QUIC makes a burst
 congestion window. Tuning cures that by giving up congestion control, which was its main attraction.
 
 What we give up: tuned QUIC wins on bursts, presumably because ours wait their turn behind a fan-out of the same
-priority. And the rules for restarts are ours to get right (`docs/links.md`). A property test loses, delays and
+priority. And the rules for restarts are ours to get right (`docs/design/links.md`). A property test loses, delays and
 replays datagrams and restarts both ends; 15,000 cases of it passed.
 
 WireGuard refuses a replayed hello by its timestamp. We have no clock to trust, so a contested hello is challenged.

@@ -78,7 +78,7 @@ Their machines dropped over a third, so certificates were late, and so it went o
 [`forecast-crowded-stall`](../scenarios/forecast-crowded-stall.toml) shows a mild form in 20 s: 400 validators, ten to a machine that sends 16,000 datagrams a second. With no partition no slot takes 2 s. After one, an outcome takes 4,422 ms,
 against 830 on machines that send 60,000. That chain does recover.
 
-**This was [mended later](bug-24-stall-feeds-itself.md).** That pace is what ends a stall within two seconds of a heal, and what tells peers that we are not silent. Sending to a share of the peers each time, and to all once a peer is heard from again, may keep both.
+**This was [mended later](bugs/bug-24-stall-feeds-itself.md).** That pace is what ends a stall within two seconds of a heal, and what tells peers that we are not silent. Sending to a share of the peers each time, and to all once a peer is heard from again, may keep both.
 
 ### What we did wrong
 

@@ -1,7 +1,7 @@
 # A second client, from the documents alone
 
 The documents claim to be enough to write a client from. To test that, `clients/typescript` was written from
-`docs/formats.md`, `docs/api.md`, `docs/vectors.json` and a running devnet, without reading any Rust.
+`docs/reference/formats.md`, `docs/reference/api.md`, `docs/vectors.json` and a running devnet, without reading any Rust.
 
 Every vector passed on the first run, in Node.js and in Chromium. So the byte formats were complete. The gaps were in
 how to behave towards a validator that lies, and in what surrounds the API.

@@ -1,6 +1,6 @@
 # Blocks taken unchecked, attacked
 
-Someone who wrote none of it attacked the rule that [a notarized block waits for no checks of ours](../docs/distribution.md#who-checks-the-signatures), the forwarders' new credit, and the controller's
+Someone who wrote none of it attacked the rule that [a notarized block waits for no checks of ours](../docs/design/distribution.md#who-checks-the-signatures), the forwarders' new credit, and the controller's
 two capacities, on `366e4aa`. All figures are from the simulator and from forecasts, one run each. *Skipped* counts honest leaders.
 
 ## What broke

@@ -15,7 +15,7 @@ were 31,000 a second each way through a machine with five validators, before any
 
 The collectors are the leaders of the next 48 windows. That needs no new draw, and it keeps what all-to-all votes gave
 for free: a leader knows which relays are alive, for it has been hearing from everyone. The others learn that 60% are
-alive from the signers of new certificates. [The rules](../docs/protocol.md#collectors) say when a vote goes to all after all.
+alive from the signers of new certificates. [The rules](../docs/design/protocol.md#collectors) say when a vote goes to all after all.
 
 ## Measured
 

@@ -31,7 +31,7 @@ Timeouts go back when a validator answers that has not since they began to grow.
 In the simulator, 20% were down, and a liar of 19% kept the chain moving and never final, and sent no block in its own windows. One host of 2% was cut off for a minute, and then another until the tenth.
 Timeouts grew to over 4 s. In one seed of four the liar led as the network healed, and its window lasted **4.7 s** from then; with the same host away throughout, 0.2 s. Later windows of the liar's took 0.7 s at most.
 
-Pings cannot tell those two hosts from two liars who take turns. So each validator's first return [now counts](standstill.md#a-heal-that-pings-do-not-show), and no later one. [The promises](../docs/promises.md#the-fine-print) say what is left.
+Pings cannot tell those two hosts from two liars who take turns. So each validator's first return [now counts](standstill.md#a-heal-that-pings-do-not-show), and no later one. [The promises](../docs/design/promises.md#the-fine-print) say what is left.
 
 With the same host away for 400 s, one seed of eight also failed "two seconds" at that host alone: 2 s after its return it still lacked a certificate for an early slot of a stretch of over a thousand. That was not traced.
 

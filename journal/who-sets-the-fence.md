@@ -1,6 +1,6 @@
 # Whose answers set a fence
 
-*Partly replaced:* when a log is trusted now hangs on [its anchor](bug-01-restored-disks.md).
+*Partly replaced:* when a log is trusted now hangs on [its anchor](bugs/bug-01-restored-disks.md).
 
 **The problem.** A validator counted its own stake towards the 60% of answers whenever the others fell short for 600 ms. With
 19% lying, a wiped 2% took its fence from a stalled 40%, the liar and itself, voted twice, and honest validators finalized

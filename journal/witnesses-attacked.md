@@ -1,8 +1,8 @@
 # The witnesses, attacked
 
-*Partly replaced:* this tells of the earlier rule, with a panel. [Everyone is a witness now](bug-23-split-vote.md).
+*Partly replaced:* this tells of the earlier rule, with a panel. [Everyone is a witness now](bugs/bug-23-split-vote.md).
 
-[The rule](../docs/witnesses.md) was checked by one who did not write it: the argument against the code, and then with a liar built to beat it.
+[The rule](../docs/design/witnesses.md) was checked by one who did not write it: the argument against the code, and then with a liar built to beat it.
 
 ## The verdict
 

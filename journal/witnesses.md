@@ -1,8 +1,8 @@
 # Witnesses against split votes
 
-*Partly replaced:* there is no panel, and no vote for a block that is only credible, for [everyone is a witness now](bug-23-split-vote.md).
+*Partly replaced:* there is no panel, and no vote for a block that is only credible, for [everyone is a witness now](bugs/bug-23-split-vote.md).
 
-**The problem.** One leader with 0.5% of the stake halted the chain while 20% were down. [docs/witnesses.md](../docs/witnesses.md) has the rule that we chose.
+**The problem.** One leader with 0.5% of the stake halted the chain while 20% were down. [docs/design/witnesses.md](../docs/design/witnesses.md) has the rule that we chose.
 
 **Options.**
 

@@ -60,6 +60,6 @@ These were looked for **by reading only**, beside the tests that were there.
 | a power cut in mid-leap, or a damaged checkpoint after one | the old chain or the new, or the genesis with no fence |
 | a false digest, catalogue, certificate or page | each needs 20% or 60% of the stake, or is checked against what has |
 | a flood of forged high certificates, to keep a joiner from a true one | each check bans one liar |
-| a time in the future, or one that goes back | nothing beyond what [time.md](../docs/time.md) admits |
+| a time in the future, or one that goes back | nothing beyond what [time.md](../docs/design/time.md) admits |
 
-Nothing here was run with real processes at load. The limits that are left are in [archive.md](../docs/archive.md#what-it-does-not-do).
+Nothing here was run with real processes at load. The limits that are left are in [archive.md](../docs/design/archive.md#what-it-does-not-do).

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that imports run one way: between crates as docs/architecture.md lists them, and between a crate's modules.
+"""Checks that imports run one way: between crates as docs/design/architecture.md lists them, and between a crate's modules.
 
 A module may use what its parent defines. Its siblings, each with all that is inside it, must form no cycle.
 """
@@ -11,21 +11,22 @@ from collections import defaultdict
 from pathlib import Path
 
 PROJECT = Path(__file__).resolve().parents[1]
+CRATES = sorted([*PROJECT.glob("crates/*"), *PROJECT.glob("testing/*")])
 
 
 def crate_faults():
-    table = (PROJECT / "docs/architecture.md").read_text().split("## Crates")[1].split("\n## ")[0]
+    table = (PROJECT / "docs/design/architecture.md").read_text().split("## Crates")[1].split("\n## ")[0]
     listed = re.findall(r"^\| `([\w-]+)` \|", table, re.MULTILINE)
-    crates = {manifest.parent.name: manifest for manifest in PROJECT.glob("crates/*/Cargo.toml")}
+    crates = {crate.name: crate / "Cargo.toml" for crate in CRATES}
     for crate in set(listed) ^ set(crates):
-        yield f"`{crate}` must be both in crates/ and in the table of docs/architecture.md"
+        yield f"`{crate}` must be both a crate and in the table of docs/design/architecture.md"
     for place, crate in enumerate(listed):
         manifest = crates[crate].read_text() if crate in crates else ""
         manifest = re.sub(r"^\[dev-dependencies\]$.*?(?=^\[|\Z)", "", manifest, flags=re.MULTILINE | re.DOTALL)
         allowed = [] if crate == "checker" else listed[:place]
         for other in re.findall(r"^tidewater-([\w-]+)\.workspace", manifest, re.MULTILINE):
             if other not in allowed:
-                yield f"`{crate}` imports `{other}`, which docs/architecture.md does not allow"
+                yield f"`{crate}` imports `{other}`, which docs/design/architecture.md does not allow"
 
 
 def paths(code):
@@ -56,5 +57,5 @@ def module_faults(source):
         yield f"{source.relative_to(PROJECT)} has a cycle: {' imports '.join(reversed(error.args[1]))}"
 
 
-faults = [*crate_faults(), *(fault for source in sorted(PROJECT.glob("crates/*/src")) for fault in module_faults(source))]
+faults = [*crate_faults(), *(fault for crate in CRATES for fault in module_faults(crate / "src"))]
 sys.exit("\n".join(faults) or None)

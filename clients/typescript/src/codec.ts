@@ -1,4 +1,4 @@
-// The notation of docs/formats.md. A value stays in its JSON form, so that `JSON.stringify` saves it.
+// The notation of docs/reference/formats.md. A value stays in its JSON form, so that `JSON.stringify` saves it.
 
 import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { ensure } from "./errors.js";

@@ -1,4 +1,4 @@
-/** The checks of docs/formats.md, and a few more for answers to the wrong question. */
+/** The checks of docs/reference/formats.md, and a few more for answers to the wrong question. */
 export type Check =
   | "Malformed"
   | "BadGenesis"

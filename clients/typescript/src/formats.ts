@@ -1,4 +1,4 @@
-// The types of docs/formats.md. Each name is both a codec and the type of its values.
+// The types of docs/reference/formats.md. Each name is both a codec and the type of its values.
 
 import { Address } from "./address.js";
 import { bool, bytes, choice, closed, fixed, list, money, option, pair, string, struct } from "./codec.js";

@@ -1,4 +1,4 @@
-//! What the HTTP API sends and takes, shared by the node and the client. `docs/api.md` describes the routes.
+//! What the HTTP API sends and takes, shared by the node and the client. `docs/reference/api.md` describes the routes.
 //!
 //! Nothing here has been checked. `tidewater-client` checks it against the genesis.
 

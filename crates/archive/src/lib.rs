@@ -1,4 +1,4 @@
-//! The coded archive. `docs/archive.md` explains it.
+//! The coded archive. `docs/design/archive.md` explains it.
 //!
 //! The final chain is cut into **volumes** of a few dozen blocks, and each volume into **stripes**. A stripe is coded
 //! into one **cell** for each validator, sized by stake, so that the cells of any 40% of the stake give it back. A

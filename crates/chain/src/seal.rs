@@ -1,6 +1,6 @@
 //! A leader's word for which block it made, and the witnesses who see to it that it gives only one.
 //!
-//! `docs/witnesses.md` has the argument.
+//! `docs/design/witnesses.md` has the argument.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! The ledger's state after one block, as pages under a Merkle root that validators attest to. See `docs/snapshots.md`.
+//! The ledger's state after one block, as pages under a Merkle root that validators attest to. See `docs/design/snapshots.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,6 @@
 //! A block's time, which follows from its parent's header and from what its leader says that its clock reads.
 //!
-//! Any reading makes a valid block, so no vote depends on a clock. `docs/time.md` argues the bounds.
+//! Any reading makes a valid block, so no vote depends on a clock. `docs/design/time.md` argues the bounds.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};

@@ -68,7 +68,7 @@ impl PartialEq for Endpoint {
 impl Endpoint {
     // Off by default, though `Client` turns it on. A proof of any length then gets through: 120,000 descendants were tried. It
     // is off because a proof with a gap does not verify by itself. Turn it on if you complete each one. See
-    // journal/bug-31-long-stretch.md.
+    // journal/bugs/bug-31-long-stretch.md.
     /// The same validator, which leaves a gap in a long proof of a receipt or a slot. No answer is then too long, and
     /// [`crate::Client::complete`] gets the rest.
     pub fn abridged(self) -> Self {

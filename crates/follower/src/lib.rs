@@ -1,4 +1,4 @@
-//! A node with no stake and no vote. `docs/follower.md` says what it promises.
+//! A node with no stake and no vote. `docs/guide/follower.md` says what it promises.
 //!
 //! ```text
 //!                  proven blocks          ┌──────┐ ──▶ log ──▶ index

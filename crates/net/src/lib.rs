@@ -2,7 +2,7 @@
 //!
 //! Every validator's link key and first address are known from genesis, and a validator is named by its index.
 //! A message is delivered at most once, unchanged, with its true sender. It may be lost or reordered:
-//! the protocol above retries. `docs/links.md` has the byte format and the guarantees.
+//! the protocol above retries. `docs/design/links.md` has the byte format and the guarantees.
 //!
 //! [`Network`] is what a validator uses: two threads around a [`Wire`]. All the cryptography and every
 //! decision is in [`Endpoint`], which touches no socket and no clock.

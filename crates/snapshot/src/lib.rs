@@ -1,4 +1,4 @@
-//! Certified snapshots of the ledger. No I/O, clocks or threads. `docs/snapshots.md` has the whole story.
+//! Certified snapshots of the ledger. No I/O, clocks or threads. `docs/design/snapshots.md` has the whole story.
 //!
 //! An [`Image`] is the ledger at one height, as pages under a Merkle root. A [`Tally`] gathers attestations of that root
 //! until they make a certificate. With only the certificate, a [`Download`] fetches the pages from peers who may lie, and

@@ -17,7 +17,7 @@
 //! | `certifier` | which signatures are worth checking |
 //! | `check` | the checking itself |
 //!
-//! `docs/voting.md` says where we depart from the paper, and `spec/README.md` what has been model-checked.
+//! `docs/design/voting.md` says where we depart from the paper, and `spec/README.md` what has been model-checked.
 
 mod certificates;
 mod certifier;

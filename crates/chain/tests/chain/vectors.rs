@@ -1,5 +1,5 @@
 //! Pins `docs/vectors.json` to the code. After a deliberate change of format, rewrite the file with
-//! `UPDATE_VECTORS=1 cargo test -p tidewater-chain vectors`, and change `docs/formats.md` to match.
+//! `UPDATE_VECTORS=1 cargo test -p tidewater-chain vectors`, and change `docs/reference/formats.md` to match.
 
 use borsh::BorshSerialize;
 use const_hex::encode as hex;

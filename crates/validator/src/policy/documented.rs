@@ -1,4 +1,4 @@
-//! Holds the figures in `docs/protocol.md` against the code.
+//! Holds the figures in `docs/design/protocol.md` against the code.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use super::leader::{HEAVY_EVERY, HURRY_AFTER_BLOCKS};
 use super::peers::BAN_TERM;
 use crate::Tuning;
 
-const PAGE: &str = include_str!("../../../../docs/protocol.md");
+const PAGE: &str = include_str!("../../../../docs/design/protocol.md");
 
 macro_rules! named {
     ($($name:ident)*) => { [$((stringify!($name).to_owned(), format!("{:?}", $name))),*] };
@@ -59,7 +59,11 @@ fn the_table_of_constants_is_true() {
     let (values, table) = (values(), table());
     assert!(!table.is_empty(), "the page no longer has the form that this test reads");
     for (name, quoted) in table {
-        assert_eq!(values.get(name), Some(&quoted.replace([' ', ','], "")), "`{name}` in docs/protocol.md");
+        assert_eq!(
+            values.get(name),
+            Some(&quoted.replace([' ', ','], "")),
+            "`{name}` in docs/design/protocol.md"
+        );
     }
 }
 
@@ -68,13 +72,13 @@ fn the_text_names_constants_and_leaves_their_values_to_the_table() {
     let (table, (_, text)) = (table(), constants_and_text());
     let prose = String::from_iter(text.split("```").step_by(2));
     for (name, after) in prose.split('`').zip(prose.split('`').skip(1)).skip(1).step_by(2) {
-        assert!(table.contains_key(name), "`{name}` is not in the table of docs/protocol.md");
+        assert!(table.contains_key(name), "`{name}` is not in the table of docs/design/protocol.md");
         let has_value = after.strip_prefix(" (").is_some_and(|it| it.starts_with(char::is_numeric));
-        assert!(!has_value, "docs/protocol.md gives the value of `{name}` outside its table");
+        assert!(!has_value, "docs/design/protocol.md gives the value of `{name}` outside its table");
     }
     let words = Vec::from_iter(text.split(|it: char| !it.is_alphanumeric()));
     let duration = words.windows(2).find(|it| it[0].parse::<u64>().is_ok() && ["ms", "s"].contains(&it[1]));
-    assert_eq!(duration, None, "docs/protocol.md has a duration outside its table");
+    assert_eq!(duration, None, "docs/design/protocol.md has a duration outside its table");
 }
 
 /// No argument can be followed without these, so the text and `docs/pictures` spell them out.

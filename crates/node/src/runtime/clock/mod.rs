@@ -1,6 +1,6 @@
 //! The clock by which a validator dates its blocks: the wall clock, less any jump that has not lasted two minutes.
 //!
-//! Most validators may share a source of time, and a brief fault of it should date no block. `docs/time.md` has the cases.
+//! Most validators may share a source of time, and a brief fault of it should date no block. `docs/design/time.md` has the cases.
 
 mod ceiling;
 #[cfg(test)]

@@ -1,0 +1,95 @@
+//! The checker's own balances.
+
+use std::fs::File;
+use std::io::{BufReader, Read};
+use std::path::Path;
+use std::sync::LazyLock;
+
+use anyhow::{Context, Result, ensure};
+use foldhash::{HashMap, HashMapExt};
+use sha2::{Digest, Sha256};
+
+use crate::format::{Address, Committee, Transfer};
+
+pub(crate) struct Ledger {
+    balances: HashMap<Address, u64>,
+    least_balance: u64,
+    replay_window: u64,
+}
+
+impl Ledger {
+    /// Reads the accounts file, which must be the one that the genesis names.
+    pub(crate) fn open(path: &Path, committee: &Committee) -> Result<Ledger> {
+        let expected = &committee.accounts;
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let wrong_file = || format!("{} is not the accounts file that the genesis names", path.display());
+        ensure!(expected.count.checked_mul(40) == Some(file.metadata()?.len()), wrong_file());
+        let (mut file, mut digest) = (BufReader::new(file), Sha256::new());
+        let mut balances = HashMap::with_capacity(expected.count as usize);
+        for _ in 0..expected.count {
+            let (mut address, mut balance) = ([0; 32], [0; 8]);
+            file.read_exact(&mut address)?;
+            file.read_exact(&mut balance)?;
+            digest = digest.chain_update(address).chain_update(balance);
+            balances.insert(address, u64::from_le_bytes(balance));
+        }
+        let supply: u128 = balances.values().map(|balance| u128::from(*balance)).sum();
+        ensure!(digest.finalize()[..] == expected.hash.0 && supply == expected.supply.0.into(), wrong_file());
+        let least_balance = committee.least_balance;
+        ensure!(
+            balances.values().all(|held| *held >= least_balance),
+            "an opening balance is below the least"
+        );
+        ensure!(!balances.keys().any(is_free_for_all), "an opening account has small order");
+        Ok(Ledger { balances, least_balance, replay_window: committee.replay_window })
+    }
+
+    pub(crate) fn balance(&self, address: &Address) -> u64 {
+        self.balances.get(address).copied().unwrap_or(0)
+    }
+
+    /// Applies a transfer of the block at `height`, or says which rule it breaks. Signatures and repeats are
+    /// checked elsewhere, in bulk.
+    pub(crate) fn apply(&mut self, transfer: &Transfer, height: u64) -> Result<(), &'static str> {
+        let amount = transfer.amount();
+        let funds = self.balances.entry(transfer.sender()).or_default();
+        *funds = funds.checked_sub(amount).ok_or("is not funded")?;
+        *self.balances.entry(transfer.receiver()).or_default() += amount;
+        let parties = [transfer.sender(), transfer.receiver()].map(|party| self.balance(&party));
+        if parties.iter().any(|&held| held != 0 && held < self.least_balance) {
+            return Err("leaves an account below the least balance");
+        }
+        match transfer.expires().checked_sub(height) {
+            None => Err("had expired"),
+            Some(left) if left >= self.replay_window => Err("was not yet valid"),
+            _ if amount == 0 => Err("moves nothing"),
+            _ if is_free_for_all(&transfer.receiver()) => Err("pays an address of small order"),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Whether this is one of the addresses of small order that docs/reference/formats.md lists.
+fn is_free_for_all(address: &Address) -> bool {
+    static LISTED: LazyLock<[Address; 7]> = LazyLock::new(|| {
+        [
+            "0000000000000000000000000000000000000000000000000000000000000000",
+            "0100000000000000000000000000000000000000000000000000000000000000",
+            "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+            "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+            "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+            "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+            "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        ]
+        .map(|hex| const_hex::decode_to_array(hex).expect("these are constants"))
+    });
+    LISTED.iter().any(|listed| listed[..31] == address[..31] && listed[31] == address[31] & 0x7f)
+}
+
+#[test]
+fn every_address_of_small_order_in_the_vectors_is_known() {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap();
+    let keys: [String; 14] = serde_json::from_value(vectors["small_order"].clone()).unwrap();
+    assert!(keys.iter().all(|key| is_free_for_all(&const_hex::decode_to_array(key).unwrap())));
+}
