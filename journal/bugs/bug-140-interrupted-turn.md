@@ -13,7 +13,7 @@ That one had had a turn of 6.1 ms, of which the thread had run for 0.2. Each of 
 
 **The fix.** A connection's place in its lane goes by the thread's own processor time. A lane's slice and a merchant's credit still go by the clock.
 
-**The test.** `a_turn_in_which_the_thread_had_no_core_costs_no_place`, among [the floor's](../../crates/node/src/http/floor/mod.rs), failed before.
+**The test.** `a_turn_in_which_the_thread_had_no_core_costs_no_place`, among [the floor's](../../crates/server/src/http/floor/mod.rs), failed before.
 
 **The cost.** Two system calls for each turn. A crowd's cheap requests took about 5 µs more each, or 3% to 36%.
 
@@ -28,4 +28,4 @@ A request that really takes over a millisecond is put back as before. So is one 
 Those 23 were cheap requests, five of them on new connections. By reading, the wait is the crowd's size times the time used, over the thread's share of a core.
 Beside a crowd that kept connecting anew, honest connections were also closed with no answer, before the fix and after. That was not traced.
 A request that has begun could be let finish, and be charged afterwards. That changes what [a crowd](../crowds.md) can take, and was not tried.
-`one_long_turn_does_not_hold_up_an_answer_beside_a_crowd`, in [the lane's tests](../../crates/node/src/http/floor/lane.rs), is expected to fail. It drives the lane alone, so a fix in the floor needs another.
+`one_long_turn_does_not_hold_up_an_answer_beside_a_crowd`, in [the lane's tests](../../crates/server/src/http/floor/lane.rs), is expected to fail. It drives the lane alone, so a fix in the floor needs another.

@@ -9,4 +9,4 @@ With nobody asking for blocks the longest gap was 0.5 s, and with a whole core 0
 
 **No fix was tried.** One who holds a pass could go ahead in its lane, or streams could have passes of their own. Either changes what [a crowd](../crowds.md) can take.
 
-**The test.** `one_who_waits_for_the_thread_keeps_no_pass_from_a_follower`, among [the gate's](../../crates/node/src/gate.rs), is expected to fail. It drives the gate alone, so a fix in the floor needs another.
+**The test.** `one_who_waits_for_the_thread_keeps_no_pass_from_a_follower`, among [the gate's](../../crates/server/src/gate.rs), is expected to fail. It drives the gate alone, so a fix in the floor needs another.

@@ -9,7 +9,7 @@ And after ten such minutes, 1,500 connections that asked for a proof and read no
 
 **The fix.** Both routes for blocks take `descendants=N`, which leaves a gap in a longer proof. Followers and the Rust client ask for 16. At a gap, [`Stretches`](../../crates/client/src/stretches.rs) checks the certificates, and fetches
 the headers backwards from there in pages, so a liar can make it hold only true ones. It keeps them, and the later blocks of the stretch come without. No limit was raised.
-In the server every answer of over 64 KiB [needs room](../../crates/node/src/http/room.rs): proofs, slots, receipts, statements, evidence, and the lines of a stream of transfers.
+In the server every answer of over 64 KiB [needs room](../../crates/server/src/http/room.rs): proofs, slots, receipts, statements, evidence, and the lines of a stream of transfers.
 
 **The tests.** Three in the follower's [`stretches.rs`](../../crates/follower/tests/following/stretches.rs). Two fail with the pages and the count taken out; the third forges a header in each page. The sources are stand-ins: no real chain was held for so long.
 

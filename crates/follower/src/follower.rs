@@ -8,9 +8,7 @@ use std::thread::JoinHandle;
 use anyhow::{Context, Result, ensure};
 use tidewater_chain::{Chain, Height};
 use tidewater_client::{Client, Endpoint};
-use tidewater_node::serve::{
-    Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service, Signals,
-};
+use tidewater_server::{Halt, Listener, Metrics, Progress, RememberingVerifier, Server, Service, Signals};
 use tidewater_store::{Limits, Opened};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 

@@ -7,7 +7,7 @@ use tidewater_api::{Account, Code, Health, Phase, Problem, Status};
 use tidewater_archive::{Answer, Question};
 use tidewater_chain::{Address, BalanceProof, Batch, BlockId, Height, TransferId};
 use tidewater_client::Client;
-use tidewater_node::serve::{Asked, Backend, Mentions, NEAR_TIP_SLOTS, PATIENCE, Progress, Scrape, explain};
+use tidewater_server::{Asked, Backend, Mentions, NEAR_TIP_SLOTS, PATIENCE, Progress, Scrape, explain};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tidewater_chain::{Address, Batch, Block, Height, Transfer, TransferId};
 use tidewater_ledger::Ledger;
-use tidewater_node::serve::Admission;
+use tidewater_server::Admission;
 
 /// A source's place in the config.
 pub type SourceId = usize;

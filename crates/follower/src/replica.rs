@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use tidewater_chain::{Batch, Block, BlockId, Finality, FinalityProof, Height, Record, Transfer, TransferId};
 use tidewater_client::ProvenBlock;
 use tidewater_ledger::Ledger;
-use tidewater_node::serve::{Admission, NEAR_TIP_SLOTS};
+use tidewater_server::{Admission, NEAR_TIP_SLOTS};
 
 use crate::outbox::{Outbox, SourceId};
 

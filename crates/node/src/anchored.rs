@@ -9,9 +9,8 @@ use anyhow::Result;
 use tidewater_chain::{
     BlockId, Hash, KeySigner, Seal, SignedSlice, SignedVote, Signer, SliceHeader, Vote, VoteSignature,
 };
+use tidewater_server::Halt;
 use tidewater_store::AnchorLock;
-
-use crate::halt::Halt;
 
 /// How soon a validator that signs nothing, as in a stall, notices that its anchor has been removed.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);

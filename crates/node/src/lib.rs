@@ -1,4 +1,4 @@
-//! A running validator: the threads that drive the state machine, the HTTP API, and metrics.
+//! A running validator: the threads that drive the state machine, and the backend of its API.
 //!
 //! ```text
 //!  net-receive ──▶ ┌───────┐     ┌──────┐ ──▶ net-send
@@ -11,29 +11,18 @@
 //! thread, whose result comes back as an event. `docs/design/node.md` lists the threads, the queues and their limits.
 
 mod anchored;
-mod asker;
-mod barriers;
 mod config;
-mod desk;
 pub mod files;
-mod gate;
-mod halt;
 mod hooks;
-mod http;
 mod identity;
 mod key_file;
-mod metrics;
 mod names;
 mod node;
 mod operator;
-mod registers;
 mod runtime;
-mod service;
 mod sightings;
 pub mod trace;
 mod validator_key;
-mod verifier;
-mod vigil;
 
 pub use config::Config;
 pub use hooks::Hooks;
@@ -42,18 +31,3 @@ pub use node::{Node, init, run};
 pub use operator::{Confirmation, confirm, restore_block, wanted_blocks};
 pub use runtime::{SecondCopy, wall_clock_ms};
 pub use validator_key::ValidatorKey;
-
-/// What another kind of node needs to serve the same API.
-pub mod serve {
-    pub use tidewater_validator::Admission;
-
-    pub use crate::barriers::Barriers;
-    pub use crate::halt::{Halt, Signals};
-    pub use crate::http::{Listener, Server};
-    pub use crate::metrics::{Metrics, Scrape};
-    pub use crate::service::{
-        Asked, Backend, Mentions, NEAR_TIP_SLOTS, Notice, Notices, PATIENCE, Progress, Service, explain,
-        report_failure,
-    };
-    pub use crate::verifier::RememberingVerifier;
-}

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_chain::{FinalityProof, Height};
 use tidewater_client::{Fault, Stretches, within};
-use tidewater_node::serve::NEAR_TIP_SLOTS;
+use tidewater_server::NEAR_TIP_SLOTS;
 use tokio::task::yield_now;
 use tokio::time::sleep_until;
 

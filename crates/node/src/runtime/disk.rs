@@ -7,13 +7,13 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use tidewater_chain::{Height, Record, TRANSFER_BYTES};
 use tidewater_ledger::Snapshot;
+use tidewater_server::Metrics;
 use tidewater_store::Log;
 use tidewater_validator::Event;
 use tokio::sync::watch;
 
 use super::inbox::Inbox;
 use super::mailbox::Mailbox;
-use crate::metrics::Metrics;
 
 /// Most of a minute of full blocks.
 const MAX_BACKLOG_BYTES: usize = 1 << 30;

@@ -9,11 +9,11 @@ use anyhow::{Context, Result};
 use tidewater_api::FinalBlock;
 use tidewater_archive::{Disk, Volume};
 use tidewater_chain::{Batch, Block, Body, Finality, Header, Height, Transfer};
+use tidewater_server::report_failure;
 use tidewater_store::{Error, Rescued, Room, Shares};
 
 use super::Handle;
 use crate::Config;
-use crate::service::report_failure;
 
 /// For how long a look at the room holds, while nothing is dropped.
 const ROOM_INTERVAL: Duration = Duration::from_secs(1);

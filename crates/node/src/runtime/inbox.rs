@@ -9,10 +9,10 @@ use bytes::Bytes;
 use tidewater_archive as archive;
 use tidewater_chain::ValidatorId;
 use tidewater_ledger::FairQueue;
+use tidewater_server::Metrics;
 use tidewater_validator::{Event, Message, Priority, Time, Validator};
 
 use super::mailbox::Mailbox;
-use crate::metrics::Metrics;
 
 struct Class {
     label: &'static str,

@@ -2,9 +2,8 @@
 
 use tidewater_api::{Code, Health, Lacking, Links, Phase, Problem, Stall, Status, Tally, Unanswered};
 use tidewater_chain::{Chain, Stake, ValidatorId, quorum};
+use tidewater_server::{NEAR_TIP_SLOTS, explain};
 use tidewater_validator as validator;
-
-use crate::service::{NEAR_TIP_SLOTS, explain};
 
 pub(super) fn describe(
     status: validator::Status,

@@ -11,9 +11,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use tidewater_chain::{TimeRule, UnixMs};
+use tidewater_server::uptime;
 
 use self::ceiling::Ceiling;
-use crate::vigil::uptime;
 
 /// A clock agrees with the chain if it is this near the last final block's time.
 const NEAR_MS: i128 = 10_000;

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::failure::Reply;
 use super::{Shared, streaming};
-use crate::service::RETRY_AFTER;
+use crate::backend::RETRY_AFTER;
 
 /// For each block that could hold a transfer, the page of its register that would list it.
 ///

@@ -5,7 +5,7 @@ mod stages;
 
 use std::fmt::Write;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use prometheus_client::encoding::text::encode_registry;
@@ -20,7 +20,7 @@ use tidewater_net::{Priority, Stats, Survey, Traffic};
 use tidewater_validator as validator;
 
 use self::process::ProcessorTime;
-pub(crate) use self::stages::Stages;
+pub use self::stages::Stages;
 
 const PREFIX: &str = "tidewater";
 /// Finer around the times in which a transfer becomes final.
@@ -44,11 +44,13 @@ pub struct Metrics {
     /// In the order of the validator's counters.
     protocol: Vec<Counter>,
     stages: Family<Label, Histogram>,
-    pub(crate) culprits: Counter,
+    /// Peers caught sending something forged.
+    pub culprits: Counter,
     pub(crate) submit_to_final: Histogram,
     /// The time that each sync of the log takes.
     pub sync: Histogram,
-    pub(crate) turn: Histogram,
+    /// The time that the core spends between looks at its inbox.
+    pub turn: Histogram,
     pub(crate) connections: Gauge,
 }
 
@@ -108,15 +110,18 @@ impl Default for Metrics {
 }
 
 impl Metrics {
-    pub(crate) fn count(&self, counter: validator::Counter, amount: u64) {
+    /// Adds to one of the validator's counters.
+    pub fn count(&self, counter: validator::Counter, amount: u64) {
         self.protocol[counter as usize].inc_by(amount);
     }
 
-    pub(crate) fn count_archive(&self, counter: tidewater_archive::Counter, amount: u64) {
+    /// Adds to one of the coded archive's counters.
+    pub fn count_archive(&self, counter: tidewater_archive::Counter, amount: u64) {
         self.archive.get_or_create(&[("what", counter.label())]).inc_by(amount);
     }
 
-    pub(crate) fn count_drops(&self, queue: &'static str, count: usize) {
+    /// Counts inputs that were dropped because `queue` was full.
+    pub fn count_drops(&self, queue: &'static str, count: usize) {
         if count > 0 {
             self.drops.get_or_create(&[("queue", queue)]).inc_by(count as u64);
         }
@@ -204,7 +209,7 @@ impl Scrape {
         self.gauge("serving", "1 while it answers clients", status.serving.into());
         self.gauge("healthy", "1 while /health answers 200", status.healthy.into());
         self.gauge("height", "The height of the last final block", status.height as f64);
-        let ahead_ms = crate::wall_clock_ms() as f64 - status.unix_ms as f64;
+        let ahead_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as f64 - status.unix_ms as f64;
         self.gauge(
             "clock_ahead_seconds",
             "This machine's clock, less the last final block's time",
@@ -220,7 +225,8 @@ impl Scrape {
         self.gauge("pending_transfers", "Transfers submitted here and not yet final", status.pending as f64);
     }
 
-    pub(crate) fn voting(&mut self, status: &Status) {
+    /// Adds the gauges of a validator's part in consensus.
+    pub fn voting(&mut self, status: &Status) {
         self.gauge("heard_stake", "Stake lately heard from, ours included", status.heard_stake as f64);
         self.gauge("silent_validators", "Validators not lately heard from", status.silent.len() as f64);
         self.gauge(
@@ -242,7 +248,7 @@ impl Scrape {
     }
 
     /// An estimate that cannot be made yet is not a number.
-    pub(crate) fn lacking(&mut self, lacking: Option<Lacking>) {
+    pub fn lacking(&mut self, lacking: Option<Lacking>) {
         let Lacking { shares, stuck, bytes, seconds } =
             lacking.unwrap_or(Lacking { shares: 0, stuck: 0, bytes: Some(0), seconds: Some(0) });
         let [bytes, seconds] = [bytes, seconds].map(|it| it.map_or(f64::NAN, |it| it as f64));
@@ -256,7 +262,8 @@ impl Scrape {
         self.gauge("archive_lacking_seconds", "How long that will take, at the pace so far", seconds);
     }
 
-    pub(crate) fn network(&mut self, stats: &Stats, survey: &Survey) {
+    /// Adds the counters and gauges of the links to other validators.
+    pub fn network(&mut self, stats: &Stats, survey: &Survey) {
         let sent = |amount: fn(Traffic) -> u64| {
             let all = Priority::ALL.map(|priority| (priority.label(), stats.sent(priority)));
             let all = all.into_iter().chain([("handshake", stats.sent_handshake)]);

@@ -10,7 +10,8 @@ use tidewater_chain::{Block, FinalityProof, Height, Receipt, TransferId};
 use tidewater_store::{Archive, Error};
 
 use super::{Outcome, Placed, Waiter};
-use crate::service::{Service, explain};
+use crate::backend::explain;
+use crate::service::Service;
 
 /// Answers transfers that, as of `height`, are either final or past their last height.
 ///

@@ -18,8 +18,8 @@ use tokio::time::{timeout, timeout_at};
 use super::failure::Reply;
 use super::{Api, Shared};
 use crate::asker::Asker;
+use crate::backend::explain;
 use crate::desk::{self, Caller, Outcome, Waiter};
-use crate::service::explain;
 
 /// How long the client may take over its body, and the validator over its first answer.
 const PATIENCE: Duration = Duration::from_secs(10);

@@ -28,7 +28,8 @@ use super::room::Room;
 use crate::asker::Asker;
 use crate::desk::{Caller, Desk, Seats};
 use crate::halt::Halt;
-use crate::service::{Notices, Service};
+use crate::progress::Notices;
+use crate::service::Service;
 
 const MAX_CONNECTIONS: u64 = 8192;
 /// The usual 128 is too short for clients that all fail over at once.

@@ -43,7 +43,7 @@ impl Signals {
     }
 
     /// What `work` gives, unless a signal comes first.
-    pub(crate) fn race<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+    pub fn race<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
         self.runtime.block_on(async {
             tokio::select! {
                 _ = self.interrupt.recv() => tracing::info!("stopping on SIGINT"),
@@ -93,7 +93,7 @@ impl Halt {
     }
 
     /// Ends once a thread has failed.
-    pub(crate) async fn raised(&self) {
+    pub async fn raised(&self) {
         self.raised.notified().await;
     }
 

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::Shared;
 use super::failure::Reply;
-use crate::service::explain;
+use crate::backend::explain;
 
 /// A node that is well gets a block within moments of any other. From one that is not, clients should move on.
 const MIN_HEIGHT_WAIT: Duration = Duration::from_secs(1);

@@ -23,7 +23,8 @@ struct Times {
     voted: Option<Instant>,
 }
 
-pub(crate) struct Stages {
+/// When each recent block passed each stage.
+pub struct Stages {
     metrics: Arc<Metrics>,
     slots: BTreeMap<Slot, Times>,
     /// When sampled transfers reached our queue, since we last closed a block.
@@ -31,11 +32,13 @@ pub(crate) struct Stages {
 }
 
 impl Stages {
-    pub(crate) fn new(metrics: Arc<Metrics>) -> Self {
+    /// One that records in `metrics`.
+    pub fn new(metrics: Arc<Metrics>) -> Self {
         Self { metrics, slots: BTreeMap::new(), queued: Vec::new() }
     }
 
-    pub(crate) fn note(&mut self, note: &Note) {
+    /// Takes the time of a step that the validator reports.
+    pub fn note(&mut self, note: &Note) {
         let now = Instant::now();
         match note {
             Note::Queued(ids) => {
@@ -55,7 +58,7 @@ impl Stages {
     }
 
     /// Records the stages of the final block in `slot`, and returns how long ago we had all of it.
-    pub(crate) fn finalized(&mut self, slot: Slot, now: Instant) -> Option<Duration> {
+    pub fn finalized(&mut self, slot: Slot, now: Instant) -> Option<Duration> {
         let times = self.slots.remove(&slot);
         self.slots = self.slots.split_off(&slot);
         // What came too late for our last block was forwarded again, and does not wait for our next.

@@ -15,8 +15,8 @@ use tokio::time::{sleep, timeout};
 
 use super::failure::Reply;
 use super::{Api, Shared, json, streaming};
+use crate::backend::{Mentions, RETRY_AFTER};
 use crate::desk::proven_block;
-use crate::service::{Mentions, RETRY_AFTER};
 
 /// A full block takes many milliseconds to read, so a page ends after this many.
 const MAX_PAGE_BLOCKS: usize = 16;

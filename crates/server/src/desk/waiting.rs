@@ -13,7 +13,8 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use super::settle::settle;
 use super::{BusyAt, Outcome, Placed, Tickets, Waiter};
-use crate::service::{Notice, Notices, Service};
+use crate::progress::{Notice, Notices};
+use crate::service::Service;
 
 /// Clients that have left are forgotten at every block, and this often in a stall.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);

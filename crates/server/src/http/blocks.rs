@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::failure::Reply;
 use super::{Api, Shared, streaming};
-use crate::service::RETRY_AFTER;
+use crate::backend::RETRY_AFTER;
 
 #[derive(Clone, Copy)]
 struct Form {

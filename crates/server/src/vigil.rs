@@ -13,7 +13,7 @@ pub(crate) const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const LONG_PAUSE: Duration = Duration::from_secs(10);
 
 /// A clock that nobody can set. Unlike `Instant`, it goes on while the machine is suspended.
-pub(crate) fn uptime() -> Duration {
+pub fn uptime() -> Duration {
     #[cfg(target_os = "linux")]
     let now = clock_gettime(ClockId::Boottime);
     #[cfg(not(target_os = "linux"))]

@@ -13,7 +13,7 @@ use tidewater_chain::{Address, BalanceProof, Slot};
 
 use super::failure::Reply;
 use super::{Shared, json, streaming, to_json};
-use crate::service::explain;
+use crate::backend::explain;
 
 /// An account's final balance.
 ///

@@ -29,7 +29,8 @@ pub(crate) use self::settle::{proven_block, receipt};
 pub(crate) use self::turns::Caller;
 use self::turns::Turns;
 pub(crate) use self::waiter::{Answer, Outcome, Placed, Waiter};
-use crate::service::{Notices, Service};
+use crate::progress::Notices;
+use crate::service::Service;
 
 /// The batches that the machine has yet to judge, by ticket.
 type Tickets = Arc<Mutex<HashMap<u64, Vec<Waiter>>>>;

@@ -47,7 +47,7 @@ pub(crate) enum Outcome {
 
 impl Outcome {
     pub(crate) fn rejected(code: Code) -> Self {
-        Self::Rejected { code, retry_after: code.is_transient().then_some(crate::service::RETRY_AFTER) }
+        Self::Rejected { code, retry_after: code.is_transient().then_some(crate::backend::RETRY_AFTER) }
     }
 
     fn was_in_vain(&self) -> bool {

@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use tidewater_api::{Code, PROBLEM_JSON, Problem};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 
-use crate::service::{self, explain};
+use crate::backend::{self, explain};
 
 const MAX_REASON_BYTES: usize = 1024;
 
@@ -21,7 +21,7 @@ impl<P: Into<Problem>> From<P> for Failure {
     fn from(problem: P) -> Self {
         let problem = problem.into();
         match problem.code.is_transient() && problem.retry_after_ms.is_none() {
-            true => Self(problem.retry_after(service::RETRY_AFTER)),
+            true => Self(problem.retry_after(backend::RETRY_AFTER)),
             false => Self(problem),
         }
     }

@@ -1,0 +1,128 @@
+//! All that the API may read and do, and whether it is current enough to answer.
+
+mod reads;
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use tidewater_api::{BarrierQuery, Code, Event, MinHeightQuery, Problem};
+use tidewater_archive::MAX_QUESTIONS;
+use tidewater_chain::{Chain, Evidence, Height};
+use tidewater_store::Archive;
+use tokio::sync::broadcast;
+use tokio::time::timeout;
+
+use crate::backend::{Backend, RETRY_AFTER, explain};
+use crate::gate::Gate;
+use crate::metrics::Metrics;
+use crate::progress::Progress;
+use crate::registers::Registers;
+use crate::verifier::RememberingVerifier;
+use crate::vigil::{LOOK_INTERVAL, uptime};
+
+/// Fewer than the threads that read the archive, so that readers of whole blocks cannot hold up every other read.
+const MAX_BLOCK_READS: usize = 2;
+/// A node whose last block is older than so many slots must pass a barrier before it answers a plain read. That outlasts a dead leader.
+const RECENT_SLOTS: u32 = 6;
+
+/// All that the API may read and do.
+pub struct Service {
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) verifier: Arc<RememberingVerifier>,
+    /// What the node counts.
+    pub metrics: Arc<Metrics>,
+    pub(crate) backend: Arc<dyn Backend>,
+    /// The most that it sends of whole blocks. `None` is no limit.
+    pub blocks_mb_per_s: Option<NonZeroU32>,
+    pub(crate) registers: Registers,
+    pub(crate) archive: Archive,
+    block_reads: Gate,
+    /// For questions to the coded archive.
+    seats: Gate,
+    progress: Arc<Progress>,
+}
+
+impl Service {
+    /// Serves `archive` and `backend`, as far as `progress` says.
+    pub fn new(
+        verifier: Arc<RememberingVerifier>,
+        archive: Archive,
+        progress: Arc<Progress>,
+        backend: Arc<dyn Backend>,
+    ) -> Self {
+        let (chain, metrics) = (verifier.chain.clone(), progress.metrics.clone());
+        let (block_reads, registers) = (Gate::new(MAX_BLOCK_READS, 1), Registers::new(&chain));
+        Self {
+            chain,
+            verifier,
+            metrics,
+            backend,
+            blocks_mb_per_s: None,
+            registers,
+            archive,
+            block_reads,
+            seats: Gate::new(MAX_QUESTIONS, 1),
+            progress,
+        }
+    }
+
+    pub(crate) fn is_caught_up(&self) -> bool {
+        self.progress.caught_up.load(SeqCst)
+    }
+
+    /// To be asked before reading what a later block could overturn.
+    pub(crate) fn check_serving(&self) -> Result<(), Code> {
+        if self.progress.is_serving() { Ok(()) } else { Err(Code::CatchingUp) }
+    }
+
+    pub(crate) fn has_lost_disk(&self) -> bool {
+        self.progress.has_lost_disk()
+    }
+
+    /// Keeps a time without clients from being taken for a pause, and after a pause finds out how far the chain has come.
+    pub(crate) async fn keep_vigil(self: Arc<Self>) {
+        let vigil = &self.progress.vigil;
+        loop {
+            if let Some(woke_at) = vigil.woke_at(uptime())
+                && self.barrier(BarrierQuery::default()).await.is_ok()
+            {
+                vigil.on_current(woke_at);
+            }
+            self.progress.has_lost_disk();
+            tokio::time::sleep(if self.progress.is_waking() { RETRY_AFTER } else { LOOK_INTERVAL }).await;
+        }
+    }
+
+    /// See [`Backend::barrier`].
+    pub(crate) async fn barrier(&self, query: BarrierQuery) -> Result<Height, Problem> {
+        let reason = "it cannot confirm that it has the latest block: it is cut off or behind, or the chain has stalled";
+        timeout(query.wait(), self.backend.barrier(query.hops()))
+            .await
+            .map_err(|_| explain(Code::CatchingUp, reason))?
+    }
+
+    /// Whether a read must wait for a barrier: it names no height, and the last block is too old to pass for the latest.
+    pub(crate) fn needs_barrier(&self, query: MinHeightQuery) -> bool {
+        let is_old = |dated| uptime() > dated + self.chain.slot_time() * RECENT_SLOTS;
+        query.min_height.is_none() && self.progress.dated.lock().is_none_or(is_old)
+    }
+
+    /// The height of the last final block. No read may answer from an earlier one.
+    pub(crate) fn height(&self) -> Height {
+        self.progress.height()
+    }
+
+    pub(crate) fn evidence(&self) -> Vec<Evidence> {
+        self.archive.evidence()
+    }
+
+    pub(crate) fn events(&self) -> broadcast::Receiver<Arc<Event>> {
+        self.progress.events.subscribe()
+    }
+
+    /// See [`Progress::wait_until_archived`].
+    pub(crate) async fn archived(&self, height: Height) -> Height {
+        self.progress.wait_until_archived(height).await
+    }
+}

@@ -1,0 +1,136 @@
+//! Reading final blocks and their proofs, from the disk or from the coded archive.
+
+use std::sync::Arc;
+
+use tidewater_api::{Code, Problem};
+use tidewater_archive::{Answer, Question};
+use tidewater_chain::{Block, Excerpt, FinalityProof, Height, TransferId};
+use tidewater_store::{Archive, Error};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::Service;
+use crate::backend::{PATIENCE, explain, report_failure};
+use crate::gate::Pass;
+
+impl Service {
+    /// Runs `read` on a thread that may block, once the archive holds the block at `height`. Whole blocks are for
+    /// [`Self::read_block`].
+    pub(crate) async fn read<T: Send + 'static>(
+        &self,
+        height: Height,
+        read: impl FnOnce(&Archive) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Problem> {
+        self.read_held(height, read).await?.map_err(|_| Code::Unavailable.into())
+    }
+
+    /// Like [`Self::read`]. If the answer is among the blocks that are not held whole, it gives the first that is.
+    pub(crate) async fn read_held<T: Send + 'static>(
+        &self,
+        height: Height,
+        read: impl FnOnce(&Archive) -> Result<T, Error> + Send + 'static,
+    ) -> Result<Result<T, Height>, Problem> {
+        timeout(PATIENCE, self.archived(height)).await.map_err(|_| Code::Busy)?;
+        let (archive, (reply, answer)) = (self.archive.clone(), oneshot::channel());
+        // Work for a client that has left is skipped.
+        tokio::task::spawn_blocking(move || (!reply.is_closed()).then(|| drop(reply.send(read(&archive)))));
+        let outcome = timeout(PATIENCE, answer).await.ok().and_then(Result::ok).ok_or(Code::Busy)?;
+        match outcome {
+            Ok(found) => Ok(Ok(found)),
+            Err(Error::Pruned { first }) => Ok(Err(first)),
+            Err(error) => {
+                report_failure(&error, &*self.backend);
+                Err(Code::Unavailable.into())
+            }
+        }
+    }
+
+    /// Asks the coded archive in the asker's turn. If the work goes on though the client leaves, the seat stays taken.
+    async fn recall(&self, question: Question) -> Result<(Answer, Pass), Problem> {
+        let (seat, backend) = (self.seats.enter().await?, self.backend.clone());
+        let asking = async move { Ok((backend.recall(question).await?, seat)) };
+        if self.backend.passes_questions_on() {
+            return asking.await;
+        }
+        tokio::spawn(asking).await.map_err(|_| Code::Unavailable)?
+    }
+
+    /// Has the coded archive find a proof.
+    pub(crate) async fn recall_proof(&self, question: Question) -> Result<FinalityProof, Problem> {
+        match self.recall(question).await?.0 {
+            Answer::Proof(proof) => Ok(proof),
+            other => Err(refusal(&other)),
+        }
+    }
+
+    /// Has the coded archive rebuild a block. `None` is certain: there is no such block.
+    pub(crate) async fn recall_block(
+        &self,
+        question: Question,
+    ) -> Result<Option<(Arc<Block>, FinalityProof)>, Problem> {
+        match self.recall(question).await?.0 {
+            Answer::Block(block, proof) => Ok(Some((block, proof))),
+            Answer::Absent => Ok(None),
+            other => Err(refusal(&other)),
+        }
+    }
+
+    /// The proof of the final block at `height`.
+    pub(crate) async fn proof(&self, height: Height) -> Result<FinalityProof, Problem> {
+        match self.read_held(height, move |archive| archive.proof(height)).await? {
+            Ok(proof) => proof.ok_or(Code::Unavailable.into()),
+            Err(_) => self.recall_proof(Question::Proof(height)).await,
+        }
+    }
+
+    /// The final block at `height`, if the archive has it in memory.
+    pub(crate) fn cached_block(&self, height: Height) -> Option<Arc<Block>> {
+        self.archive.cached(height)
+    }
+
+    /// The page that lists `id`, or would, of the register of the final block at `height`.
+    pub(crate) async fn excerpt(&self, height: Height, id: TransferId) -> Result<Excerpt, Problem> {
+        if let Some(excerpt) = self.registers.excerpt(height, &id) {
+            return Ok(excerpt);
+        }
+        let block = self.read_block(height, async { Ok(|block, _| block) }).await?;
+        // After a restart, the latest blocks are read only for the first who asks.
+        self.registers.keep(&block);
+        Ok(block.register().excerpt(*block.header(), &id))
+    }
+
+    /// Reads a whole final block and its proof, and runs what `prepare` gives on the same thread. A full block takes many
+    /// milliseconds to rebuild, so only a few are read at once.
+    ///
+    /// `prepare` may wait for room. An old block is fetched first, so that a crowd which waits for seats holds none.
+    pub(crate) async fn read_block<
+        T: Send + 'static,
+        F: FnOnce(Arc<Block>, FinalityProof) -> T + Send + 'static,
+    >(
+        &self,
+        height: Height,
+        prepare: impl Future<Output = Result<F, Code>>,
+    ) -> Result<T, Problem> {
+        if height < self.archive.first() {
+            let (answer, _seat) = self.recall(Question::Block(height)).await?;
+            let Answer::Block(block, proof) = answer else { return Err(refusal(&answer)) };
+            let then = prepare.await?;
+            let outcome = tokio::task::spawn_blocking(move || then(block, proof)).await;
+            return outcome.map_err(|_| Code::Unavailable.into());
+        }
+        let (then, turn) = (prepare.await?, self.block_reads.enter().await?);
+        let outcome = self.read_held(height, move |archive| {
+            let _held = turn;
+            Ok(archive.block(height)?.zip(archive.proof(height)?).map(|(block, proof)| then(block, proof)))
+        });
+        // If it was dropped just now, the next try goes to the coded archive.
+        outcome.await?.map_err(|_| Code::Busy)?.ok_or(Code::Unavailable.into())
+    }
+}
+
+fn refusal(answer: &Answer) -> Problem {
+    match answer {
+        Answer::Busy => Code::Busy.into(),
+        _ => explain(Code::Unavailable, "too few peers have sent their shares of that block"),
+    }
+}
