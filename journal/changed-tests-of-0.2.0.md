@@ -90,3 +90,10 @@ The check left 56,820 transfers of `cut-off` unanswered, and 7,564 of `liars`. T
 
 Nothing went unanswered, and all four runs' times are void. So 0.1.0 falls as far behind on starved cores, and nothing points to slower receipts. This does not replace the check's verdict.
 It also leaves out the side client, whose new barriers and TypeScript reads share those three cores. `hundred`, `pester` and the tills had no control.
+
+## Changed with the block limit, not yet reviewed
+
+| change | reason |
+|---|---|
+| Two tests of `SlowStart` expect 100,000 where no stall limits it, not 24,000. `Report::WELL` is 100,000, so tests name 24,000 in its place | The chain's limit is now applied after both. The pinned bytes are the same |
+| A config's `block_transfers` is refused above 100,000, not 24,000 | That is the highest limit of a chain |

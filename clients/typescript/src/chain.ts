@@ -3,7 +3,7 @@
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes, isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { keyOf } from "./address.js";
-import { join, readObject, u16, u64 } from "./codec.js";
+import { join, option, readObject, u16, u32, u64 } from "./codec.js";
 import { blsVerify, checkReceiver, edVerify, hash, POSSESSION_TAG, readVoteKey } from "./crypto.js";
 import type { VoteKey } from "./crypto.js";
 import { ensure } from "./errors.js";
@@ -12,6 +12,7 @@ import type { BlockId, Entry } from "./formats.js";
 import { Amount, readSignature, senderOf, type Order, type RawSignature, type Signer } from "./signing.js";
 
 const SLOTS_PER_WINDOW = 4;
+const DEFAULT_BLOCK_TRANSFERS = 24_000;
 
 const KINDS = ["transfer", "block", "vote", "attestation", "snapshot", "slice", "seal", "leader", "genesis"] as const;
 type Kind = (typeof KINDS)[number];
@@ -38,7 +39,9 @@ export class Chain {
     // Another version may have other fields, so it is named before they are refused.
     Protocol.read((json as { protocol?: unknown } | null)?.protocol);
     this.genesis = Genesis.read(json);
-    const version = bytesToHex(u16.bytes(this.genesis.protocol - 1)).padEnd(64, "0");
+    const limit = this.genesis.parameters.block_transfers ?? DEFAULT_BLOCK_TRANSFERS;
+    const chosen = option(u32).bytes(limit === DEFAULT_BLOCK_TRANSFERS ? null : limit);
+    const version = (bytesToHex(u16.bytes(this.genesis.protocol - 1)) + bytesToHex(chosen)).padEnd(64, "0");
     this.id = hash(message("genesis", version, Genesis.bytes(this.genesis)));
     this.totalStake = this.genesis.validators.reduce((sum, { stake }) => sum + BigInt(stake), 0n);
     if (checkedId === undefined) this.#checkGenesis();
@@ -54,6 +57,9 @@ export class Chain {
     rule(parameters.slot_ms >= 50 && parameters.slot_ms <= 60_000, "slot_ms must be from 50 to 60,000");
     rule((parameters.relay_cap_percent ?? 100) >= 100, "relay_cap_percent must be at least 100");
     rule(parameters.replay_window >= 4 && parameters.replay_window <= 4096, "replay_window must be from 4 to 4,096");
+    const limit = parameters.block_transfers ?? DEFAULT_BLOCK_TRANSFERS;
+    const allowed = this.genesis.protocol === 1 ? limit === DEFAULT_BLOCK_TRANSFERS : limit >= 250 && limit <= 100_000;
+    rule(allowed, "block_transfers must be from 250 to 100,000, or 24,000 in protocol 1");
     rule(parameters.start_ms < Date.UTC(10_000, 0), "start_ms must be before the year 10000");
     const [least, supply] = [BigInt(parameters.least_balance), BigInt(accounts.supply)];
     const bounded = least > 0n && supply / least >= BigInt(accounts.count) && supply / least <= 2n ** 31n;

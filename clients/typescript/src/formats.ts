@@ -1,7 +1,7 @@
 // The types of docs/reference/formats.md. Each name is both a codec and the type of its values.
 
 import { Address } from "./address.js";
-import { bool, bytes, choice, closed, fixed, list, money, option, pair, string, struct } from "./codec.js";
+import { bool, bytes, choice, closed, fixed, list, money, option, optional, pair, string, struct } from "./codec.js";
 import { u8, u16, u32, u64, type Codec, type Value } from "./codec.js";
 import { ensure } from "./errors.js";
 
@@ -42,6 +42,7 @@ export const Genesis = closed({
     least_balance: money,
     replay_window: u64,
     start_ms: u64,
+    block_transfers: optional(u32),
   }),
   validators: list(closed({ stake: u64, entry: Entry })),
   accounts: closed({ count: u64, supply: money, hash: Hash }),

@@ -81,6 +81,8 @@ export function vectorSuite(vectors: any): Suite {
       const capped = { ...genesis, parameters: { ...genesis.parameters, relay_cap_percent: 300 } };
       equal(new Chain(capped, vectors.chain_id_with_relay_cap_300).id, vectors.chain_id_with_relay_cap_300);
       equal(new Chain({ ...genesis, protocol: 2 }).id, vectors.chain_id_with_protocol_2);
+      const large = { ...genesis, protocol: 2, parameters: { ...genesis.parameters, block_transfers: 100_000 } };
+      equal(new Chain(large).id, vectors.chain_id_with_protocol_2_and_block_transfers_100000);
       await fails(() => new Chain(capped, chain.id), "BadGenesis", "another chain's id");
       for (const { name, genesis } of vectors.invalid_genesis)
         await fails(() => new Chain(genesis), "BadGenesis", name);

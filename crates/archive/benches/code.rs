@@ -3,9 +3,9 @@
 use divan::Bencher;
 use tidewater_archive::Code;
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{MAX_BLOCK_TRANSFERS, TRANSFER_BYTES, merkle};
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, TRANSFER_BYTES, merkle};
 
-const LENGTH: usize = MAX_BLOCK_TRANSFERS * TRANSFER_BYTES;
+const LENGTH: usize = DEFAULT_BLOCK_LIMIT * TRANSFER_BYTES;
 
 fn main() {
     divan::main();

@@ -48,9 +48,9 @@ impl Spell {
                     LEAST_REMAKING_RATE
                 }
                 Outlook { has_queues: true, .. } => self.rate / 2,
-                _ => self.rate + REMAKING_STEP,
+                _ => self.rate + cx.terms.chain.scaled(REMAKING_STEP),
             };
-            self.rate = rate.clamp(LEAST_REMAKING_RATE, MOST_REMAKING_RATE);
+            self.rate = rate.clamp(LEAST_REMAKING_RATE, cx.terms.chain.scaled(MOST_REMAKING_RATE));
             self.adjust_at = cx.now + cx.terms.chain.slot_time();
         }
     }

@@ -10,8 +10,14 @@ use crate::merkle::Tree;
 use crate::timeline::first_of_epoch;
 use crate::{Batch, BlockTime, Domain, Hash, Height, Register, Slot, Transfer, TransferId};
 
-/// The most transfers that a block may hold: 3.84 MB.
-pub const MAX_BLOCK_TRANSFERS: usize = 24_000;
+/// The most transfers that a block may hold, unless its chain says otherwise: 3.84 MB. See [`crate::Chain::block_limit`].
+pub const DEFAULT_BLOCK_LIMIT: usize = 24_000;
+
+/// The lowest limit that a chain may choose.
+pub const MIN_BLOCK_LIMIT: usize = 250;
+
+/// The highest limit that a chain may choose: 16 MB. Every format must take a block of this size, whatever the chain's limit.
+pub const MAX_BLOCK_LIMIT: usize = 100_000;
 
 /// Names a block. Ids order by slot.
 #[derive(

@@ -13,9 +13,9 @@ use sha2::{Digest, Sha256};
 use crate::committee::PublicKeys;
 use crate::keys::{POSSESSION_SUITE, parse_point};
 use crate::{
-    Address, BlockId, BlockTime, Committee, Domain, Hash, Header, Height, LATEST_TIME_MS, LinkKey,
-    MAX_VALIDATORS, SliceKey, Slot, Stake, TimeRule, Timeline, UnixMs, ValidatorId, ValidatorKeys, VoteKey,
-    VoteSignature,
+    Address, BlockId, BlockTime, Committee, DEFAULT_BLOCK_LIMIT, Domain, Hash, Header, Height,
+    LATEST_TIME_MS, LinkKey, MAX_BLOCK_LIMIT, MAX_VALIDATORS, MIN_BLOCK_LIMIT, SliceKey, Slot, Stake,
+    TimeRule, Timeline, UnixMs, ValidatorId, ValidatorKeys, VoteKey, VoteSignature,
 };
 
 /// The version of the chain's rules and formats that a new chain gets. Links have versions of their own.
@@ -86,6 +86,18 @@ pub struct Parameters {
     /// Where blocks' time begins, in milliseconds since 1970 (UTC). It should be shortly before the launch.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub start_ms: UnixMs,
+    /// The most transfers that a block may hold: 24,000 if it is left out, and always in protocol 1.
+    #[borsh(skip)]
+    #[serde(default = "default_block_transfers", skip_serializing_if = "is_default_block_transfers")]
+    pub block_transfers: u32,
+}
+
+fn default_block_transfers() -> u32 {
+    DEFAULT_BLOCK_LIMIT as u32
+}
+
+fn is_default_block_transfers(limit: &u32) -> bool {
+    *limit == default_block_transfers()
 }
 
 impl Default for Parameters {
@@ -96,6 +108,7 @@ impl Default for Parameters {
             least_balance: 1,
             replay_window: DEFAULT_REPLAY_WINDOW,
             start_ms: 0,
+            block_transfers: default_block_transfers(),
         }
     }
 }
@@ -228,6 +241,11 @@ pub enum GenesisError {
         least = REPLAY_WINDOWS.start(), most = REPLAY_WINDOWS.end()
     )]
     ReplayWindow(Height),
+    /// The block limit is out of range.
+    #[error(
+        "block_transfers must be from {MIN_BLOCK_LIMIT} to {MAX_BLOCK_LIMIT}, or {DEFAULT_BLOCK_LIMIT} in protocol 1, and is {0}"
+    )]
+    BlockLimit(u32),
     /// The start is no date.
     #[error("start_ms must be in milliseconds since 1970, and before the year 10000")]
     Start,
@@ -262,6 +280,10 @@ impl Genesis {
     pub fn chain_id(&self) -> Hash {
         let mut version = Hash::ZERO;
         version.0[..2].copy_from_slice(&self.protocol.wrapping_sub(1).to_le_bytes());
+        if !is_default_block_transfers(&self.parameters.block_transfers) {
+            version.0[2] = 1;
+            version.0[3..7].copy_from_slice(&self.parameters.block_transfers.to_le_bytes());
+        }
         Domain::Genesis.hash(&version, self)
     }
 
@@ -281,12 +303,18 @@ impl Genesis {
         if total >= 1 << 53 || self.validators.iter().any(|member| member.stake == 0) {
             return Err(GenesisError::Stake);
         }
-        let Parameters { slot_ms, relay_cap_percent, replay_window, start_ms, .. } = self.parameters;
+        let Parameters { slot_ms, relay_cap_percent, replay_window, start_ms, block_transfers, .. } =
+            self.parameters;
         if !(50..=60_000).contains(&slot_ms) || relay_cap_percent.is_some_and(|cap| cap < 100) {
             return Err(GenesisError::Parameters);
         }
         if !REPLAY_WINDOWS.contains(&replay_window) {
             return Err(GenesisError::ReplayWindow(replay_window));
+        }
+        if !(MIN_BLOCK_LIMIT..=MAX_BLOCK_LIMIT).contains(&(block_transfers as usize))
+            || self.protocol == 1 && !is_default_block_transfers(&block_transfers)
+        {
+            return Err(GenesisError::BlockLimit(block_transfers));
         }
         if start_ms > LATEST_TIME_MS {
             return Err(GenesisError::Start);
@@ -378,6 +406,17 @@ impl Chain {
     /// The leader of `slot`.
     pub fn leader(&self, slot: Slot) -> ValidatorId {
         self.committee(slot).leader(slot)
+    }
+
+    /// The most transfers that a block in `slot` may hold, and that its leader may propose.
+    pub fn block_limit(&self, _slot: Slot) -> usize {
+        self.genesis.parameters.block_transfers as usize
+    }
+
+    /// Raises a `budget` that is sized for the default block limit in proportion to the largest that this chain has had.
+    pub fn scaled(&self, budget: u64) -> u64 {
+        let limit = self.genesis.parameters.block_transfers.max(default_block_transfers());
+        budget.saturating_mul(limit.into()) / DEFAULT_BLOCK_LIMIT as u64
     }
 
     /// The time from one block to the next: Δ_block.

@@ -49,6 +49,9 @@ pub(crate) struct Assemble {
     /// For how many blocks a transfer can be valid. Validators remember that many blocks' transfers
     #[arg(long, value_name = "BLOCKS", default_value_t = Parameters::default().replay_window)]
     replay_window: u64,
+    /// The most transfers that a block may hold, from 250 to 100,000. Every validator must be able to carry that many in a slot
+    #[arg(long, value_name = "N", default_value_t = Parameters::default().block_transfers)]
+    block_transfers: u32,
     #[command(flatten)]
     start: Start,
     /// The folder to write to
@@ -62,8 +65,15 @@ impl Assemble {
         let start_ms = self.start.start_ms(made_ms.into_iter())?;
         let allocations = read_balances(&self.balances)?;
         let least_balance = choose_least_balance(self.least_balance, &allocations)?;
-        let Self { slot_ms, relay_cap_percent, replay_window, .. } = self;
-        let parameters = Parameters { slot_ms, relay_cap_percent, least_balance, replay_window, start_ms };
+        let Self { slot_ms, relay_cap_percent, replay_window, block_transfers, .. } = self;
+        let parameters = Parameters {
+            slot_ms,
+            relay_cap_percent,
+            least_balance,
+            replay_window,
+            start_ms,
+            block_transfers,
+        };
         let path = self.out.join(GENESIS_FILE);
         fs::create_dir_all(&self.out).with_context(|| format!("cannot create {}", self.out.display()))?;
         let chain = write(&path, self.start.protocol, self.name, parameters, members, &allocations)?;

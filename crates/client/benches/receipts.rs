@@ -6,7 +6,7 @@ use divan::{Bencher, black_box};
 use tidewater_api::{Inclusion, StreamEvent};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Address, Batch, Block, Chain, Claim, Finality, FinalityProof, Hash, Header, MAX_BLOCK_TRANSFERS, Receipt,
+    Address, Batch, Block, Chain, Claim, DEFAULT_BLOCK_LIMIT, Finality, FinalityProof, Hash, Header, Receipt,
     Register,
 };
 use tidewater_client::{CachingVerifier, Receipts};
@@ -18,7 +18,7 @@ fn main() {
 fn sample() -> (Arc<Chain>, Receipt, Inclusion) {
     let test = TestChain::new(&[1; 16]);
     let (chain_id, transfer) = (test.chain.id(), test.transfer(0, 1, 1, 0, 1));
-    let batch = Batch::new(&chain_id, vec![transfer; MAX_BLOCK_TRANSFERS]);
+    let batch = Batch::new(&chain_id, vec![transfer; DEFAULT_BLOCK_LIMIT]);
     let block = Block::seal(&chain_id, 1, &Header::GENESIS, 1, (&batch).into());
     let certificate = test.certificate(Claim::FastFinal(block.id()), &Vec::from_iter(0..13));
     let proof = FinalityProof {
@@ -62,7 +62,7 @@ fn check_receipt_cached(bencher: Bencher) {
 
 #[divan::bench]
 fn make_register(bencher: Bencher) {
-    let ids: Vec<_> = (0..MAX_BLOCK_TRANSFERS).map(|n| Hash::of(&[&n.to_le_bytes()])).collect();
+    let ids: Vec<_> = (0..DEFAULT_BLOCK_LIMIT).map(|n| Hash::of(&[&n.to_le_bytes()])).collect();
     bencher.bench(|| Register::new(black_box(&ids)));
 }
 

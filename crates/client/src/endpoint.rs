@@ -24,8 +24,8 @@ use crate::{BadUrl, Fault, Frames, Lines, Submitter};
 
 const JSON: &str = "application/json";
 
-/// The longest answer that is not a stream: a full block as JSON, with room to spare.
-const MAX_ANSWER_BYTES: usize = 16 << 20;
+/// The longest answer that is not a stream: the largest block as JSON, with room to spare.
+const MAX_ANSWER_BYTES: usize = 512 * tidewater_chain::MAX_BLOCK_LIMIT;
 
 /// So many descendants come with an abridged receipt, which then needs no room at a busy server.
 const FEW_IN_JSON: u32 = 128;

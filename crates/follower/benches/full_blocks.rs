@@ -20,7 +20,7 @@ use rand::Rng;
 use tidewater_api::{Event, FinalBlock, Position};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
-    Accounts, Address, Allocation, Chain, Genesis, Hash, Header, Height, MAX_BLOCK_TRANSFERS, Payment,
+    Accounts, Address, Allocation, Chain, DEFAULT_BLOCK_LIMIT, Genesis, Hash, Header, Height, Payment,
     Reference, Signature, Transfer,
 };
 use tidewater_client::{Client, Endpoint};
@@ -89,7 +89,7 @@ fn invent(dir: &Path) -> Result<(Arc<World>, Vec<FinalBlock>)> {
             };
             Transfer { payment, signature: Signature(rng.random()) }
         };
-        let block = world.seal(&parent, (0..MAX_BLOCK_TRANSFERS).map(pay).collect(), &[0, 1, 2, 3]);
+        let block = world.seal(&parent, (0..DEFAULT_BLOCK_LIMIT).map(pay).collect(), &[0, 1, 2, 3]);
         parent = block.proof.header;
         blocks.push(block);
     }

@@ -26,7 +26,7 @@ fn block(chain: &Chain, parent: &Header, new: usize, random: &mut SmallRng) -> B
     let [senders, receivers] = [0.6, 1.1].map(|skew| Zipf::new(accounts as f64, skew).unwrap());
     // Scatters the ranks, so that busy accounts are not neighbours in memory.
     let account = |rank: f64| address(rank as u64 * 2_654_435_761 % accounts);
-    let transfers = (0..MAX_BLOCK_TRANSFERS).map(|index| {
+    let transfers = (0..DEFAULT_BLOCK_LIMIT).map(|index| {
         // Accounts take turns to pay for the new ones, so that none runs dry.
         let turn = (parent.height * new as u64 + index as u64) % accounts;
         let (sender, receiver, amount) = if index < new {
@@ -80,7 +80,7 @@ fn main() {
         let numbering = ledger.numbering(ledger.tip().height.saturating_sub(2)).unwrap();
         // Other accounts than the child's, so that this does not warm the cache for it.
         let numbers =
-            Vec::from_iter((0..2 * MAX_BLOCK_TRANSFERS).map(|_| random.random_range(0..count as u32)));
+            Vec::from_iter((0..2 * DEFAULT_BLOCK_LIMIT).map(|_| random.random_range(0..count as u32)));
         let mut slices = numbers.chunks(2 * SLICE_TRANSFERS);
         assert!(timed(&mut to_addresses, || slices.all(|numbers| numbering.addresses(numbers).is_some())));
 
@@ -131,7 +131,7 @@ fn main() {
         times.sort();
         if let Some(worst) = times.last() {
             let median = times[times.len() / 2];
-            let each = median / MAX_BLOCK_TRANSFERS as u32;
+            let each = median / DEFAULT_BLOCK_LIMIT as u32;
             println!("{name}: median {median:.1?} a block ({each:?} a transfer), worst {worst:.1?}");
         }
     }

@@ -6,7 +6,7 @@ use divan::Bencher;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::TestNumbering;
-use tidewater_chain::{DEFAULT_REPLAY_WINDOW, MAX_BLOCK_TRANSFERS, Payment, Transfer};
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, DEFAULT_REPLAY_WINDOW, Payment, Transfer};
 use tidewater_rotor::{Packed, Packer};
 
 const SLICE_TRANSFERS: usize = 1400;
@@ -25,7 +25,7 @@ enum Traffic {
 /// A full block. Accounts are drawn evenly, so that nothing is gained from busy ones having small numbers.
 fn block(accounts: u32, traffic: Traffic) -> (TestNumbering, Vec<Transfer>) {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    let transfers = (0..MAX_BLOCK_TRANSFERS).map(|_| {
+    let transfers = (0..DEFAULT_BLOCK_LIMIT).map(|_| {
         let random = Transfer::from_bytes(&rng.random());
         let [sender, receiver] = [(); 2].map(|()| TestNumbering::address(rng.random_range(0..accounts)));
         let (amount, expires) = (rng.random_range(1..=1000), HEIGHT + rng.random_range(148..=150));
@@ -60,7 +60,7 @@ fn parsed(slices: &[Vec<u8>]) -> Vec<Packed> {
 fn main() {
     for traffic in [Traffic::Lab, Traffic::NewReceivers, Traffic::Varied] {
         for accounts in [1_000_000, 10_000_000] {
-            let each = slices(&block(accounts, traffic)).concat().len() as f64 / MAX_BLOCK_TRANSFERS as f64;
+            let each = slices(&block(accounts, traffic)).concat().len() as f64 / DEFAULT_BLOCK_LIMIT as f64;
             println!("{traffic:?}, {accounts} accounts: {each:.1} bytes a transfer");
         }
     }

@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::{TestChain, TestNumbering};
-use tidewater_chain::{Batch, MAX_BLOCK_TRANSFERS, Transfer};
+use tidewater_chain::{Batch, DEFAULT_BLOCK_LIMIT, Transfer};
 use tidewater_rotor::{
     Assembler, Basis, CodedSlice, Contents, MAX_NEEDED, Packer, Piece, Rebuild, Redundancy, Time, Via,
 };
@@ -54,7 +54,7 @@ impl Sample {
     }
 
     fn check(&self) -> Vec<Rebuild> {
-        let mut assembler = Assembler::new(0);
+        let mut assembler = Assembler::new(0, DEFAULT_BLOCK_LIMIT);
         assembler.set_live(SLOT..=SLOT);
         let insert = |piece: Piece| {
             assembler.insert(Time::ZERO, &piece, Via::Relay, &*self.test.chain).unwrap().rebuild
@@ -82,14 +82,14 @@ fn rebuild(rebuilds: &[Rebuild]) -> Vec<CodedSlice> {
 /// Pieces checked, and slices decoded and encoded again.
 #[divan::bench(args = [32, 64, 128], sample_count = 40)]
 fn rebuild_full_block(bencher: Bencher, width: u8) {
-    let sample = Sample::new(MAX_BLOCK_TRANSFERS, width);
+    let sample = Sample::new(DEFAULT_BLOCK_LIMIT, width);
     bencher.bench(|| rebuild(&sample.check()));
 }
 
 /// That, and the transfers parsed and hashed.
 #[divan::bench(args = [32, 64, 128], sample_count = 40)]
 fn receive_full_block(bencher: Bencher, width: u8) {
-    let sample = Sample::new(MAX_BLOCK_TRANSFERS, width);
+    let sample = Sample::new(DEFAULT_BLOCK_LIMIT, width);
     bencher.bench(|| sample.receive());
 }
 
@@ -101,26 +101,26 @@ fn receive_one_slice(bencher: Bencher, transfers: usize) {
 
 #[divan::bench(args = [32, 64, 128], sample_count = 40)]
 fn encode_full_block(bencher: Bencher, width: u8) {
-    let sample = Sample::new(MAX_BLOCK_TRANSFERS, width);
+    let sample = Sample::new(DEFAULT_BLOCK_LIMIT, width);
     let signer = sample.test.signer(0);
     bencher.bench(|| sample.encode(&signer));
 }
 
 #[divan::bench(sample_count = 40)]
 fn stage_1_check_pieces(bencher: Bencher) {
-    let sample = Sample::new(MAX_BLOCK_TRANSFERS, MAX_NEEDED);
+    let sample = Sample::new(DEFAULT_BLOCK_LIMIT, MAX_NEEDED);
     bencher.bench(|| sample.check());
 }
 
 #[divan::bench(sample_count = 40)]
 fn stage_2_decode_and_encode(bencher: Bencher) {
-    let rebuilds = Sample::new(MAX_BLOCK_TRANSFERS, MAX_NEEDED).check();
+    let rebuilds = Sample::new(DEFAULT_BLOCK_LIMIT, MAX_NEEDED).check();
     bencher.bench(|| rebuild(&rebuilds));
 }
 
 #[divan::bench(sample_count = 40)]
 fn stage_3_hash_transfers(bencher: Bencher) {
-    let sample = Sample::new(MAX_BLOCK_TRANSFERS, MAX_NEEDED);
+    let sample = Sample::new(DEFAULT_BLOCK_LIMIT, MAX_NEEDED);
     let slices = rebuild(&sample.check());
     bencher.bench(|| slices.iter().map(|coded| sample.parse(coded)).collect::<Vec<_>>());
 }

@@ -9,11 +9,11 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{Committee, MAX_BLOCK_TRANSFERS, Stake};
+use tidewater_chain::{Committee, DEFAULT_BLOCK_LIMIT, Stake};
 use tidewater_rotor::{MAX_PIECE_BYTES, Relays};
 
 /// Packed, with every account named by its number.
-const FULL_BLOCK_BYTES: usize = MAX_BLOCK_TRANSFERS * 90;
+const FULL_BLOCK_BYTES: usize = DEFAULT_BLOCK_LIMIT * 90;
 
 const VALIDATORS: f64 = 1200.0;
 const BLOCKS: u32 = 4_000;

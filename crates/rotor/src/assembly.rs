@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_chain::{Evidence, SignedSlice, Slot, Verifier};
+use tidewater_chain::{Evidence, SignedSlice, Slot, TRANSFER_BYTES, Verifier};
 
 use crate::reed_solomon::Shape;
 use crate::{CodedSlice, Piece, PieceRequest, PieceSet, Rebuild, Time, reed_solomon};
@@ -13,7 +13,9 @@ use crate::{CodedSlice, Piece, PieceRequest, PieceSet, Rebuild, Time, reed_solom
 pub const MAX_SLICES: u8 = 192;
 
 /// The most that a leader can make us hold for a slot: a full block that could not be packed, and some to spare.
-const MAX_SLOT_BYTES: usize = 9 << 19;
+fn most_slot_bytes(block_limit: usize) -> usize {
+    block_limit * (TRANSFER_BYTES + 8) + 686_592
+}
 
 /// A repair sends two pieces beyond what is needed, and one more for each this many, so that a little loss does not cost
 /// another round trip.
@@ -92,13 +94,19 @@ pub struct Assembler {
     slots: BTreeMap<Slot, Assembly>,
     live: RangeInclusive<Slot>,
     relay_allowance: usize,
+    slot_bytes: usize,
 }
 
 impl Assembler {
-    /// An assembler that forwards at most `relay_allowance` pieces a slot. No slot is live yet.
-    pub fn new(relay_allowance: usize) -> Self {
+    /// An assembler that forwards at most `relay_allowance` pieces a slot, of blocks up to `block_limit`. No slot is live yet.
+    pub fn new(relay_allowance: usize, block_limit: usize) -> Self {
         reed_solomon::prepare();
-        Self { slots: BTreeMap::new(), live: RangeInclusive::new(1, 0), relay_allowance }
+        Self {
+            slots: BTreeMap::new(),
+            live: RangeInclusive::new(1, 0),
+            relay_allowance,
+            slot_bytes: most_slot_bytes(block_limit),
+        }
     }
 
     /// How many slots it keeps pieces of.
@@ -132,7 +140,7 @@ impl Assembler {
         }
         let shape = Shape::of(piece).filter(|_| header.index < MAX_SLICES).ok_or(Refusal::Forged)?;
         let assembly = self.slots.entry(header.slot).or_default();
-        assembly.admit(now, &piece.slice, shape, verifier)?;
+        assembly.admit(now, &piece.slice, shape, self.slot_bytes, verifier)?;
         let slice = assembly.slices.get_mut(&header.index).expect("it was just admitted");
 
         if via != Via::Repair {
@@ -268,6 +276,7 @@ impl Assembly {
         now: Time,
         signed: &SignedSlice,
         shape: Shape,
+        most_bytes: usize,
         verifier: &dyn Verifier,
     ) -> Result<(), Refusal> {
         let known = self.slices.get(&signed.header.index).map(|slice| &slice.signed);
@@ -276,7 +285,7 @@ impl Assembly {
         }
         match self.conflict_with(signed) {
             Some(evidence) if !self.equivocated => return Err(self.accuse(signed, evidence, verifier)),
-            None if self.bytes + shape.payload_bytes() <= MAX_SLOT_BYTES => {}
+            None if self.bytes + shape.payload_bytes() <= most_bytes => {}
             _ => return Err(Refusal::Unwanted),
         }
         if !verifier.check_slice(signed) {

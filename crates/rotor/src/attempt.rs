@@ -43,7 +43,7 @@ impl Attempt {
         source: ValidatorId,
         round_trip: Duration,
         header: &Header,
-        segment: u8,
+        segment: u16,
     ) -> Self {
         let partial = Partial::new(header, usize::from(segment));
         Self {
@@ -58,7 +58,7 @@ impl Attempt {
     }
 
     /// The request for what has not come.
-    pub(crate) fn request(&self, block: BlockId, segment: u8) -> (ValidatorId, BlockRequest) {
+    pub(crate) fn request(&self, block: BlockId, segment: u16) -> (ValidatorId, BlockRequest) {
         (self.source, BlockRequest::Segment { block, segment, chunks: self.partial.missing() })
     }
 

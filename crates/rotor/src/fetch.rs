@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_chain::{Batch, BlockId, Hash, Header, MAX_BLOCK_TRANSFERS, ValidatorId, ValidatorSet};
+use tidewater_chain::{
+    Batch, BlockId, DEFAULT_BLOCK_LIMIT, Hash, Header, MAX_BLOCK_LIMIT, ValidatorId, ValidatorSet,
+};
 
 use crate::attempt::{Attempt, Ending};
 use crate::{BlockReply, BlockRequest, Time, Urn, segment};
@@ -109,9 +111,9 @@ impl Fetch {
         self.sources.keys().chain(self.asked.keys()).copied()
     }
 
-    /// Whether the block is at most an eighth full. Many such are fetched at once, and a chain on thin lines makes no others.
+    /// Whether the block is at most an eighth of the default limit. Many such are fetched at once, and a chain on thin lines makes no others.
     pub(crate) fn is_small(&self) -> bool {
-        self.header.is_some_and(|header| header.transfers as usize <= MAX_BLOCK_TRANSFERS / 8)
+        self.header.is_some_and(|header| header.transfers as usize <= DEFAULT_BLOCK_LIMIT / 8)
     }
 
     pub(crate) fn under_way(&self) -> impl Iterator<Item = ValidatorId> {
@@ -119,7 +121,7 @@ impl Fetch {
     }
 
     /// The attempts at each segment that has not come, with its index.
-    fn wanted(&mut self) -> impl Iterator<Item = (u8, &mut Vec<Attempt>)> {
+    fn wanted(&mut self) -> impl Iterator<Item = (u16, &mut Vec<Attempt>)> {
         (0..).zip(&mut self.segments).filter_map(|(index, segment)| match segment {
             Segment::Wanted(attempts) => Some((index, attempts)),
             Segment::Done(_) => None,
@@ -147,7 +149,7 @@ impl Fetch {
 
     /// Takes the word of those who vouch for the block, unless the search has already found its header.
     pub(crate) fn presume(&mut self, header: Header, holders: &[(ValidatorId, Duration)]) {
-        if self.header.is_none() && (1..=MAX_BLOCK_TRANSFERS).contains(&(header.transfers as usize)) {
+        if self.header.is_none() && (1..=MAX_BLOCK_LIMIT).contains(&(header.transfers as usize)) {
             self.header = Some(header);
             self.segments.resize_with(segment::count(&header), || Segment::Wanted(Vec::new()));
             self.sources.extend(
@@ -162,7 +164,7 @@ impl Fetch {
         now: Time,
         chain_id: &Hash,
         from: ValidatorId,
-        index: u8,
+        index: u16,
         reply: BlockReply,
     ) -> Option<Conduct> {
         let segment = self.segments.get_mut(usize::from(index))?;

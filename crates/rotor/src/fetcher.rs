@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_chain::{Batch, Block, BlockId, Body, Hash, Header, MAX_BLOCK_TRANSFERS, ValidatorId};
+use tidewater_chain::{Batch, Block, BlockId, Body, Hash, Header, MAX_BLOCK_LIMIT, ValidatorId};
 
 use crate::fetch::{Conduct, Fetch, Requests, Stallers, Tally, Want};
 use crate::quota::Quotas;
@@ -114,7 +114,7 @@ impl Fetcher {
 
     fn on_header(&mut self, now: Time, from: ValidatorId, header: Header) -> Option<Fetched> {
         let block = header.id(&self.chain_id);
-        let credible = header.transfers as usize <= MAX_BLOCK_TRANSFERS;
+        let credible = header.transfers as usize <= MAX_BLOCK_LIMIT;
         let is_first = credible && self.fetches.get_mut(&block)?.on_header(now, from, header);
         is_first.then(|| self.finish(block).unwrap_or(Fetched::Header(header)))
     }

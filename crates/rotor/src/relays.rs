@@ -7,21 +7,20 @@ use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidewater_chain::{Committee, MAX_BLOCK_TRANSFERS, Stake, TRANSFER_BYTES, ValidatorId};
+use tidewater_chain::{Committee, Stake, TRANSFER_BYTES, ValidatorId};
 
 use crate::MAX_PIECE_BYTES;
 use crate::code::{MAX_PIECES, MIN_PIECES};
-
-/// The pieces of a full block, at twice those needed.
-const FULL_BLOCK_PIECES: usize = 2 * (MAX_BLOCK_TRANSFERS * TRANSFER_BYTES).div_ceil(MAX_PIECE_BYTES);
 
 /// An honest leader cuts fewer slices than this that are not full, and deals at most this many again.
 const SHORT_SLICES: usize = 64;
 const REPEATED_SLICES: usize = 8;
 
-/// The most that an honest leader deals for a slot: a full block, and after a stall one slice more.
-const WORST_SLOT_PIECES: usize =
-    FULL_BLOCK_PIECES + SHORT_SLICES * MIN_PIECES + (REPEATED_SLICES + 1) * MAX_PIECES;
+/// The most that an honest leader deals for a slot: a full block at twice the pieces needed, and after a stall one slice more.
+fn worst_slot_pieces(block_limit: usize) -> usize {
+    let full_block = 2 * (block_limit * TRANSFER_BYTES).div_ceil(MAX_PIECE_BYTES);
+    full_block + SHORT_SLICES * MIN_PIECES + (REPEATED_SLICES + 1) * MAX_PIECES
+}
 
 /// The least part of the weight that a leader is taken to seat.
 const LEAST_SEATED: f64 = 0.6;
@@ -57,8 +56,8 @@ impl Relays {
 
     /// The most pieces that `relay` forwards for one slot: its share of the worst honest one with two fifths of the
     /// weight absent, and two more for rounding.
-    pub fn allowance(&self, relay: ValidatorId) -> usize {
-        (WORST_SLOT_PIECES as f64 * self.share(relay) / LEAST_SEATED).ceil() as usize + 2
+    pub fn allowance(&self, relay: ValidatorId, block_limit: usize) -> usize {
+        (worst_slot_pieces(block_limit) as f64 * self.share(relay) / LEAST_SEATED).ceil() as usize + 2
     }
 
     /// Lines up the relays that are `present`, of which there must be one at least, in a random order.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::{Block, BlockId, Hash, Header, Slot, TRANSFER_BYTES, Transfer};
 
-use crate::segment::{CHUNK_TRANSFERS, SEGMENT_LEVELS, SEGMENT_TRANSFERS};
+use crate::segment::{CHUNK_TRANSFERS, SEGMENT_LEVELS, SEGMENT_TRANSFERS, read_index, write_index};
 
 /// A set of piece indexes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,7 +44,8 @@ pub enum BlockRequest {
         /// The block.
         block: BlockId,
         /// Which run of 256 transfers.
-        segment: u8,
+        #[borsh(serialize_with = "write_index", deserialize_with = "read_index")]
+        segment: u16,
         /// Bit `k` asks for the segment's `k`-th run of 8 transfers.
         chunks: u32,
     },
@@ -60,7 +61,8 @@ pub enum BlockReply {
         /// The block.
         block: BlockId,
         /// The segment.
-        segment: u8,
+        #[borsh(serialize_with = "write_index", deserialize_with = "read_index")]
+        segment: u16,
         /// The path.
         path: Vec<Hash>,
     },
@@ -69,7 +71,8 @@ pub enum BlockReply {
         /// The block.
         block: BlockId,
         /// The segment.
-        segment: u8,
+        #[borsh(serialize_with = "write_index", deserialize_with = "read_index")]
+        segment: u16,
         /// The chunk's place in the segment.
         chunk: u8,
         /// The transfers.
@@ -80,7 +83,8 @@ pub enum BlockReply {
         /// The block.
         block: BlockId,
         /// The segment.
-        segment: u8,
+        #[borsh(serialize_with = "write_index", deserialize_with = "read_index")]
+        segment: u16,
     },
     /// Follows a header whose parent is not final: the parent's header, and so on down. Each vouches for the next.
     Ancestors(Vec<Header>),

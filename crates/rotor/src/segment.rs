@@ -3,8 +3,11 @@
 //! A path for each datagram would take a quarter of it. A path for each segment costs nothing, and as a segment has
 //! one source, a bad one still names its liar.
 
+use std::io::{Read, Result, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_chain::merkle::{self, Tree};
-use tidewater_chain::{Batch, Hash, Header, Transfer};
+use tidewater_chain::{Batch, Hash, Header, MAX_BLOCK_LIMIT, Transfer};
 
 pub(crate) const CHUNK_TRANSFERS: usize = 8;
 pub(crate) const SEGMENT_LEVELS: usize = 8;
@@ -13,6 +16,24 @@ pub(crate) const SEGMENT_TRANSFERS: usize = 1 << SEGMENT_LEVELS;
 /// How many segments the block has.
 pub(crate) fn count(header: &Header) -> usize {
     (header.transfers as usize).div_ceil(SEGMENT_TRANSFERS)
+}
+
+/// An index below this travels in one byte. From there on, a second byte holds the excess.
+const LONG_INDEX: u16 = u8::MAX as u16;
+const _: () = assert!(MAX_BLOCK_LIMIT.div_ceil(SEGMENT_TRANSFERS) <= 2 * LONG_INDEX as usize);
+
+pub(crate) fn write_index(index: &u16, out: &mut impl Write) -> Result<()> {
+    match index.checked_sub(LONG_INDEX) {
+        None => (*index as u8).serialize(out),
+        Some(excess) => [u8::MAX, u8::try_from(excess).unwrap_or(u8::MAX)].serialize(out),
+    }
+}
+
+pub(crate) fn read_index(input: &mut impl Read) -> Result<u16> {
+    Ok(match u8::deserialize_reader(input)? {
+        u8::MAX => LONG_INDEX + u16::from(u8::deserialize_reader(input)?),
+        index => index.into(),
+    })
 }
 
 /// What has come of a segment so far.

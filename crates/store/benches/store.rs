@@ -49,7 +49,7 @@ impl Bench {
     }
 
     fn transfer(&self, height: Height, index: u64) -> Transfer {
-        let number = height * MAX_BLOCK_TRANSFERS as u64 + index;
+        let number = height * DEFAULT_BLOCK_LIMIT as u64 + index;
         let account =
             |factor: u64| address(number.wrapping_mul(factor) % self.chain.genesis().accounts.count);
         let payment = Payment {
@@ -65,7 +65,7 @@ impl Bench {
     /// A full block after `parent`, and the records of its parts.
     fn block(&self, parent: &Header) -> (Arc<Block>, Vec<Record>) {
         let (height, mut body) = (parent.height + 1, Body::default());
-        let transfers: Vec<_> = (0..MAX_BLOCK_TRANSFERS as u64).map(|n| self.transfer(height, n)).collect();
+        let transfers: Vec<_> = (0..DEFAULT_BLOCK_LIMIT as u64).map(|n| self.transfer(height, n)).collect();
         let part = |(id, transfers): (_, &[Transfer])| {
             let batch = Arc::new(Batch::new(&self.chain.id(), transfers.to_vec()));
             body.extend(&batch);

@@ -191,17 +191,27 @@ impl Archive {
     /// gave before the call. Once blocks have been dropped, [`Error::Pruned`] takes its place.
     pub fn locate(&self, id: &TransferId) -> Result<Option<(Height, u32)>> {
         let tip = self.height();
-        self.ids.find(id, |height, index| Ok(height <= tip && self.holds(height, index, id)?))
+        self.ids.find(
+            id,
+            |height, indexes| if height <= tip { self.index_of(id, height, indexes) } else { Ok(None) },
+        )
     }
 
-    fn holds(&self, height: Height, index: u32, id: &TransferId) -> Result<bool> {
+    /// Which of these `indexes` in a block holds the transfer, if any.
+    fn index_of(&self, id: &TransferId, height: Height, indexes: &[u32]) -> Result<Option<u32>> {
+        let mut candidates = indexes.iter().copied();
         if let Some(block) = self.cached(height) {
-            return Ok(block.body().ids().get(index as usize) == Some(id));
+            return Ok(candidates.find(|&index| block.body().ids().get(index as usize) == Some(id)));
         }
         let is_it = |transfer: &Transfer| transfer.id(&self.reader.chain_id) == *id;
+        for &index in indexes {
+            if self.reader.peek(height, index)?.as_ref().is_some_and(is_it) {
+                return Ok(Some(index));
+            }
+        }
         // A mismatch is another id with the same key, or damage. Only the checksums can tell which.
-        Ok(self.reader.peek(height, index)?.as_ref().is_some_and(is_it)
-            || self.reader.transfers(height)?.get(index as usize).is_some_and(is_it))
+        let transfers = self.reader.transfers(height)?;
+        Ok(candidates.find(|&index| transfers.get(index as usize).is_some_and(is_it)))
     }
 
     /// The misconduct on record, oldest first.

@@ -10,13 +10,12 @@ use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tidewater_chain::{Finality, Hash, Header, Height, TRANSFER_BYTES, Transfer};
+use tidewater_chain::{Finality, Hash, Header, Height, MAX_BLOCK_LIMIT, TRANSFER_BYTES, Transfer};
 
 use crate::entry::decode_transfers;
 use crate::error::{Context, Result};
 use crate::files::{PacedFile, if_present, list, remove, remove_drafts, sync_path};
 use crate::reads::{PAGE_BYTES, read_once};
-use crate::retention::MAX_RECORD_BYTES;
 use crate::seal::{CHECKSUM_BYTES, checksum, encode, seal, unseal};
 use crate::task::Closing;
 
@@ -145,7 +144,7 @@ impl Rescued {
     }
 
     fn read(&self, height: Height, offset: usize, length: usize) -> Result<Vec<u8>> {
-        let (path, length) = (self.path(height), length.min(MAX_RECORD_BYTES));
+        let (path, length) = (self.path(height), length.min(MAX_BLOCK_LIMIT * TRANSFER_BYTES));
         let bytes = File::open(&path).and_then(|file| read_once(&file, offset as u64, length)?.or_fail());
         Ok(if_present(bytes).context("read", &path)?.unwrap_or_default())
     }
@@ -156,6 +155,20 @@ mod tests {
     use tidewater_chain::testing::TestChain;
 
     use super::*;
+
+    #[test]
+    fn the_largest_block_can_be_rescued() -> Result<()> {
+        let (dir, test) = (tempfile::tempdir().unwrap(), TestChain::new(&[1]));
+        let rescued = Rescued::open(dir.path().join("rescued"), test.chain.id())?;
+        let transfers = vec![test.transfer(0, 1, 1, 0, 9); MAX_BLOCK_LIMIT];
+        rescued.put(
+            Header { height: 7, transfers: MAX_BLOCK_LIMIT as u32, ..Header::GENESIS },
+            None,
+            &transfers,
+        )?;
+        assert!(rescued.transfers(7)? == Some(transfers));
+        Ok(())
+    }
 
     #[test]
     fn a_rescued_block_outlasts_a_restart_and_no_damage_to_it_is_believed() -> Result<()> {

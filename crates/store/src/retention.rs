@@ -9,6 +9,9 @@ use tidewater_chain::{BlockId, Header, Height, PartId, Slot, Timeline};
 
 /// The most that one record may take up. A full block's transfers fit.
 pub const MAX_RECORD_BYTES: usize = 1 << 22;
+const _: () = assert!(
+    tidewater_chain::Record::MAX_PART_TRANSFERS * tidewater_chain::TRANSFER_BYTES <= MAX_RECORD_BYTES
+);
 
 /// Parts of a decided slot are kept for at least this many more blocks: they may be mending a final one.
 const PART_GRACE_BLOCKS: Height = 64;

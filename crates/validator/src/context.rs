@@ -57,6 +57,16 @@ impl Context {
         Relays::new(committee, self.chain.genesis().parameters.relay_cap_percent)
     }
 
+    /// The chain's limit on the next blocks, which sizes our budgets. A block is judged by that of its own slot.
+    pub(crate) fn block_limit(&self) -> usize {
+        self.chain.block_limit(self.tip_slot)
+    }
+
+    /// What the queues of transfers are measured in. A chain with small blocks still takes a burst.
+    pub(crate) fn full_block(&self) -> usize {
+        self.block_limit().max(tidewater_chain::DEFAULT_BLOCK_LIMIT)
+    }
+
     /// How many slots come after the last final block's, up to and including `slot`.
     pub(crate) fn slots_to(&self, slot: Slot) -> u64 {
         self.chain.timeline().distance(self.tip_slot, slot)

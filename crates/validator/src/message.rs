@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_chain::{
-    Aggregate, BlockId, Certificate, Claim, Finality, Hash, Header, Height, MAX_BLOCK_TRANSFERS,
+    Aggregate, BlockId, Certificate, Claim, Finality, Hash, Header, Height, MAX_BLOCK_LIMIT,
     SLOTS_PER_WINDOW, Seal, Signature, SignedVote, Signer, SliceHeader, Slot, Transfer, Vote, VoteSignature,
     word_digest,
 };
@@ -145,14 +145,29 @@ impl SealedHeader {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// How many transfers a slot it can keep up with.
-    pub capacity: u16,
+    #[borsh(serialize_with = "write_capacity", deserialize_with = "read_capacity")]
+    pub capacity: u32,
     /// The share of relayed pieces that do not reach it.
     pub lost_percent: u8,
 }
 
 impl Report {
     /// Nothing is wrong.
-    pub const WELL: Self = Self { capacity: MAX_BLOCK_TRANSFERS as u16, lost_percent: 0 };
+    pub const WELL: Self = Self { capacity: MAX_BLOCK_LIMIT as u32, lost_percent: 0 };
+}
+
+/// A capacity travels in two bytes: exactly up to this, and in steps of four above it.
+const EXACT_CAPACITY: u32 = 1 << 15;
+const _: () = assert!(MAX_BLOCK_LIMIT as u32 <= EXACT_CAPACITY + 4 * (u16::MAX as u32 - EXACT_CAPACITY));
+
+fn write_capacity(capacity: &u32, out: &mut impl std::io::Write) -> std::io::Result<()> {
+    let steps = EXACT_CAPACITY.min(*capacity) + capacity.saturating_sub(EXACT_CAPACITY) / 4;
+    u16::try_from(steps).unwrap_or(u16::MAX).serialize(out)
+}
+
+fn read_capacity(input: &mut impl std::io::Read) -> std::io::Result<u32> {
+    let steps = u32::from(u16::deserialize_reader(input)?);
+    Ok(EXACT_CAPACITY.min(steps) + steps.saturating_sub(EXACT_CAPACITY) * 4)
 }
 
 /// Asks for the certificates that the sender lacks, and for the receiver's own votes.

@@ -8,10 +8,10 @@ use std::time::Duration;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use tidewater_archive::DEFAULT_RETAINED_BLOCKS;
-use tidewater_chain::{Chain, Committee, Height, MAX_BLOCK_TRANSFERS, ValidatorId};
+use tidewater_chain::{Chain, Committee, Height, MAX_BLOCK_LIMIT, ValidatorId};
 use tidewater_rotor::{MAX_NEEDED, Relays};
 
-/// The fewest pieces that may rebuild a full slice. A full block must fit the slice indexes left once its parent is ready.
+/// The fewest pieces that may rebuild a full slice. A leader takes more where a full block would not fit a slot's slices.
 const MIN_SLICE_PIECES: u8 = 32;
 
 /// Choices that each validator makes for itself. None of them bears on safety. A value out of its range is refused
@@ -29,7 +29,7 @@ pub struct Tuning {
     /// How many pieces rebuild a full slice of ours, from 32 to 128.
     #[serde(deserialize_with = "slice_pieces")]
     pub slice_pieces: u8,
-    /// The most transfers in a block of ours. It holds fewer while validators report that they are behind.
+    /// The most transfers in a block of ours, if the chain allows as many. It holds fewer while validators report that they are behind.
     #[serde(deserialize_with = "block_transfers")]
     pub block_transfers: usize,
     /// The most repair served to one peer, in MB/s.
@@ -57,11 +57,13 @@ pub struct Tuning {
 impl Tuning {
     /// The most datagrams a second that validator `me` sends. A processor writes 1,200 in 5 ms, and the queues on the way out
     /// drop what they cannot hold, whatever its priority. The default is five times what an equal share of the relaying comes
-    /// to at full load, and a larger share gets more in proportion.
+    /// to at full load, and a larger share or block limit gets more in proportion.
     pub fn pace(&self, chain: &Chain, committee: &Committee, me: ValidatorId) -> Option<NonZeroU32> {
         let cap = chain.genesis().parameters.relay_cap_percent;
         let equal_shares = Relays::new(committee, cap).share(me) * committee.size() as f64;
-        NonZeroU32::new((f64::from(self.send_datagrams_per_s) * equal_shares.max(1.0)) as u32)
+        NonZeroU32::new(
+            (chain.scaled(self.send_datagrams_per_s.into()) as f64 * equal_shares.max(1.0)) as u32,
+        )
     }
 
     /// Whether a message for all of so many validators is a burst that can fill a host's queues.
@@ -77,7 +79,7 @@ impl Default for Tuning {
             skip_on_equivocation: true,
             vote_collectors: 48,
             slice_pieces: MAX_NEEDED,
-            block_transfers: MAX_BLOCK_TRANSFERS,
+            block_transfers: MAX_BLOCK_LIMIT,
             repair_peer_mb_per_s: 24,
             repair_total_mb_per_s: 32,
             send_datagrams_per_s: 40_000,
@@ -93,7 +95,7 @@ fn slice_pieces<'de, D: Deserializer<'de>>(input: D) -> Result<u8, D::Error> {
 }
 
 fn block_transfers<'de, D: Deserializer<'de>>(input: D) -> Result<usize, D::Error> {
-    within(1..=MAX_BLOCK_TRANSFERS, input)
+    within(1..=MAX_BLOCK_LIMIT, input)
 }
 
 /// A validator that served no repair would keep its peers from catching up.

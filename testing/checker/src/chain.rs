@@ -7,14 +7,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::Result;
 use rayon::prelude::*;
 
-use crate::format::{Address, Hash, Header, Transfer, first_forgery, merkle_root, register_root};
+use crate::format::{Address, Committee, Hash, Header, Transfer, first_forgery, merkle_root, register_root};
 use crate::ledger::Ledger;
 use crate::record::{Answer, BlockEntry, Entries, Position, Record};
 use crate::report::{Findings, Rule};
 use crate::witness::{Source, Witness};
 
 pub(crate) const CHAIN_FILE: &str = "chain.blocks.zst";
-const MAX_TRANSFERS: usize = 24_000;
 
 /// Half an id tells 15 million transfers apart, in half the memory.
 type ShortId = [u8; 16];
@@ -83,7 +82,7 @@ impl Chain {
                 anyhow::ensure!(block.height == chain.tip() + 1, "height {} comes next", block.height);
                 let header = check_block(&block, record, witness, findings);
                 let header = header.ok_or_else(|| anyhow::anyhow!("the next block is not proven"))?;
-                chain.extend(header, &block.transfers, &mut ledger, &record.committee.chain, findings);
+                chain.extend(header, &block.transfers, &mut ledger, &record.committee, findings);
             }
             Ok(())
         };
@@ -110,16 +109,16 @@ impl Chain {
         header: Header,
         transfers: &[Transfer],
         ledger: &mut Ledger,
-        id: &Hash,
+        committee: &Committee,
         findings: &Findings,
     ) {
-        let height = self.tip() + 1;
+        let (id, height) = (&committee.chain, self.tip() + 1);
         let parent = self.headers[self.headers.len() - 1].id(id);
         if header.parent != parent || header.slot <= parent.slot {
             findings
                 .violate(Rule::OneChain, format!("the block at height {height} does not follow {parent}"));
         }
-        if transfers.len() > MAX_TRANSFERS {
+        if transfers.len() > committee.block_transfers {
             findings
                 .violate(Rule::MoneyAddsUp, format!("height {height} holds {} transfers", transfers.len()));
         }

@@ -74,7 +74,7 @@ pub fn genesis(bytes: &[u8]) -> bool {
     let (genesis, leader) = (chain.genesis(), chain.leader(u64::MAX));
     genesis.validators[usize::from(leader)].entry.is_signed();
     let relays = Relays::new(chain.genesis_committee(), genesis.parameters.relay_cap_percent);
-    assert!(relays.allowance(leader) > 0);
+    assert!(relays.allowance(leader, chain.block_limit(0)) > 0);
     true
 }
 

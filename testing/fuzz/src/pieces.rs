@@ -40,7 +40,7 @@ fn lead(script: &mut Script) -> Vec<Piece> {
 
 /// If enough pieces were taken, the payload that they gave, if they gave one.
 fn receive(pieces: &[Piece], script: &mut Script) -> Option<Option<Vec<u8>>> {
-    let mut assembler = Assembler::new(pieces.len());
+    let mut assembler = Assembler::new(pieces.len(), tidewater_chain::DEFAULT_BLOCK_LIMIT);
     assembler.set_live(SLOT..=SLOT);
     let (start, stride) = (script.below(pieces.len()), script.below(8) + 1);
     for step in 0..pieces.len() {

@@ -111,7 +111,9 @@ impl Ahead {
             let pieces: Vec<_> =
                 (0..32).flat_map(|index| self.junk((slot, index), 8, 24, MAX_PIECE_BYTES as u16)).collect();
             for (sent, run) in (0..).step_by(RUN).zip(pieces.chunks(RUN)) {
-                let room = self.plot.peers().map(|id| (id, self.relays.allowance(id).saturating_sub(sent)));
+                let limit = self.plot.chain().block_limit(slot);
+                let room =
+                    self.plot.peers().map(|id| (id, self.relays.allowance(id, limit).saturating_sub(sent)));
                 let willing = room.filter(|&(_, room)| room > 0);
                 self.runs.extend(willing.map(|(relay, room)| (relay, to_relay(&run[..room.min(RUN)]))));
             }

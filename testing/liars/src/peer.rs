@@ -95,7 +95,7 @@ impl Peer {
             return;
         };
         let (block, far) = (tip.id(&plot.chain().id()), Slot::MAX - plot.rng.random_range(0..20));
-        let segments = (0..2).flat_map(|_| 0..=(tip.transfers / 256) as u8);
+        let segments = (0..2).flat_map(|_| 0..=(tip.transfers / 256) as u16);
         let wants = segments.map(|segment| BlockRequest::Segment { block, segment, chunks: u32::MAX });
         let nonsense = [tip.slot / 2, far].map(|slot| BlockRequest::Header(invented(slot)));
         let mut requests: Vec<_> = wants.chain(nonsense).map(Message::WantBlock).collect();

@@ -1,7 +1,7 @@
 //! How long dropped blocks took to come back.
 
 use serde::Serialize;
-use tidewater_chain::MAX_BLOCK_TRANSFERS;
+use tidewater_chain::DEFAULT_BLOCK_LIMIT;
 
 use crate::measure::{NEVER, Spans};
 use crate::record::{Happening, Line};
@@ -27,7 +27,7 @@ pub(super) fn measure(lines: &[Line]) -> Option<Archived> {
         };
         Spans::new(lines.iter().filter_map(wait).collect())
     };
-    let (all, full) = (waits(0), waits(MAX_BLOCK_TRANSFERS));
+    let (all, full) = (waits(0), waits(DEFAULT_BLOCK_LIMIT));
     (all.count() > 0).then(|| Archived {
         blocks: all.count(),
         p50_ms: all.percentile_ms(50.0),
@@ -47,7 +47,7 @@ mod tests {
             at_us: ms * 1000,
             happening: Happening::Archived { sent_us: 0, validator: 0, height: 1, transfers },
         };
-        let lines = [read(700, Some(MAX_BLOCK_TRANSFERS as u32)), read(900, Some(5)), read(1, None)];
+        let lines = [read(700, Some(DEFAULT_BLOCK_LIMIT as u32)), read(900, Some(5)), read(1, None)];
         let (came, all) = (measure(&lines[..2]).unwrap(), measure(&lines).unwrap());
         assert_eq!((came.max_ms, came.full_blocks, came.full_max_ms), (Some(900.0), 1, Some(700.0)));
         assert_eq!((all.blocks, all.max_ms), (3, None));

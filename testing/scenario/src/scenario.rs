@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_archive::{DEFAULT_RETAINED_BLOCKS, check_retention};
-use tidewater_chain::{DEFAULT_REPLAY_WINDOW, MAX_VALIDATORS, PROTOCOL, PROTOCOLS};
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, DEFAULT_REPLAY_WINDOW, MAX_VALIDATORS, PROTOCOL, PROTOCOLS};
 
 use crate::expect::Bounds;
 use crate::fault::{Timed, Who};
@@ -56,6 +56,8 @@ pub struct Scenario {
     pub expiry_blocks: u64,
     /// The time from one block to the next.
     pub slot_ms: u32,
+    /// The most transfers that a block may hold.
+    pub block_transfers: u32,
     /// The genesis's replay window, in blocks.
     pub replay_window: u64,
     /// How many of the latest blocks each validator keeps whole.
@@ -117,6 +119,7 @@ impl Default for Scenario {
             leave_liars: false,
             expiry_blocks: 150,
             slot_ms: 400,
+            block_transfers: DEFAULT_BLOCK_LIMIT as u32,
             replay_window: DEFAULT_REPLAY_WINDOW,
             retain_blocks: DEFAULT_RETAINED_BLOCKS,
             read_archive: false,
@@ -327,6 +330,9 @@ pub struct Flags {
     /// The time from one block to the next [default: 400]
     #[arg(long, value_name = "MS")]
     pub slot_ms: Option<u32>,
+    /// The most transfers that a block may hold, from 250 to 100,000 [default: 24000]
+    #[arg(long, value_name = "N")]
+    pub block_transfers: Option<u32>,
     /// How many of the latest blocks each validator keeps whole [default: 216000]
     #[arg(long, value_name = "N")]
     pub retain_blocks: Option<u64>,
@@ -352,6 +358,7 @@ impl Flags {
             crash_percent: self.crash_percent.unwrap_or(file.crash_percent),
             byzantine_percent: self.byzantine_percent.unwrap_or(file.byzantine_percent),
             lie: self.lie.or(file.lie),
+            block_transfers: self.block_transfers.unwrap_or(file.block_transfers),
             slot_ms: self.slot_ms.unwrap_or(file.slot_ms),
             retain_blocks: self.retain_blocks.unwrap_or(file.retain_blocks),
             ..file

@@ -32,6 +32,21 @@ pub(crate) fn broken() -> Vec<(&'static str, Genesis, &'static str)> {
             "from 4 to 4096 blocks, and is 3",
         ),
         ("a replay window too long", with(|g| g.parameters.replay_window = 4_097), "replay_window"),
+        (
+            "blocks too small",
+            with(|g| (g.protocol, g.parameters.block_transfers) = (2, 249)),
+            "block_transfers",
+        ),
+        (
+            "blocks too large",
+            with(|g| (g.protocol, g.parameters.block_transfers) = (2, 100_001)),
+            "to 100000",
+        ),
+        (
+            "a block limit in protocol 1",
+            with(|g| g.parameters.block_transfers = 48_000),
+            "24000 in protocol 1",
+        ),
         ("a start in the year 10000", with(|g| g.parameters.start_ms = LATEST_TIME_MS + 1), "start_ms"),
         ("a shared vote key", entry(&|e| e.vote_key = first.vote_key), shared),
         ("a shared slice key", entry(&|e| e.slice_key = first.slice_key), shared),

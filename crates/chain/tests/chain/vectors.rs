@@ -99,6 +99,12 @@ fn vectors() -> Vec<(&'static str, Value)> {
         ("genesis_bytes", json!(bytes(genesis))),
         ("chain_id", json!(chain().id())),
         ("chain_id_with_relay_cap_300", json!(capped.chain_id())),
+        (
+            "chain_id_with_protocol_2_and_block_transfers_100000",
+            json!(
+                edited(genesis, |it| (it.protocol, it.parameters.block_transfers) = (2, 100_000)).chain_id()
+            ),
+        ),
         ("chain_id_with_protocol_2", json!(edited(genesis, |genesis| genesis.protocol = 2).chain_id())),
         ("genesis_block", json!(chain().genesis_block())),
         ("first_entry_message", json!(hex(attacks::entry_message(&genesis.validators[0].entry)))),

@@ -69,13 +69,13 @@ impl Folder {
     }
 
     /// The folder's chain, made now if there is none.
-    pub(super) fn open(&self, validators: Option<u16>) -> Result<Chain> {
+    pub(super) fn open(&self, validators: Option<u16>, block_transfers: Option<u32>) -> Result<Chain> {
         let name = self.path.display();
         if !self.genesis().exists() {
             let count = validators.unwrap_or(DEFAULT_VALIDATORS);
             self.check_ports(count, true)?;
             return self
-                .create(count)
+                .create(count, block_transfers.unwrap_or(Parameters::default().block_transfers))
                 .with_context(|| format!("cannot make a chain in {name}; use an empty --dir"));
         }
         let chain = files::read_chain(&self.genesis())?;
@@ -84,6 +84,11 @@ impl Folder {
         ensure!(
             validators.is_none_or(|asked| asked == count),
             "the chain in {name} has {count} validators; leave out --validators, or choose another --dir"
+        );
+        let limit = chain.genesis().parameters.block_transfers;
+        ensure!(
+            block_transfers.is_none_or(|asked| asked == limit),
+            "the chain in {name} has a block limit of {limit}; leave out --block-transfers, or choose another --dir"
         );
         self.check_ports(count, false)?;
         // Release 0.1.0 gave a devnet keys like an operator's.
@@ -114,7 +119,7 @@ impl Folder {
         Ok(())
     }
 
-    fn create(&self, count: u16) -> Result<Chain> {
+    fn create(&self, count: u16, block_transfers: u32) -> Result<Chain> {
         let fund = |path: &PathBuf| {
             let address = AccountKey::from_seed(&keys::new_seed(path)?).address();
             Ok(Allocation { address, balance: OPENING_BALANCE })
@@ -127,6 +132,7 @@ impl Folder {
         let draft = self.path.join("genesis.draft.json");
         let parameters = Parameters {
             least_balance: LEAST_BALANCE,
+            block_transfers,
             start_ms: tidewater_node::wall_clock_ms(),
             ..Parameters::default()
         };

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use clap::value_parser;
 use tidewater_archive::check_retention;
-use tidewater_chain::{Chain, MAX_VALIDATORS};
+use tidewater_chain::{Chain, MAX_BLOCK_LIMIT, MAX_VALIDATORS, MIN_BLOCK_LIMIT};
 use tidewater_client::{Client, Endpoint};
 use tidewater_node::{Config, Confirmation};
 
@@ -50,6 +50,9 @@ pub(crate) struct Devnet {
     /// How many of the latest blocks each validator keeps whole [default: all that the disk has room for]
     #[arg(long, value_name = "N")]
     retain_blocks: Option<u64>,
+    /// The most transfers that a block of a new chain may hold [default: 24000]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(MIN_BLOCK_LIMIT as i64..=MAX_BLOCK_LIMIT as i64))]
+    block_transfers: Option<u32>,
 }
 
 impl Devnet {
@@ -58,7 +61,7 @@ impl Devnet {
         // Listening first means that a signal cannot leave the folder half made.
         let interrupted = interruption()?;
         let folder = Folder::lock(self.dir, self.api_port)?;
-        let chain = folder.open(self.validators)?;
+        let chain = folder.open(self.validators, self.block_transfers)?;
         if let Some(blocks) = self.retain_blocks {
             check_retention(chain.replay_window(), blocks).map_err(anyhow::Error::msg)?;
         }

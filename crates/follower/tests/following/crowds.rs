@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tidewater_api::{Code, Position};
-use tidewater_chain::MAX_BLOCK_TRANSFERS;
+use tidewater_chain::DEFAULT_BLOCK_LIMIT;
 
 use crate::fake::Conduct;
 use crate::harness::{Stage, eventually, shop};
@@ -26,7 +26,7 @@ async fn a_crowd_that_asks_for_proofs_of_balances_is_not_passed_on_to_the_source
 #[tokio::test]
 async fn clients_that_read_nothing_keep_no_deposit_from_a_statement() {
     let mut stage = Stage::new(0);
-    let filler = (0..MAX_BLOCK_TRANSFERS).map(|it| stage.world.test.transfer(2, 3, 1, it as u128, 9));
+    let filler = (0..DEFAULT_BLOCK_LIMIT).map(|it| stage.world.test.transfer(2, 3, 1, it as u128, 9));
     stage.world.add(filler.collect());
     stage.grow(4);
     stage.follow(&[Conduct::Honest]).await;

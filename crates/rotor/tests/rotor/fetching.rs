@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
-use tidewater_chain::{Batch, Block, Body, Header, MAX_BLOCK_TRANSFERS, Transfer, ValidatorId};
+use tidewater_chain::{
+    Batch, Block, Body, DEFAULT_BLOCK_LIMIT, Header, MAX_BLOCK_LIMIT, Transfer, ValidatorId,
+};
 use tidewater_rotor::{BlockReply, BlockRequest, Fetched, Fetcher, Urn, Want};
 
 use crate::fixture::{SLOT, TEST, ms, rng};
@@ -114,7 +116,7 @@ fn fetch_as(want: Want, block: &Block, peers: &[Peer], loss: f64, seed: u64) -> 
 
 #[test]
 fn a_block_of_any_size_comes_in_two_round_trips_and_each_chunk_once() {
-    for transfers in [0, 1, 8, 9, 255, 256, 257, 513, 1000, MAX_BLOCK_TRANSFERS] {
+    for transfers in [0, 1, 8, 9, 255, 256, 257, 513, 1000, DEFAULT_BLOCK_LIMIT, MAX_BLOCK_LIMIT] {
         let report = fetch(&block(transfers), &[Peer::Honest(100); 12], 0.0, 1);
         assert!(report.took_ms <= 200, "{transfers} transfers: {report:?}");
         assert_eq!(report.chunks() as usize, transfers.div_ceil(8));
@@ -146,7 +148,7 @@ fn after_loss_little_more_than_what_is_missing_is_asked_for() {
 #[test]
 fn a_few_sources_serve_a_full_block_in_one_round() {
     let peers = [&[Peer::Silent; 2][..], &[Peer::Honest(300); 4]].concat();
-    assert_eq!(fetch(&block(MAX_BLOCK_TRANSFERS), &peers, 0.0, 1).took_ms, 600);
+    assert_eq!(fetch(&block(DEFAULT_BLOCK_LIMIT), &peers, 0.0, 1).took_ms, 600);
 }
 
 #[test]
@@ -191,7 +193,7 @@ fn near_liars_who_take_turns_cost_no_time_if_sources_may_race() {
     };
     let small = block(1);
     assert_eq!([took_ms(&small, 0), took_ms(&small, 192)], [920, 480]);
-    assert_eq!(took_ms(&block(MAX_BLOCK_TRANSFERS), 192), 480);
+    assert_eq!(took_ms(&block(DEFAULT_BLOCK_LIMIT), 192), 480);
 }
 
 #[test]

@@ -51,7 +51,7 @@ impl Receiver {
     }
 
     pub(crate) fn with_allowance(pieces: usize) -> Self {
-        let mut assembler = Assembler::new(pieces);
+        let mut assembler = Assembler::new(pieces, tidewater_chain::DEFAULT_BLOCK_LIMIT);
         assembler.set_live(1..=4);
         Self(assembler)
     }

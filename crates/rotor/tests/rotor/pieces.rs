@@ -210,7 +210,8 @@ impl Verifier for ManySignatures {
 
 #[test]
 fn many_signatures_over_one_header_neither_split_its_pieces_nor_cost_a_check_each() {
-    let (mut assembler, verifier) = (Assembler::new(0), ManySignatures::default());
+    let (mut assembler, verifier) =
+        (Assembler::new(0, tidewater_chain::DEFAULT_BLOCK_LIMIT), ManySignatures::default());
     assembler.set_live(SLOT..=SLOT);
     let rebuilds = pieces(&slice(0, false, 200)).into_iter().filter_map(|piece| {
         let piece = piece.altered(|parts| parts.slice.signature.0[0] = parts.index);

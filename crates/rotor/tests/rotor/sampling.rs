@@ -1,7 +1,7 @@
 //! Who gets which pieces to relay.
 
 use tidewater_chain::testing::TestChain;
-use tidewater_chain::{MAX_BLOCK_TRANSFERS, Stake, TRANSFER_BYTES, ValidatorId};
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, Stake, TRANSFER_BYTES, ValidatorId};
 use tidewater_rotor::{MAX_PIECE_BYTES, Relays};
 
 use crate::fixture::rng;
@@ -67,7 +67,7 @@ fn no_relay_carries_more_than_the_cap() {
 
 /// A full block in wide or in narrow slices, among small slices, with one that stands alone, and eight slices again.
 fn worst_slot(width: usize) -> Vec<usize> {
-    let block = vec![2 * width; MAX_BLOCK_TRANSFERS.div_ceil(width * MAX_PIECE_BYTES / TRANSFER_BYTES - 1)];
+    let block = vec![2 * width; DEFAULT_BLOCK_LIMIT.div_ceil(width * MAX_PIECE_BYTES / TRANSFER_BYTES - 1)];
     [&block[..], &[32; 54], &[2 * width; 9]].concat()
 }
 
@@ -80,7 +80,7 @@ fn skewed() -> Vec<Stake> {
 fn the_allowance_covers_the_worst_slot_with_two_fifths_absent_and_no_flood() {
     for (stakes, cap) in [(vec![400, 300, 200, 90, 9, 1], None), (skewed(), None), (skewed(), Some(120))] {
         let (relays, ids) = (relays(&stakes, cap), 0..stakes.len() as ValidatorId);
-        let allowances: Vec<_> = ids.clone().map(|id| relays.allowance(id)).collect();
+        let allowances: Vec<_> = ids.clone().map(|id| relays.allowance(id, DEFAULT_BLOCK_LIMIT)).collect();
         let left_out = |share: &mut f64, id| {
             *share += relays.share(id);
             (*share <= 0.4).then_some(id)

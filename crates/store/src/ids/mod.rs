@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tidewater_chain::{Block, BlockId, Height, TransferId};
+use tidewater_chain::{Block, BlockId, Height, MAX_BLOCK_LIMIT, TransferId};
 
 pub(crate) use self::run::{Name, Page};
 use self::run::{Run, Span};
@@ -26,7 +26,7 @@ use crate::task::{Closing, Task};
 /// If the disk falls behind by this many runs' worth of ids, the log waits for it.
 const MAX_BACKLOG_RUNS: u64 = 4;
 
-/// 48 bits of an id's hash, then the transfer's index in its block.
+/// 48 bits of an id's hash, then the low 16 bits of the transfer's index in its block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Key(u64);
 
@@ -154,7 +154,7 @@ impl IdIndex {
 
     fn keys(&self, height: Height, ids: impl Iterator<Item = TransferId>) -> Arc<BlockKeys> {
         let keys: Vec<_> =
-            (0..=u16::MAX).zip(ids).map(|(index, id)| Key::new(self.hash(&id), index)).collect();
+            ids.enumerate().map(|(index, id)| Key::new(self.hash(&id), index as u16)).collect();
         let weight = BLOCK_WEIGHT.max(keys.len() as u64);
         Arc::new(BlockKeys { height, weight, keys: Mutex::new((keys, false)) })
     }
@@ -196,18 +196,20 @@ impl IdIndex {
         Ok(())
     }
 
-    /// The first place with this id's key that `confirm` accepts, newest first.
+    /// The first place with this id's key that `confirm` accepts, newest first. It is given a height, and each index in that
+    /// block which the key may stand for.
     pub(crate) fn find(
         &self,
         id: &TransferId,
-        confirm: impl Fn(Height, u32) -> Result<bool>,
+        confirm: impl Fn(Height, &[u32]) -> Result<Option<u32>>,
     ) -> Result<Option<(Height, u32)>> {
         let (tiers, hash) = (self.view(), self.hash(id));
         let recent = tiers.recent.iter().rev().map(|block| Ok(block.find(hash)));
         let older = tiers.runs.iter().rev().map(|run| self.watch(run, run.find(hash)));
         for places in recent.chain(older) {
-            for (height, index) in places? {
-                if height >= tiers.first && confirm(height, index)? {
+            for (height, low) in places?.into_iter().filter(|&(height, _)| height >= tiers.first) {
+                let indexes = Vec::from_iter((low..MAX_BLOCK_LIMIT as u32).step_by(1 << u16::BITS));
+                if let Some(index) = confirm(height, &indexes)? {
                     return Ok(Some((height, index)));
                 }
             }

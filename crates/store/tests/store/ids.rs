@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tidewater_chain::Hash;
+use tidewater_chain::{Hash, MAX_BLOCK_LIMIT};
 use tidewater_store::Error;
 
 use crate::world::{World, append, eventually, flip, locate};
@@ -28,6 +28,21 @@ fn ids_are_found_while_runs_are_written_and_merged() {
     eventually(|| store.log.flush().is_ok() && world.files_in("ids").len() < 16);
     drop(store);
     world.check(&world.open(), 120);
+}
+
+#[test]
+fn every_part_of_the_largest_block_is_found_before_and_after_a_restart() {
+    let world = World::new(1, MAX_BLOCK_LIMIT as u64);
+    let mut store = world.open();
+    append(&mut store, &[world.final_record(1)]);
+    for _ in 0..2 {
+        for index in [0, 34_463, 34_464, 65_535, 65_536, MAX_BLOCK_LIMIT - 1] {
+            let found = locate(&store.archive, &world.block(1).body().ids()[index]).unwrap();
+            assert_eq!(found, Some((1, index as u32)));
+        }
+        drop(store);
+        store = world.open();
+    }
 }
 
 fn ends_at(run: &std::path::Path, height: u64) -> bool {

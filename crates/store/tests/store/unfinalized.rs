@@ -1,12 +1,12 @@
 //! A block that we voted for may be final, though we have not seen that. It must survive a restart.
 
-use tidewater_chain::{MAX_BLOCK_TRANSFERS, MAX_SLOTS_OF_TRANSFERS, Record};
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, MAX_SLOTS_OF_TRANSFERS, Record};
 
 use crate::world::{World, append, flip};
 
 #[test]
 fn every_block_that_was_voted_for_survives_a_restart() {
-    let world = World::new(100, MAX_BLOCK_TRANSFERS as u64);
+    let world = World::new(100, DEFAULT_BLOCK_LIMIT as u64);
     let mut store = world.open();
     for height in 1..=100 {
         append(&mut store, &[world.copy_of(height), vec![Record::Vote(world.vote(height))]].concat());

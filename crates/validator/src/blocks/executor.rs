@@ -88,7 +88,7 @@ impl Executor {
     /// There are no `contents` if the slice is miscoded or malformed.
     pub(crate) fn on_rebuilt(&mut self, cx: &mut Context, header: &SliceHeader, contents: Option<Contents>) {
         let Some(incoming) = self.incoming.get_mut(&header.slot) else { return };
-        incoming.on_rebuilt(header, contents);
+        incoming.on_rebuilt(cx, header, contents);
         self.advance(cx, header.slot);
     }
 
@@ -108,7 +108,7 @@ impl Executor {
     /// Takes a slice that we have cut, and returns the block if it is the last.
     pub(crate) fn on_own_slice(&mut self, cx: &mut Context, slice: OwnSlice) -> Option<Arc<Block>> {
         let slot = slice.slot;
-        self.incoming.entry(slot).or_default().on_own(slice);
+        self.incoming.entry(slot).or_default().on_own(cx, slice);
         self.advance_incoming(cx, slot)
     }
 
@@ -192,6 +192,7 @@ impl Executor {
             |parent| header.time == cx.chain.time_after(&parent, header.slot, header.time.leader_ms);
         let valid = draft.height() == header.height
             && header.parent.slot < header.slot
+            && body.ids().len() <= cx.chain.block_limit(header.slot)
             && self.held.executed_header(self.ledger.tip(), header.parent).is_some_and(is_on_time)
             && self.ledger.apply_all(&mut draft, body.ids(), body.transfers(), []).is_ok();
         self.held.set_standing(block.id(), if valid { Standing::Executed } else { Standing::Invalid });

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tidewater_chain::{Committee, Header, Height, MAX_BLOCK_TRANSFERS, ValidatorId};
+use tidewater_chain::{Committee, Header, Height, ValidatorId};
 
 use crate::policy::flow::{
     CEILING_BLOCKS, CEILING_GROWTH, CEILING_HEADROOM, FAILED_SHARE, FOLLOWED_PERCENT, GROWTH, LEAST_CAPACITY,
@@ -48,11 +48,11 @@ pub(super) struct Ceiling {
 }
 
 impl Ceiling {
-    pub(super) fn new(tip: &Header) -> Self {
-        let full = MAX_BLOCK_TRANSFERS as f64;
+    pub(super) fn new(tip: &Header, block_limit: usize) -> Self {
+        let full = block_limit as f64;
         let (streak, latest) = (Some(Streak::default()), VecDeque::new());
         let mut new = Self { limit: full, blocks_left: 0, slack_blocks: 0, streak, height: 0, latest };
-        new.look(tip);
+        new.look(tip, block_limit);
         new
     }
 
@@ -107,12 +107,12 @@ impl Ceiling {
     }
 
     /// To be called once a slot.
-    pub(super) fn look(&mut self, tip: &Header) {
+    pub(super) fn look(&mut self, tip: &Header, block_limit: usize) {
         if std::mem::replace(&mut self.height, tip.height) == tip.height {
             return;
         }
         let growth = if self.blocks_left > 0 { CEILING_GROWTH } else { GROWTH };
-        self.limit = (self.limit * growth).min(MAX_BLOCK_TRANSFERS as f64);
+        self.limit = (self.limit * growth).min(block_limit as f64);
         // Then the backlog is gone, or something else holds blocks down. A load that comes later is another matter.
         self.slack_blocks =
             if f64::from(tip.transfers) < self.limit / 2.0 { self.slack_blocks.saturating_add(1) } else { 0 };

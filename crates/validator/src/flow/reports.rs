@@ -29,7 +29,8 @@ impl Reports {
         let coming = std::iter::successors(Some(view.votor().ready_window()), next).take(LEADERS_TOLD);
         let leaders: ValidatorSet =
             coming.map(|window| cx.leader(window)).filter(|&id| id != cx.me).collect();
-        if report != Report::WELL && leaders != ValidatorSet::default() {
+        let is_well = report.capacity as usize >= cx.block_limit() && report.lost_percent == 0;
+        if !is_well && leaders != ValidatorSet::default() {
             cx.effects.send_all(Recipients::Many(leaders.iter().collect()), vec![Message::Report(report)]);
         }
     }

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_chain::{Header, Height, MAX_BLOCK_TRANSFERS};
+use tidewater_chain::{Header, Height, MAX_BLOCK_LIMIT};
 
 use crate::policy::flow::{LEAST_CAPACITY, REMEMBERED_SLOTS, SLOW_START_GROWTH, SLOW_START_STEP};
 
@@ -19,7 +19,7 @@ pub(super) struct SlowStart {
 
 impl SlowStart {
     pub(super) fn new(tip: &Header) -> Self {
-        let limit = MAX_BLOCK_TRANSFERS as f64;
+        let limit = MAX_BLOCK_LIMIT as f64;
         let sizes = (tip.height > 0).then_some(tip.transfers).into_iter().collect();
         let mut new = Self { limit, height: tip.height, sizes };
         new.look(tip, true);
@@ -30,7 +30,7 @@ impl SlowStart {
     pub(super) fn look(&mut self, tip: &Header, is_stalled: bool) {
         if std::mem::replace(&mut self.height, tip.height) != tip.height {
             let stepped = self.limit + self.limit.min(SLOW_START_STEP);
-            self.limit = stepped.max(self.limit * SLOW_START_GROWTH).min(MAX_BLOCK_TRANSFERS as f64);
+            self.limit = stepped.max(self.limit * SLOW_START_GROWTH).min(MAX_BLOCK_LIMIT as f64);
             // Anyone can make an empty block, and it says nothing of what the chain carries.
             if tip.transfers > 0 {
                 self.sizes.truncate(REMEMBERED_SLOTS - 1);
@@ -39,11 +39,11 @@ impl SlowStart {
         }
         // A chain that has yet to pay anything is only being launched, and has no backlog.
         if let Some(&largest) = self.sizes.iter().max().filter(|_| is_stalled) {
-            self.limit = largest.max(LEAST_CAPACITY.into()).into();
+            self.limit = largest.max(LEAST_CAPACITY).into();
         }
     }
 
-    pub(super) fn limit(&self) -> u16 {
-        self.limit as u16
+    pub(super) fn limit(&self) -> u32 {
+        self.limit as u32
     }
 }

@@ -9,7 +9,7 @@ use std::iter::from_fn;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_chain::{MAX_BLOCK_TRANSFERS, TransferId, ValidatorId};
+use tidewater_chain::{TransferId, ValidatorId};
 
 use super::unsent::Unsent;
 use crate::Time;
@@ -44,8 +44,8 @@ struct Line {
 }
 
 impl Line {
-    fn credit_left(&self) -> usize {
-        let left = (self.given + self.earned).min(MAX_BLOCK_TRANSFERS).saturating_sub(self.in_flight);
+    fn credit_left(&self, most: usize) -> usize {
+        let left = (self.given + self.earned).min(most).saturating_sub(self.in_flight);
         left.max(self.owes_try.into())
     }
 }
@@ -53,6 +53,7 @@ impl Line {
 #[derive(Debug)]
 pub(super) struct Courier {
     timing: Timing,
+    full_block: usize,
     unsent: Unsent,
     /// When each of the latest new transfers came, as far as a block would hold them.
     arrivals: VecDeque<Time>,
@@ -65,9 +66,10 @@ pub(super) struct Courier {
 }
 
 impl Courier {
-    pub(super) fn new(validators: usize, timing: Timing, first_number: u32) -> Self {
+    pub(super) fn new(validators: usize, full_block: usize, timing: Timing, first_number: u32) -> Self {
         Self {
             timing,
+            full_block,
             unsent: Unsent::default(),
             arrivals: VecDeque::new(),
             answer_wait: GAP_PER_FORWARDER * validators as u32,
@@ -78,7 +80,7 @@ impl Courier {
     }
 
     pub(super) fn push_new(&mut self, now: Time, id: TransferId, is_piled: bool) {
-        self.arrivals.truncate(MAX_BLOCK_TRANSFERS - 1);
+        self.arrivals.truncate(self.full_block - 1);
         self.arrivals.push_front(now);
         self.unsent.push_new(id, is_piled);
     }
@@ -109,7 +111,8 @@ impl Courier {
     pub(super) fn deadline(&self) -> Option<Time> {
         let Line { leader, paused_until, .. } = self.line;
         let due = if self.unsent.len() >= TRANSFERS_PER_MESSAGE { Time::ZERO } else { self.gap_until };
-        let blocked = self.unsent.len() == 0 || (leader.is_some() && self.line.credit_left() == 0);
+        let blocked =
+            self.unsent.len() == 0 || (leader.is_some() && self.line.credit_left(self.full_block) == 0);
         (!blocked).then(|| due.max(paused_until))
     }
 
@@ -124,7 +127,7 @@ impl Courier {
         let ripe = if now >= self.gap_until { waiting } else { waiting - waiting % TRANSFERS_PER_MESSAGE };
         self.gap_until = now + self.answer_wait.min(self.timing.tick);
         // Credit may be overdrawn to fill a datagram, or each answer would set off one as empty as the last.
-        let left = self.line.credit_left();
+        let left = self.line.credit_left(self.full_block);
         let count = ripe.min(left.next_multiple_of(TRANSFERS_PER_MESSAGE)).min(MAX_AT_ONCE);
         from_fn(|| self.unsent.pop_if(|_| true)).take(count).collect()
     }

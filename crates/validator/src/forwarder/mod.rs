@@ -17,7 +17,7 @@ use self::outbox::Outbox;
 use crate::context::Context;
 use crate::message::TRANSFERS_PER_MESSAGE;
 use crate::peers::Peers;
-use crate::policy::forwarder::{MAX_AT_ONCE, RISE_CREDIT};
+use crate::policy::forwarder::{MAX_AT_ONCE, RISE_BLOCKS};
 use crate::view::View;
 use crate::{Admission, Counter, Message, Note, Recipients, Time};
 
@@ -32,7 +32,7 @@ impl Forwarder {
     pub(crate) fn new(cx: &Context, committee: &Committee, seed: u64, first_number: u32) -> Self {
         Self {
             outbox: Outbox::new(seed),
-            courier: Courier::new(committee.size(), cx.timing, first_number),
+            courier: Courier::new(committee.size(), cx.full_block(), cx.timing, first_number),
             validators: committee.size(),
         }
     }
@@ -58,7 +58,7 @@ impl Forwarder {
         block_limit: usize,
         batch: &Batch,
     ) -> Vec<Admission> {
-        let equal_share = (block_limit / self.validators).max(TRANSFERS_PER_MESSAGE);
+        let sizes = (cx.full_block(), (block_limit / self.validators).max(TRANSFERS_PER_MESSAGE));
         ledger.warm(batch.transfers().iter().map(|transfer| &transfer.payment));
         let admit = |(id, transfer): (&TransferId, &Transfer)| {
             let (payment, height) = (&transfer.payment, ledger.tip().height);
@@ -70,7 +70,7 @@ impl Forwarder {
                 ledger.check_funds(payment, self.outbox.promised_by(&payment.sender))
             {
                 rejection.into()
-            } else if !self.outbox.has_room(cx.now, &payment.sender, self.courier.unsent(), equal_share) {
+            } else if !self.outbox.has_room(cx.now, &payment.sender, self.courier.unsent(), sizes) {
                 Admission::Busy { retry_after: cx.timing.slot }
             } else {
                 self.outbox.insert(*id, *transfer, height);
@@ -147,7 +147,8 @@ impl Forwarder {
         // Between all validators that is a block, or two slots of the load, however unequal their parts are. A backlog counts
         // for nothing, but a load that rises need not wait until blocks have shown it. Clients choose how steeply it does.
         let inflow = if self.outbox.is_congested(cx.now) { 0 } else { self.courier.inflow(cx.now) };
-        let (usual, steepest_rise) = (self.outbox.usual_per_block(), RISE_CREDIT / self.validators);
+        let (usual, steepest_rise) =
+            (self.outbox.usual_per_block(), RISE_BLOCKS * cx.full_block() / self.validators);
         let credit = inflow.clamp(usual, usual + steepest_rise) + TRANSFERS_PER_MESSAGE;
         // Nothing is unanswered when we lead ourselves, so little credit would only cut a backlog into crumbs.
         self.courier.aim(cx.leader(window), if cx.leader(window) == cx.me { MAX_AT_ONCE } else { credit });

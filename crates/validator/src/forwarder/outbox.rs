@@ -10,14 +10,13 @@ use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use tidewater_chain::{
-    Address, Block, Height, MAX_BLOCK_TRANSFERS, Payment, Slot, Transfer, TransferId, Window,
-};
+use tidewater_chain::{Address, Block, Height, Payment, Slot, Transfer, TransferId, Window};
 use tidewater_ledger::{Ledger, Rejection};
 
 use crate::Time;
 use crate::policy::forwarder::{
-    EQUAL_BLOCKS, LIGHT_SENDER, MAX_PENDING, PILE, REVIEWED_AT_ONCE, THROUGHPUT_BLOCKS, USUAL_BLOCKS,
+    EQUAL_BLOCKS, LIGHT_SENDER, PENDING_BLOCKS, PILE, REVIEWED_AT_ONCE, THROUGHPUT_BLOCKS, USUAL_BLOCKS,
+    WAITING_BLOCKS,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -127,12 +126,18 @@ impl Outbox {
     /// transfers, divided among all validators.
     ///
     /// Under congestion only the unsent count. If those on their way did, a slow way would leave leaders with too little.
-    pub(super) fn has_room(&self, now: Time, sender: &Address, unsent: usize, equal_share: usize) -> bool {
+    pub(super) fn has_room(
+        &self,
+        now: Time,
+        sender: &Address,
+        unsent: usize,
+        (full_block, equal_share): (usize, usize),
+    ) -> bool {
         let is_light = || self.count_of(sender) < LIGHT_SENDER;
         let fits = |held: usize, room: usize| held < room * 3 / 4 || (held < room && is_light());
         let small_room = self.usual_per_block() * USUAL_BLOCKS + equal_share * EQUAL_BLOCKS;
-        self.pending.len() < MAX_PENDING
-            && fits(self.tally.waiting, 3 * MAX_BLOCK_TRANSFERS)
+        self.pending.len() < PENDING_BLOCKS * full_block
+            && fits(self.tally.waiting, WAITING_BLOCKS * full_block)
             && (!self.is_congested(now) || fits(unsent.min(self.tally.waiting), small_room))
     }
 

@@ -17,7 +17,7 @@ use tidewater_rotor::{CodedSlice, Piece, Redundancy};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use self::answers::Answers;
-use self::builder::{Builder, Cut, Footing};
+use self::builder::{Builder, Cut, Footing, least_slice_pieces};
 use self::dealer::Dealer;
 use self::intake::{Checking, Intake};
 use crate::blocks::OwnSlice;
@@ -50,7 +50,7 @@ impl Leader {
     /// `led` is the last slot that the log says we had claimed.
     pub(crate) fn new(cx: &Context, committee: &Committee, seed: u64, led: Slot) -> Self {
         Self {
-            intake: Intake::new(committee.size(), seed),
+            intake: Intake::new(committee.size(), cx.full_block(), seed),
             answers: Answers::default(),
             builder: None,
             dealer: Dealer::new(cx.relays(committee)),
@@ -282,8 +282,10 @@ impl Leader {
         limit: usize,
     ) -> Builder {
         self.dealer.seat(cx, peers);
-        let tuning = Tuning { block_transfers: limit, ..cx.tuning };
-        cx.effects.count(Counter::BlocksThrottled, usize::from(tuning != cx.tuning));
+        let most = cx.chain.block_limit(slot).min(cx.tuning.block_transfers);
+        let slice_pieces = cx.tuning.slice_pieces.max(least_slice_pieces(most));
+        let tuning = Tuning { block_transfers: limit.min(most), slice_pieces, ..cx.tuning };
+        cx.effects.count(Counter::BlocksThrottled, usize::from(limit < most));
         // A slice that is not full mostly says that we are still here, and every relay sends it to all.
         let slice_interval = cx.spaced(cx.timing.slice_interval).min(cx.timing.quiet / 2);
         Builder::new(slot, footing, close_at, Timing { slice_interval, ..cx.timing }, &tuning)

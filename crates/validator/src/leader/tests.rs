@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_chain::testing::{BALANCE, TestChain};
-use tidewater_chain::{Claim, Hash, MAX_BLOCK_TRANSFERS, Vote};
+use tidewater_chain::{Claim, DEFAULT_BLOCK_LIMIT, Hash, Vote};
 
 use super::*;
 use crate::testing::{Bench, view};
@@ -22,7 +22,7 @@ impl First {
     fn poll(&mut self, voting_from: Option<Slot>) -> Option<OwnSlice> {
         let Self(bench, ours) = self;
         ours.expect_transfers(&bench.cx, view!(bench));
-        ours.poll(&mut bench.cx, view!(bench), voting_from, (MAX_BLOCK_TRANSFERS, Redundancy::LEAST))
+        ours.poll(&mut bench.cx, view!(bench), voting_from, (DEFAULT_BLOCK_LIMIT, Redundancy::LEAST))
     }
 
     /// The next block to close within two seconds, on a disk that takes no time.
@@ -33,7 +33,7 @@ impl First {
             let slice = self.poll(voting_from)?;
             let Self(Bench { cx, peers, blocks, .. }, ours) = self;
             let closed = blocks.executor.on_own_slice(cx, slice)?;
-            ours.go_on(cx, peers, Some(&closed), MAX_BLOCK_TRANSFERS);
+            ours.go_on(cx, peers, Some(&closed), DEFAULT_BLOCK_LIMIT);
             Some(closed)
         })
     }
@@ -187,7 +187,7 @@ fn what_is_sent_again_when_our_window_has_closed_is_not_dropped_as_a_repeat() {
     let unfunded = first.0.test.transfer(0, 1, BALANCE + 1, 0, 9);
     let is_checked = |First(bench, ours): &mut First| {
         ours.on_forward(&bench.cx, (bench.cx.me + 1) % 5, 1, vec![unfunded]);
-        ours.intake.poll_job(bench.cx.now + Duration::from_secs(1), MAX_BLOCK_TRANSFERS).is_some()
+        ours.intake.poll_job(bench.cx.now + Duration::from_secs(1), DEFAULT_BLOCK_LIMIT).is_some()
     };
     let checked = [(); 4].map(|()| first.next_block(Some(1)).is_some() && is_checked(&mut first));
     assert_eq!(checked, [true, false, false, true]);

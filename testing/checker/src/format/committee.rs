@@ -8,6 +8,7 @@ use serde::Deserialize;
 use super::{Hash, Hex, Money, hash, message};
 
 const SLOTS_PER_WINDOW: u64 = 4;
+const DEFAULT_BLOCK_TRANSFERS: u32 = 24_000;
 const VOTE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
@@ -27,6 +28,7 @@ struct Parameters {
     least_balance: Money,
     replay_window: u64,
     start_ms: u64,
+    block_transfers: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -74,6 +76,10 @@ impl Genesis {
         self.protocol.unwrap_or(1)
     }
 
+    fn block_transfers(&self) -> u32 {
+        self.parameters.block_transfers.unwrap_or(DEFAULT_BLOCK_TRANSFERS)
+    }
+
     fn chain_id(&self) -> Hash {
         let mut bytes = string(&self.name);
         bytes.extend(self.parameters.slot_ms.to_le_bytes());
@@ -93,6 +99,10 @@ impl Genesis {
         bytes.extend(self.accounts.hash.0);
         let mut version = [0; 32];
         version[..2].copy_from_slice(&(self.protocol() - 1).to_le_bytes());
+        if self.block_transfers() != DEFAULT_BLOCK_TRANSFERS {
+            version[2] = 1;
+            version[3..7].copy_from_slice(&self.block_transfers().to_le_bytes());
+        }
         hash(&[&message("genesis", &version, &bytes)])
     }
 }
@@ -110,6 +120,7 @@ pub(crate) struct Committee {
     pub least_balance: u64,
     pub replay_window: u64,
     pub start_ms: u64,
+    pub block_transfers: usize,
     pub accounts: Accounts,
     pub stakes: Vec<u64>,
     pub total_stake: u64,
@@ -132,6 +143,7 @@ impl Committee {
             least_balance: genesis.parameters.least_balance.0,
             replay_window: genesis.parameters.replay_window,
             start_ms: genesis.parameters.start_ms,
+            block_transfers: genesis.block_transfers() as usize,
             stakes: members.iter().map(|member| member.stake).collect(),
             total_stake,
             slice_keys: members.iter().map(|member| member.entry.slice_key.0).collect(),

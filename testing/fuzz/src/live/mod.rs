@@ -209,7 +209,7 @@ impl Liar<'_> {
             2 => Message::WantBlock(BlockRequest::Header(self.block_id())),
             3 => Message::WantBlock(BlockRequest::Segment {
                 block: self.block_id(),
-                segment: small as u8,
+                segment: (small as u8).into(),
                 chunks: !0,
             }),
             4 => Message::WantFinality(slot),

@@ -54,7 +54,9 @@ impl Tactic for Clog {
         if !scene.leads(window.first()) {
             return;
         }
-        let relays = Vec::from_iter(scene.victims().into_iter().map(|id| (id, scene.relays.allowance(id))));
+        let limit = scene.plot.chain().block_limit(window.first());
+        let relays =
+            Vec::from_iter(scene.victims().into_iter().map(|id| (id, scene.relays.allowance(id, limit))));
         let most = relays.iter().map(|&(_, allowance)| allowance).max().unwrap_or(0);
         for slot in window.slots() {
             let pieces = junk(scene, slot, most);
@@ -75,8 +77,8 @@ impl Tactic for Smother {
         if !scene.leads(window.first()) || window.first() < FROM_SLOT {
             return;
         }
-        let relays = scene.victims();
-        let most = relays.iter().map(|&relay| scene.relays.allowance(relay)).max().unwrap_or(0);
+        let (relays, limit) = (scene.victims(), scene.plot.chain().block_limit(window.first()));
+        let most = relays.iter().map(|&relay| scene.relays.allowance(relay, limit)).max().unwrap_or(0);
         let slots = Vec::from_iter(window.slots().map(|slot| junk(scene, slot, most)));
         for relay in relays {
             let Some(pace) = Tuning::default().pace(scene.plot.chain(), scene.plot.committee(), relay) else {
@@ -87,7 +89,7 @@ impl Tactic for Smother {
             let early = (HEAD_START + RESIGNS_AFTER).div_duration_f32(each) as usize / (slots.len() - 1);
             let mut due = Duration::ZERO;
             for (slot, pieces) in window.slots().zip(&slots) {
-                let allowance = scene.relays.allowance(relay);
+                let allowance = scene.relays.allowance(relay, limit);
                 let count = if slot == window.last() { allowance } else { early.min(allowance) };
                 for run in pieces[..count].chunks(4) {
                     scene.send(due.saturating_sub(HEAD_START), &[relay], to_relay(run));

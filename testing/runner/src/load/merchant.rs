@@ -7,7 +7,7 @@ use std::mem;
 use borsh::BorshSerialize;
 use foldhash::HashMap;
 use tidewater_api::{Code, Inclusion};
-use tidewater_chain::{FinalityProof, MAX_BLOCK_TRANSFERS, Transfer, TransferId};
+use tidewater_chain::{FinalityProof, Transfer, TransferId};
 use tidewater_report::record::Entry;
 use tidewater_scenario::clock::{MS, Micros, SECOND};
 use tidewater_scenario::plan::Plan;
@@ -92,7 +92,8 @@ impl Merchant {
             alarms: BinaryHeap::new(),
             retries: BinaryHeap::new(),
             retries_per_s: part.share
-                * (RETRY_FACTOR * plan.scenario.peak_rate()).min(MAX_BLOCK_TRANSFERS as f64 / slot_s),
+                * (RETRY_FACTOR * plan.scenario.peak_rate())
+                    .min(f64::from(plan.scenario.block_transfers) / slot_s),
             allowance: 0.0,
             allowed_us: 0,
         }

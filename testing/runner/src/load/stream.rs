@@ -14,7 +14,7 @@ use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_api::{Code, Inclusion, NDJSON, Rejection, StreamEvent};
-use tidewater_chain::{Header, Height, MAX_BLOCK_TRANSFERS, Transfer, ValidatorId};
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, Header, Height, Transfer, ValidatorId};
 use tidewater_scenario::clock::{Micros, now_us};
 use tidewater_scenario::profile::Region;
 use tokio::runtime::Handle;
@@ -182,7 +182,7 @@ impl Reader {
             StreamEvent::Block { proof } => {
                 let verified = proof.verify(&self.context.chain).is_ok();
                 let number = self.merchant.lock().proof(self.route, &proof, at_us);
-                if verified && proof.header.transfers as usize == MAX_BLOCK_TRANSFERS {
+                if verified && proof.header.transfers as usize >= DEFAULT_BLOCK_LIMIT {
                     self.context.full_blocks.lock().insert(proof.header.height);
                 }
                 if self.proofs.len() >= MAX_KEPT_PROOFS {

@@ -134,6 +134,7 @@ impl Plan {
             parameters: Parameters {
                 slot_ms,
                 replay_window,
+                block_transfers: self.scenario.block_transfers,
                 relay_cap_percent,
                 least_balance: accounts::least_balance(&self.scenario),
                 // With a fixed start, the seed alone says who leads, and every run of a minute has its time leap.

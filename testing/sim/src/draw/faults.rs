@@ -1,7 +1,7 @@
 //! Brief faults that fall at random.
 
 use rand::Rng;
-use tidewater_chain::{MAX_BLOCK_TRANSFERS, ValidatorId};
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, ValidatorId};
 
 use crate::disk::Mishap;
 use crate::faults::Fault;
@@ -15,7 +15,7 @@ pub(super) fn draw_pile(plan: &Plan, rng: &mut impl Rng) -> (Micros, Fault) {
     let honest: Vec<_> =
         (0..hosts).filter(|&host| !plan.byzantine.contains(&(host as ValidatorId))).collect();
     let host = pick(rng, &honest);
-    let transfers = 3 * MAX_BLOCK_TRANSFERS;
+    let transfers = 3 * DEFAULT_BLOCK_LIMIT;
     (rng.random_range(1500 * MS..2 * SECOND), Fault::Pile { host, spent_at: (host + 1) % hosts, transfers })
 }
 

@@ -1,7 +1,7 @@
 //! The forced repair storm: when it comes, and the limits that it must keep.
 
 use anyhow::{Context, Result};
-use tidewater_chain::{MAX_BLOCK_TRANSFERS, Slot, Window};
+use tidewater_chain::{DEFAULT_BLOCK_LIMIT, Slot, Window};
 use tidewater_scenario::lie::Lie;
 
 use super::diary::{Diary, most_served};
@@ -40,7 +40,7 @@ pub(super) fn misses(stage: &Stage, rows: &[Row], diaries: &[Diary]) -> Vec<Stri
     }
     let mut misses = Vec::new();
     let is_full =
-        |row: &Row| row.leader == Leader::Lying && row.transfers == Some(MAX_BLOCK_TRANSFERS as u32);
+        |row: &Row| row.leader == Leader::Lying && row.transfers == Some(DEFAULT_BLOCK_LIMIT as u32);
     let next_leader_seen = |storm: &Row| {
         let last = Window::of(storm.slot).plus(1).last();
         rows.iter().any(|row| row.slot == last && row.leader == Leader::Honest)

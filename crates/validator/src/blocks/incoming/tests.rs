@@ -53,7 +53,7 @@ impl Receiver {
     fn take_payload(&mut self, index: u8, last: bool, payload: &[u8]) -> Option<Arc<Block>> {
         let header =
             SliceHeader { slot: SLOT, index, last, needed: 8, spare: 24, piece_bytes: 2, root: Hash::ZERO };
-        self.incoming.on_rebuilt(&header, Contents::parse(payload));
+        self.incoming.on_rebuilt(&self.bench.cx, &header, Contents::parse(payload));
         self.advance().or_else(|| self.work())
     }
 
@@ -145,8 +145,8 @@ fn a_numbering_that_is_too_old_for_the_parent_voids_the_block_though_it_came_bef
         let (mut incoming, slot) = (Incoming::default(), height + 1);
         let empty = || Slice { batch: Some(Arc::default()), ..Slice::default() };
         let numbered = Slice { numbering: Some(0), ..empty() };
-        incoming.take((slot, 0), false, Basis::Unknown, numbered);
-        incoming.take((slot, 1), true, Basis::On(blocks[blocks.len() - 1].id()), empty());
+        incoming.take(&bench.cx, (slot, 0), false, Basis::Unknown, numbered);
+        incoming.take(&bench.cx, (slot, 1), true, Basis::On(blocks[blocks.len() - 1].id()), empty());
         let Bench { cx, blocks, .. } = &mut bench;
         let made = incoming.advance(cx, slot, blocks.ledger(), blocks.held());
         assert_eq!((made.is_none(), incoming.is_void()), (is_void, is_void));
@@ -160,7 +160,11 @@ fn a_leader_cannot_have_more_checked_in_a_slot_than_a_block_and_one_slice_hold()
     let junk = vec![it.bench.test.transfer(0, 1, 1, 0, 9); 1_000];
     (1..=30).for_each(|index| drop(it.take(index, false, Basis::Unknown, &junk)));
     it.take(31, true, Basis::AloneOn(it.blocks[3].id()), &junk);
-    assert!(it.signatures <= MAX_BLOCK_TRANSFERS + junk.len(), "{} signatures", it.signatures);
+    assert!(
+        it.signatures <= tidewater_chain::DEFAULT_BLOCK_LIMIT + junk.len(),
+        "{} signatures",
+        it.signatures
+    );
 }
 
 #[test]

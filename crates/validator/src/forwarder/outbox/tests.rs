@@ -1,3 +1,4 @@
+use tidewater_chain::DEFAULT_BLOCK_LIMIT;
 use tidewater_chain::testing::{BALANCE, TestChain};
 use tidewater_chain::{Batch, Body, Chain, Reference, Signature};
 
@@ -68,20 +69,20 @@ impl Desk {
     }
 
     fn has_room(&self) -> bool {
-        self.outbox.has_room(Time::ZERO, &self.test.allocations[2].address, 0, 8)
+        self.outbox.has_room(Time::ZERO, &self.test.allocations[2].address, 0, (DEFAULT_BLOCK_LIMIT, 8))
     }
 }
 
 #[test]
 fn unpayable_transfers_make_nobody_busy_and_are_kept_only_while_a_leader_may_pay_them() {
     let mut desk = Desk::new();
-    desk.submit(3 * MAX_BLOCK_TRANSFERS, 1, 100);
+    desk.submit(3 * DEFAULT_BLOCK_LIMIT, 1, 100);
     assert!(!desk.has_room());
     desk.pay_elsewhere([0, 1], BALANCE);
     desk.review_all();
     assert!(desk.has_room());
-    assert_eq!(desk.outbox.len(), 3 * MAX_BLOCK_TRANSFERS);
-    assert_eq!(desk.end_window(), [Err(Rejection::InsufficientFunds); 3 * MAX_BLOCK_TRANSFERS]);
+    assert_eq!(desk.outbox.len(), 3 * DEFAULT_BLOCK_LIMIT);
+    assert_eq!(desk.end_window(), [Err(Rejection::InsufficientFunds); 3 * DEFAULT_BLOCK_LIMIT]);
     assert_eq!(desk.outbox.len(), 0);
 }
 

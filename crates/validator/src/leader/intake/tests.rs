@@ -4,9 +4,10 @@ use tidewater_chain::{Address, Payment, Reference, Signature};
 
 use super::*;
 
+const INTAKE_ROOM: usize = INTAKE_BLOCKS * DEFAULT_BLOCK_LIMIT;
 const LIAR: ValidatorId = 0;
 const HONEST: ValidatorId = 9;
-const TURN: usize = 2 * MAX_BLOCK_TRANSFERS;
+const TURN: usize = 2 * DEFAULT_BLOCK_LIMIT;
 
 /// Each number has a sender of its own.
 fn transfer(number: usize) -> Transfer {
@@ -17,7 +18,7 @@ fn transfer(number: usize) -> Transfer {
 }
 
 fn next_leader() -> Intake {
-    let mut intake = Intake::new(10, 1);
+    let mut intake = Intake::new(10, DEFAULT_BLOCK_LIMIT, 1);
     intake.expect(Some(Window(1)));
     intake
 }
@@ -28,7 +29,7 @@ fn forward(intake: &mut Intake, from: ValidatorId, numbers: Range<usize>) -> usi
 }
 
 fn check(intake: &mut Intake) -> Option<Vec<(ValidatorId, Transfer)>> {
-    let job = intake.poll_job(Time::ZERO + JOB_WAIT, MAX_BLOCK_TRANSFERS)?;
+    let job = intake.poll_job(Time::ZERO + JOB_WAIT, DEFAULT_BLOCK_LIMIT)?;
     intake.on_job_done();
     for &(forwarder, transfer) in &job {
         intake.push(Forwarded { forwarder, id: transfer.id(&Hash::ZERO), transfer });
@@ -52,7 +53,7 @@ fn a_transfer_is_checked_and_tried_at_once_though_a_liar_has_put_a_copy_behind_i
 fn a_block_of_checked_junk_holds_up_only_the_rest_of_the_junk() {
     let mut intake = next_leader();
     forward(&mut intake, LIAR, 0..TURN);
-    while intake.checked() < MAX_BLOCK_TRANSFERS {
+    while intake.checked() < DEFAULT_BLOCK_LIMIT {
         check(&mut intake).unwrap();
     }
     intake.set_checking(Checking::Light);
