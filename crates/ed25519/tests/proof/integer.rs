@@ -145,6 +145,12 @@ impl Int {
         Self::new(Polynomial::clone(&self.polynomial()), bounds)
     }
 
+    /// The same, having shared its bounds with the polynomial that lacks its constant term.
+    pub(crate) fn tightened(self) -> Self {
+        let constant = self.polynomial().terms().find(|(variables, _)| variables.is_empty());
+        constant.map(|(_, value)| Self::constant(value)).map_or(self, |constant| self - constant + constant)
+    }
+
     /// The quotient by 2^`bits`, rounded down, and the remainder.
     pub(crate) fn split(self, bits: u64) -> (Self, Self) {
         self.split_with(bits, |bounds| {

@@ -10,19 +10,21 @@ use std::cell::Cell;
 
 use num_bigint::BigInt;
 
+pub(crate) use crate::floats::*;
 use crate::integer::{Int, two_to};
 
 pub(crate) type __m256i = [Int; 4];
 pub(crate) type __m512i = [Int; 8];
 
 thread_local! {
-    /// Set when a sum may wrap, a left shift may lose a bit, or a multiplier may ignore a bit of its input.
+    /// Set when a sum, a left shift or a multiplier's input may lose bits that depend on the input.
     pub(crate) static MAY_LOSE_BITS: Cell<bool> = const { Cell::new(false) };
 }
 
 fn truncate(number: Int, bits: u64) -> Int {
-    MAY_LOSE_BITS.set(MAY_LOSE_BITS.get() || !number.is_below(&two_to(bits)));
-    number.split(bits).1
+    let (lost, kept) = number.split(bits);
+    MAY_LOSE_BITS.set(MAY_LOSE_BITS.get() || lost.value().is_none());
+    kept
 }
 
 fn known(word: Int) -> u64 {
@@ -114,6 +116,10 @@ pub(crate) use self::{
     unpacklo as _mm256_unpacklo_epi64, unpacklo as _mm512_unpacklo_epi64,
     unpackhi as _mm256_unpackhi_epi64, unpackhi as _mm512_unpackhi_epi64,
 };
+
+pub(crate) fn add_no_later(sum: __m256i) -> __m256i {
+    sum
+}
 
 pub(crate) fn _mm256_mul_epu32(a: __m256i, b: __m256i) -> __m256i {
     each(a, b, |a, b| truncate(a, 32) * truncate(b, 32))

@@ -5,6 +5,7 @@
 //! theorems compare that with the right value. `journal/proving-the-field-code.md` says what is proven and what is trusted.
 
 mod field_theorems;
+mod floats;
 mod integer;
 mod intrinsics;
 mod point_theorems;

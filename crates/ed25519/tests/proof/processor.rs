@@ -2,7 +2,6 @@
 
 #![expect(unsafe_code, reason = "calls the instructions themselves")]
 
-use std::arch::x86_64 as intrinsics;
 use std::array::from_fn;
 use std::mem::transmute_copy;
 
@@ -18,6 +17,11 @@ use crate::scalar::Word;
 use crate::scalar_theorems::order;
 
 crate::shipped_modules!();
+crate::shipped_modules!(intrinsics "../../src/sum/intrinsics.rs");
+
+fn has_avx2() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
+}
 
 fn has_ifma() -> bool {
     is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq")
@@ -87,7 +91,7 @@ fn assert_model_matches<const N: usize, V>(model: &[Step<[Int; N]>], real: &[Ste
 
 #[test]
 fn the_model_of_avx2_matches_the_processor() {
-    if is_x86_feature_detected!("avx2") {
+    if has_avx2() {
         assert_model_matches!(__m256i, |a, b, c, n| [
             _mm256_add_epi64(a, b),
             _mm256_sub_epi64(a, b),
@@ -99,6 +103,15 @@ fn the_model_of_avx2_matches_the_processor() {
             _mm256_xor_si256(a, b),
             _mm256_sllv_epi64(a, _mm256_set1_epi64x(n)),
             _mm256_srlv_epi64(a, _mm256_set1_epi64x(n)),
+            {
+                // The two halves of a product, which the model follows only for factors of up to 51 bits.
+                let float = |exponent: i64, bits| _mm256_castsi256_pd(_mm256_or_si256(bits, _mm256_set1_epi64x((1023 + exponent) << 52)));
+                let (zero, mask) = (_mm256_set1_epi64x(0), _mm256_set1_epi64x((1 << 51) - 1));
+                let [a, b] = [a, b].map(|it| _mm256_sub_pd(float(52, _mm256_and_si256(it, mask)), float(52, zero)));
+                let high = _mm256_fmadd_pd(a, b, float(103, zero));
+                let low = _mm256_fmadd_pd(a, b, _mm256_sub_pd(float(103, _mm256_set1_epi64x(3)), high));
+                _mm256_castpd_si256(if n % 2 == 0 { low } else { high })
+            },
             _mm256_cmpgt_epi64(_mm256_set1_epi64x(0), a),
             _mm256_blendv_epi8(a, b, _mm256_cmpgt_epi64(_mm256_set1_epi64x(0), c)),
             _mm256_unpacklo_epi64(a, b),
@@ -204,7 +217,7 @@ fn assert_field_matches_big_integers<V: Lanes>() {
 
 #[test]
 fn field_elements_at_their_limits_match_big_integers() {
-    if is_x86_feature_detected!("avx2") {
+    if has_avx2() {
         assert_field_matches_big_integers::<avx2::Avx2>();
     }
     if has_ifma() {
