@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tidewater_report::Report;
-use tidewater_runner::{cluster, fleet, run};
+use tidewater_runner::{cluster, fleet, run, solo};
 use tidewater_scenario::Flags;
 use tidewater_sim::forecast;
 
@@ -61,6 +61,16 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
     },
+    /// Measures the processor time of one real validator, whose many peers are played from a script
+    Solo {
+        #[command(flatten)]
+        flags: Flags,
+        #[command(flatten)]
+        options: solo::Options,
+        /// Where it keeps its data while it runs
+        #[arg(long, value_name = "DIR")]
+        scratch: PathBuf,
+    },
     /// Plays all scenarios, each as a run or a forecast, and prints a table of figures and limits
     Suite(suite::Options),
     /// Decides every promise from a saved record
@@ -88,6 +98,7 @@ fn execute(command: Command) -> Result<bool> {
             out.map(|dir| forecast.write(&dir)).transpose()?;
             return Ok(forecast.passed());
         }
+        Command::Solo { flags, options, scratch } => solo::run(flags.scenario()?, &options, &scratch)?,
         Command::Suite(options) => return suite::run(&options),
         Command::Check { dir } => return check(&dir),
         Command::Fleet(options) => return fleet::take_part(&options),

@@ -7,3 +7,4 @@ mod flood;
 mod http;
 mod load;
 pub mod run;
+pub mod solo;

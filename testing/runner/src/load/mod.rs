@@ -10,7 +10,7 @@ mod merchant;
 mod observe;
 mod probe;
 mod routes;
-mod schedule;
+pub(crate) mod schedule;
 mod stream;
 
 use std::path::{Path, PathBuf};

@@ -16,7 +16,7 @@ const MAX_KEPT_KEYS: u64 = 1 << 20;
 const MAX_AMOUNT: u64 = 1000;
 
 /// The accounts that the load draws from.
-pub(super) struct Population {
+pub(crate) struct Population {
     seed: u64,
     chain_id: Hash,
     addresses: Vec<Address>,
@@ -29,7 +29,7 @@ pub(super) struct Population {
 
 impl Population {
     /// Gets ready to sign about `expected` transfers.
-    pub(super) fn new(plan: &Plan, chain_id: Hash, expected: u64) -> Result<Self> {
+    pub(crate) fn new(plan: &Plan, chain_id: Hash, expected: u64) -> Result<Self> {
         let (seed, count, profile) = (plan.scenario.seed, plan.scenario.accounts, &plan.scenario.profile);
         let mut addresses = accounts::addresses(&plan.dir.join(ACCOUNTS_FILE))?;
         anyhow::ensure!(addresses.len() as u64 >= count, "the accounts file is cut short; plan again");
@@ -52,7 +52,7 @@ impl Population {
     }
 
     /// A valid transfer.
-    pub(super) fn transfer(&self, expires: Height, rng: &mut impl Rng) -> Transfer {
+    pub(crate) fn transfer(&self, expires: Height, rng: &mut impl Rng) -> Transfer {
         let sender = self.draw(self.senders, rng);
         let payment = Payment {
             sender: self.addresses[sender],

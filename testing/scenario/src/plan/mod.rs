@@ -146,7 +146,7 @@ impl Plan {
     }
 
     fn member(&self, id: ValidatorId) -> Member {
-        let keys = ValidatorKeys::from_seed(&self.secret(id));
+        let keys = self.keys(id);
         let link_key = LinkKey(tidewater_net::link_public_key(&keys.link_secret()));
         let entry = Entry::new(&keys, self.name(id), self.address_among(&self.genesis_ports, id), link_key);
         Member { stake: self.role(id).stake, entry }
@@ -154,6 +154,11 @@ impl Plan {
 
     fn name(&self, id: ValidatorId) -> String {
         format!("{}-{id}", self.scenario.profile.regions[self.role(id).region])
+    }
+
+    /// A validator's secret keys.
+    pub fn keys(&self, id: ValidatorId) -> ValidatorKeys {
+        ValidatorKeys::from_seed(&self.secret(id))
     }
 
     fn secret(&self, id: ValidatorId) -> [u8; 32] {
