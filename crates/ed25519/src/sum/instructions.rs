@@ -38,4 +38,4 @@ macro_rules! instructions {
 }
 
 instructions!(Ifma, min_batch_len = 2, features = ["avx512f", "avx512dq", "avx512ifma"]);
-instructions!(Avx2, min_batch_len = 16, features = ["avx2", "fma"]);
+instructions!(Avx2, min_batch_len = 4, features = ["avx2", "fma"]);

@@ -3,8 +3,8 @@
 use rand::RngExt;
 
 use super::instructions::Instructions;
-use super::point::{self, Decoded};
-use super::{hash, scalar};
+use super::point::Decoded;
+use super::{decoding, hash, scalar};
 use crate::signed::Signed;
 
 /// The chance that forgeries cancel in a sum is 2⁻¹²⁶. Two bits are left free, so that signed digits fit 128 bits.
@@ -42,19 +42,17 @@ impl Terms {
     pub(super) fn new<V: Instructions>(batch: &[Signed]) -> Self {
         let (mut list, mut malformed) = (Vec::with_capacity(batch.len()), Vec::new());
         let (mut rng, mut buffers) = (rand::rng(), Default::default());
+        let points = decoding::points::<V>(batch);
         for (group, first) in batch.chunks(V::COUNT).zip((0..).step_by(V::COUNT)) {
-            let pairs = group.iter().map(|signed| [&signed.signature.as_chunks().0[0], signed.key]);
-            let points = V::run(
-                #[inline(always)]
-                || point::decode::<V>(pairs),
-            );
             let hashes = V::run(
                 #[inline(always)]
                 || hash::challenges::<V>(group, &mut buffers),
             );
             for (lane, signed) in group.iter().enumerate() {
                 let (index, s) = (first + lane, scalar::words(&signed.signature.as_chunks().0[1]));
-                let (&[Some(r), Some(key)], true) = (&points[lane], scalar::is_reduced(s)) else {
+                let (Some(r), Some(key), true) =
+                    (points[index], points[batch.len() + index], scalar::is_reduced(s))
+                else {
                     malformed.push(index);
                     continue;
                 };

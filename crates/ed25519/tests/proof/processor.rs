@@ -105,9 +105,12 @@ fn the_model_of_avx2_matches_the_processor() {
             _mm256_srlv_epi64(a, _mm256_set1_epi64x(n)),
             {
                 // The two halves of a product, which the model follows only for factors of up to 51 bits.
-                let float = |exponent: i64, bits| _mm256_castsi256_pd(_mm256_or_si256(bits, _mm256_set1_epi64x((1023 + exponent) << 52)));
+                let float = |exponent: i64, bits| {
+                    _mm256_castsi256_pd(_mm256_or_si256(bits, _mm256_set1_epi64x((1023 + exponent) << 52)))
+                };
                 let (zero, mask) = (_mm256_set1_epi64x(0), _mm256_set1_epi64x((1 << 51) - 1));
-                let [a, b] = [a, b].map(|it| _mm256_sub_pd(float(52, _mm256_and_si256(it, mask)), float(52, zero)));
+                let [a, b] =
+                    [a, b].map(|it| _mm256_sub_pd(float(52, _mm256_and_si256(it, mask)), float(52, zero)));
                 let high = _mm256_fmadd_pd(a, b, float(103, zero));
                 let low = _mm256_fmadd_pd(a, b, _mm256_sub_pd(float(103, _mm256_set1_epi64x(3)), high));
                 _mm256_castpd_si256(if n % 2 == 0 { low } else { high })

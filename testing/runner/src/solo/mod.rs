@@ -99,7 +99,8 @@ fn print_usage(before: &Usage, after: &Usage, time: Duration) {
     let mut total = [0.0; 2];
     for (name, used) in after {
         let earlier = before.get(name).copied().unwrap_or_default();
-        let [nanos, wakes] = [0, 1].map(|at| used[at].saturating_sub(earlier[at]) as f64 / time.as_secs_f64());
+        let [nanos, wakes] =
+            [0, 1].map(|at| used[at].saturating_sub(earlier[at]) as f64 / time.as_secs_f64());
         total = [total[0] + nanos, total[1] + wakes];
         if nanos >= 1e5 {
             println!("  {name:16}{:7.4} cores{wakes:7.0} wake-ups a second", nanos / 1e9);
@@ -122,15 +123,20 @@ impl Subject {
             command.args([verb, "--config"]).arg(config).stdout(output.try_clone()?).stderr(output);
             Ok::<_, anyhow::Error>(command)
         };
-        let status = command("init")?.status().with_context(|| format!("cannot run {}", program.display()))?;
+        let status =
+            command("init")?.status().with_context(|| format!("cannot run {}", program.display()))?;
         ensure!(status.success(), "it could not make its log: {}", fs::read_to_string(&log)?);
-        Ok(Self { process: command("run")?.args(["--parent", &std::process::id().to_string()]).spawn()?, data })
+        Ok(Self {
+            process: command("run")?.args(["--parent", &std::process::id().to_string()]).spawn()?,
+            data,
+        })
     }
 
     fn usage(&self) -> Result<Usage> {
         let mut usage = Usage::new();
         for task in files::list(Path::new(&format!("/proc/{}/task", self.process.id())), "")? {
-            let [Ok(name), Ok(stat)] = ["comm", "schedstat"].map(|file| fs::read_to_string(task.join(file))) else {
+            let [Ok(name), Ok(stat)] = ["comm", "schedstat"].map(|file| fs::read_to_string(task.join(file)))
+            else {
                 continue;
             };
             let fields = stat.split_whitespace().map(str::parse).collect::<Result<Vec<u64>, _>>()?;

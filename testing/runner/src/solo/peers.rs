@@ -143,7 +143,8 @@ impl Peer {
             // As at a chain's launch, when nobody votes yet.
             Message::Hello(hello) => {
                 let nonce = hello.nonce;
-                let welcome = Welcome { nonce, finalized: 0, certified: 0, voted: 0, voting: false, forgotten: None };
+                let welcome =
+                    Welcome { nonce, finalized: 0, certified: 0, voted: 0, voting: false, forgotten: None };
                 return Some(Message::Welcome(Box::new(welcome)));
             }
             Message::Ready => _ = self.shared.began.get_or_init(Instant::now),

@@ -73,7 +73,8 @@ struct Writer<'a> {
 impl Script {
     pub(super) fn new(plan: &Plan, chain: &Arc<Chain>, subject: ValidatorId, slots: u64) -> Result<Self> {
         let addresses = accounts::addresses(&plan.dir.join(ACCOUNTS_FILE))?;
-        let allocations = addresses.into_iter().map(|address| Allocation { address, balance: accounts::BALANCE });
+        let allocations =
+            addresses.into_iter().map(|address| Allocation { address, balance: accounts::BALANCE });
         let mut writer = Writer {
             plan,
             chain,
@@ -90,7 +91,8 @@ impl Script {
         for slot in 1..=slots {
             let rng = |place| seed::rng(plan.scenario.seed, "transfer", slot * count + place);
             let expires = slot + plan.scenario.expiry_blocks;
-            let transfers = (0..count).into_par_iter().map(|place| population.transfer(expires, &mut rng(place)));
+            let transfers =
+                (0..count).into_par_iter().map(|place| population.transfer(expires, &mut rng(place)));
             let block = writer.block(slot, transfers.collect())?;
             writer.votes(&block);
             writer.chatter(slot);
@@ -133,7 +135,8 @@ impl Writer<'_> {
             }
             let at = (slot - 1) as f64 * self.slot_ms + cut_at;
             clock_ms = chain.genesis().parameters.start_ms + at as u64;
-            let redundancy = if cut_at + CLOSING >= self.slot_ms { Redundancy::MOST } else { Redundancy::LEAST };
+            let redundancy =
+                if cut_at + CLOSING >= self.slot_ms { Redundancy::MOST } else { Redundancy::LEAST };
             let (payload, signer) = (Contents::payload(basis, clock_ms, packer), self.leader(slot));
             let coded = CodedSlice::encode(slot, index, cut_at >= self.slot_ms, payload, redundancy, signer);
             self.deal(at, &coded, &mut seating);
@@ -166,7 +169,8 @@ impl Writer<'_> {
     /// The seal, the words and the votes. Only a collector is sent them singly.
     fn votes(&mut self, block: &Block) {
         let (id, chain_id) = (block.id(), self.chain.id());
-        let (leader, sealed) = (self.chain.leader(id.slot), SealedHeader::new(id, *block.header(), self.leader(id.slot)));
+        let (leader, sealed) =
+            (self.chain.leader(id.slot), SealedHeader::new(id, *block.header(), self.leader(id.slot)));
         let sealed_at = id.slot as f64 * self.slot_ms + self.way(leader, self.subject);
         self.say(sealed_at, leader, &Message::word(&chain_id, sealed, self.leader(id.slot)));
         self.others.shuffle(&mut self.rng);
@@ -182,7 +186,8 @@ impl Writer<'_> {
         if coming_leaders(self.chain, id.slot, collectors()).any(|it| it == self.subject) {
             let finals = self.signed(|signer| signer.sign_vote(Vote::Final(id.slot)).signature);
             for (place, from) in self.others.clone().into_iter().enumerate() {
-                let at = id.slot as f64 * self.slot_ms + self.way(leader, from) + self.way(from, self.subject);
+                let at =
+                    id.slot as f64 * self.slot_ms + self.way(leader, from) + self.way(from, self.subject);
                 let vote = |vote, signature| Message::Votes(vec![SignedVote { vote, signature }]);
                 let word = Message::Witnessed(Box::new(sealed), Box::new(words[place]));
                 let votes = [vote(Vote::Notar(id), notar[place]), vote(Vote::Final(id.slot), finals[place])];
@@ -226,7 +231,8 @@ impl Writer<'_> {
             beats.skip_while(move |&at| at < start).take_while(move |&at| at < end)
         };
         for leader in coming_leaders(self.chain, slot, ANNOUNCED_WINDOWS) {
-            times(READY_INTERVAL, f64::from(leader % 97) / 97.0).for_each(|at| self.say(at, leader, &Message::Ready));
+            times(READY_INTERVAL, f64::from(leader % 97) / 97.0)
+                .for_each(|at| self.say(at, leader, &Message::Ready));
         }
         for _ in times(PING_INTERVAL, 0.0) {
             let (at, from) = (self.rng.random_range(start..end), self.anyone());
