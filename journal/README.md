@@ -134,6 +134,7 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 - [One sum over a batch](signature-sum.md): our own arithmetic in vector lanes, its roofline, and what forgeries cost
 - [What a full block costs](full-blocks.md): the first profile
 - [The processor, after the pieces became lean](processor.md): the second profile
+- [Signatures in floats](signatures-in-floats.md): AVX2's fused multiply-add, and a table of known keys
 - [What a transfer costs besides its signature](cost-of-a-transfer.md): each step against its roofline
 
 ### The ledger and the disk

@@ -43,6 +43,7 @@ A tight limb is below 2⁵¹ + 2¹⁸, and a loose one below 2⁶⁰. The field 
 - **The prover:** `integer.rs` and `polynomial.rs`, about 250 lines over `num-bigint`, and the statements of the theorems.
 - **The model of each intrinsic.** Random programs of four steps run on the model and on the processor, 1,500 for each instruction set. They
   must agree, and stay within the prover's intervals. A processor that lacks an instruction set skips that test, but still runs the proof.
+- **Rounding to the nearest,** since AVX2's products are [taken in floats](signatures-in-floats.md).
 - **The compiler and the processor.** Compiled field and scalar code is also compared with big integers, at the limits of its types.
 - **Mathematics:** the addition law is complete on this curve, and the formula for square roots is right.
 
