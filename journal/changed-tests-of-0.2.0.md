@@ -97,3 +97,4 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 |---|---|
 | Two tests of `SlowStart` expect 100,000 where no stall limits it, not 24,000. `Report::WELL` is 100,000, so tests name 24,000 in its place | The chain's limit is now applied after both. The pinned bytes are the same |
 | A config's `block_transfers` is refused above 100,000, not 24,000 | That is the highest limit of a chain |
+| The field proof's check that no bit is lost lets a sum wrap, if what is lost is the same for every input. Not yet reviewed | [Floats' bits are summed as integers](signatures-in-floats.md), and their exponents wrap. The theorems on values and bounds, and the four that must fail, are unchanged |
