@@ -27,10 +27,10 @@ pub(crate) fn find(
 ) -> Vec<ValidatorId> {
     let mut search = Search::new(message, limit);
     for (voter, signature) in signatures {
-        match committee.keys(*voter).zip(parse_point(signature)) {
-            Some((keys, signature)) => {
+        match committee.vote_key(*voter).zip(parse_point(signature)) {
+            Some((key, signature)) => {
                 search.voters.push(*voter);
-                search.keys.push(keys.vote);
+                search.keys.push(*key);
                 search.signatures.push(signature);
             }
             None => _ = search.culprits.insert(*voter),

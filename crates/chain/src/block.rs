@@ -67,6 +67,18 @@ pub struct Header {
     pub time: BlockTime,
 }
 
+/// What a block is for. Its header alone says so, for a witness has nothing else.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BlockKind {
+    /// It holds transfers, or none. A boundary block is of this kind too.
+    Ordinary,
+    /// It announces the epoch change with this hash, which is its `register`, and holds no transfers.
+    Reconfiguration(Hash),
+    /// It follows a boundary block in that block's epoch, only to make it final, and is no part of the chain. Its `root` is that
+    /// block's hash, its `register` is the epoch change's, and it has that block's height and time.
+    Suffix,
+}
+
 impl Header {
     /// The header at slot 0. Its hash differs between chains, as every hash binds the chain's id.
     pub const GENESIS: Self = Self {
@@ -82,7 +94,26 @@ impl Header {
 
     /// The block's slot and hash on the chain `chain_id`.
     pub fn id(&self, chain_id: &Hash) -> BlockId {
-        BlockId { slot: self.slot, hash: Domain::Block.hash(chain_id, self) }
+        // So a program that knows no suffix blocks cannot take one for a block.
+        let domain = if self.kind() == BlockKind::Suffix { Domain::Suffix } else { Domain::Block };
+        BlockId { slot: self.slot, hash: domain.hash(chain_id, self) }
+    }
+
+    /// What the block is for.
+    pub fn kind(&self) -> BlockKind {
+        match self.transfers {
+            0 if self.root != Hash::ZERO => BlockKind::Suffix,
+            0 if self.register != Hash::ZERO => BlockKind::Reconfiguration(self.register),
+            _ => BlockKind::Ordinary,
+        }
+    }
+
+    /// The header of the suffix block in `slot` whose parent is this one: a boundary block, or another suffix block. The epoch
+    /// ends by the `change` with that hash.
+    pub fn suffix(&self, chain_id: &Hash, slot: Slot, slices: u16, change: Hash) -> Self {
+        let parent = self.id(chain_id);
+        let root = if self.kind() == BlockKind::Suffix { self.root } else { parent.hash };
+        Self { slot, parent, slices, transfers: 0, root, register: change, ..*self }
     }
 
     /// The slots that had a leader, and that this block passes over. Those beyond an earlier epoch's end had none.
@@ -186,12 +217,12 @@ impl Block {
         Self { id: header.id(chain_id), header, body, register }
     }
 
-    /// Joins a header to a body, if it is that header's body.
+    /// Joins a header to a body, if it is that header's body. That of a reconfiguration or a suffix block is empty.
     pub fn join(chain_id: &Hash, header: Header, body: Body) -> Option<Self> {
         let register = Arc::new(Register::new(&body.ids));
         let fits = header.transfers as usize == body.transfers.len()
-            && header.root == body.tree.root()
-            && header.register == register.root();
+            && (header.kind() != BlockKind::Ordinary
+                || (header.root == body.tree.root() && header.register == register.root()));
         fits.then(|| Self { id: header.id(chain_id), header, body, register })
     }
 

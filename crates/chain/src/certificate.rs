@@ -127,22 +127,23 @@ impl Certificate {
     }
 
     fn check(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
-        let committee = verifier.chain().committee(self.claim.slot());
+        let (chain, slot) = (verifier.chain(), self.claim.slot());
+        let committee = chain.committee(slot);
         let mut parts = Vec::with_capacity(2);
         parts.extend(self.votes.as_ref().map(|votes| (self.claim.vote(), votes)));
         if let Some(votes) = &self.fallback_votes {
             parts.push((self.claim.fallback_vote().ok_or(ProofError::WrongCertificate)?, votes));
         }
-        if !parts.iter().all(|(_, votes)| votes.signers.fits(committee.size())) {
-            return Err(ProofError::UnknownSigner);
+        if !parts.iter().all(|(_, votes)| committee.knows(&votes.signers)) {
+            return Err(chain.blame(slot, ProofError::UnknownSigner));
         }
         // A validator that cast both the vote and its fallback counts once.
         let voters: Signers = parts.iter().flat_map(|(_, votes)| votes.signers.iter()).collect();
         if !committee.reaches(committee.stake_of(&voters), self.claim.threshold_percent()) {
-            return Err(ProofError::TooLittleStake);
+            return Err(chain.blame(slot, ProofError::TooLittleStake));
         }
         let signed = parts.iter().all(|(vote, votes)| verifier.check_votes(vote, votes));
-        signed.then_some(()).ok_or(ProofError::BadSignature)
+        signed.then_some(()).ok_or_else(|| chain.blame(slot, ProofError::BadSignature))
     }
 }
 

@@ -1,13 +1,15 @@
 //! Signing and checking, behind two traits so that a simulator can afford millions of slots.
 
+use std::sync::Arc;
+
 use blst::{BLST_ERROR, min_sig as bls};
 use borsh::BorshSerialize;
 use tidewater_ed25519::Signed;
 
 use crate::keys::{VOTE_SUITE, parse_point};
 use crate::{
-    Aggregate, BlockId, Chain, Domain, Hash, Seal, Signature, SignedSlice, SignedVote, SliceHeader, Slot,
-    Transfer, ValidatorId, ValidatorKeys, Vote, VoteSignature,
+    Aggregate, BlockId, Chain, Committee, Domain, Hash, Seal, Signature, SignedSlice, SignedVote,
+    SliceHeader, Slot, Transfer, ValidatorId, ValidatorKeys, Vote, VoteSignature,
 };
 
 /// A value whose signatures have been checked.
@@ -51,7 +53,8 @@ pub trait Verifier: Send + Sync {
     /// Whether `attested` is the sum of its signers' attestations of `digest`, in the epoch of `slot`. What is said of
     /// [`Self::check_votes`] holds.
     fn check_attested(&self, slot: Slot, digest: &Hash, attested: &Aggregate) -> bool {
-        self.chain().check_sum(&Domain::Attestation.message(&self.chain().id(), digest), slot, attested)
+        let committee = self.chain().committee(slot);
+        committee.has_signed(&Domain::Attestation.message(&committee.id(), digest), attested)
     }
 
     /// Validators whose attestations of `digest` are bad. As [`Self::find_bad_votes`], it may miss some.
@@ -110,8 +113,9 @@ pub trait Signer: Send + Sync {
     /// Signs a vote.
     fn sign_vote(&self, vote: Vote) -> SignedVote;
 
-    /// Says, with the vote key, that what hashes to `digest` is so. The digest's own [`Domain`] tells what that is.
-    fn attest(&self, digest: &Hash) -> VoteSignature;
+    /// Says, with the vote key and in the epoch of `slot`, that what hashes to `digest` is so. The digest's own [`Domain`] tells
+    /// what that is.
+    fn attest(&self, slot: Slot, digest: &Hash) -> VoteSignature;
 
     /// Signs a slice.
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice;
@@ -120,18 +124,19 @@ pub trait Signer: Send + Sync {
     fn seal(&self, block: BlockId) -> Seal;
 }
 
-impl Chain {
-    fn check_sum(&self, message: &[u8], slot: Slot, sum: &Aggregate) -> bool {
-        let committee = self.committee(slot);
-        if !sum.signers.fits(committee.size()) {
+impl Committee {
+    /// Whether `sum` is that of its signers' signatures over `message`.
+    pub(crate) fn has_signed(&self, message: &[u8], sum: &Aggregate) -> bool {
+        if !self.knows(&sum.signers) {
             return false;
         }
-        let keys: Option<Vec<_>> =
-            committee.ids_of(&sum.signers).map(|signer| Some(&committee.keys(signer)?.vote)).collect();
+        let keys: Option<Vec<_>> = self.ids_of(&sum.signers).map(|signer| self.vote_key(signer)).collect();
         let (Some(keys), Some(signature)) = (keys, parse_point(&sum.signature)) else { return false };
         signature.fast_aggregate_verify(true, message, VOTE_SUITE, &keys) == BLST_ERROR::BLST_SUCCESS
     }
+}
 
+impl Chain {
     fn has_leader_signed(
         &self,
         slot: Slot,
@@ -139,9 +144,9 @@ impl Chain {
         value: &impl BorshSerialize,
         signature: &Signature,
     ) -> bool {
-        let Some(keys) = self.committee(slot).keys(self.leader(slot)) else { return false };
+        let Some(entry) = self.committee(slot).entry(self.leader(slot)) else { return false };
         tidewater_ed25519::verify(&Signed {
-            key: &keys.slice.0,
+            key: &entry.slice_key.0,
             message: &domain.message(&self.id(), value),
             signature: &signature.0,
         })
@@ -161,7 +166,8 @@ impl Verifier for Chain {
     }
 
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
-        self.check_sum(&Domain::Vote.message(&self.id(), vote), vote.slot(), votes)
+        let committee = self.committee(vote.slot());
+        committee.has_signed(&Domain::Vote.message(&committee.id(), vote), votes)
     }
 
     fn find_bad_votes(
@@ -170,8 +176,8 @@ impl Verifier for Chain {
         signatures: &[(ValidatorId, VoteSignature)],
         limit: usize,
     ) -> Vec<ValidatorId> {
-        let message = Domain::Vote.message(&self.id(), vote);
-        crate::bad_votes::find(self.committee(vote.slot()), &message, signatures, limit)
+        let committee = self.committee(vote.slot());
+        crate::bad_votes::find(committee, &Domain::Vote.message(&committee.id(), vote), signatures, limit)
     }
 
     fn find_bad_attestations(
@@ -180,8 +186,9 @@ impl Verifier for Chain {
         digest: &Hash,
         signatures: &[(ValidatorId, VoteSignature)],
     ) -> Vec<ValidatorId> {
-        let message = Domain::Attestation.message(&self.id(), digest);
-        crate::bad_votes::find(self.committee(slot), &message, signatures, signatures.len())
+        let committee = self.committee(slot);
+        let message = Domain::Attestation.message(&committee.id(), digest);
+        crate::bad_votes::find(committee, &message, signatures, signatures.len())
     }
 
     fn check_slice(&self, slice: &SignedSlice) -> bool {
@@ -210,37 +217,36 @@ fn with_signed<T>(chain_id: &Hash, transfers: &[Transfer], verify: fn(&[Signed])
 
 /// Signs with a validator's secret keys.
 pub struct KeySigner {
-    chain_id: Hash,
+    chain: Arc<Chain>,
     keys: ValidatorKeys,
 }
 
 impl KeySigner {
-    /// A signer whose signatures count only on the chain `chain_id`.
-    pub fn new(chain_id: Hash, keys: ValidatorKeys) -> Self {
-        Self { chain_id, keys }
+    /// A signer whose signatures count only on `chain`, which must know an epoch before anything is signed in it.
+    pub fn new(chain: Arc<Chain>, keys: ValidatorKeys) -> Self {
+        Self { chain, keys }
     }
 }
 
 impl Signer for KeySigner {
     fn sign_vote(&self, vote: Vote) -> SignedVote {
-        let signature = self.keys.vote.sign(&Domain::Vote.message(&self.chain_id, &vote), VOTE_SUITE, &[]);
-        SignedVote { vote, signature: VoteSignature(signature.serialize()) }
+        let message = Domain::Vote.message(&self.chain.committee(vote.slot()).id(), &vote);
+        SignedVote { vote, signature: self.keys.sign_with_vote_key(&message) }
     }
 
-    fn attest(&self, digest: &Hash) -> VoteSignature {
-        let message = Domain::Attestation.message(&self.chain_id, digest);
-        VoteSignature(self.keys.vote.sign(&message, VOTE_SUITE, &[]).serialize())
+    fn attest(&self, slot: Slot, digest: &Hash) -> VoteSignature {
+        self.keys.sign_with_vote_key(&Domain::Attestation.message(&self.chain.committee(slot).id(), digest))
     }
 
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {
-        let signature = self.keys.slice.sign(&Domain::Slice.message(&self.chain_id, &header));
+        let signature = self.keys.slice.sign(&Domain::Slice.message(&self.chain.id(), &header));
         SignedSlice { header, signature: Signature(signature) }
     }
 
     fn seal(&self, block: BlockId) -> Seal {
         Seal {
             block,
-            signature: Signature(self.keys.slice.sign(&Domain::Seal.message(&self.chain_id, &block))),
+            signature: Signature(self.keys.slice.sign(&Domain::Seal.message(&self.chain.id(), &block))),
         }
     }
 }

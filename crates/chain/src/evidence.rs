@@ -33,7 +33,7 @@ impl Evidence {
         }
     }
 
-    /// Who is accused.
+    /// Who is accused. [`crate::Committee::member`] of the slot's committee says whose keys those were.
     pub fn culprit(&self, chain: &Chain) -> ValidatorId {
         match self {
             Self::Votes { voter, .. } => *voter,
@@ -64,6 +64,7 @@ impl Evidence {
             Self::Slices(slices) => slices.iter().all(|slice| verifier.check_slice(slice)),
             Self::Seals(seals) => seals.iter().all(|seal| verifier.check_seal(seal)),
         };
-        signed.then(|| self.culprit(verifier.chain())).ok_or(ProofError::BadSignature)
+        let chain = verifier.chain();
+        signed.then(|| self.culprit(chain)).ok_or_else(|| chain.blame(self.slot(), ProofError::BadSignature))
     }
 }

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::committee::PublicKeys;
+use crate::epoch::Epochs;
 use crate::keys::{POSSESSION_SUITE, parse_point};
 use crate::{
     Address, BlockId, BlockTime, Committee, DEFAULT_BLOCK_LIMIT, Domain, Hash, Header, Height,
@@ -114,7 +114,7 @@ impl Default for Parameters {
 }
 
 /// A validator and its stake.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Member {
@@ -125,7 +125,7 @@ pub struct Member {
 }
 
 /// What a validator publishes to join a launch.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Entry {
@@ -160,6 +160,11 @@ impl Entry {
             return false;
         };
         proof.verify(true, &self.message(), POSSESSION_SUITE, &[], &key, true) == BLST_ERROR::BLST_SUCCESS
+    }
+
+    /// No two of these may be the same, in one committee.
+    pub(crate) fn keys(&self) -> [&[u8]; 3] {
+        [&self.vote_key.0, &self.slice_key.0, &self.link_key.0]
     }
 
     fn message(&self) -> Vec<u8> {
@@ -324,10 +329,7 @@ impl Genesis {
         }
         let mut keys = HashSet::<&[u8]>::new();
         for Member { entry, .. } in &self.validators {
-            if !(keys.insert(&entry.vote_key.0)
-                && keys.insert(&entry.slice_key.0)
-                && keys.insert(&entry.link_key.0))
-            {
+            if !entry.keys().into_iter().all(|key| keys.insert(key)) {
                 return Err(GenesisError::SharedKey(entry.name.clone()));
             }
         }
@@ -335,13 +337,13 @@ impl Genesis {
     }
 }
 
-/// A genesis that has been checked, ready to answer questions.
+/// A genesis that has been checked, and the epochs that are known to follow from it.
 #[derive(Debug)]
 pub struct Chain {
     genesis: Genesis,
     id: Hash,
-    committee: Arc<Committee>,
-    pub(crate) timeline: Timeline,
+    pub(crate) epochs: Epochs,
+    timeline: Timeline,
 }
 
 impl Chain {
@@ -362,14 +364,14 @@ impl Chain {
     /// Like [`Self::new`] without the proofs of possession, for a genesis whose chain id is known to have passed.
     pub fn reopen(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.check_shape()?;
-        let parse = |Member { entry, stake }: &Member| match bls::PublicKey::uncompress(&entry.vote_key.0) {
-            Ok(vote) => Ok((*stake, PublicKeys { vote, slice: entry.slice_key })),
-            Err(_) => Err(GenesisError::Possession(entry.name.clone())),
-        };
-        let members = genesis.validators.iter().map(parse).collect::<Result<_, _>>()?;
         let id = genesis.chain_id();
-        let committee = Arc::new(Committee::new(id, members));
-        Ok(Self { genesis, id, committee, timeline: Timeline::default() })
+        Ok(Self { epochs: Epochs::new(&genesis, id), genesis, id, timeline: Timeline::default() })
+    }
+
+    /// The same chain, as one who knows only its genesis has it.
+    pub fn at_genesis(&self) -> Self {
+        let epochs = Epochs::from_first(self.epoch_at(0).clone());
+        Self { genesis: self.genesis.clone(), id: self.id, epochs, timeline: Timeline::default() }
     }
 
     /// The chain's id.
@@ -387,15 +389,14 @@ impl Chain {
         Header::GENESIS.id(&self.id)
     }
 
-    /// The committee that decides a slot. There is one epoch so far, but callers name the slot so that more can
-    /// follow.
-    pub fn committee(&self, _slot: Slot) -> &Arc<Committee> {
-        &self.committee
+    /// The committee that decides `slot`, or the latest if its epoch is not known.
+    pub fn committee(&self, slot: Slot) -> &Arc<Committee> {
+        &self.epoch_at(slot).committee
     }
 
     /// The validators that the genesis lists, for what is set up from that. Votes are counted by [`Self::committee`].
     pub fn genesis_committee(&self) -> &Arc<Committee> {
-        &self.committee
+        self.committee(0)
     }
 
     /// The slots that the chain uses.
@@ -409,13 +410,13 @@ impl Chain {
     }
 
     /// The most transfers that a block in `slot` may hold, and that its leader may propose.
-    pub fn block_limit(&self, _slot: Slot) -> usize {
-        self.genesis.parameters.block_transfers as usize
+    pub fn block_limit(&self, slot: Slot) -> usize {
+        self.epoch_at(slot).parameters.block_transfers as usize
     }
 
     /// Raises a `budget` that is sized for the default block limit in proportion to the largest that this chain has had.
     pub fn scaled(&self, budget: u64) -> u64 {
-        let limit = self.genesis.parameters.block_transfers.max(default_block_transfers());
+        let limit = self.latest_epoch().largest_limit.max(default_block_transfers());
         budget.saturating_mul(limit.into()) / DEFAULT_BLOCK_LIMIT as u64
     }
 
@@ -441,19 +442,13 @@ impl Chain {
     }
 
     /// The rule that dates a block in a slot.
-    pub fn time_rule(&self, _slot: Slot) -> TimeRule {
+    pub fn time_rule(&self, slot: Slot) -> TimeRule {
         let Parameters { slot_ms, start_ms, .. } = self.genesis.parameters;
-        TimeRule { protocol: self.genesis.protocol, slot_ms, start_ms }
+        TimeRule { protocol: self.epoch_at(slot).parameters.protocol, slot_ms, start_ms }
     }
 
     /// The time of a block in `slot` on `parent`, whose leader's clock reads `clock_ms`.
     pub fn time_after(&self, parent: &Header, slot: Slot, clock_ms: UnixMs) -> BlockTime {
         self.time_rule(slot).after(parent, slot, clock_ms)
-    }
-
-    /// The validator that votes with `key`.
-    pub fn validator_with(&self, key: &VoteKey) -> Option<ValidatorId> {
-        let place = self.genesis.validators.iter().position(|member| member.entry.vote_key == *key);
-        place.map(|place| place as ValidatorId)
     }
 }

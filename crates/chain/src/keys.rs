@@ -81,6 +81,10 @@ impl ValidatorKeys {
         VoteKey(self.vote.sk_to_pk().compress())
     }
 
+    pub(crate) fn sign_with_vote_key(&self, message: &[u8]) -> VoteSignature {
+        VoteSignature(self.vote.sign(message, VOTE_SUITE, &[]).serialize())
+    }
+
     /// The public key that checks this validator's slices.
     pub fn slice_key(&self) -> SliceKey {
         SliceKey(self.slice.public_key())

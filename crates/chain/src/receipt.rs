@@ -37,6 +37,12 @@ pub enum ProofError {
     /// A correct validator could have signed both messages.
     #[error("the two messages do not conflict")]
     NoConflict,
+    /// The signatures are for an epoch that is not known, and are not the latest committee's. Fetch the epochs, and try again.
+    #[error("the proof is of a later epoch than is known here; fetch the chain's epochs, and try again")]
+    UnknownEpoch,
+    /// A header is a suffix block's, or its height is not of its slot's epoch.
+    #[error("a header is of no block that the chain can have: the proof is forged")]
+    WrongEpoch,
 }
 
 /// Proves a block final.
@@ -64,6 +70,9 @@ impl FinalityProof {
         if reached.map(|last| last.id(&chain_id)) != Some(certified) {
             return Err(ProofError::BrokenChain);
         }
+        std::iter::once(&self.header)
+            .chain(&self.descendants)
+            .try_for_each(|it| verifier.chain().check_place(it))?;
         self.finality.verify(verifier).map(|_| block)
     }
 

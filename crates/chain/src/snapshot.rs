@@ -47,14 +47,15 @@ impl SnapshotCertificate {
         let (chain, signers) = (verifier.chain(), &self.attested.signers);
         let slot = self.manifest.header.slot;
         let committee = chain.committee(slot);
-        if !signers.fits(committee.size()) {
-            return Err(ProofError::UnknownSigner);
+        chain.check_place(&self.manifest.header)?;
+        if !committee.knows(signers) {
+            return Err(chain.blame(slot, ProofError::UnknownSigner));
         }
         if !committee.reaches(committee.stake_of(signers), quorum::CERTIFICATE) {
-            return Err(ProofError::TooLittleStake);
+            return Err(chain.blame(slot, ProofError::TooLittleStake));
         }
         let is_signed = verifier.check_attested(slot, &self.manifest.digest(&chain.id()), &self.attested);
-        is_signed.then_some(()).ok_or(ProofError::BadSignature)
+        is_signed.then_some(()).ok_or_else(|| chain.blame(slot, ProofError::BadSignature))
     }
 }
 

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use crate::{
-    AccountKey, AccountNumber, AccountNumbers, Accounts, Address, Aggregate, Allocation, Certificate, Chain,
-    Claim, Entry, Genesis, Hash, Height, KeySigner, LinkKey, Member, Parameters, Payment, Reference, Signer,
-    Slot, Stake, Timeline, Transfer, ValidatorId, ValidatorIndex, ValidatorKeys, Verifier, Vote,
+    AccountKey, AccountNumber, AccountNumbers, Accounts, Address, Aggregate, Allocation, Announcement,
+    Approval, ApprovalTally, ApprovedProposal, BlockId, Certificate, Chain, Change, Claim, Entry, Epoch,
+    EpochChange, EpochChangeProof, Finality, FinalityProof, Genesis, Hash, Header, Height, KeySigner,
+    LinkKey, Member, Parameters, Payment, Proposal, Reference, Signer, Slot, Stake, Transfer, ValidatorId,
+    ValidatorIndex, ValidatorKeys, Verifier, Vote, epoch_of,
 };
 
 /// How many accounts a [`TestChain`] funds.
@@ -27,13 +29,7 @@ impl TestChain {
     pub fn new(stakes: &[Stake]) -> Self {
         let allocate = |number| Allocation { address: account_key(number).address(), balance: BALANCE };
         let allocations: Vec<_> = (0..ACCOUNTS).map(allocate).collect();
-        let member = |(id, &stake): (ValidatorId, &Stake)| {
-            let link_key = LinkKey(seed("link", id.into()));
-            Member {
-                stake,
-                entry: Entry::new(&validator_keys(id), format!("v{id}"), String::new(), link_key),
-            }
-        };
+        let member = |(id, &stake): (ValidatorId, &Stake)| Member { stake, entry: entry(id) };
         let genesis = Genesis {
             protocol: 1,
             name: "test".to_owned(),
@@ -46,14 +42,14 @@ impl TestChain {
 
     /// The same, as if its first epochs had ended in these slots, and left the committee as it was.
     pub fn with_boundaries(stakes: &[Stake], boundaries: &[Slot]) -> Self {
-        let mut test = Self::new(stakes);
-        Arc::get_mut(&mut test.chain).expect("it is not shared yet").timeline = Timeline::new(boundaries);
+        let test = Self::new(stakes);
+        boundaries.iter().for_each(|&slot| test.chain.timeline().end_epoch(slot));
         test
     }
 
     /// Signs as `validator`.
     pub fn signer(&self, validator: ValidatorId) -> KeySigner {
-        KeySigner::new(self.chain.id(), validator_keys(validator))
+        KeySigner::new(self.chain.clone(), validator_keys(validator))
     }
 
     /// The summed signatures of `voters` over `vote`, or `None` if there are no voters. Strangers get a bit too.
@@ -83,6 +79,60 @@ impl TestChain {
         let reference = Reference(reference.to_le_bytes());
         key.sign(&self.chain.id(), Payment { sender, receiver, amount, reference, expires })
     }
+}
+
+/// Changes of committee. New keys must be those of [`entry`] for the id that they get, which is the next unused.
+impl TestChain {
+    /// A one-round certificate by all the committee of the block's slot.
+    pub fn finality(&self, block: BlockId) -> Finality {
+        let voters = Vec::from_iter(self.chain.committee(block.slot).ids());
+        Finality::OneRound(self.certificate(Claim::FastFinal(block), &voters))
+    }
+
+    /// A proposal that follows the latest epoch, and does not expire soon.
+    pub fn propose(&self, changes: Vec<Change>) -> Proposal {
+        Proposal { previous: self.chain.latest_epoch().hash, expires: 1 << 40, changes }
+    }
+
+    /// `proposal`, approved by all of both committees.
+    pub fn approve(&self, proposal: Proposal) -> ApprovedProposal {
+        let preview = proposal.preview(&self.chain).expect("the proposal is sound");
+        let voters =
+            preview.present.ids().chain(preview.coming.ids().filter(|&id| !preview.present.contains(id)));
+        let approvals =
+            Vec::from_iter(voters.map(|id| Approval::new(&self.chain.id(), &proposal, &validator_keys(id))));
+        ApprovalTally::new(&self.chain, &proposal, &approvals)
+            .and_then(|it| it.approved)
+            .expect("all approve")
+    }
+
+    /// The proof of a made-up reconfiguration block.
+    pub fn announce(&self, approved: ApprovedProposal, slot: Slot, height: Height) -> EpochChangeProof {
+        let change = EpochChange::new(&self.chain, epoch_of(slot) as u32, height, approved);
+        let header =
+            Header { slot, height, slices: 1, register: change.hash(&self.chain.id()), ..Header::GENESIS };
+        let proof = FinalityProof {
+            header,
+            descendants: Vec::new(),
+            finality: self.finality(header.id(&self.chain.id())),
+        };
+        EpochChangeProof { change, block: Announcement::Reconfiguration(proof) }
+    }
+
+    /// Adds an epoch, by a made-up reconfiguration block at the start of the latest.
+    pub fn change(&self, changes: Vec<Change>) -> &Epoch {
+        let latest = self.chain.latest_epoch();
+        let proof =
+            self.announce(self.approve(self.propose(changes)), latest.first_slot(), latest.first_height + 1);
+        self.chain.extend(proof).expect("the proof is sound");
+        self.chain.latest_epoch()
+    }
+}
+
+/// The entry of a [`TestChain`]'s validator.
+pub fn entry(validator: ValidatorId) -> Entry {
+    let link_key = LinkKey(seed("link", validator.into()));
+    Entry::new(&validator_keys(validator), format!("v{validator}"), String::new(), link_key)
 }
 
 /// A numbering that needs no ledger: each number below `accounts` has the address that spells it.

@@ -75,6 +75,6 @@ impl Vote {
 pub struct SignedVote {
     /// What was signed.
     pub vote: Vote,
-    /// The voter's signature over the vote and the chain's id.
+    /// The voter's signature over the vote and its committee's id.
     pub signature: VoteSignature,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_chain::{
-    BlockId, Hash, KeySigner, Seal, SignedSlice, SignedVote, Signer, SliceHeader, Vote, VoteSignature,
+    BlockId, Hash, KeySigner, Seal, SignedSlice, SignedVote, Signer, SliceHeader, Slot, Vote, VoteSignature,
 };
 use tidewater_server::Halt;
 use tidewater_store::AnchorLock;
@@ -36,8 +36,8 @@ impl Signer for AnchoredSigner {
         self.keys().sign_vote(vote)
     }
 
-    fn attest(&self, digest: &Hash) -> VoteSignature {
-        self.keys().attest(digest)
+    fn attest(&self, slot: Slot, digest: &Hash) -> VoteSignature {
+        self.keys().attest(slot, digest)
     }
 
     fn sign_slice(&self, header: SliceHeader) -> SignedSlice {
@@ -100,12 +100,15 @@ mod tests {
         fs::write(&accounts, Vec::from_iter(allocations)).unwrap();
         let (chain, data) = (test.chain.id(), dir.join("data"));
         let store = tidewater_store::open_as(Some(&owner), data, test.chain, &accounts, 1, Limits::default());
-        let keys = KeySigner::new(chain, ValidatorKeys::from_seed(&[0; 32]));
+        let keys = KeySigner::new(
+            tidewater_chain::testing::TestChain::new(&[1]).chain,
+            ValidatorKeys::from_seed(&[0; 32]),
+        );
         let signer = AnchoredSigner { keys, lock: store.unwrap().log.anchor_lock().unwrap() };
         let sign = || {
             match kind {
                 "vote" => _ = signer.sign_vote(zeroed()),
-                "attestation" => _ = signer.attest(&Hash::ZERO),
+                "attestation" => _ = signer.attest(1, &Hash::ZERO),
                 "slice" => _ = signer.sign_slice(zeroed()),
                 _ => _ = signer.seal(zeroed()),
             }

@@ -71,7 +71,11 @@ fn pages(image: &Image) -> Vec<Vec<u8>> {
 
 fn attestation(image: &Image, signer: ValidatorId) -> Attestation {
     let digest = image.manifest().digest(&TEST.chain.id());
-    Attestation { height: image.height(), digest, signature: TEST.signer(signer).attest(&digest) }
+    Attestation {
+        height: image.height(),
+        digest,
+        signature: TEST.signer(signer).attest(image.manifest().header.slot, &digest),
+    }
 }
 
 #[test]

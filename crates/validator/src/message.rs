@@ -284,7 +284,7 @@ impl Message {
 
     /// The word of `signer` for the block of `seal`.
     pub fn word(chain_id: &Hash, seal: SealedHeader, signer: &dyn Signer) -> Self {
-        let signature = signer.attest(&word_digest(chain_id, seal.header.id(chain_id)));
+        let signature = signer.attest(seal.header.slot, &word_digest(chain_id, seal.header.id(chain_id)));
         Self::Witnessed(Box::new(seal), Box::new(signature))
     }
 

@@ -52,7 +52,7 @@ impl WordCheck {
         let (block, chain) = (self.block, verifier.chain());
         let (digest, committee) = (word_digest(&chain.id(), block), chain.committee(block.slot));
         let is_enough = |sum: &Aggregate| {
-            sum.signers.fits(committee.size())
+            committee.knows(&sum.signers)
                 && committee.reaches(committee.stake_of(&sum.signers), quorum::CERTIFICATE)
         };
         let is_good = |sum: &Aggregate| verifier.check_attested(block.slot, &digest, sum);

@@ -349,7 +349,7 @@ impl Votor {
 
 impl Votor {
     fn is_member(&self, peer: ValidatorId) -> bool {
-        self.committee.ids().contains(&peer)
+        self.committee.contains(peer)
     }
 
     fn count(&mut self, voter: ValidatorId, signed: SignedVote) {

@@ -6,7 +6,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api as api;
 use tidewater_chain::testing::TestNumbering;
-use tidewater_chain::{Certificate, Chain, Evidence, FinalityProof, Genesis, Receipt, Transfer, Verifier};
+use tidewater_chain::{
+    Approval, ApprovalTally, ApprovedProposal, Certificate, Chain, EpochChangeProof, EpochsFileError,
+    Evidence, FinalityProof, Genesis, Proposal, Receipt, Transfer, Verifier,
+};
 use tidewater_node::Config;
 use tidewater_rotor::{Packed, Packer, Relays};
 use tidewater_validator::Message;
@@ -76,6 +79,34 @@ pub fn genesis(bytes: &[u8]) -> bool {
     let relays = Relays::new(chain.genesis_committee(), genesis.parameters.relay_cap_percent);
     assert!(relays.allowance(leader, chain.block_limit(0)) > 0);
     true
+}
+
+/// An epochs file. It has one spelling, and what is refused changes nothing.
+pub fn epochs(bytes: &[u8]) -> bool {
+    let chain = CHAIN.at_genesis();
+    let read = chain.read_epochs(bytes, None);
+    assert_eq!(chain.epochs_file(), if read.is_ok() { bytes.to_vec() } else { CHAIN.epochs_file() });
+    matches!(read, Ok(()) | Err(EpochsFileError::Invalid(..)))
+}
+
+/// What operators pass around to change a committee, and the arithmetic on the committee that it makes.
+pub fn proposal(bytes: &[u8]) -> bool {
+    let chain = CHAIN.at_genesis();
+    let tally = |proposal: Proposal| {
+        let proposal = Proposal { previous: chain.id(), ..proposal };
+        if let Ok(ApprovalTally { preview, .. }) = ApprovalTally::new(&chain, &proposal, &[]) {
+            assert!(
+                preview.coming.contains(preview.coming.leader(1)) && preview.voting_power_change() < 1.001
+            );
+        }
+    };
+    let parsed = [
+        parse::<Proposal>(bytes).map(tally).is_some(),
+        parse::<Approval>(bytes).is_some(),
+        parse::<ApprovedProposal>(bytes).map(|it| it.verify(&chain)).is_some(),
+        parse::<EpochChangeProof>(bytes).map(|it| chain.extend_on_trust(it)).is_some(),
+    ];
+    parsed.contains(&true)
 }
 
 /// A block in its binary form.

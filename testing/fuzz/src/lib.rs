@@ -26,7 +26,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 14] = [
     Target { name: "links", run: links::run, seeds: seeds::scripts, test_runs: 500 },
     Target { name: "message", run: decoders::message, seeds: seeds::messages, test_runs: 100_000 },
     Target { name: "validator", run: live::run, seeds: seeds::scripts, test_runs: 200 },
@@ -34,6 +34,13 @@ pub const TARGETS: [Target; 12] = [
     Target { name: "packed", run: decoders::packed, seeds: seeds::packed, test_runs: 50_000 },
     Target { name: "json", run: decoders::json, seeds: || seeds::json(decoders::json), test_runs: 10_000 },
     Target { name: "genesis", run: decoders::genesis, seeds: seeds::genesis, test_runs: 5_000 },
+    Target { name: "epochs", run: decoders::epochs, seeds: seeds::epochs, test_runs: 300 },
+    Target {
+        name: "proposal",
+        run: decoders::proposal,
+        seeds: || seeds::json(decoders::proposal),
+        test_runs: 2_000,
+    },
     Target { name: "frame", run: decoders::frame, seeds: seeds::frames, test_runs: 2_000 },
     Target { name: "bundle", run: decoders::bundle, seeds: seeds::bundles, test_runs: 20_000 },
     Target { name: "config", run: decoders::config, seeds: seeds::configs, test_runs: 20_000 },

@@ -75,6 +75,11 @@ pub(crate) fn genesis() -> Vec<Vec<u8>> {
     [vectors()["genesis"].take(), json!(steep)].map(|genesis| genesis.to_string().into_bytes()).into()
 }
 
+pub(crate) fn epochs() -> Vec<Vec<u8>> {
+    let files = objects(&vectors()["epoch_files"]).into_iter();
+    files.filter_map(|input| const_hex::decode(input["file"].as_str()?).ok()).collect()
+}
+
 /// The snapshot of a chain's opening balances.
 pub(crate) static IMAGE: LazyLock<Image> = LazyLock::new(|| {
     let test = TestChain::new(&[1]);

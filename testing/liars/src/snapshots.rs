@@ -34,11 +34,11 @@ impl Forger {
             },
             (Some(Lie::FalseSnapshot), Message::Attest(mut it)) => {
                 match chance {
-                    0 => it.signature = plot.signer.attest(&Hash::ZERO),
+                    0 => it.signature = plot.signer.attest(0, &Hash::ZERO),
                     1..30 => {
                         *it = Attestation {
                             digest: Hash::ZERO,
-                            signature: plot.signer.attest(&Hash::ZERO),
+                            signature: plot.signer.attest(0, &Hash::ZERO),
                             ..*it
                         }
                     }
@@ -54,7 +54,9 @@ impl Forger {
                     1..4 => {
                         it.manifest.header.height += plot.chain().snapshot_blocks();
                         it.attested.signers = plot.committee().signers([plot.me]);
-                        it.attested.signature = plot.signer.attest(&it.manifest.digest(&plot.chain().id()));
+                        it.attested.signature = plot
+                            .signer
+                            .attest(it.manifest.header.slot, &it.manifest.digest(&plot.chain().id()));
                     }
                     _ => it = oldest.clone(),
                 }

@@ -98,7 +98,7 @@ impl Voter {
         };
         let claims = [Claim::FastFinal(block), Claim::Notar(block), Claim::Skip(slot), Claim::Final(slot)];
         let claim = claims[plot.rng.random_range(0..claims.len())];
-        let named = if plot.rng.random() { plot.committee().ids() } else { plot.me..plot.me + 1 };
+        let named = if plot.rng.random() { plot.committee().ids().collect() } else { vec![plot.me] };
         let signers = plot.committee().signers(named);
         let votes = Aggregate { signers, signature: self.sign(plot, claim.vote()).signature };
         Certificate { claim, votes: Some(votes), fallback_votes: None }

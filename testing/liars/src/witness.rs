@@ -89,7 +89,7 @@ pub(super) fn on_word(plot: &Plot, seal: Box<SealedHeader>, mut signature: Box<V
         _ if plot.lie == Lie::Example44 => return Fate::Drop,
         Some(Lie::WithholdVotes | Lie::EchoVotes) => return Fate::Drop,
         Some(Lie::SelectiveVotes) => return Fate::Favour(slot, Message::Witnessed(seal, signature)),
-        Some(Lie::BadSignatures) => *signature = plot.signer.attest(&Hash::ZERO),
+        Some(Lie::BadSignatures) => *signature = plot.signer.attest(0, &Hash::ZERO),
         Some(Lie::CancellingSignatures) => offset(plot, &mut signature),
         _ => {}
     }
@@ -103,8 +103,10 @@ pub(super) fn on_sum(plot: &Plot, seal: Box<SealedHeader>, mut sum: Box<Aggregat
         Some(Lie::WithholdVotes | Lie::EchoVotes | Lie::Example44) => return Fate::Drop,
         Some(Lie::SelectiveVotes) => return Fate::Favour(slot, Message::Words(seal, sum)),
         Some(Lie::ForgedCertificates) => {
-            sum.signature =
-                plot.signer.attest(&word_digest(&plot.chain().id(), seal.header.id(&plot.chain().id())));
+            sum.signature = plot.signer.attest(
+                seal.header.slot,
+                &word_digest(&plot.chain().id(), seal.header.id(&plot.chain().id())),
+            );
             // That verifies, and lacks only the stake.
             if slot.is_multiple_of(2) {
                 sum.signers = plot.committee().signers([plot.me]);

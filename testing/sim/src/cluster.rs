@@ -62,7 +62,7 @@ impl Cluster {
 
     pub(super) fn signer(&self, validator: ValidatorId) -> Arc<dyn Signer> {
         match self.real_signatures {
-            true => Arc::new(KeySigner::new(self.chain.id(), validator_keys(validator))),
+            true => Arc::new(KeySigner::new(self.chain.clone(), validator_keys(validator))),
             false => Arc::new(StandInSigner(validator)),
         }
     }

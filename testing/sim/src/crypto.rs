@@ -54,7 +54,7 @@ impl Signer for StandInSigner {
         SignedVote { vote, signature: vote_signature(tag((self.0, vote))) }
     }
 
-    fn attest(&self, digest: &tidewater_chain::Hash) -> VoteSignature {
+    fn attest(&self, _: Slot, digest: &tidewater_chain::Hash) -> VoteSignature {
         vote_signature(tag((self.0, digest)))
     }
 
@@ -82,13 +82,13 @@ impl Verifier for StandInVerifier {
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {
         let committee = self.0.committee(vote.slot());
         let expected = committee.ids_of(&votes.signers).fold(0, |sum, signer| sum ^ tag((signer, *vote)));
-        votes.signers.fits(committee.size()) && tag_of(&votes.signature) == Some(expected)
+        committee.knows(&votes.signers) && tag_of(&votes.signature) == Some(expected)
     }
 
     fn check_attested(&self, slot: Slot, digest: &tidewater_chain::Hash, attested: &Aggregate) -> bool {
         let committee = self.0.committee(slot);
         let expected = committee.ids_of(&attested.signers).fold(0, |sum, signer| sum ^ tag((signer, digest)));
-        attested.signers.fits(committee.size()) && tag_of(&attested.signature) == Some(expected)
+        committee.knows(&attested.signers) && tag_of(&attested.signature) == Some(expected)
     }
 
     fn check_seal(&self, seal: &Seal) -> bool {

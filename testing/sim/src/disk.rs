@@ -11,7 +11,7 @@ use std::sync::Arc;
 use rand::Rng;
 use tidewater_chain::{
     Batch, Block, BlockId, Body, Certificate, Chain, Evidence, Finality, Hash, Header, Height, Manifest,
-    PartId, Record, Recovered, SignedVote, Slot, TRANSFER_BYTES, Timeline,
+    PartId, Record, Recovered, SignedVote, Slot, TRANSFER_BYTES,
 };
 use tidewater_ledger::{Ledger, Snapshot};
 use tidewater_snapshot::{Image, restore};
@@ -65,7 +65,7 @@ pub(super) struct Final {
 
 pub(super) struct Disk {
     chain_id: Hash,
-    timeline: Timeline,
+    chain: Arc<Chain>,
     log: Vec<Entry>,
     /// One for each entry, and the last that was given out.
     stamps: Vec<Stamp>,
@@ -102,11 +102,11 @@ pub(super) struct Disk {
 
 impl Disk {
     /// What `init` leaves.
-    pub(super) fn new(chain: &Chain) -> Self {
+    pub(super) fn new(chain: &Arc<Chain>) -> Self {
         let (parts, blocks, finals, rotten, evidence) = Default::default();
         Self {
             chain_id: chain.id(),
-            timeline: chain.timeline().clone(),
+            chain: chain.clone(),
             log: vec![Entry::Fence(0)],
             stamps: vec![0],
             last_stamp: 0,
@@ -429,7 +429,12 @@ impl Disk {
     fn unsettled(&self) -> impl Iterator<Item = (BlockId, &Arc<Block>)> {
         let tip = self.tip().slot;
         let above = self.blocks.range(BlockId { slot: tip + 1, hash: Hash::ZERO }..);
-        retention::recovered(above.map(|(id, (block, _))| (*id, block)), &self.timeline, tip, self.decided)
+        retention::recovered(
+            above.map(|(id, (block, _))| (*id, block)),
+            self.chain.timeline(),
+            tip,
+            self.decided,
+        )
     }
 
     /// From which slot the log claims to be complete.

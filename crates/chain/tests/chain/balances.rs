@@ -23,7 +23,9 @@ fn proof(index: usize, signers: &[ValidatorId]) -> BalanceProof {
     let all = pages.iter().cloned().map(Page::Accounts).chain([Page::Numbers(41)]);
     let tree = Tree::new(&Vec::from_iter(all.map(|page| merkle::leaf(&page.encode()))));
     let manifest = Manifest { header: *BLOCKS[2].header(), pages: 3, root: tree.root() };
-    let attest = |&signer: &ValidatorId| TEST.signer(signer).attest(&manifest.digest(&chain().id()));
+    let attest = |&signer: &ValidatorId| {
+        TEST.signer(signer).attest(manifest.header.slot, &manifest.digest(&chain().id()))
+    };
     let signature = chain().sum(&Vec::from_iter(signers.iter().map(attest))).unwrap();
     let attested = Aggregate { signers: signers.iter().copied().map(ValidatorIndex).collect(), signature };
     let snapshot = SnapshotCertificate { manifest, attested };

@@ -45,7 +45,7 @@ fn signature_cases() -> Vec<Case<Certificate>> {
     let signers = |hex: &str| with(&|votes| votes.signers = serde_json::from_value(hex.into()).unwrap());
     let relabel = |claim, vote| Certificate { claim, votes: TEST.aggregate(vote, P60), fallback_votes: None };
     let elsewhere = |&voter| {
-        KeySigner::new(other_chain().id(), validator_keys(voter)).sign_vote(Vote::Notar(block)).signature
+        KeySigner::new(other_chain().into(), validator_keys(voter)).sign_vote(Vote::Notar(block)).signature
     };
     let elsewhere = chain().sum(&P60.iter().map(elsewhere).collect::<Vec<_>>()).unwrap();
     let skip = mixed(Claim::Skip(2), P60, &[2]);

@@ -6,6 +6,7 @@ mod attacks;
 mod balances;
 mod certificates;
 mod encodings;
+mod epochs;
 mod evidence;
 mod fixture;
 mod genesis;

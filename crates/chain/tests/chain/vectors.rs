@@ -9,7 +9,8 @@ use tidewater_chain::*;
 
 use crate::fixture::*;
 use crate::{
-    addresses, attacks, balances, certificates, encodings, evidence, genesis, receipts, registers, time,
+    addresses, attacks, balances, certificates, encodings, epochs, evidence, genesis, receipts, registers,
+    time,
 };
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
@@ -81,6 +82,38 @@ fn blocks() -> Value {
     })
 }
 
+/// The name of the innermost error, without its fields.
+fn reason(error: &impl std::fmt::Debug) -> String {
+    let text = format!("{error:?}");
+    let mut words = text.split(['(', ' ']).map(|word| word.trim_end_matches(')'));
+    words.rfind(|word| word.starts_with(char::is_uppercase)).unwrap().to_owned()
+}
+
+fn judged<T>(name: &str, input: Value, verdict: Result<T, impl std::fmt::Debug>) -> Value {
+    match verdict {
+        Ok(_) => json!({ "name": name, "valid": true, "input": input }),
+        Err(error) => json!({ "name": name, "valid": false, "input": input, "error": reason(&error) }),
+    }
+}
+
+fn epochs() -> Value {
+    let id = chain().id();
+    list(epochs::THREE.chain.epochs(), |epoch| {
+        let committee = &epoch.committee;
+        let member = |index| json!({ "index": index, "member": committee.member(index), "stake": committee.stake(index) });
+        let leader = |slot| json!({ "slot": slot, "leader": committee.leader(slot) });
+        let proposal = epoch.proof.as_ref().map(|proof| &proof.change.approved.proposal);
+        json!({
+            "number": epoch.number, "hash": epoch.hash, "first_height": epoch.first_height,
+            "protocol": epoch.parameters.protocol, "block_transfers": epoch.parameters.block_transfers,
+            "committee_id": committee.id(), "committee": list(committee.by_member(), member),
+            "leaders": list((epoch.first_slot()..).step_by(4).take(16), leader),
+            "proof": epoch.proof, "proof_bytes": epoch.proof.as_ref().map(bytes),
+            "approval": proposal.map(|it| Approval::new(&id, it, &testing::validator_keys(0))),
+        })
+    })
+}
+
 fn vectors() -> Vec<(&'static str, Value)> {
     let genesis = chain().genesis();
     let capped = edited(genesis, |genesis| genesis.parameters.relay_cap_percent = Some(300));
@@ -142,6 +175,27 @@ fn vectors() -> Vec<(&'static str, Value)> {
             ),
         ),
         ("evidence", table(evidence::cases(), plain, plain)),
+        ("epochs", epochs()),
+        (
+            "invalid_proposals",
+            list(epochs::bad_proposals(), |(name, it, error)| judged::<()>(name, json!(it), Err(error))),
+        ),
+        (
+            "epoch_changes",
+            list(epochs::change_cases(), |(name, (known, proof), verdict)| {
+                judged(name, json!({ "known": known, "proof": proof }), verdict)
+            }),
+        ),
+        (
+            "epoch_files",
+            list(epochs::file_cases(), |(name, file, trusted, verdict)| {
+                judged(name, json!({ "file": hex(file), "trusted": trusted }), verdict)
+            }),
+        ),
+        (
+            "epoch_proofs",
+            table(epochs::proof_cases(), |(known, proof)| json!({ "known": known, "proof": proof }), plain),
+        ),
     ]
 }
 

@@ -79,7 +79,7 @@ impl Folder {
                 .with_context(|| format!("cannot make a chain in {name}; use an empty --dir"));
         }
         let chain = files::read_chain(&self.genesis())?;
-        let count = chain.genesis_committee().ids().end;
+        let count = chain.genesis_committee().size() as u16;
         ensure!(self.config(0).exists(), "{name} holds a genesis but no devnet; choose another --dir");
         ensure!(
             validators.is_none_or(|asked| asked == count),

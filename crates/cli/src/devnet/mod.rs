@@ -65,7 +65,7 @@ impl Devnet {
         if let Some(blocks) = self.retain_blocks {
             check_retention(chain.replay_window(), blocks).map_err(anyhow::Error::msg)?;
         }
-        let count = chain.genesis_committee().ids().end;
+        let count = chain.genesis_committee().size() as u16;
         let follower = folder.follower_address(count)?;
         let mut children = Children::start(&folder, count, follower, self.retain_blocks)?;
         confirm_disks(&folder, count)?;
@@ -86,7 +86,7 @@ async fn serve(
     follower: SocketAddr,
     children: &mut Children,
 ) -> Result<()> {
-    let (count, pids) = (chain.genesis_committee().ids().end, children.pids());
+    let (count, pids) = (chain.genesis_committee().size() as u16, children.pids());
     let addresses = (0..count).map(|validator| folder.address(validator)).chain([follower]);
     let endpoints =
         addresses.map(|address| address.to_string().parse()).collect::<Result<Vec<Endpoint>, _>>()?;

@@ -46,7 +46,7 @@ pub(super) async fn run(
         files::create_json(&path, receipt)?;
     }
 
-    let (chain, count) = (client.chain(), client.chain().genesis_committee().ids().end);
+    let (chain, count) = (client.chain(), client.chain().genesis_committee().size() as u16);
     let apis: Vec<_> = (0..count).map(|validator| format!("http://{}", folder.address(validator))).collect();
     let commands = suggestions(folder, count, follower, bob);
     let mut lines = vec![format!("Chain {} is running in {}.", chain.id(), folder.path.display())];

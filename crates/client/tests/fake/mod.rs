@@ -248,7 +248,8 @@ async fn balance_proof(State(conduct): State<Conduct>, Path(address): Path<Addre
     let accounts = vec![Listing { address, number: 0, balance: balance(address, header.height) }];
     let page = AccountPage { accounts, next: None };
     let manifest = Manifest { header, pages: 1, root: merkle::leaf(&Page::Accounts(page.clone()).encode()) };
-    let signatures = [0, 1, 2].map(|id| CHAIN.signer(id).attest(&manifest.digest(&CHAIN.chain.id())));
+    let signatures = [0, 1, 2]
+        .map(|id| CHAIN.signer(id).attest(manifest.header.slot, &manifest.digest(&CHAIN.chain.id())));
     let attested = Aggregate {
         signers: CHAIN.chain.genesis_committee().signers(0..3),
         signature: CHAIN.chain.sum(&signatures).unwrap(),

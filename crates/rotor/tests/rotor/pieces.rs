@@ -61,7 +61,7 @@ fn the_signature_binds_slot_index_last_flag_shape_and_root() {
 #[test]
 fn the_signature_binds_the_chain_and_the_leader() {
     let leader = TEST.chain.leader(SLOT);
-    let other_chain = KeySigner::new(TestChain::new(&[2; 4]).chain.id(), validator_keys(leader));
+    let other_chain = KeySigner::new(TestChain::new(&[2; 4]).chain, validator_keys(leader));
     for signer in [other_chain, TEST.signer((leader + 1) % 4)] {
         let piece = CodedSlice::encode(SLOT, 0, false, noise(200, 0), Redundancy::MOST, &signer).piece(0);
         assert!(is_forged(&mut Receiver::new(), &piece));

@@ -122,8 +122,11 @@ impl Snapshots {
         match done {
             Done::Hashed(image) => {
                 let digest = image.manifest().digest(&cx.chain.id());
-                let ours =
-                    Attestation { height: image.height(), digest, signature: cx.signer.attest(&digest) };
+                let ours = Attestation {
+                    height: image.height(),
+                    digest,
+                    signature: cx.signer.attest(image.manifest().header.slot, &digest),
+                };
                 self.tally.add(cx.me, ours);
                 let committee = cx.chain.committee(image.manifest().header.slot).clone();
                 self.own = Own::Attesting(image, Round::new(cx, &committee, ours));

@@ -17,7 +17,7 @@ fn sealed_by(bench: &Bench, signer: ValidatorId, header: Header) -> SealedHeader
 
 fn signature(bench: &Bench, witness: ValidatorId, header: Header) -> VoteSignature {
     let chain_id = bench.cx.chain.id();
-    bench.test.signer(witness).attest(&word_digest(&chain_id, header.id(&chain_id)))
+    bench.test.signer(witness).attest(header.slot, &word_digest(&chain_id, header.id(&chain_id)))
 }
 
 /// One of ten equal validators. It has executed `A`, and is not yet a witness.

@@ -144,7 +144,7 @@ impl Signer for Trusting {
         sign(vote)
     }
 
-    fn attest(&self, _: &tidewater_chain::Hash) -> VoteSignature {
+    fn attest(&self, _: Slot, _: &tidewater_chain::Hash) -> VoteSignature {
         unreachable!("Votor signs only votes")
     }
 

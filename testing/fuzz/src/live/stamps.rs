@@ -42,8 +42,7 @@ fn is_sum_over(slot: Slot, message: &impl borsh::BorshSerialize, claimed: &Aggre
     let committee = TEST.chain.committee(slot);
     let sum =
         committee.ids_of(&claimed.signers).map(|signer| mark(signer, message)).reduce(u128::wrapping_add);
-    claimed.signers.fits(committee.size())
-        && sum.is_some_and(|sum| same(&write::<96>(sum), &claimed.signature.0))
+    committee.knows(&claimed.signers) && sum.is_some_and(|sum| same(&write::<96>(sum), &claimed.signature.0))
 }
 
 pub(crate) struct Stamp(pub(crate) ValidatorId);
@@ -53,7 +52,7 @@ impl Signer for Stamp {
         SignedVote { vote, signature: VoteSignature(write(mark(self.0, &vote))) }
     }
 
-    fn attest(&self, digest: &Hash) -> VoteSignature {
+    fn attest(&self, _: Slot, digest: &Hash) -> VoteSignature {
         VoteSignature(write(mark(self.0, digest)))
     }
 

@@ -27,7 +27,7 @@ impl Tactic for Perjure {
             && !Window::starts_at(seal.header.slot)
             && !plot.is_liar(plot.chain().leader(seal.header.slot))
         {
-            **signature = plot.signer.attest(&Hash::ZERO);
+            **signature = plot.signer.attest(0, &Hash::ZERO);
         }
         Some(message)
     }

@@ -266,7 +266,7 @@ impl Mangler {
             Message::Seal(it) | Message::Witnessed(it, _) if chain.leader(it.header.slot) == self.plot.me => {
                 **it = SealedHeader::new(it.header.id(&chain.id()), it.header, signer)
             }
-            Message::Snapshot(snapshot::Message::Attest(it)) => it.signature = signer.attest(&it.digest),
+            Message::Snapshot(snapshot::Message::Attest(it)) => it.signature = signer.attest(0, &it.digest),
             _ => {}
         }
         if let Message::Witnessed(seal, _) = message {

@@ -80,7 +80,7 @@ impl Script {
             chain,
             subject,
             others: plan.ids().filter(|&id| id != subject).collect(),
-            signers: plan.ids().map(|id| KeySigner::new(chain.id(), plan.keys(id))).collect(),
+            signers: plan.ids().map(|id| KeySigner::new(chain.clone(), plan.keys(id))).collect(),
             ledger: Ledger::genesis(chain, allocations, 0)?,
             slot_ms: chain.slot_time().as_secs_f64() * 1e3,
             rng: seed::rng(plan.scenario.seed, "script", 0),
@@ -174,7 +174,7 @@ impl Writer<'_> {
         let sealed_at = id.slot as f64 * self.slot_ms + self.way(leader, self.subject);
         self.say(sealed_at, leader, &Message::word(&chain_id, sealed, self.leader(id.slot)));
         self.others.shuffle(&mut self.rng);
-        let words = self.signed(|signer| signer.attest(&word_digest(&chain_id, id)));
+        let words = self.signed(|signer| signer.attest(id.slot, &word_digest(&chain_id, id)));
         let notar = self.signed(|signer| signer.sign_vote(Vote::Notar(id)).signature);
         let sum = self.sum(id, &words, quorum::CERTIFICATE);
         self.copies(sealed_at + WORDS_AFTER, &Message::Words(Box::new(sealed), Box::new(sum)));

@@ -1,0 +1,84 @@
+//! The epochs file: a chain's id, and the proofs of its epoch changes in order.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Chain, EpochChangeProof, EpochError, EpochNumber, Hash};
+
+const MAGIC: &[u8] = b"tidewater/epochs";
+
+/// Why an epochs file is refused.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum EpochsFileError {
+    /// It does not begin as one.
+    #[error("this is not an epochs file")]
+    NotOne,
+    /// It names another chain.
+    #[error("this is the epochs file of another chain, {0}")]
+    OtherChain(Hash),
+    /// It cannot be parsed from this change on.
+    #[error(
+        "the change to epoch {0} cannot be read: the epochs file is damaged or cut short, or needs a newer program. Fetch it again"
+    )]
+    Damaged(EpochNumber),
+    /// It does not reach the trusted hash.
+    #[error("the epochs file has no change with the trusted hash {0}: it is behind, or forged")]
+    Untrusted(Hash),
+    /// A change is not proven.
+    #[error("the change to epoch {0} in the epochs file is not valid: {1}")]
+    Invalid(EpochNumber, EpochError),
+}
+
+impl Chain {
+    /// The epochs file of all that it knows. A later one only adds to its end.
+    pub fn epochs_file(&self) -> Vec<u8> {
+        let mut bytes = [MAGIC, &self.id().0].concat();
+        for proof in self.epochs().filter_map(|epoch| epoch.proof.as_ref()) {
+            proof.serialize(&mut bytes).expect("writing to memory cannot fail");
+        }
+        bytes
+    }
+
+    /// Adds the epochs of a file, or none if any is bad.
+    ///
+    /// A `trusted` hash is some [`crate::Epoch::hash`], which the file must reach. It vouches for that change and all before it,
+    /// so their signatures are not checked, and keys that had been retired by then can forge no other.
+    pub fn read_epochs(&self, file: &[u8], trusted: Option<Hash>) -> Result<(), EpochsFileError> {
+        let proofs = self.parse_epochs(file)?;
+        let hashes = std::iter::once(self.id()).chain(proofs.iter().map(|it| it.change.hash(&self.id())));
+        let vouched_for = match trusted {
+            Some(hash) => {
+                hashes.into_iter().position(|it| it == hash).ok_or(EpochsFileError::Untrusted(hash))?
+            }
+            None => 0,
+        };
+        let trial = self.at_genesis();
+        for (number, proof) in (1..).zip(proofs) {
+            let is_known = self.epoch(number.into()).is_some_and(|it| it.proof.as_deref() == Some(&proof));
+            let added = match proof.change.epoch == number {
+                true if is_known || number as usize <= vouched_for => trial.extend_on_trust(proof),
+                true => trial.extend(proof),
+                false => Err(EpochError::Gap(proof.change.epoch)),
+            };
+            added.map_err(|error| EpochsFileError::Invalid(number, error))?;
+        }
+        // A rival comes before anything that is new.
+        for epoch in trial.epochs() {
+            self.add_epoch(epoch.clone()).map_err(|error| EpochsFileError::Invalid(epoch.number, error))?;
+        }
+        Ok(())
+    }
+
+    fn parse_epochs(&self, file: &[u8]) -> Result<Vec<EpochChangeProof>, EpochsFileError> {
+        let (&id, mut rest) =
+            file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(EpochsFileError::NotOne)?;
+        if Hash(id) != self.id() {
+            return Err(EpochsFileError::OtherChain(Hash(id)));
+        }
+        let mut proofs = Vec::new();
+        while !rest.is_empty() {
+            let damaged = EpochsFileError::Damaged(proofs.len() as EpochNumber + 1);
+            proofs.push(EpochChangeProof::deserialize(&mut rest).map_err(|_| damaged)?);
+        }
+        Ok(proofs)
+    }
+}
