@@ -126,6 +126,18 @@ impl Pair {
         constant_time_eq::constant_time_eq_16(stamp, &expected).then_some(body).ok_or(DropReason::Forged)
     }
 
+    /// The body of a welcome or a challenge. Its stamp covers the hello that it answers, so a late answer to an earlier hello
+    /// cannot be told from a forged one.
+    pub(crate) fn unstamp_answer<T: BorshDeserialize>(
+        &mut self,
+        config: &Config,
+        datagram: &[u8],
+        to: &Initiation,
+    ) -> Result<T, DropReason> {
+        let unstamped = self.unstamp(config, datagram, &to.hello);
+        unstamped.map_err(|it| if it == DropReason::Forged { DropReason::Unsolicited } else { it })
+    }
+
     fn hash(&mut self, config: &Config, to: u16, stamped: &[u8], answers: &[u8]) -> [u8; STAMP_BYTES] {
         let key = self.stamp_key.get_or_insert_with(|| {
             let shared = MontgomeryPoint(config.peers[usize::from(self.peer)].key).mul_clamped(config.secret);

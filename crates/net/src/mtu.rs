@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::{MAX_MESSAGE_BYTES, halves::MAX_HALF_BYTES};
+use crate::{MAX_MESSAGE_BYTES, halves::MAX_HALF_BYTES, timers::among};
 
 /// The lengths of the gauges. The empty one shows that the peer answers at all.
 const GAUGES: [usize; 3] = [0, MAX_HALF_BYTES, MAX_MESSAGE_BYTES];
@@ -55,7 +55,7 @@ impl PathMtu {
         let interval = match self.tries {
             0 if self.fits() && !self.is_used => return &[],
             0 => ROUND_INTERVAL.max(ROUND_INTERVAL_PER_VALIDATOR * validators as u32),
-            _ => TRY_INTERVAL,
+            _ => among(validators, TRY_INTERVAL, 2),
         };
         if self.tried_at.is_some_and(|at| now < at + interval) {
             return &[];

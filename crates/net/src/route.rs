@@ -16,7 +16,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Cause, Peer, mirror::Claims, packet::encode};
+use crate::{Cause, Peer, mirror::Claims, packet::encode, timers::among};
 
 /// An address is *lost* once it has been asked for this long, and has not answered.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -39,6 +39,8 @@ pub(crate) struct Route {
     published: Vec<SocketAddr>,
     is_pinned: bool,
     standing: Standing,
+    /// At least [`PATIENCE`].
+    patience: Duration,
     /// Since when `address` has been asked in vain.
     asked_at: Option<Duration>,
     /// Makes the tickets. It is drawn afresh for each round of asking, so that an old answer proves nothing.
@@ -62,12 +64,13 @@ enum Standing {
 }
 
 impl Route {
-    pub(crate) fn new(peer: &Peer) -> Self {
+    pub(crate) fn new(peer: &Peer, validators: usize) -> Self {
         Self {
             address: peer.addresses.first().copied(),
             published: peer.addresses.clone(),
             is_pinned: peer.is_pinned,
             standing: Standing::Trusted,
+            patience: among(validators, PATIENCE, 3),
             asked_at: None,
             secret: rand::random(),
             stray: None,
@@ -92,7 +95,7 @@ impl Route {
     }
 
     pub(crate) fn is_lost(&self, now: Duration) -> bool {
-        self.is_unanswered_for(PATIENCE, now)
+        self.is_unanswered_for(self.patience, now)
     }
 
     pub(crate) fn publish(&mut self, addresses: Vec<SocketAddr>) {
@@ -225,7 +228,7 @@ mod tests {
     }
 
     fn asked(is_pinned: bool) -> Route {
-        let mut route = Route::new(&Peer { key: [0; 32], stake: 1, addresses: vec![at(1)], is_pinned });
+        let mut route = Route::new(&Peer { key: [0; 32], stake: 1, addresses: vec![at(1)], is_pinned }, 2);
         route.ask(Duration::ZERO);
         route
     }

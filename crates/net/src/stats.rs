@@ -18,7 +18,7 @@ pub enum DropReason {
     Forged,
     /// Received before, or too far behind to tell.
     Replayed,
-    /// Received an answer while no hello of ours was waiting.
+    /// Received an answer to no hello of ours that is waiting. Mostly it is late.
     Unsolicited,
     /// Received from a peer that shakes hands, or sends errands, too often.
     HandshakeLimit,

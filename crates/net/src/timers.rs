@@ -6,9 +6,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// The longest gap between tries while there is traffic for the link.
 const HURRIED_BACKOFF: Duration = Duration::from_millis(150);
-/// In a large committee both grow to this for each validator. All may be trying one that is slow, and it all of them, which must
-/// not be what keeps it slow. So it gets, and makes, about 500 tries a second.
-const BACKOFF_PER_VALIDATOR: Duration = Duration::from_millis(2);
+/// All may be trying one validator that is slow, and it all of them, which must not be what keeps it slow. So no wait for an
+/// answer is shorter than this for each validator, which is about what they all cost it in handshakes on a slow machine.
+const WAIT_PER_VALIDATOR: Duration = Duration::from_millis(1);
 
 /// The first and the longest gap between searches for a lost peer.
 const FIRST_SLOW_BACKOFF: Duration = Duration::from_millis(500);
@@ -16,6 +16,11 @@ const MAX_SLOW_BACKOFF: Duration = Duration::from_secs(20);
 
 const SIEVE_PERIOD: Duration = Duration::from_millis(250);
 const SIEVE_ITEMS: usize = 256;
+
+/// `wait`, or as long as so many `tries` take in a large committee.
+pub(crate) fn among(validators: usize, wait: Duration, tries: u32) -> Duration {
+    wait.max(WAIT_PER_VALIDATOR * validators as u32 * tries)
+}
 
 /// Exponential backoff with jitter.
 pub(crate) struct Retry {
@@ -29,8 +34,14 @@ pub(crate) struct Retry {
 impl Retry {
     pub(crate) fn at(due: Duration, validators: usize) -> Self {
         let [max_backoff, hurried_backoff] =
-            [MAX_BACKOFF, HURRIED_BACKOFF].map(|it| it.max(BACKOFF_PER_VALIDATOR * validators as u32));
-        Self { due, last_try: due, backoff: FIRST_BACKOFF, max_backoff, hurried_backoff }
+            [MAX_BACKOFF, HURRIED_BACKOFF].map(|it| among(validators, it, 2));
+        Self {
+            due,
+            last_try: due,
+            backoff: among(validators, FIRST_BACKOFF, 1),
+            max_backoff,
+            hurried_backoff,
+        }
     }
 
     /// For searches, which have a [budget](Budget::of_searches) between them.

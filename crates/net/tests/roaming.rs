@@ -606,7 +606,8 @@ fn one_of_twelve_hundred_who_has_messages_for_all_and_no_answer_tries_few_in_a_s
         while endpoint.poll(now, &mut outbox) < STEP {}
         sent[now.as_secs() as usize] += mem::take(&mut outbox).len();
     }
-    assert!(sent[0] >= 3 * usize::from(PEERS - 1), "a lost hello is still made good at once: {sent:?}");
+    let [first, second] = [sent[0], sent[0] + sent[1]].map(|hellos| hellos / usize::from(PEERS - 1));
+    assert_eq!([first, second], [1, 2], "a hello is repeated once within two seconds: {sent:?}");
     assert!((400..700).contains(&(sent[10..].iter().sum::<usize>() / 20)), "{sent:?}");
 }
 
