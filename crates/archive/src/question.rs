@@ -118,7 +118,10 @@ impl Inquiry {
                     }
                     Self::proof(height, Some(block))
                 }
-                Self::Block(height) => Self::proof(*height, Some(library.block(cx, *height)?)),
+                Self::Block(height) => {
+                    library.read_ahead(cx, *height);
+                    Self::proof(*height, Some(library.block(cx, *height)?))
+                }
                 Self::Proof { height, headers, block } => {
                     let proof = prove(cx, library, *height, headers)?;
                     return Some(match block.take() {

@@ -137,3 +137,12 @@ fn a_block_that_is_slow_to_come_whole_is_not_unavailable() {
         assert!(matches!(answer, Answer::Block(it, _) if it == *world.block(height)), "it is unavailable");
     }
 }
+
+/// Each block is a stripe of its own, four make a volume, and a round trip takes 200 ms.
+#[test]
+fn blocks_that_are_read_in_order_do_not_take_a_round_trip_each() {
+    let mut world = World::archived(&[1; 5], &[7_000; 16]);
+    let start = world.now;
+    (1..=16).for_each(|height| world.check(0, Question::Block(height), height));
+    assert!((world.now - start).as_millis() < 2_000, "they took {:?}", world.now - start);
+}
