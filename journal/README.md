@@ -80,6 +80,7 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 ### Loss and repair
 
 - [Slices that never leave the leader](lost-slices.md): echoes from relays
+- [Coming back without a storm](coming-back.md): the asker paces bulk downloads, and links wait longer in a large committee
 - [Repair: the storm, and catching up](repair.md): fetching blocks by their hash
 - [Catching up without costing a slot](catching-up.md): a budget that yields, and fetching only the gap
 

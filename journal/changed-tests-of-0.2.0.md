@@ -98,3 +98,10 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 | Two tests of `SlowStart` expect 100,000 where no stall limits it, not 24,000. `Report::WELL` is 100,000, so tests name 24,000 in its place | The chain's limit is now applied after both. The pinned bytes are the same |
 | A config's `block_transfers` is refused above 100,000, not 24,000 | That is the highest limit of a chain |
 | The field proof's check that no bit is lost lets a sum wrap, if what is lost is the same for every input. Not yet reviewed | [Floats' bits are summed as integers](signatures-in-floats.md), and their exponents wrap. The theorems on values and bounds, and the four that must fail, are unchanged |
+
+## Changed with the pacing of downloads, not yet reviewed
+
+| change | reason |
+|---|---|
+| Three tests of `Flow::catch_up_share` are gone, and `the_budget_for_old_blocks_shrinks_as_live_blocks_fill_their_room` is new | The share is no longer guessed from pings and demand |
+| `one_of_twelve_hundred_who_has_messages_for_all_…` expects one hello for each peer in the first second, and two within two seconds. It asked for at least three in the first | Those repeats came before any answer could, and were much of the storm |

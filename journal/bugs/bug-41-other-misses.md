@@ -11,7 +11,7 @@
 **The cause.** Their lines were nearly idle. They fetched 32 blocks to a round of three round trips, however small those were, and asked for later certificates only as their ledgers moved.
 Just after the heal they also asked each other. And each peer began by giving them the share that is safe beside full blocks.
 
-**The fix.** Small blocks are fetched 128 to a round. Their certificates are asked for together, of those who made the latest block final. A peer that sees no queue at once gives what its small blocks leave free ([flow.md](../../docs/design/flow.md#catching-up)).
+**The fix.** Small blocks are fetched 128 to a round. Their certificates are asked for together, of those who made the latest block final. A peer that sees no queue at once gives what its small blocks leave free ([flow.md](../../docs/design/distribution.md#catching-up)).
 
 **Tests.** `a_hundred_small_blocks_are_fetched_within_five_round_trips_of_the_heal` took up to 2.6 s without it, and takes up to 0.9. The share and the choice of peers have unit tests.
 

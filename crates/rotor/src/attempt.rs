@@ -10,6 +10,9 @@ use crate::{BlockReply, BlockRequest, Time};
 /// What a source is given for a segment, beyond its round trip.
 const SEGMENT_SLACK: Duration = Duration::from_millis(200);
 
+/// How long a source may let a request for bulk wait its turn. The asker gives it that much more.
+pub const BULK_PATIENCE: Duration = Duration::from_millis(300);
+
 /// How often, and with how much slack, a source is asked again for the few chunks that a segment lacks.
 const MAX_CHASES: u8 = 2;
 const CHASE_SLACK: Duration = Duration::from_millis(50);
@@ -27,10 +30,13 @@ pub(crate) enum Ending {
 #[derive(Debug)]
 pub(crate) struct Attempt {
     pub(crate) source: ValidatorId,
-    /// When it was first asked.
+    /// When it was first asked, and when last after being given up.
     pub(crate) at: Time,
-    /// Its source has said, too late, that it is busy.
-    pub(crate) is_refused: bool,
+    pub(crate) asked_at: Time,
+    /// How long the first reply took.
+    pub(crate) answered_after: Option<Duration>,
+    /// Whether a [`Pacer`](crate::Pacer) counts it. Otherwise a vote may be waiting for it.
+    pub(crate) is_bulk: bool,
     partial: Partial,
     round_trip: Duration,
     due: Time,
@@ -38,23 +44,35 @@ pub(crate) struct Attempt {
 }
 
 impl Attempt {
-    pub(crate) fn new(
-        now: Time,
-        source: ValidatorId,
-        round_trip: Duration,
-        header: &Header,
-        segment: u16,
-    ) -> Self {
-        let partial = Partial::new(header, usize::from(segment));
+    pub(crate) fn new(now: Time, source: ValidatorId, header: &Header, segment: u16) -> Self {
         Self {
             source,
             at: now,
-            is_refused: false,
-            partial,
-            round_trip,
-            due: now + round_trip + SEGMENT_SLACK,
+            asked_at: now,
+            answered_after: None,
+            is_bulk: false,
+            partial: Partial::new(header, usize::from(segment)),
+            round_trip: Duration::ZERO,
+            due: now,
             chases: 0,
         }
+    }
+
+    /// Begins to wait for what has not come.
+    pub(crate) fn begin(&mut self, now: Time, round_trip: Duration, is_bulk: bool) {
+        let slack = if is_bulk { SEGMENT_SLACK + BULK_PATIENCE } else { SEGMENT_SLACK };
+        (self.asked_at, self.round_trip, self.is_bulk) = (now, round_trip, is_bulk);
+        (self.due, self.chases) = (now + round_trip + slack, 0);
+    }
+
+    /// The datagrams of the whole segment.
+    pub(crate) fn datagrams(&self) -> usize {
+        self.partial.chunks()
+    }
+
+    /// Those that have not come.
+    pub(crate) fn missing(&self) -> usize {
+        self.partial.missing().count_ones() as usize
     }
 
     /// The request for what has not come.
@@ -68,15 +86,12 @@ impl Attempt {
             BlockReply::Path { path, .. } => self.partial.set_path(path),
             BlockReply::Chunk { chunk, transfers, .. } => self.partial.set_chunk(chunk, transfers),
             // A late refusal is as bad as none.
-            BlockReply::Busy { .. } if now <= self.at + self.round_trip + CHASE_SLACK => {
+            BlockReply::Busy { .. } if self.is_bulk || now <= self.at + self.round_trip + CHASE_SLACK => {
                 return Some(Ending::Refused);
             }
-            BlockReply::Busy { .. } => {
-                self.is_refused = true;
-                return None;
-            }
-            BlockReply::Header(_) | BlockReply::Ancestors(_) => return None,
+            BlockReply::Busy { .. } | BlockReply::Header(_) | BlockReply::Ancestors(_) => return None,
         }
+        self.answered_after.get_or_insert(now - self.at);
         // The round trip is over, however long the source made it seem.
         self.round_trip = self.round_trip.min(now - self.at);
         self.due = self.due.min(now + if self.is_mostly_here() { CHUNK_SLACK } else { SEGMENT_SLACK });
@@ -87,8 +102,9 @@ impl Attempt {
         self.partial.is_mostly_here()
     }
 
-    pub(crate) fn is_late(&self, now: Time) -> bool {
-        now >= self.due
+    /// Only bulk is given the `grace`.
+    pub(crate) fn is_late(&self, now: Time, grace: Duration) -> bool {
+        now >= self.due + if self.is_bulk { grace } else { Duration::ZERO }
     }
 
     /// Waits only a moment longer.
@@ -101,7 +117,8 @@ impl Attempt {
     pub(crate) fn renew(&mut self, now: Time) -> bool {
         let earned = self.chases < MAX_CHASES && self.is_mostly_here();
         if earned {
-            (self.due, self.chases) = (now + self.round_trip + CHASE_SLACK, self.chases + 1);
+            let slack = if self.is_bulk { CHASE_SLACK + BULK_PATIENCE } else { CHASE_SLACK };
+            (self.due, self.chases) = (now + self.round_trip + slack, self.chases + 1);
         }
         earned
     }

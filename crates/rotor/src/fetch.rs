@@ -3,18 +3,17 @@
 //! Several peers are asked for the header. Those that answer hold the block, and the nearest answer first. They become
 //! its sources, and each is kept busy with a few segments at a time, so fast sources end up doing most of the work. One
 //! that stalls is dropped. Near liars could take turns at that, so sources with nothing to do may race the others.
+//! What a source sends after it has been dropped still counts, or a validator with a long queue would finish nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_chain::{
-    Batch, BlockId, DEFAULT_BLOCK_LIMIT, Hash, Header, MAX_BLOCK_LIMIT, ValidatorId, ValidatorSet,
-};
+use tidewater_chain::{Batch, BlockId, Hash, Header, MAX_BLOCK_LIMIT, ValidatorId, ValidatorSet};
 
 use crate::attempt::{Attempt, Ending};
-use crate::{BlockReply, BlockRequest, Time, Urn, segment};
+use crate::{BlockReply, BlockRequest, Pacer, Time, Urn, segment};
 
 /// How often a fetch that lacks sources asks further peers.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(150);
@@ -29,8 +28,14 @@ const HEAD_START: Duration = Duration::from_millis(350);
 /// A source that has sent all but this many of the segments asked for together has probably missed those requests.
 const STRAGGLERS: usize = 2;
 
+/// Segments of 41 KB under way, from all peers.
+const MOST_UNDER_WAY: usize = 480;
+
 /// The longest round trip that a source is credited with.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
+
+/// A block is slow while its sources would take over so many more round trips.
+const SLOW_ROUNDS: usize = 3;
 
 /// A block to fetch.
 #[derive(Debug, Clone)]
@@ -39,6 +44,8 @@ pub struct Want {
     pub block: BlockId,
     /// Whether its transfers are wanted yet, or only its header.
     pub body: bool,
+    /// Whether no vote waits for it, so that a [`Pacer`] says how fast it is fetched.
+    pub is_bulk: bool,
     /// How many sources to look for. Many are faster; few spare the peers that must read it from disk.
     pub sources: usize,
     /// How many peers to ask for each source that is lacking. The first to answer are the nearest.
@@ -95,6 +102,12 @@ pub(crate) struct Source {
 pub(crate) struct Fetch {
     header: Option<Header>,
     segments: Vec<Segment>,
+    /// The attempts that were given up, each after its segment.
+    overdue: Vec<(u16, Attempt)>,
+    /// When each source last sent a whole segment.
+    delivered_at: BTreeMap<ValidatorId, Time>,
+    /// It looks for one source more than it has.
+    pub(crate) is_starved: bool,
     /// Peers asked for the header, and when first. Timing from a later asking would make a far peer seem near.
     asked: BTreeMap<ValidatorId, Time>,
     sources: BTreeMap<ValidatorId, Source>,
@@ -111,13 +124,19 @@ impl Fetch {
         self.sources.keys().chain(self.asked.keys()).copied()
     }
 
-    /// Whether the block is at most an eighth of the default limit. Many such are fetched at once, and a chain on thin lines makes no others.
-    pub(crate) fn is_small(&self) -> bool {
-        self.header.is_some_and(|header| header.transfers as usize <= DEFAULT_BLOCK_LIMIT / 8)
+    pub(crate) fn under_way(&self) -> impl Iterator<Item = &Attempt> {
+        self.segments.iter().flat_map(Segment::attempts)
     }
 
-    pub(crate) fn under_way(&self) -> impl Iterator<Item = ValidatorId> {
-        self.segments.iter().flat_map(Segment::attempts).map(|attempt| attempt.source)
+    /// How many peers are sending it as bulk.
+    pub(crate) fn bulk_sources(&self) -> usize {
+        BTreeSet::from_iter(self.under_way().filter(|it| it.is_bulk).map(|it| it.source)).len()
+    }
+
+    /// Whether its sources are asked for little of what is left.
+    pub(crate) fn is_slow(&self) -> bool {
+        let unasked = self.segments.iter().filter(|it| matches!(it, Segment::Wanted(by) if by.is_empty()));
+        unasked.count() > SLOW_ROUNDS * self.under_way().count()
     }
 
     /// The attempts at each segment that has not come, with its index.
@@ -136,8 +155,15 @@ impl Fetch {
     }
 
     /// Takes a header that was asked for, and says whether it is the first.
-    pub(crate) fn on_header(&mut self, now: Time, from: ValidatorId, header: Header) -> bool {
+    pub(crate) fn on_header(
+        &mut self,
+        now: Time,
+        from: ValidatorId,
+        header: Header,
+        pacer: &mut Pacer,
+    ) -> bool {
         let Some(asked_at) = self.asked.remove(&from) else { return false };
+        pacer.on_round_trip(from, now - asked_at);
         // After a partition every answer seems slow, that of a peer who has since died too. So it is timed once more.
         let round_trip = (now - asked_at).min(MAX_ROUND_TRIP);
         if round_trip < MAX_ROUND_TRIP || !self.retimed.insert(from) {
@@ -162,25 +188,36 @@ impl Fetch {
     pub(crate) fn on_segment(
         &mut self,
         now: Time,
-        chain_id: &Hash,
+        (chain_id, pacer): (&Hash, &mut Pacer),
         from: ValidatorId,
         index: u16,
         reply: BlockReply,
     ) -> Option<Conduct> {
         let segment = self.segments.get_mut(usize::from(index))?;
         let Segment::Wanted(attempts) = segment else { return None };
-        let place = attempts.iter().position(|attempt| attempt.source == from)?;
-        let ending = attempts[place].on_reply(now, reply)?;
-        let attempt = attempts.swap_remove(place);
+        let (ending, attempt) = match attempts.iter().position(|attempt| attempt.source == from) {
+            Some(place) => (attempts[place].on_reply(now, reply)?, attempts.swap_remove(place)),
+            None => {
+                let place = self.overdue.iter().position(|(of, it)| (*of, it.source) == (index, from))?;
+                (self.overdue[place].1.on_reply(now, reply)?, self.overdue.swap_remove(place).1)
+            }
+        };
         let refusing = ending == Ending::Refused;
         self.sources.entry(from).and_modify(|source| source.refusing = refusing);
+        let (asked_at, is_bulk, datagrams) = (attempt.at, attempt.is_bulk, attempt.datagrams());
         if refusing {
+            pacer.on_refused(from, datagrams);
             return Some(Conduct::Busy);
         }
-        let asked_at = attempt.at;
+        let round_trip = attempt.answered_after?;
         let Some(batch) = attempt.verify(chain_id, self.header.as_ref()?) else { return Some(Conduct::Lied) };
         *segment = Segment::Done(Arc::new(batch));
-        self.hurry_stragglers(now, from, asked_at);
+        self.overdue.retain(|&(of, _)| of != index);
+        self.delivered_at.insert(from, now);
+        match is_bulk {
+            true => pacer.on_delivered(from, datagrams, round_trip),
+            false => self.hurry_stragglers(now, from, asked_at),
+        }
         Some(Conduct::Delivered)
     }
 
@@ -198,6 +235,7 @@ impl Fetch {
     pub(crate) fn disown(&mut self, liar: ValidatorId) {
         self.sources.remove(&liar);
         self.asked.remove(&liar);
+        self.overdue.retain(|(_, attempt)| attempt.source != liar);
         self.wanted().for_each(|(_, attempts)| attempts.retain(|attempt| attempt.source != liar));
     }
 
@@ -212,7 +250,8 @@ impl Fetch {
         requests: &mut Requests,
     ) {
         let enough = self.header.map_or(want.sources, |header| segment::count(&header).min(want.sources));
-        let lacking = enough.saturating_sub(self.sources.values().filter(|source| !source.refusing).count());
+        let willing = self.sources.values().filter(|source| !source.refusing).count();
+        let lacking = enough.saturating_sub(willing).max(self.is_starved.into());
         // Half of the spare candidates are the nearest, as soon as they are known of. The rest are drawn by stake,
         // for a liar can pretend to be near.
         let near = if lacking == 0 { 0 } else { want.sources * (want.candidates / 2) };
@@ -262,34 +301,36 @@ impl Fetch {
         free.into_iter().chain(passed_over.into_iter().map(|(_, peer)| peer)).take(count).collect()
     }
 
-    /// Asks again for what a late segment lacks, or gives up on its source. Returns how many were given up that may have
-    /// been sent.
+    /// Asks again for what a late segment lacks, or gives up on its source.
     pub(crate) fn chase(
         &mut self,
         now: Time,
         block: BlockId,
-        stallers: &mut Stallers,
+        (stallers, pacer): (&mut Stallers, &mut Pacer),
         requests: &mut Requests,
-    ) -> usize {
-        let mut stalled = Vec::new();
+    ) {
+        let (grace, mut stalled) = (pacer.grace(), Vec::new());
         for (index, attempts) in self.wanted() {
-            attempts.retain_mut(|attempt| {
-                if !attempt.is_late(now) {
-                    return true;
+            let has_stalled = |attempt: &mut Attempt| {
+                if !attempt.is_late(now, grace) {
+                    return false;
+                }
+                if attempt.is_bulk {
+                    pacer.on_overdue(attempt.source, attempt.datagrams(), attempt.missing());
                 }
                 let again = attempt.renew(now);
-                match again {
-                    true => requests.push(attempt.request(block, index)),
-                    false => stalled.push((attempt.source, attempt.is_refused)),
-                }
-                again
-            });
+                requests.extend(again.then(|| attempt.request(block, index)));
+                !again
+            };
+            stalled.extend(attempts.extract_if(.., has_stalled).map(|attempt| (index, attempt)));
         }
-        for &(source, _) in &stalled {
-            self.sources.remove(&source);
-            stallers.insert(source, now);
+        // A source of bulk that has sent other segments meanwhile has only lost this one, and another would have to read the block.
+        let is_alive = |it: &Attempt| it.is_bulk && self.delivered_at.get(&it.source) > Some(&it.asked_at);
+        for (_, attempt) in stalled.iter().filter(|(_, attempt)| !is_alive(attempt)) {
+            self.sources.remove(&attempt.source);
+            stallers.insert(attempt.source, now);
         }
-        stalled.iter().filter(|(_, is_refused)| !is_refused).count()
+        self.overdue.extend(stalled);
     }
 
     /// The sources to use, the best first.
@@ -303,13 +344,13 @@ impl Fetch {
     }
 
     /// Hands segments to the first of `sources` that are within their quotas: those that nobody has been asked for, and then up to
-    /// `spare` that others have. Of all fetches together, no more than `most` are under way.
+    /// `spare` that others have. Bulk must fit the `pacer`'s windows too.
     pub(crate) fn assign(
         &mut self,
         now: Time,
-        (want, spare, most): (&Want, usize, usize),
+        (want, spare): (&Want, usize),
         sources: impl Iterator<Item = (ValidatorId, Source, usize)>,
-        load: &mut Tally,
+        (load, pacer): (&mut Tally, &mut Pacer),
         requests: &mut Requests,
     ) {
         let Some(header) = self.header else { return };
@@ -319,23 +360,37 @@ impl Fetch {
         let share = self.segments.len().div_ceil(expected.max(1));
         let racing = self.segments.iter().map(|segment| segment.attempts().len().saturating_sub(1));
         let mut spare = spare.saturating_sub(racing.sum());
+        let mut overdue = std::mem::take(&mut self.overdue);
         for (source, Source { round_trip, .. }, quota) in sources {
-            let room = most.saturating_sub(load.values().sum());
+            let room = MOST_UNDER_WAY.saturating_sub(load.values().sum());
             let busy = load.entry(source).or_default();
             let room = room
                 .min(quota.saturating_sub(*busy))
-                .min(share.saturating_sub(self.under_way().filter(|&other| other == source).count()));
+                .min(share.saturating_sub(self.under_way().filter(|it| it.source == source).count()));
             let mut open: Vec<_> =
                 self.wanted().filter(|(_, attempts)| attempts.iter().all(|it| it.source != source)).collect();
             open.sort_by_key(|(_, attempts)| attempts.len());
             for (index, attempts) in open.into_iter().take(room) {
                 let Some(left) = spare.checked_sub(usize::from(!attempts.is_empty())) else { break };
                 spare = left;
-                let attempt = Attempt::new(now, source, round_trip, &header, index);
+                if want.is_bulk {
+                    let datagrams = segment::chunks(&header, index.into());
+                    if pacer.room_at(source) < datagrams {
+                        break;
+                    }
+                    pacer.on_asked(source, datagrams);
+                }
+                let mut attempt =
+                    match overdue.iter().position(|(of, it)| (*of, it.source) == (index, source)) {
+                        Some(place) => overdue.swap_remove(place).1,
+                        None => Attempt::new(now, source, &header, index),
+                    };
+                attempt.begin(now, round_trip, want.is_bulk);
                 requests.push(attempt.request(want.block, index));
                 attempts.push(attempt);
                 *busy += 1;
             }
         }
+        self.overdue = overdue;
     }
 }

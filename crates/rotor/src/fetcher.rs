@@ -12,11 +12,14 @@ use tidewater_chain::{Batch, Block, BlockId, Body, Hash, Header, MAX_BLOCK_LIMIT
 
 use crate::fetch::{Conduct, Fetch, Requests, Stallers, Tally, Want};
 use crate::quota::Quotas;
-use crate::{BlockReply, Time, Urn};
+use crate::{BlockReply, Pacer, Time, Urn};
 
 /// How long a source that stalled stays at the back of the line. Otherwise each near liar would cost a round trip and
 /// more, for every block anew.
 const DISFAVOUR: Duration = Duration::from_secs(30);
+
+/// With so many sources at work, only the first block that is slow gets another. Each must read the block from its disk.
+const BULK_SOURCES: usize = 32;
 
 /// What a reply completed.
 #[derive(Debug)]
@@ -38,13 +41,14 @@ pub struct Fetcher {
     fetches: BTreeMap<BlockId, Fetch>,
     stallers: Stallers,
     quotas: Quotas,
+    pacer: Pacer,
 }
 
 impl Fetcher {
     /// A fetcher with nothing to do.
     pub fn new(chain_id: Hash) -> Self {
-        let (fetches, stallers, quotas) = Default::default();
-        Self { chain_id, fetches, stallers, quotas }
+        let (fetches, stallers, quotas, pacer) = Default::default();
+        Self { chain_id, fetches, stallers, quotas, pacer }
     }
 
     /// How many fetches are under way.
@@ -61,13 +65,14 @@ impl Fetcher {
         let (mut load, mut duties) = (Tally::new(), Tally::new());
         for (&block, fetch) in &mut self.fetches {
             fetch.involved().for_each(|peer| *duties.entry(peer).or_default() += 1);
-            let stalled = fetch.chase(now, block, &mut self.stallers, &mut requests);
-            self.quotas.on_stalled(if fetch.is_small() { stalled } else { 0 });
-            fetch.under_way().for_each(|source| *load.entry(source).or_default() += 1);
+            fetch.chase(now, block, (&mut self.stallers, &mut self.pacer), &mut requests);
+            fetch.under_way().for_each(|attempt| *load.entry(attempt.source).or_default() += 1);
         }
         if self.fetches.is_empty() {
-            self.quotas = Quotas::default();
+            (self.quotas, self.pacer) = Default::default();
         }
+        let bulk = self.fetches.values().flat_map(Fetch::under_way).filter(|attempt| attempt.is_bulk);
+        self.pacer.recount(bulk.map(|attempt| (attempt.source, attempt.datagrams())));
         for want in wants {
             let fetch = self.fetches.entry(want.block).or_default();
             fetch.search(now, want, peers, &mut duties, rng, &mut requests);
@@ -78,13 +83,24 @@ impl Fetcher {
         let racing = bodies.clone().map(|want| (want, want.spare_segments)).filter(|&(_, spare)| spare > 0);
         for (want, spare) in bodies.map(|want| (want, 0)).chain(racing) {
             let fetch = self.fetches.entry(want.block).or_default();
-            // Liars can be most of the sources of a block that is raced for, and must not hold that back.
-            let most = self.quotas.of_all(fetch.is_small() && want.spare_segments == 0);
             let sources = fetch.rank_sources(now, &self.stallers);
             let sources = sources.into_iter().map(|(peer, source)| (peer, source, self.quotas.of(now, peer)));
-            fetch.assign(now, (want, spare, most), sources, &mut load, &mut requests);
+            fetch.assign(now, (want, spare), sources, (&mut load, &mut self.pacer), &mut requests);
+        }
+        // While our line has room, the last blocks must not wait for one slow source each.
+        let sources: usize = self.fetches.values().map(Fetch::bulk_sources).sum();
+        let mut seats = if self.pacer.has_room() { BULK_SOURCES.saturating_sub(sources).max(1) } else { 0 };
+        for want in wants {
+            let fetch = self.fetches.entry(want.block).or_default();
+            fetch.is_starved = seats > 0 && want.body && want.is_bulk && fetch.is_slow();
+            seats -= usize::from(fetch.is_starved);
         }
         requests
+    }
+
+    /// Takes a measure of the way to a peer that has been asked for something. See [`Pacer::on_round_trip`].
+    pub fn on_round_trip(&mut self, peer: ValidatorId, round_trip: Duration) {
+        self.pacer.on_round_trip(peer, round_trip);
     }
 
     /// Takes a reply. Whatever was not asked of `from` is ignored.
@@ -96,7 +112,13 @@ impl Fetcher {
             | BlockReply::Chunk { block, segment, .. }
             | BlockReply::Busy { block, segment } => (block, segment),
         };
-        match self.fetches.get_mut(&block)?.on_segment(now, &self.chain_id, from, segment, reply)? {
+        match self.fetches.get_mut(&block)?.on_segment(
+            now,
+            (&self.chain_id, &mut self.pacer),
+            from,
+            segment,
+            reply,
+        )? {
             Conduct::Delivered => {
                 self.quotas.on_delivered(from);
                 self.finish(block)
@@ -115,7 +137,8 @@ impl Fetcher {
     fn on_header(&mut self, now: Time, from: ValidatorId, header: Header) -> Option<Fetched> {
         let block = header.id(&self.chain_id);
         let credible = header.transfers as usize <= MAX_BLOCK_LIMIT;
-        let is_first = credible && self.fetches.get_mut(&block)?.on_header(now, from, header);
+        let is_first =
+            credible && self.fetches.get_mut(&block)?.on_header(now, from, header, &mut self.pacer);
         is_first.then(|| self.finish(block).unwrap_or(Fetched::Header(header)))
     }
 

@@ -36,6 +36,11 @@ pub(crate) fn read_index(input: &mut impl Read) -> Result<u16> {
     })
 }
 
+/// How many chunks segment `index` has.
+pub(crate) fn chunks(header: &Header, index: usize) -> usize {
+    (header.transfers as usize - index * SEGMENT_TRANSFERS).min(SEGMENT_TRANSFERS).div_ceil(CHUNK_TRANSFERS)
+}
+
 /// What has come of a segment so far.
 #[derive(Debug)]
 pub(crate) struct Partial {
@@ -46,8 +51,7 @@ pub(crate) struct Partial {
 
 impl Partial {
     pub(crate) fn new(header: &Header, index: usize) -> Self {
-        let transfers = (header.transfers as usize - index * SEGMENT_TRANSFERS).min(SEGMENT_TRANSFERS);
-        Self { index, path: None, chunks: vec![None; transfers.div_ceil(CHUNK_TRANSFERS)] }
+        Self { index, path: None, chunks: vec![None; chunks(header, index)] }
     }
 
     pub(crate) fn set_path(&mut self, path: Vec<Hash>) {
@@ -63,6 +67,11 @@ impl Partial {
     /// A bit for each chunk that has not come.
     pub(crate) fn missing(&self) -> u32 {
         (0..).zip(&self.chunks).filter(|(_, chunk)| chunk.is_none()).map(|(bit, _)| 1 << bit).sum()
+    }
+
+    /// How many chunks it has when whole.
+    pub(crate) fn chunks(&self) -> usize {
+        self.chunks.len()
     }
 
     /// Whether over half of the chunks have come.

@@ -5,14 +5,11 @@ use std::time::Duration;
 
 use tidewater_chain::merkle;
 use tidewater_chain::{Hash, Manifest, ValidatorId};
-use tidewater_rotor::Time;
+use tidewater_rotor::{Pacer, Time};
 
 use crate::message::{GROUP, TIER_LEVELS, top_tier};
 use crate::sources::Sources;
 use crate::{Fragment, Request};
-
-/// The most fragments asked for in one call. Every 20 ms, that is 70 MB/s.
-const ASKED_AT_ONCE: u32 = 32 * GROUP;
 
 /// A source loses its seat when it has been of no use for so many timeouts.
 const TIMEOUTS_PER_SEAT: u32 = 3;
@@ -36,7 +33,9 @@ struct Group {
 struct Asked {
     peer: ValidatorId,
     places: u32,
-    until: Time,
+    at: Time,
+    /// How long its first fragment took.
+    answered_after: Option<Duration>,
 }
 
 /// A snapshot on its way here.
@@ -52,6 +51,7 @@ pub struct Download {
     unasked: BTreeSet<GroupId>,
     asked: BTreeMap<GroupId, Asked>,
     sources: Sources,
+    pacer: Pacer,
     moved_at: Time,
 }
 
@@ -61,10 +61,20 @@ impl Download {
         let tier = top_tier(manifest.pages);
         let padding = merkle::depth(manifest.pages as usize)..usize::from(tier) * TIER_LEVELS;
         let top = padding.fold(manifest.root, |hash, _| merkle::node(&hash, &Hash::ZERO));
-        let (groups, unasked, asked, sources) = Default::default();
+        let (groups, unasked, asked, sources, pacer) = Default::default();
         let pages = vec![Vec::new(); manifest.pages as usize];
-        let mut download =
-            Self { manifest, timeout, pages, pages_held: 0, groups, unasked, asked, sources, moved_at: now };
+        let mut download = Self {
+            manifest,
+            timeout,
+            pages,
+            pages_held: 0,
+            groups,
+            unasked,
+            asked,
+            sources,
+            pacer,
+            moved_at: now,
+        };
         download.want((tier, 0), vec![top]);
         download
     }
@@ -100,33 +110,40 @@ impl Download {
         now: Time,
         draw: impl FnOnce(usize) -> Vec<ValidatorId>,
     ) -> Vec<(ValidatorId, Request)> {
-        let overdue = Vec::from_iter(self.asked.iter().filter(|(_, it)| now >= it.until).map(|(&id, _)| id));
-        overdue.into_iter().for_each(|id| self.settle(now, id));
-        self.sources.renew(now, self.timeout * TIMEOUTS_PER_SEAT, draw);
-        let (mut requests, mut fragments) = (Vec::new(), 0);
+        let timeout = self.timeout + self.pacer.grace();
+        let overdue = self.asked.iter().filter(|(_, it)| now >= it.at + timeout).map(|(&id, _)| id);
+        Vec::from_iter(overdue).into_iter().for_each(|id| self.settle(now, id));
+        self.sources.renew(now, timeout * TIMEOUTS_PER_SEAT, draw);
+        self.pacer.recount(self.asked.values().map(|it| (it.peer, it.places.count_ones() as usize)));
+        let mut requests = Vec::new();
         // The higher tiers go first, for the lower ones wait for them.
-        while fragments < ASKED_AT_ONCE
-            && let Some(&id @ (tier, group)) = self.unasked.last()
+        while let Some(&id @ (tier, group)) = self.unasked.last()
             && let Some(Group { missing, .. }) = self.groups.get(&id)
-            && let Some(peer) = self.sources.engage(missing.count_ones())
+            && let Some(peer) = self.sources.engage(&mut self.pacer, missing.count_ones() as usize)
         {
-            fragments += missing.count_ones();
             self.unasked.remove(&id);
-            self.asked.insert(id, Asked { peer, places: *missing, until: now + self.timeout });
+            self.asked.insert(id, Asked { peer, places: *missing, at: now, answered_after: None });
             requests
                 .push((peer, Request { height: self.manifest.header.height, tier, group, places: *missing }));
         }
         requests
     }
 
-    /// `from` will not answer `request`.
-    pub fn on_busy(&mut self, now: Time, from: ValidatorId, request: Request) {
-        self.give_up_on(now, from, (request.tier, request.group));
+    /// Takes a measure of the way to a peer that has been asked for something. See [`Pacer::on_round_trip`].
+    pub fn on_round_trip(&mut self, peer: ValidatorId, round_trip: Duration) {
+        self.pacer.on_round_trip(peer, round_trip);
     }
 
-    fn give_up_on(&mut self, now: Time, from: ValidatorId, id: GroupId) {
-        if self.asked.get(&id).is_some_and(|asked| asked.peer == from) {
-            self.settle(now, id);
+    /// `from` will not answer `request`.
+    pub fn on_busy(&mut self, from: ValidatorId, request: Request) {
+        self.give_up_on(from, (request.tier, request.group));
+    }
+
+    fn give_up_on(&mut self, from: ValidatorId, id: GroupId) {
+        if let Some(&Asked { places, .. }) = self.asked.get(&id).filter(|asked| asked.peer == from) {
+            self.pacer.on_refused(from, places.count_ones() as usize);
+            self.asked.remove(&id);
+            self.unasked.insert(id);
         }
     }
 
@@ -139,14 +156,16 @@ impl Download {
         let Some(group) = self.groups.get_mut(&id).filter(is_wanted) else { return Ok(()) };
         if fragment.node(self.manifest.pages) != Some(group.hashes[place as usize]) {
             self.sources.dismiss(from);
-            self.give_up_on(now, from, id);
+            self.give_up_on(from, id);
             return Err(Lie);
         }
         group.missing &= !(1 << place);
         self.moved_at = now;
         // Fragments leave in order, so what has not come before the last is lost.
-        let is_last =
-            self.asked.get(&id).is_some_and(|asked| asked.peer == from && asked.places >> place == 1);
+        let is_last = self.asked.get_mut(&id).filter(|asked| asked.peer == from).is_some_and(|asked| {
+            asked.answered_after.get_or_insert(now - asked.at);
+            asked.places >> place == 1
+        });
         if is_last || group.missing == 0 {
             self.settle(now, id);
         }
@@ -168,8 +187,14 @@ impl Download {
     /// Ends the request for a group, if there is one. What is still missing will be asked for again.
     fn settle(&mut self, now: Time, id: GroupId) {
         let missing = self.groups[&id].missing;
-        if let Some(Asked { peer, places, .. }) = self.asked.remove(&id) {
-            self.sources.settle(now, peer, places.count_ones(), missing.count_ones());
+        if let Some(Asked { peer, places, answered_after, .. }) = self.asked.remove(&id) {
+            let [asked, lacking] = [places, missing].map(|it| it.count_ones() as usize);
+            if !self.pacer.on_overdue(peer, asked, lacking)
+                && let Some(round_trip) = answered_after
+            {
+                self.pacer.on_delivered(peer, asked, round_trip);
+                self.sources.on_useful(now, peer);
+            }
         }
         if missing == 0 {
             self.groups.remove(&id);

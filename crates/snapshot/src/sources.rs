@@ -1,30 +1,18 @@
-//! The peers that a download asks, and how much each may have under way.
-//!
-//! A peer earns a larger share only by delivering. So those who are silent, slow or busy, honestly or not, hold little.
+//! The peers that a download asks. A peer keeps its seat only by delivering, and the [`Pacer`] says how much it is asked for.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_chain::ValidatorId;
-use tidewater_rotor::Time;
-
-use crate::message::GROUP;
+use tidewater_rotor::{Pacer, Time};
 
 /// How many peers are asked at a time. Each has 2 MB/s to spare for us even at full load.
 const SEATS: usize = 32;
 
-/// In fragments. The most fills a round trip of 300 ms at 5 MB/s.
-const LEAST_WINDOW: u32 = GROUP;
-const MOST_WINDOW: u32 = 32 * GROUP;
-
 #[derive(Debug)]
-struct Source {
-    window: u32,
-    under_way: u32,
-    /// Until it first fails us, its window doubles with each round trip. After that it grows by a quarter.
-    has_failed: bool,
-    /// When it took its seat, or last answered a request well.
+struct Seat {
+    /// When it was taken, or its peer last answered a request well.
     useful_at: Time,
     /// Of those with equal room, the one with the lowest is asked.
     turn: u64,
@@ -32,7 +20,7 @@ struct Source {
 
 #[derive(Debug, Default)]
 pub(crate) struct Sources {
-    seats: BTreeMap<ValidatorId, Source>,
+    seats: BTreeMap<ValidatorId, Seat>,
     turns: u64,
 }
 
@@ -44,18 +32,11 @@ impl Sources {
         patience: Duration,
         draw: impl FnOnce(usize) -> Vec<ValidatorId>,
     ) {
-        self.seats.retain(|_, source| now < source.useful_at + patience);
+        self.seats.retain(|_, seat| now < seat.useful_at + patience);
         if self.seats.len() < SEATS {
             for peer in draw(SEATS - self.seats.len()) {
                 self.turns += 1;
-                let source = Source {
-                    window: LEAST_WINDOW,
-                    under_way: 0,
-                    has_failed: false,
-                    useful_at: now,
-                    turn: self.turns,
-                };
-                self.seats.entry(peer).or_insert(source);
+                self.seats.entry(peer).or_insert(Seat { useful_at: now, turn: self.turns });
             }
         }
     }
@@ -65,25 +46,17 @@ impl Sources {
     }
 
     /// Whom to ask for so many fragments: the one with the most room, if that is enough.
-    pub(crate) fn engage(&mut self, fragments: u32) -> Option<ValidatorId> {
-        let with_room = self.seats.iter_mut().filter(|(_, it)| it.under_way + fragments <= it.window);
-        let (&peer, source) = with_room.max_by_key(|(_, it)| (it.window - it.under_way, Reverse(it.turn)))?;
+    pub(crate) fn engage(&mut self, pacer: &mut Pacer, fragments: usize) -> Option<ValidatorId> {
+        let with_room = self.seats.iter_mut().filter(|&(&peer, _)| pacer.room_at(peer) >= fragments);
+        let (&peer, seat) =
+            with_room.max_by_key(|(peer, seat)| (pacer.room_at(**peer), Reverse(seat.turn)))?;
         self.turns += 1;
-        (source.under_way, source.turn) = (source.under_way + fragments, self.turns);
+        seat.turn = self.turns;
+        pacer.on_asked(peer, fragments);
         Some(peer)
     }
 
-    /// A request is over. A few lost datagrams say nothing against a peer.
-    pub(crate) fn settle(&mut self, now: Time, peer: ValidatorId, asked: u32, lacking: u32) {
-        let Some(source) = self.seats.get_mut(&peer) else { return };
-        // What is beyond the window left before that was last halved, and says nothing new.
-        let is_within = source.under_way <= source.window;
-        source.under_way = source.under_way.saturating_sub(asked);
-        if lacking * 4 <= asked {
-            let earned = if source.has_failed { asked.div_ceil(4) } else { asked };
-            (source.window, source.useful_at) = (MOST_WINDOW.min(source.window + earned), now);
-        } else if is_within {
-            (source.window, source.has_failed) = (LEAST_WINDOW.max(source.window / 2), true);
-        }
+    pub(crate) fn on_useful(&mut self, now: Time, peer: ValidatorId) {
+        self.seats.entry(peer).and_modify(|seat| seat.useful_at = now);
     }
 }

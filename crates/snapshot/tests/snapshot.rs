@@ -188,7 +188,7 @@ fn a_download_survives_liars_and_loss_and_blames_only_for_forgeries() {
                 download.poll(now, |count| peers.choose_multiple(&mut rng, count).copied().collect())
             {
                 let answer = if peer < 4 { Vec::new() } else { image.answer(request) };
-                (peer < 2).then(|| download.on_busy(now, peer, request));
+                (peer < 2).then(|| download.on_busy(peer, request));
                 for mut fragment in answer {
                     assert!(
                         borsh::object_length(&Message::Fragment(fragment.clone())).unwrap()

@@ -45,17 +45,18 @@ impl Peer {
     }
 }
 
-fn block(transfers: usize) -> Block {
+pub(crate) fn block(transfers: usize) -> Block {
     let (chain_id, mut rng) = (TEST.chain.id(), rng(0));
     let batch = Batch::new(&chain_id, (0..transfers).map(|_| Transfer::from_bytes(&rng.random())).collect());
     Block::seal(&chain_id, SLOT, &Header::GENESIS, 1, Body::from(&batch))
 }
 
-fn want(block: &Block, peers: usize) -> Want {
+pub(crate) fn want(block: &Block, peers: usize) -> Want {
     Want {
         vouched: None,
         block: block.id(),
         body: true,
+        is_bulk: false,
         sources: 8,
         candidates: 1,
         spare_segments: 0,

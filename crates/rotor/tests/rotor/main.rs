@@ -5,6 +5,7 @@ mod coding;
 mod fetching;
 mod fixture;
 mod live_repair;
+mod pacing;
 mod packing;
 mod pieces;
 mod relaying;

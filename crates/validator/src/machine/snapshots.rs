@@ -22,7 +22,7 @@ impl Validator {
             Message::Fragment(it) => {
                 snapshots.on_fragment(cx, from, it).unwrap_or_else(|_| peers.ban(cx, from))
             }
-            Message::Busy(request) => snapshots.on_busy(cx, from, request),
+            Message::Busy(request) => snapshots.on_busy(from, request),
         }
     }
 

@@ -173,6 +173,11 @@ impl Presence {
         self.peers[usize::from(peer)].round_trip.map(|_| self.one_way(peer) * 2)
     }
 
+    /// The shortest that a ping to `peer` has lately taken, however long that is.
+    pub(crate) fn fastest_ping(&self, peer: ValidatorId) -> Option<Duration> {
+        self.peers[usize::from(peer)].round_trip.map(|(round_trip, _)| round_trip)
+    }
+
     /// Half the round trip to `peer`. It is capped, because a peer can pretend to be far.
     pub(crate) fn one_way(&self, peer: ValidatorId) -> Duration {
         let measured = self.peers[usize::from(peer)].round_trip.map(|(round_trip, _)| round_trip / 2);

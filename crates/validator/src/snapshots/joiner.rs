@@ -54,9 +54,9 @@ impl Joiner {
         Ok(())
     }
 
-    pub(super) fn on_busy(&mut self, cx: &Context, from: ValidatorId, request: Request) {
+    pub(super) fn on_busy(&mut self, from: ValidatorId, request: Request) {
         if let Stage::Fetching(download, _) = &mut self.stage {
-            download.on_busy(cx.now, from, request);
+            download.on_busy(from, request);
         }
     }
 
@@ -104,6 +104,7 @@ impl Joiner {
             }
             Stage::Fetching(download, _) => {
                 for (peer, request) in download.poll(cx.now, |count| view.peers.draw_likely(cx, count)) {
+                    view.peers.presence().fastest_ping(peer).inspect(|&it| download.on_round_trip(peer, it));
                     cx.effects.send(peer, Message::Snapshot(tidewater_snapshot::Message::Want(request)));
                 }
             }

@@ -114,8 +114,8 @@ impl Snapshots {
         self.joiner.on_fragment(cx, from, it)
     }
 
-    pub(crate) fn on_busy(&mut self, cx: &Context, from: ValidatorId, request: Request) {
-        self.joiner.on_busy(cx, from, request);
+    pub(crate) fn on_busy(&mut self, from: ValidatorId, request: Request) {
+        self.joiner.on_busy(from, request);
     }
 
     pub(crate) fn on_done(&mut self, cx: &mut Context, done: Done) -> Option<Output> {

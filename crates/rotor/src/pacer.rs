@@ -1,0 +1,167 @@
+//! Congestion control for bulk downloads, at the asker's end. Only the asker sees both its own queue and each source's.
+//!
+//! There is a window of datagrams for each source, and one for all together. Like LEDBAT (RFC 6817), each grows while answers
+//! come within a target of the fastest that their source has given, and shrinks when they come later, or not at all.
+//! A queue on our own line delays every answer, so the shared window follows the *least* of the latest delays. A slow or
+//! Byzantine source therefore shrinks only its own.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tidewater_chain::ValidatorId;
+
+/// The queueing delay at which a window stops growing. Live traffic alone, which comes in bursts, can make half as much.
+const TARGET_DELAY: Duration = Duration::from_millis(120);
+
+/// Our own queue is the least delay of so many answers.
+const DELAY_SAMPLES: usize = 16;
+
+/// The most datagrams that one request brings.
+const REQUEST: f32 = 32.0;
+
+/// The windows at the start, which let a short download take few round trips. 50 MB/s across 400 ms fills the largest.
+const ONE_SOURCE: Window = Window::of_requests(4.0, 1.0..=64.0);
+const ALL_SOURCES: Window = Window::of_requests(64.0, 2.0..=480.0);
+
+#[derive(Debug, Clone)]
+struct Window {
+    size: f32,
+    bounds: RangeInclusive<f32>,
+    under_way: usize,
+    /// Until it first shrinks, it doubles in each round trip. After that it grows by at most a quarter.
+    is_starting: bool,
+}
+
+impl Window {
+    const fn of_requests(size: f32, bounds: RangeInclusive<f32>) -> Self {
+        let bounds = *bounds.start() * REQUEST..=*bounds.end() * REQUEST;
+        Self { size: size * REQUEST, bounds, under_way: 0, is_starting: true }
+    }
+
+    fn room(&self) -> usize {
+        (self.size as usize).saturating_sub(self.under_way)
+    }
+
+    /// `datagrams` have come after a `round_trip`, with this `delay` in it. In a round trip the window sheds what it has queued
+    /// beyond the target. It grows only while it is used.
+    fn on_delivered(&mut self, datagrams: usize, round_trip: Duration, delay: Duration) {
+        self.is_starting &= delay <= TARGET_DELAY;
+        let slack = 1.0 - delay.div_duration_f32(TARGET_DELAY);
+        let gain = match delay.checked_sub(TARGET_DELAY) {
+            Some(excess) => -excess.div_duration_f32(round_trip),
+            None if 2 * self.under_way < self.size as usize => 0.0,
+            None if self.is_starting => slack,
+            None => slack / 4.0,
+        };
+        self.resize(gain * datagrams as f32);
+    }
+
+    /// It halves if a whole window is lost.
+    fn on_lost(&mut self, datagrams: usize) {
+        self.resize(datagrams as f32 / -2.0);
+    }
+
+    fn resize(&mut self, by: f32) {
+        self.size = (self.size + by).clamp(*self.bounds.start(), *self.bounds.end());
+    }
+}
+
+#[derive(Debug, Clone)]
+struct Source {
+    window: Window,
+    fastest: Duration,
+}
+
+impl Default for Source {
+    fn default() -> Self {
+        Self { window: ONE_SOURCE, fastest: Duration::MAX }
+    }
+}
+
+/// Says how much more may be asked for, and of whom.
+#[derive(Debug, Clone)]
+pub struct Pacer {
+    all: Window,
+    sources: BTreeMap<ValidatorId, Source>,
+    /// Of the latest answers, the newest first.
+    delays: VecDeque<Duration>,
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        Self { all: ALL_SOURCES, sources: BTreeMap::new(), delays: VecDeque::new() }
+    }
+}
+
+impl Pacer {
+    /// Takes the datagrams that are awaited, by source. They are counted afresh for each round of requests, so a download
+    /// may simply be dropped.
+    pub fn recount(&mut self, awaited: impl IntoIterator<Item = (ValidatorId, usize)>) {
+        self.all.under_way = 0;
+        self.sources.values_mut().for_each(|source| source.window.under_way = 0);
+        awaited.into_iter().for_each(|(source, datagrams)| self.on_asked(source, datagrams));
+    }
+
+    /// Whether our own line has room for any request.
+    pub fn has_room(&self) -> bool {
+        self.all.room() >= REQUEST as usize
+    }
+
+    /// How many more datagrams `source` may be asked for.
+    pub fn room_at(&self, source: ValidatorId) -> usize {
+        self.sources.get(&source).map_or(&ONE_SOURCE, |it| &it.window).room().min(self.all.room())
+    }
+
+    /// How much longer than usual an answer should be waited for, because of our own queue.
+    pub fn grace(&self) -> Duration {
+        self.queue() * 2
+    }
+
+    /// `source` has been asked for so many `datagrams`.
+    pub fn on_asked(&mut self, source: ValidatorId, datagrams: usize) {
+        self.all.under_way += datagrams;
+        self.sources.entry(source).or_default().window.under_way += datagrams;
+    }
+
+    /// `source` has answered something else after this `round_trip`. It is best taken from before the download, for a source
+    /// that is first timed through our own queue hides that queue.
+    pub fn on_round_trip(&mut self, source: ValidatorId, round_trip: Duration) {
+        let fastest = &mut self.sources.entry(source).or_default().fastest;
+        *fastest = round_trip.min(*fastest);
+    }
+
+    /// `source` has sent the `datagrams` of a request, the first of them after this `round_trip`.
+    pub fn on_delivered(&mut self, source: ValidatorId, datagrams: usize, round_trip: Duration) {
+        let Source { window, fastest } = self.sources.entry(source).or_default();
+        *fastest = round_trip.min(*fastest);
+        let delay = round_trip - *fastest;
+        window.on_delivered(datagrams, round_trip, delay);
+        self.delays.truncate(DELAY_SAMPLES - 1);
+        self.delays.push_front(delay);
+        self.all.on_delivered(datagrams, round_trip, self.queue());
+    }
+
+    /// `source` has refused a request for so many `datagrams`. That says nothing of our own line.
+    pub fn on_refused(&mut self, source: ValidatorId, datagrams: usize) {
+        let window = &mut self.sources.entry(source).or_default().window;
+        window.on_lost(datagrams);
+        window.is_starting = false;
+    }
+
+    /// Of the `asked` datagrams of a request, so many are `missing` and overdue. Says whether that is a sign of a queue,
+    /// which a few are not.
+    pub fn on_overdue(&mut self, source: ValidatorId, asked: usize, missing: usize) -> bool {
+        let is_congested = 4 * missing > asked;
+        if is_congested {
+            self.on_refused(source, asked);
+            // This does not end the start, or one silent source in five always would.
+            self.all.on_lost(asked);
+        }
+        is_congested
+    }
+
+    fn queue(&self) -> Duration {
+        self.delays.iter().copied().min().unwrap_or_default()
+    }
+}

@@ -1,0 +1,97 @@
+//! Old blocks fetched through queues: one on our own line, and one at each source.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_chain::{Block, Header, ValidatorId};
+use tidewater_rotor::{BlockReply, Fetched, Fetcher, Want};
+
+use crate::fetching::{block, want};
+use crate::fixture::{TEST, ms, rng};
+
+const SOURCES: usize = 30;
+const ROUND_TRIP_MS: f64 = 100.0;
+
+/// What a datagram takes on our line, and at each source, in ms. Nothing is dropped, however long it waits.
+struct Lines {
+    ours: f64,
+    of: fn(ValidatorId) -> f64,
+    /// Other traffic that takes our line for this long, just after the headers have come.
+    hiccup_ms: f64,
+}
+
+#[derive(Debug, Default)]
+struct Report {
+    took_ms: u64,
+    /// The datagrams sent to us, for each that the blocks need.
+    waste: f64,
+    /// The longest that a datagram waited for our line, once the first window had drained.
+    queue_ms: f64,
+}
+
+fn fetch(lines: Lines, count: u64) -> Report {
+    let (chain_id, first) = (TEST.chain.id(), block(6_400));
+    let in_slot = |slot| Block::seal(&chain_id, slot, &Header::GENESIS, 1, first.body().clone());
+    let blocks = BTreeMap::from_iter((1..=count).map(in_slot).map(|block| (block.id(), block)));
+    let bulk = |block| Want { is_bulk: true, sources: 1, ..want(block, SOURCES) };
+    let mut wants = Vec::from_iter(blocks.values().map(bulk));
+    let (peers, mut fetcher, mut rng) = (Arc::clone(&wants[0].likely), Fetcher::new(chain_id), rng(1));
+    let (mut report, mut our_free_at, mut free_at) = (Report::default(), 0.0_f64, [0.0_f64; SOURCES]);
+    let [mut on_wire, mut queued]: [BTreeMap<u64, Vec<(ValidatorId, BlockReply)>>; 2] = Default::default();
+    for now in 0..60_000 {
+        our_free_at = our_free_at.max(now as f64) + if now == 150 { lines.hiccup_ms } else { 0.0 };
+        for reply in on_wire.remove(&now).unwrap_or_default() {
+            our_free_at += lines.ours;
+            report.queue_ms = report.queue_ms.max(if now > 3_500 { our_free_at - now as f64 } else { 0.0 });
+            queued.entry(our_free_at as u64).or_default().push(reply);
+        }
+        for (from, reply) in queued.remove(&now).unwrap_or_default() {
+            if let Some(Fetched::Block(block, _)) = fetcher.on_reply(ms(now), from, reply) {
+                wants.retain(|want| want.block != block.id());
+            }
+        }
+        if wants.is_empty() {
+            return Report { took_ms: now, ..report };
+        }
+        let requests =
+            if now % 20 == 0 { fetcher.poll(ms(now), &wants, &peers, &mut rng) } else { Vec::new() };
+        for (to, request) in requests {
+            fetcher.on_round_trip(to, Duration::from_millis(ROUND_TRIP_MS as u64));
+            for reply in request.answer(&blocks[&request.block()]) {
+                let free_at = &mut free_at[usize::from(to)];
+                *free_at = free_at.max(now as f64) + (lines.of)(to);
+                report.waste += 1.0 / (count * 25 * 33) as f64;
+                on_wire.entry((*free_at + ROUND_TRIP_MS) as u64).or_default().push((to, reply));
+            }
+        }
+    }
+    panic!("{} blocks are lacking after a minute: {report:?}", wants.len());
+}
+
+/// The line takes 8.3 s over the blocks.
+#[test]
+fn a_thin_line_is_kept_full_with_a_short_queue_and_few_copies() {
+    let report = fetch(Lines { ours: 0.5, of: |_| 0.02, hiccup_ms: 0.0 }, 20);
+    assert!(report.took_ms < 10_000 && report.waste < 1.15 && report.queue_ms < 250.0, "{report:?}");
+}
+
+#[test]
+fn answers_that_come_after_their_sources_were_given_up_still_count() {
+    let report = fetch(Lines { ours: 0.5, of: |_| 0.02, hiccup_ms: 3_000.0 }, 2);
+    assert!(report.took_ms < 4_500 && report.waste < 1.3, "{report:?}");
+}
+
+#[test]
+fn a_wide_line_brings_twenty_blocks_in_a_few_round_trips() {
+    let report = fetch(Lines { ours: 0.01, of: |_| 0.02, hiccup_ms: 0.0 }, 20);
+    assert!(report.took_ms < 900 && report.waste < 1.02, "{report:?}");
+}
+
+/// Each of the slow would take 8 s over its block, and is never so late as to be given up.
+#[test]
+fn slow_sources_hold_up_neither_the_others_nor_their_own_blocks() {
+    let report =
+        fetch(Lines { ours: 0.01, of: |peer| if peer % 5 == 0 { 10.0 } else { 0.02 }, hiccup_ms: 0.0 }, 20);
+    assert!(report.took_ms < 2_500 && report.waste < 1.2, "{report:?}");
+}
