@@ -4,26 +4,29 @@
 //!
 //! All start within a second of each other, as after a restart of all. Later some die, and return after 12 s.
 //! Datagrams take 10 to 150 ms, and one in 200 is lost. Each validator has one thread to receive with. Its speed is what rented
-//! machines had among 1,200 validators, and proportionally less among fewer. One in 16 is eight times slower still.
+//! machines had, and one in 16 is eight times slower. 400 validators take about five minutes of processor, and 1,200 an hour.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidewater_net::{Config, Endpoint, Outbox, Outgoing};
 
-const STEP: Duration = Duration::from_millis(10);
+const STEP_MS: usize = 10;
+const STEP: Duration = Duration::from_millis(STEP_MS as u64);
 const POLL: Duration = Duration::from_millis(30);
 /// How often each validator has a message for each other.
 const MESSAGE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// What the receiving thread takes for a datagram, and for its part of a handshake, among 1,200.
+/// What the receiving thread takes for a datagram, and for its part of a handshake.
 const DATAGRAM_COST: Duration = Duration::from_micros(15);
 const HANDSHAKE_COST: Duration = Duration::from_micros(350);
 
+const HELLO: u8 = 1;
+const WELCOME: u8 = 2;
 const KINDS: [&str; 13] = [
     "hello",
     "welcome",
@@ -58,6 +61,8 @@ struct Host {
     sent: Vec<Packet>,
     /// Whose messages have come since either end started.
     heard: Vec<bool>,
+    /// How each hello that it has answered began.
+    hellos: HashSet<Vec<u8>>,
     counts: Counts,
 }
 
@@ -77,10 +82,13 @@ impl Host {
         while self.busy_until < clock + STEP
             && let Some(Packet { from, datagram, .. }) = self.inbox.pop_front()
         {
-            let answers = outbox.len();
             let outcome = endpoint.receive(now, address(from), &datagram, &mut outbox);
-            // Only a repeated hello is answered without curve arithmetic, which this overstates.
-            let is_handshake = datagram[0] <= 2 && outcome.is_ok() && outbox.len() > answers;
+            // A hello that is repeated takes no curve arithmetic.
+            let is_handshake = match (datagram[0], &outcome) {
+                (HELLO, Ok(_)) => self.hellos.insert(datagram[3..19].to_vec()),
+                (WELCOME, Ok(_)) => true,
+                _ => false,
+            };
             self.busy_until +=
                 if is_handshake { HANDSHAKE_COST } else { DATAGRAM_COST }.mul_f64(self.slowness);
             match outcome {
@@ -88,9 +96,9 @@ impl Host {
                 Err(reason) => *self.counts.entry(format!("dropped as {reason:?}")).or_default() += 1,
             }
         }
+        let steps = now.as_millis() as usize / STEP_MS;
         let is_due = |interval: Duration, offset: usize| {
-            (now.as_millis() / STEP.as_millis() + offset as u128)
-                .is_multiple_of(interval.as_millis() / STEP.as_millis())
+            (steps + offset).is_multiple_of(interval.subsec_millis() as usize / STEP_MS)
         };
         // A poll that asks to be called again at once is making hellos, each of which takes its time.
         if is_due(POLL, 0) {
@@ -134,7 +142,7 @@ impl World {
         let now = self.now;
         self.in_flight.pop_front().into_iter().flatten().for_each(|it| self.hosts[it.to].inbox.push_back(it));
         self.in_flight.resize_with(16, Vec::new);
-        let share = self.hosts.len().div_ceil(16);
+        let share = self.hosts.len().div_ceil(std::thread::available_parallelism().map_or(1, usize::from));
         std::thread::scope(|scope| {
             for hosts in self.hosts.chunks_mut(share) {
                 scope.spawn(move || hosts.iter_mut().for_each(|host| host.step(now)));
@@ -177,27 +185,28 @@ impl World {
 
 fn main() {
     let mut arguments = std::env::args().skip(1).map(|it| it.parse().expect("arguments are numbers"));
-    let size: usize = arguments.next().unwrap_or(1_200);
+    let size: usize = arguments.next().unwrap_or(400);
     let returning = arguments.next().unwrap_or(size / 5);
     let config = common::config(0, &Vec::from_iter((0..size).map(address)));
     let host = |id: usize| Host {
         config: Config { me: id as u16, secret: common::secret(id), ..config.clone() },
         process: None,
-        slowness: 1_200.0 / size as f64 * if id % 16 == 7 { 8.0 } else { 1.0 },
+        slowness: if id % 16 == 7 { 8.0 } else { 1.0 },
         busy_until: Duration::ZERO,
         inbox: VecDeque::new(),
         sent: Vec::new(),
         heard: vec![false; size],
+        hellos: HashSet::new(),
         counts: Counts::new(),
     };
     let mut world =
         World { now: Duration::ZERO, hosts: (0..size).map(host).collect(), in_flight: VecDeque::new() };
     let pairs = |count: usize| count * count.saturating_sub(1) / 2;
     world.start(size);
-    world.report("All start", 20, pairs(size));
+    world.report("All start", 10, pairs(size));
     let links = pairs(size) - pairs(size - returning);
     world.hosts[..returning].iter_mut().for_each(|host| host.process = None);
     world.report("Some are away", 12, links);
     world.start(returning);
-    world.report("They return", 20, links);
+    world.report("They return", 10, links);
 }
