@@ -33,6 +33,7 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 ### Leaders that fail or lie
 
 - [Skipping dead leaders ahead of time](dead-leaders.md): voting to skip before a timeout
+- [A pre-vote before skipping ahead](pre-vote.md): a suspicion binds nobody until 60% shares it
 - [Leaders that withhold](withholding.md): what liars who keep blocks back cost
 - [Pausing offenders](pausing.md): with and without, and two ways out that a liar found; *replaced*
 - [The clock and the flow, attacked](clock-attacked.md): five aimed liars, and what still works
@@ -156,6 +157,7 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 ## Restarts
 
 - [When a restarted validator may vote](restarts.md): the fence
+- [An intact disk is no lost disk](signing-state.md): what a witness and a leader have signed is recorded, and one rule says when to resume
 - [Whose answers set a fence](who-sets-the-fence.md): a fork, and its cure
 - [Restored backups](restored-backups.md): two more forks, 80% of answers, and the operator's word; partly *replaced*
 - [One anchor, in one place](one-anchor.md): `/run/tidewater`, no signature without its lock, and how local chains do without root
@@ -296,13 +298,13 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [84. Nobody served the final blocks above a damaged one](bugs/bug-84-unreached-blocks.md): a validator serves what its log has above its tip, and reads it back itself
 - [85. After damage, a checkpoint hid the sound blocks above it from a leap](bugs/bug-85-hidden-by-a-checkpoint.md): the last of them is named again
 - [86. The clock's note forgot a right setting](bugs/bug-86-clock-note.md): it says that the chain has agreed
-- [87. Restarts grew the wait for words that would never come](bugs/bug-87-words-that-never-come.md): a spoilt slot ends it
+- [87. Restarts grew the wait for words that would never come](bugs/bug-87-words-that-never-come.md): mended by [the signing state](signing-state.md)
 - [88. A till waited out the silent, though a node had come back](bugs/bug-88-survey-asked-once.md): those that fail are asked again
 - [89. One that had lost its disk answered just before it served](bugs/bug-89-served-while-waking.md): a pause kept it from serving, and not from answering
 - [90. A change of user left the anchor behind](bugs/bug-90-change-of-user.md): users who have the key note their turns, and `init` heeds those
 - [91. An anchor in another subvolume passed for one on another device](bugs/bug-91-subvolumes.md): the mounts are compared
 - [92. A follower that was refused cost a validator its anchor](bugs/bug-92-refused-follower.md): it reads the label first
-- [93. The blocks of a leader that has just come back can take two rounds](bugs/bug-93-two-rounds-after-a-pause.md): the far validators have skipped it ahead; open
+- [93. The blocks of a leader that has just come back can take two rounds](bugs/bug-93-two-rounds-after-a-pause.md): the far validators have skipped it ahead; mended by [the pre-vote](pre-vote.md)
 - [94. The lab's clients send a refused transfer again too late](bugs/bug-94-slow-resending.md): older ones go first; open
 - [95. The checker took a break in a stream for a slow slot](bugs/bug-95-closed-stream.md): the status shows what the break hid
 - [96. A full disk left an empty key file](bugs/bug-96-empty-key-file.md): a key appears whole or not at all
@@ -312,10 +314,10 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [100. A damaged transfer made a sound log pass for a copy](bugs/bug-100-damaged-tail.md): it can be confirmed; it still needs that
 - [103. A final slot became undecided](bugs/bug-103-undecided-again.md): what cannot be read is `unavailable`
 - [104. Blocks that get their last votes together could lack a one-round certificate](bugs/bug-104-votes-in-a-heap.md): sixteen slots passed at once; votes that are over 64 slots late are still open
-- [105. After a long partition, blocks can stay empty for three seconds](bugs/bug-105-empty-after-a-partition.md): under collectors nobody joins those who skipped ahead; open
+- [105. After a long partition, blocks can stay empty for three seconds](bugs/bug-105-empty-after-a-partition.md): under collectors nobody joins those who skipped ahead; mended by [the pre-vote](pre-vote.md)
 - [106. Committing a long stretch can cost an honest leader its window](bugs/bug-106-questions-after-a-stretch.md): votes waited behind questions that nobody could answer; mended in part
 - [107. A slot that a long partition has left behind waits for the next final block](bugs/bug-107-slot-left-behind.md): its votes have been dropped; open
-- [108. A leader that a liar has misled can hear too late which block won](bugs/bug-108-leader-not-told.md): no collector told it, and gossip missed it; open
+- [108. A leader that a liar has misled can hear too late which block won](bugs/bug-108-leader-not-told.md): no collector told it, and gossip missed it; the votes now do
 - [110. A start that could not read its log never looked again](bugs/bug-110-disk-is-back.md): in a stall it starts again once it can; only 32 pages are tried
 - [111. A devnet did not start once Alice had no money](bugs/bug-111-devnet-without-money.md): it goes on without her transfer
 - [112. A refused `init` left its files in an empty folder](bugs/bug-112-refused-init.md): it removes what it has made

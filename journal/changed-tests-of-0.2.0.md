@@ -105,3 +105,16 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 |---|---|
 | Three tests of `Flow::catch_up_share` are gone, and `the_budget_for_old_blocks_shrinks_as_live_blocks_fill_their_room` is new | The share is no longer guessed from pings and demand |
 | `one_of_twelve_hundred_who_has_messages_for_all_…` expects one hello for each peer in the first second, and two within two seconds. It asked for at least three in the first | Those repeats came before any answer could, and were much of the storm |
+
+## Changed with the signing state and the pre-vote, not yet reviewed
+
+| change | reason |
+|---|---|
+| Six unit tests of `lifecycle` no longer assert that a trusted log waits 600 ms | It resumes on the tick after 60% has answered. A new test covers when it still waits |
+| Three unit tests of skipping ahead (one certificate at a time, the rest of a run, too few left) are replaced by four of the pre-vote, and that of forfeited windows no longer asserts a wait | Those rules are gone |
+| Nine expected failures of the simulator pass, with the same seeds and limits. Three have moved to `comebacks.rs` | Known issues 41, 87, 93, 105 and 108 |
+| The expected failure of known issue 107 also plays seed 12, and names no slot | Its three seeds have shifted and pass, but the bug is not mended |
+| `late_votes` waits 200 ms for its validator to vote, not 800 | It resumes 600 ms sooner, and would time out |
+| `second_word` plays each seed after a kill, and also after a reboot | They are two mechanisms now |
+| Liars who withhold votes to skip also withhold pre-votes and their sums. A twin is no longer revoked at its start by its other self's votes | Both keep the liars as strong as they were |
+| The oracle excuses a restarted leader only for the window that it had begun, unless it has rebooted | Stricter: it was every window claimed |

@@ -1,6 +1,6 @@
 # 105. After a long partition, blocks can stay empty for three seconds
 
-**Open.** A fresh seed of the simulator found it: 123001685, on `17c577e`.
+**Since mended,** by [the pre-vote](../pre-vote.md). A fresh seed of the simulator found it: 123001685, on `17c577e`.
 
 **How it showed.** After a partition of 29 s, nothing was final until 3.0 s after the heal. Ten blocks of honest leaders were empty, while at least 120 transfers waited. The oracle failed it for "transfers move".
 

@@ -1,6 +1,6 @@
 # 108. A leader that a liar has misled can hear too late which block won
 
-**Open.** A fresh seed of the simulator found it: 124062470, on `a947bfe`. It fails in the same way on `15cec84`, before the fixes of bugs 104 and 106.
+**Since mended,** by [sending the next leader the votes](../pre-vote.md#two-smaller-mends). A fresh seed of the simulator found it: 124062470, on `a947bfe`. It fails in the same way on `15cec84`, before the fixes of bugs 104 and 106.
 
 **How it showed.** An honest leader lost its window, almost four seconds after the network had healed. The oracle failed it for "honest leaders". No slot had been late, and the next window's first block was final 0.6 s after the first vote to skip.
 

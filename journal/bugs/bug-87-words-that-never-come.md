@@ -18,6 +18,8 @@ The tester's own case, run once with real processes, took at most 0.5 s in 101 r
 
 ## What stays open
 
+[The signing state](../signing-state.md) has since mended all of this, and replaced the fix above.
+
 A slot does not look spoilt if the one who restarts has under a fifth, or is needed only because liars who are heard keep back their words and votes. Dozens of restarts then still make slots long.
 Two tests in `crash_loop.rs` are expected to fail. In one, 30% is down and 15% restarts. In the other, 12% is down, 19% withholds and 12% restarts. In both a window takes 9.2 s after 32 restarts, and about 24 s after 40.
 Both have over a fifth down, if the one who restarts is counted.

@@ -1,6 +1,6 @@
 # 93. The blocks of a leader that has just come back can take two rounds
 
-**Open.** The check of the promises found it.
+**Since mended,** by [the pre-vote](../pre-vote.md). The tests are now in `comebacks.rs`. The check of the promises found it.
 
 **How it showed.** In one run of `pauses`, a leader came back from a pause of 45 s. The four blocks of its window, 3 s later, were final in two rounds, and had no one-round certificate (B6).
 

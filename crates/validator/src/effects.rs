@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_chain::{Batch, Evidence, PartId, Record, SignedVote, Slot, ValidatorId, Vote};
+use tidewater_chain::{Batch, Evidence, PartId, Record, SignedVote, SigningState, Slot, ValidatorId, Vote};
 
 use crate::backlog::Backlog;
 use crate::{Command, Counter, Job, Message, Note, Recipients, Signatures, Source, Time};
@@ -25,6 +25,8 @@ pub(crate) struct Effects {
     unsynced_votes: VecDeque<(u64, Time, SignedVote)>,
     /// How long the last ones to leave had waited.
     last_wait: Option<Duration>,
+    signing: SigningState,
+    has_signing_changed: bool,
 }
 
 impl Effects {
@@ -158,6 +160,12 @@ impl Effects {
         self.unsynced_votes.push_back((sync, self.now, vote));
     }
 
+    /// To be changed in the same event as the signing. It is stored before any of that event's other commands.
+    pub(crate) fn signing_state(&mut self) -> &mut SigningState {
+        self.has_signing_changed = true;
+        &mut self.signing
+    }
+
     /// The votes that may now leave.
     pub(crate) fn on_synced(&mut self, sync: u64) -> Vec<SignedVote> {
         self.synced = self.synced.max(sync);
@@ -172,6 +180,9 @@ impl Effects {
         if std::mem::take(&mut self.sync_wanted) {
             self.requested += 1;
             self.push(Command::Sync(self.requested));
+        }
+        if std::mem::take(&mut self.has_signing_changed) {
+            out.push(Command::Remember(self.signing.clone()));
         }
         out.append(&mut self.commands);
     }

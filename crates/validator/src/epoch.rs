@@ -40,8 +40,8 @@ impl Epoch {
         let votor = Votor::new(committee.clone(), first_slot, cx.me, cx.signer.clone(), tip);
         Self {
             consensus: Consensus::new(cx, votor, draws.spread, log),
-            witnesses: Witnesses::new(committee.clone(), first_slot, log.led),
-            leader: Leader::new(cx, committee, draws.intake_seed, log.led),
+            witnesses: Witnesses::new(cx, committee.clone(), first_slot, log),
+            leader: Leader::new(cx, committee, draws.intake_seed, log),
         }
     }
 }

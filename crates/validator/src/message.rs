@@ -7,11 +7,12 @@ use bytes::Bytes;
 use tidewater_chain::{
     Aggregate, BlockId, Certificate, Claim, Finality, Hash, Header, Height, MAX_BLOCK_LIMIT,
     SLOTS_PER_WINDOW, Seal, Signature, SignedVote, Signer, SliceHeader, Slot, Transfer, Vote, VoteSignature,
-    word_digest,
+    Window, word_digest,
 };
 use tidewater_rotor::{BlockReply, BlockRequest, Piece, PieceRequest};
 use tidewater_votor::{SKIP_AHEAD_WINDOWS, SLOTS_KEPT_BELOW_READY};
 
+use crate::word_check::no_block;
 use crate::{MAX_MESSAGE_BYTES, Priority};
 
 /// How many votes fit a message.
@@ -118,6 +119,10 @@ pub enum Message {
     Words(Box<SealedHeader>, Box<Aggregate>),
     /// From this slot's leader: badly signed words are holding up the sum, so each witness is to give its word to all.
     SpeakUp(Slot),
+    /// A pre-vote: the sender finds the leader of the window that starts at this slot absent. It binds nobody.
+    Suspect(Slot, Box<VoteSignature>),
+    /// The pre-votes of 60% of the stake against that window, summed. Anyone may pass it on.
+    Suspected(Slot, Box<Aggregate>),
 }
 
 /// A [`Seal`] as it travels. With the header, one who lacks the block can ask for its transfers at once.
@@ -288,6 +293,12 @@ impl Message {
         Self::Witnessed(Box::new(seal), Box::new(signature))
     }
 
+    /// The pre-vote of `signer` against `window`.
+    pub fn suspicion(chain_id: &Hash, window: Window, signer: &dyn Signer) -> Self {
+        let signature = signer.attest(window.first(), &word_digest(chain_id, no_block(window)));
+        Self::Suspect(window.first(), Box::new(signature))
+    }
+
     /// The seal that it carries.
     pub fn seal(&self) -> Option<&SealedHeader> {
         match self {
@@ -320,6 +331,7 @@ impl Message {
             Self::Ping(_) | Self::Pong { .. } | Self::Echo { .. } | Self::WantOneRound(_) => Priority::Urgent,
             Self::Hello(_) | Self::Welcome(_) | Self::Returning(_) | Self::SpeakUp(_) => Priority::Urgent,
             Self::Witnessed(..) | Self::Words(..) | Self::Seal(_) | Self::Report(_) => Priority::Urgent,
+            Self::Suspect(..) | Self::Suspected(..) => Priority::Urgent,
             Self::Relay { .. } | Self::Piece(_) | Self::Forward { .. } | Self::Taken { .. } => Priority::Live,
             Self::WantPieces(_) | Self::WantBlock(_) | Self::WantFinality(_) => Priority::Live,
             Self::Block(BlockReply::Busy { .. }) => Priority::Live,

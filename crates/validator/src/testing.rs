@@ -16,7 +16,7 @@ use crate::consensus::{self, Consensus};
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::policy::Timing;
-use crate::{Command, Message, Time, Tuning};
+use crate::{Command, Job, Message, Time, Tuning};
 
 /// Lends a [`Bench`]'s components as a view.
 macro_rules! view {
@@ -139,8 +139,15 @@ impl Bench {
                 return self.blocks.follow_head(&self.cx, self.consensus.votor());
             }
             for job in jobs {
-                if let Command::Run(crate::Job::Votes(check)) = job {
-                    self.consensus.on_checked(check.run(&*self.test.chain));
+                match job {
+                    Command::Run(Job::Votes(check)) => {
+                        self.consensus.on_checked(check.run(&*self.test.chain))
+                    }
+                    Command::Run(Job::Words(check)) => {
+                        let checked = check.run(&*self.test.chain);
+                        self.consensus.on_suspicions_checked(&mut self.cx, &self.peers, checked);
+                    }
+                    _ => {}
                 }
             }
         }

@@ -1,11 +1,16 @@
 //! Checks of the witnesses' signatures, as jobs that run away from the voting.
 
 use tidewater_chain::{
-    Aggregate, BlockId, Hash, Slot, ValidatorId, Verifier, VoteSignature, quorum, word_digest,
+    Aggregate, BlockId, Hash, Slot, ValidatorId, Verifier, VoteSignature, Window, quorum, word_digest,
 };
 
 /// A witness, and its signature.
 pub(crate) type Word = (ValidatorId, VoteSignature);
+
+/// A pre-vote against `window` is a word for this, which no header hashes to.
+pub(crate) fn no_block(window: Window) -> BlockId {
+    BlockId { slot: window.first(), hash: Hash::ZERO }
+}
 
 /// Words for one block to be summed or searched, or a peer's sum to be checked.
 #[derive(Debug)]
@@ -77,6 +82,10 @@ impl WordCheck {
 }
 
 impl WordsChecked {
+    pub(crate) fn is_of_suspicions(&self) -> bool {
+        self.block == no_block(Window::of(self.block.slot))
+    }
+
     pub(crate) fn forgers(&self) -> &[ValidatorId] {
         match &self.finding {
             Finding::Searched { forgers, .. } => forgers,

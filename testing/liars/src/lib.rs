@@ -231,6 +231,13 @@ impl Liar {
             Message::Pong { stamp, voting, .. } => Fate::Send(Message::Pong { stamp, banned: true, voting }),
             Message::Votes(votes) => self.voter.on_votes(&mut self.plot, to, votes, out),
             Message::Certificate(certificate) => voter::on_certificate(&self.plot, certificate),
+            Message::Suspect(slot, _) | Message::Suspected(slot, _) => {
+                match self.plot.lie_as(Role::Voter, slot) {
+                    Some(Lie::WithholdVotes) => Fate::Drop,
+                    Some(Lie::SelectiveVotes) => Fate::Favour(slot, message),
+                    _ => Fate::Send(message),
+                }
+            }
             Message::Piece(piece) => peer::on_relayed(&mut self.plot, piece),
             Message::Welcome(welcome) => self.peer.on_welcome(&mut self.plot, slot, to, welcome),
             Message::RepairedPiece(_) | Message::Block(_) | Message::Finality(_) => {

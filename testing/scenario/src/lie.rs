@@ -139,6 +139,8 @@ pub enum Lie {
     Rummage,
     /// Behaves until the load is up, and then signs its words badly, so that collectors must find all the liars in one slot.
     Perjure,
+    /// Suspects every leader and votes to skip it, but tells only a third, so that only some would skip the window.
+    Slander,
 }
 
 /// The jobs in which a validator can lie. It tells at most one lie in each at a time.

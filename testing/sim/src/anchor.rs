@@ -1,6 +1,8 @@
 //! The store's anchor: a note in memory of where the log ended when it was last synced. It is told of no mishap, and has
 //! only the log to go by.
 
+use tidewater_chain::SigningState;
+
 /// So many of the last entries stand for the bytes that the real one hashes.
 const TAIL_ENTRIES: usize = 8;
 
@@ -33,12 +35,14 @@ pub(super) struct Anchor {
     mark: Option<Mark>,
     /// Whether the running process moves it.
     follows: bool,
+    /// What is kept beside it.
+    pub(super) signing: Option<SigningState>,
 }
 
 impl Anchor {
     /// One that was following `log`.
-    pub(super) fn at(log: &[Stamp]) -> Self {
-        Self { mark: Some(Mark::of(log)), follows: false }
+    pub(super) fn at(log: &[Stamp], signing: Option<SigningState>) -> Self {
+        Self { mark: Some(Mark::of(log)), follows: false, signing }
     }
 
     /// At a start. It goes on following only a log that is whole.
@@ -51,6 +55,7 @@ impl Anchor {
             Some(_) => Finding::Unknown,
         };
         self.follows = finding == Finding::Whole;
+        self.signing.take_if(|_| finding != Finding::Whole);
         finding
     }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use rand::Rng;
 use tidewater_chain::{
     Batch, Block, BlockId, Body, Certificate, Chain, Evidence, Finality, Hash, Header, Height, Manifest,
-    PartId, Record, Recovered, SignedVote, Slot, TRANSFER_BYTES,
+    PartId, Record, Recovered, SignedVote, SigningState, Slot, TRANSFER_BYTES,
 };
 use tidewater_ledger::{Ledger, Snapshot};
 use tidewater_snapshot::{Image, restore};
@@ -73,6 +73,8 @@ pub(super) struct Disk {
     /// How many entries are durable.
     synced: usize,
     backup: Option<(Vec<Entry>, Vec<Stamp>, Shelf)>,
+    /// What was beside the anchor when that was made.
+    signing_at_backup: Option<SigningState>,
     /// It is on no disk, so no mishap touches it.
     anchor: Anchor,
     /// What its operator knows: that it is a copy, and its validator has passed no fence since.
@@ -112,7 +114,8 @@ impl Disk {
             last_stamp: 0,
             synced: 1,
             backup: None,
-            anchor: Anchor::at(&[0]),
+            signing_at_backup: None,
+            anchor: Anchor::at(&[0], Some(SigningState::default())),
             is_restored: false,
             is_rebooted: false,
             parts,
@@ -359,10 +362,15 @@ impl Disk {
 
     /// The machine's memory has been put back with its disk, so the two agree.
     pub(super) fn roll_back_anchor(&mut self) {
-        self.anchor = Anchor::at(&self.stamps);
+        self.anchor = Anchor::at(&self.stamps, self.signing_at_backup.clone());
+    }
+
+    pub(super) fn remember(&mut self, state: SigningState) {
+        self.anchor.signing = Some(state);
     }
 
     pub(super) fn back_up(&mut self) {
+        self.signing_at_backup = self.anchor.signing.clone();
         self.backup =
             Some((self.log[..self.synced].to_vec(), self.stamps[..self.synced].to_vec(), self.shelf.clone()));
     }
@@ -453,7 +461,11 @@ impl Disk {
             self.push(Entry::Revocation);
             self.sync(self.log.len());
         }
-        Recovered { is_anchored: finding == Finding::Whole, ..self.recover() }
+        Recovered {
+            is_anchored: finding == Finding::Whole,
+            signing: self.anchor.signing.clone(),
+            ..self.recover()
+        }
     }
 
     /// What the log alone says.

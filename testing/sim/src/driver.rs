@@ -148,6 +148,7 @@ impl World<'_> {
                 let misuse = |what| Stop::Violation("log", format!("host {index} writes {what}"));
                 host.disk.append(record).map_err(misuse)?;
             }
+            Command::Remember(state) => host.disk.remember(state),
             Command::Leap(snapshot) => {
                 let misuse = |what| Stop::Violation("log", format!("host {index} writes {what}"));
                 host.disk.leap(*snapshot).map_err(misuse)?;

@@ -32,6 +32,7 @@ fn kind(message: &Message) -> u8 {
         Message::Hello(_) | Message::Welcome(_) => 4,
         Message::Forward { .. } | Message::Taken { .. } => 5,
         Message::Witnessed(..) | Message::Words(..) | Message::Seal(_) | Message::SpeakUp(_) => 6,
+        Message::Suspect(..) | Message::Suspected(..) => 6,
         _ => 7,
     }
 }

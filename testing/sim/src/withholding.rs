@@ -136,6 +136,9 @@ impl Withholding {
             Message::Witnessed(seal, _) | Message::Words(seal, _) | Message::Seal(seal) => {
                 self.words.withholds(to, Some(seal.header.slot)) || self.others.withholds(to, None)
             }
+            Message::Suspect(slot, _) | Message::Suspected(slot, _) => {
+                self.withholds_vote(to, Vote::Skip(*slot)) || self.others.withholds(to, None)
+            }
             Message::Welcome(_) => self.welcomes.withholds(to, None),
             _ => self.others.withholds(to, None),
         };

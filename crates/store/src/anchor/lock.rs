@@ -51,8 +51,7 @@ struct Seal {
 
 impl Seal {
     fn new(seed: u64, memory: Option<u64>, file: &Metadata) -> Self {
-        let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-        let id = checksum(seed, &encode(&(memory, file.ino(), born.map(|it| it.as_nanos()))));
+        let id = file_id(seed, memory, file);
         Self { seed, tag: ((id >> u32::BITS) as u16).max(UNTAGGED + 1), mask: id as u32 }
     }
 
@@ -64,6 +63,17 @@ impl Seal {
         let (mark, tag): (Mark, u16) = unseal(self.seed, bytes)?;
         (tag == self.tag).then_some(Mark { folder: mark.folder ^ self.mask, ..mark })
     }
+}
+
+fn file_id(seed: u64, memory: Option<u64>, file: &Metadata) -> u64 {
+    let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    checksum(seed, &encode(&(memory, file.ino(), born.map(|it| it.as_nanos()))))
+}
+
+/// A container's `/run` may be on its disk, and outlast it. Its shared memory does not.
+fn memory_id(place: &Place) -> Result<Option<u64>> {
+    let memory = if place.is_in_memory()? { &place.dir } else { Path::new(SHARED_MEMORY) };
+    Ok(rustix::fs::statvfs(memory).ok().map(|it| it.f_fsid))
 }
 
 /// A file that is locked until this is dropped.
@@ -110,9 +120,7 @@ impl Held {
             // So that no later write can fail for want of room.
             file.0.write_all_at(&[0; BYTES], 0).context("write", path)?;
         }
-        // A container's `/run` may be on its disk, and outlast it. Its shared memory does not.
-        let memory = if place.is_in_memory()? { &place.dir } else { Path::new(SHARED_MEMORY) };
-        let for_boot = Seal::new(seeds.boot, rustix::fs::statvfs(memory).ok().map(|it| it.f_fsid), &found);
+        let for_boot = Seal::new(seeds.boot, memory_id(place)?, &found);
         let for_device = Seal::new(seeds.device, None, &found);
         let bytes = reads.read(&file.0, 0, BYTES).context("read", path)?.if_read();
         Ok(Self {
@@ -177,6 +185,11 @@ impl AnchorLock {
         self.store_and_sync(&mut held, mark)?;
         tracing::warn!(path = %self.place.path.display(), "the anchor was removed or replaced, and has been made again");
         Ok(held)
+    }
+
+    /// Seeds a checksum that holds only in that very `file`, and only until the next boot.
+    pub(super) fn seed_for_this_boot(&self, file: &Metadata) -> Result<u64> {
+        Ok(file_id(self.seeds.boot, memory_id(&self.place)?, file))
     }
 
     pub(super) fn mark(&self) -> Option<Mark> {

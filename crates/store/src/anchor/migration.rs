@@ -125,6 +125,11 @@ impl FormerAnchors {
         self.0.iter().find(|former| former.mark.has_voted).map(|former| &former.path)
     }
 
+    /// Whether any has followed a log since it was last retired.
+    pub(super) fn has_mark(&self) -> bool {
+        self.0.iter().any(|former| former.mark.end > 0)
+    }
+
     /// Gives their mark to the new anchor, and then retires them. It may be cut off anywhere, and repeated.
     pub(super) fn hand_over(&mut self, lock: &AnchorLock, folder: &Folder) -> Result<()> {
         let has_voted = lock.shows_vote() || self.with_vote().is_some();

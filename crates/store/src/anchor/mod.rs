@@ -10,16 +10,18 @@ mod lock;
 mod migration;
 mod note;
 mod place;
+mod signing;
 
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_chain::{Hash, ValidatorId};
+use tidewater_chain::{Hash, SigningState, ValidatorId};
 
 pub use self::lock::AnchorLock;
 use self::migration::FormerAnchors;
+pub use self::signing::SigningFile;
 use crate::error::{Context, Error, Result};
 use crate::folder::Folder;
 use crate::reads::PAGE_BYTES;
@@ -103,6 +105,7 @@ pub(crate) enum Purpose {
 
 pub(crate) struct Anchor {
     pub(crate) lock: Arc<AnchorLock>,
+    pub(crate) signing: Arc<SigningFile>,
     /// Their locks keep release 0.1.0 from starting beside us.
     _former: FormerAnchors,
     salt: u64,
@@ -124,10 +127,19 @@ impl Anchor {
             return Err(Error::HasVoted(path.clone()));
         }
         let has_voted = vote.is_some();
+        let signing = SigningFile::open(&lock)?;
+        // Release 0.1.0 has run since we last did, and has recorded nothing there.
+        if former.has_mark() {
+            signing.clear()?;
+        }
+        if purpose == Purpose::Init {
+            signing.write(&SigningState::default())?;
+        }
         former.hand_over(&lock, folder)?;
         note::replace(&folder.dir, &lock.place)?;
         Ok(Self {
             lock: Arc::new(lock),
+            signing: Arc::new(signing),
             _former: former,
             salt: folder.label.salt,
             tail: Vec::new(),
@@ -166,6 +178,11 @@ impl Anchor {
             }
             _ => self.lock.write(Mark { is_left_behind: true, ..mark }).map(|()| Verdict::Unknown)?,
         })
+    }
+
+    /// What the key has signed beyond its log. Unless that `is_whole`, the key may have signed elsewhere, so this is forgotten.
+    pub(crate) fn signing_state(&self, is_whole: bool) -> Result<Option<SigningState>> {
+        if is_whole { Ok(self.signing.read()) } else { self.signing.clear().map(|()| None) }
     }
 
     /// The validator is about to sign on the strength of this log, so from now on no other is whole.

@@ -59,7 +59,7 @@ impl Place {
                 );
                 return Err(Error::AnchorDevice { path: self.path.clone(), problem });
             }
-            Err(error) if error.kind() == ErrorKind::NotFound => self.create(user)?,
+            Err(error) if error.kind() == ErrorKind::NotFound => self.create(&self.path, user)?,
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                 return Err(self.anothers(&self.path));
             }
@@ -73,17 +73,32 @@ impl Place {
                 format!("mv {0} {0}.other", self.path.display()),
             ));
         }
-        if found.uid() != user && !self.trusts(&found) {
-            return Err(self.anothers(&self.path));
+        self.check_access(&self.path, &found, user).map(|()| file)
+    }
+
+    /// Opens or makes another file in the anchor's folder, on the same terms.
+    pub(super) fn open_beside(&self, path: &Path) -> Result<File> {
+        let user = fs::metadata(&self.dir).context("read", &self.dir)?.uid();
+        let file = match options().open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => self.create(path, user)?,
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => return Err(self.anothers(path)),
+            other => other.context("open", path)?,
+        };
+        self.check_access(path, &file.metadata().context("read", path)?, user).map(|()| file)
+    }
+
+    fn check_access(&self, path: &Path, found: &Metadata, user: u32) -> Result<()> {
+        if found.uid() != user && !self.trusts(found) {
+            return Err(self.anothers(path));
         }
-        self.check_mode(&self.path, &found).map(|()| file)
+        self.check_mode(path, found)
     }
 
     /// Root makes it for the `user` who owns the folder, so that both have the same anchor.
-    fn create(&self, user: u32) -> Result<File> {
-        let file = options().create_new(true).mode(0o600).open(&self.path).context("create", &self.path)?;
+    fn create(&self, path: &Path, user: u32) -> Result<File> {
+        let file = options().create_new(true).mode(0o600).open(path).context("create", path)?;
         if user != self.user {
-            fchown(&file, Some(user), None).context("give away", &self.path)?;
+            fchown(&file, Some(user), None).context("give away", path)?;
         }
         sync_path(&self.dir).map(|()| file)
     }

@@ -260,3 +260,12 @@ fn an_upgrade_does_not_start_beside_the_old_release_or_without_its_device() {
     it.owner.former_anchor = Some("/mnt/unmounted/anchor".into());
     assert!(matches!(open(&it.world, &it.owner), Err(Error::FormerAnchor { .. })));
 }
+
+#[test]
+fn a_signing_state_from_before_a_downgrade_is_forgotten() {
+    let it = Upgrade::new();
+    open(&it.world, &it.owner).unwrap().log.signing_file().unwrap().write(&Default::default()).unwrap();
+    it.move_mark(&it.usual, false);
+    let recovered = open(&it.world, &it.owner).unwrap().recovered;
+    assert_eq!((recovered.is_anchored, recovered.signing), (true, None));
+}

@@ -33,6 +33,7 @@ fn a_reopened_store_has_the_chain_and_what_lies_beyond_it() {
     let expected = Recovered {
         unreached: None,
         is_anchored: false,
+        signing: None,
         fence: Some(4),
         finality: Some(world.finality(5)),
         upgradable: Vec::new(),

@@ -164,6 +164,7 @@ impl Blocks {
 
     pub(crate) fn arriving(&self, slot: Slot) -> Arriving {
         Arriving {
+            is_sealed: false,
             is_hopeless: self.executor.incoming(slot).is_some_and(Incoming::is_void),
             latest_slice: self.receiver.assembler().latest_slice(slot),
             are_words_overdue: false,

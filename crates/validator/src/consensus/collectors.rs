@@ -35,7 +35,10 @@ impl Collectors {
             return false;
         }
         for votes in votes.chunk_by(|a, b| Window::of(a.vote.slot()) == Window::of(b.vote.slot())) {
-            cx.effects.send_all(Recipients::Many(of(cx, peers, votes[0].vote.slot())), Message::votes(votes));
+            // However few collect, the next leader is to see for itself which block it must build on.
+            let slot = votes[votes.len() - 1].vote.slot();
+            let to = ValidatorSet::from_iter(seats(cx, slot).chain([cx.chain.leader(slot + 1)]));
+            cx.effects.send_all(Recipients::Many(in_order(peers, &to)), Message::votes(votes));
         }
         self.entrusted.extend(votes.iter().map(|&signed| (cx.now, signed)));
         true
@@ -68,7 +71,10 @@ fn seats(cx: &Context, slot: Slot) -> impl Iterator<Item = ValidatorId> {
 
 /// Those who collect the votes of `slot`, without us.
 pub(crate) fn of(cx: &Context, peers: &Peers, slot: Slot) -> Arc<[ValidatorId]> {
-    let seated: ValidatorSet = seats(cx, slot).collect();
+    in_order(peers, &seats(cx, slot).collect())
+}
+
+fn in_order(peers: &Peers, seated: &ValidatorSet) -> Arc<[ValidatorId]> {
     peers.all().iter().copied().filter(|&peer| seated.contains(peer)).collect()
 }
 

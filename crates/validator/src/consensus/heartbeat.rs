@@ -79,7 +79,7 @@ impl Heartbeat {
 
 /// Pings the coming leaders whose last word is overdue.
 ///
-/// A busy machine can lose three words running to a good part of the stake, and a vote to skip cannot be taken back.
+/// A busy machine can lose three words running to a good part of the stake, and a pre-vote is never withdrawn.
 pub(super) fn hail_leaders(cx: &mut Context, peers: &Peers, outlook: Outlook) {
     if !outlook.relies_on_collectors(cx) || !peers.presence().turn().is_multiple_of(HAIL_TICKS) {
         return;

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use tidewater_chain::{Claim, Slot, ValidatorId, ValidatorSet, Vote, Window, quorum};
+use tidewater_chain::{Claim, Slot, ValidatorId, Vote, Window, quorum};
 use tidewater_votor::Votor;
 
 use crate::Time;
 use crate::context::Context;
-use crate::peers::Peers;
 use crate::progress::Progress;
 
 /// What has come of a slot's block.
@@ -15,6 +14,8 @@ use crate::progress::Progress;
 pub(crate) struct Arriving {
     /// No valid block can come of it.
     pub(crate) is_hopeless: bool,
+    /// We have seen its seal.
+    pub(crate) is_sealed: bool,
     /// When its highest slice was first heard of, and whether that is the last.
     pub(crate) latest_slice: Option<(Time, bool)>,
     /// We hold it and lack only its words, which a healthy network would have brought by now.
@@ -69,23 +70,6 @@ impl Outlook<'_> {
             |slot| self.votor.certificates(slot).any(|it| matches!(it.claim, Claim::NotarFallback(_)));
         self.votor.committee().reaches(self.votor.skip_stake(slot), quorum::SOME_HONEST)
             && (Window::of(slot).first()..slot).any(has_fallen_back)
-    }
-
-    /// Whether an honest validator has voted to skip `slot`, and those who are left are too few to notarize a block. Each
-    /// block from there to the window's end would take a round of fallback votes, and none could become final by itself.
-    pub(super) fn is_spoilt(self, cx: &Context, peers: &Peers, slot: Slot) -> bool {
-        let committee = self.votor.committee();
-        committee.reaches(self.votor.skip_stake(slot), quorum::SOME_HONEST) && {
-            let skippers = self.votor.voters(&Vote::Skip(slot));
-            // Collectors' certificates leave out the farthest voters, so not all who have just gone unheard are gone.
-            let silent = ValidatorSet::from_iter(peers.silent(cx, cx.now, self.progress.is_stalled(cx.now)));
-            let is_left = |&id: &ValidatorId| {
-                !skippers.contains(id)
-                    && (!silent.contains(id) || peers.presence().is_expected(cx.now, id, slot))
-            };
-            let left = committee.ids().filter(is_left).map(|id| committee.stake(id)).sum();
-            !committee.reaches(left, quorum::CERTIFICATE)
-        }
     }
 
     /// Whether to follow those who have given up on `slot`. While a fifth is down, its skip certificate needs us too.

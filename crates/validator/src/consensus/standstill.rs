@@ -8,7 +8,7 @@
 //! peer to whom a certificate is news passes it on.
 
 use rand::Rng;
-use tidewater_chain::{SignedVote, Slot, ValidatorId, Window};
+use tidewater_chain::{Claim, SignedVote, Slot, ValidatorId, Vote, Window};
 use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use super::outlook::Outlook;
@@ -28,6 +28,8 @@ pub(super) struct Standstill {
     /// Until when our votes go round, and the last slot in play that we had voted in during the stall.
     round_ends: Time,
     doubted: Slot,
+    /// Our notar votes that we have sent again in the stall.
+    repeated: Vec<SignedVote>,
 }
 
 impl Standstill {
@@ -59,7 +61,18 @@ impl Standstill {
         }
         self.resent_at = cx.now;
         cx.effects.count(Counter::Standstills, 1);
-        Some(votes_in_play(cx, outlook))
+        let votes = votes_in_play(cx, outlook);
+        let is_new = |it: &&SignedVote| matches!(it.vote, Vote::Notar(_)) && !self.repeated.contains(it);
+        self.repeated.extend(Vec::from_iter(votes.iter().filter(is_new).copied()));
+        Some(votes)
+    }
+
+    /// The notar votes to send once more, now that their slots are certified. The first 60% to get through end a stall, and
+    /// with it the repeats, but a one-round certificate needs 80%.
+    pub(super) fn votes_for_one_round(&mut self, Outlook { votor, progress }: Outlook) -> Vec<SignedVote> {
+        let is_wanted =
+            |it: &SignedVote| matches!(it.vote, Vote::Notar(block) if votor.wants(&Claim::FastFinal(block)));
+        self.repeated.extract_if(.., |it| it.vote.slot() < progress.awaited()).filter(is_wanted).collect()
     }
 
     /// In a large committee, sends our votes in play to the next few peers in turn. To be called on every tick.

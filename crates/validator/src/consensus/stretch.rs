@@ -7,7 +7,6 @@
 //!
 //! Liars' prompt answers can also hide slow validators whose words are needed. So while pings are prompt a third stretch is for a
 //! block whose words are overdue. That may grow at once: words are not overdue on a healthy network, so a heal ends its use.
-//! The exception is a needed validator that has restarted. Its vote to skip ends the wait, however long that has grown.
 
 use tidewater_chain::{ValidatorId, ValidatorSet};
 

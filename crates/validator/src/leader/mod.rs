@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_chain::{
-    Block, BlockId, Committee, Record, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window,
+    Block, BlockId, Committee, Record, Recovered, Slot, TRANSFER_BYTES, Transfer, ValidatorId, Window,
 };
 use tidewater_ledger::Forwarded;
 use tidewater_rotor::{CodedSlice, Piece, Redundancy};
@@ -39,25 +39,22 @@ pub(crate) struct Leader {
     begun: Window,
     /// The windows that the log says we are about to lead, each with the sync that makes it so.
     claimed: BTreeMap<Window, u64>,
-    /// No window's first block closes sooner.
-    earliest_close: Time,
     /// When the open block would be due, if none of its window had been late.
     on_cadence: Time,
 }
 
 /// Taking transfers in.
 impl Leader {
-    /// `led` is the last slot that the log says we had claimed.
-    pub(crate) fn new(cx: &Context, committee: &Committee, seed: u64, led: Slot) -> Self {
+    /// Without the record of which windows we had begun, any that the log has claimed may have been.
+    pub(crate) fn new(cx: &Context, committee: &Committee, seed: u64, log: &Recovered) -> Self {
         Self {
             intake: Intake::new(committee.size(), cx.full_block(), seed),
             answers: Answers::default(),
             builder: None,
             dealer: Dealer::new(cx.relays(committee)),
             due: None,
-            begun: Window::of(led),
+            begun: Window::of(log.signing.as_ref().map_or(log.led, |it| it.led)),
             claimed: BTreeMap::new(),
-            earliest_close: Time::ZERO,
             on_cadence: Time::ZERO,
         }
     }
@@ -150,10 +147,9 @@ impl Leader {
 
 /// Building.
 impl Leader {
-    /// We vote again, straight from our log. Far validators resume a round trip later, and would sit out nine windows if
-    /// the chain moved before that. Returns the last window that we had claimed, and so cannot lead.
-    pub(crate) fn on_resumed(&mut self, cx: &Context) -> Window {
-        self.earliest_close = cx.now + cx.timing.patience;
+    /// We vote again. Returns the last window that we may have begun, and so cannot lead.
+    pub(crate) fn on_joined(&self, cx: &mut Context) -> Window {
+        cx.effects.signing_state().led = self.begun.first();
         self.begun
     }
 
@@ -224,7 +220,7 @@ impl Leader {
     /// next, once that is durable.
     ///
     /// The windows before ours can be skipped faster than a slow disk syncs, so there we claim all that could come up at
-    /// once. Otherwise we do not, for a restart costs every window that is claimed. A quick disk leaves even the next until
+    /// once. Otherwise we do not, for a reboot costs every window that is claimed. A quick disk leaves even the next until
     /// the present one is half over.
     pub(crate) fn claim(&mut self, cx: &mut Context, view: View, from: Slot) -> Option<Window> {
         let current = view.votor().ready_window();
@@ -266,9 +262,10 @@ impl Leader {
             return None;
         }
         self.begun = window;
+        cx.effects.signing_state().led = window.first();
         // After a skipped window the cadence is already lost, and those who are waiting want a block soon.
         let cadence = turn.map_or(Time::ZERO, |turn| turn.min(cx.now) + cx.timing.slot);
-        let close_at = cadence.max(self.earliest_close).max(cx.now + cx.timing.shortest_block);
+        let close_at = cadence.max(cx.now + cx.timing.shortest_block);
         self.on_cadence = close_at;
         Some(self.begin_block(cx, view.peers, (window.first(), footing(view, window)), close_at, limit))
     }

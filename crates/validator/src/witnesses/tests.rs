@@ -29,7 +29,7 @@ impl Voter {
     }
 
     fn on(bench: Bench) -> Self {
-        let mut witnesses = Witnesses::new(bench.committee.clone(), 1, 0);
+        let mut witnesses = Witnesses::new(&bench.cx, bench.committee.clone(), 1, &Recovered::default());
         witnesses.on_executed(A.id(&bench.cx.chain.id()), bench.test.chain.genesis_block());
         Self(bench, witnesses)
     }
@@ -99,7 +99,7 @@ fn witnesses_of_another_block_clear_nothing_but_a_certificate_does() {
 #[test]
 fn we_witness_one_seal_a_slot_and_none_before_its_window_is_ready() {
     let (mut voter, later) = (Voter::new(), Header { slot: Window(2).first(), ..A });
-    voter.1.begin_at(1);
+    voter.1.first_slot = Some(1);
     [A, B, A, later].into_iter().for_each(|block| voter.hear(block, [1]));
     assert_eq!(voter.witnessed(), [A]);
     Window(1).slots().for_each(|slot| voter.0.certify(Claim::Skip(slot)));
@@ -132,7 +132,7 @@ fn once_we_have_voted_through_a_window_we_speak_in_the_next_and_a_restart_sits_t
     for (has_restarted, words) in [(false, 1), (true, 0)] {
         let mut voter = voter_of_the_first_window();
         voter.0.certify(Claim::Skip(1));
-        voter.1.begin_at(1);
+        voter.1.first_slot = Some(1);
         if has_restarted {
             voter.1.on_resumed(&mut voter.0.cx, voter.0.consensus.votor());
         }
@@ -147,7 +147,7 @@ fn a_window_that_others_have_skipped_ahead_does_not_bound_our_reach() {
     for (has_restarted, words) in [(false, 1), (true, 0)] {
         let mut voter = voter_of_the_first_window();
         Window(2).slots().for_each(|slot| voter.0.certify(Claim::Skip(slot)));
-        voter.1.begin_at(1);
+        voter.1.first_slot = Some(1);
         if has_restarted {
             voter.1.on_resumed(&mut voter.0.cx, voter.0.consensus.votor());
         }
@@ -163,13 +163,30 @@ fn we_speak_in_the_window_after_all_that_we_have_skipped_ahead_so_a_fence_costs_
         let mut voter = Voter::new();
         let Bench { cx, consensus, peers, .. } = &mut voter.0;
         consensus.vote_from(1);
-        consensus.on_resumed(cx, Window(0), next);
+        consensus.on_resumed(Window(0), next);
         cx.now += cx.timing.quiet;
         consensus.watch_leaders(cx, peers, 1, |_, _| Arriving::default());
-        voter.1.on_fenced(fence.first());
+        voter.1.on_fenced(&mut voter.0.cx, voter.0.consensus.votor(), fence.first());
         voter.hear(Header { slot: next.first(), ..A }, [1]);
         assert_eq!(voter.witnessed().len(), words);
     }
+}
+
+#[test]
+fn a_word_is_recorded_before_it_leaves_and_a_restart_repeats_it_and_sits_out_nothing() {
+    let mut voter = Voter::new();
+    voter.1.first_slot = Some(1);
+    voter.hear(A, [1]);
+    let Some(Command::Remember(state)) = voter.0.commands().into_iter().next() else { panic!("no record") };
+
+    let bench = Bench::new(&[10; 10]);
+    let log = Recovered { led: 1, signing: Some(state), ..Recovered::default() };
+    let witnesses = Witnesses::new(&bench.cx, bench.committee.clone(), 1, &log);
+    let mut voter = Voter(bench, witnesses);
+    assert_eq!(voter.1.on_resumed(&mut voter.0.cx, voter.0.consensus.votor()), Window(1));
+    let next = Header { slot: 2, ..A };
+    [B, next].into_iter().for_each(|block| voter.hear(block, [1]));
+    assert_eq!(voter.witnessed(), [A, next]);
 }
 
 #[test]
@@ -218,8 +235,13 @@ fn the_log_says_that_we_have_been_a_witness_in_the_first_window_and_a_restart_si
     assert_eq!(voter.1.on_resumed(&mut voter.0.cx, voter.0.consensus.votor()), Window(1));
     assert_eq!(voter.0.written(), [Record::Leading(1)]);
     assert_eq!(
-        Witnesses::new(voter.0.committee.clone(), 1, 1)
-            .on_resumed(&mut voter.0.cx, voter.0.consensus.votor()),
+        Witnesses::new(
+            &voter.0.cx,
+            voter.0.committee.clone(),
+            1,
+            &Recovered { led: 1, ..Recovered::default() }
+        )
+        .on_resumed(&mut voter.0.cx, voter.0.consensus.votor()),
         Window(2)
     );
 }
@@ -359,7 +381,7 @@ fn a_word_goes_to_the_collectors_and_is_given_again_to_one_who_asks_but_not_befo
     let mut voter = Voter::among_collectors(10, false);
     voter.hear(A, voter.others().into_iter().take(1));
     assert_eq!(voter.1.answer(A.slot), None);
-    voter.1.begin_at(1);
+    voter.1.first_slot = Some(1);
     voter.hear(A, voter.others().into_iter().take(1));
     assert_eq!(voter.work().1, [(1, voter.1.answer(A.slot).unwrap())]);
 }
@@ -367,7 +389,7 @@ fn a_word_goes_to_the_collectors_and_is_given_again_to_one_who_asks_but_not_befo
 #[test]
 fn a_reach_that_moves_on_during_a_sync_waits_for_its_own_sync_and_no_other() {
     let mut voter = voter_of_the_first_window();
-    voter.1.begin_at(1);
+    voter.1.first_slot = Some(1);
     let extend_reach = |Voter(bench, ours): &mut Voter| {
         ours.extend_reach(&mut bench.cx, bench.consensus.votor());
         let sync = bench.cx.effects.sync();
@@ -446,7 +468,7 @@ fn a_witness_speaks_up_once_if_the_leader_calls_and_no_sum_comes_and_only_with_a
     {
         let mut voter = Voter::among_collectors(10, false);
         let (leader, others) = (voter.0.cx.chain.leader(A.slot), voter.others());
-        voter.1.begin_at(if is_witness { A.slot } else { A.slot + 1 });
+        voter.1.first_slot = Some(if is_witness { A.slot } else { A.slot + 1 });
         voter.hear(A, [leader]);
         if has_sum {
             voter.take(leader, Testimony::Sum(voter.sum(A, &others)));

@@ -225,7 +225,16 @@ impl Liar<'_> {
             }
         };
         let echo = Message::Echo { slot, slice: small as u8 };
-        vec![request, Message::Returning(slot), Message::WantOneRound(slot), Message::SpeakUp(slot), echo]
+        let suspicion =
+            Message::suspicion(&TEST.chain.id(), tidewater_chain::Window::of(slot), &TEST.signer(LIAR));
+        vec![
+            request,
+            Message::Returning(slot),
+            Message::WantOneRound(slot),
+            Message::SpeakUp(slot),
+            suspicion,
+            echo,
+        ]
     }
 
     /// Answers one of the last hellos or requests for a block.

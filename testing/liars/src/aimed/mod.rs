@@ -15,6 +15,7 @@ mod perjure;
 mod pester;
 mod relapse;
 mod rummage;
+mod slander;
 mod tail;
 
 use std::collections::BTreeMap;
@@ -140,6 +141,7 @@ impl Aimed {
             Lie::Drain => Box::new(drain::Drain::default()),
             Lie::Rummage => Box::new(rummage::Rummage),
             Lie::Perjure => Box::new(perjure::Perjure),
+            Lie::Slander => Box::new(slander::Slander),
             Lie::Relapse => Box::new(relapse::Relapse::default()),
             _ => Box::new(loiter::Loiter::default()),
         };

@@ -385,7 +385,8 @@ impl Mangle for Message {
             Self::WantFinality(it) | Self::Ping(it) | Self::Returning(it) | Self::WantOneRound(it) => {
                 it.mangle(dice)
             }
-            Self::SpeakUp(slot) => slot.mangle(dice),
+            Self::SpeakUp(slot) | Self::Suspect(slot, _) => slot.mangle(dice),
+            Self::Suspected(slot, sum) => one_of!(dice; slot, sum),
             Self::Pong { stamp, banned, voting } => one_of!(dice; stamp, banned, voting),
             Self::Hello(it) => it.mangle(dice),
             Self::Welcome(it) => it.mangle(dice),

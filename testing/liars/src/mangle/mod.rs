@@ -280,7 +280,7 @@ impl Mangler {
         match message {
             Message::Certificate(it) => it.clone().verify(verifier).is_ok(),
             Message::Finality(it) => it.block().is_none() || it.verify(verifier).is_ok(),
-            Message::Words(..) => message == original,
+            Message::Words(..) | Message::Suspect(..) | Message::Suspected(..) => message == original,
             Message::Seal(it) | Message::Witnessed(it, _) => {
                 verifier.check_seal(&it.seal(&verifier.chain().id()))
             }

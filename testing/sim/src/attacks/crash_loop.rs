@@ -1,5 +1,5 @@
-//! A validator that is needed restarts again and again. Each time it is no witness for a window, so the others lack words on
-//! a healthy network, and their wait for words grows. They must not spend it on words that will never come.
+//! A validator that is needed restarts again and again. Whenever it is down the others lack words on a healthy network, and
+//! their wait for words grows. They must not spend it on words that will never come.
 
 use tidewater_validator::Message;
 
@@ -61,8 +61,8 @@ fn restarts_of_a_needed_validator_leave_slots_within_two_seconds() {
     }
 }
 
-/// A slot does not look spoilt in these, so the grown wait for words is spent in full.
-mod known_issues {
+/// In these, over a fifth is down if the one who restarts is counted.
+mod beyond_a_fifth {
     use tidewater_chain::ValidatorId;
     use tidewater_validator::Phase;
 
@@ -125,21 +125,18 @@ mod known_issues {
 
     /// 30% is down, which is more than the two seconds are promised for, and 15% restarts.
     #[test]
-    #[should_panic(expected = "a slot is long")]
     fn restarts_of_one_with_under_a_fifth_leave_slots_within_two_seconds() {
         assert_two_seconds([18, 18, 19, 15, 30], false, 100, Until::ItVotes);
     }
 
     /// 12% is down, and 12% restarts. The liar has 19%, and is heard, but gives neither word nor vote.
     #[test]
-    #[should_panic(expected = "a slot is long")]
     fn so_do_restarts_of_one_that_is_needed_because_a_liar_withholds() {
         assert_two_seconds([28, 19, 29, 12, 12], true, 100, Until::ItVotes);
     }
 
-    /// The same, long before the wait for words has grown. The liar says that it is ready, so the other waits for a fence.
+    /// The same, timed from the start. The liar says that it is ready, so nothing but the stall shows that the other is needed.
     #[test]
-    #[should_panic(expected = "a slot is long")]
     fn one_that_is_needed_beside_a_liar_ends_a_stall_within_two_seconds_of_its_start() {
         assert_two_seconds([28, 19, 29, 12, 12], true, 5, Until::ItRuns);
     }

@@ -73,18 +73,13 @@ fn assert_that_transfers_move(collectors: u16) {
     assert!(failures.is_empty(), "{} seeds fail: {failures:?}", failures.len());
 }
 
-/// The others see that too few are left to notarize a block, and join those who have skipped ahead.
 #[test]
 fn without_collectors_transfers_move_after_a_long_partition_in_which_some_have_skipped_ahead() {
     assert_that_transfers_move(0);
 }
 
-mod known_issues {
-    /// Under collectors the others still count on the liar and the lost disk, and do not join them. So each block of those
-    /// windows takes a round of fallback votes, and none is final or holds a transfer.
-    #[test]
-    #[should_panic(expected = "passes it over too")]
-    fn transfers_move_after_a_long_partition_in_which_some_have_skipped_ahead() {
-        super::assert_that_transfers_move(2);
-    }
+/// Under collectors only the sum of pre-votes tells the others to join those who have skipped.
+#[test]
+fn transfers_move_after_a_long_partition_in_which_some_have_skipped_ahead() {
+    assert_that_transfers_move(2);
 }

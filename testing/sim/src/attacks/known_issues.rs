@@ -1,128 +1,16 @@
 //! Attacks that still work. Each states a promise and is expected to fail, and the README's known issues describe it.
 
-use std::collections::BTreeSet;
-
-use tidewater_chain::{Finality, Window};
-use tidewater_validator::{Message, Status};
-
-use super::{blind_oracle, script, status, withhold};
-use crate::cluster::Cluster;
-use crate::faults::Fault;
 use crate::plan::Plan;
-use crate::world::World;
-use crate::{MS, SECOND, play};
-
-/// A leader cannot go on with a window that it had begun, and all vote to skip those in which they may have been witnesses.
-#[test]
-#[should_panic(expected = "two leaders in a row lost a slot")]
-fn a_restart_of_all_costs_no_two_leaders_in_a_row() {
-    for step in 0..32 {
-        let (cut_at, hosts) = (3 * SECOND + step * SECOND / 20, 0..7);
-        let heal_at = cut_at + SECOND / 10;
-        let crashes = hosts.clone().map(|host| (cut_at, Fault::Crash { host, after_commands: 0 }));
-        let faults = crashes.chain(hosts.map(|host| (heal_at, Fault::Restart(host, None)))).collect();
-        let plan = Plan { faults, heal_at, ..Plan::calm(step, vec![1; 7]) };
-        let cluster = Cluster::new(&plan);
-        let mut world = World::new(&plan, &cluster, false);
-        assert_eq!(world.run_until(heal_at + 5 * SECOND), Ok(()));
-        for header in world.hosts[0].disk.finals().iter().map(|it| it.block.header()) {
-            let skipped = header.parent.slot + 1..header.slot;
-            let leaders = BTreeSet::from_iter(skipped.map(|slot| cluster.chain.leader(slot)));
-            assert!(leaders.len() < 2, "two leaders in a row lost a slot, before {}", header.slot);
-        }
-    }
-}
-
-/// Each votes to skip an absent leader's window as it enters the one before. If the leader is back just then, those near it
-/// have heard it, and the far ones have not. With 20% to 40% far, its blocks are final, but only in two rounds.
-#[test]
-#[should_panic(expected = "has no one-round certificate")]
-fn the_blocks_of_a_leader_that_is_back_from_a_pause_are_final_in_one_round() {
-    const WINDOW: Window = Window(5);
-    for seed in 0..24 {
-        let calm = Plan { diameter: 160 * MS, ..Plan::calm(seed, vec![1; 10]) };
-        let cluster = Cluster::new(&calm);
-        let leader = usize::from(cluster.chain.leader(WINDOW.first()));
-        let observer = (leader + 1) % 10;
-        let paused_until = |back_at| {
-            let faults = vec![(2 * SECOND, Fault::Pause(leader, back_at - 2 * SECOND))];
-            Plan { faults, heal_at: back_at, ..calm.clone() }
-        };
-        let absent = paused_until(60 * SECOND);
-        let mut world = World::new(&absent, &cluster, false);
-        while world.now < 2 * SECOND || status(&world, observer).window.plus(1) < WINDOW {
-            assert_eq!(world.run_until(world.now + 10 * MS), Ok(()));
-        }
-        for back_at in (0..12).map(|step| world.now - step * 25 * MS) {
-            let plan = paused_until(back_at);
-            let mut world = World::new(&plan, &cluster, false);
-            while world.now < back_at + 6 * SECOND {
-                assert_eq!(world.run_until(back_at + 6 * SECOND), Ok(()));
-            }
-            for stored in world.hosts[observer].disk.finals() {
-                let slot = stored.block.header().slot;
-                let is_one_round = matches!(stored.finality, Some(Finality::OneRound(_)));
-                assert!(
-                    is_one_round || Window::of(slot) != WINDOW,
-                    "slot {slot} has no one-round certificate"
-                );
-            }
-        }
-    }
-}
-
-/// 29% has not heard the leader in time, and a liar is heard but casts no vote. So each block of the window needs a fallback
-/// vote, which waits for the certificate of the one before, and for a sync. None is final before the next window's.
-#[test]
-#[should_panic(expected = "an outcome took")]
-fn and_on_slow_disks_beside_a_liar_they_have_their_outcomes_within_two_seconds() {
-    const WINDOW: Window = Window(5);
-    let (liar, leader, far) = (0, 1, 2);
-    let faults = vec![(2 * SECOND, Fault::Partition(vec![0, 1 << far, 0, 0]))];
-    let plan = |seed| Plan {
-        faults: faults.clone(),
-        heal_at: 600 * SECOND,
-        sync_time: 500 * MS,
-        diameter: 150 * MS,
-        ..Plan::calm(seed, vec![19, 21, 29, 31])
-    };
-    let suits = |(_, cluster): &(Plan, Cluster)| {
-        let [a, b, own, next] = [3, 4, 5, 6].map(|it| usize::from(cluster.chain.leader(Window(it).first())));
-        own == leader && [a, b, next].iter().all(|it| ![liar, leader].contains(it))
-    };
-    for (plan, cluster) in (0..).map(|seed| (plan(seed), Cluster::new(&plan(seed)))).filter(suits).take(6) {
-        let mut world = World::new(&plan, &cluster, false);
-        assert_eq!(world.run_until(SECOND), Ok(()));
-        blind_oracle(&mut world);
-        let lie = |_, _: &_, message| match message {
-            Message::Votes(_) => Some(Message::Ready),
-            other => withhold(other, |_| false),
-        };
-        script(&mut world, liar, Box::new(lie), Box::new(|_, _, _, _| {}));
-        let time_of = |world: &mut World, event: fn(Status) -> bool| {
-            while !event(status(world, far)) {
-                assert!(world.now < 60 * SECOND, "the chain stands");
-                assert_eq!(world.run_until(world.now + 10 * MS), Ok(()));
-            }
-            world.now
-        };
-        let skipped_at = time_of(&mut world, |it| it.window.plus(1) >= WINDOW);
-        assert_eq!(world.run_until(skipped_at + 100 * MS), Ok(()));
-        world.network.heal();
-        let began = time_of(&mut world, |it| it.window >= WINDOW);
-        let took = time_of(&mut world, |it| it.tip.slot >= WINDOW.first()) - began;
-        assert!(took <= 2 * SECOND, "an outcome took {took} µs");
-    }
-}
+use crate::play;
 
 /// A partition of half a minute, beside a liar who falls silent and a validator that loses its disk.
 const LONG_PARTITION: u64 = 123_001_685;
 
-/// Those faults, with other leaders and delays. Only the liar has slot 7's certificate, and its votes have been dropped.
+/// Those faults, with other leaders and delays. Only the liar has an early slot's certificate, and its votes have been dropped.
 #[test]
-#[should_panic(expected = "ms for slot 7")]
+#[should_panic(expected = "ms for slot")]
 fn a_slot_that_a_long_partition_has_left_behind_is_certified_within_two_seconds_of_the_heal() {
-    for seed in [1, 44, 48] {
+    for seed in [1, 44, 48, 12] {
         assert_eq!(
             play(&Plan { seed, ..Plan::draw_for_protocol_1(LONG_PARTITION) }, false).0,
             Ok(()),

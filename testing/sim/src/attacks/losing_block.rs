@@ -100,13 +100,8 @@ fn a_leader_that_was_given_the_losing_block_keeps_its_window_if_it_is_sent_the_c
     assert_that_the_leader_keeps_its_window(shows_the_winner);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Gossip misses the leader, who learns which block was notarized only by asking, and has yet to fetch it then.
-    #[test]
-    #[should_panic(expected = "slot 17 of 1 is skipped")]
-    fn a_leader_that_was_given_the_losing_block_keeps_its_window() {
-        assert_that_the_leader_keeps_its_window(shows_the_winner_or_its_certificate);
-    }
+/// Gossip misses the leader, who would learn too late by asking. The votes tell it.
+#[test]
+fn a_leader_that_was_given_the_losing_block_keeps_its_window() {
+    assert_that_the_leader_keeps_its_window(shows_the_winner_or_its_certificate);
 }

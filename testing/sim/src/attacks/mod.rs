@@ -6,6 +6,7 @@ mod bans;
 mod barriers;
 mod by_hand;
 mod clocks;
+mod comebacks;
 mod crash_loop;
 mod damaged_everywhere;
 mod divided_window;
@@ -88,7 +89,8 @@ fn script(world: &mut World, host: HostId, filter: Filter, interject: Interject)
 /// What is left of `message` from a liar who shows no certificate, and only the votes that it `sends`.
 fn withhold(message: Message, sends: impl Fn(Vote) -> bool) -> Option<Message> {
     match message {
-        Message::Certificate(_) | Message::Finality(_) | Message::Welcome(_) => None,
+        Message::Certificate(_) | Message::Finality(_) | Message::Welcome(_) | Message::Suspected(..) => None,
+        Message::Suspect(slot, _) => sends(Vote::Skip(slot)).then_some(message),
         Message::Votes(mut votes) => {
             votes.retain(|signed| sends(signed.vote));
             Some(Message::Votes(votes))

@@ -133,16 +133,10 @@ fn those_who_hold_a_stretch_vote_and_serve_while_their_ledgers_work_through_it()
     }
 }
 
-mod known_issues {
-    use super::{SECOND, await_finality, in_a_stretch};
-
-    /// It waits until the stretch is longer than two lying leaders could make it, or for its fence.
-    #[test]
-    #[should_panic(expected = "the stretch went on")]
-    fn a_validator_that_is_needed_ends_a_stretch_within_two_seconds() {
-        for seed in 0..16 {
-            let time = in_a_stretch(seed, (3 + seed % 8 * 3) * SECOND, await_finality);
-            assert!(time <= 2 * SECOND, "the stretch went on for {time} µs, in seed {seed}");
-        }
+#[test]
+fn a_validator_that_is_needed_ends_a_stretch_within_two_seconds() {
+    for seed in 0..16 {
+        let time = in_a_stretch(seed, (3 + seed % 8 * 3) * SECOND, await_finality);
+        assert!(time <= 2 * SECOND, "the stretch went on for {time} µs, in seed {seed}");
     }
 }

@@ -1,4 +1,5 @@
-//! What a witness has said is in no log. A lying leader shows another seal to witnesses that have restarted.
+//! What a witness has said is in no log, and a reboot takes the only record. A lying leader shows another seal to witnesses
+//! that have restarted.
 
 use tidewater_chain::{Header, Window};
 use tidewater_scenario::lie::Lie;
@@ -23,7 +24,10 @@ fn speak_once(window: Window, cut_after: Micros) {
     };
     let leads =
         |plan: &Plan| [1, slot].map(|slot| Cluster::new(plan).chain.leader(slot) == 0) == [slot == 1, true];
-    for plan in (0..).map(plan).filter(leads).take(40) {
+    for (plan, reboot_percent) in
+        (0..).map(plan).filter(leads).take(40).flat_map(|it| [(it.clone(), 0), (it, 100)])
+    {
+        let plan = Plan { reboot_percent, ..plan };
         let cluster = Cluster::new(&plan);
         let mut world = World::new(&plan, &cluster, false);
         assert_eq!(world.run_until(if slot == 1 { 100 * MS } else { SECOND }), Ok(()));

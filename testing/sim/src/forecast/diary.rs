@@ -41,6 +41,7 @@ impl Traffic {
             Message::Witnessed(..) | Message::Words(..) | Message::Seal(_) | Message::SpeakUp(_) => {
                 Self::Witnesses
             }
+            Message::Suspect(..) | Message::Suspected(..) => Self::Votes,
             Message::Certificate(_) => Self::Certificates,
             Message::Relay { .. } => Self::Leader,
             Message::Piece(_) => Self::Relay,

@@ -301,6 +301,7 @@ impl<'a> Host<'a> {
             // Here no thread takes the processor from another.
             Command::Urge(_) => {}
             Command::Write(record) => self.write(process, record),
+            Command::Remember(state) => self.disk.remember(state),
             Command::Sync(number) => {
                 // One that has not yet begun covers this one too.
                 if process.syncer <= now + self.sync_time {

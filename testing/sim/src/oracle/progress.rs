@@ -37,7 +37,7 @@ struct Runner {
     caught_up_since: Option<Micros>,
     fence: Option<Slot>,
     height: Height,
-    /// The last window that an earlier life was seen to claim. It may have signed slices, so this one must not.
+    /// The last window that an earlier life had begun, or after a reboot had claimed. It may have signed slices, so this one must not.
     led: Option<Window>,
     /// The first slot that it has no certificate for, since when, and the later ones that it has.
     frontier: Slot,
@@ -108,7 +108,7 @@ impl<'a> Progress<'a> {
             caught_up_since: None,
             fence: None,
             height: 0,
-            led: self.claimed.get(&id).copied(),
+            led: log.signing.as_ref().map(|it| Window::of(it.led)).or(self.claimed.get(&id).copied()),
             frontier: self.chain.timeline().next(tip),
             frontier_since: now,
             certified,

@@ -12,7 +12,7 @@ use crate::policy::consensus::{WORD_SEARCHES, WORDS_SEARCHED};
 use crate::word_check::{Finding, Task, Word, WordCheck};
 
 #[derive(Debug)]
-pub(super) struct Sums {
+pub(crate) struct Sums {
     committee: Arc<Committee>,
     sum: Option<Aggregate>,
     /// Words that nobody has looked at, and those that a sum or a search has passed.
@@ -54,7 +54,7 @@ fn stake_of(committee: &Committee, words: &[Word]) -> Stake {
 }
 
 impl Sums {
-    pub(super) fn new(committee: Arc<Committee>) -> Self {
+    pub(crate) fn new(committee: Arc<Committee>) -> Self {
         Self {
             committee,
             sum: None,
@@ -68,24 +68,24 @@ impl Sums {
         }
     }
 
-    pub(super) fn sum(&self) -> Option<&Aggregate> {
+    pub(crate) fn sum(&self) -> Option<&Aggregate> {
         self.sum.as_ref()
     }
 
     /// Whether we lack the sum, and have met bad words on the way to it.
-    pub(super) fn is_spoilt(&self) -> bool {
+    pub(crate) fn is_spoilt(&self) -> bool {
         self.is_wary
     }
 
     /// Takes each witness's word once at most.
-    pub(super) fn on_word(&mut self, cx: &mut Context, block: BlockId, word: Word) {
+    pub(crate) fn on_word(&mut self, cx: &mut Context, block: BlockId, word: Word) {
         if self.sum.is_none() {
             self.unchecked.add(&self.committee, &[word]);
             self.check_words(cx, block);
         }
     }
 
-    pub(super) fn on_offer(
+    pub(crate) fn on_offer(
         &mut self,
         cx: &mut Context,
         peers: &Peers,
@@ -100,7 +100,7 @@ impl Sums {
     }
 
     /// Says whether we have a sum now, and had none.
-    pub(super) fn on_checked(
+    pub(crate) fn on_checked(
         &mut self,
         cx: &mut Context,
         peers: &Peers,

@@ -1,0 +1,61 @@
+//! The file beside the anchor that holds the validator's [`SigningState`].
+//!
+//! It is never synced, so that no signature waits for a disk. The kernel keeps it across a kill, and its checksum is seeded
+//! with the boot, so nothing that a power cut has left in it is believed.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use tidewater_chain::SigningState;
+
+use super::AnchorLock;
+use crate::error::{Context, Result};
+use crate::seal::{CHECKSUM_BYTES, encode, seal, unseal};
+
+/// Room for a seal in every slot in play, several times over.
+const BYTES: usize = 32 << 10;
+
+/// Only the holder of the anchor's lock opens it.
+pub struct SigningFile {
+    file: File,
+    path: PathBuf,
+    seed: u64,
+}
+
+impl SigningFile {
+    pub(super) fn open(lock: &AnchorLock) -> Result<Self> {
+        let path = lock.place.path.with_extension("signing");
+        let file = lock.place.open_beside(&path)?;
+        let found = file.metadata().context("read", &path)?;
+        if found.len() < BYTES as u64 {
+            // So that no later write can fail for want of room.
+            file.write_all_at(&[0; BYTES], 0).context("write", &path)?;
+        }
+        Ok(Self { seed: lock.seed_for_this_boot(&found)?, file, path })
+    }
+
+    /// There is none if the file is damaged, a copy, or from another boot.
+    pub(super) fn read(&self) -> Option<SigningState> {
+        let mut bytes = vec![0; BYTES];
+        self.file.read_exact_at(&mut bytes, 0).ok()?;
+        let (length, rest) = bytes.split_first_chunk()?;
+        unseal(self.seed, rest.get(..u16::from_le_bytes(*length).into())?)?
+    }
+
+    /// To be called before any signature that `state` names leaves. After an error the validator must stop.
+    pub fn write(&self, state: &SigningState) -> Result<()> {
+        self.store(Some(state))
+    }
+
+    /// For when the key may have signed without this file.
+    pub(super) fn clear(&self) -> Result<()> {
+        self.store(None)
+    }
+
+    fn store(&self, state: Option<&SigningState>) -> Result<()> {
+        let length = encode(&state).len() + CHECKSUM_BYTES;
+        let bytes = [&(length as u16).to_le_bytes()[..], &seal(self.seed, &state, length)].concat();
+        self.file.write_all_at(&bytes, 0).context("write", &self.path)
+    }
+}

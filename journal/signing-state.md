@@ -1,0 +1,51 @@
+# An intact disk is no lost disk
+
+## The problem
+
+A validator whose anchor proved its log current still waited for a fence, unless one of three guesses said that it was needed: under 60% heard for 600 ms, no certificate for 2.2 s, or eleven certified blocks not final.
+Once it had resumed it was no witness for a window or two, for its words were recorded nowhere, and as a leader it gave up every window that it had merely claimed. Four rows of known issues came of this, with five expected failures.
+
+## Where the record lies
+
+| option | verdict |
+|---|---|
+| In the log, synced before each word | Not built. A word comes before every vote, so each slot would wait for two syncs in a row |
+| In the log, unsynced | Not built. The log is written by another thread, so a kill loses what is queued, and nothing would show that |
+| In the anchor's own 32 bytes | No room, and 0.1.0 must still be able to withdraw that file |
+| **In a file beside the anchor, unsynced, written by the core thread before the word leaves** | Chosen. One small write for each slot |
+
+The record holds whole seals, and not only hashes. So a restarted witness needs no new rule: the seals are simply the first that it has seen. It also repeats its words, which can save a block that was sealed just before the kill.
+
+**It is believed only if nothing can have been signed without it.**
+
+| what happened | why the record is not believed |
+|---|---|
+| a reboot or a power cut, even with the anchor on a device | its checksum is seeded with the boot's id |
+| it was copied and put back, or is torn | the checksum, which is also seeded with the file's identity |
+| the anchor does not vouch for the log, as after a move | the start clears it, before anything is signed |
+| 0.1.0 has run, before an upgrade or in a downgrade | a start that finds a live mark of 0.1.0 clears it, before it takes that mark over |
+
+In each case the old bound holds, for a witness still never speaks beyond its synced reach. That also keeps a downgrade safe. `init` writes an empty record, so a new key sits out nothing.
+One case is assumed away: a device that loses unsynced writes and is mounted again within one boot. That counts as an anchor that was rolled back.
+
+**Across epochs** the record names absolute slots, and is used only when a log resumes. It adds no claim of its own: whatever bounds the slots that a log covers bounds it too.
+
+## When to resume
+
+The rule is to keep the fence while blocks are becoming final without the validator. At a start it has seen nothing yet, so the question is what counts as evidence.
+
+| reading | verdict |
+|---|---|
+| Wait for `standstill` with nothing final | Not built. Every restart of all would pay 1.1 s, and whoever starts a moment late would see blocks final and sit out nine windows |
+| Any block final beyond the log | Not built. The nearest 60% make a block final within four hops, before far validators have their answers |
+| **A window's worth final beyond the log, and the latest within `standstill`** | Chosen. It needs no new duration, and leaves about 1.3 s for stragglers |
+
+The price: a validator that is back within three blocks resumes on a healthy chain too, and one lying leader can make any anchored log resume. So an anchor that was rolled back with its disk is believed more often. The stated assumption already counts that as lying.
+
+One wait of the old three stays. With over a fifth away, liars can vote and never answer a hello, so no fence is ever set. The log then resumes after `stall`.
+
+**Gone:** `start_patience`, `needed_since`, `moved_at`, `log_head`, `lacks_finality`, `Leader::earliest_close`, `Forfeit::from` and `is_stretched_in_vain`.
+
+## A wrong guess
+
+Three tests of empty disks failed at first, and looked like a stall of the new rules. It was the liar: its second twin now started after the first had voted, was shown that vote, and revoked itself. Twins now ignore such answers.
