@@ -35,7 +35,7 @@ pub enum Via {
 /// How well a slot's relays did, as seen from here.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Arrivals {
-    /// The distinct genuine pieces that came without repair, ours to relay included.
+    /// The distinct pieces that came without repair, ours to relay included.
     pub relayed: usize,
     /// The pieces that its slices have.
     pub total: usize,
@@ -163,6 +163,14 @@ impl Assembler {
             rebuild = slice.collect(piece, shape);
         }
         Ok(Accepted { forward, rebuild })
+    }
+
+    /// Counts among the [`Self::arrivals`] a relayed piece that came after its slice had enough, and was not checked.
+    pub fn count_surplus(&mut self, slot: Slot, slice: u8, index: u8) {
+        let slice = self.slots.get_mut(&slot).and_then(|assembly| assembly.slices.get_mut(&slice));
+        if let Some(slice) = slice.filter(|slice| usize::from(index) < slice.signed.header.pieces()) {
+            slice.relayed.insert(index);
+        }
     }
 
     /// Keeps a slice that we rebuilt or made, to serve repairs from.

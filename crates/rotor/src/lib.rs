@@ -40,7 +40,7 @@ pub use fetch::Want;
 pub use fetcher::{Fetched, Fetcher};
 pub use pacer::Pacer;
 pub use packed::{Packed, Packer};
-pub use piece::{MAX_PIECE_BYTES, Parts, Piece};
+pub use piece::{Label, MAX_PIECE_BYTES, Parts, Piece};
 pub use relays::{Relays, Seating};
 pub use repair::{BlockReply, BlockRequest, PieceRequest, PieceSet};
 pub use time::Time;

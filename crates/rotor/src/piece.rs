@@ -16,8 +16,11 @@ use crate::tree::{self, NODE_BYTES, Node, Tree};
 /// Only a slot's low bytes are sent, which span almost 110 epochs. [`Piece::near`] supplies the rest.
 const SLOT_BYTES: usize = 5;
 
-/// The slot, the rest of the header, the signature, the piece's index and the longest path.
-const WRAPPING_BYTES: usize = SLOT_BYTES + 6 + 64 + 1 + MAX_PIECES.ilog2() as usize * NODE_BYTES;
+/// The slot, the rest of the header, and the signature.
+const LABEL_BYTES: usize = SLOT_BYTES + 6 + 64;
+
+/// That, the piece's index and the longest path.
+const WRAPPING_BYTES: usize = LABEL_BYTES + 1 + MAX_PIECES.ilog2() as usize * NODE_BYTES;
 
 /// The most data in a piece. With its wrapping, and a message's tag and flag, it then fills a datagram.
 pub const MAX_PIECE_BYTES: usize = MAX_MESSAGE_BYTES - 2 - WRAPPING_BYTES;
@@ -107,11 +110,33 @@ impl Deref for Piece {
     }
 }
 
+/// The bytes that all the pieces of one signed slice begin with.
+#[derive(Debug, Clone, Copy)]
+pub struct Label([u8; LABEL_BYTES]);
+
+impl Label {
+    /// That of `slice`.
+    pub fn of(slice: &SignedSlice) -> Self {
+        let SliceHeader { slot, index, last, needed, spare, piece_bytes, root: _ } = slice.header;
+        let mut bytes = [0; LABEL_BYTES];
+        bytes[..SLOT_BYTES].copy_from_slice(&slot.to_le_bytes()[..SLOT_BYTES]);
+        borsh::to_writer(
+            &mut bytes[SLOT_BYTES..],
+            &(index, last, needed, spare, piece_bytes, slice.signature),
+        )
+        .expect("they fill it");
+        Self(bytes)
+    }
+
+    /// The index that an encoded piece claims, if it has this label. Nothing else of it is looked at.
+    pub fn index_of(&self, piece: &[u8]) -> Option<u8> {
+        piece.strip_prefix(&self.0)?.first().copied()
+    }
+}
+
 impl BorshSerialize for Piece {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let SliceHeader { slot, index, last, needed, spare, piece_bytes, root: _ } = self.slice.header;
-        writer.write_all(&slot.to_le_bytes()[..SLOT_BYTES])?;
-        (index, last, needed, spare, piece_bytes, self.slice.signature, self.index).serialize(writer)?;
+        (Label::of(&self.slice).0, self.index).serialize(writer)?;
         writer.write_all(self.path.as_flattened())?;
         writer.write_all(&self.data)
     }

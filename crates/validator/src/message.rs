@@ -319,6 +319,12 @@ impl Message {
         (bytes.len() <= MAX_MESSAGE_BYTES).then(|| borsh::from_slice(&bytes).ok()).flatten()
     }
 
+    /// The piece, still encoded, in a datagram that claims to be a [`Self::Piece`].
+    pub fn relayed_piece(datagram: &[u8]) -> Option<&[u8]> {
+        const TAG: u8 = 5;
+        datagram.strip_prefix(&[TAG])
+    }
+
     /// The length of [`Self::encode`].
     pub fn size(&self) -> usize {
         borsh::object_length(self).expect("counting bytes cannot fail")

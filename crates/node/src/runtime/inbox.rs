@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidewater_archive as archive;
-use tidewater_chain::ValidatorId;
+use tidewater_chain::{SignedSlice, ValidatorId};
 use tidewater_ledger::FairQueue;
 use tidewater_server::Metrics;
-use tidewater_validator::{Event, Message, Priority, Time, Validator};
+use tidewater_validator::{Event, Message, Priority, SurplusPiece, Time, Validator};
 
 use super::mailbox::Mailbox;
+use super::surplus::Collected;
 
 struct Class {
     label: &'static str,
@@ -29,6 +31,9 @@ const CLASSES: [Class; 3] = [
     Class { label: "bulk", capacity: 16_384, per_turn: 32 },
 ];
 const CLIENTS: Class = Class { label: "clients", capacity: 1024, per_turn: 8 };
+
+/// The core takes them every tick at least, so only a flood brings more.
+const MAX_SURPLUS: usize = 8192;
 
 pub(super) type Question = Box<dyn FnOnce(&Validator, Time) + Send>;
 
@@ -47,6 +52,8 @@ struct Queues {
 
 pub(super) struct Inbox {
     queues: Mailbox<Queues>,
+    /// These wake nobody, and go with the next turn.
+    surplus: Mutex<(Collected, Vec<SurplusPiece>)>,
     metrics: Arc<Metrics>,
 }
 
@@ -55,6 +62,7 @@ impl Inbox {
         let messages = CLASSES.map(|class| FairQueue::new(peers, class.capacity));
         Self {
             queues: Mailbox::new(Queues { results: Vec::new(), messages, clients: VecDeque::new() }),
+            surplus: Mutex::default(),
             metrics,
         }
     }
@@ -63,9 +71,13 @@ impl Inbox {
     /// found no room.
     pub(super) fn deliver(
         &self,
-        datagrams: Vec<(ValidatorId, Bytes)>,
+        mut datagrams: Vec<(ValidatorId, Bytes)>,
         to_archiver: impl FnOnce(Vec<(ValidatorId, archive::Message)>) -> usize,
     ) {
+        self.take_surplus(&mut datagrams);
+        if datagrams.is_empty() {
+            return;
+        }
         let received = datagrams.len();
         let decode = |(from, bytes)| Some((from, Message::decode(bytes)?));
         let messages: Vec<_> = datagrams.into_iter().filter_map(decode).collect();
@@ -88,6 +100,20 @@ impl Inbox {
         }
     }
 
+    fn take_surplus(&self, datagrams: &mut Vec<(ValidatorId, Bytes)>) {
+        let (collected, surplus) = &mut *self.surplus.lock();
+        datagrams.retain(|(from, datagram)| {
+            let piece = collected.surplus(*from, datagram).filter(|_| surplus.len() < MAX_SURPLUS);
+            surplus.extend(piece);
+            piece.is_none()
+        });
+    }
+
+    /// The machine needs no more pieces of `slice`, but those that it is to relay.
+    pub(super) fn on_collected(&self, slice: &SignedSlice) {
+        self.surplus.lock().0.add(slice);
+    }
+
     pub(super) fn report(&self, result: Event) {
         self.queues.put(|queues| queues.results.push(result));
     }
@@ -105,7 +131,7 @@ impl Inbox {
     /// Waits until `deadline` for a turn's inputs, the most urgent first, leaving messages below `lowest` queued.
     /// Returns whether the inbox is still open.
     pub(super) fn next_turn(&self, deadline: Instant, lowest: Priority, turn: &mut Vec<Input>) -> bool {
-        self.queues.take_until(deadline, |Queues { results, messages, clients }| {
+        let is_open = self.queues.take_until(deadline, |Queues { results, messages, clients }| {
             turn.extend(results.drain(..).map(Input::Event));
             for (queue, class) in messages.iter_mut().zip(&CLASSES).take(lowest as usize + 1) {
                 let taken = iter::from_fn(|| queue.pop()).take(class.per_turn);
@@ -113,7 +139,10 @@ impl Inbox {
             }
             turn.extend(iter::from_fn(|| clients.pop_front()).take(CLIENTS.per_turn));
             !turn.is_empty()
-        })
+        });
+        let surplus = std::mem::take(&mut self.surplus.lock().1);
+        turn.extend((!surplus.is_empty()).then_some(Input::Event(Event::Surplus(surplus))));
+        is_open
     }
 
     pub(super) fn close(&self) {
