@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blst::{BLST_ERROR, min_sig as bls};
+use blst::{BLST_ERROR, MultiPoint};
 use borsh::BorshSerialize;
 use tidewater_ed25519::Signed;
 
@@ -130,9 +130,11 @@ impl Committee {
         if !self.knows(&sum.signers) {
             return false;
         }
-        let keys: Option<Vec<_>> = self.ids_of(&sum.signers).map(|signer| self.vote_key(signer)).collect();
-        let (Some(keys), Some(signature)) = (keys, parse_point(&sum.signature)) else { return false };
-        signature.fast_aggregate_verify(true, message, VOTE_SUITE, &keys) == BLST_ERROR::BLST_SUCCESS
+        let (Some(key), Some(signature)) = (self.key_of(&sum.signers), parse_point(&sum.signature)) else {
+            return false;
+        };
+        signature.fast_aggregate_verify_pre_aggregated(true, message, VOTE_SUITE, &key)
+            == BLST_ERROR::BLST_SUCCESS
     }
 }
 
@@ -161,8 +163,7 @@ impl Verifier for Chain {
     fn sum(&self, signatures: &[VoteSignature]) -> Option<VoteSignature> {
         let points: Vec<_> = signatures.iter().map(parse_point).collect::<Option<_>>()?;
         // The subgroup check is made once, on the sum, when it is verified.
-        let sum = bls::AggregateSignature::aggregate(&points.iter().collect::<Vec<_>>(), false).ok()?;
-        Some(VoteSignature(sum.to_signature().serialize()))
+        (!points.is_empty()).then(|| VoteSignature(points.add().to_signature().serialize()))
     }
 
     fn check_votes(&self, vote: &Vote, votes: &Aggregate) -> bool {

@@ -144,3 +144,16 @@ fn a_signer_beyond_any_committee_is_not_overlooked() {
     votes.signers.insert(ValidatorIndex(5000));
     assert!(!chain().check_votes(&Vote::Skip(1), &votes));
 }
+
+/// A validator's committee finds the sum of a majority's keys from the rest.
+#[test]
+fn once_all_keys_are_loaded_a_sum_still_counts_for_its_own_signers_alone() {
+    let (test, vote) = (TestChain::new(&[1; 40]), Vote::Final(1));
+    test.chain.genesis_committee().load_keys();
+    let sums =
+        [1, 20, 21, 22, 39, 40].map(|count| test.aggregate(vote, &Vec::from_iter(40 - count..40)).unwrap());
+    for (one, other) in sums.iter().flat_map(|one| sums.iter().map(move |other| (one, other))) {
+        let claimed = Aggregate { signers: one.signers.clone(), signature: other.signature };
+        assert_eq!(test.chain.check_votes(&vote, &claimed), one == other);
+    }
+}
