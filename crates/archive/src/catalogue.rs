@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tidewater_chain::merkle::Tree;
 use tidewater_chain::{
     Batch, Block, Body, Domain, Finality, Hash, Header, Height, TRANSFER_BYTES, Transfer, ValidatorId, merkle,
@@ -49,14 +50,29 @@ pub(crate) fn recent_block(disk: &dyn Disk, header: &Header) -> Option<Arc<Block
     disk.recent(header.height).filter(|block| block.header() == header)
 }
 
+struct TransfersOf(Arc<Block>);
+
+impl AsRef<[u8]> for TransfersOf {
+    fn as_ref(&self) -> &[u8] {
+        Transfer::bytes_of(self.0.body().transfers())
+    }
+}
+
+/// As [`read_stripe`], but with no copy where it is one block that is still in memory, as it is under load.
+pub(crate) fn borrow_stripe(disk: &dyn Disk, headers: &[Header]) -> Option<Bytes> {
+    let only = if let [header] = headers { recent_block(disk, header) } else { None };
+    only.map(|block| Bytes::from_owner(TransfersOf(block)))
+        .or_else(|| read_stripe(disk, headers).map(Bytes::from))
+}
+
 /// These blocks' transfers, if our log has them all.
 pub(crate) fn read_stripe(disk: &dyn Disk, headers: &[Header]) -> Option<Vec<u8>> {
     let mut bytes = Vec::with_capacity(bytes_of(headers));
     for header in headers.iter().filter(|header| header.transfers > 0) {
-        let add = |transfer: &Transfer| bytes.extend_from_slice(&transfer.to_bytes());
+        let mut add = |transfers: &[Transfer]| bytes.extend_from_slice(Transfer::bytes_of(transfers));
         match recent_block(disk, header) {
-            Some(block) => block.body().transfers().iter().for_each(add),
-            None => disk.transfers(header.height)?.iter().for_each(add),
+            Some(block) => add(block.body().transfers()),
+            None => add(&disk.transfers(header.height)?),
         }
     }
     Some(bytes)

@@ -16,7 +16,20 @@ const CHARACTERS: usize = 63;
 ///
 /// As text, JSON included, it is always [bech32m](https://github.com/bitcoin/bips/blob/master/bip-0350.mediawiki): `tide1…`.
 /// Money sent to a mistyped key is gone for good, so no form without a checksum is ever read.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    std::hash::Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    zerocopy::IntoBytes,
+    zerocopy::Immutable,
+)]
+#[repr(transparent)]
 pub struct Address(pub [u8; 32]);
 
 /// Why text is not an address. None says where a typo is, for a guess that passes may be a stranger's address.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use blst::{BLST_ERROR, MultiPoint};
 use borsh::BorshSerialize;
 use tidewater_ed25519::Signed;
+use zerocopy::IntoBytes;
 
 use crate::keys::{VOTE_SUITE, parse_point};
 use crate::{
-    Aggregate, BlockId, Chain, Committee, Domain, Hash, Seal, Signature, SignedSlice, SignedVote,
+    Aggregate, BlockId, Chain, Committee, Domain, Hash, Payment, Seal, Signature, SignedSlice, SignedVote,
     SliceHeader, Slot, Transfer, ValidatorId, ValidatorKeys, Vote, VoteSignature,
 };
 
@@ -206,9 +207,14 @@ impl Verifier for Chain {
 }
 
 fn with_signed<T>(chain_id: &Hash, transfers: &[Transfer], verify: fn(&[Signed]) -> T) -> T {
-    let message = |transfer: &Transfer| Domain::Transfer.message(chain_id, &transfer.payment);
-    let messages: Vec<_> = transfers.iter().map(message).collect();
-    let signed = transfers.iter().zip(&messages).map(|(transfer, message)| Signed {
+    let prefix = Domain::Transfer.message(chain_id, &());
+    let length = prefix.len() + size_of::<Payment>();
+    let mut messages = Vec::with_capacity(transfers.len() * length);
+    for transfer in transfers {
+        messages.extend_from_slice(&prefix);
+        messages.extend_from_slice(transfer.payment.as_bytes());
+    }
+    let signed = transfers.iter().zip(messages.chunks(length)).map(|(transfer, message)| Signed {
         key: &transfer.payment.sender.0,
         message,
         signature: &transfer.signature.0,

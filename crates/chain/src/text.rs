@@ -14,6 +14,8 @@ macro_rules! hex_bytes {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+        #[derive(zerocopy::IntoBytes, zerocopy::Immutable)]
+        #[repr(transparent)]
         pub struct $name(pub [u8; $bytes]);
 
         impl std::fmt::Display for $name {

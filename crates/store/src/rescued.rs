@@ -89,7 +89,7 @@ impl Rescued {
             sync_path(&self.dir.join(".."))?;
         }
         let (height, seed) = (header.height, self.seed ^ header.height);
-        let body = Vec::from_iter(transfers.iter().map(Transfer::to_bytes)).into_flattened();
+        let body = Transfer::bytes_of(transfers).to_vec();
         let head = Head { header, finality, checksum: checksum(seed, &body) };
         let head = seal(seed, &head, encode(&head).len() + CHECKSUM_BYTES);
         let bytes = [encode(&(head.len() as u32)), head, body].concat();
