@@ -8,13 +8,13 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_archive as archive;
-use tidewater_chain::{SignedSlice, ValidatorId};
+use tidewater_chain::ValidatorId;
 use tidewater_ledger::FairQueue;
 use tidewater_server::Metrics;
-use tidewater_validator::{Event, Message, Priority, SurplusPiece, Time, Validator};
+use tidewater_validator::{Command, Event, Message, Priority, SurplusPiece, Time, Validator};
 
 use super::mailbox::Mailbox;
-use super::surplus::Collected;
+use super::surplus::Held;
 
 struct Class {
     label: &'static str,
@@ -52,8 +52,8 @@ struct Queues {
 
 pub(super) struct Inbox {
     queues: Mailbox<Queues>,
-    /// These wake nobody, and go with the next turn.
-    surplus: Mutex<(Collected, Vec<SurplusPiece>)>,
+    /// The pieces wake nobody, and go with the next turn.
+    surplus: Mutex<(Held, Vec<SurplusPiece>)>,
     metrics: Arc<Metrics>,
 }
 
@@ -83,7 +83,12 @@ impl Inbox {
         let messages: Vec<_> = datagrams.into_iter().filter_map(decode).collect();
         self.metrics.count_drops("undecodable", received - messages.len());
         let (mut dropped, mut archived) = ([0; CLASSES.len()], Vec::new());
-        self.queues.put(|queues| {
+        let can_wait = {
+            let (held, _) = &*self.surplus.lock();
+            messages.iter().all(|(_, message)| held.can_wait(message))
+        };
+        let put = if can_wait { Mailbox::put_quietly } else { Mailbox::put };
+        put(&self.queues, |queues: &mut Queues| {
             for (from, message) in messages {
                 let class = message.priority() as usize;
                 match message {
@@ -101,17 +106,20 @@ impl Inbox {
     }
 
     fn take_surplus(&self, datagrams: &mut Vec<(ValidatorId, Bytes)>) {
-        let (collected, surplus) = &mut *self.surplus.lock();
+        let (held, surplus) = &mut *self.surplus.lock();
         datagrams.retain(|(from, datagram)| {
-            let piece = collected.surplus(*from, datagram).filter(|_| surplus.len() < MAX_SURPLUS);
+            let piece = held.surplus(*from, datagram).filter(|_| surplus.len() < MAX_SURPLUS);
             surplus.extend(piece);
             piece.is_none()
         });
     }
 
-    /// The machine needs no more pieces of `slice`, but those that it is to relay.
-    pub(super) fn on_collected(&self, slice: &SignedSlice) {
-        self.surplus.lock().0.add(slice);
+    /// Learns from the machine's commands what it has enough of.
+    pub(super) fn on_commands(&self, commands: &[Command]) {
+        if !commands.is_empty() {
+            let (held, _) = &mut *self.surplus.lock();
+            commands.iter().for_each(|command| held.learn(command));
+        }
     }
 
     pub(super) fn report(&self, result: Event) {

@@ -25,9 +25,14 @@ impl<T> Mailbox<T> {
 
     /// Changes the contents, and wakes one taker.
     pub(super) fn put<R>(&self, put: impl FnOnce(&mut T) -> R) -> R {
-        let result = put(&mut self.state.lock().contents);
+        let result = self.put_quietly(put);
         self.changed.notify_one();
         result
+    }
+
+    /// The same, for what can wait until a taker wakes anyway.
+    pub(super) fn put_quietly<R>(&self, put: impl FnOnce(&mut T) -> R) -> R {
+        put(&mut self.state.lock().contents)
     }
 
     /// Waits until `take` finds something. `None` means that the mailbox is closed.
@@ -45,10 +50,9 @@ impl<T> Mailbox<T> {
     /// Waits until `take` says that it took something, or until `deadline`. Returns whether it is still open.
     pub(super) fn take_until(&self, deadline: Instant, mut take: impl FnMut(&mut T) -> bool) -> bool {
         let mut state = self.state.lock();
-        while !state.closed && !take(&mut state.contents) {
-            if self.changed.wait_until(&mut state, deadline).timed_out() {
-                break;
-            }
+        let mut is_due = false;
+        while !state.closed && !take(&mut state.contents) && !is_due {
+            is_due = self.changed.wait_until(&mut state, deadline).timed_out();
         }
         !state.closed
     }

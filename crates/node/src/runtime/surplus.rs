@@ -1,31 +1,61 @@
-//! Spots the pieces that come after their slice has enough: a third of them at full load, and most on a quiet chain.
+//! Spots, on the receiving thread, what the machine already has enough of, so that the core does not wake for it.
 //!
-//! They are only counted, so they need not be copied, hashed or woken for.
+//! A third of all pieces come after their slice has enough, and most do on a quiet chain. They are only counted, so they need
+//! not be copied or hashed either. In a large committee each certificate, and each sum of words, comes a dozen times.
 
 use std::collections::VecDeque;
 
-use tidewater_chain::{SignedSlice, ValidatorId};
+use tidewater_chain::{Claim, Record, SignedSlice, SignedVote, Slot, ValidatorId, Vote};
 use tidewater_rotor::Label;
-use tidewater_validator::{Message, SurplusPiece};
+use tidewater_validator::{Command, Job, Message, Note, SurplusPiece};
 
-/// A slice's last pieces come within a few hundred milliseconds. Any that come later still take the long way.
-const SLICES: usize = 32;
+/// The last pieces and copies come within a few hundred milliseconds. Any that come later still take the long way.
+const REMEMBERED: usize = 32;
 
-/// The latest slices that have had enough pieces, the newest first.
+/// What the machine's latest commands have shown it to have, the newest first.
 #[derive(Default)]
-pub(super) struct Collected(VecDeque<(Label, SignedSlice)>);
+pub(super) struct Held {
+    /// Those that have had enough pieces.
+    slices: VecDeque<(Label, SignedSlice)>,
+    certified: VecDeque<Claim>,
+    /// The last slot in which it has voted for a block.
+    voted_in: Option<Slot>,
+}
 
-impl Collected {
-    pub(super) fn add(&mut self, slice: &SignedSlice) {
-        self.0.truncate(SLICES - 1);
-        self.0.push_front((Label::of(slice), *slice));
+fn remember<T>(latest: &mut VecDeque<T>, item: T) {
+    latest.truncate(REMEMBERED - 1);
+    latest.push_front(item);
+}
+
+impl Held {
+    pub(super) fn learn(&mut self, command: &Command) {
+        match command {
+            Command::Run(Job::Rebuild(it)) => {
+                remember(&mut self.slices, (Label::of(it.slice()), *it.slice()))
+            }
+            Command::Note(Note::Certified(certificate)) => remember(&mut self.certified, certificate.claim),
+            Command::Write(Record::Vote(SignedVote { vote: Vote::Notar(block), .. })) => {
+                self.voted_in = Some(block.slot)
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether the machine loses nothing if it gets `message` only just before its next tick.
+    pub(super) fn can_wait(&self, message: &Message) -> bool {
+        match message {
+            Message::Certificate(certificate) => self.certified.contains(&certificate.claim),
+            Message::Words(sealed, _) => self.voted_in == Some(sealed.header.slot),
+            Message::Ready => true,
+            _ => false,
+        }
     }
 
     /// A piece under any other header or signature is never surplus, for it may be evidence.
     pub(super) fn surplus(&self, from: ValidatorId, datagram: &[u8]) -> Option<SurplusPiece> {
         let piece = Message::relayed_piece(datagram)?;
         let (index, slice) =
-            self.0.iter().find_map(|(label, slice)| Some((label.index_of(piece)?, slice)))?;
+            self.slices.iter().find_map(|(label, slice)| Some((label.index_of(piece)?, slice)))?;
         Some(SurplusPiece { from, slot: slice.header.slot, slice: slice.header.index, index })
     }
 }
@@ -33,18 +63,24 @@ impl Collected {
 #[cfg(test)]
 mod tests {
     use tidewater_chain::testing::TestChain;
-    use tidewater_rotor::{CodedSlice, Redundancy};
+    use tidewater_rotor::{Assembler, CodedSlice, Redundancy, Time, Via};
 
     use super::*;
 
     #[test]
-    fn only_a_relayed_piece_of_the_very_slice_that_was_collected_is_surplus() {
-        let signer = TestChain::new(&[1]).signer(0);
-        let code =
-            |index, byte| CodedSlice::encode(7, index, false, vec![byte; 99], Redundancy::LEAST, &signer);
-        let (coded, mut collected) = (code(3, 1), Collected::default());
-        collected.add(coded.slice());
-        let surplus = |message: Message| collected.surplus(5, &message.encode());
+    fn only_a_relayed_piece_of_the_very_slice_that_has_enough_is_surplus_and_it_still_counts() {
+        let test = TestChain::new(&[1]);
+        let code = |index, byte| {
+            CodedSlice::encode(7, index, false, vec![byte; 99], Redundancy::LEAST, &test.signer(0))
+        };
+        let (coded, mut held, mut assembler) = (code(3, 1), Held::default(), Assembler::new(0));
+        assembler.set_live(7..=7);
+        let insert = |index| {
+            assembler.insert(Time::ZERO, &coded.piece(index), Via::Relay, &*test.chain).unwrap().rebuild
+        };
+        held.learn(&Command::Run(Job::Rebuild((0..).find_map(insert).unwrap())));
+
+        let surplus = |message: Message| held.surplus(5, &message.encode());
         let piece = |coded: &CodedSlice| Box::new(coded.piece(20));
         let expected = SurplusPiece { from: 5, slot: 7, slice: 3, index: 20 };
         assert_eq!(surplus(Message::Piece(piece(&coded))), Some(expected));
@@ -52,5 +88,20 @@ mod tests {
         assert_eq!(surplus(Message::Piece(piece(&code(3, 2)))), None, "its leader has signed two");
         assert_eq!(surplus(Message::Relay { piece: piece(&coded), ends_run: true }), None);
         assert_eq!(surplus(Message::RepairedPiece(piece(&coded))), None);
+
+        // Of 32 pieces, the first eight have come.
+        [20, 20, 0, 32].into_iter().for_each(|index| assembler.count_surplus(7, 3, index));
+        assert_eq!(assembler.arrivals(7).relayed, 9);
+    }
+
+    #[test]
+    fn only_a_copy_of_a_certificate_that_is_held_can_wait() {
+        let (test, mut held) = (TestChain::new(&[1]), Held::default());
+        let block = test.chain.genesis_block();
+        let [notar, fast] = [Claim::Notar(block), Claim::FastFinal(block)]
+            .map(|claim| Box::new(test.certificate(claim, &[0])));
+        assert!(!held.can_wait(&Message::Certificate(notar.clone())));
+        held.learn(&Command::Note(Note::Certified(notar.clone())));
+        assert!(held.can_wait(&Message::Certificate(notar)) && !held.can_wait(&Message::Certificate(fast)));
     }
 }
