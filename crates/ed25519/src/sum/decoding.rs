@@ -30,8 +30,8 @@ pub(super) fn points<V: Instructions>(batch: &[Signed]) -> Vec<Option<Decoded>> 
         places.iter().zip(decoded).for_each(|(&place, point)| points[place] = point);
     };
 
-    let guess = |place| Some((place, known_keys::guess(encoding(place))?));
-    let (known, guesses): (Vec<_>, Vec<_>) = (batch.len()..points.len()).filter_map(guess).unzip();
+    let (mut known, guesses) = known_keys::guesses(batch.iter().map(|signed| signed.key));
+    known.iter_mut().for_each(|place| *place += batch.len());
     for (places, x) in known.chunks(V::COUNT).zip(guesses.chunks(V::COUNT)) {
         decode(places, &from_fn(|lane| x.get(lane).copied().unwrap_or_default()), &mut points);
     }
@@ -61,17 +61,21 @@ mod tests {
     use super::*;
     use crate::SigningKey;
 
+    fn guess(key: &[u8; 32]) -> Option<[u64; 4]> {
+        known_keys::guesses([key].into_iter()).1.pop()
+    }
+
     fn assert_only_a_right_guess_is_taken<V: Instructions>(seed: u8) {
         let [key, other] = [seed, seed + 1].map(|seed| SigningKey::from_seed(&[seed; 32]).public_key());
         let decoded =
             |key| points::<V>(&[Signed { key, message: b"", signature: &[0; 64] }])[1].map(|it| it.0);
-        assert_eq!(known_keys::guess(&key), None);
+        assert_eq!(guess(&key), None);
         let (right, _) = (decoded(&key), decoded(&other));
-        let [x, others_x] = [key, other].map(|key| known_keys::guess(&key).unwrap());
+        let [x, others_x] = [key, other].map(|key| guess(&key).unwrap());
         for wrong in [[0; 4], others_x, [x[0], x[1], others_x[2], others_x[3]]] {
             known_keys::remember(&key, wrong, 0);
             assert_eq!(decoded(&key), right);
-            assert_eq!(known_keys::guess(&key), Some(x));
+            assert_eq!(guess(&key), Some(x));
         }
         // The opposite point has the same entry.
         let mut opposite = key;

@@ -26,9 +26,15 @@ fn way_with(set: usize, tag: u16) -> Option<usize> {
     TAGS[set].iter().position(|held| held.load(Relaxed) == tag)
 }
 
-pub(super) fn guess(key: &[u8; 32]) -> Option<[u64; 4]> {
-    let (set, tag) = set_and_tag(key);
-    Some(ENTRIES[set][way_with(set, tag)?].0.each_ref().map(|word| word.load(Relaxed)))
+/// The places of those `keys` that seem known, and a guess for each. Each table is read in a loop of its own that has no
+/// branch, so that the cache misses overlap.
+pub(super) fn guesses<'a>(keys: impl Iterator<Item = &'a [u8; 32]>) -> (Vec<usize>, Vec<[u64; 4]>) {
+    let sought = Vec::from_iter(keys.map(set_and_tag));
+    std::hint::black_box(sought.iter().fold(0, |all, &(set, _)| all ^ TAGS[set][0].load(Relaxed)));
+    let entry =
+        |(place, &(set, tag)): (usize, &(usize, u16))| Some((place, &ENTRIES[set][way_with(set, tag)?]));
+    let (places, entries): (_, Vec<&Entry>) = sought.iter().enumerate().filter_map(entry).unzip();
+    (places, entries.iter().map(|entry| entry.0.each_ref().map(|word| word.load(Relaxed))).collect())
 }
 
 /// In a full set the key takes the place that `chance` picks.
