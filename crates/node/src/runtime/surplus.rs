@@ -73,7 +73,8 @@ mod tests {
         let code = |index, byte| {
             CodedSlice::encode(7, index, false, vec![byte; 99], Redundancy::LEAST, &test.signer(0))
         };
-        let (coded, mut held, mut assembler) = (code(3, 1), Held::default(), Assembler::new(0));
+        let (coded, mut held, mut assembler) =
+            (code(3, 1), Held::default(), Assembler::new(0, test.chain.block_limit(7)));
         assembler.set_live(7..=7);
         let insert = |index| {
             assembler.insert(Time::ZERO, &coded.piece(index), Via::Relay, &*test.chain).unwrap().rebuild
