@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_chain::{Chain, ValidatorId};
+use tidewater_node::Config;
 use tidewater_scenario::plan::{FreePorts, Host, Plan, anchors_of};
 use tidewater_scenario::{Scenario, files};
 
@@ -52,6 +53,7 @@ pub fn run(scenario: Scenario, options: &Options, scratch: &Path) -> Result<()> 
     let subject = choose(&plan, &chain, slots, options.collector)?;
     eprintln!("signing {slots} slots for validator {subject}");
     let script = Script::new(&plan, &chain, subject, slots)?;
+    leave_out_defaults(&plan.config_path(subject))?;
     let programs = if options.programs.is_empty() { &[shipped_program()?][..] } else { &options.programs };
     for program in (0..options.rounds).flat_map(|_| programs) {
         let peers = Peers::start(&plan, &chain, subject)?;
@@ -90,6 +92,13 @@ fn choose(plan: &Plan, chain: &Chain, slots: u64, is_collector: bool) -> Result<
     };
     let nearest = plan.ids().filter(fits).min_by_key(|&id| plan.role(id).stake.abs_diff(mean));
     nearest.context("no validator has that part throughout; take more validators or fewer seconds")
+}
+
+/// So that each program runs with its own defaults, and meets no setting that is newer than it.
+fn leave_out_defaults(config: &Path) -> Result<()> {
+    let (defaults, text) = (Config::default().render(), fs::read_to_string(config)?);
+    let is_kept = |line: &&str| line.starts_with('[') || !defaults.lines().any(|default| default == *line);
+    files::write(config, Vec::from_iter(text.lines().filter(is_kept)).join("\n"))
 }
 
 /// For each name of a thread, its nanoseconds on a processor and how often it was put on one.

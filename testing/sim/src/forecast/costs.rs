@@ -24,12 +24,13 @@ const PAIRINGS_PER_CULPRIT: Nanos = 4;
 /// `signature-sum`: one alone, which is also what the library takes to judge a forgery.
 const SIGNATURE: Nanos = 47_000;
 
-/// `signature-sum`: the ways to check a batch, each as a fixed cost and a cost for each signature.
+/// `signature-sum`: the ways to check a batch, each as a fixed cost and a cost for each signature. No sender's key is known.
 #[derive(Clone, Copy)]
 struct Batches([(Nanos, Nanos); 2]);
 
 impl Batches {
     const AVX512: Self = Self([(45_000, 4_000), (200_000, 2_500)]);
+    /// A quarter more than it now takes (`signatures-in-floats`), for the tests of slow machines are sized by it.
     const AVX2: Self = Self([(45_000, 17_000), (500_000, 9_750)]);
 
     /// A machine that is slowed has no AVX-512 either.
@@ -47,7 +48,7 @@ impl Batches {
     }
 }
 
-/// `lean-pieces`; encoding is scaled from `slices`. The receiving thread hashes each piece as it parses it. Coding is for
+/// `lean-pieces`; encoding is scaled from `slices`. Every piece is charged its hash, though the node spares those that come late. Coding is for
 /// each needed piece, and is charged as at twice the pieces.
 const HASH_PIECE: Nanos = 1_900;
 const ENCODE_PIECE: Nanos = 3_200;
