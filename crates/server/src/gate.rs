@@ -275,7 +275,7 @@ mod tests {
         assert!((0.09..0.11).contains(&part), "{part} among ten");
     }
 
-    /// Each turn looks at all that are remembered, and on the API's only thread.
+    /// Each turn looks at all that are remembered, and holds the gate's lock.
     #[test]
     fn those_who_have_left_a_full_gate_are_forgotten() {
         let gate = Gate::new(1, 1);
@@ -307,22 +307,5 @@ mod tests {
         assert!(matches!(gate.enter().now_or_never(), Some(Err(Code::Busy))));
         drop((flood, held));
         assert!(gate.wait(1).now_or_never().is_some());
-    }
-
-    mod known_issues {
-        use super::*;
-
-        /// In a crowd's lane, the next turn can be seconds away.
-        #[test]
-        #[should_panic(expected = "the follower waits")]
-        fn one_who_waits_for_the_thread_keeps_no_pass_from_a_follower() {
-            let (gate, [asker, follower]) =
-                (Gate::new(1, 1), [1, 2].map(|origin| Asker { origin, connection: 0 }));
-            let held = gate.try_take(Asker::default(), 1).unwrap();
-            let mut in_the_crowd = Box::pin(asker.scope(gate.wait(1)));
-            assert!((&mut in_the_crowd).now_or_never().is_none());
-            drop(held);
-            assert!(follower.scope(gate.wait(1)).now_or_never().is_some(), "the follower waits for its turn");
-        }
     }
 }

@@ -1,4 +1,4 @@
-//! The time on the API's thread that a connection has earned with its transfers.
+//! The time in the merchants' lane that a connection has earned with its transfers.
 
 use std::task::Waker;
 use std::time::Duration;
@@ -35,9 +35,12 @@ impl Credit {
         *left = left.saturating_sub(time);
     }
 
-    /// Whether any is left. If not, `watcher` is woken once there is.
-    pub(crate) fn is_left(&self, watcher: &Waker) -> bool {
-        self.watcher.register(watcher);
+    pub(crate) fn is_left(&self) -> bool {
         !self.left.lock().is_zero()
+    }
+
+    /// Has `watcher` woken when it next earns any after having none.
+    pub(crate) fn watch(&self, watcher: &Waker) {
+        self.watcher.register(watcher);
     }
 }

@@ -1,18 +1,21 @@
 //! Checks signatures, and hands the good transfers to the machine.
 
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_api::Code;
 use tidewater_chain::{Batch, Verifier};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
-use super::{BusyAt, Outcome, Tickets, Turns, Waiter};
+use super::turns::{Queue, Turns};
+use super::{Outcome, Waiter};
 use crate::service::Service;
-
-/// About a millisecond of checking, which is how long a receipt may wait for this thread.
-pub(crate) const MAX_BATCH: usize = 128;
 
 /// A transfer that comes to an idle validator goes on at once. In a steady flow, those that come within this time
 /// of the last batch share one check, one wake-up of the core and one datagram.
@@ -22,58 +25,83 @@ const MIN_GAP: Duration = Duration::from_millis(2);
 const BUSY_GAP: Duration = Duration::from_millis(10);
 const BUSY_FOR: Duration = Duration::from_millis(500);
 
-/// A check that seems to take longer than this was interrupted, as when the process is paused.
-const MAX_REST: Duration = Duration::from_millis(10);
+/// A smaller batch is checked sooner than another thread is woken and has warmed its caches.
+const LEAST_HANDED_OVER: usize = 64;
 
-pub(super) async fn serve(node: Arc<Service>, turns: Arc<Turns>, tickets: Tickets, busy_at: BusyAt) {
-    let (mut next_batch, mut rest) = (Instant::now(), Rest::default());
-    for ticket in 0.. {
-        turns.wanted().await;
-        if Instant::now() < next_batch {
-            sleep_until(next_batch).await;
-        }
-        let waiters = turns.next_batch();
-        if waiters.len() < MAX_BATCH {
-            let is_busy = busy_at.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
-            next_batch = Instant::now() + if is_busy { BUSY_GAP } else { MIN_GAP };
-        }
-        let (began, doubtful) = (Instant::now(), doubtful_share(&waiters));
-        let (batch, signed) = check(&node, waiters);
-        if let Some(pause) = rest.after(began.elapsed().mul_f64(doubtful)) {
-            next_batch = next_batch.max(Instant::now() + pause);
-        }
-        if !signed.is_empty() {
-            // The verdicts are read on this thread, so they cannot come before the ticket is filed.
-            match node.backend.submit(ticket, batch) {
-                true => drop(tickets.lock().insert(ticket, signed)),
-                false => signed.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::Busy))),
+/// The threads that check merchants' large batches.
+pub(crate) struct Checkers {
+    pub(crate) pool: Handle,
+    pub(crate) threads: usize,
+}
+
+pub(super) struct Intake {
+    pub(super) node: Arc<Service>,
+    pub(super) turns: Turns,
+    next_ticket: AtomicU64,
+    /// The batches that the machine has yet to judge.
+    tickets: Mutex<HashMap<u64, Vec<Waiter>>>,
+    /// When the machine last called a transfer busy.
+    busy_at: Mutex<Option<Instant>>,
+}
+
+impl Intake {
+    pub(super) fn new(node: Arc<Service>) -> Self {
+        let (turns, next_ticket, tickets, busy_at) = Default::default();
+        Self { node, turns, next_ticket, tickets, busy_at }
+    }
+
+    /// Checks all that comes to `queue`: on this thread, unless there are `checkers`.
+    pub(super) async fn serve(self: Arc<Self>, queue: Queue, checkers: Option<Checkers>) {
+        let idle = Arc::new(Semaphore::new(checkers.as_ref().map_or(1, |it| it.threads)));
+        let mut next_batch = Instant::now();
+        loop {
+            self.turns.wanted(queue).await;
+            if Instant::now() < next_batch {
+                sleep_until(next_batch).await;
+            }
+            // Transfers stay in their queues until a thread is free, so that a better standing can still overtake them.
+            let thread = idle.clone().acquire_owned().await;
+            let waiters = self.turns.next_batch(queue);
+            let is_full = waiters.len() == queue.batch_len();
+            if !is_full {
+                let is_busy = self.busy_at.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
+                next_batch = Instant::now() + if is_busy { BUSY_GAP } else { MIN_GAP };
+            }
+            match checkers.as_ref().filter(|_| waiters.len() >= LEAST_HANDED_OVER) {
+                Some(Checkers { pool, .. }) => {
+                    let intake = self.clone();
+                    pool.spawn_blocking(move || (intake.submit(waiters), drop(thread)));
+                }
+                None => self.submit(waiters),
+            }
+            if is_full {
+                yield_now().await;
             }
         }
-        yield_now().await;
     }
-}
 
-/// Keeps the checks for connections in the worst standing to half of the thread's time.
-///
-/// A stream is read one HTTP chunk for each round of the thread's tasks. With a full batch to check in every round, a
-/// merchant's small chunks would come faster than they were read, however soon their turn came after that.
-#[derive(Default)]
-struct Rest {
-    owed: Duration,
-}
-
-impl Rest {
-    /// How long to check nothing, after `spent` on such connections. Pauses too short for the timer are saved up.
-    fn after(&mut self, spent: Duration) -> Option<Duration> {
-        self.owed += spent.min(MAX_REST);
-        (self.owed >= MIN_GAP).then(|| std::mem::take(&mut self.owed))
+    fn submit(&self, waiters: Vec<Waiter>) {
+        let (batch, signed) = check(&self.node, waiters);
+        if signed.is_empty() {
+            return;
+        }
+        // The verdicts are read on another thread, so the ticket is filed first.
+        let ticket = self.next_ticket.fetch_add(1, Relaxed);
+        self.tickets.lock().insert(ticket, signed);
+        if !self.node.backend.submit(ticket, batch) {
+            self.redeem(ticket).into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::Busy)));
+        }
     }
-}
 
-/// How much of a batch is from connections in the worst standing.
-fn doubtful_share(waiters: &[Waiter]) -> f64 {
-    let doubtful = waiters.iter().filter(|waiter| waiter.seat.standing.is_worst()).count();
-    doubtful as f64 / waiters.len().max(1) as f64
+    /// Those who wait for the verdicts on this batch.
+    pub(super) fn redeem(&self, ticket: u64) -> Vec<Waiter> {
+        self.tickets.lock().remove(&ticket).unwrap_or_default()
+    }
+
+    /// The machine has called a transfer busy.
+    pub(super) fn on_busy(&self) {
+        *self.busy_at.lock() = Some(Instant::now());
+    }
 }
 
 /// Answers the forged transfers, and returns the rest.
@@ -89,16 +117,4 @@ fn check(node: &Service, waiters: Vec<Waiter>) -> (Batch, Vec<Waiter>) {
         }
     }
     (batch, signed)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_rest_is_as_long_as_the_doubtful_checks_but_never_long() {
-        let mut rest = Rest::default();
-        let pauses = [0, 1, 0, 1, 7, 60_000].map(|ms| rest.after(Duration::from_millis(ms)));
-        assert_eq!(pauses, [None, None, None, Some(MIN_GAP), Some(Duration::from_millis(7)), Some(MAX_REST)]);
-    }
 }

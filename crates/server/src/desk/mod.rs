@@ -16,40 +16,45 @@ mod turns;
 mod waiter;
 mod waiting;
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
 
-use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
 pub(crate) use self::credit::Credit;
-pub(crate) use self::intake::MAX_BATCH;
+pub(crate) use self::intake::Checkers;
+use self::intake::Intake;
 pub(crate) use self::seats::{Seat, Seats};
 pub(crate) use self::settle::{proven_block, receipt};
-pub(crate) use self::turns::Caller;
-use self::turns::Turns;
+use self::turns::Queue;
+pub(crate) use self::turns::{Caller, MAX_BATCH};
 pub(crate) use self::waiter::{Answer, Outcome, Placed, Waiter};
 use crate::progress::Notices;
 use crate::service::Service;
 
-/// The batches that the machine has yet to judge, by ticket.
-type Tickets = Arc<Mutex<HashMap<u64, Vec<Waiter>>>>;
-
-/// When the machine last called a transfer busy.
-type BusyAt = Arc<Mutex<Option<Instant>>>;
+/// Where the desk's work runs.
+pub(crate) struct Runtimes<'a> {
+    /// Takes verdicts and final blocks.
+    pub(crate) desk: &'a Handle,
+    /// Checks the transfers of connections in the worst standing.
+    pub(crate) strangers: &'a Handle,
+    /// Checks all others, with the help of the `checkers`.
+    pub(crate) merchants: &'a Handle,
+    pub(crate) checkers: Checkers,
+}
 
 pub(crate) struct Desk {
-    turns: Arc<Turns>,
+    intake: Arc<Intake>,
     seats: Seats,
 }
 
 impl Desk {
-    /// Starts the desk's two tasks on the current runtime.
-    pub(crate) fn open(node: &Arc<Service>, notices: Notices, seats: Seats) -> Self {
-        let (turns, tickets, busy_at) = (Arc::<Turns>::default(), Tickets::default(), BusyAt::default());
-        tokio::spawn(intake::serve(node.clone(), turns.clone(), tickets.clone(), busy_at.clone()));
-        tokio::spawn(waiting::serve(node.clone(), notices, tickets, busy_at));
-        Self { turns, seats }
+    /// Starts the desk's tasks.
+    pub(crate) fn open(node: Arc<Service>, notices: Notices, seats: Seats, on: Runtimes) -> Self {
+        let intake = Arc::new(Intake::new(node));
+        on.strangers.spawn(intake.clone().serve(Queue::Strangers, None));
+        on.merchants.spawn(intake.clone().serve(Queue::Merchants, Some(on.checkers)));
+        on.desk.spawn(waiting::serve(intake.clone(), notices));
+        Self { intake, seats }
     }
 
     /// Room for one more line, if there is some now.
@@ -64,6 +69,6 @@ impl Desk {
 
     /// Takes up to [`MAX_BATCH`] transfers.
     pub(crate) async fn submit(&self, caller: &Arc<Caller>, waiters: Vec<Waiter>) {
-        self.turns.join(caller, waiters).await;
+        self.intake.turns.join(caller, waiters).await;
     }
 }

@@ -19,7 +19,7 @@ const OPEN_SEATS: usize = MAX_BORROWED;
 /// Eight full blocks' worth, which is about 150 MB of receipts.
 const RESERVED_SEATS: usize = 3 * MAX_BORROWED;
 
-/// The shared seats. Only the API's one thread takes them.
+/// The shared seats. Lanes that take the last one at the same moment may each get it.
 #[derive(Clone, Default)]
 pub(crate) struct Seats {
     open: Taken,

@@ -1,10 +1,11 @@
-//! Whose transfer is checked next. One thread checks them all, and one client can send more than it can check.
+//! Whose transfer is checked next. One client can send more than can be checked.
 //!
 //! This is stride scheduling. Connections take turns, one transfer a turn, and the better a connection's
-//! [`Standing`], the sooner its next turn comes. Nobody waits while the thread has nothing else to check.
+//! [`Standing`], the sooner its next turn comes. Nobody waits while there is nothing else to check.
 //! The validators' `FairQueue` would not do: it has a fixed set of senders, and they are all equal.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::from_fn;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -12,10 +13,30 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use super::standing::Standing;
-use super::{Credit, MAX_BATCH, Waiter};
+use super::{Credit, Waiter};
 
+/// The most that a connection hands in at once. To check so many forgeries takes a few milliseconds.
+pub(crate) const MAX_BATCH: usize = 128;
 /// With this many transfers unchecked, a connection's input waits.
-const MAX_UNCHECKED: usize = 4 * MAX_BATCH;
+const MAX_UNCHECKED: usize = 8 * MAX_BATCH;
+
+/// Each is checked by threads of its own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Queue {
+    /// Connections in the worst standing.
+    Strangers,
+    Merchants,
+}
+
+impl Queue {
+    /// The larger a batch of good signatures is, the less each costs.
+    pub(super) fn batch_len(self) -> usize {
+        match self {
+            Self::Strangers => MAX_BATCH,
+            Self::Merchants => 4 * MAX_BATCH,
+        }
+    }
+}
 
 /// One connection, as the desk knows it.
 pub(crate) struct Caller {
@@ -43,11 +64,11 @@ impl Caller {
 
 #[derive(Default)]
 pub(super) struct Turns {
-    order: Mutex<Order>,
-    joined: Notify,
+    /// For each queue. Together they hold exactly the callers that have transfers unchecked.
+    orders: Mutex<[Order; 2]>,
+    joined: [Notify; 2],
 }
 
-/// Exactly the callers that have transfers unchecked.
 #[derive(Default)]
 struct Order {
     /// By when their turn is due, and then by who asked first.
@@ -57,50 +78,56 @@ struct Order {
     asked: u64,
 }
 
-impl Order {
-    fn enter(&mut self, caller: Arc<Caller>) {
-        self.asked += 1;
-        self.callers.insert((self.now + u64::from(caller.standing.stride()), self.asked), caller);
-    }
-}
-
 impl Turns {
+    fn enter(&self, orders: &mut [Order; 2], caller: &Arc<Caller>) {
+        let queue = if caller.standing.is_worst() { Queue::Strangers } else { Queue::Merchants };
+        let order = &mut orders[queue as usize];
+        if order.callers.is_empty() {
+            self.joined[queue as usize].notify_one();
+        }
+        order.asked += 1;
+        order.callers.insert((order.now + u64::from(caller.standing.stride()), order.asked), caller.clone());
+    }
+
     /// Queues up to [`MAX_BATCH`] transfers behind `caller`'s others, once it has room for them.
     pub(super) async fn join(&self, caller: &Arc<Caller>, waiters: Vec<Waiter>) {
         let Ok(room) = caller.room.acquire_many(waiters.len() as u32).await else { return };
         room.forget();
-        let (mut order, mut unchecked) = (self.order.lock(), caller.unchecked.lock());
-        if unchecked.is_empty() && !waiters.is_empty() {
-            order.enter(caller.clone());
+        let (mut orders, mut unchecked) = (self.orders.lock(), caller.unchecked.lock());
+        if !unchecked.is_empty() {
+            unchecked.extend(waiters);
+        } else if !waiters.is_empty() {
+            *unchecked = waiters.into();
+            self.enter(&mut orders, caller);
         }
-        unchecked.extend(waiters);
-        self.joined.notify_one();
     }
 
     /// Waits until somebody wants a turn.
-    pub(super) async fn wanted(&self) {
-        while self.order.lock().callers.is_empty() {
-            self.joined.notified().await;
+    pub(super) async fn wanted(&self, queue: Queue) {
+        while self.orders.lock()[queue as usize].callers.is_empty() {
+            self.joined[queue as usize].notified().await;
         }
     }
 
-    /// The transfers of the next turns, up to [`MAX_BATCH`].
-    pub(super) fn next_batch(&self) -> Vec<Waiter> {
-        let (mut order, mut batch) = (self.order.lock(), Vec::new());
-        while batch.len() < MAX_BATCH
+    /// The transfers of the next turns, up to a full batch.
+    pub(super) fn next_batch(&self, queue: Queue) -> Vec<Waiter> {
+        let (mut orders, mut batch) = (self.orders.lock(), Vec::new());
+        while let (order, room @ 1..) = (&mut orders[queue as usize], queue.batch_len() - batch.len())
             && let Some(((due, _), caller)) = order.callers.pop_first()
         {
             order.now = due;
+            let turns = if order.callers.is_empty() { room } else { 1 };
             let mut unchecked = caller.unchecked.lock();
             let before = unchecked.len();
+            batch.reserve(turns.min(before));
             // Those of a client that has left are dropped, or it could fill the desk by coming and going.
-            batch.extend(std::iter::from_fn(|| unchecked.pop_front()).find(|next| !next.client.is_closed()));
+            batch.extend(from_fn(|| unchecked.pop_front()).filter(|it| !it.client.is_closed()).take(turns));
             caller.room.add_permits(before - unchecked.len());
             if unchecked.is_empty() {
                 // An idle connection holds no memory.
                 unchecked.shrink_to_fit();
             } else {
-                order.enter(caller.clone());
+                self.enter(&mut orders, &caller);
             }
         }
         batch
@@ -156,16 +183,17 @@ mod tests {
         let (merchant, flooders) = clients.split_first().unwrap();
         assert!(flooders.iter().all(|flooder| flooder.send(&turns, MAX_BATCH)));
         // Judges a batch, and counts the merchant's part of it.
-        let serve = || {
-            let (good, bad): (Vec<_>, _) = turns.next_batch().into_iter().partition(|w| merchant.sent(w));
+        let serve = |queue| {
+            let (good, bad): (Vec<_>, _) =
+                turns.next_batch(queue).into_iter().partition(|w| merchant.sent(w));
             good.iter().for_each(|waiter| waiter.admit(true));
             bad.into_iter().for_each(|waiter| waiter.answer(Outcome::rejected(Code::InsufficientFunds)));
             good.len()
         };
         merchant.send(&turns, 1);
-        assert_eq!([serve(), serve()], [0, 1]);
+        assert_eq!([Queue::Strangers; 2].map(serve), [0, 1]);
         merchant.send(&turns, MAX_BATCH);
-        assert_eq!((0..12).map(|_| serve()).sum::<usize>(), MAX_BATCH);
+        assert_eq!(serve(Queue::Merchants), MAX_BATCH);
         assert!(flooders.iter().all(|flooder| flooder.caller.standing.is_worst()));
     }
 
@@ -174,9 +202,15 @@ mod tests {
         let (turns, client) = (Turns::default(), Client::several(1).remove(0));
         while client.send(&turns, MAX_BATCH) {}
         for _ in 0..MAX_UNCHECKED / MAX_BATCH {
-            assert!(turns.next_batch().iter().map(|waiter| waiter.line.unwrap()).eq(0..MAX_BATCH as u64));
+            assert!(
+                turns
+                    .next_batch(Queue::Strangers)
+                    .iter()
+                    .map(|waiter| waiter.line.unwrap())
+                    .eq(0..MAX_BATCH as u64)
+            );
         }
-        assert!(turns.wanted().now_or_never().is_none() && client.send(&turns, MAX_BATCH));
+        assert!(turns.wanted(Queue::Strangers).now_or_never().is_none() && client.send(&turns, MAX_BATCH));
     }
 
     #[test]
@@ -184,7 +218,7 @@ mod tests {
         let (turns, mut client) = (Turns::default(), Client::several(1).remove(0));
         while client.send(&turns, MAX_BATCH) {}
         client.answers.1.close();
-        assert!(turns.next_batch().is_empty());
+        assert!(turns.next_batch(Queue::Strangers).is_empty());
         assert_eq!(client.caller.room.available_permits(), MAX_UNCHECKED);
     }
 }

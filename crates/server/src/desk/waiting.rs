@@ -8,11 +8,10 @@ use foldhash::HashMap;
 use tidewater_api::Code;
 use tidewater_chain::{Block, Height, SharedProof, TransferId};
 use tidewater_validator::Admission;
-use tokio::task::yield_now;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::settle::settle;
-use super::{BusyAt, Outcome, Placed, Tickets, Waiter};
+use super::{Intake, Outcome, Placed, Waiter};
 use crate::progress::{Notice, Notices};
 use crate::service::Service;
 
@@ -26,25 +25,22 @@ struct Waiting {
     height: Height,
 }
 
-pub(super) async fn serve(node: Arc<Service>, mut notices: Notices, tickets: Tickets, busy_at: BusyAt) {
-    let mut waiting = Waiting { node, pending: HashMap::default(), height: 0 };
+pub(super) async fn serve(intake: Arc<Intake>, mut notices: Notices) {
+    let mut waiting = Waiting { node: intake.node.clone(), pending: HashMap::default(), height: 0 };
     let mut sweeps = interval(SWEEP_INTERVAL);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             notice = notices.recv() => match notice {
                 Some(Notice::Admitted { ticket, verdicts }) => {
-                    let waiters = tickets.lock().remove(&ticket).unwrap_or_default();
+                    let waiters = intake.redeem(ticket);
                     if verdicts.iter().any(|verdict| matches!(verdict, Admission::Busy { .. })) {
-                        *busy_at.lock() = Some(Instant::now());
+                        intake.on_busy();
                     }
                     waiting.judge(waiters.into_iter().zip(verdicts));
                 }
                 Some(Notice::Final { block, proof, at }) => {
-                    // Receipts go out first. Without any, a node that catches up must not wait a round for each block.
-                    if waiting.answer(&block, &proof, at) {
-                        yield_now().await;
-                    }
+                    waiting.answer(&block, &proof, at);
                     waiting.node.registers.keep(&block);
                     waiting.sweep();
                 }
@@ -89,12 +85,10 @@ impl Waiting {
         }
     }
 
-    /// Says whether it gave any receipt.
-    fn answer(&mut self, block: &Block, proof: &SharedProof, at: Instant) -> bool {
+    fn answer(&mut self, block: &Block, proof: &SharedProof, at: Instant) {
         self.height = block.header().height;
-        let before = self.pending.len();
-        if before == 0 || block.body().ids().is_empty() {
-            return false;
+        if self.pending.is_empty() || block.body().ids().is_empty() {
+            return;
         }
         let proof = &proof.whole();
         for (index, id) in block.body().ids().iter().enumerate() {
@@ -105,7 +99,6 @@ impl Waiting {
                 waiter.answer(Outcome::Final(placed));
             }
         }
-        self.pending.len() < before
     }
 
     /// Without an answer they would keep their seats until they expire.

@@ -107,6 +107,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<S> {
         if *has_backlog {
             let mut backlogs = backlogs.0.lock();
             let backlog = backlogs.get_mut(number).ok_or(ErrorKind::ConnectionAborted)?;
+            // The connection may have changed lanes.
+            backlog.waker.clone_from(cx.waker());
             if let Poll::Ready(Ok(count)) = written {
                 backlog.taken_bytes += count as u64;
                 // To have read fast buys no time to read nothing.

@@ -2,19 +2,21 @@
 
 mod backlog;
 mod blocks;
+mod connection;
 mod dashboard;
 mod description;
 mod excerpts;
 mod failure;
-mod floor;
 mod freshness;
 mod info;
+mod lanes;
 mod lines;
 mod parameters;
 mod queries;
 mod room;
 mod server;
 mod snapshots;
+mod socket;
 mod statements;
 mod stream;
 mod transfers;

@@ -1,32 +1,35 @@
-//! The API's thread and its connections.
+//! Taking connections, and speaking HTTP on them.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::thread::JoinHandle;
-use std::time::Duration;
+use std::thread::available_parallelism;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::body::HttpBody;
+use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL};
 use axum::http::{HeaderMap, Method};
+use axum::response::IntoResponse;
 use futures_util::future::BoxFuture;
 use hyper::server::conn::http1;
 use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use socket2::{Domain, Socket, Type};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::yield_now;
+use socket2::{Domain, Type};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
 use tokio_io_timeout::TimeoutStream;
 
 use super::backlog::{Backlogs, Watched};
-use super::floor::{Connection, Errand, Floor};
+use super::connection::{Connection, Connections};
+use super::failure::Failure;
+use super::lanes::{Lane, Lanes, Threads};
 use super::room::Room;
+use super::socket::Socket;
 use crate::asker::Asker;
-use crate::desk::{Caller, Desk, Seats};
+use crate::desk::{Checkers, Desk, Runtimes, Seats};
 use crate::halt::Halt;
 use crate::progress::Notices;
 use crate::service::Service;
@@ -34,35 +37,29 @@ use crate::service::Service;
 const MAX_CONNECTIONS: u64 = 8192;
 /// The usual 128 is too short for clients that all fail over at once.
 const BACKLOG: i32 = 4096;
-/// How many connections are taken in for each round of the floor: about as many as it can serve in one.
-const ARRIVALS_PER_ROUND: usize = 16;
 /// Clients must never use up the file descriptors that the log needs.
 const RESERVED_FILES: u64 = 512;
 /// A connection's buffer each way, and so the longest request head. Every connection may fill a few, so it is the least there is.
 const BUFFER_BYTES: usize = 8 << 10;
-/// How much the kernel takes beyond what it can send at once. Left alone it takes megabytes for each client that reads nothing.
-#[cfg(target_os = "linux")]
-const UNSENT_BYTES: u32 = 32 << 10;
 /// How long a connection may take to send its next request's head.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a client may read nothing while an answer waits for it.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
-/// Threads for reading the archive. They start when first needed, and then stay.
-const READ_THREADS: usize = 4;
-const READ_THREAD_LIFETIME: Duration = Duration::from_secs(365 * 86_400);
+/// These check more signatures than the core thread can take.
+const MOST_CHECKERS: usize = 4;
 
 /// The API's port, taken before the slow part of a start so that a clash shows at once. It refuses connections until the
 /// server starts, so that clients turn to another node and do not hang.
 pub struct Listener {
-    socket: Socket,
+    socket: socket2::Socket,
     address: SocketAddr,
 }
 
 impl Listener {
     /// Takes the port.
     pub fn bind(address: SocketAddr) -> Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         // Else the connections of the last run would keep the port for a minute.
         socket.set_reuse_address(true)?;
         socket.bind(&address.into()).with_context(|| cannot_serve(address))?;
@@ -80,36 +77,34 @@ fn cannot_serve(address: SocketAddr) -> String {
     format!("cannot serve HTTP on {address}; stop whatever uses the port, or change `api` in the config")
 }
 
-/// Serves the API on one thread. Dropping it closes every connection.
+/// Serves the API. Dropping it closes every connection.
 pub struct Server {
     address: SocketAddr,
-    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    _threads: Threads,
 }
 
 impl Server {
-    /// Starts the thread.
+    /// Starts the threads.
     pub fn start(listener: Listener, node: Service, notices: Notices, halt: &Arc<Halt>) -> Result<Self> {
-        let socket = listener.open()?;
-        let (address, (stop, stopped)) = (socket.local_addr()?, oneshot::channel());
-        let thread = halt.spawn("http", move || {
-            let mut runtime = tokio::runtime::Builder::new_current_thread();
-            runtime.thread_name("http-read").max_blocking_threads(READ_THREADS);
-            runtime.thread_keep_alive(READ_THREAD_LIFETIME).enable_all().build()?.block_on(async {
-                let (node, seats) = (Arc::new(node), Seats::default());
-                let (room, backlogs, metrics) = (Room::new(), Backlogs::default(), node.metrics.clone());
-                let router =
-                    super::router(node.clone(), Desk::open(&node, notices, seats.clone()), room.clone());
-                let count_closed = move |count| metrics.count_drops("connections", count);
-                tokio::spawn(room.close_hoarders(backlogs.clone(), count_closed));
-                let (arrive, arrivals) = mpsc::channel(ARRIVALS_PER_ROUND);
-                tokio::spawn(Floor::new(connection_limit(), seats, node.metrics.clone()).serve(arrivals));
-                tokio::spawn(node.keep_vigil());
-                tokio::spawn(accept(TcpListener::from_std(socket)?, router, backlogs, arrive));
-                let _ = stopped.await;
-                Ok(())
-            })
-        })?;
-        Ok(Self { address, running: Some((stop, thread)) })
+        let (mut _threads, node, seats) = (Threads::default(), Arc::new(node), Seats::default());
+        let lanes = _threads.start_lanes(halt)?;
+        let threads = available_parallelism().map_or(1, usize::from).min(MOST_CHECKERS);
+        let checkers = Checkers { pool: _threads.start_pool("http-check", threads)?, threads };
+        let [desk, strangers, merchants] =
+            [Lane::Desk, Lane::Submitting, Lane::Merchants].map(|lane| lanes.runtime(lane));
+        let runtimes = Runtimes { desk, strangers, merchants, checkers };
+        let (room, backlogs, metrics) = (Room::new(), Backlogs::default(), node.metrics.clone());
+        let router = super::router(
+            node.clone(),
+            Desk::open(node.clone(), notices, seats.clone(), runtimes),
+            room.clone(),
+        );
+
+        let connections = Connections::new(connection_limit(), metrics.clone());
+        desk.spawn(connections.clone().close_hoarders(seats));
+        desk.spawn(room.close_hoarders(backlogs.clone(), move |it| metrics.count_drops("connections", it)));
+        desk.spawn(node.keep_vigil());
+        Ok(Self { address: serve(listener, router, backlogs, connections, lanes)?, _threads })
     }
 
     /// Where it listens, with the port filled in.
@@ -118,31 +113,32 @@ impl Server {
     }
 }
 
-impl Drop for Server {
-    fn drop(&mut self) {
-        if let Some((stop, thread)) = self.running.take() {
-            drop(stop);
-            // A failure has already been reported through `Halt`.
-            let _ = thread.join();
+/// Takes connections from now on, and says where.
+fn serve(
+    listener: Listener,
+    router: Router,
+    backlogs: Backlogs,
+    connections: Arc<Connections>,
+    lanes: Lanes,
+) -> Result<SocketAddr> {
+    let runtime = lanes.runtime(Lane::Asking).clone();
+    let _within = runtime.enter();
+    let listener = TcpListener::from_std(listener.open()?)?;
+    let address = listener.local_addr()?;
+    runtime.spawn(async move {
+        for number in 0.. {
+            let Ok((socket, peer)) = listener.accept().await else {
+                tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+                continue;
+            };
+            let (socket, place) =
+                (backlogs.watch(Socket::new(socket)), connections.admit(number, Instant::now()).await);
+            let client = (socket, peer.ip(), number as u16);
+            let work = converse(client, router.clone(), place.connection.clone(), lanes.clone());
+            place.run(lanes.clone(), Lane::Asking, Box::pin(Asker::default().scope(work)));
         }
-    }
-}
-
-async fn accept(listener: TcpListener, router: Router, backlogs: Backlogs, arrive: mpsc::Sender<Connection>) {
-    for number in (0..=u16::MAX).cycle() {
-        let Ok(arrival) = arrive.reserve().await else { return };
-        let Ok((socket, peer)) = listener.accept().await else {
-            tokio::time::sleep(PAUSE_AFTER_ERROR).await;
-            continue;
-        };
-        let _ = socket.set_nodelay(true);
-        #[cfg(target_os = "linux")]
-        let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
-        let socket = backlogs.watch(socket);
-        let (caller, errand) = (Arc::<Caller>::default(), Arc::<Mutex<Errand>>::default());
-        let work = converse((socket, peer.ip(), number), router.clone(), caller.clone(), errand.clone());
-        arrival.send(Connection { caller, errand, work: Box::pin(Asker::default().scope(work)) });
-    }
+    });
+    Ok(address)
 }
 
 /// Raises the limit on open files as far as it goes, and says how many connections fit within it.
@@ -153,7 +149,7 @@ fn connection_limit() -> usize {
     files.saturating_sub(RESERVED_FILES).max(files / 4).min(MAX_CONNECTIONS) as usize
 }
 
-/// Lets a handler do work beside its answer. That work is the connection's: it runs in its turns, and ends with it.
+/// Lets a handler do work beside its answer. That work is the connection's: it runs in its lane, and ends with it.
 #[derive(Clone)]
 pub(super) struct Alongside(mpsc::UnboundedSender<BoxFuture<'static, ()>>);
 
@@ -173,30 +169,31 @@ fn client_address(peer: IpAddr, headers: &HeaderMap) -> IpAddr {
 
 /// Errors here are the client's own affair: it has left, or does not speak HTTP.
 async fn converse(
-    (socket, peer, number): (Watched<TcpStream>, IpAddr, u16),
+    (socket, peer, number): (Watched<Socket>, IpAddr, u16),
     router: Router,
-    caller: Arc<Caller>,
-    errand: Arc<Mutex<Errand>>,
+    connection: Arc<Connection>,
+    lanes: Lanes,
 ) {
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let (router, (alongside, mut side_work)) = (TowerToHyperService::new(router), mpsc::unbounded_channel());
     let service = service_fn(move |mut request: hyper::Request<_>| {
         Asker::new(client_address(peer, request.headers()), number).take_over();
-        request.extensions_mut().insert(caller.clone());
+        request.extensions_mut().insert(connection.caller.clone());
         request.extensions_mut().insert(Alongside(alongside.clone()));
-        let if_streamed =
-            if request.method() == Method::POST { Errand::Submitting } else { Errand::Following };
-        let (response, errand) = (router.call(request), errand.clone());
-        *errand.lock() = Errand::Asking;
+        let if_streamed = if request.method() == Method::POST { Lane::Submitting } else { Lane::Following };
+        let (response, connection, lanes) = (router.call(request), connection.clone(), lanes.clone());
         async move {
-            // One request a turn, however many the client has sent ahead.
-            yield_now().await;
-            response.await.inspect(|it| {
-                if it.body().size_hint().exact().is_none() {
-                    *errand.lock() = if_streamed;
+            let response = match lanes.begin(connection.on_request(Instant::now())).await {
+                Ok(()) => response.await,
+                Err(code) => {
+                    let headers = [(ACCESS_CONTROL_ALLOW_ORIGIN, "*"), (CACHE_CONTROL, "no-store")];
+                    Ok((headers, Failure::from(code)).into_response())
                 }
-            })
+            };
+            let is_streamed = response.as_ref().is_ok_and(|it| it.body().size_hint().exact().is_none());
+            connection.on_answer(Instant::now(), is_streamed.then_some(if_streamed));
+            response
         }
     });
     let http = http1::Builder::new()
@@ -221,6 +218,7 @@ mod tests {
     use axum::http::StatusCode;
     use axum::routing::get;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
 
     use super::*;
 
@@ -233,7 +231,7 @@ mod tests {
         (status.ends_with(b"200"), socket)
     }
 
-    /// The room's own tests have neither real sockets nor the floor.
+    /// The room's own tests have neither real sockets nor lanes.
     #[tokio::test]
     async fn connections_that_read_nothing_are_closed_for_one_that_waits_for_room() {
         static BLOCK: [u8; 10 << 20] = [0; 10 << 20];
@@ -245,10 +243,12 @@ mod tests {
             let reserved = room.reserve().await.map_err(|_| StatusCode::TOO_MANY_REQUESTS)?;
             room.hold(BLOCK.as_slice(), Some(reserved)).map_err(|_| StatusCode::TOO_MANY_REQUESTS)
         };
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (address, (arrive, arrivals)) = (listener.local_addr().unwrap(), mpsc::channel(1));
-        tokio::spawn(Floor::new(100, Seats::default(), Arc::default()).serve(arrivals));
-        tokio::spawn(accept(listener, Router::new().route("/", get(block)), backlogs, arrive));
+        let (mut threads, listener) =
+            (Threads::default(), Listener::bind(([127, 0, 0, 1], 0).into()).unwrap());
+        let (lanes, router) =
+            (threads.start_lanes(&Arc::default()).unwrap(), Router::new().route("/", get(block)));
+        let address =
+            serve(listener, router, backlogs, Connections::new(100, Arc::default()), lanes).unwrap();
 
         let mut hoarders = Vec::new();
         for client in 1..=25 {

@@ -6,7 +6,7 @@ use std::path::Path;
 use rustix::param::{clock_ticks_per_second, page_size};
 
 /// The names of the threads that last as long as the node. The rest, such as a checkpoint's, are "other".
-const ROLES: [&str; 14] = [
+const ROLES: [&str; 20] = [
     "core",
     "votes",
     "worker",
@@ -15,6 +15,12 @@ const ROLES: [&str; 14] = [
     "reader",
     "archive",
     "http",
+    "http-ask",
+    "http-follow",
+    "http-submit",
+    "http-crowd",
+    "http-desk",
+    "http-check",
     "http-read",
     "net-receive",
     "net-send",
