@@ -126,6 +126,7 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 - [Five misses that looked like one](starved-merchants.md): heights spent on nothing, a liar that keeps a client, and why the schedule stays
 - [How submitted transfers reach the machine](api-intake.md): batching on the API's thread
 - [A crowd of connections](crowds.md): sharing that thread
+- [Lanes, and what the entry validator pays](lanes.md): threads in place of that scheduler, batches that wait only when it is free, and receipts from a part of a block
 - [Seats that nobody can take from a merchant](seats.md): copies, and clients that read nothing
 
 ## The machine
@@ -330,7 +331,7 @@ The first 47 are numbered by their harm, worst first. Those that are still open 
 - [122. A till waited out a silent node while no other was healthy](bugs/bug-122-till-waits.md): its six slots run from the first answer
 - [123. With short slots, followers in a line were not healthy](bugs/bug-123-short-slots.md): the word is renewed by the slot
 - [124. Each start in one process left a trace open](bugs/bug-124-trace-left-open.md): its thread ends with the validator
-- [140. Beside a crowd, one slow turn holds up an answer](bugs/bug-140-interrupted-turn.md): turns were timed by the clock; one that really is long is still open
+- [140. Beside a crowd, one slow turn holds up an answer](bugs/bug-140-interrupted-turn.md): turns were timed by the clock; lanes ended the rest
 - [141. One that has lost its disk withholds blocks in a stall](bugs/bug-141-withheld-in-a-stall.md): two promises conflict; open
-- [142. A crowd can hold up those who follow blocks](bugs/bug-142-pass-in-the-crowd.md): a pass goes to one who waits for the thread; open
+- [142. A crowd can hold up those who follow blocks](bugs/bug-142-pass-in-the-crowd.md): a pass goes to one who waits for the thread; ended by lanes
 - [144. The proxy's test did not wait for its validator to stop](bugs/bug-144-proxy-test-race.md): a race in the test, which broke D51 once

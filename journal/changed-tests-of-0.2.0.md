@@ -118,3 +118,12 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 | `second_word` plays each seed after a kill, and also after a reboot | They are two mechanisms now |
 | Liars who withhold votes to skip also withhold pre-votes and their sums. A twin is no longer revoked at its start by its other self's votes | Both keep the liars as strong as they were |
 | The oracle excuses a restarted leader only for the window that it had begun, unless it has rebooted | Stricter: it was every window claimed |
+
+## Changed with the API's lanes, not yet reviewed
+
+| change | reason |
+|---|---|
+| The tests of the floor's order, slices and timing of turns, and of `Rest`, are gone | So is [that scheduler](lanes.md). The two on which connection is closed moved to `connection.rs` with the same cases |
+| The expected failures of bugs 140 and 142 drove the floor's lane and the gate alone. Two passing tests in `lanes.rs` replace them | They run a real lane beside 8,000 askers, and count the requests that overtake |
+| `a_newcomer_waits_one_round_and_a_merchant_not_even_that` expects the merchant's transfers in one batch, not twelve | Merchants have a queue of their own |
+| `a_banned_peer_is_asked_for_no_block` first takes the pong that a ban now sends | Its assertion is the same |

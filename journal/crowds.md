@@ -17,7 +17,7 @@ a round, all but stopped. This is from reading the code; the rounds were not tim
 | A thread for the desk | The merchants' connections still queue with the crowd. |
 | One request a turn, first come first served | The crowd chooses the request, and so the length of a round. |
 | Connections in good standing go first | One transfer would buy a connection that place for ever. |
-| **Time each turn; transfers earn time** | [Chosen](../docs/design/node.md#sharing-the-thread). |
+| **Time each turn; transfers earn time** | [Chosen](../docs/design/server.md#lanes). |
 
 The limit of 1,024 streams went with it. A connection carries one stream at most, so that limit only let 1,024 silent streams shut out
 all others. The limit on connections had the same fault, and now a newcomer always gets a seat.

@@ -15,7 +15,7 @@ told `busy`. Three kinds of client took them all, while `/health` said 200.
 | a connection may hold as many as are left free | Each hoarder halves what is left, and gives none back. Eighteen leave nothing. |
 | when all are taken, close whoever holds most | Among 8,000 small hoarders, that is the merchant. |
 | keep the upper half for those in good standing, as before | One good transfer buys the standing, and 512 lines of junk come in before it is lost. |
-| **own seats, seats that must be earned, and closing those who do not read** | [Chosen](../docs/design/node.md#seats). Nobody is refused, and the seats that matter cost one good transfer for every two. |
+| **own seats, seats that must be earned, and closing those who do not read** | [Chosen](../docs/design/server.md#seats). Nobody is refused, and the seats that matter cost one good transfer for every two. |
 
 Since nobody is refused, a line without a seat no longer exists, nor does the second limit that bounded those.
 An answer now keeps its seat until the socket has taken it. A connection's buffers went from 64 to 8 KiB, and the kernel is told to take no more than
@@ -42,7 +42,7 @@ The commits are named as they landed. Each ran on a slightly earlier state of th
 
 **Wrong guesses.**
 
-- The deaf streams shared a lane with those who follow events, each of whom then had one 8,000th of it. So there are [four lanes](../docs/design/node.md#sharing-the-thread).
+- The deaf streams shared a lane with those who follow events, each of whom then had one 8,000th of it. So there are [four lanes](../docs/design/server.md#lanes).
 - We took the rise for waiters that pile up before the archive once the flood's transfer has expired, and made them fewer and smaller. It did not help, and a
   count showed few waiting there. The HTTP library holds up to three read buffers for a connection whose input waits, and halving those did: side by side
   on one seed, the rise was 56 MB with 16 KiB and 17 MB with 8.

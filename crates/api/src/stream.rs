@@ -1,5 +1,6 @@
 //! The lines that `POST /v1/transfers/stream` answers with.
 
+use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,6 +53,30 @@ pub struct Inclusion {
     /// The signature in the block, if it is not the one that was sent: a sender can sign one payment in many ways.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub signature: Option<Signature>,
+}
+
+impl Inclusion {
+    /// Appends what [`write_line`](crate::write_line) would for its [`StreamEvent::Final`].
+    ///
+    /// It is a kilobyte of hex for every transfer, which the JSON library would copy twice and search for characters to escape.
+    pub fn write_line(&self, out: &mut Vec<u8>) {
+        fn hex<const N: usize>(before: &[u8], bytes: &[u8; N], out: &mut Vec<u8>) {
+            out.extend_from_slice(before);
+            out.extend_from_slice(const_hex::Buffer::<N>::new().format(bytes).as_bytes());
+            out.push(b'"');
+        }
+        let Self { id, height, index, path, signature } = self;
+        hex(br#"{"type":"final","id":""#, &id.0, out);
+        write!(out, r#","height":{height},"index":{index},"path":["#).expect("memory takes any write");
+        for (level, node) in path.iter().enumerate() {
+            hex(if level == 0 { b"\"" } else { b",\"" }, &node.0, out);
+        }
+        out.push(b']');
+        if let Some(signature) = signature {
+            hex(br#","signature":""#, &signature.0, out);
+        }
+        out.extend_from_slice(b"}\n");
+    }
 }
 
 /// Why a line was not taken.

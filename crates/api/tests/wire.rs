@@ -1,8 +1,10 @@
 //! What clients in other languages depend on.
 
 use tidewater_api::{Code, FinalBlock, FrameError, Problem, StreamEvent};
+use tidewater_api::{Inclusion, write_line};
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{Claim, Finality, FinalityProof, Header};
+use tidewater_chain::{Hash, Signature};
 
 #[test]
 fn every_kind_of_line_reads_and_writes_the_same() {
@@ -56,4 +58,17 @@ fn proof() -> FinalityProof {
     let test = TestChain::new(&[1]);
     let finality = Finality::OneRound(test.certificate(Claim::FastFinal(test.chain.genesis_block()), &[0]));
     FinalityProof { header: Header::GENESIS, descendants: Vec::new(), finality }
+}
+
+#[test]
+fn an_inclusion_writes_the_line_that_the_json_library_would() {
+    for (depth, signature) in [(0, None), (1, Some(Signature([0xab; 64]))), (17, None)] {
+        let path = (0..depth).map(|level| Hash::of(&[&[level]])).collect();
+        let inclusion =
+            Inclusion { id: Hash([7; 32]), height: u64::MAX, index: depth.into(), path, signature };
+        let (mut ours, mut theirs) = (Vec::new(), Vec::new());
+        inclusion.write_line(&mut ours);
+        write_line(&StreamEvent::Final(inclusion), &mut theirs);
+        assert_eq!(String::from_utf8(ours), String::from_utf8(theirs));
+    }
 }

@@ -3,8 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use bech32::primitives::decode::CheckedHrpstring;
-use bech32::{Bech32m, ByteIterExt, Fe32IterExt, Hrp};
+use bech32::{Bech32m, ByteIterExt, Checksum, Fe32IterExt, Hrp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("tide");
@@ -86,20 +85,71 @@ impl FromStr for Address {
     type Err = BadAddress;
 
     fn from_str(text: &str) -> Result<Self, BadAddress> {
+        if let Some(address) = decode(text) {
+            return Ok(address);
+        }
         if !text.get(..5).is_some_and(|start| start.eq_ignore_ascii_case("tide1")) {
             let is_hex = const_hex::decode_to_array::<_, 32>(text).is_ok();
             return Err(if is_hex { BadAddress::Hex } else { BadAddress::Prefix });
         }
-        if text.chars().count() != CHARACTERS {
-            return Err(BadAddress::Length);
-        }
-        // The last character of the key has four spare bits. They are zero, so that a key has one spelling.
-        let checked = CheckedHrpstring::new::<Bech32m>(text).ok();
-        let checked = checked.filter(|it| it.hrp() == PREFIX && it.validate_segwit_padding().is_ok());
-        let checked = checked.ok_or(BadAddress::Typo)?;
-        let mut key = checked.byte_iter();
-        Ok(Self(std::array::from_fn(|_| key.next().expect("the length was checked"))))
+        Err(if text.chars().count() == CHARACTERS { BadAddress::Typo } else { BadAddress::Length })
     }
+}
+
+/// The address that `text` spells, all in one case.
+///
+/// Every transfer that enters has two. The library reads any prefix and length, in several passes, and takes ten times as long.
+fn decode(text: &str) -> Option<Address> {
+    /// Each letter's five bits, with a mark for its case. Anything else has both marks.
+    const VALUES: [u8; 256] = {
+        let (mut values, mut value) = ([SMALL | CAPITAL; 256], 0);
+        while value < 32 {
+            let letter = b"qpzry9x8gf2tvdw0s3jn54khce6mua7l"[value as usize];
+            values[letter.to_ascii_uppercase() as usize] = value | CAPITAL;
+            values[letter as usize] = if letter.is_ascii_digit() { value } else { value | SMALL };
+            value += 1;
+        }
+        values
+    };
+    const SMALL: u8 = 0x20;
+    const CAPITAL: u8 = 0x40;
+    /// The residue of the prefix: the high bits of its letters, a zero, and their low bits.
+    const START: u32 = residue(1, &[3, 3, 3, 3, 0, b't', b'i', b'd', b'e']);
+
+    let (other_case, letters) = match text.as_bytes().split_first_chunk()? {
+        (b"tide1", letters) => (CAPITAL, letters),
+        (b"TIDE1", letters) => (SMALL, letters),
+        _ => return None,
+    };
+    let values = <&[u8; CHARACTERS - 5]>::try_from(letters).ok()?.map(|letter| VALUES[usize::from(letter)]);
+    let mut key = [0; 35];
+    for (bytes, values) in key.as_chunks_mut::<5>().0.iter_mut().zip(values.as_chunks::<8>().0) {
+        let bits = values.iter().fold(0, |bits, value| bits << 5 | u64::from(value & 31));
+        bytes.copy_from_slice(&bits.to_be_bytes()[3..]);
+    }
+    let marks = values.iter().fold(0, |marks, value| marks | value);
+    // The last character of the key has four spare bits. They are zero, so that a key has one spelling.
+    let is_sound = marks & other_case == 0 && key[32] >> 4 == 0;
+    (is_sound && residue(START, &values) == Bech32m::TARGET_RESIDUE).then_some(Address(*key.first_chunk()?))
+}
+
+/// The checksum's polynomial after it has taken the low five bits of each of `values`.
+const fn residue(mut residue: u32, mut values: &[u8]) -> u32 {
+    const REDUCTIONS: [u32; 32] = {
+        let (mut reductions, mut top) = ([0; 32], 1_usize);
+        while top < 32 {
+            reductions[top] =
+                reductions[top & (top - 1)] ^ Bech32m::GENERATOR_SH[top.trailing_zeros() as usize];
+            top += 1;
+        }
+        reductions
+    };
+    while let [value, rest @ ..] = values {
+        residue =
+            (residue & 0x1ff_ffff) << 5 ^ (*value & 31) as u32 ^ REDUCTIONS[(residue >> 25) as usize & 31];
+        values = rest;
+    }
+    residue
 }
 
 impl fmt::Display for Address {

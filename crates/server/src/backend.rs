@@ -1,5 +1,6 @@
 //! What the API needs from whoever keeps the ledger. A validator and a follower differ only in their [`Backend`].
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -78,6 +79,8 @@ pub trait Backend: Send + Sync {
 pub struct Mentions {
     /// The blocks, in order.
     pub heights: Vec<Height>,
+    /// For each of them, the places outside which it has none, rising. If there are no ranges, they may be anywhere.
+    pub places: Vec<Vec<Range<u32>>>,
     /// No other block up to this height has any.
     pub through: Height,
 }

@@ -1,7 +1,7 @@
 //! The HTTP server that validators and followers share: the API, its metrics and the dashboard.
 //!
 //! A node implements [`Backend`], reports what becomes final through [`Progress`], and starts a [`Server`] on the [`Service`]
-//! made of the two. `docs/reference/api.md` describes the API, and `docs/design/node.md` its threads and limits.
+//! made of the two. `docs/reference/api.md` describes the API, and `docs/design/server.md` its threads and limits.
 
 mod asker;
 mod backend;

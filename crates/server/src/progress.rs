@@ -35,6 +35,8 @@ pub enum Notice {
         ticket: u64,
         /// One for each of its transfers.
         verdicts: Vec<Admission>,
+        /// Any transfer that is submitted by then will be final as soon as if it were submitted now.
+        unhurried_until: Instant,
     },
     /// Sent by [`Progress::announce`].
     Final {

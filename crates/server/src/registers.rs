@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_chain::{Block, Chain, Excerpt, Header, Height, Register, TransferId};
+use tidewater_chain::{Chain, Excerpt, Header, Height, Register, TransferId};
 
 /// A client has this many blocks after an expiry to ask for its proof. Later, the oldest blocks are read for it.
 const GRACE_BLOCKS: Height = 32;
@@ -21,9 +21,9 @@ impl Registers {
     }
 
     /// Keeps the register of a final block, for as long as it is among the latest.
-    pub(crate) fn keep(&self, block: &Block) {
+    pub(crate) fn keep(&self, header: &Header, register: &Arc<Register>) {
         let mut held = self.held.lock();
-        held.insert(block.header().height, (*block.header(), block.register().clone()));
+        held.insert(header.height, (*header, register.clone()));
         while held.len() as Height > self.span {
             held.pop_first();
         }
@@ -37,7 +37,7 @@ impl Registers {
 #[cfg(test)]
 mod tests {
     use tidewater_chain::testing::TestChain;
-    use tidewater_chain::{Body, Hash};
+    use tidewater_chain::{Block, Body, Hash};
 
     use super::*;
 
@@ -48,7 +48,8 @@ mod tests {
         let (oldest, tip) = (1001, 1000 + registers.span);
         for height in (900..=tip).chain(1..900) {
             let parent = Header { height: height - 1, ..Header::GENESIS };
-            registers.keep(&Block::seal(&chain.id(), height, &parent, 1, Body::default()));
+            let block = Block::seal(&chain.id(), height, &parent, 1, Body::default());
+            registers.keep(block.header(), block.register());
         }
         let held = (1..=tip).filter(|height| registers.excerpt(*height, &Hash::ZERO).is_some());
         assert!(held.eq(oldest..=tip));

@@ -1,6 +1,7 @@
 //! Checks each transfer's signature once, however often it comes: from a client, again after "busy", from a
 //! forwarder, and at last in a block.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -29,20 +30,25 @@ impl RememberingVerifier {
         Self { chain, passed: Mutex::default() }
     }
 
-    /// For each transfer whether it has passed before, and those that have not.
-    fn recall(&self, transfers: &[Transfer]) -> (Vec<bool>, Vec<Transfer>) {
-        let leaves: Vec<_> = {
+    /// Whether each transfer is well signed. Each comes with its own leaf.
+    pub(crate) fn check(&self, transfers: &[Transfer], leaves: &[Hash]) -> Vec<bool> {
+        let mut verdicts = self.recall(transfers, |place| leaves[place]);
+        let fresh = Vec::from_iter((0..transfers.len()).filter(|&place| !verdicts[place]));
+        let signed = self.chain.check_transfers(&unknown(transfers, &verdicts));
+        fresh.iter().zip(signed).for_each(|(&place, signed)| verdicts[place] = signed);
+        let passed = fresh.into_iter().filter(|&place| verdicts[place]);
+        self.remember(passed.map(|place| (tag(&transfers[place]), leaves[place])).collect());
+        verdicts
+    }
+
+    /// For each transfer whether it has passed before. It asks for the `leaf` only of those that may have.
+    fn recall(&self, transfers: &[Transfer], leaf: impl Fn(usize) -> Hash) -> Vec<bool> {
+        let held: Vec<_> = {
             let passed = self.passed.lock();
-            let leaf = |transfer| passed.iter().find_map(|leaves| leaves.get(&tag(transfer)).copied());
-            transfers.iter().map(leaf).collect()
+            let held = |transfer| passed.iter().find_map(|leaves| leaves.get(&tag(transfer)).copied());
+            transfers.iter().map(held).collect()
         };
-        let (mut known, mut unknown) = (Vec::with_capacity(leaves.len()), Vec::with_capacity(leaves.len()));
-        for (transfer, leaf) in transfers.iter().zip(leaves) {
-            let is_known = leaf.is_some_and(|leaf| leaf == transfer.leaf());
-            known.push(is_known);
-            unknown.extend((!is_known).then_some(transfer));
-        }
-        (known, unknown)
+        held.into_iter().enumerate().map(|(place, held)| held.is_some_and(|it| it == leaf(place))).collect()
     }
 
     fn remember(&self, leaves: Vec<(Tag, Hash)>) {
@@ -55,27 +61,26 @@ impl RememberingVerifier {
     }
 }
 
+fn unknown<'a>(transfers: &'a [Transfer], known: &[bool]) -> Cow<'a, [Transfer]> {
+    match known.contains(&true) {
+        true => transfers.iter().zip(known).filter(|(_, known)| !**known).map(|(it, _)| *it).collect(),
+        false => transfers.into(),
+    }
+}
+
 fn tag(transfer: &Transfer) -> Tag {
     Tag::from_le_bytes(*transfer.signature.0.first_chunk().expect("a signature has 64 bytes"))
 }
 
 impl Verifier for RememberingVerifier {
     fn check_transfers(&self, transfers: &[Transfer]) -> Vec<bool> {
-        let (mut verdicts, unknown) = self.recall(transfers);
-        let signed = self.chain.check_transfers(&unknown);
-        let passed = unknown.iter().zip(&signed).filter(|(_, signed)| **signed);
-        self.remember(passed.map(|(transfer, _)| (tag(transfer), transfer.leaf())).collect());
-        verdicts
-            .iter_mut()
-            .filter(|known| !**known)
-            .zip(signed)
-            .for_each(|(verdict, signed)| *verdict = signed);
-        verdicts
+        self.check(transfers, &Transfer::leaves(transfers))
     }
 
     /// This is asked of blocks, whose transfers seldom come again, so they are not remembered.
     fn check_all_transfers(&self, transfers: &[Transfer]) -> bool {
-        self.chain.check_all_transfers(&self.recall(transfers).1)
+        let known = self.recall(transfers, |place| transfers[place].leaf());
+        self.chain.check_all_transfers(&unknown(transfers, &known))
     }
 
     fn chain(&self) -> &Chain {
@@ -125,7 +130,7 @@ mod tests {
         let verifier = RememberingVerifier::new(test.chain.clone());
         let [seen, fresh] = [1, 2].map(|reference| test.transfer(0, 1, 5, reference, 9));
         assert_eq!(verifier.check_transfers(&[seen]), [true]);
-        assert_eq!(verifier.recall(&[fresh, seen]), (vec![false, true], vec![fresh]));
+        assert_eq!(verifier.recall(&[fresh, seen], |place| [fresh, seen][place].leaf()), [false, true]);
         assert!(verifier.check_all_transfers(&[seen]) && verifier.check_all_transfers(&[seen, fresh]));
 
         for at in 0..seen.to_bytes().len() {

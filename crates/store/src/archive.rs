@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_chain::{
-    Block, Body, Evidence, Finality, FinalityProof, Header, Height, Slot, Transfer, TransferId,
+    Block, Body, Evidence, Finality, FinalityProof, Header, Height, Register, Slot, Transfer, TransferId,
 };
 
 use crate::error::{Error, Result};
 use crate::ids::IdIndex;
+use crate::outlines::Section;
 use crate::reader::Reader;
 use crate::retention::Leaps;
 use crate::unreached::Unreached;
@@ -165,6 +166,26 @@ impl Archive {
         (1..=self.height()).contains(&height).then(|| self.reader.transfers(height)).transpose()
     }
 
+    /// The part of a final block around the transfer at `place`. Where this gives none, [`Self::block`] may still succeed.
+    pub fn section(&self, height: Height, place: u32) -> Result<Option<Section>> {
+        self.require(height)?;
+        if !(1..=self.height()).contains(&height) {
+            return Ok(None);
+        }
+        let row = self.reader.row(height)?;
+        self.reader.outlines.section(&row.header, place, |places| self.reader.peek(&row, places))
+    }
+
+    /// A final block's register, which takes none of its tree. Where this gives none, [`Self::block`] says why.
+    pub fn register(&self, height: Height) -> Result<Option<(Header, Register)>> {
+        self.require(height)?;
+        let Some((header, transfers)) = self.header(height)?.zip(self.transfers(height)?) else {
+            return Ok(None);
+        };
+        let ids = Transfer::ids(&self.reader.chain_id, transfers.len(), |index| transfers[index].to_bytes());
+        Ok(Some((header, Register::new(&ids))).filter(|(_, register)| register.root() == header.register))
+    }
+
     /// The first final block in `slot` or after it.
     pub fn height_from_slot(&self, slot: Slot) -> Result<Option<Height>> {
         let tip = self.reader.tip();
@@ -205,7 +226,7 @@ impl Archive {
         }
         let is_it = |transfer: &Transfer| transfer.id(&self.reader.chain_id) == *id;
         for &index in indexes {
-            if self.reader.peek(height, index)?.as_ref().is_some_and(is_it) {
+            if self.reader.peek(&self.reader.row(height)?, index..index + 1)?.first().is_some_and(is_it) {
                 return Ok(Some(index));
             }
         }
@@ -234,6 +255,7 @@ impl Archive {
     }
 
     fn keep(&self, block: &Arc<Block>) {
+        self.reader.outlines.keep(block);
         let mut cache = self.cache.lock();
         cache.retain(|held| held.id() != block.id());
         cache.push_front(block.clone());

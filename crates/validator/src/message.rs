@@ -204,6 +204,10 @@ impl Hello {
     pub fn for_barrier(nonce: u128) -> Self {
         Self { nonce, finalized: Slot::MAX, certified: Slot::MAX, log: None }
     }
+
+    pub(crate) fn is_for_barrier(&self) -> bool {
+        *self == Self::for_barrier(self.nonce)
+    }
 }
 
 /// Which kinds of vote a log has in each of its latest slots. It has none after them.

@@ -5,6 +5,7 @@ use tidewater_chain::{Committee, Height, Slot, ValidatorId};
 use tidewater_rotor::{Budget, Desk, Limits};
 
 use crate::context::Context;
+use crate::policy::barrier::HELLOS_PER_PEER_PER_S;
 use crate::policy::peers::{
     ANSWERS_PER_PEER_PER_S, QUESTION_PATIENCE, QUESTIONS_WAITING, SHARE_IN_ADVANCE, WORD_PATIENCE,
     WORDS_PER_PEER_PER_S, WORDS_WAITING, replies_per_s,
@@ -48,6 +49,8 @@ impl<T> Rationed<T> {
 pub(crate) struct Replies {
     /// Counts each peer's questions.
     asking: Budget,
+    /// Counts apart its hellos for a barrier, so that its clients cannot keep it from asking for lost votes.
+    barriers: Budget,
     /// It is not the desk for repair, for the chain may hang on these just when that is used up.
     questions: Rationed<Question>,
     /// Pongs and refusals.
@@ -63,13 +66,16 @@ impl Replies {
             Limits { to_one: WORDS_PER_PEER_PER_S, to_all, line: WORDS_WAITING, patience: WORD_PATIENCE };
         Self {
             asking: Budget::new(committee.size(), ANSWERS_PER_PEER_PER_S),
+            barriers: Budget::new(committee.size(), HELLOS_PER_PEER_PER_S),
             questions: Rationed::new(committee, questions),
             words: Rationed::new(committee, words),
         }
     }
 
     pub(crate) fn on_question(&mut self, now: Time, peer: ValidatorId, question: Question) {
-        if self.asking.spend(now, peer, 1) {
+        let is_for_barrier = matches!(&question, Question::Hello(hello) if hello.is_for_barrier());
+        let allowance = if is_for_barrier { &mut self.barriers } else { &mut self.asking };
+        if allowance.spend(now, peer, 1) {
             self.questions.ask(now, peer, question);
         }
     }

@@ -48,6 +48,20 @@ fn each_text_gets_its_verdict_also_in_json() {
     }
 }
 
+proptest! {
+    #[test]
+    fn the_library_reads_every_text_as_we_do(key: [u8; 32], capitals: bool, at in 0..70_usize, letter in 0..128_u8) {
+        let mut text = Address(key).to_string().into_bytes();
+        if capitals {
+            text.make_ascii_uppercase();
+        }
+        text.get_mut(at).into_iter().for_each(|it| *it = letter);
+        let text = String::from_utf8(text).unwrap();
+        let theirs = bech32::decode(&text).ok().map(|(_, key)| key);
+        prop_assert_eq!(text.parse::<Address>().ok().map(|it| it.0.to_vec()), theirs);
+    }
+}
+
 fn is_of_small_order(address: &Address) -> bool {
     CompressedEdwardsY(address.0).decompress().is_some_and(|point| point.is_small_order())
 }

@@ -3,15 +3,15 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_api::Code;
-use tidewater_chain::{Batch, Verifier};
+use tidewater_chain::Batch;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep_until;
 
 use super::turns::{Queue, Turns};
 use super::{Outcome, Waiter};
@@ -21,12 +21,11 @@ use crate::service::Service;
 /// of the last batch share one check, one wake-up of the core and one datagram.
 const MIN_GAP: Duration = Duration::from_millis(2);
 
-/// For a while after a transfer was called busy, the rest queue for blocks anyway, and the processor is what is scarce.
-const BUSY_GAP: Duration = Duration::from_millis(10);
-const BUSY_FOR: Duration = Duration::from_millis(500);
+/// They are gathered for up to this long while that delays no receipt. A batch's fixed costs are most of what a transfer costs here.
+const MAX_GAP: Duration = Duration::from_millis(10);
 
 /// A smaller batch is checked sooner than another thread is woken and has warmed its caches.
-const LEAST_HANDED_OVER: usize = 64;
+const LEAST_HANDED_OVER: usize = 256;
 
 /// The threads that check merchants' large batches.
 pub(crate) struct Checkers {
@@ -40,33 +39,34 @@ pub(super) struct Intake {
     next_ticket: AtomicU64,
     /// The batches that the machine has yet to judge.
     tickets: Mutex<HashMap<u64, Vec<Waiter>>>,
-    /// When the machine last called a transfer busy.
-    busy_at: Mutex<Option<Instant>>,
+    /// Until then no transfer gains by going on sooner.
+    unhurried_until: Mutex<Instant>,
 }
 
 impl Intake {
     pub(super) fn new(node: Arc<Service>) -> Self {
-        let (turns, next_ticket, tickets, busy_at) = Default::default();
-        Self { node, turns, next_ticket, tickets, busy_at }
+        let (turns, next_ticket, tickets) = Default::default();
+        Self { node, turns, next_ticket, tickets, unhurried_until: Instant::now().into() }
     }
 
     /// Checks all that comes to `queue`: on this thread, unless there are `checkers`.
     pub(super) async fn serve(self: Arc<Self>, queue: Queue, checkers: Option<Checkers>) {
         let idle = Arc::new(Semaphore::new(checkers.as_ref().map_or(1, |it| it.threads)));
-        let mut next_batch = Instant::now();
+        let mut last_batch = None::<Instant>;
         loop {
             self.turns.wanted(queue).await;
-            if Instant::now() < next_batch {
-                sleep_until(next_batch).await;
+            let due = last_batch.map(|it| (*self.unhurried_until.lock()).clamp(it + MIN_GAP, it + MAX_GAP));
+            if let Some(due) = due.filter(|&due| Instant::now() < due) {
+                tokio::select! {
+                    () = sleep_until(due.into()) => {}
+                    () = self.turns.filled(queue) => {}
+                }
             }
             // Transfers stay in their queues until a thread is free, so that a better standing can still overtake them.
             let thread = idle.clone().acquire_owned().await;
             let waiters = self.turns.next_batch(queue);
             let is_full = waiters.len() == queue.batch_len();
-            if !is_full {
-                let is_busy = self.busy_at.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
-                next_batch = Instant::now() + if is_busy { BUSY_GAP } else { MIN_GAP };
-            }
+            last_batch = (!is_full).then(Instant::now);
             match checkers.as_ref().filter(|_| waiters.len() >= LEAST_HANDED_OVER) {
                 Some(Checkers { pool, .. }) => {
                     let intake = self.clone();
@@ -98,23 +98,24 @@ impl Intake {
         self.tickets.lock().remove(&ticket).unwrap_or_default()
     }
 
-    /// The machine has called a transfer busy.
-    pub(super) fn on_busy(&self) {
-        *self.busy_at.lock() = Some(Instant::now());
+    /// Lets batches grow until then.
+    pub(super) fn take_time(&self, until: Instant) {
+        let mut unhurried_until = self.unhurried_until.lock();
+        *unhurried_until = until.max(*unhurried_until);
     }
 }
 
 /// Answers the forged transfers, and returns the rest.
-fn check(node: &Service, waiters: Vec<Waiter>) -> (Batch, Vec<Waiter>) {
-    let transfers: Vec<_> = waiters.iter().map(|waiter| *waiter.transfer).collect();
-    let (mut batch, mut signed) = (Batch::default(), Vec::with_capacity(waiters.len()));
-    for (waiter, is_signed) in waiters.into_iter().zip(node.verifier.check_transfers(&transfers)) {
-        if is_signed {
-            batch.push(waiter.id, *waiter.transfer);
-            signed.push(waiter);
-        } else {
-            waiter.answer(Outcome::rejected(Code::BadSignature));
-        }
+fn check(node: &Service, mut waiters: Vec<Waiter>) -> (Batch, Vec<Waiter>) {
+    let (ids, transfers) = waiters.iter().map(|waiter| (waiter.id, *waiter.transfer)).unzip();
+    let batch = Batch::with_ids(ids, transfers);
+    let verdicts = node.verifier.check(batch.transfers(), batch.leaves());
+    let forged = Vec::from_iter((0..verdicts.len()).filter(|&place| !verdicts[place]));
+    if forged.is_empty() {
+        return (batch, waiters);
     }
-    (batch, signed)
+    let mut verdicts = verdicts.into_iter();
+    let forgers = waiters.extract_if(.., |_| verdicts.next() == Some(false));
+    forgers.for_each(|waiter| waiter.answer(Outcome::rejected(Code::BadSignature)));
+    (batch.without(&forged), waiters)
 }

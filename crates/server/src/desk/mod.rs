@@ -24,7 +24,7 @@ pub(crate) use self::credit::Credit;
 pub(crate) use self::intake::Checkers;
 use self::intake::Intake;
 pub(crate) use self::seats::{Seat, Seats};
-pub(crate) use self::settle::{proven_block, receipt};
+pub(crate) use self::settle::receipt;
 use self::turns::Queue;
 pub(crate) use self::turns::{Caller, MAX_BATCH};
 pub(crate) use self::waiter::{Answer, Outcome, Placed, Waiter};

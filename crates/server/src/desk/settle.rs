@@ -1,17 +1,18 @@
 //! Answers from the archive.
 
 use std::collections::{BTreeMap, HashMap};
+use std::iter::from_fn;
 use std::sync::Arc;
 
 use futures_util::future::{join, join_all};
 use tidewater_api::{Code, Problem};
 use tidewater_archive::Question;
-use tidewater_chain::{Block, FinalityProof, Height, Receipt, TransferId};
+use tidewater_chain::{Height, Receipt, TransferId};
 use tidewater_store::{Archive, Error};
 
 use super::{Outcome, Placed, Waiter};
 use crate::backend::explain;
-use crate::service::Service;
+use crate::service::{Proven, Service};
 
 /// Answers transfers that, as of `height`, are either final or past their last height.
 ///
@@ -95,23 +96,35 @@ async fn settle_archived(node: &Service, height: Height, mut waiters: Vec<(Waite
 }
 
 async fn settle_held(node: &Service, blocks: BTreeMap<Height, Vec<(Waiter, u32)>>) {
-    // Once one block is refused as busy, waiting as long for each of the others would only hold the seats.
-    let mut blocks =
-        blocks.into_iter().filter(|(_, found)| found.iter().any(|(it, _)| !it.client.is_closed()));
-    while let Some((height, found)) = blocks.next() {
-        match found[0].0.asker.scope(proven_block(node, height)).await {
-            Ok((block, proof)) => found.into_iter().for_each(|(waiter, index)| {
-                let outcome = match block.body().ids().get(index as usize) == Some(&waiter.id) {
-                    true => Outcome::Final(Placed::new(&waiter.transfer, &block, &proof, index as usize)),
-                    false => Outcome::rejected(Code::Unavailable),
-                };
-                waiter.answer(outcome);
-            }),
-            Err(problem) if problem.code == Code::Busy => {
-                let rest = found.into_iter().chain(blocks.flat_map(|(_, found)| found));
-                return reject(rest.map(|(waiter, _)| waiter), &problem);
+    let mut rest = Vec::from_iter(blocks.into_iter().flat_map(|(height, mut found)| {
+        found.sort_by_key(|(_, index)| *index);
+        found.into_iter().map(move |(waiter, index)| (height, index, waiter))
+    }))
+    .into_iter()
+    .filter(|(.., waiter)| !waiter.client.is_closed())
+    .peekable();
+    while let Some(&(height, index, Waiter { asker, .. })) = rest.peek() {
+        match asker.scope(node.proven(height, index)).await {
+            Ok((proven, proof)) => {
+                let is_here =
+                    |(at, index, _): &(Height, u32, Waiter)| *at == height && proven.places().contains(index);
+                while let Some((_, index, waiter)) = rest.next_if(is_here) {
+                    let (sent, held) = (&waiter.transfer, proven.transfer(index));
+                    let outcome = match held.payment == sent.payment {
+                        true => {
+                            Outcome::Final(Placed::with_path(sent, held, &proof, index, proven.path(index)))
+                        }
+                        false => Outcome::rejected(Code::Unavailable),
+                    };
+                    waiter.answer(outcome);
+                }
             }
-            Err(problem) => reject(found.into_iter().map(|(waiter, _)| waiter), &problem),
+            // Once one is refused as busy, waiting as long for each of the others would only hold the seats.
+            Err(problem) => {
+                let refused =
+                    from_fn(|| rest.next_if(|(at, ..)| *at == height || problem.code == Code::Busy));
+                reject(refused.map(|(.., waiter)| waiter), &problem);
+            }
         }
     }
 }
@@ -123,32 +136,27 @@ pub(crate) async fn receipt(
     id: TransferId,
     expires: Option<Height>,
 ) -> Result<Option<Receipt>, Problem> {
-    let (block, proof) = match (node.read(height, move |archive| locate(archive, &id)).await?, expires) {
-        (Place::At(height, _), _) => proven_block(node, height).await?,
-        (Place::NotFrom(before @ 2..), None) => {
-            return Err(explain(Code::ExpiryNeeded, format!("it is in no block from height {before} on")));
-        }
-        (Place::NotFrom(before), Some(expires)) if may_lie_below(node, before, expires) => {
-            let found = node.recall_block(Question::Transfer { id, expires, before }).await?;
-            let Some((block, proof)) = found else { return Ok(None) };
-            (block, proof.into())
-        }
-        (Place::NotFrom(_), _) => return Ok(None),
-    };
-    let index = block.body().ids().iter().position(|held| *held == id).ok_or(Code::Unavailable)?;
-    let transfer = block.body().transfers()[index];
-    Ok(Some(Placed::new(&transfer, &block, &proof, index).into_receipt(transfer)))
-}
-
-/// A block in memory costs nothing, so a merchant who asks again for a fresh receipt waits behind no reader of old ones.
-pub(crate) async fn proven_block(
-    node: &Service,
-    height: Height,
-) -> Result<(Arc<Block>, Arc<FinalityProof>), Problem> {
-    match node.cached_block(height) {
-        Some(block) => Ok((block, node.proof(height).await?.into())),
-        None => node.read_block(height, async { Ok(|block, proof| (block, Arc::new(proof))) }).await,
-    }
+    let ((proven, proof), index) =
+        match (node.read(height, move |archive| locate(archive, &id)).await?, expires) {
+            (Place::At(height, index), _) => (node.proven(height, index).await?, index),
+            (Place::NotFrom(before @ 2..), None) => {
+                return Err(explain(
+                    Code::ExpiryNeeded,
+                    format!("it is in no block from height {before} on"),
+                ));
+            }
+            (Place::NotFrom(before), Some(expires)) if may_lie_below(node, before, expires) => {
+                let found = node.recall_block(Question::Transfer { id, expires, before }).await?;
+                let Some((block, proof)) = found else { return Ok(None) };
+                let index =
+                    block.body().ids().iter().position(|held| *held == id).ok_or(Code::Unavailable)?;
+                ((Proven::Block(block), proof.into()), index as u32)
+            }
+            (Place::NotFrom(_), _) => return Ok(None),
+        };
+    let transfer =
+        Some(*proven.transfer(index)).filter(|it| it.id(&node.chain.id()) == id).ok_or(Code::Unavailable)?;
+    Ok(Some(Receipt { transfer, index, path: proven.path(index), block: Arc::unwrap_or_clone(proof) }))
 }
 
 fn reject(waiters: impl IntoIterator<Item = Waiter>, problem: &Problem) {

@@ -52,6 +52,10 @@ impl Default for Caller {
 }
 
 impl Caller {
+    fn queue(&self) -> Queue {
+        if self.standing.is_worst() { Queue::Strangers } else { Queue::Merchants }
+    }
+
     pub(crate) fn credit(&self) -> &Credit {
         &self.standing.credit
     }
@@ -67,6 +71,7 @@ pub(super) struct Turns {
     /// For each queue. Together they hold exactly the callers that have transfers unchecked.
     orders: Mutex<[Order; 2]>,
     joined: [Notify; 2],
+    filled: [Notify; 2],
 }
 
 #[derive(Default)]
@@ -80,7 +85,7 @@ struct Order {
 
 impl Turns {
     fn enter(&self, orders: &mut [Order; 2], caller: &Arc<Caller>) {
-        let queue = if caller.standing.is_worst() { Queue::Strangers } else { Queue::Merchants };
+        let queue = caller.queue();
         let order = &mut orders[queue as usize];
         if order.callers.is_empty() {
             self.joined[queue as usize].notify_one();
@@ -100,6 +105,14 @@ impl Turns {
             *unchecked = waiters.into();
             self.enter(&mut orders, caller);
         }
+        if unchecked.len() >= caller.queue().batch_len() {
+            self.filled[caller.queue() as usize].notify_waiters();
+        }
+    }
+
+    /// Waits until one caller comes to have a whole batch, and would soon have to wait for room.
+    pub(super) async fn filled(&self, queue: Queue) {
+        self.filled[queue as usize].notified().await;
     }
 
     /// Waits until somebody wants a turn.

@@ -84,10 +84,25 @@ pub(crate) struct Placed {
 
 impl Placed {
     pub(super) fn new(sent: &Transfer, block: &Block, proof: &Arc<FinalityProof>, index: usize) -> Self {
-        let signature =
-            Some(block.body().transfers()[index].signature).filter(|held| *held != sent.signature);
-        let path = block.body().tree().path(index);
-        Self { proof: proof.clone(), index: index as u32, path, signature, final_at: None }
+        Self::with_path(
+            sent,
+            &block.body().transfers()[index],
+            proof,
+            index as u32,
+            block.body().tree().path(index),
+        )
+    }
+
+    /// `held` is the transfer as the block has it.
+    pub(super) fn with_path(
+        sent: &Transfer,
+        held: &Transfer,
+        proof: &Arc<FinalityProof>,
+        index: u32,
+        path: Vec<Hash>,
+    ) -> Self {
+        let signature = Some(held.signature).filter(|held| *held != sent.signature);
+        Self { proof: proof.clone(), index, path, signature, final_at: None }
     }
 
     pub(crate) fn into_receipt(self, sent: Transfer) -> Receipt {

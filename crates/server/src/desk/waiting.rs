@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use tidewater_api::Code;
 use tidewater_chain::{Block, Height, SharedProof, TransferId};
 use tidewater_validator::Admission;
@@ -18,9 +19,12 @@ use crate::service::Service;
 /// Clients that have left are forgotten at every block, and this often in a stall.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
+/// For a while after a transfer was called busy, the rest queue for blocks anyway, and the processor is what is scarce.
+const BUSY_FOR: Duration = Duration::from_millis(500);
+
 struct Waiting {
     node: Arc<Service>,
-    pending: HashMap<TransferId, Vec<Waiter>>,
+    pending: HashMap<TransferId, SmallVec<[Waiter; 1]>>,
     /// The last block that was searched for them.
     height: Height,
 }
@@ -32,16 +36,15 @@ pub(super) async fn serve(intake: Arc<Intake>, mut notices: Notices) {
     loop {
         tokio::select! {
             notice = notices.recv() => match notice {
-                Some(Notice::Admitted { ticket, verdicts }) => {
+                Some(Notice::Admitted { ticket, verdicts, unhurried_until }) => {
                     let waiters = intake.redeem(ticket);
-                    if verdicts.iter().any(|verdict| matches!(verdict, Admission::Busy { .. })) {
-                        intake.on_busy();
-                    }
+                    let is_busy = verdicts.iter().any(|verdict| matches!(verdict, Admission::Busy { .. }));
+                    intake.take_time(if is_busy { Instant::now() + BUSY_FOR } else { unhurried_until });
                     waiting.judge(waiters.into_iter().zip(verdicts));
                 }
                 Some(Notice::Final { block, proof, at }) => {
                     waiting.answer(&block, &proof, at);
-                    waiting.node.registers.keep(&block);
+                    waiting.node.registers.keep(block.header(), block.register());
                     waiting.sweep();
                 }
                 Some(Notice::Dropped(verdicts)) => waiting.dismiss(verdicts),
@@ -61,7 +64,7 @@ impl Waiting {
         for (waiter, verdict) in verdicts {
             match verdict {
                 Admission::Pending => {
-                    let waiters = self.pending.entry(waiter.id).or_insert_with(|| Vec::with_capacity(1));
+                    let waiters = self.pending.entry(waiter.id).or_default();
                     waiter.admit(waiters.is_empty());
                     waiters.push(waiter);
                 }
@@ -113,7 +116,10 @@ impl Waiting {
         let mut overdue = Vec::new();
         self.pending.retain(|_, waiters| {
             waiters.retain(|waiter| !waiter.client.is_closed());
-            overdue.extend(waiters.extract_if(.., |waiter| waiter.transfer.payment.expires <= self.height));
+            // They have one id, and so one last height.
+            if waiters.first().is_some_and(|waiter| waiter.transfer.payment.expires <= self.height) {
+                overdue.extend(waiters.drain(..));
+            }
             !waiters.is_empty()
         });
         if !overdue.is_empty() {

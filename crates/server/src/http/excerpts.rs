@@ -2,7 +2,9 @@
 
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
-use futures_util::stream::unfold;
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::{iter, unfold};
 use tidewater_api::{Code, ExcerptsQuery, NDJSON, Problem, write_line};
 use tidewater_chain::{Excerpt, Hash};
 use tokio::time::sleep;
@@ -10,6 +12,7 @@ use tokio::time::sleep;
 use super::failure::Reply;
 use super::{Shared, streaming};
 use crate::backend::RETRY_AFTER;
+use crate::service::MAX_BLOCK_READS;
 
 /// For each block that could hold a transfer, the page of its register that would list it.
 ///
@@ -29,17 +32,25 @@ pub(super) async fn excerpts(
         return Err(Problem::new(Code::NotFound, detail).into());
     }
     let heights = (api.node.chain.first_height_for(expires)..=highest).rev();
-    let lines = unfold((api, heights), move |(api, mut heights)| async move {
-        let (height, mut line) = (heights.next()?, Vec::new());
-        let excerpt = loop {
-            match api.node.excerpt(height, id).await {
-                Err(problem) if problem.code == Code::Busy => sleep(RETRY_AFTER).await,
-                excerpt => break excerpt.ok()?,
+    let node = api.node.clone();
+    let read = move |height| {
+        let node = node.clone();
+        async move {
+            loop {
+                match node.excerpt(height, id).await {
+                    Err(problem) if problem.code == Code::Busy => sleep(RETRY_AFTER).await,
+                    excerpt => break excerpt.ok(),
+                }
             }
-        };
+        }
+    };
+    // A read that is not polled would keep its turn, so each pair ends before any of it waits for the client.
+    let pairs = iter(heights).map(read).chunks(MAX_BLOCK_READS).then(join_all).flat_map(iter).boxed();
+    let lines = unfold((api, pairs), move |(api, mut excerpts)| async move {
+        let (excerpt, mut line) = (excerpts.next().await??, Vec::new());
         write_line(&excerpt, &mut line);
         api.excerpts_upload.wait_to_send(line.len()).await;
-        Some((line.into(), (api, heights)))
+        Some((line.into(), (api, excerpts)))
     });
     Ok(streaming(NDJSON, lines))
 }

@@ -17,9 +17,9 @@ impl Lines {
     /// Consumes `bytes` up to the end of the next line that is not blank, or all of them if no such line ends there.
     pub(super) fn next(&mut self, bytes: &mut &[u8]) -> Option<Line> {
         while let Some(end) = memchr::memchr(b'\n', bytes) {
-            self.keep(&bytes[..end]);
+            let rest = &bytes[..end];
             *bytes = &bytes[end + 1..];
-            if let Some(line) = self.end_line() {
+            if let Some(line) = self.end_line(rest) {
                 return Some(line);
             }
         }
@@ -27,13 +27,21 @@ impl Lines {
         None
     }
 
-    /// Ends the line, as the end of the body does.
-    pub(super) fn end_line(&mut self) -> Option<Line> {
+    /// Ends the line with `rest`. The end of the body does so with nothing.
+    pub(super) fn end_line(&mut self, rest: &[u8]) -> Option<Line> {
         self.ended += 1;
-        let parsed = match self.partial.trim_ascii() {
-            _ if self.partial.len() > MAX_TRANSFER_JSON_BYTES => Some(Err(Code::TooLarge)),
+        let line = if self.partial.is_empty() {
+            rest
+        } else {
+            self.keep(rest);
+            &self.partial
+        };
+        // Checked as a whole, its strings need no check each.
+        let parse = |json| serde_json::from_str(str::from_utf8(json).ok()?).ok();
+        let parsed = match line.trim_ascii() {
+            _ if line.len() > MAX_TRANSFER_JSON_BYTES => Some(Err(Code::TooLarge)),
             [] => None,
-            json => Some(serde_json::from_slice(json).map_err(|_| Code::Malformed)),
+            json => Some(parse(json).ok_or(Code::Malformed)),
         };
         self.partial.clear();
         parsed.map(|parsed| (self.ended, parsed))
@@ -61,7 +69,7 @@ mod tests {
             for mut chunk in body.as_bytes().chunks(size) {
                 found.extend(std::iter::from_fn(|| lines.next(&mut chunk)));
             }
-            found.extend(lines.end_line());
+            found.extend(lines.end_line(&[]));
             assert_eq!(
                 found,
                 [(1, Ok(transfer)), (3, Err(Code::TooLarge)), (4, Err(Code::Malformed)), (5, Ok(transfer))]

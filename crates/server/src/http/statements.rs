@@ -1,5 +1,6 @@
 //! An account's transfers, in pages and as a stream of pages.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
@@ -10,13 +11,13 @@ use futures_util::stream::{iter, unfold};
 use tidewater_api::{
     Code, MinHeightQuery, NDJSON, Position, Problem, ProofQuery, Statement, StatementQuery, write_line,
 };
-use tidewater_chain::{Address, Receipt};
+use tidewater_chain::{Address, FinalityProof, Receipt};
 use tokio::time::{sleep, timeout};
 
 use super::failure::Reply;
 use super::{Api, Shared, json, streaming};
 use crate::backend::{Mentions, RETRY_AFTER};
-use crate::desk::proven_block;
+use crate::service::Proven;
 
 /// A full block takes many milliseconds to read, so a page ends after this many.
 const MAX_PAGE_BLOCKS: usize = 16;
@@ -94,37 +95,48 @@ async fn read(
     form: ProofQuery,
 ) -> Result<(Bytes, Position), Problem> {
     let began = Instant::now();
-    let Mentions { heights, through } =
+    let Mentions { heights, places, through } =
         api.node.backend.mentions(address, from.height, MAX_PAGE_BLOCKS).await?;
     // Strangers can fill the room, and must not keep a deposit waiting by that.
     let room = if heights.is_empty() { None } else { api.room.try_reserve() };
     let limit = if room.is_some() { limit } else { limit.min(SHORT_PAGE_TRANSFERS) };
     let (mut transfers, mut weight) = (Vec::new(), 0);
     let mut next = from.max(Position::start_of(through + 1));
-    'page: for height in heights {
+    'page: for (height, places) in heights.into_iter().zip(places) {
         if !transfers.is_empty() && began.elapsed() >= PAGE_TIME {
             next = Position::start_of(height);
             break;
         }
-        let (block, proof) = proven_block(&api.node, height).await?;
-        for (index, &transfer) in (0..).zip(block.body().transfers()) {
-            let (payment, place) = (&transfer.payment, Position { height, index });
-            if place < from || (payment.sender != address && payment.receiver != address) {
+        let mut held = None::<(Proven, Arc<FinalityProof>)>;
+        let places = if places.is_empty() {
+            let (block, proof) = api.node.proven_block(height).await?;
+            vec![held.insert((Proven::Block(block), proof)).0.places()]
+        } else {
+            places
+        };
+        for index in places.into_iter().flatten().filter(|&index| Position { height, index } >= from) {
+            let (proven, proof) = match &held {
+                Some((_, proof)) if index >= proof.header.transfers => break,
+                Some(held) if held.0.places().contains(&index) => held,
+                _ => held.insert(api.node.proven(height, index).await?),
+            };
+            let (transfer, place) = (proven.transfer(index), Position { height, index });
+            let payment = &transfer.payment;
+            if payment.sender != address && payment.receiver != address {
                 continue;
             }
             if weight >= limit {
                 next = place;
                 break 'page;
             }
-            let mut proof = (*proof).clone();
+            let mut proof = (**proof).clone();
             // A gap ends the page, so that its reader need hold only one whole proof of a long stretch.
             weight += if form.abridge(&mut proof) {
                 limit
             } else {
                 1 + proof.descendants.len() / HEADERS_PER_RECEIPT
             };
-            let path = block.body().tree().path(index as usize);
-            transfers.push(Receipt { transfer, index, path, block: proof });
+            transfers.push(Receipt { transfer: *transfer, index, path: proven.path(index), block: proof });
         }
     }
     let mut line = Vec::new();

@@ -25,6 +25,8 @@ use crate::gate::Pass;
 
 /// Small enough that the client checks one chunk while the next is written.
 const CHUNK_BYTES: usize = 48 << 10;
+/// What a receipt of the largest block takes, and a little more.
+const LINE_BYTES: usize = 1400;
 /// About what a header takes as JSON.
 const HEADER_BYTES: usize = 450;
 
@@ -60,6 +62,9 @@ pub(super) async fn submit_many(
     streaming(NDJSON, unfold(output, async |mut output| Some((output.next_chunk().await?, output))))
 }
 
+/// Transfers with their lines and seats. Their ids are hashed together.
+type Seated = Vec<(Box<Transfer>, u64, Seat)>;
+
 struct Input {
     api: Arc<Api>,
     caller: Arc<Caller>,
@@ -75,45 +80,46 @@ impl Input {
             while let Some(line) = lines.next(&mut rest) {
                 self.take(line, arrived, &mut batch).await;
             }
-            self.submit(&mut batch).await;
+            self.submit(&mut batch, arrived).await;
         }
-        if let Some(line) = lines.end_line() {
+        if let Some(line) = lines.end_line(&[]) {
             self.take(line, Instant::now(), &mut batch).await;
-            self.submit(&mut batch).await;
+            self.submit(&mut batch, Instant::now()).await;
         }
     }
 
     /// Waits for a seat, and then answers the line or adds it to the `batch`.
-    async fn take(&self, (line, parsed): Line, arrived: Instant, batch: &mut Vec<Waiter>) {
+    async fn take(&self, (line, parsed): Line, arrived: Instant, batch: &mut Seated) {
         let free = self.api.desk.try_seat(&self.caller);
         if free.is_none() || batch.len() == MAX_BATCH {
-            self.submit(batch).await;
+            self.submit(batch, arrived).await;
         }
         let seat = match free {
             Some(seat) => seat,
             None => self.api.desk.seat(&self.caller).await,
         };
         match parsed {
-            Ok(transfer) => {
-                let (id, client) = (transfer.id(&self.api.node.chain.id()), self.client.clone());
-                batch.push(Waiter {
-                    id,
-                    transfer: transfer.into(),
-                    line: Some(line),
-                    arrived,
-                    asker: Asker::current(),
-                    client,
-                    seat,
-                });
-            }
+            Ok(transfer) => batch.push((transfer.into(), line, seat)),
             Err(code) => drop(self.client.send(Answer::unreadable(line, code, seat))),
         }
     }
 
-    async fn submit(&self, batch: &mut Vec<Waiter>) {
-        if !batch.is_empty() {
-            self.api.desk.submit(&self.caller, mem::take(batch)).await;
+    async fn submit(&self, batch: &mut Seated, arrived: Instant) {
+        if batch.is_empty() {
+            return;
         }
+        let ids = Transfer::ids(&self.api.node.chain.id(), batch.len(), |index| batch[index].0.to_bytes());
+        let asker = Asker::current();
+        let waiters = mem::take(batch).into_iter().zip(ids).map(|((transfer, line, seat), id)| Waiter {
+            id,
+            transfer,
+            line: Some(line),
+            arrived,
+            asker,
+            client: self.client.clone(),
+            seat,
+        });
+        self.api.desk.submit(&self.caller, waiters.collect()).await;
     }
 }
 
@@ -156,6 +162,7 @@ impl Output {
 
     fn write_answers(&mut self, first: Answer, chunk: &mut Chunk) {
         let (mut next, mut final_at, mut names) = (Some(first), None, Vec::new());
+        chunk.bytes.reserve(LINE_BYTES + CHUNK_BYTES.min(self.answers.len() * LINE_BYTES));
         while let Some(mut answer) = next {
             chunk.seats.extend(answer.seat.take());
             if let Outcome::Final(Placed { proof, .. }) = &mut answer.outcome
@@ -192,7 +199,7 @@ impl Output {
                 if self.proven.replace(height) != Some(height) {
                     write_line(&StreamEvent::Block { proof }, chunk);
                 }
-                StreamEvent::Final(Inclusion { id, height, index, path, signature })
+                return Inclusion { id, height, index, path, signature }.write_line(chunk);
             }
             (Outcome::Expired, Some(id)) => StreamEvent::Expired { id },
             (Outcome::Rejected { code, retry_after }, id) => {

@@ -24,7 +24,7 @@ use crate::desk::{self, Caller, Outcome, Waiter};
 /// How long the client may take over its body, and the validator over its first answer.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The validator has this long for that answer, however short the client's wait.
-const LEAST_PATIENCE: Duration = Duration::from_millis(900);
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Submit a transfer, and wait for its receipt.
 ///

@@ -1,6 +1,7 @@
 //! All that the API may read and do, and whether it is current enough to answer.
 
 mod reads;
+mod receipts;
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use tidewater_store::Archive;
 use tokio::sync::broadcast;
 use tokio::time::timeout;
 
+pub(crate) use self::receipts::Proven;
 use crate::backend::{Backend, RETRY_AFTER, explain};
 use crate::gate::Gate;
 use crate::metrics::Metrics;
@@ -22,7 +24,7 @@ use crate::verifier::RememberingVerifier;
 use crate::vigil::{LOOK_INTERVAL, uptime};
 
 /// Fewer than the threads that read the archive, so that readers of whole blocks cannot hold up every other read.
-const MAX_BLOCK_READS: usize = 2;
+pub(crate) const MAX_BLOCK_READS: usize = 2;
 /// A node whose last block is older than so many slots must pass a barrier before it answers a plain read. That outlasts a dead leader.
 const RECENT_SLOTS: u32 = 6;
 
@@ -38,6 +40,8 @@ pub struct Service {
     pub(crate) registers: Registers,
     pub(crate) archive: Archive,
     block_reads: Gate,
+    /// Their own, so that no receipt waits behind whole blocks.
+    section_reads: Gate,
     /// For questions to the coded archive.
     seats: Gate,
     progress: Arc<Progress>,
@@ -62,6 +66,7 @@ impl Service {
             registers,
             archive,
             block_reads,
+            section_reads: Gate::new(MAX_BLOCK_READS, 1),
             seats: Gate::new(MAX_QUESTIONS, 1),
             progress,
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_api::{Code, Problem};
 use tidewater_archive::{Answer, Question};
-use tidewater_chain::{Block, Excerpt, FinalityProof, Height, TransferId};
+use tidewater_chain::{Block, Excerpt, FinalityProof, Header, Height, Register, TransferId};
 use tidewater_store::{Archive, Error};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -83,20 +83,30 @@ impl Service {
         }
     }
 
-    /// The final block at `height`, if the archive has it in memory.
-    pub(crate) fn cached_block(&self, height: Height) -> Option<Arc<Block>> {
-        self.archive.cached(height)
-    }
-
     /// The page that lists `id`, or would, of the register of the final block at `height`.
     pub(crate) async fn excerpt(&self, height: Height, id: TransferId) -> Result<Excerpt, Problem> {
         if let Some(excerpt) = self.registers.excerpt(height, &id) {
             return Ok(excerpt);
         }
-        let block = self.read_block(height, async { Ok(|block, _| block) }).await?;
+        let (header, register) = self.register(height).await?;
         // After a restart, the latest blocks are read only for the first who asks.
-        self.registers.keep(&block);
-        Ok(block.register().excerpt(*block.header(), &id))
+        self.registers.keep(&header, &register);
+        Ok(register.excerpt(header, &id))
+    }
+
+    async fn register(&self, height: Height) -> Result<(Header, Arc<Register>), Problem> {
+        if height >= self.archive.first() {
+            let turn = self.block_reads.enter().await?;
+            let read = self.read_held(height, move |archive| {
+                let _held = turn;
+                archive.register(height)
+            });
+            if let Ok(Some((header, register))) = read.await? {
+                return Ok((header, register.into()));
+            }
+        }
+        let block = self.read_block(height, async { Ok(|block, _| block) }).await?;
+        Ok((*block.header(), block.register().clone()))
     }
 
     /// Reads a whole final block and its proof, and runs what `prepare` gives on the same thread. A full block takes many

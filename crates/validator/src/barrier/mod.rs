@@ -20,7 +20,7 @@ use tidewater_votor::SKIP_AHEAD_WINDOWS;
 
 use crate::context::Context;
 use crate::lifecycle::{Calls, Lifecycle};
-use crate::policy::barrier::{LEAST_INTERVAL, QUESTION_LIFE, TIME_PER_PEER};
+use crate::policy::barrier::{QUESTION_LIFE, SMALL_INTERVALS, TIME_PER_PEER};
 use crate::view::View;
 use crate::{Command, Counter, Hello, Message, Recipients, Time, Welcome};
 
@@ -85,7 +85,7 @@ impl Barrier {
         }
         self.settle(cx, view.ledger().tip());
         let Some(round) = &mut self.round else { return };
-        let retry = cx.spaced(cx.timing.hello_interval).max(interval(&round.committee));
+        let retry = cx.spaced(cx.timing.hello_interval).max(interval(cx, &round.committee));
         let called = round.calls.next(cx.now, retry, |peer| round.answers[usize::from(peer)].is_none());
         if !called.is_empty() {
             let hello = Message::Hello(Box::new(Hello::for_barrier(round.nonce)));
@@ -106,13 +106,15 @@ impl Barrier {
     }
 
     fn is_free(&self, cx: &Context, committee: &Committee) -> bool {
-        self.round.is_none() && self.began_at.is_none_or(|at| cx.now >= at + interval(committee))
+        self.round.is_none() && self.began_at.is_none_or(|at| cx.now >= at + interval(cx, committee))
     }
 }
 
 /// The least time from the start of one round to that of the next.
-fn interval(committee: &Committee) -> Duration {
-    LEAST_INTERVAL.max(TIME_PER_PEER * committee.size() as u32)
+fn interval(cx: &Context, committee: &Committee) -> Duration {
+    let ([shortest, longest], for_all) = (SMALL_INTERVALS, TIME_PER_PEER * committee.size() as u32);
+    let least = if cx.chain.genesis().protocol == 1 { longest } else { shortest };
+    (2 * for_all).clamp(least, longest).max(for_all)
 }
 
 /// Every slot after our ledger's tip, up to this one, has a skip certificate.

@@ -224,6 +224,20 @@ fn target(cx: &Context, view: View) -> Window {
     if is_over { view.next_live_window(cx, ready) } else { ready }
 }
 
+/// How much later a transfer could be sent, and still reach the same block. It is zero near a close, or if none is known.
+pub(crate) fn slack(cx: &Context, view: View) -> Duration {
+    let window = target(cx, view);
+    let arrival = cx.now + view.peers.one_way(cx, cx.leader(window));
+    let due_at = |slot| view.blocks.receiver.due_at(cx, view.peers, slot);
+    // Until a block of the window has closed, the cadence of the one before is all that there is to go by.
+    let by_cadence = |slot| {
+        Some(due_at(window.first().checked_sub(1)?)? + cx.timing.slot * (slot + 1 - window.first()) as u32)
+    };
+    let mut closes = window.slots().map_while(|slot| due_at(slot).or_else(|| by_cadence(slot)));
+    let next = closes.find(|&close| arrival < close + cx.timing.jitter);
+    next.map_or(Duration::ZERO, |close| close.saturating_since(arrival + cx.timing.jitter))
+}
+
 /// Whether no more blocks of `window` will stand. If we have given it up and its blocks come all the same, we may have been
 /// alone in that. The certificate that would overrule us can take most of the window, so we go by the others' skip votes.
 fn is_lost(view: View, window: Window) -> bool {

@@ -61,7 +61,9 @@ fn a_banned_peer_is_asked_for_no_block() {
     bench.certify(claim);
     bench.blocks.executor.on_certified(&mut bench.cx, claim);
     (1..4).for_each(|peer| bench.peers.hear(bench.cx.now, peer));
+    bench.commands();
     bench.peers.ban(&mut bench.cx, 2);
+    assert!(matches!(bench.sent()[..], [Message::Pong { banned: true, .. }]), "it is not told");
     bench.blocks.fetch(&mut bench.cx, &bench.peers, &bench.consensus, |_| None);
     let asked = bench.commands().into_iter().filter_map(|command| match command {
         Command::Send { to: Recipients::One(peer), .. } => Some(peer),
