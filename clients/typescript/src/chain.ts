@@ -4,11 +4,11 @@ import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes, isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { keyOf } from "./address.js";
 import { join, option, readObject, u16, u32, u64 } from "./codec.js";
-import { blsVerify, checkReceiver, edVerify, hash, POSSESSION_TAG, readVoteKey } from "./crypto.js";
-import type { VoteKey } from "./crypto.js";
+import { blsVerify, checkReceiver, edVerify, hash, POSSESSION_TAG } from "./crypto.js";
 import { ensure } from "./errors.js";
 import { Genesis, Hash, Header, Payment, Protocol, Transfer, UnprovenEntry } from "./formats.js";
 import type { BlockId, Entry } from "./formats.js";
+import { VoteKeys, type VoteKey } from "./keys.js";
 import { Amount, readSignature, senderOf, type Order, type RawSignature, type Signer } from "./signing.js";
 
 const SLOTS_PER_WINDOW = 4;
@@ -29,7 +29,7 @@ export class Chain {
   readonly id: Hash;
   readonly genesis: Genesis;
   readonly totalStake: bigint;
-  readonly #voteKeys: (VoteKey | undefined)[] = [];
+  readonly #voteKeys: VoteKeys;
 
   /**
    * Takes the JSON of a genesis that you trust, and checks it, at the cost of a pairing for each validator.
@@ -44,6 +44,7 @@ export class Chain {
     const version = (bytesToHex(u16.bytes(this.genesis.protocol - 1)) + bytesToHex(chosen)).padEnd(64, "0");
     this.id = hash(message("genesis", version, Genesis.bytes(this.genesis)));
     this.totalStake = this.genesis.validators.reduce((sum, { stake }) => sum + BigInt(stake), 0n);
+    this.#voteKeys = new VoteKeys(this.genesis.validators.map(({ entry }) => entry.vote_key));
     if (checkedId === undefined) this.#checkGenesis();
     else ensure(this.id === Hash.read(checkedId), "BadGenesis", `this is the genesis of another chain, ${this.id}`);
   }
@@ -67,6 +68,7 @@ export class Chain {
     const keys = validators.flatMap(({ entry }) => [entry.vote_key, entry.slice_key, entry.link_key]);
     rule(new Set(keys).size === keys.length, "a key appears twice");
     for (const [id, { entry }] of validators.entries()) {
+      rule(this.voteKey(id).isTorsionFree(), `the vote key of validator ${id} is no point of G2`);
       const proven = blsVerify(entry.proof, UnprovenEntry.bytes(entry), POSSESSION_TAG, this.voteKey(id));
       rule(proven, `validator ${id} has a wrong proof of possession`);
     }
@@ -79,9 +81,14 @@ export class Chain {
   }
 
   voteKey(validator: number): VoteKey {
-    const key = (this.#voteKeys[u64.read(validator)] ??= readVoteKey(this.entry(validator).vote_key));
-    ensure(key, "BadGenesis", `the vote key of validator ${validator} is no point of G2`);
-    return key;
+    this.entry(validator);
+    return this.#voteKeys.at(validator);
+  }
+
+  /** The key that checks the summed signatures of `validators`. */
+  summedKey(validators: number[]): VoteKey {
+    for (const validator of validators) this.entry(validator);
+    return this.#voteKeys.sum(validators);
   }
 
   message(kind: Kind, value: Uint8Array): Uint8Array {

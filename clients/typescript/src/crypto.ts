@@ -4,22 +4,30 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, isBytes } from "@noble/hashes/utils.js";
 import { addressOf, keyOf } from "./address.js";
 import { attempt, ensure } from "./errors.js";
+import type { VoteKey } from "./keys.js";
 
 export const VOTE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
-export type VoteKey = typeof bls.G2.Point.BASE;
-
 export const hash = (bytes: Uint8Array): string => bytesToHex(sha256(bytes));
 
-export const readVoteKey = (key: string): VoteKey | undefined => attempt(() => bls.G2.Point.fromHex(key));
+const { Fp12 } = bls.fields;
+let generatorLines: ReturnType<typeof bls.utils.calcPairingPrecomputes> | undefined;
 
+/** `key` must be known to be in G2. */
 export function blsVerify(signature: string, message: Uint8Array, tag: string, key: VoteKey): boolean {
   const bytes = hexToBytes(signature);
   if (bytes[0]! & 0xe0 || key.is0()) return false;
   const point = attempt(() => bls.G1.Point.fromBytes(bytes));
   if (!point || point.is0()) return false;
-  return bls.shortSignatures.verify(point, bls.shortSignatures.hash(message, tag), key);
+  const [signed, hashed] = [point.toAffine(), bls.shortSignatures.hash(message, tag).toAffine()];
+  generatorLines ??= bls.utils.calcPairingPrecomputes(bls.G2.Point.BASE.negate());
+  const keyLines = bls.utils.calcPairingPrecomputes(key);
+  const product = bls.millerLoopBatch([
+    [generatorLines, signed.x, signed.y],
+    [keyLines, hashed.x, hashed.y],
+  ]);
+  return Fp12.eql(Fp12.finalExponentiate(product), Fp12.ONE);
 }
 
 export function edVerify(signature: string, message: Uint8Array, key: string): boolean {

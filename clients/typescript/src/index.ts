@@ -1,6 +1,7 @@
 export { addressOf, keyOf } from "./address.js";
 export { Chain, type Unsigned } from "./chain.js";
 export { type Balance } from "./balances.js";
+export type { Outcome } from "./batch.js";
 export { Client } from "./client.js";
 export { Account } from "./crypto.js";
 export { Expired, Invalid, Problem, Unanswered, type Check, type Reason } from "./errors.js";
@@ -8,6 +9,7 @@ export { verifyEvidence } from "./evidence.js";
 export { verifyExcerpt } from "./expiry.js";
 export type * from "./formats.js";
 export type { Options } from "./options.js";
+export { referenceOf, referenceText } from "./reference.js";
 export type { Order, RawSignature, Signer } from "./signing.js";
 export { verifyStatement, type Statement } from "./statement.js";
 export { timeBounds, type TimeBounds } from "./time.js";

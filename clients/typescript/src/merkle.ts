@@ -12,18 +12,25 @@ const PAGE_STEP = 16;
 export const leaf = (transfer: Transfer): Hash => hash(join([Uint8Array.of(0), Transfer.bytes(transfer)]));
 const node = (left: Hash, right: Hash): Hash => hash(hexToBytes(`01${left}${right}`));
 
+/** The tree of `transfers`, from its leaves up to its root. */
+export function* growLevels(transfers: Transfer[]): Steps<Hash[][]> {
+  const levels: Hash[][] = [[]];
+  for (const transfer of transfers) yield void levels[0]!.push(leaf(transfer));
+  for (let below = levels[0]!; below.length > 1; below = levels.at(-1)!) {
+    const level: Hash[] = [];
+    for (let at = 0; at < below.length; at += 2) yield void level.push(node(below[at]!, below[at + 1] ?? ZERO));
+    levels.push(level);
+  }
+  return levels;
+}
+
+export const pathIn = (levels: Hash[][], index: number): Hash[] =>
+  levels.slice(0, -1).map((level, height) => level[(index >> height) ^ 1] ?? ZERO);
+
 /** The root of `transfers`, and the path of the one at `index`. */
 export function* growTree(transfers: Transfer[], index = 0): Steps<{ root: Hash; path: Hash[] }> {
-  const path: Hash[] = [];
-  let level: Hash[] = [];
-  for (const transfer of transfers) yield void level.push(leaf(transfer));
-  for (; level.length > 1; index >>= 1) {
-    const below = level.length % 2 ? [...level, ZERO] : level;
-    path.push(below[index ^ 1]!);
-    level = [];
-    for (let place = 0; place < below.length; place += 2) yield void level.push(node(below[place]!, below[place + 1]!));
-  }
-  return { root: level[0] ?? ZERO, path };
+  const levels = yield* growLevels(transfers);
+  return { root: levels.at(-1)![0] ?? ZERO, path: pathIn(levels, index) };
 }
 
 /** The root that `path` leads to from leaf `index` of `width`, if the index and the path fit such a tree. */

@@ -2,7 +2,7 @@
 
 import type { Chain } from "./chain.js";
 import { u64 } from "./codec.js";
-import { Turns } from "./deadline.js";
+import { sleep, Turns } from "./deadline.js";
 import { ensure, hasCode, Problem } from "./errors.js";
 import type { Validators } from "./failover.js";
 import type { Header } from "./formats.js";
@@ -24,7 +24,7 @@ const CURRENT_SLOTS = 6;
 /** In this time a transfer normally is final or expires. */
 export const defaultTimeoutMs = (slotMs: number): number => Math.max(120_000, 2 * VALIDITY_BLOCKS * slotMs);
 
-/** The best height that had been proven when a node's answer came. */
+/** The best height that had been proven for a node's answer, and when that came. */
 interface Sighting {
   height: number;
   came: number;
@@ -108,22 +108,31 @@ export class Tip {
     const { till, patienceMs } = this.validators.options;
     const [floor, sightings] = [this.floor, [] as Sighting[]];
     const sight = async (api: Api, height: number) => {
+      // A slow machine must not take the time of its own pairing for the age of the block.
+      const [came, cameMs] = [performance.now(), Date.now()];
       if (height > this.floor) await this.#prove(api, height, () => height <= this.floor);
-      sightings.push({ height: this.floor, came: performance.now(), datedAgeMs: this.#datedAgeMs(this.floor) });
-      return height;
+      sightings.push({ height: this.floor, came, datedAgeMs: this.#datedAgeMs(this.floor, cameMs) });
+      return this.#datedAgeMs(height, cameMs) !== undefined;
     };
-    const fromStatus = async (api: Api) => {
+    const statusOf = async (api: Api) => {
       const status = await api.request("/v1/status");
       if (status.healthy === false) this.validators.demote(api.url);
       if (status.serving === false) throw new Problem("catching_up");
-      return sight(api, u64.read(status.height));
+      return { height: u64.read(status.height), isOld: this.#isOld(status.unix_ms) };
     };
+    const fromStatus = async (api: Api) => sight(api, (await statusOf(api)).height);
     const confirm = async (api: Api, endIn: (ms: number) => void) => {
-      const height = await fromStatus(api);
+      const status = await statusOf(api);
+      // If the date will not do, the barrier comes first, and one proof serves both. In a stall it may never come.
+      const barrier = status.isOld ? this.barrier(api) : undefined;
+      const passed = barrier && (await Promise.race([barrier.catch(() => undefined), sleep(patienceMs, api.signal)]));
+      const isDated = await sight(api, typeof passed === "number" ? Math.max(passed, status.height) : status.height);
       if (till) endIn(MOST_TILL_WAIT_MS);
       // A liar can feign a barrier, but not a date.
-      if (this.#datedAgeMs(height) !== undefined) endIn(patienceMs);
-      else ensureReached(await sight(api, await this.barrier(api)), floor);
+      if (isDated) return endIn(patienceMs);
+      const height = await (barrier ?? this.barrier(api));
+      if (height !== passed) await sight(api, height);
+      ensureReached(height, floor);
     };
     let isMajority = await this.validators.survey(confirm, signal);
     if (!sightings.length) {
@@ -134,10 +143,16 @@ export class Tip {
     return { sightings, isMajority };
   }
 
-  /** The age of the block at `height`, which is at most the floor, if it is current by its date. */
-  #datedAgeMs(height: number): number | undefined {
+  /** Whether a node says that its last block is not dated now. That has no proof, and only sets the order of requests. */
+  #isOld(unixMs: unknown): boolean {
     const { slot_ms } = this.chain.genesis.parameters;
-    const [ageMs, belowMs] = [Date.now() - (this.#header?.time.unix_ms ?? Infinity), (this.floor - height) * slot_ms];
+    return typeof unixMs === "number" && Math.abs(Date.now() - unixMs) > CURRENT_SLOTS * slot_ms;
+  }
+
+  /** The age at `nowMs` of the block at `height`, which is at most the floor, if it is current by its date. */
+  #datedAgeMs(height: number, nowMs: number): number | undefined {
+    const { slot_ms } = this.chain.genesis.parameters;
+    const [ageMs, belowMs] = [nowMs - (this.#header?.time.unix_ms ?? Infinity), (this.floor - height) * slot_ms];
     return Math.abs(ageMs) + belowMs <= CURRENT_SLOTS * slot_ms ? Math.max(0, ageMs + belowMs) : undefined;
   }
 

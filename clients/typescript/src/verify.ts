@@ -31,13 +31,27 @@ function checkStake(chain: Chain, signers: number[], percent: bigint): void {
 }
 
 function checkSum(chain: Chain, signers: number[], signature: string, message: Uint8Array): void {
-  const key = signers.map((id) => chain.voteKey(id)).reduce((sum, key) => sum.add(key));
+  const key = chain.summedKey(signers);
   ensure(blsVerify(signature, message, VOTE_TAG, key), "BadSignature", "the signers did not sign this on this chain");
 }
 
+/** So many certificates are remembered for each chain: those of several minutes. */
+const MOST_PASSED = 1024;
+/** Whole certificates, not blocks, so that a forged proof of a final block still fails. The oldest come first. */
+const passedOn = new WeakMap<Chain, Set<string>>();
+
 export function verifyCertificate(chain: Chain, json: unknown): Certificate {
   checkChain(chain);
-  const certificate = Certificate.read(json);
+  const [certificate, passed] = [Certificate.read(json), passedOn.get(chain) ?? new Set<string>()];
+  const whole = JSON.stringify(certificate);
+  if (passed.has(whole)) return certificate;
+  checkCertificate(chain, certificate);
+  if (passed.size >= MOST_PASSED) passed.delete(passed.values().next().value!);
+  passedOn.set(chain, passed.add(whole));
+  return certificate;
+}
+
+function checkCertificate(chain: Chain, certificate: Certificate): void {
   const { percent, vote, fallback } = requirements(certificate.claim);
   ensure(fallback || !certificate.fallback_votes, "WrongCertificate", "this claim takes no fallback votes");
   const part = (aggregate: Aggregate | null, vote?: Vote) =>
@@ -48,7 +62,6 @@ export function verifyCertificate(chain: Chain, json: unknown): Certificate {
   checkStake(chain, voters, percent);
   for (const { vote, signature, signers } of parts)
     checkSum(chain, signers, signature, chain.message("vote", Vote.bytes(vote)));
-  return certificate;
 }
 
 function claimedFinal(finality: Finality): { block: BlockId; certificates: Certificate[] } {
@@ -65,7 +78,7 @@ function claimedFinal(finality: Finality): { block: BlockId; certificates: Certi
 }
 
 /** Reads all of a proof but its descendants. */
-const outline = (json: unknown) => FinalityProof.read({ ...readObject(json), descendants: [] });
+export const outline = (json: unknown): FinalityProof => FinalityProof.read({ ...readObject(json), descendants: [] });
 
 function linked(chain: Chain, header: Header, id: BlockId): Header {
   ensure(sameBlock(chain.blockId(header), id), "BrokenChain", "the headers do not lead to the certified block");

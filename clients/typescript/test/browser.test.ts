@@ -1,28 +1,9 @@
 // The same checks in headless Chromium, on the built modules as they are, from another origin than the validators'.
 
-import { readFile } from "node:fs/promises";
-import type { RequestListener } from "node:http";
-import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import type { JSHandle } from "playwright-core";
 import type { Suite } from "./expect.js";
-import { newPage, PACKAGE, readVectors, serve, startDevnet, TIMEOUT } from "./harness.js";
-
-const IMPORTS = { "@noble/": "/node_modules/@noble/", "@scure/base": "/node_modules/@scure/base/index.js" };
-const PAGE = `<!doctype html><script type="importmap">${JSON.stringify({ imports: IMPORTS })}</script>`;
-
-const files: RequestListener = async (request, response) => {
-  const { pathname } = new URL(request.url!, "http://localhost");
-  if (pathname === "/") return response.setHeader("content-type", "text/html").end(PAGE);
-  const script = await readFile(join(PACKAGE, pathname)).catch(() => undefined);
-  response.writeHead(script ? 200 : 404, { "content-type": "text/javascript" }).end(script);
-};
-
-async function openPage(context: TestContext) {
-  const page = await newPage(context);
-  await page.goto(await serve(context, files));
-  return page;
-}
+import { openPage, readVectors, startDevnet, TIMEOUT } from "./harness.js";
 
 async function run(context: TestContext, suite: JSHandle<Suite>): Promise<void> {
   for (const name of await suite.evaluate((checks) => Object.keys(checks))) {

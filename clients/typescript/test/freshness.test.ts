@@ -137,6 +137,26 @@ test("signing asks for a barrier only if the block is not dated now", async (con
   }
 });
 
+test("a node whose date is old proves one height for signing, after its barrier", async (context) => {
+  const asked: string[] = [];
+  const node: Node = (url, request) =>
+    asked.push(url.pathname) === 1 ? [200, { height: 58, unix_ms: DATE_MS }] : nodeAt(60)(url, request);
+  const { payment } = await new Client(chain, [await balancer(context, [node])], PATIENT).sign(payer, ORDER);
+  assert.deepEqual([payment.expires, asked], [210, ["/v1/status", "/v1/barrier", "/v1/blocks/60"]]);
+});
+
+test("a slow check of a current block does not make it old", async (context) => {
+  let nowMs = DATE_MS;
+  context.mock.method(Date, "now", () => nowMs);
+  const asked: string[] = [];
+  const node: Node = (url, request) => {
+    if (asked.push(url.pathname) === 2) nowMs += 5_000;
+    return nodeAt(60)(url, request);
+  };
+  await new Client(chain, [await balancer(context, [node])], PATIENT).sign(payer, ORDER);
+  assert.deepEqual(asked, ["/v1/status", "/v1/blocks/60"]);
+});
+
 test("without a majority, a height that is two seconds old takes nothing from a till's transfer", async (context) => {
   context.mock.method(Date, "now", () => DATE_MS + 2_000);
   const apis = await Promise.all([nodeAt(60), frozen, frozen].map((node) => balancer(context, [node])));

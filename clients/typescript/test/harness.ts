@@ -37,6 +37,23 @@ export async function newPage(test: TestContext): Promise<Page> {
   return browser.newPage();
 }
 
+const IMPORTS = { "@noble/": "/node_modules/@noble/", "@scure/base": "/node_modules/@scure/base/index.js" };
+const PAGE = `<!doctype html><script type="importmap">${JSON.stringify({ imports: IMPORTS })}</script>`;
+
+const files: RequestListener = async (request, response) => {
+  const { pathname } = new URL(request.url!, "http://localhost");
+  if (pathname === "/") return response.setHeader("content-type", "text/html").end(PAGE);
+  const script = await readFile(join(PACKAGE, pathname)).catch(() => undefined);
+  response.writeHead(script ? 200 : 404, { "content-type": "text/javascript" }).end(script);
+};
+
+/** A page that can import the built modules. */
+export async function openPage(context: TestContext): Promise<Page> {
+  const page = await newPage(context);
+  await page.goto(await serve(context, files));
+  return page;
+}
+
 export async function startDevnet(test: TestContext): Promise<{ network: Network; signal: Signal; receipt: any }> {
   const devnet = spawn(join(PROJECT, "tools/scratch_devnet.py"), { stdio: ["pipe", "pipe", "inherit"] });
   const ended = once(devnet, "exit");

@@ -45,10 +45,10 @@ export function liar(chain: Chain, upstream: string, old: Receipt): RequestListe
     const refuse = (status: number, code: string) => response.writeHead(status).end(JSON.stringify({ code }));
     if (request.method === "OPTIONS") return response.end();
     if (request.method === "POST") {
-      const transfer = JSON.parse(await text(request));
+      const transfer = JSON.parse((await text(request)).split("\n")[0]!);
       if (lie === "no-funds") return refuse(422, "insufficient_funds");
       if (lie.startsWith("expired")) return refuse(422, "expired");
-      if (lie === "endless-answer") return response.write(" ".repeat(17_000_000));
+      if (lie === "endless-answer") return response.write(" ".repeat(49_000_000));
       return response.end(JSON.stringify({ status: "final", receipt: forge(lie, chain, old, transfer) }));
     }
     const gone = new AbortController();

@@ -7,6 +7,7 @@ import {
   Client,
   Expired,
   Invalid,
+  referenceOf,
   Unanswered,
   verifyReceipt,
   verifyStatement,
@@ -124,6 +125,33 @@ export function liveSuite({ genesis, key, apis, follower, liar }: Network, signa
         async () => honest.submit(chain.sign(alice, { ...payment, expires: await honest.height() })),
         "Expired",
       );
+    },
+    async "many transfers each get a proven outcome, also past a liar and when they are sent again too late"() {
+      const [{ payment }, shop] = [await sign(), stranger().address];
+      const some = (count: number, expires: number, from = alice) =>
+        Array.from({ length: count }, (_, n) =>
+          chain.sign(from, { receiver: shop, amount: 700, reference: referenceOf(`No. ${n}`), expires }),
+        );
+      const outcomes = async (client: Client, transfers: Transfer[]) => {
+        const names = [];
+        for await (const { transfer, receipt, error } of client.submitMany(transfers)) {
+          if (receipt) verifyReceipt(chain, receipt, chain.transferId(transfer.payment));
+          names.push(error ? nameOf(error) : "paid");
+        }
+        return names;
+      };
+      const good = some(20, payment.expires);
+      const mixed = [good[0]!, { ...good[0]!, signature: good[1]!.signature }, ...some(1, payment.expires, stranger())];
+      equal(await outcomes(watched(`${liar}/no-funds`).client, good), Array(20).fill("paid"));
+      equal(await outcomes(honest, mixed), ["paid", "BadSignature", "Unanswered"]);
+      equal((await honest.balance(shop)).balance, 14_000n);
+
+      const brief = await briefTransfer();
+      const late = [...some(20, brief.payment.expires), brief];
+      equal(await outcomes(new Client(chain, [`${liar}/expired`], { patienceMs: 100 }), late), [
+        ...Array(20).fill("Expired"),
+        "paid",
+      ]);
     },
     async "a till gets a proven yes or no, whatever the first validator says"() {
       const till = new Client(chain, [`${liar}/no-funds`, ...apis], { till: true });

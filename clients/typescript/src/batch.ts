@@ -1,0 +1,186 @@
+// Sees many transfers through to proven outcomes.
+
+import type { Chain } from "./chain.js";
+import { u64 } from "./codec.js";
+import { Deadline, sleep } from "./deadline.js";
+import { DECLINES, ensure, Expired, Problem, type Reason } from "./errors.js";
+import { audit } from "./expiry.js";
+import { REFUSALS } from "./failover.js";
+import { Hash, Receipt, type FinalityProof, type Transfer } from "./formats.js";
+import type { Api, Json } from "./http.js";
+import { checkInclusion, growLevels, pathIn } from "./merkle.js";
+import { inTurns } from "./steps.js";
+import { ABRIDGED, type Stretches } from "./stretches.js";
+import type { Tip } from "./tip.js";
+import { checkBlock, checkProof, outline } from "./verify.js";
+
+/** A browser sends all of a request before it reads, and the answers to so many wait in the sockets' buffers. */
+const BATCH_TRANSFERS = 1_000;
+/** Of a browser's six connections to a host, this leaves two. */
+const BATCHES_IN_FLIGHT = 4;
+/** The expiry of up to so many transfers is proven one by one, from pages. For more, whole blocks are read once. */
+const MOST_AUDITS = 16;
+
+/** A verified receipt, or what `submit` would have thrown. Only an `Expired` makes it safe to sign the payment again. */
+export type Outcome = { transfer: Transfer } & (
+  { receipt: Receipt; error?: never } | { receipt?: never; error: Error }
+);
+
+/** Transfers that have passed their checks. Validators are asked side by side, and each adds to what is known. */
+export class Batch {
+  readonly #chain: Chain;
+  readonly #open: Map<Hash, Transfer>;
+  readonly #settled = new Map<Hash, Receipt | Expired>();
+  readonly #reasons = new Map<Hash, Reason>();
+
+  constructor(
+    readonly stretches: Stretches,
+    readonly tip: Tip,
+    transfers: Map<Hash, Transfer>,
+  ) {
+    [this.#chain, this.#open] = [tip.chain, new Map(transfers)];
+  }
+
+  /** Gives the function that tells each one's outcome by its id. */
+  async settle(signal?: AbortSignal): Promise<(id: Hash) => Receipt | Error> {
+    const { options } = this.tip.validators;
+    const call = new Deadline(Infinity, signal);
+    // A validator that holds a transfer may never say that it has expired.
+    const untold = new Deadline(8 * options.patienceMs, call.signal);
+    const offer = (api: Api) => this.#offer(api, () => untold.abort());
+    const hopeful = ["pending", "busy", "expired", ...(options.till ? REFUSALS : [])];
+    let failure: Error;
+    await Promise.race([
+      this.tip.validators.ask(offer, call.signal, hopeful),
+      sleep(Infinity, untold.signal).then(() => this.#auditOpen(call.signal)),
+    ]).catch((error) => (failure = error));
+    call.abort();
+    signal?.throwIfAborted();
+    return (id) => this.#settled.get(id) ?? failure;
+  }
+
+  /** `null` is a proven expiry. */
+  #note(id: Hash, receipt: Receipt | null): void {
+    if (this.#open.delete(id)) this.#settled.set(id, receipt ?? new Expired(id, this.#reasons.get(id)));
+  }
+
+  /** Sends what is open, and succeeds once nothing is. */
+  async #offer(api: Api, onExpired: () => void): Promise<void> {
+    const [ids, proofs, refused] = [[...this.#open.keys()], new Map<unknown, FinalityProof>(), new Map<Hash, string>()];
+    if (!ids.length) return;
+    for await (const line of api.sparing().stream(`/v1/transfers/stream?${ABRIDGED}`, [...this.#open.values()])) {
+      if (line.type === "block") {
+        const proof = await inTurns(
+          checkProof(this.#chain, await this.stretches.complete(api, line.proof)),
+          api.signal,
+        );
+        this.tip.note(proof.header);
+        proofs.set(proof.header.height, proof);
+      } else if (line.type === "final") this.#onFinal(line, proofs.get(line.height));
+      else if (line.type === "expired" || line.type === "rejected") {
+        const id = line.type === "expired" ? Hash.read(line.id) : ids[u64.read(line.line) - 1];
+        const reason = DECLINES.find((it) => it === line.code);
+        const isExpired = line.type === "expired" || line.code === "expired";
+        if (isExpired) onExpired();
+        if (id && reason && this.#open.has(id)) this.#reasons.set(id, reason);
+        if (id && this.#open.has(id)) refused.set(id, isExpired ? "expired" : (reason ?? "busy"));
+      }
+      if (!this.#open.size) return;
+    }
+    const codes = Array.from(this.#open.keys(), (id) => refused.get(id) ?? "pending");
+    // What may yet be settled comes before a refusal.
+    if (codes.length) throw new Problem(codes.find((code) => !REFUSALS.includes(code)) ?? codes[0]!);
+  }
+
+  #onFinal(line: Json, block?: FinalityProof): void {
+    const id = Hash.read(line.id);
+    const sent = this.#open.get(id);
+    if (!sent) return;
+    ensure(block, "WrongBlock", "a receipt came without its block");
+    const transfer = { payment: sent.payment, signature: line.signature ?? sent.signature };
+    const receipt = { ...Receipt.read({ transfer, index: line.index, path: line.path, block: outline(block) }), block };
+    checkInclusion(receipt);
+    this.#note(id, receipt);
+  }
+
+  /** Settles every open transfer from the blocks, once the chain has passed its last height. */
+  async #auditOpen(signal: AbortSignal): Promise<void> {
+    while (this.#open.size) {
+      const [id, { payment }] = [...this.#open].reduce((a, b) => (b[1].payment.expires < a[1].payment.expires ? b : a));
+      // This also waits for that height, by when most are usually settled.
+      this.#note(id, await audit(this.stretches, this.tip, payment, signal));
+      const due = [...this.#open.values()].map((it) => it.payment.expires).filter((it) => it <= this.tip.floor);
+      if (due.length > MOST_AUDITS) await this.#scan([...new Set(due)], signal);
+    }
+  }
+
+  /** Reads every block that could hold a transfer with one of these `expiries`, and settles all such transfers. */
+  async #scan(expiries: number[], signal: AbortSignal): Promise<void> {
+    const validators = this.tip.validators.fork();
+    let next = 1;
+    for (const expires of expiries.sort((a, b) => a - b)) {
+      next = Math.max(next, expires - this.#chain.genesis.parameters.replay_window + 1);
+      for (; next <= expires; next++) {
+        const height = next;
+        await validators.ask((api) => this.#searchBlock(api, height), signal, REFUSALS);
+      }
+      for (const [id, { payment }] of this.#open) if (payment.expires === expires) this.#note(id, null);
+    }
+  }
+
+  async #searchBlock(api: Api, height: number): Promise<void> {
+    const answer = await this.stretches.block(api, height);
+    const { proof, transfers } = await inTurns(checkBlock(this.#chain, height, answer), api.signal);
+    const senders = new Set(Array.from(this.#open.values(), (it) => it.payment.sender));
+    let levels: Hash[][] | undefined;
+    for (const [index, transfer] of transfers.entries()) {
+      const id = senders.has(transfer.payment.sender) && this.#chain.transferId(transfer.payment);
+      if (!id || !this.#open.has(id)) continue;
+      levels ??= await inTurns(growLevels(transfers), api.signal);
+      this.#note(id, { transfer, index, path: pathIn(levels, index), block: proof });
+    }
+  }
+}
+
+/** Gives `settle` the transfers in batches, a few at once, and reads more only as there is room. */
+export async function* inBatches(
+  transfers: Iterable<Transfer> | AsyncIterable<Transfer>,
+  settle: (batch: Transfer[]) => Promise<Outcome[]>,
+): AsyncGenerator<Outcome, void> {
+  const source = (async function* () {
+    yield* transfers;
+  })();
+  const running: Promise<Outcome[]>[] = [];
+  let [next, isOver, failure] = [undefined as Promise<IteratorResult<Transfer>> | undefined, false, [] as unknown[]];
+  const pull = () => (next ??= source.next().catch((error) => (failure.push(error), { done: true, value: undefined })));
+  /** What the source has ready. A slow one holds back neither what it has given nor earlier outcomes. */
+  const gather = async () => {
+    const [batch, pause] = [[] as Transfer[], sleep(0).then(() => undefined)];
+    while (batch.length < BATCH_TRANSFERS) {
+      const item = await Promise.race([pull(), pause]);
+      if (!item || (isOver = item.done === true)) break;
+      batch.push(item.value);
+      next = undefined;
+    }
+    return batch;
+  };
+  try {
+    while (!isOver || running.length) {
+      const hasRoom = !isOver && running.length < BATCHES_IN_FLIGHT;
+      const outcomes = await Promise.race([...running.slice(0, 1), ...(hasRoom ? [pull().then(() => undefined)] : [])]);
+      if (outcomes) {
+        void running.shift();
+        yield* outcomes;
+      } else {
+        const settled = settle(await gather());
+        // It is awaited in its turn.
+        settled.catch(() => {});
+        running.push(settled);
+      }
+    }
+  } finally {
+    void source.return();
+  }
+  // What the source gave before it failed has had its outcomes.
+  if (failure.length) throw failure[0];
+}

@@ -1,0 +1,26 @@
+// References as people write them.
+
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { string } from "./codec.js";
+import { attempt, ensure } from "./errors.js";
+import { Reference } from "./formats.js";
+
+const isPrintable = (text: string) => /^(?![\p{M} ])[\p{L}\p{M}\p{N}\p{P}\p{S} ]+(?<! )$/u.test(text);
+
+/** The reference that holds `text`, of up to 16 bytes, padded with zero bytes. A UUID or 32 hex digits stand for themselves. */
+export function referenceOf(text: string): string {
+  const bytes = utf8ToBytes(string.read(text));
+  if (bytes.length <= 16 && isPrintable(text)) return bytesToHex(bytes).padEnd(32, "0");
+  const digits = text.replaceAll("-", "");
+  const rule = "a reference is printable text of 1 to 16 bytes in UTF-8, a UUID, or 32 hex digits";
+  ensure(/^[0-9a-f]{32}$/i.test(digits), "Malformed", rule);
+  return digits.toLowerCase();
+}
+
+/** The inverse of `referenceOf`. What is not printable stays in hex. A stranger may have chosen it, so escape it in a page. */
+export function referenceText(reference: string): string {
+  const hex = Reference.read(reference);
+  const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+  const text = attempt(() => decoder.decode(hexToBytes(hex)).replace(/\0+$/, ""));
+  return text && isPrintable(text) ? text : hex;
+}
