@@ -14,6 +14,8 @@
 //! # Ok(()) }
 //! ```
 //!
+//! [`Client::submit_many`] does the same for a stream of transfers, and [`Client::sign_with`] signs with a key that is elsewhere.
+//!
 //! Where a payer is waiting, use [`Client::at_till`]: the answer is then a proven yes or a proven no, within seconds.
 //!
 //! # What is proven, and what is trusted
@@ -33,6 +35,7 @@
 //! submitting in bulk, whose answers [`Receipts`] checks.
 
 mod balances;
+mod batch;
 mod blocks;
 mod client;
 mod endpoint;
@@ -43,8 +46,10 @@ mod heights;
 mod location;
 mod reader;
 mod receipts;
+mod reference;
 mod resolver;
 mod retries;
+mod signer;
 mod statements;
 mod stream;
 mod stretches;
@@ -52,6 +57,7 @@ mod submit;
 mod transport;
 mod verifier;
 
+pub use batch::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT};
 pub use blocks::{Blocks, ProvenBlock, check_proof};
 pub use client::{Client, Timing};
 pub use endpoint::Endpoint;
@@ -59,6 +65,8 @@ pub use error::{Error, Fault};
 pub use location::BadUrl;
 pub use reader::{Frames, Lines, within};
 pub use receipts::Receipts;
+pub use reference::{BadReference, parse_reference, reference_text};
+pub use signer::{AccountSigner, SignerError, attach, message_to_sign};
 pub use statements::Statements;
 pub use stream::{StreamClosed, Submitter};
 pub use stretches::Stretches;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_api::Code;
-use tidewater_chain::{AccountKey, Address, Payment, Receipt, Reference, Transfer, Verifier};
+use tidewater_chain::{AccountKey, Address, Height, Payment, Receipt, Reference, Transfer, Verifier};
 use tokio::time::{sleep, timeout};
 
 use crate::failover::{Heard, until};
@@ -34,26 +34,41 @@ impl Client {
         amount: u64,
         reference: Reference,
     ) -> Result<Transfer, Error> {
+        Ok(key.sign(&self.chain().id(), self.prepare(key.address(), receiver, amount, reference).await?))
+    }
+
+    /// The payment that [`Self::sign`] would sign.
+    pub async fn prepare(
+        &self,
+        sender: Address,
+        receiver: Address,
+        amount: u64,
+        reference: Reference,
+    ) -> Result<Payment, Error> {
         check_receiver(&receiver)?;
+        Ok(Payment { sender, receiver, amount, reference, expires: self.expiry().await? })
+    }
+
+    /// The `expires` that [`Self::sign`] would choose now. One serves for a whole batch.
+    pub async fn expiry(&self) -> Result<Height, Error> {
         let validity =
             if self.at_till { self.blocks_in(TILL_VALIDITY).max(LEAST_TILL_BLOCKS) } else { VALIDITY_BLOCKS };
         let wanted = self.likely_height().await? + validity;
-        let expires = wanted.min(self.floor.get() + self.chain().replay_window() * 3 / 4);
-        Ok(key.sign(
-            &self.chain().id(),
-            Payment { sender: key.address(), receiver, amount, reference, expires },
-        ))
+        Ok(wanted.min(self.floor.get() + self.chain().replay_window() * 3 / 4))
     }
 
     /// Gives [`Error::Invalid`] for a transfer that this chain would never take. It asks nobody.
     pub fn check(&self, transfer: &Transfer) -> Result<(), Error> {
-        if transfer.payment.amount == 0 {
-            return Err(Error::Invalid(Code::ZeroAmount.into()));
-        }
-        if self.verifier.check_transfers(&[*transfer]) != [true] {
-            return Err(Error::Invalid(Code::BadSignature.into()));
-        }
-        check_receiver(&transfer.payment.receiver)
+        self.check_each(&[*transfer]).remove(0)
+    }
+
+    pub(crate) fn check_each(&self, transfers: &[Transfer]) -> Vec<Result<(), Error>> {
+        let check = |(Transfer { payment, .. }, is_signed): (&Transfer, bool)| match payment.amount {
+            0 => Err(Error::Invalid(Code::ZeroAmount.into())),
+            _ if !is_signed => Err(Error::Invalid(Code::BadSignature.into())),
+            _ => check_receiver(&payment.receiver),
+        };
+        transfers.iter().zip(self.verifier.check_transfers(transfers)).map(check).collect()
     }
 
     /// Submits `transfer` and waits for its receipt, turning to other validators as needed. It is safe to call this
@@ -123,7 +138,7 @@ fn codes(heard: &BTreeMap<usize, Fault>) -> impl Iterator<Item = Code> {
 
 /// Whether to stop asking: some validator refuses, none was only busy and may yet take the transfer, and none says that there
 /// is an expiry to prove.
-fn is_refusal(heard: &BTreeMap<usize, Fault>) -> bool {
+pub(crate) fn is_refusal(heard: &BTreeMap<usize, Fault>) -> bool {
     !codes(heard).any(|code| matches!(code, Code::Busy | Code::Expired))
         && codes(heard).any(|code| !code.is_transient())
 }

@@ -1,5 +1,7 @@
 //! The client, and the deposits example, against validators that fail and lie.
 
+#[path = "liars/batches.rs"]
+mod batches;
 #[path = "../examples/deposits/books.rs"]
 mod books;
 mod fake;

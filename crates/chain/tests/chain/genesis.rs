@@ -115,3 +115,15 @@ fn a_later_version_is_named_whatever_its_fields_and_none_means_the_first() {
     assert_eq!(json.as_object_mut().unwrap().remove("protocol").unwrap(), 1);
     assert_eq!(Chain::from_json(json.to_string().as_bytes()).unwrap().id(), chain().id());
 }
+
+#[test]
+fn no_damage_to_preloaded_keys_changes_a_committee() {
+    let bytes = chain().genesis_committee().uncompressed_keys();
+    let flips = (0..bytes.len()).step_by(48).flat_map(|at| [1, 0x20, 0x40, 0x80].map(|bit| (at, bit)));
+    let damaged = flips.map(|(at, bit)| edited(&bytes, |bytes| bytes[at] ^= bit));
+    for preloaded in damaged.chain([edited(&bytes, |bytes| bytes.rotate_left(192))]) {
+        let reopened = Chain::reopen(chain().genesis().clone()).unwrap();
+        reopened.genesis_committee().preload_keys(&preloaded);
+        assert_eq!(reopened.genesis_committee().uncompressed_keys(), bytes);
+    }
+}

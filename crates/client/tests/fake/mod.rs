@@ -16,8 +16,9 @@ use axum::{Extension, Json, Router};
 use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_api::{
-    Account, BlockQuery, Code, EvidenceList, ExcerptsQuery, FinalBlock, Phase, Position, Problem, ProofQuery,
-    SlotStatus, Statement, StatementQuery, Status, TransferStatus, abridge, write_line,
+    Account, BlockQuery, Code, EvidenceList, ExcerptsQuery, FinalBlock, Inclusion, Phase, Position, Problem,
+    ProofQuery, Rejection, SlotStatus, Statement, StatementQuery, Status, StreamEvent, TransferStatus,
+    abridge, write_line,
 };
 use tidewater_chain::testing::TestChain;
 use tidewater_chain::{
@@ -176,6 +177,7 @@ impl Conduct {
             .route("/v1/transfers/{id}", get(look_up))
             .route("/v1/status", get(status))
             .route("/v1/transfers", post(submit))
+            .route("/v1/transfers/stream", post(submit_many))
             .route("/v1/transfers/{id}/excerpts", get(excerpts))
             .route("/v1/slots/{slot}", get(slot))
             .route("/v1/blocks/{height}", get(block))
@@ -313,6 +315,29 @@ async fn submit(State(conduct): State<Conduct>, Json(transfer): Json<Transfer>) 
         (None, None) if transfer.payment.expires <= HEIGHT => refuse(Code::Expired),
         (None, None) => Json(TransferStatus::Pending { id }).into_response(),
     }
+}
+
+async fn submit_many(State(conduct): State<Conduct>, body: String) -> Vec<u8> {
+    let mut lines = Vec::new();
+    for (text, line) in body.lines().zip(1..) {
+        let transfer: Transfer = serde_json::from_str(text).unwrap();
+        let id = transfer.id(&CHAIN.chain.id());
+        let event = match (conduct.refusal, receipt_of(&transfer)) {
+            (Some(code), _) => {
+                StreamEvent::Rejected(Rejection { line, code, id: None, retry_after_ms: None })
+            }
+            (None, Some(mut receipt)) => {
+                (conduct.receipt)(&mut receipt);
+                let Receipt { index, path, block, .. } = receipt;
+                let height = block.header.height;
+                write_line(&StreamEvent::Block { proof: block.into() }, &mut lines);
+                StreamEvent::Final(Inclusion { id, height, index, path, signature: None })
+            }
+            (None, None) => StreamEvent::Expired { id },
+        };
+        write_line(&event, &mut lines);
+    }
+    lines
 }
 
 async fn excerpts(

@@ -1,0 +1,196 @@
+//! Seeing many transfers through to proven outcomes.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use futures_util::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_api::{Code, Rejection, StreamEvent};
+use tidewater_chain::{Height, Receipt, Transfer, TransferId};
+use tokio::time::{sleep, timeout};
+
+use crate::failover::{Heard, until};
+use crate::{Client, Endpoint, Error, Fault, Receipts, Timing};
+
+/// So many transfers are a good size for [`Client::submit_batch`].
+pub const BATCH_TRANSFERS: usize = 4096;
+
+/// So many batches at once keep a validator busy.
+pub const BATCHES_IN_FLIGHT: usize = 8;
+
+/// The expiry of up to so many transfers is proven one by one, from pages. For more, whole blocks are read once.
+const MOST_AUDITS: usize = 16;
+
+type Outcome = Result<Receipt, Error>;
+
+/// What is known of a batch. Validators are asked side by side, and each adds to it.
+#[derive(Default)]
+struct Progress {
+    open: HashMap<TransferId, Transfer>,
+    settled: HashMap<TransferId, Outcome>,
+    /// The last validator to decline each, and its reason.
+    declined: HashMap<TransferId, (String, Code)>,
+}
+
+impl Progress {
+    fn settle(&mut self, id: TransferId, outcome: Outcome) {
+        if self.open.remove(&id).is_some() {
+            self.settled.insert(id, outcome);
+        }
+    }
+
+    /// Why a validator that has answered every line has left some open. `codes` are its answers.
+    fn remainder(&self, codes: &HashMap<TransferId, Code>) -> Result<(), Fault> {
+        let mut codes = Vec::from_iter(self.open.keys().map(|id| codes.get(id).copied()));
+        // What may yet be settled comes before a refusal.
+        codes.sort_by_key(|code| code.map(|it| (it != Code::Expired, !it.is_transient())));
+        match codes.first() {
+            None => Ok(()),
+            Some(None) => Err(Fault::Absent),
+            Some(&Some(code)) => Err(Fault::Refused { code, retry_after: None }),
+        }
+    }
+}
+
+impl Client {
+    /// [`Self::submit`] for any number of transfers, in bounded memory. Each comes back with its outcome, in no fixed order.
+    ///
+    /// `transfers` is read only as there is room, so sign and save them as they are asked for, and they will not expire waiting.
+    pub fn submit_many(
+        &self,
+        transfers: impl Stream<Item = Transfer>,
+    ) -> impl Stream<Item = (Transfer, Result<Receipt, Error>)> {
+        let submit = move |batch: Vec<Transfer>| async move {
+            let outcomes = self.submit_batch(&batch).await;
+            stream::iter(batch.into_iter().zip(outcomes))
+        };
+        transfers.ready_chunks(BATCH_TRANSFERS).map(submit).buffer_unordered(BATCHES_IN_FLIGHT).flatten()
+    }
+
+    /// [`Self::submit`] for a few thousand transfers, in one request. The outcomes are in the same order.
+    ///
+    /// Equal payments are one transfer, and get the same outcome. There is no promise of order, or of all or nothing.
+    pub async fn submit_batch(&self, transfers: &[Transfer]) -> Vec<Result<Receipt, Error>> {
+        let ids = Transfer::ids(&self.chain().id(), transfers.len(), |place| transfers[place].to_bytes());
+        let checks = self.check_each(transfers);
+        let valid = (0..ids.len()).filter(|&place| checks[place].is_ok());
+        let open = valid.map(|place| (ids[place], transfers[place])).collect();
+        let (progress, heard) = (Mutex::new(Progress { open, ..Progress::default() }), Heard::default());
+        // A batch takes longer than one transfer, and it costs more to send it to a second validator.
+        let timing = Timing { patience: self.timing.patience * 2, ..self.timing };
+        let expiry = async {
+            let said = until(&heard, |heard| heard.values().any(|it| it.code() == Some(Code::Expired)));
+            // A validator that holds a transfer may never say.
+            let _ = timeout(self.timing.request, said).await;
+            self.audit_open(&progress).await;
+        };
+        let refusal = until(&heard, |heard| self.roster.all_in(heard) && is_refusal(heard));
+        tokio::select! {
+            biased;
+            () = self.roster.insist(&timing, |validator| self.offer(validator, &progress), &heard) => {}
+            () = expiry => {}
+            () = refusal, if !self.at_till => {}
+            () = sleep(self.timing.submit) => {}
+        }
+        let Progress { settled, declined, .. } = progress.into_inner();
+        let undecided = |id: TransferId| {
+            let faults = match declined.get(&id) {
+                Some((node, code)) => vec![(node.clone(), Fault::Refused { code: *code, retry_after: None })],
+                None => self.roster.faults(&heard),
+            };
+            Err(Error::Undecided { id, faults })
+        };
+        let outcome = |(id, check): (TransferId, Result<(), Error>)| {
+            check.and_then(|()| settled.get(&id).cloned().unwrap_or_else(|| undecided(id)))
+        };
+        ids.into_iter().zip(checks).map(outcome).collect()
+    }
+
+    /// Sends `validator` what is open, and succeeds once nothing is.
+    async fn offer(&self, validator: &Endpoint, progress: &Mutex<Progress>) -> Result<(), Fault> {
+        let (ids, sent): (Vec<TransferId>, Vec<Transfer>) = progress.lock().open.iter().unzip();
+        if sent.is_empty() {
+            return Ok(());
+        }
+        let mut events = validator.submit_batch(&sent).await?;
+        let (mut receipts, mut codes) = (Receipts::new(self.verifier.clone()), HashMap::new());
+        while let Some(event) = events.next().await? {
+            match event {
+                StreamEvent::Block { mut proof } => {
+                    self.complete(validator, std::sync::Arc::make_mut(&mut proof)).await?;
+                    receipts.add_block(proof.clone())?;
+                    self.floor.raise(proof.header.height);
+                }
+                StreamEvent::Final(line) => {
+                    let (id, mut progress) = (line.id, progress.lock());
+                    if let Some(transfer) = progress.open.get(&id) {
+                        let receipt = receipts.receipt(transfer, line)?;
+                        progress.settle(id, Ok(receipt));
+                    }
+                }
+                StreamEvent::Expired { id } if progress.lock().open.contains_key(&id) => {
+                    codes.insert(id, Code::Expired);
+                }
+                StreamEvent::Rejected(Rejection { line, code, .. }) => {
+                    let id = *ids
+                        .get(line.wrapping_sub(1) as usize)
+                        .ok_or(Fault::Wrong("no such line was sent"))?;
+                    codes.insert(id, code);
+                    if !code.is_transient() && code != Code::Expired {
+                        progress.lock().declined.insert(id, (validator.to_string(), code));
+                    }
+                }
+                StreamEvent::Expired { .. } | StreamEvent::Heartbeat { .. } => {}
+            }
+            if progress.lock().open.is_empty() {
+                break;
+            }
+        }
+        progress.lock().remainder(&codes)
+    }
+
+    /// Settles every open transfer from the blocks, once the chain has passed its last height.
+    async fn audit_open(&self, progress: &Mutex<Progress>) {
+        loop {
+            let open = Vec::from_iter(progress.lock().open.iter().map(|(id, it)| (it.payment.expires, *id)));
+            let Some(&(expires, id)) = open.iter().min() else { return };
+            // This also waits for that height, by when most are usually settled.
+            let found = self.await_audit(id, expires).await;
+            progress.lock().settle(id, found.ok_or(Error::Expired(expires)));
+            let floor = self.floor.get();
+            let due = Vec::from_iter(
+                progress.lock().open.values().map(|it| it.payment.expires).filter(|it| *it <= floor),
+            );
+            if due.len() > MOST_AUDITS {
+                self.scan(progress, due.into_iter().collect()).await;
+            }
+        }
+    }
+
+    /// Reads every block that could hold a transfer with one of these `expiries`, and settles all such transfers.
+    async fn scan(&self, progress: &Mutex<Progress>, expiries: BTreeSet<Height>) {
+        let mut next = 1;
+        for expires in expiries {
+            next = next.max(self.chain().first_height_for(expires));
+            let mut blocks = self.blocks(next);
+            while next <= expires {
+                let Ok(block) = blocks.next().await else { continue };
+                let mut progress = progress.lock();
+                for (index, id) in block.block().body().ids().iter().enumerate() {
+                    if progress.open.contains_key(id) {
+                        progress.settle(*id, Ok(block.receipt(index).expect("the block has that transfer")));
+                    }
+                }
+                next += 1;
+            }
+            let Progress { open, settled, .. } = &mut *progress.lock();
+            let expired = open.extract_if(|_, transfer| transfer.payment.expires == expires);
+            settled.extend(expired.map(|(id, _)| (id, Err(Error::Expired(expires)))));
+        }
+    }
+}
+
+/// Whether to stop asking: some validator declines all that is open, and no other may be holding it.
+fn is_refusal(heard: &BTreeMap<usize, Fault>) -> bool {
+    let may_hold = |fault: &Fault| matches!(fault, Fault::TimedOut | Fault::Absent);
+    crate::submit::is_refusal(heard) && !heard.values().any(may_hold)
+}
