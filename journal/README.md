@@ -173,6 +173,8 @@ To read only a few, take [the split vote](bugs/bug-23-split-vote.md), [the stand
 - [A second client, from the documents alone](typescript-client.md): a test of the documents
 - [What a JavaScript caller can pass](typescript-arguments.md): a rounded amount, and its siblings
 - [The TypeScript client's statements, and its till's wait](typescript-connections.md): polling, to spare a browser's six connections
+- [Paying a file exactly once](bulk-payout.md): a journal of whole files, and proofs of expiry in bulk
+- [Checking a receipt among 1,200](checking-receipts.md): what is remembered, JavaScript's square roots, and a till that is short of processor
 - [A proven no within ten seconds](till.md): a short proof that a transfer is absent, and the till
 - [Clients that never go back](clients-never-go-back.md): a floor, a barrier before each balance, and signing by a block's date
 - [One URL, many nodes](one-url-many-nodes.md): balancers, names, buffering proxies, and secrets in a URL

@@ -127,3 +127,10 @@ It also leaves out the side client, whose new barriers and TypeScript reads shar
 | The expected failures of bugs 140 and 142 drove the floor's lane and the gate alone. Two passing tests in `lanes.rs` replace them | They run a real lane beside 8,000 askers, and count the requests that overtake |
 | `a_newcomer_waits_one_round_and_a_merchant_not_even_that` expects the merchant's transfers in one batch, not twelve | Merchants have a queue of their own |
 | `a_banned_peer_is_asked_for_no_block` first takes the pong that a ban now sends | Its assertion is the same |
+
+## Changed with the clients' streams of transfers, not yet reviewed
+
+| change | reason |
+|---|---|
+| The TypeScript liar's endless answer has 49 million characters, not 17 million | The client's limit rose to 48 million with the block limit, so the test waited for a timeout and failed |
+| That liar reads the first line of a request, not all of it | A batch has a transfer on each line |

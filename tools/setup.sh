@@ -108,6 +108,7 @@ need_test_tools() {
     have xz || apt_install xz-utils
     if have dpkg; then have fakeroot && have dpkg-shlibdeps || apt_install fakeroot dpkg-dev; fi
     have curl || apt_install curl
+    have softhsm2-util && have pkcs11-tool || apt_install softhsm2 opensc
     have strace || apt_install strace
 }
 

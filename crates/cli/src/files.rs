@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_chain::Chain;
+use tidewater_chain::{Chain, Genesis};
 use tidewater_node::files::{self, unreadable};
 pub(crate) use tidewater_node::files::{decode, folder_of, sync};
 
-use crate::output::{escaped, spinner};
+use crate::output::escaped;
 
 /// The one file that a client trusts.
 #[derive(clap::Args)]
@@ -21,12 +21,16 @@ pub(crate) struct GenesisFile {
 
 pub(crate) fn read_chain(path: &Path) -> Result<Chain> {
     let json = files::read_genesis(path, "name it with --genesis")?;
-    let _spinner = spinner("Checking the genesis");
-    Chain::from_json(json.as_bytes()).map_err(escaped).with_context(|| path.display().to_string())
+    let chain = Genesis::from_json(json.as_bytes()).and_then(crate::checked::open);
+    chain.map_err(escaped).with_context(|| path.display().to_string())
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {
     files::read_text(path).map_err(|error| unreadable(error, path.display(), "check the path"))
+}
+
+pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).map_err(|error| unreadable(error, path.display(), "check the path"))
 }
 
 /// Reads the JSON of `what`, such as "a receipt".

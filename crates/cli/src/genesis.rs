@@ -164,7 +164,7 @@ fn read_members(files: &[(PathBuf, Stake)]) -> Result<Vec<(Member, Option<UnixMs
 
 /// The opening balances, by address.
 fn read_balances(path: &Path) -> Result<Vec<Allocation>> {
-    let (name, mut rows) = (path.display(), table::read(path)?);
+    let (name, mut rows) = (path.display(), table::read(path, table::Kind::Balances)?);
     rows.sort_unstable_by_key(|row| (row.address, row.line));
     if let Some([one, other]) = rows.windows(2).find(|pair| pair[0].address == pair[1].address) {
         bail!(

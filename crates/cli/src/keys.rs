@@ -2,13 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use rustls_pki_types::SubjectPublicKeyInfoDer;
+use rustls_pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidewater_chain::{AccountKey, Address, Entry, LinkKey, UnixMs, ValidatorKeys};
 use tidewater_node::{ValidatorKey, read_seed, wall_clock_ms, write_seed};
 
+use crate::files;
 use crate::output::{Output, print};
 
 /// Make a secret key, in a new file that only you can read
@@ -51,17 +54,26 @@ impl Keygen {
     }
 }
 
-/// Print the address of an account's key
+/// Print the address of an account's key, or of a public key
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tidewater address alice.key")]
+#[command(
+    after_help = "Examples:\n  tidewater address alice.key\n  tidewater address --public-key treasury.der"
+)]
 pub(crate) struct ShowAddress {
     /// The account's key file
-    key: PathBuf,
+    #[arg(required_unless_present = "public_key")]
+    key: Option<PathBuf>,
+    /// An Ed25519 public key in DER, as `pkcs11-tool` and key services export it, or in PEM
+    #[arg(long, value_name = "FILE", conflicts_with = "key")]
+    public_key: Option<PathBuf>,
 }
 
 impl ShowAddress {
     pub(crate) fn run(self, out: Output) -> Result<()> {
-        let address = account_key(&self.key)?.address();
+        let address = match self.key {
+            Some(key) => account_key(&key)?.address(),
+            None => read_public_key(&self.public_key.expect("one of the two is required"))?,
+        };
         out.show(&address.to_string(), &json!({ "address": address }))
     }
 }
@@ -107,6 +119,17 @@ pub(crate) fn new_seed(path: &Path) -> Result<[u8; 32]> {
 
 pub(crate) fn account_key(path: &Path) -> Result<AccountKey> {
     Ok(AccountKey::from_seed(&read_seed(path)?))
+}
+
+/// It takes no bare 32 bytes, which could as well be a secret key.
+fn read_public_key(path: &Path) -> Result<Address> {
+    /// How the `SubjectPublicKeyInfo` of every Ed25519 key begins (RFC 8410).
+    const PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+    let bytes = files::read_bytes(path)?;
+    let der = SubjectPublicKeyInfoDer::from_pem_slice(&bytes).map_or(bytes, |it| it.to_vec());
+    let key = der.strip_prefix(PREFIX).and_then(|key| key.try_into().ok());
+    let key = key.with_context(|| format!("{} holds no Ed25519 public key in DER or PEM", path.display()))?;
+    check_receiver(Address(key))
 }
 
 pub(crate) fn parse_receiver(text: &str) -> Result<Address> {

@@ -1,6 +1,7 @@
 //! The `tidewater` program.
 
 mod attempt;
+mod checked;
 mod connection;
 mod console;
 mod daemon;
@@ -12,6 +13,7 @@ mod follow;
 mod genesis;
 mod keys;
 mod output;
+mod payout;
 mod query;
 mod restore;
 mod sign;
@@ -69,7 +71,9 @@ struct Cli {
 enum Command {
     Devnet(devnet::Devnet),
     Transfer(transfer::Pay),
+    Pay(payout::Payout),
     Sign(sign::Sign),
+    Attach(sign::Attach),
     Submit(transfer::Submit),
     Balance(query::Balance),
     Statement(query::ListTransfers),
@@ -115,7 +119,9 @@ impl Command {
             Self::Transfer(command) => {
                 block_on(async { Ok(command.run(out).await) }).map_err(Failure::unfinished)?
             }
+            Self::Pay(command) => command.run(out),
             Self::Sign(command) => command.run(),
+            Self::Attach(command) => command.run(),
             Self::Submit(command) => block_on(command.run(out)).map_err(Failure::unfinished),
             Self::Balance(command) => block_on(command.run(out)),
             Self::Statement(command) => block_on(command.run(out)),

@@ -4,26 +4,25 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tidewater_chain::{Address, Payment, Reference};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use tidewater_chain::{Address, Payment, Reference, Signature};
+use tidewater_client::{attach, message_to_sign, parse_reference};
 
 use crate::files::{self, GenesisFile};
 use crate::keys;
 use crate::output::print;
 
-/// Who pays whom, and how much.
+/// Who is paid, and how much.
 #[derive(clap::Args)]
 pub(crate) struct Order {
-    /// The sender's key file
-    #[arg(long, value_name = "FILE", env = "TIDEWATER_KEY")]
-    pub(crate) key: PathBuf,
     /// The receiver, which begins with tide1
     #[arg(long, value_name = "ADDRESS", value_parser = keys::parse_receiver)]
     pub(crate) to: Address,
     /// How much, in the smallest unit
     #[arg(long, value_parser = parse_amount)]
     pub(crate) amount: NonZeroU64,
-    /// Your own label, such as an invoice's UUID, as 32 hex digits [default: random]
-    #[arg(long, value_name = "HEX", value_parser = |text: &str| text.replace('-', "").parse::<Reference>())]
+    /// Your own label: text of up to 16 bytes, a UUID, or 32 hex digits. It does not prevent a second payment [default: random]
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
     reference: Option<Reference>,
 }
 
@@ -46,8 +45,21 @@ fn parse_amount(text: &str) -> Result<NonZeroU64> {
 #[command(after_help = "Example:\n  \
     tidewater sign --key alice.key --to $(tidewater address bob.key) --amount 250 --expires 1150 > transfer.json\n\n\
     Then, from anywhere, either of:\n  tidewater submit transfer.json\n  \
-    curl --json @transfer.json 127.0.0.1:8700/v1/transfers")]
+    curl --json @transfer.json 127.0.0.1:8700/v1/transfers\n\n\
+    For a key that is not in a file, see `tidewater attach --help`.")]
 pub(crate) struct Sign {
+    /// The sender's key file
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_KEY", required_unless_present = "unsigned")]
+    key: Option<PathBuf>,
+    /// Print the payment with no signature, for `tidewater attach`
+    #[arg(long, requires = "from", requires = "message")]
+    unsigned: bool,
+    /// With --unsigned: the sender
+    #[arg(long, value_name = "ADDRESS", requires = "unsigned")]
+    from: Option<Address>,
+    /// With --unsigned: a new file for the bytes that the sender's key must sign, with plain Ed25519
+    #[arg(long, value_name = "FILE", requires = "unsigned")]
+    message: Option<PathBuf>,
     #[command(flatten)]
     order: Order,
     /// The last height at which it may take effect. `tidewater status` shows the chain's; 150 more is a minute at 400 ms a block
@@ -62,14 +74,56 @@ pub(crate) struct Sign {
 
 impl Sign {
     pub(crate) fn run(self) -> Result<()> {
-        let (key, chain) = (keys::account_key(&self.order.key)?, files::read_chain(&self.genesis.path)?);
-        let payment = Payment {
-            sender: key.address(),
+        let chain_id = files::read_chain(&self.genesis.path)?.id();
+        let payment_by = |sender| Payment {
+            sender,
             receiver: self.order.to,
             amount: self.order.amount.get(),
             reference: self.order.reference(),
             expires: self.expires.get(),
         };
-        print(&serde_json::to_string(&key.sign(&chain.id(), payment))?)
+        if let (Some(sender), Some(path)) = (self.from, &self.message) {
+            let payment = payment_by(sender);
+            files::create(path, &message_to_sign(&chain_id, &payment))?;
+            return print(&serde_json::to_string(&payment)?);
+        }
+        let key = keys::account_key(self.key.as_deref().expect("it is required without --unsigned"))?;
+        print(&serde_json::to_string(&key.sign(&chain_id, payment_by(key.address())))?)
     }
+}
+
+/// Check a signature that was made elsewhere, and print the signed transfer as JSON
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  \
+    tidewater sign --unsigned --from $FROM --to $TO --amount 250 --expires 1150 --message message.bin > payment.json\n  \
+    openssl pkeyutl -sign -rawin -inkey treasury.pem -in message.bin -out signature.bin\n  \
+    tidewater attach payment.json --signature signature.bin > transfer.json")]
+pub(crate) struct Attach {
+    /// What `tidewater sign --unsigned` printed
+    payment: PathBuf,
+    /// The Ed25519 signature: its 64 bytes, or those in hex or base64
+    #[arg(long, value_name = "FILE")]
+    signature: PathBuf,
+    #[command(flatten)]
+    genesis: GenesisFile,
+}
+
+impl Attach {
+    pub(crate) fn run(self) -> Result<()> {
+        let payment = files::read_json(&self.payment, "an unsigned payment")?;
+        let signature = parse_signature(&files::read_bytes(&self.signature)?).with_context(|| {
+            format!("{} does not hold 64 bytes, as they are or in hex or base64", self.signature.display())
+        })?;
+        let transfer = attach(&files::read_chain(&self.genesis.path)?, payment, signature)?;
+        print(&serde_json::to_string(&transfer)?)
+    }
+}
+
+/// The three forms differ in length.
+fn parse_signature(bytes: &[u8]) -> Option<Signature> {
+    if let Ok(raw) = bytes.try_into() {
+        return Some(Signature(raw));
+    }
+    let text = String::from_iter(files::decode(bytes).ok()?.split_whitespace());
+    text.parse().ok().or_else(|| BASE64_STANDARD.decode(text).ok()?.try_into().ok().map(Signature))
 }

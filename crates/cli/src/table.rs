@@ -9,7 +9,8 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use csv::StringRecord;
 use rayon::prelude::*;
-use tidewater_chain::Address;
+use tidewater_chain::{Address, Reference};
+use tidewater_client::{parse_reference, reference_text};
 use tidewater_node::files::line_breaks;
 
 use crate::output::{progress, spinner};
@@ -28,12 +29,21 @@ pub(crate) struct Row {
     pub(crate) line: usize,
     pub(crate) address: Address,
     pub(crate) amount: NonZeroU64,
+    pub(crate) reference: Option<Reference>,
+}
+
+/// What a table lists.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    Balances,
+    /// These may have references: in a third column, or in one that the header calls `reference`.
+    Payments,
 }
 
 /// The rows of a CSV file, in its order.
-pub(crate) fn read(path: &Path) -> Result<Vec<Row>> {
+pub(crate) fn read(path: &Path, kind: Kind) -> Result<Vec<Row>> {
     let spinner = spinner("Reading the table");
-    let rows = parse(&files::read_text(path)?);
+    let rows = parse(&files::read_text(path)?, kind);
     drop(spinner);
     rows.and_then(check_receivers).map_err(|error| anyhow!("{}, {error:#}", path.display()))
 }
@@ -48,9 +58,9 @@ fn check_receivers(rows: Vec<Row>) -> Result<Vec<Row>> {
     first_fault.map_or(Ok(rows), Err)
 }
 
-fn parse(text: &str) -> Result<Vec<Row>> {
+fn parse(text: &str, kind: Kind) -> Result<Vec<Row>> {
     let delimiter = delimiter(text);
-    let columns = Columns::find(records(text, delimiter))?;
+    let columns = Columns::find(records(text, delimiter), kind)?;
     let mut rows = Vec::new();
     for (line, cells) in records(text, delimiter) {
         let read = columns.read(line, &cells, delimiter).with_context(|| format!("line {line}"));
@@ -98,6 +108,7 @@ fn delimiter(text: &str) -> u8 {
 struct Columns {
     address: usize,
     amount: usize,
+    reference: Option<usize>,
     /// No column from here on has a name.
     named: usize,
     /// The header's line, and its number of cells.
@@ -106,7 +117,8 @@ struct Columns {
 
 impl Columns {
     /// Goes by a header that comes before the first address. Without one, a row is an address and an amount.
-    fn find(records: impl Iterator<Item = (usize, StringRecord)>) -> Result<Self> {
+    fn find(records: impl Iterator<Item = (usize, StringRecord)>, kind: Kind) -> Result<Self> {
+        let has_references = kind == Kind::Payments;
         let records = records.filter(|(_, cells)| !is_comment(cells));
         for (line, cells) in records.take_while(|(_, cells)| !mentions_address(cells.as_slice())) {
             let titled = |names: &[&str]| {
@@ -125,14 +137,21 @@ impl Columns {
                 addresses.len() == 1 && amounts.len() == 1,
                 "line {line}: the header must have only one column named `address`, and one named `amount` or `balance`"
             );
+            let references = if has_references { titled(&["reference", "ref"]) } else { Vec::new() };
+            ensure!(
+                references.len() <= 1 && !references.iter().any(|at| [addresses[0], amounts[0]].contains(at)),
+                "line {line}: `reference` must name one column at most, and not that of the address or the amount"
+            );
             return Ok(Self {
+                reference: references.first().copied(),
                 address: addresses[0],
                 amount: amounts[0],
                 named: filled(&cells),
                 header: Some((line, cells.len())),
             });
         }
-        Ok(Self { address: 0, amount: 1, named: 2, header: None })
+        let reference = has_references.then_some(2);
+        Ok(Self { address: 0, amount: 1, reference, named: 2 + usize::from(has_references), header: None })
     }
 
     fn read(&self, line: usize, cells: &StringRecord, delimiter: u8) -> Result<Option<Row>> {
@@ -156,8 +175,12 @@ impl Columns {
             "the row has no address; fill that in, or remove the row if it is a total or a note"
         );
         let address = address.parse::<Address>().with_context(|| quoted(address))?;
+        let mut reference = self.reference.map(cell).filter(|it| !it.is_empty());
         match amount.split_once('#') {
-            Some((number, _comment)) if !number.is_empty() => amount = number.trim_end(),
+            Some((number, _comment)) if !number.is_empty() => {
+                // Without a header, the comment runs to the end of the line.
+                (amount, reference) = (number.trim_end(), reference.filter(|_| self.header.is_some()));
+            }
             _ => ensure!(
                 filled(cells) <= self.named && cells.len() <= width,
                 "there are more than {} cells; write amounts with no separators, and name any other column in a header",
@@ -170,7 +193,9 @@ impl Columns {
             "{} may be one amount or two cells; write amounts with no separators, or make the amount the last column",
             quoted(&format!("{amount},{next}"))
         );
-        Ok(Some(Row { line, address, amount: parse_amount(amount)? }))
+        let reference =
+            reference.map(|text| parse_reference(text).with_context(|| quoted(text))).transpose()?;
+        Ok(Some(Row { line, address, amount: parse_amount(amount)?, reference }))
     }
 }
 
@@ -219,6 +244,19 @@ fn parse_amount(cell: &str) -> Result<NonZeroU64> {
     })
 }
 
+/// A reference as a cell of CSV that a spreadsheet keeps as text. What it might take for a formula, a number, a date or a truth
+/// value gets an apostrophe before it.
+pub(crate) fn reference_cell(reference: &Reference) -> String {
+    const VALUES: [&str; 14] =
+        ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec", "true", "false"];
+    let text = reference_text(reference);
+    let lower = text.to_lowercase();
+    let is_plain = text.starts_with(char::is_alphabetic) && !VALUES.iter().any(|it| lower.starts_with(it));
+    // Where cells end at semicolons, a formula could begin after one.
+    let text = if text.contains(';') { reference.to_string() } else { text };
+    if is_plain && text.starts_with(char::is_alphabetic) { text } else { format!("'{text}") }
+}
+
 fn quoted(cell: &str) -> String {
     match cell.char_indices().nth(QUOTED_LETTERS) {
         Some((end, _)) => format!("{:?}...", &cell[..end]),
@@ -235,7 +273,7 @@ mod tests {
     /// `@1` and `@2` stand for addresses.
     fn read(text: &str) -> Result<Vec<(Address, u64)>> {
         let [one, two] = [1, 2].map(|key| account_key(key).address().to_string());
-        let rows = parse(&text.replace("@1", &one).replace("@2", &two))?;
+        let rows = parse(&text.replace("@1", &one).replace("@2", &two), Kind::Balances)?;
         Ok(rows.iter().map(|row| (row.address, row.amount.get())).collect())
     }
 
@@ -255,6 +293,33 @@ mod tests {
             let clean = [(account_key(1).address(), 500), (account_key(2).address(), 7)];
             assert_eq!(read(text).unwrap(), clean, "{text:?}");
         }
+    }
+
+    #[test]
+    fn references_are_read_by_place_or_by_name() {
+        let address = account_key(1).address().to_string();
+        for text in [
+            "@,5,INV 7\n@,5\n",
+            "@;5;\" INV 7\"\r\n@;5;\r\n",
+            "@,5,INV 7\n@,5 # a bonus, at last\n",
+            "Payment ref.,Name,Amount,Address\nINV 7,Bo,5,@\n,Cy,5,@\n",
+        ] {
+            let rows = parse(&text.replace('@', &address), Kind::Payments).unwrap();
+            let references = Vec::from_iter(rows.iter().map(|row| row.reference));
+            assert_eq!(references, [parse_reference("INV 7").ok(), None], "{text:?}");
+        }
+        let error = parse(&format!("{address},1,000"), Kind::Payments).unwrap_err();
+        assert!(format!("{error:#}").contains("may be one amount"));
+    }
+
+    #[test]
+    fn a_reference_stays_text_in_a_spreadsheet() {
+        let cell = |text| reference_cell(&parse_reference(text).unwrap());
+        assert_eq!(cell("INV-2027-0001"), "INV-2027-0001");
+        for text in ["=1+1", "+1", "-1", "@A1", "007", "1E5", "2027-01-08", "March 1", "TRUE", "'a"] {
+            assert_eq!(cell(text), format!("'{text}"));
+        }
+        assert_eq!(cell("a;=1"), format!("'613b3d31{}", "0".repeat(24)));
     }
 
     #[test]

@@ -1,0 +1,74 @@
+//! What is checked before a payout signs anything.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewater_chain::Address;
+use tidewater_client::Client;
+
+use crate::table::Row;
+
+/// How many receivers' balances are asked for at once.
+const LOOK_UPS: usize = 16;
+
+/// What paying `rows` takes from the sender.
+pub(super) fn cost<'a>(rows: impl IntoIterator<Item = &'a Row>) -> u128 {
+    rows.into_iter().map(|row| u128::from(row.amount.get())).sum()
+}
+
+/// The checks that need no network.
+pub(super) fn check_rows(rows: &[Row], sender: Address) -> Result<()> {
+    ensure!(!rows.is_empty(), "there is no line with an address and an amount");
+    let mut seen = HashMap::new();
+    for row in rows {
+        ensure!(
+            row.address != sender,
+            "line {}: this is the sender's own address; remove the line",
+            row.line
+        );
+        // The chain would take the two for one transfer, and give both its receipt.
+        if row.reference.is_some()
+            && let Some(first) = seen.insert((&row.address, row.amount, &row.reference), row.line)
+        {
+            bail!(
+                "line {} has the same address, amount and reference as line {first}; remove it, or give it another \
+                 reference if both are meant",
+                row.line
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Checks that the balances allow all of `rows`, on a node's word, and gives the sender's.
+pub(super) async fn check_funds(client: &Client, sender: Address, rows: &[&Row]) -> Result<u64> {
+    let (account, total) = (client.balance(&sender).await?, cost(rows.iter().copied()));
+    let (balance, least) = (account.balance, client.chain().genesis().parameters.least_balance);
+    let Some(left) = u128::from(balance).checked_sub(total) else {
+        bail!(
+            "the unpaid lines come to {total}, and {sender} holds {balance}; add {}",
+            total - u128::from(balance)
+        );
+    };
+    ensure!(
+        left == 0 || left >= u128::from(least),
+        "the unpaid lines would leave {sender} with {left}, and an account must hold nothing or at least {least}"
+    );
+    let mut small = Vec::from_iter(rows.iter().filter(|row| row.amount.get() < least));
+    if !small.is_empty() {
+        let opened: HashSet<_> =
+            rows.iter().filter(|it| it.amount.get() >= least).map(|it| &it.address).collect();
+        small.retain(|row| !opened.contains(&row.address));
+    }
+    let check = async |row: &&Row| {
+        ensure!(
+            client.balance_since(&row.address, account.height).await?.balance > 0,
+            "line {}: the account is empty, so it must be paid at least {least}",
+            row.line
+        );
+        Ok(())
+    };
+    stream::iter(small).map(check).buffered(LOOK_UPS).try_collect::<()>().await?;
+    Ok(balance)
+}

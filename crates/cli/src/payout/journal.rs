@@ -1,0 +1,276 @@
+//! What a payout has signed, and what came of it.
+//!
+//! A journal is a folder of numbered steps. Each is a file that appears whole or not at all, is on the disk before anything
+//! that it tells of is sent, and is never changed. So there is no torn end to repair, and any damage is an error.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_chain::{Address, Hash, Height, Payment, Receipt, Reference};
+
+use crate::files;
+use crate::table::Row;
+
+const FORMAT: u16 = 1;
+
+/// Where one row stands. It is signed again only after it is `Expired`, so at most one of its transfers can ever take effect.
+#[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) enum State {
+    Unsigned,
+    /// A transfer with this last height may have left.
+    Signed(Height),
+    /// That transfer is proven never to take effect.
+    Expired(Height),
+    /// Its receipt is on that line, from 1, of the receipts of that step.
+    Paid {
+        expires: Height,
+        height: Height,
+        step: u32,
+        line: u32,
+    },
+}
+
+/// Step 0, which ties a journal to one payout.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Plan {
+    format: u16,
+    chain_id: Hash,
+    sender: Address,
+    /// The hash of the rows, which does not depend on how the file was saved.
+    rows: Hash,
+    /// Random. It gives each row that has no reference one of its own, and tells this journal's steps from another's.
+    salt: Hash,
+}
+
+impl Plan {
+    pub(super) fn new(chain_id: Hash, sender: Address, rows: &[Row]) -> Self {
+        let add = |before: Hash, row: &Row| {
+            Hash::of(&[&before.0, &encode(&(row.address, row.amount, row.reference))])
+        };
+        Self {
+            format: FORMAT,
+            chain_id,
+            sender,
+            rows: rows.iter().fold(Hash::ZERO, add),
+            salt: Hash(rand::random()),
+        }
+    }
+}
+
+pub(super) struct Journal {
+    folder: PathBuf,
+    plan: Plan,
+    /// By row.
+    states: Vec<State>,
+    /// How many steps are on the disk.
+    steps: u32,
+    _lock: Option<File>,
+}
+
+impl Journal {
+    /// Whether anything may have been sent under the journal in `folder`.
+    pub(super) fn may_have_begun(folder: &Path) -> bool {
+        last_step(folder).map_or(true, |last| last.is_some())
+    }
+
+    /// Opens a journal to write it, and keeps other runs out. It may be new.
+    pub(super) fn open(folder: &Path, plan: Plan, rows: usize) -> Result<Self> {
+        let lock = || -> io::Result<File> {
+            fs::create_dir_all(folder)?;
+            let lock = File::create(folder.join("lock"))?;
+            lock.try_lock().map_err(|error| match error {
+                TryLockError::Error(error) => error,
+                TryLockError::WouldBlock => io::ErrorKind::WouldBlock.into(),
+            })?;
+            // A run that was killed may have left a step, or a new folder, that a power cut would still take back.
+            File::open(folder)?.sync_all()?;
+            for above in folder.canonicalize()?.ancestors().skip(1).filter_map(|it| File::open(it).ok()) {
+                // Not every file system above it can be synced.
+                let _ = above.sync_all();
+            }
+            Ok(lock)
+        };
+        match lock() {
+            Ok(lock) => Ok(Self { _lock: Some(lock), ..Self::read(folder, plan, rows)? }),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                Err(crate::failure::Failure::unfinished(anyhow::anyhow!(
+                    "another `tidewater pay` is using {}; let it finish",
+                    folder.display()
+                )))
+            }
+            Err(error) => Err(error).with_context(|| format!("cannot use {} as a journal", folder.display())),
+        }
+    }
+
+    /// Reads a journal, and changes nothing.
+    pub(super) fn read(folder: &Path, plan: Plan, rows: usize) -> Result<Self> {
+        let mut journal = Self {
+            folder: folder.to_owned(),
+            plan,
+            states: vec![State::Unsigned; rows],
+            steps: 0,
+            _lock: None,
+        };
+        let Some(last) = last_step(folder).with_context(|| format!("cannot read {}", folder.display()))?
+        else {
+            return Ok(journal);
+        };
+        let (found, given, name) = (journal.read_step::<Plan>(0)?, &journal.plan, folder.display());
+        ensure!(found.format == FORMAT, "{name} was written by a later version of this program; use that");
+        ensure!(
+            found.chain_id == given.chain_id,
+            "{name} is of another chain, {}; use its genesis",
+            found.chain_id
+        );
+        ensure!(
+            found.sender == given.sender,
+            "{name} pays from another account, {}; use its key",
+            found.sender
+        );
+        ensure!(
+            found.rows == given.rows,
+            "{name} was begun with other lines, some of which may be paid. Finish it with the file as it was, and put \
+             new or unpaid lines in another file, with a journal of its own"
+        );
+        journal.plan = found;
+        for step in 1..=last {
+            journal.apply(&journal.read_step::<Vec<(u32, State)>>(step)?)?;
+        }
+        Ok(Self { steps: last + 1, ..journal })
+    }
+
+    pub(super) fn states(&self) -> &[State] {
+        &self.states
+    }
+
+    /// The payment of the row at `place`. It follows from the journal, so it is the same transfer however often it is signed.
+    pub(super) fn payment(&self, place: usize, row: &Row, expires: Height) -> Payment {
+        let reference = row.reference.unwrap_or_else(|| {
+            let hash = Hash::of(&[&self.plan.salt.0, &(place as u64).to_le_bytes()]);
+            Reference(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+        });
+        Payment {
+            sender: self.plan.sender,
+            receiver: row.address,
+            amount: row.amount.get(),
+            reference,
+            expires,
+        }
+    }
+
+    /// Notes that these rows are about to be signed.
+    pub(super) fn sign(&mut self, places: &[usize], expires: Height) -> Result<()> {
+        let is_free = |&place: &usize| matches!(self.states[place], State::Unsigned | State::Expired(_));
+        assert!(places.iter().all(is_free), "a row that may be paid is never signed again");
+        if self.steps == 0 {
+            self.write_step(&self.plan.clone())?;
+        }
+        self.record(places.iter().map(|&place| (place as u32, State::Signed(expires))).collect())
+    }
+
+    /// Notes proven outcomes, and saves the receipts.
+    pub(super) fn settle(&mut self, paid: &[(usize, Receipt)], expired: &[(usize, Height)]) -> Result<()> {
+        let step = self.steps;
+        let path = self.folder.join(receipts_name(step));
+        let save = || {
+            fs::create_dir_all(files::folder_of(&path))?;
+            // What a killed run left under this name has no step, so nothing refers to it.
+            let mut file = BufWriter::with_capacity(1 << 20, File::create(&path)?);
+            for (_, receipt) in paid {
+                serde_json::to_writer(&mut file, receipt)?;
+                file.write_all(b"\n")?;
+            }
+            file.flush().and_then(|()| files::sync(&path))
+        };
+        if !paid.is_empty() {
+            save().with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let paid = paid.iter().zip(1..).map(|((place, receipt), line)| {
+            let (expires, height) = (receipt.transfer.payment.expires, receipt.block.header.height);
+            (*place as u32, State::Paid { expires, height, step, line })
+        });
+        self.record(
+            paid.chain(expired.iter().map(|&(place, at)| (place as u32, State::Expired(at)))).collect(),
+        )
+    }
+
+    fn record(&mut self, changes: Vec<(u32, State)>) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.write_step(&changes)?;
+        self.apply(&changes)
+    }
+
+    fn apply(&mut self, changes: &[(u32, State)]) -> Result<()> {
+        for &(place, state) in changes {
+            *self.states.get_mut(place as usize).context("the journal names a row that the file lacks")? =
+                state;
+        }
+        Ok(())
+    }
+
+    fn step_path(&self, step: u32) -> PathBuf {
+        self.folder.join(format!("{step:06}.step"))
+    }
+
+    fn checksum(&self, step: u32, body: &[u8]) -> Hash {
+        let salt = if step == 0 { Hash::ZERO } else { self.plan.salt };
+        Hash::of(&[&salt.0, &step.to_le_bytes(), body])
+    }
+
+    /// It fails if the step exists. So where locks do not work, as on some network disks, a second run stops before it sends.
+    fn write_step(&mut self, value: &impl BorshSerialize) -> Result<()> {
+        let (path, body) = (self.step_path(self.steps), encode(value));
+        let bytes = [&self.checksum(self.steps, &body).0[..], &body].concat();
+        tidewater_node::files::create(&path, &bytes, 0o666)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        self.steps += 1;
+        Ok(())
+    }
+
+    fn read_step<T: BorshDeserialize>(&self, step: u32) -> Result<T> {
+        let path = self.step_path(step);
+        let read = || match fs::read(&path)?.split_first_chunk() {
+            Some((sum, body)) if *sum == self.checksum(step, body).0 => Ok(borsh::from_slice(body)?),
+            _ => bail!("it is damaged"),
+        };
+        read().with_context(|| {
+            format!(
+                "cannot read {}, so it is not known which lines are paid. Put that file back, or check the sender's \
+                 statement before you pay any of them again",
+                path.display()
+            )
+        })
+    }
+}
+
+/// Where the receipts of `step` are, within the journal.
+pub(super) fn receipts_name(step: u32) -> String {
+    format!("receipts/{step:06}.jsonl")
+}
+
+/// The highest step of which `folder` has a trace. Receipts are saved just before their own step, and so vouch for the one
+/// before it.
+fn last_step(folder: &Path) -> io::Result<Option<u32>> {
+    let highest = |folder: &Path, suffix: &str| match fs::read_dir(folder) {
+        Ok(mut entries) => entries.try_fold(None, |highest, entry| {
+            let number =
+                entry?.file_name().to_str().and_then(|it| it.strip_suffix(suffix)?.parse::<u32>().ok());
+            Ok(highest.max(number))
+        }),
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    };
+    let vouched = highest(&folder.join("receipts"), ".jsonl")?.map(|step| step.saturating_sub(1));
+    Ok(highest(folder, ".step")?.max(vouched))
+}
+
+fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}

@@ -1,0 +1,256 @@
+//! Paying every line of a table exactly once. See journal/bulk-payout.md.
+
+mod checks;
+mod journal;
+mod results;
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::{StreamExt, stream};
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use serde_json::json;
+use tidewater_api::Code;
+use tidewater_chain::{AccountKey, Height};
+use tidewater_client::{BATCH_TRANSFERS, BATCHES_IN_FLIGHT, Client, Error, Timing};
+
+use self::journal::{Journal, Plan, State};
+use crate::connection::Connection;
+use crate::failure::Failure;
+use crate::output::{Output, progress};
+use crate::signals::interruption;
+use crate::table::{self, Row};
+use crate::{block_on, keys};
+
+/// How often one run signs a line whose transfers keep expiring.
+const ROUNDS: usize = 3;
+
+/// Pay every line of a CSV file, exactly once
+///
+/// The columns are address, amount and, if you like, reference. Every line and the total are checked before anything is sent.
+/// If it is interrupted, run the same command again.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tidewater pay wages.csv --key treasury.key --journal wages.journal\n\n\
+    Exit status: 0 every line is paid; 1 nothing was ever sent under this journal; 3 some lines may be paid and some not, so \
+    run it again with the same journal.")]
+pub(crate) struct Payout {
+    /// The table, with or without a header
+    file: PathBuf,
+    /// The sender's key file
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_KEY")]
+    key: PathBuf,
+    /// The folder that records what is paid, and gets results.csv and the receipts. Another journal pays the file again
+    #[arg(long, value_name = "DIR")]
+    journal: PathBuf,
+    // Off by default, for the command is there to pay. Turn it on to review a file. See journal/bulk-payout.md.
+    /// Make every check, and neither send nor write anything
+    #[arg(long)]
+    dry_run: bool,
+    /// How long to wait for the outcomes of each batch [default: long enough for it to expire]
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Payout {
+    pub(crate) fn run(self, out: Output) -> Result<()> {
+        block_on(self.pay(out)).map_err(|error| match Journal::may_have_begun(&self.journal) {
+            true => Failure::unfinished(error),
+            false if error.is::<Failure>() => error,
+            false => error.context("nothing was sent"),
+        })
+    }
+
+    async fn pay(&self, out: Output) -> Result<()> {
+        let (key, client) = (keys::account_key(&self.key)?, self.connection.client()?);
+        let timing = Timing::of(client.chain());
+        let submit = self.timeout.map_or(timing.submit, |it| std::time::Duration::from_secs(it.into()));
+        let client = client.with_timing(Timing { submit, ..timing });
+        let rows = table::read(&self.file, table::Kind::Payments)?;
+        checks::check_rows(&rows, key.address())
+            .map_err(|error| anyhow!("{}, {error}", self.file.display()))?;
+        let plan = Plan::new(client.chain().id(), key.address(), &rows);
+        let journal =
+            if self.dry_run { Journal::read } else { Journal::open }(&self.journal, plan, rows.len())?;
+        let bar = progress("Paying", rows.len() as u64);
+        let run = Run { client, key, rows, journal: journal.into(), reasons: RefCell::default(), bar };
+        if self.dry_run { self.rehearse(out, &run).await } else { self.finish(out, &run).await }
+    }
+
+    async fn rehearse(&self, out: Output, run: &Run) -> Result<()> {
+        let (paid, undecided, unpaid) =
+            (run.places(is_paid).len(), run.places(is_signed).len(), run.places(is_free));
+        let (total, balance) = (checks::cost(run.rows_at(&unpaid)), run.check_funds(&unpaid).await?);
+        let (lines, unpaid) = (run.rows.len(), unpaid.len());
+        run.bar.finish_and_clear();
+        out.show(
+            &format!(
+                "Would pay {unpaid} of {lines} lines, {total} in all, from a balance of {balance}.\n\
+                 Already paid: {paid}. Undecided: {undecided}. This run sent nothing."
+            ),
+            &json!({
+                "lines": lines, "paid": paid, "undecided": undecided, "unpaid": unpaid,
+                "unpaid_total": total.to_string(), "balance": balance.to_string(),
+            }),
+        )
+    }
+
+    async fn finish(&self, out: Output, run: &Run) -> Result<()> {
+        let (before, path) = (run.places(is_paid).len(), self.journal.join("results.csv"));
+        run.bar.set_position(before as u64);
+        if path.exists() {
+            if !Journal::may_have_begun(&self.journal) {
+                let words = anyhow!(
+                    "{} is there without its steps, so some lines may be paid; put them back, \
+                    or use another folder if this is a new payout",
+                    path.display()
+                );
+                return Err(Failure::unfinished(words));
+            }
+            // After a kill, an earlier run's table would call lines unpaid that this run has paid.
+            std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        let stop = interruption()?;
+        let ended = tokio::select! {
+            ended = run.pay_all() => ended,
+            _ = stop => Err(anyhow!("interrupted")),
+        };
+        run.bar.finish_and_clear();
+        if !Journal::may_have_begun(&self.journal) {
+            return ended;
+        }
+        let chain_id = run.client.chain().id();
+        let written =
+            results::write(&path, &chain_id, &run.rows, &run.journal.borrow(), &run.reasons.borrow());
+        let (lines, total) = (run.rows.len(), checks::cost(&run.rows));
+        let (paid, undecided) = (run.places(is_paid).len(), run.places(is_signed).len());
+        ended.and(written).map_err(|error| {
+            anyhow!(
+                "{error:#}\nOf {lines} lines, {paid} are paid, {undecided} undecided and {} unpaid. Run the same command \
+                 again, and pay no undecided line in any other way.",
+                lines - paid - undecided
+            )
+        })?;
+        out.show(
+            &format!(
+                "All {lines} lines are paid, {total} in all; {before} were paid before this run.\nResults: {}",
+                path.display()
+            ),
+            &json!({ "lines": lines, "paid": paid, "paid_before": before, "total": total.to_string(), "results": path.to_string_lossy() }),
+        )
+    }
+}
+
+fn is_paid(state: &State) -> bool {
+    matches!(state, State::Paid { .. })
+}
+
+fn is_signed(state: &State) -> bool {
+    matches!(state, State::Signed(_))
+}
+
+fn is_free(state: &State) -> bool {
+    !is_paid(state) && !is_signed(state)
+}
+
+/// One run of a payout. A row's place is its index among the rows.
+struct Run {
+    client: Client,
+    key: AccountKey,
+    rows: Vec<Row>,
+    journal: RefCell<Journal>,
+    /// Why nodes declined rows, on their word.
+    reasons: RefCell<HashMap<usize, Code>>,
+    bar: ProgressBar,
+}
+
+impl Run {
+    fn places(&self, is_wanted: fn(&State) -> bool) -> Vec<usize> {
+        let journal = self.journal.borrow();
+        (0..self.rows.len()).filter(|&place| is_wanted(&journal.states()[place])).collect()
+    }
+
+    fn rows_at(&self, places: &[usize]) -> Vec<&Row> {
+        places.iter().map(|&place| &self.rows[place]).collect()
+    }
+
+    async fn check_funds(&self, places: &[usize]) -> Result<u64> {
+        checks::check_funds(&self.client, self.key.address(), &self.rows_at(places)).await
+    }
+
+    async fn pay_all(&self) -> Result<()> {
+        // What an earlier run signed comes first, for until it is settled the balance does not tell what can still be paid.
+        self.in_batches(&self.places(is_signed), async |batch| self.send(batch).await).await?;
+        for _ in 0..ROUNDS {
+            let places = self.places(is_free);
+            if places.is_empty() {
+                return Ok(());
+            }
+            self.check_funds(&places).await?;
+            let sign_and_send = async |batch: &[usize]| {
+                let expires = self.client.expiry().await?;
+                self.journal.borrow_mut().sign(batch, expires)?;
+                self.send(batch).await
+            };
+            self.in_batches(&places, sign_and_send).await?;
+        }
+        ensure!(
+            self.places(is_free).is_empty(),
+            "transfers keep expiring, as they do on an overloaded chain"
+        );
+        Ok(())
+    }
+
+    /// After a failure no batch is begun, and those under way are seen through.
+    async fn in_batches(&self, places: &[usize], work: impl AsyncFn(&[usize]) -> Result<()>) -> Result<()> {
+        let failure = RefCell::new(None);
+        let attempt = async |batch| {
+            if failure.borrow().is_none()
+                && let Err(error) = work(batch).await
+            {
+                failure.borrow_mut().get_or_insert(error);
+            }
+        };
+        stream::iter(places.chunks(BATCH_TRANSFERS)).for_each_concurrent(BATCHES_IN_FLIGHT, attempt).await;
+        failure.into_inner().map_or(Ok(()), Err)
+    }
+
+    /// Sends the transfers that the journal has for these rows, and records what is proven of them.
+    async fn send(&self, places: &[usize]) -> Result<()> {
+        let payment = |&place: &usize| {
+            let journal = self.journal.borrow();
+            let State::Signed(expires) = journal.states()[place] else {
+                unreachable!("only signed rows are sent")
+            };
+            journal.payment(place, &self.rows[place], expires)
+        };
+        let (key, chain_id, payments) =
+            (&self.key, self.client.chain().id(), Vec::from_iter(places.iter().map(payment)));
+        let transfers: Vec<_> =
+            payments.into_par_iter().map(|payment| key.sign(&chain_id, payment)).collect();
+        let (mut paid, mut expired, mut failure) = (Vec::new(), Vec::<(usize, Height)>::new(), None);
+        for (&place, outcome) in places.iter().zip(self.client.submit_batch(&transfers).await) {
+            match outcome {
+                Ok(receipt) => paid.push((place, receipt)),
+                Err(Error::Expired(height)) => expired.push((place, height)),
+                Err(error) => {
+                    let reason = [Code::InsufficientFunds, Code::BelowLeastBalance]
+                        .into_iter()
+                        .find(|it| error.heard(*it));
+                    self.reasons.borrow_mut().extend(reason.map(|code| (place, code)));
+                    failure.get_or_insert_with(|| Failure::Unfinished {
+                        words: format!("line {}: {error}", self.rows[place].line),
+                        reason,
+                    });
+                }
+            }
+        }
+        self.journal.borrow_mut().settle(&paid, &expired)?;
+        self.bar.inc(paid.len() as u64);
+        failure.map_or(Ok(()), |failure| Err(failure.into()))
+    }
+}

@@ -1,0 +1,94 @@
+//! `tidewater pay` pays each line once, whatever happens to it.
+
+use std::fs;
+use std::net::TcpListener;
+
+use tidewater_chain::testing::account_key;
+
+use crate::common::{Folder, free_ports};
+
+/// More than one batch.
+const LINES: u64 = 4_500;
+const AMOUNT: u64 = 1_000;
+
+fn balance(folder: &Folder, address: impl std::fmt::Display, api: &str) -> u64 {
+    folder.json(&format!("balance {address} --api {api}"))["balance"].as_str().unwrap().parse().unwrap()
+}
+
+#[test]
+fn each_line_is_paid_once_through_kills_damage_and_changed_inputs() {
+    let (folder, port) = (Folder::new(), free_ports(2));
+    let _devnet = folder.devnet(1, port);
+    let (api, alice) = (format!("127.0.0.1:{port}"), folder.ok("address alice.key"));
+    let [shop, other] = [101, 102].map(|key| account_key(key).address());
+    let pay = format!("pay lines.csv --key alice.key --journal journal --api {api}");
+    let before = balance(&folder, &alice, &api);
+
+    for (lines, words) in [
+        (format!("{shop},{AMOUNT}\n{shop},12.50"), "line 2: the amount"),
+        (
+            format!("{shop},{AMOUNT},A\n\n{shop},{AMOUNT},A"),
+            "line 3 has the same address, amount and reference as line 1",
+        ),
+        (format!("{shop},{before}\n{other},{AMOUNT}"), &format!("add {AMOUNT}")),
+        (format!("{shop},{AMOUNT}\n{alice},{AMOUNT}"), "line 2: this is the sender's own"),
+    ] {
+        folder.write("lines.csv", lines);
+        folder.fails(&pay, &["nothing was sent", words]);
+    }
+    // All but one are identical.
+    let lines = format!("{other},{AMOUNT},=1+1\n") + &format!("{shop},{AMOUNT}\n").repeat(LINES as usize - 1);
+    folder.write("lines.csv", &lines);
+    assert_eq!(folder.json(&format!("{pay} --dry-run"))["unpaid"], LINES);
+    assert_eq!(balance(&folder, &alice, &api), before);
+
+    // Each run is killed as soon as it has written one more step.
+    let steps = || {
+        fs::read_dir(folder.path("journal"))
+            .unwrap()
+            .flatten()
+            .filter(|it| it.path().extension().is_some_and(|it| it == "step"))
+            .count()
+    };
+    loop {
+        let (had, mut run) = (steps(), folder.spawn(&pay, "log"));
+        while steps() == had && run.0.try_wait().unwrap().is_none() {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        if let Some(status) = run.0.try_wait().unwrap() {
+            assert!(status.success(), "{}", folder.read("log"));
+            break;
+        }
+    }
+    folder.write("lines.csv", format!("\u{feff}Address;Amount;Reference\r\n{}", lines.replace(',', ";")));
+    assert_eq!(folder.json(&pay)["paid_before"], LINES);
+
+    let results = folder.read("journal/results.csv");
+    let first = Vec::from_iter(results.lines().nth(1).unwrap().split(','));
+    assert_eq!(first[..5], ["2", &other.to_string(), "1000", "'=1+1", "paid"]);
+    let receipts = folder.read(&format!("journal/{}", first[8]));
+    folder.write("receipt.json", receipts.lines().nth(first[9].parse::<usize>().unwrap() - 1).unwrap());
+    assert!(folder.ok("verify receipt.json").contains(&other.to_string()));
+
+    folder.unfinished(&pay.replace("alice", "bob"), &["another account"]);
+    let step = fs::read(folder.path("journal/000001.step")).unwrap();
+    fs::write(folder.path("journal/000001.step"), &step[..step.len() - 1]).unwrap();
+    folder.unfinished(&pay, &["000001.step", "damaged"]);
+    fs::remove_file(folder.path("journal/000001.step")).unwrap();
+    folder.unfinished(&pay, &["000001.step", "not known which lines are paid"]);
+    folder.write("lines.csv", lines.replacen("1000", "1001", 1));
+    folder.unfinished(&pay, &["other lines"]);
+    fs::create_dir(folder.path("emptied")).unwrap();
+    folder.write("emptied/results.csv", results);
+    folder.unfinished(&pay.replace("--journal journal", "--journal emptied"), &["without its steps"]);
+    assert_eq!(balance(&folder, shop, &api), (LINES - 1) * AMOUNT);
+    assert_eq!(balance(&folder, &alice, &api), before - LINES * AMOUNT);
+
+    // A second copy is kept out while the first waits for a node that says nothing.
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let waiting =
+        format!("pay lines.csv --key alice.key --journal second --api {}", silent.local_addr().unwrap());
+    let _first = folder.spawn(&waiting, "log");
+    let _connection = silent.accept().unwrap();
+    folder.unfinished(&waiting, &["another `tidewater pay`"]);
+}

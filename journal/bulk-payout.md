@@ -1,0 +1,33 @@
+# Paying a file exactly once
+
+The chain paid 10,000 lines in 0.9 s, but a user of our program needed 165 s, a process for each line, and two loops of their own after a kill. [The guide](../docs/guide/paying-many.md) describes `tidewater pay`, which replaces that.
+
+## The one rule
+
+A line has at most one transfer that can still take effect. Its last height is on the disk before the transfer is sent, and the line is signed again only after that transfer is proven to have expired.
+The rest of a transfer follows from the line and the journal's salt, so a later run rebuilds it, and the journal holds no signature.
+
+| choice | why | what we turned down, on paper only |
+|---|---|---|
+| A step is a whole file, linked into place and never changed | There is no torn end, so any damage is an error. Creating a step fails if it exists, which stops a second copy even where locks do not work | One log, cut back to its last good record. It cannot tell a torn record, which was never sent, from a synced one that was damaged later, and to drop that pays twice |
+| The folder is synced when it is opened | A killed run may have linked a step without syncing its name. The next run would send by it, and a power cut would take it back | |
+| A line with no reference gets one from the salt and its place | Equal payments are one transfer to the chain, which would give two lines one receipt | |
+| Equal lines with equal references are refused | They are more likely a mistake than meant | Giving each another last height. Heights chosen in different runs can collide |
+| The journal is bound to the parsed rows | A spreadsheet may save the same rows differently | Matching an edited file line by line. A corrected amount looks like a new line |
+| Up to 16 expiries are proven from pages, and more by reading the window's blocks once | Pages cost 57 ms and 193 kB for each transfer, which for 10,000 is ten minutes | Only blocks: one expired line would cost 1 GB on a full chain |
+| A batch is a finite request, eight at once | It passes a proxy, a browser can send it, and failing over is the same as for one transfer | One endless stream, which needs its own rules for progress and for failing over |
+
+## What was measured
+
+Four validators and the program shared three cores of a busy machine. 10,000 lines took 1.5 to 1.7 s, of which the program used 0.6 s of processor. 100,000 lines, with one validator and a quarter of the processor stolen, took 8.2 s and 156 MB.
+A million took 64 s and 254 MB, beside one validator, and left 2.2 GB of receipts. So memory grows by about 110 bytes a line, where a receipt has 2,200.
+
+One run of 200,000 lines paid 2,000 addresses, unevenly and with many equal lines, on a chain with a replay window of 24 blocks. The journal's disk filled up first. Then the program was killed 29 times, often with a second copy beside it,
+and sometimes after the validator had been paused or killed. 9,650 transfers were proven to have expired and were signed again. Every address ended with the right balance, and every line with its own id.
+
+## What is open
+
+- Power cuts are reasoned about, and were not tested.
+- A journal that loses only its last steps, as by a restore from a backup, cannot be told from one that never had them.
+- After a late restart, many expired lines wait for the window's blocks to be read, and each batch reads them for itself.
+- TypeScript pays about 200 a second in Chromium, for it checks each signature twice, in JavaScript.
