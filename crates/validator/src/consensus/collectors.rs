@@ -12,7 +12,9 @@ use tidewater_chain::{Claim, Committee, SignedVote, Slot, ValidatorId, Validator
 use super::outlook::Outlook;
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::policy::consensus::{BUNDLE_STAGGER_SLOTS, BUNDLED_SLOTS, CERTIFICATE_COPIES};
+use crate::policy::consensus::{
+    BUNDLE_STAGGER_SLOTS, BUNDLED_SLOTS, CERTIFICATE_COPIES, SEAL_COPIES, SURE_COPIES,
+};
 use crate::{Message, Recipients, Time};
 
 #[derive(Debug, Default)]
@@ -78,12 +80,31 @@ fn in_order(peers: &Peers, seated: &ValidatorSet) -> Arc<[ValidatorId]> {
     peers.all().iter().copied().filter(|&peer| seated.contains(peer)).collect()
 }
 
+/// To whom our word goes. A collector's also brings the seal to some near it, for the leader takes 30 ms to send it to 1,200.
+pub(crate) fn hearers(cx: &Context, committee: &Committee, peers: &Peers, slot: Slot) -> Arc<[ValidatorId]> {
+    let collectors = of(cx, peers, slot);
+    if !cx.has_long_fan_outs(committee) || !include_us(cx, slot) {
+        return collectors;
+    }
+    let count = peers.all().len() * SEAL_COPIES / usize::from(cx.tuning.vote_collectors);
+    let near = peers.nearest_first().iter().filter(|peer| !collectors.contains(peer));
+    collectors.iter().chain(near.take(count)).copied().collect()
+}
+
+/// Everyone else, those first who will pass on the seal of `slot`.
+pub(crate) fn before_all(cx: &Context, committee: &Committee, peers: &Peers, slot: Slot) -> Recipients {
+    let seated: ValidatorSet = seats(cx, slot).filter(|_| cx.has_rounds(committee)).collect();
+    let mut all = peers.all().to_vec();
+    all.sort_by_key(|&peer| !seated.contains(peer));
+    Recipients::Many(all.into())
+}
+
 pub(crate) fn include_us(cx: &Context, slot: Slot) -> bool {
     seats(cx, slot).any(|collector| collector == cx.me)
 }
 
-/// To whom we send a certificate or a sum of words, if we collect for `slot`. The far ones have nearer collectors, and gossip
-/// fills the gaps. They are measured by stake, for liars may be most of the heads.
+/// To whom we send a certificate or a sum of words, if we collect for `slot`. The near ones are measured by stake, for
+/// liars may be most of the heads. A small region may have no collector of its own, so each far one has a few as well.
 pub(crate) fn audience(
     cx: &Context,
     committee: &Committee,
@@ -97,7 +118,13 @@ pub(crate) fn audience(
             left = left.saturating_sub(committee.stake(peer));
             has_room
         };
-        peers.nearest_first().iter().copied().take_while(fits).collect()
+        let near = peers.nearest_first().iter().copied().take_while(fits).count();
+        let (near, far) = peers.nearest_first().split_at(near);
+        let seats = Vec::from_iter(seats(cx, slot));
+        let is_ours = |&&peer: &&ValidatorId| {
+            (0..SURE_COPIES).any(|copy| seats[(usize::from(peer) + copy) % seats.len()] == cx.me)
+        };
+        near.iter().chain(far.iter().filter(is_ours)).copied().collect()
     })
 }
 

@@ -125,7 +125,7 @@ impl Courier {
     pub(super) fn take(&mut self, now: Time) -> Vec<TransferId> {
         let waiting = self.unsent.len();
         let ripe = if now >= self.gap_until { waiting } else { waiting - waiting % TRANSFERS_PER_MESSAGE };
-        self.gap_until = now + self.answer_wait.min(self.timing.tick);
+        self.gap_until = now + self.answer_wait.min(self.timing.tick / 2);
         // Credit may be overdrawn to fill a datagram, or each answer would set off one as empty as the last.
         let left = self.line.credit_left(self.full_block);
         let count = ripe.min(left.next_multiple_of(TRANSFERS_PER_MESSAGE)).min(MAX_AT_ONCE);

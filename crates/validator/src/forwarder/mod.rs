@@ -216,7 +216,7 @@ impl Forwarder {
 /// The window for which to send a transfer now: the one being built, unless it might arrive too late for that.
 fn target(cx: &Context, view: View) -> Window {
     let is_too_late = |window: Window| {
-        let arrival = cx.now + view.peers.one_way(cx, cx.leader(window)) + cx.timing.jitter;
+        let arrival = cx.now + view.peers.one_way(cx, cx.leader(window)) + cx.timing.last_call;
         view.blocks.receiver.due_at(cx, view.peers, window.last()).is_some_and(|end| arrival >= end)
     };
     let ready = view.votor().ready_window();
