@@ -1,6 +1,7 @@
 //! The hosts that did not do their part, and the faults from outside that did not come. Without them the record is that
 //! of a smaller or an easier run, which could well pass.
 
+use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::ops::Range;
 use std::path::Path;
@@ -23,11 +24,16 @@ const LATE_US: Micros = 10 * SECOND;
 /// And how early it may be recorded. The lab looks for validators to come back only from the time of their restart.
 const EARLY_US: Micros = 2 * SECOND;
 
-/// A line for each part of the plan of which `dir` holds no record.
-pub(super) fn find(plan: &Plan, history: &History, dir: &Path) -> Result<Vec<String>> {
+/// A line for each part of the plan of which `dir` holds no record. The `sick` hosts count as crashed, and owe none.
+pub(super) fn find(
+    plan: &Plan,
+    history: &History,
+    dir: &Path,
+    sick: &BTreeMap<String, String>,
+) -> Result<Vec<String>> {
     let has_log = |name: String| dir.join(name + LOG_SUFFIX).exists();
     let mut absent = Vec::new();
-    for (place, host) in plan.hosts.iter().enumerate() {
+    for (place, host) in plan.hosts.iter().enumerate().filter(|(_, host)| !sick.contains_key(&host.address)) {
         let address = &host.address;
         if plan.placement.contains(&place) && !has_log(host_log(address)) {
             absent.push(format!("{address} left no record of its validators"));
@@ -39,7 +45,8 @@ pub(super) fn find(plan: &Plan, history: &History, dir: &Path) -> Result<Vec<Str
         }
     }
     for Timed { at_s, fault, .. } in plan.faults.iter().filter(|timed| timed.outside) {
-        let spared = spared(plan, history, history.load.start + from_seconds(*at_s), fault);
+        let mut spared = spared(plan, history, history.load.start + from_seconds(*at_s), fault);
+        spared.retain(|&id| !sick.contains_key(&plan.hosts[plan.placement[usize::from(id)]].address));
         if !spared.is_empty() {
             let hosts = plan.name_hosts(plan.hosts_of(&spared));
             absent.push(format!("the fault from outside at {at_s} s, {fault}, left no sign on {hosts}"));

@@ -8,6 +8,7 @@ mod cost;
 mod history;
 mod html;
 mod latency;
+mod machines;
 mod markup;
 pub mod measure;
 mod opening;
@@ -54,6 +55,9 @@ pub struct Report {
     send_lag_p99_ms: Option<f64>,
     void: bool,
     absent: Vec<String>,
+    sick_hosts: BTreeMap<String, String>,
+    #[serde(flatten)]
+    tcp: machines::Tcp,
     violations: Vec<String>,
     unmet: Vec<String>,
     expectations: Vec<Judged>,
@@ -110,6 +114,8 @@ impl Report {
         let cost = cost::measure(plan, dir, load, &slots.finals)?;
         let (split, split_transfers) = split::measure(&chain, &times, &traffic.traced);
         let (seconds, checked) = (traffic.seconds(load.start), tidewater_checker::check(dir)?);
+        let sick_file = dir.join(record::SICK_FILE);
+        let sick_hosts = if sick_file.exists() { files::read_json(&sick_file)? } else { BTreeMap::new() };
         let mut report = Self {
             seed: plan.scenario.seed,
             validators: plan.roles.len(),
@@ -122,7 +128,9 @@ impl Report {
             rejoin_max_s: history.rejoin_max_s(plan),
             send_lag_p99_ms,
             void: send_lag_p99_ms.is_some_and(|lag_ms| lag_ms > MAX_SEND_LAG_MS),
-            absent: absent::find(plan, &history, dir)?,
+            absent: absent::find(plan, &history, dir, &sick_hosts)?,
+            sick_hosts,
+            tcp: machines::measure(plan, dir)?,
             violations: checked.violations,
             promises: checked.promises,
             backlog: traffic.backlog(load.start, &seconds),

@@ -17,8 +17,9 @@ impl Report {
     fn headlines(&self) -> [(&'static str, String); 9] {
         let (all, slots, cost) = (&self.all, &self.slots, &self.cost);
         let (ms, tenths) = (|value| figure(value, 0), |value| figure(value, 1));
+        let sick: String = self.sick_hosts.keys().map(|address| format!(", without {address}")).collect();
         let cluster = format!(
-            "{} validators, {:.1}% of the stake killed at some time, {:.1}% lying, seed {}",
+            "{} validators, {:.1}% of the stake killed at some time, {:.1}% lying, seed {}{sick}",
             self.validators, self.crashed_percent, self.byzantine_percent, self.seed
         );
         let counts: String =
@@ -31,12 +32,14 @@ impl Report {
             all.unanswered
         );
         let latency = format!(
-            "p50 {} ms, p99 {} ms, max {} ms, settled p99 {} ms; send lag p99 {} ms",
+            "p50 {} ms, p99 {} ms, max {} ms, settled p99 {} ms; send lag p99 {} ms; TCP sent {} of {} segments again",
             ms(all.p50_ms),
             ms(all.p99_ms),
             ms(all.max_ms),
             ms(self.p99_settled_ms),
-            tenths(self.send_lag_p99_ms)
+            tenths(self.send_lag_p99_ms),
+            self.tcp.tcp_retransmissions,
+            self.tcp.tcp_segments
         );
         let blocks = format!(
             "{}, every {} ms, {}% in one round, largest {}",

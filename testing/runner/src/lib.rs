@@ -6,5 +6,6 @@ pub mod fleet;
 mod flood;
 mod http;
 mod load;
+mod machine;
 pub mod run;
 pub mod solo;

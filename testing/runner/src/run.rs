@@ -21,6 +21,7 @@ use crate::cluster::Cluster;
 use crate::flood;
 use crate::http::{Api, is_back};
 use crate::load::{Load, WARM_UP_US};
+use crate::machine::Meter;
 
 const TEND_INTERVAL: Duration = Duration::from_millis(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -60,6 +61,7 @@ pub fn run(scenario: Scenario, out: &Path, scratch: &Path) -> Result<Report> {
     eprintln!("all are voting; offering load for {} s", plan.scenario.load_seconds());
     let start_us = now_us() + WARM_UP_US;
     let floods = flood::begin(&plan, out, start_us)?;
+    let _meter = Meter::start(out, &plan.hosts[0].address, start_us)?;
     let offering = thread::spawn(move || load.offer(start_us));
     tend(&mut cluster, Some(start_us), |_| {
         Ok((offering.is_finished() && floods.iter().all(JoinHandle::is_finished))

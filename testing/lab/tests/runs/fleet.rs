@@ -171,6 +171,20 @@ fn a_host_that_never_comes_back_ends_the_runs_and_is_missed_in_the_report() {
     assert_eq!(hosts.read("out1/2-scenario/schedule.txt"), "");
 }
 
+/// The east has two hosts for its load here.
+#[test]
+fn the_runs_go_on_without_a_small_host_which_counts_as_crashed() {
+    let hosts = Hosts::new(5, "seconds = 2\nclients = 4");
+    let list = HOSTS.replace("NET.2 east validators", "NET.2 east both").replace("NET", &hosts.net);
+    fs::write(hosts.dir.path().join("hosts"), list).unwrap();
+    let labs = [1, 2, 3].map(|host| hosts.start(host, "--patience 5 --sick-percent 15 scenario.toml"));
+    assert_eq!(labs.map(Lab::status), [Some(0); 3], "{}", hosts.read("errors1"));
+    let report = sound_report(&hosts.dir.path().join("out1/1-scenario"));
+    assert_eq!((&report["absent"], &report["crashed_percent"]), (&json!([]), &json!(15.0)));
+    assert_eq!(report["sick_hosts"], json!({ format!("{}.4", hosts.net): "was never heard from" }));
+    assert!(report["tcp_segments"].as_u64() > Some(0));
+}
+
 #[test]
 fn every_host_says_which_one_is_missing() {
     let hosts = Hosts::new(3, "");

@@ -2,6 +2,7 @@
 
 mod entry;
 mod log;
+pub mod machine;
 pub mod trace;
 pub mod usage;
 
@@ -20,6 +21,9 @@ pub use self::log::{Happening, LOG_SUFFIX, Line, Log, Purpose, Request};
 
 /// The run's description.
 pub const RUN_FILE: &str = "run.json";
+
+/// The hosts that a fleet went on without: for each address, why.
+pub const SICK_FILE: &str = "sick-hosts.json";
 
 /// The folder, beside the record, for what validators and their hosts say of themselves.
 pub const INSIDE_DIR: &str = "inside";

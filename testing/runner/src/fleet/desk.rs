@@ -48,7 +48,7 @@ impl Desk {
             runtime.block_on(TcpListener::bind((loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), fleet.port)));
         let listener = listener.with_context(|| format!("cannot listen on port {}", fleet.port))?;
         let stage = Stage { run: 0, step: Step::Prepare };
-        let call = Call { born_us: now_us(), at_us: 0, stage, start_us: 0, failure: None };
+        let call = Call { born_us: now_us(), at_us: 0, stage, start_us: 0, sick: Vec::new(), failure: None };
         let roll = Roll { call, words: vec![None; fleet.hosts.len()], reborn: Vec::new(), failure: None };
         let desk = Arc::new(Self { fleet, roll: Mutex::new(roll) });
         let routes = Router::new().route(WORD_PATH, post(hear)).route(RECORD_PATH, post(receive));
@@ -83,7 +83,8 @@ impl Desk {
                 word.done = word.done.max(last.done);
             }
         }
-        if let Some(why) = &word.failure {
+        // The keeper may do without one that offers no load.
+        if let Some(why) = word.failure.as_ref().filter(|_| self.fleet.hosts[host].load) {
             roll.failure.get_or_insert(format!("{}: {why}", word.address));
         }
         roll.words[host] = Some(word);

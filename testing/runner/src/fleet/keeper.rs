@@ -1,5 +1,6 @@
 //! The keeper calls each step once the hosts are ready for it, and in the end judges the records.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -7,17 +8,17 @@ use std::time::Duration;
 use std::{fs, mem, thread};
 
 use anyhow::{Result, bail, ensure};
-use tidewater_report::record::{self, Happening, Line, Log, RUN_FILE};
+use tidewater_report::record::{self, Happening, Line, Log, RUN_FILE, SICK_FILE};
 use tidewater_scenario::clock::{Micros, SECOND, from_seconds, now_us, to_seconds};
 use tidewater_scenario::fault::{Fault, Timed};
-use tidewater_scenario::files;
+use tidewater_scenario::{files, stake};
 use tokio::runtime::Runtime;
 
 use super::desk::Desk;
 use super::talk::{Stage, Step};
-use super::{Fleet, Run, machine};
+use super::{Fleet, Run};
 use crate::load::WARM_UP_US;
-use crate::run;
+use crate::{machine, run};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 /// Time for every host to hear of the start, though a question or two is lost.
@@ -34,6 +35,8 @@ pub(super) struct Keeper {
     /// No silence counts before this: faults may cut any host off until the load ends.
     excused_until_us: Micros,
     finished: usize,
+    /// The hosts that the runs go on without, each with why, and from when its validators count as crashed.
+    sick: BTreeMap<usize, (String, Micros)>,
     _server: Runtime,
 }
 
@@ -48,7 +51,14 @@ impl Keeper {
             files::create_dir(&run.out)?;
         }
         let (desk, server) = Desk::open(fleet.clone())?;
-        Ok(Self { fleet, desk, excused_until_us: now_us(), finished: 0, _server: server })
+        Ok(Self {
+            fleet,
+            desk,
+            excused_until_us: now_us(),
+            finished: 0,
+            sick: BTreeMap::new(),
+            _server: server,
+        })
     }
 
     /// Returns once no other host is needed. Says how many runs were finished, and why no more.
@@ -74,7 +84,7 @@ impl Keeper {
         for (step, what) in [(Step::Prepare, "prepared"), (Step::Launch, "voting")] {
             let began_us = now_us();
             self.call(number, step);
-            self.insist(what, |_| true, began_us + step_us)?;
+            self.insist(run, what, |_| true, began_us + step_us)?;
             println!("{}: all {what} after {:.1} s", run.name, to_seconds(now_us() - began_us));
         }
         let (scenario, outside) = (&run.plan.scenario, run.plan.faults.iter().find(|timed| timed.outside));
@@ -88,14 +98,15 @@ impl Keeper {
         self.excused_until_us = start_us + from_seconds(scenario.load_seconds());
         let drained_us = self.excused_until_us + from_seconds(scenario.drain_seconds);
         let offers_load = |host: usize| fleet.hosts[host].load;
-        self.insist("done with the load", offers_load, drained_us + BULK_PATIENCE * fleet.patience_us)?;
+        self.insist(run, "done with the load", offers_load, drained_us + BULK_PATIENCE * fleet.patience_us)?;
 
         self.call(number, Step::Stop);
         let lost = self.wait_out(|_| true, now_us() + step_us);
-        self.note_faults_from_outside(run, start_us, &lost)?;
         self.take_in(run, |host| !offers_load(host), &lost)?;
+        let unexcused = if self.give_up(run, &lost) { &[] } else { &lost[..] };
+        self.note_faults_from_outside(run, start_us, unexcused)?;
         self.finished += 1;
-        ensure!(lost.is_empty(), self.blame("stopped", &lost));
+        ensure!(unexcused.is_empty(), self.blame("stopped", unexcused));
         Ok(())
     }
 
@@ -115,8 +126,33 @@ impl Keeper {
         self.desk.roll.lock().call.stage = Stage { run, step };
     }
 
-    /// Waits until the `needed` hosts have done the step, and fails as soon as one will not.
-    fn insist(&self, what: &str, needed: impl Fn(usize) -> bool, deadline_us: Micros) -> Result<()> {
+    /// Goes on without the `lost` hosts, and says so, unless that would be too many.
+    fn give_up(&mut self, run: &Run, lost: &[Laggard]) -> bool {
+        let hosts = Vec::from_iter(self.sick.keys().chain(lost.iter().map(|(host, _)| host)).copied());
+        let stake = run.plan.stake_of(hosts.iter().flat_map(|&host| run.plan.validators_on(host)));
+        if hosts.iter().any(|&host| self.fleet.hosts[host].load)
+            || stake::to_percent(stake) > self.fleet.sick_percent
+        {
+            return lost.is_empty();
+        }
+        let mut roll = self.desk.roll.lock();
+        for (host, why) in lost {
+            println!("{}: going on without {}, which {why}", run.name, self.fleet.hosts[*host].address);
+            let last_word_us = roll.words[*host].as_ref().map_or(0, |word| word.at_us);
+            self.sick.insert(*host, (why.clone(), last_word_us));
+        }
+        roll.call.sick = hosts;
+        true
+    }
+
+    /// Waits until the `needed` hosts have done the step, and fails as soon as one will not that we cannot do without.
+    fn insist(
+        &mut self,
+        run: &Run,
+        what: &str,
+        needed: impl Fn(usize) -> bool,
+        deadline_us: Micros,
+    ) -> Result<()> {
         loop {
             let (pending, lost) = self.look(&needed, deadline_us);
             let mut roll = self.desk.roll.lock();
@@ -127,11 +163,13 @@ impl Keeper {
             if step == Step::Prepare {
                 roll.reborn.clear();
             }
-            if let Some((host, _)) = roll.reborn.iter().find(|(host, _)| needed(*host)) {
+            if let Some((host, _)) =
+                roll.reborn.iter().find(|(host, _)| needed(*host) && !self.sick.contains_key(host))
+            {
                 bail!("{} was started again before all were {what}", self.fleet.hosts[*host].address);
             }
             drop(roll);
-            ensure!(lost.is_empty(), self.blame(what, &lost));
+            ensure!(self.give_up(run, &lost), self.blame(what, &lost));
             if pending == 0 {
                 return Ok(());
             }
@@ -153,7 +191,9 @@ impl Keeper {
     fn look(&self, needed: &impl Fn(usize) -> bool, deadline_us: Micros) -> (usize, Vec<Laggard>) {
         let (roll, now_us) = (self.desk.roll.lock(), now_us());
         let (stage, mut pending, mut lost) = (roll.call.stage, 0, Vec::new());
-        for (host, word) in roll.words.iter().enumerate().filter(|(host, _)| needed(*host)) {
+        for (host, word) in
+            roll.words.iter().enumerate().filter(|(host, _)| needed(*host) && !self.sick.contains_key(host))
+        {
             let heard_us = word.as_ref().map_or(0, |word| word.at_us);
             let silent = now_us > heard_us.max(self.excused_until_us) + self.fleet.patience_us;
             let why = match word {
@@ -190,6 +230,9 @@ impl Keeper {
         let note = |at_us, fault| log.write(&Line { at_us, happening: Happening::Fault(fault) });
         let mut cuts = mem::take(&mut roll.reborn);
         cuts.extend(lost.iter().filter_map(|(host, _)| Some((*host, roll.words[*host].as_ref()?.at_us))));
+        cuts.extend(self.sick.iter().map(|(&host, &(_, at_us))| (host, at_us)));
+        let named = self.sick.iter().map(|(&host, (why, _))| (&self.fleet.hosts[host].address, why));
+        files::write_json(&run.record.join(SICK_FILE), &BTreeMap::from_iter(named))?;
         for (host, at_us) in cuts {
             note(at_us, Fault::Kill { validators: run.plan.validators_on(host) });
         }
@@ -203,7 +246,9 @@ impl Keeper {
 
     /// Half a record is left out, so that the report misses its host.
     fn take_in(&self, run: &Run, from: impl Fn(usize) -> bool, lost: &[Laggard]) -> Result<()> {
-        let whole = |host: &usize| from(*host) && lost.iter().all(|(other, _)| other != host);
+        let whole = |host: &usize| {
+            from(*host) && !self.sick.contains_key(host) && lost.iter().all(|(other, _)| other != host)
+        };
         for host in (0..self.fleet.hosts.len()).filter(whole) {
             let part = run.incoming.join(&self.fleet.hosts[host].address);
             record::merge(&part, &run.record)?;

@@ -12,12 +12,12 @@ use tidewater_scenario::clock::{Micros, now_us, to_seconds};
 use tidewater_scenario::files;
 
 use super::line::Line;
-use super::machine::Meter;
 use super::talk::{Call, Stage, Step};
 use super::{Fleet, Run};
 use crate::cluster::Cluster;
 use crate::http::{Api, is_back};
 use crate::load::{Load, WARM_UP_US};
+use crate::machine::Meter;
 use crate::run::{last_lines, outcome, tend};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
@@ -70,6 +70,7 @@ impl<'a> Member<'a> {
     fn leave(self) -> Result<()> {
         let Call { stage, failure, .. } = loop {
             match self.line.call()? {
+                Some(call) if call.sick.contains(&self.fleet.me) => return Ok(()),
                 Some(call) if call.stage.step == Step::Leave => break call,
                 Some(_) => thread::sleep(LOOK_INTERVAL),
                 None => return Ok(()),
@@ -94,7 +95,10 @@ impl<'a> Member<'a> {
 
     fn call(&self) -> Result<Option<Call>> {
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
-        self.line.call()
+        let call = self.line.call()?;
+        let is_left_out = call.as_ref().is_some_and(|call| call.sick.contains(&self.fleet.me));
+        ensure!(!is_left_out, "the keeper has given this host up, and goes on without it");
+        Ok(call)
     }
 
     fn is_over(&self, stage: Stage) -> Result<bool> {

@@ -7,7 +7,6 @@
 mod desk;
 mod keeper;
 mod line;
-mod machine;
 mod member;
 mod talk;
 
@@ -54,6 +53,9 @@ pub struct Options {
     /// How long a host may be silent. It may take four times as long over a step
     #[arg(long, value_name = "S", default_value_t = 30.0)]
     patience: f64,
+    /// The runs go on without hosts that fail, if they offer no load and hold at most this much of the stake together
+    #[arg(long, value_name = "P", default_value_t = 5.0)]
+    sick_percent: f64,
     /// How long before the first fault from outside its time is announced
     #[arg(long, value_name = "S", default_value_t = 45.0)]
     notice: f64,
@@ -74,6 +76,7 @@ struct Fleet {
     fingerprint: [u8; 32],
     patience_us: Micros,
     notice_us: Micros,
+    sick_percent: f64,
 }
 
 /// One scenario, and its folders on this host.
@@ -139,6 +142,7 @@ impl Fleet {
             port: options.port,
             patience_us: from_seconds(options.patience),
             notice_us: from_seconds(options.notice),
+            sick_percent: options.sick_percent,
             hosts,
             runs,
         })

@@ -56,6 +56,8 @@ pub(super) struct Call {
     pub(super) stage: Stage,
     /// When the load begins, once the step is [`Step::Load`].
     pub(super) start_us: Micros,
+    /// The hosts that the runs go on without.
+    pub(super) sick: Vec<usize>,
     /// Why the runs were ended early.
     pub(super) failure: Option<String>,
 }

@@ -14,6 +14,7 @@ use tidewater_report::record::{Happening, Log, Purpose, Request};
 use tidewater_scenario::clock::{Micros, now_us};
 use tidewater_scenario::plan::Plan;
 
+use super::receipts::Proofs;
 use super::schedule::Population;
 use crate::http::Api;
 
@@ -38,6 +39,7 @@ pub(super) struct Context {
     pub(super) slot: AtomicU64,
     /// The validators that the plan restarts, or that were seen coming back.
     pub(super) restarted: Mutex<BTreeSet<ValidatorId>>,
+    pub(super) proofs: Proofs,
     /// Some transfers that have receipts, both old and new.
     pub(super) remembered: Mutex<Vec<Transfer>>,
     /// The heights of the full blocks that receipts were in.

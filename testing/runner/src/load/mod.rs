@@ -9,8 +9,10 @@ mod context;
 mod merchant;
 mod observe;
 mod probe;
+mod receipts;
 mod routes;
 pub(crate) mod schedule;
+mod signer;
 mod stream;
 
 use std::path::{Path, PathBuf};
@@ -38,11 +40,11 @@ use crate::http::Api;
 pub(crate) const WARM_UP_US: Micros = 2 * SECOND;
 
 /// A transfer waits half of this on average before it is sent, and that counts against the chain.
-const TICK_US: Micros = 2 * MS;
+const TICK_US: Micros = MS;
 const SIGN_AHEAD_US: Micros = SECOND;
 const SIGN_STEP_US: Micros = 25 * MS;
-/// About half of what a core can sign.
-const TRANSFERS_PER_SIGNER: f64 = 16_000.0;
+/// About a third of what a core can sign.
+const TRANSFERS_PER_SIGNER: f64 = 64_000.0;
 /// A tenth of a core, so that a burst of retries does not make it late.
 const TRANSFERS_PER_PACER: f64 = 32_000.0;
 const MAX_NETWORK_THREADS: usize = 4;
@@ -62,13 +64,11 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    /// Does the slow part: reads the accounts and expands their keys.
+    /// Does the slow part: reads the accounts.
     pub(crate) fn prepare(plan: Arc<Plan>, host: usize, out: &Path) -> Result<Self> {
         let merchants: Vec<_> =
             (0..plan.merchants.len()).filter(|n| plan.merchants[*n].host == host).collect();
-        let share: f64 = merchants.iter().map(|number| plan.merchants[*number].share).sum();
-        let population =
-            Population::new(&plan, plan.chain()?.id(), (share * plan.scenario.transfers()) as u64)?;
+        let population = Population::new(&plan, plan.chain()?.id())?;
         Ok(Self { plan, host, out: out.to_owned(), merchants, population })
     }
 
@@ -85,6 +85,7 @@ impl Load {
             restarted: Mutex::new(restarts.flat_map(|timed| timed.fault.victims()).copied().collect()),
             height: 0.into(),
             slot: 0.into(),
+            proofs: Default::default(),
             remembered: Mutex::default(),
             full_blocks: Mutex::default(),
             complaints: 0.into(),

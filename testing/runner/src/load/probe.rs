@@ -38,11 +38,12 @@ pub(super) async fn probe(context: Arc<Context>) {
 fn round_of_probes(context: &Context, round: u64, rng: &mut impl Rng) -> Vec<(Purpose, Transfer)> {
     let (scenario, height) = (&context.plan.scenario, context.height.load(Ordering::Relaxed));
     let expires = height + scenario.expiry_blocks;
-    let mut forged = context.population.transfer(expires, rng);
+    let mut forged = context.population.transfers(1, expires, rng)[0];
     forged.signature.0[rng.random_range(0..64)] ^= 1 << rng.random_range(0..8);
     let mut probes = vec![(Purpose::Forged, forged)];
-    probes
-        .extend(height.checked_sub(1).map(|past| (Purpose::Expired, context.population.transfer(past, rng))));
+    probes.extend(
+        height.checked_sub(1).map(|past| (Purpose::Expired, context.population.transfers(1, past, rng)[0])),
+    );
     probes.extend(context.recall(rng).map(|transfer| (Purpose::Duplicate, transfer)));
     let mut pay = |account, receiver: Option<Address>, amount| {
         let key = accounts::key(scenario.seed, account);

@@ -1,18 +1,18 @@
 //! The transfers that a merchant will send: Poisson arrivals, Zipf accounts, each freshly signed.
 
 use anyhow::Result;
+use curve25519_dalek::Scalar;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};
-use rayon::prelude::*;
-use tidewater_chain::{AccountKey, Address, Hash, Height, Payment, Reference, Transfer, TransferId};
+use tidewater_chain::{Address, Hash, Height, Payment, Reference, Transfer, TransferId};
 use tidewater_scenario::Step;
 use tidewater_scenario::clock::{Micros, SECOND};
 use tidewater_scenario::plan::{ACCOUNTS_FILE, Plan, accounts};
 use tidewater_scenario::seed;
 
-/// Expanding a key costs as much as signing with it, so the busiest senders' keys are kept.
-const MAX_KEPT_KEYS: u64 = 1 << 20;
+use super::signer::{self, Signer};
+
 const MAX_AMOUNT: u64 = 1000;
 
 /// The accounts that the load draws from.
@@ -20,7 +20,6 @@ pub(crate) struct Population {
     seed: u64,
     chain_id: Hash,
     addresses: Vec<Address>,
-    keys: Vec<AccountKey>,
     senders: Zipf<f64>,
     receivers: Zipf<f64>,
     /// What it takes to open an account, if every transfer is to open one.
@@ -28,18 +27,16 @@ pub(crate) struct Population {
 }
 
 impl Population {
-    /// Gets ready to sign about `expected` transfers.
-    pub(crate) fn new(plan: &Plan, chain_id: Hash, expected: u64) -> Result<Self> {
+    /// Reads the plan's accounts.
+    pub(crate) fn new(plan: &Plan, chain_id: Hash) -> Result<Self> {
         let (seed, count, profile) = (plan.scenario.seed, plan.scenario.accounts, &plan.scenario.profile);
         let mut addresses = accounts::addresses(&plan.dir.join(ACCOUNTS_FILE))?;
         anyhow::ensure!(addresses.len() as u64 >= count, "the accounts file is cut short; plan again");
         addresses.truncate(count as usize);
-        let kept = count.min(MAX_KEPT_KEYS).min(expected / 2);
         Ok(Self {
             seed,
             chain_id,
             addresses,
-            keys: (0..kept).into_par_iter().map(|number| accounts::key(seed, number)).collect(),
             senders: Zipf::new(count as f64, profile.sender_zipf)?,
             receivers: Zipf::new(count as f64, profile.receiver_zipf)?,
             opening: plan.scenario.new_receivers.then(|| accounts::least_balance(&plan.scenario)),
@@ -51,8 +48,14 @@ impl Population {
         self.addresses[self.draw(self.receivers, rng)]
     }
 
-    /// A valid transfer.
-    pub(crate) fn transfer(&self, expires: Height, rng: &mut impl Rng) -> Transfer {
+    /// So many valid transfers.
+    pub(crate) fn transfers(&self, count: usize, expires: Height, rng: &mut impl Rng) -> Vec<Transfer> {
+        let payments = Vec::from_iter((0..count).map(|_| self.payment(expires, rng)));
+        Signer::new(rng).sign(&self.chain_id, &payments)
+    }
+
+    /// With its sender's secret.
+    fn payment(&self, expires: Height, rng: &mut impl Rng) -> (Payment, Scalar) {
         let sender = self.draw(self.senders, rng);
         let payment = Payment {
             sender: self.addresses[sender],
@@ -61,10 +64,7 @@ impl Population {
             reference: Reference(rng.random()),
             expires,
         };
-        match self.keys.get(sender) {
-            Some(key) => key.sign(&self.chain_id, payment),
-            None => accounts::key(self.seed, sender as u64).sign(&self.chain_id, payment),
-        }
+        (payment, signer::secret(&accounts::secret(self.seed, sender as u64)))
     }
 
     fn draw(&self, ranks: Zipf<f64>, rng: &mut impl Rng) -> usize {
@@ -88,6 +88,7 @@ pub(super) struct Schedule {
     /// When the next transfer is due, in seconds from the start.
     next_s: f64,
     rng: ChaCha8Rng,
+    signer: Signer,
 }
 
 impl Schedule {
@@ -100,7 +101,8 @@ impl Schedule {
         let mut steps: Vec<_> = plan.scenario.steps().into_iter().map(step).collect();
         steps.reverse();
         let rng = seed::rng(plan.scenario.seed, "load", merchant as u64);
-        let mut schedule = Self { start_us, steps, next_s: 0.0, rng };
+        let signer = Signer::new(&mut seed::rng(plan.scenario.seed, "nonces", merchant as u64));
+        let mut schedule = Self { start_us, steps, next_s: 0.0, rng, signer };
         schedule.advance();
         schedule
     }
@@ -112,13 +114,16 @@ impl Schedule {
         from: &Population,
         expires: Height,
     ) -> Vec<Scheduled> {
-        let mut batch = Vec::new();
+        let (mut times, mut payments) = (Vec::new(), Vec::new());
         while let Some(at_us) = self.next_us().filter(|at_us| *at_us < horizon_us) {
-            let transfer = from.transfer(expires, &mut self.rng);
-            batch.push(Scheduled { at_us, id: transfer.id(&from.chain_id), transfer });
+            payments.push(from.payment(expires, &mut self.rng));
+            times.push(at_us);
             self.advance();
         }
-        batch
+        let signed = times.into_iter().zip(self.signer.sign(&from.chain_id, &payments));
+        signed
+            .map(|(at_us, transfer)| Scheduled { at_us, id: transfer.id(&from.chain_id), transfer })
+            .collect()
     }
 
     fn next_us(&self) -> Option<Micros> {

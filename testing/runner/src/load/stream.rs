@@ -14,8 +14,8 @@ use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_api::{Code, Inclusion, NDJSON, Rejection, StreamEvent};
-use tidewater_chain::{DEFAULT_BLOCK_LIMIT, Header, Height, Transfer, ValidatorId};
-use tidewater_scenario::clock::{Micros, now_us};
+use tidewater_chain::{Header, Height, Transfer, ValidatorId};
+use tidewater_scenario::clock::now_us;
 use tidewater_scenario::profile::Region;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -23,11 +23,15 @@ use tokio::task::AbortHandle;
 
 use super::Context;
 use super::merchant::Merchant;
+use super::receipts::{are_included, parse};
 use super::routes::Route;
 use crate::http::Lines;
 
 /// A stream's receipts refer to recent blocks, or to the one just before them.
 const MAX_KEPT_PROOFS: usize = 1024;
+
+/// So many receipts are verified together, at most.
+const CHECKED_AT_ONCE: usize = 64;
 
 /// One in this many transfers is remembered once final, for reads and probes.
 const REMEMBER_ONE_IN: u32 = 16;
@@ -109,7 +113,15 @@ impl Shop {
         let pump = runtimes.network.spawn(pump(request, outgoing, chunks, delay));
         let (pump_handle, failure) = (pump.abort_handle(), Arc::<Mutex<_>>::default());
         let (context, merchant, failed) = (context.clone(), self.merchant.clone(), failure.clone());
-        let reader = Reader { context, merchant, route, validator, proofs: BTreeMap::new(), height: 0 };
+        let reader = Reader {
+            context,
+            merchant,
+            route,
+            validator,
+            proofs: BTreeMap::new(),
+            height: 0,
+            unchecked: Vec::new(),
+        };
         let reader = runtimes.checking.spawn(async move {
             let ended = async { reader.read(incoming).await.map(|()| pump)?.await? };
             *failed.lock() =
@@ -152,6 +164,8 @@ struct Reader {
     validator: ValidatorId,
     proofs: BTreeMap<Height, Proof>,
     height: Height,
+    /// Receipts of one block, which wait for the rest of the chunk that they came in.
+    unchecked: Vec<Inclusion>,
 }
 
 struct Proof {
@@ -165,9 +179,10 @@ impl Reader {
         let mut lines = Lines::default();
         while let Some(chunk) = arrival(&mut incoming).await {
             lines.feed(&chunk, |line| {
-                let handled = serde_json::from_slice(line).map(|event| self.handle(event, now_us()));
+                let handled = parse(line).map(|event| self.handle(event));
                 handled.inspect_err(|error| self.complain(&format!("a line that cannot be read: {error}")))?
             })?;
+            self.settle()?;
             self.merchant.lock().routes.heard(self.route, now_us(), self.height);
             self.context.height.fetch_max(self.height, Ordering::Relaxed);
             // Let the other merchants' receipts through.
@@ -176,13 +191,19 @@ impl Reader {
         Ok(())
     }
 
-    fn handle(&mut self, event: StreamEvent, at_us: Micros) -> Result<()> {
+    fn handle(&mut self, event: StreamEvent) -> Result<()> {
+        let joins = |first: &Inclusion| matches!(&event, StreamEvent::Final(it) if it.height == first.height);
+        if self.unchecked.len() == CHECKED_AT_ONCE || !self.unchecked.first().is_some_and(joins) {
+            self.settle()?;
+        }
         match event {
             StreamEvent::Heartbeat { height } => self.height = self.height.max(height),
             StreamEvent::Block { proof } => {
-                let verified = proof.verify(&self.context.chain).is_ok();
+                let (at_us, verified) = (now_us(), self.context.proofs.verify(&self.context.chain, &proof));
                 let number = self.merchant.lock().proof(self.route, &proof, at_us);
-                if verified && proof.header.transfers as usize >= DEFAULT_BLOCK_LIMIT {
+                if verified
+                    && proof.header.transfers as usize >= self.context.chain.block_limit(proof.header.slot)
+                {
                     self.context.full_blocks.lock().insert(proof.header.height);
                 }
                 if self.proofs.len() >= MAX_KEPT_PROOFS {
@@ -191,13 +212,11 @@ impl Reader {
                 self.proofs.insert(proof.header.height, Proof { number, header: proof.header, verified });
                 self.height = self.height.max(if verified { proof.header.height } else { 0 });
             }
-            StreamEvent::Final(receipt) => {
-                self.check(receipt).inspect_err(|error| self.complain(&error.to_string()))?;
-            }
-            StreamEvent::Expired { id } => self.merchant.lock().expired(self.route, id, at_us),
+            StreamEvent::Final(receipt) => self.unchecked.push(receipt),
+            StreamEvent::Expired { id } => self.merchant.lock().expired(self.route, id, now_us()),
             StreamEvent::Rejected(Rejection { id, code, retry_after_ms, .. }) => {
                 if let Some(id) = id {
-                    self.merchant.lock().rejected(self.route, id, code, retry_after_ms, at_us);
+                    self.merchant.lock().rejected(self.route, id, code, retry_after_ms, now_us());
                 }
                 match code {
                     Code::CatchingUp | Code::Banned => bail!("{code}"),
@@ -215,22 +234,45 @@ impl Reader {
         Ok(())
     }
 
-    fn check(&self, receipt: Inclusion) -> Result<()> {
-        let (id, height) = (receipt.id, receipt.height);
-        let Some((number, transfer)) = self.merchant.lock().find(&id) else { return Ok(()) };
+    /// Verifies and records the receipts that have been read. Each is timed from here.
+    fn check_receipts(&mut self) -> Result<()> {
+        let Some(height) = self.unchecked.first().map(|receipt| receipt.height) else { return Ok(()) };
+        let (mut receipts, mut transfers) = (mem::take(&mut self.unchecked), Vec::new());
+        let merchant = self.merchant.lock();
+        receipts.retain(|receipt| {
+            let found = merchant.find(&receipt.id);
+            transfers.extend(found.map(|(_, sent)| Transfer {
+                signature: receipt.signature.unwrap_or(sent.signature),
+                ..sent
+            }));
+            found.is_some()
+        });
+        drop(merchant);
+        if receipts.is_empty() {
+            return Ok(());
+        }
         let proof = self
             .proofs
             .get(&height)
             .with_context(|| format!("a receipt but no block for height {height}"))?;
-        let included = Transfer { signature: receipt.signature.unwrap_or(transfer.signature), ..transfer };
-        let verified =
-            proof.verified && proof.header.check_inclusion(&included, receipt.index, &receipt.path).is_ok();
-        self.merchant.lock().receipt(self.route, receipt, proof.number, verified, now_us());
-        anyhow::ensure!(verified, "a receipt that does not verify, for transfer {id} at height {height}");
-        if number % REMEMBER_ONE_IN == 0 {
-            self.context.remember(transfer);
+        let verdicts = are_included(&proof.header, &transfers, &receipts);
+        let (at_us, mut merchant, mut forged) = (now_us(), self.merchant.lock(), None);
+        for (receipt, is_included) in receipts.into_iter().zip(verdicts) {
+            let verified = proof.verified && is_included;
+            match merchant.find(&receipt.id) {
+                _ if !verified => forged = Some(receipt.id),
+                Some((number, sent)) if number % REMEMBER_ONE_IN == 0 => self.context.remember(sent),
+                _ => {}
+            }
+            merchant.receipt(self.route, receipt, proof.number, verified, at_us);
         }
-        Ok(())
+        forged.map_or(Ok(()), |id| {
+            bail!("a receipt that does not verify, for transfer {id} at height {height}")
+        })
+    }
+
+    fn settle(&mut self) -> Result<()> {
+        self.check_receipts().inspect_err(|error| self.complain(&error.to_string()))
     }
 
     fn complain(&self, what: &str) {

@@ -87,13 +87,11 @@ impl Script {
             lines: Vec::new(),
         };
         let count = (plan.scenario.peak_rate() * chain.slot_time().as_secs_f64()) as u64;
-        let population = Population::new(plan, chain.id(), count * slots)?;
+        let population = Population::new(plan, chain.id())?;
         for slot in 1..=slots {
-            let rng = |place| seed::rng(plan.scenario.seed, "transfer", slot * count + place);
+            let mut rng = seed::rng(plan.scenario.seed, "transfers", slot);
             let expires = slot + plan.scenario.expiry_blocks;
-            let transfers =
-                (0..count).into_par_iter().map(|place| population.transfer(expires, &mut rng(place)));
-            let block = writer.block(slot, transfers.collect())?;
+            let block = writer.block(slot, population.transfers(count as usize, expires, &mut rng))?;
             writer.votes(&block);
             writer.chatter(slot);
         }

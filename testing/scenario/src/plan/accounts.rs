@@ -35,7 +35,12 @@ pub fn attacker_key(seed: u64, number: u64) -> AccountKey {
 
 /// The key of an account.
 pub fn key(seed: u64, number: u64) -> AccountKey {
-    AccountKey::from_seed(&seed::secret(seed, "account", number))
+    AccountKey::from_seed(&secret(seed, number))
+}
+
+/// The Ed25519 seed of that key.
+pub fn secret(seed: u64, number: u64) -> [u8; 32] {
+    seed::secret(seed, "account", number)
 }
 
 /// Funds the load's accounts, the spare ones and any that floods need, and writes the accounts file.

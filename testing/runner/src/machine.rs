@@ -3,40 +3,23 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::{fs, thread};
 
 use anyhow::Result;
-use serde::{Deserialize, Serialize};
-use tidewater_report::record::INSIDE_DIR;
+use tidewater_report::record::machine::{Second, path};
 use tidewater_scenario::clock::{Micros, SECOND, now_us, until};
 use tidewater_scenario::files;
 use tidewater_scenario::plan::Host;
 
-/// One second of one machine.
-#[derive(Serialize, Deserialize)]
-struct Second {
-    /// Counted from the start of the load.
-    second: u64,
-    busy_percent: u64,
-    /// The part of that in which a virtual machine had work, but its host ran another.
-    stolen_percent: u64,
-    datagrams_in: u64,
-    datagrams_out: u64,
-    /// By a socket's full buffer.
-    dropped_in: u64,
-    /// By a socket's or an interface's full queue.
-    dropped_out: u64,
-}
-
 /// Measures until it is dropped.
-pub(super) struct Meter {
+pub(crate) struct Meter {
     _running: mpsc::Sender<()>,
 }
 
 impl Meter {
-    pub(super) fn start(record: &Path, address: &str, start_us: Micros) -> Result<Self> {
+    pub(crate) fn start(record: &Path, address: &str, start_us: Micros) -> Result<Self> {
         let (mut file, (running, stopped)) = (files::append(&path(record, address))?, mpsc::channel());
         thread::Builder::new().name("machine".to_owned()).spawn(move || {
             let (first, mut before) = (now_us().saturating_sub(start_us).div_ceil(SECOND), None);
@@ -56,33 +39,61 @@ impl Meter {
 }
 
 /// Writes `machines.json` into `out`: each host's seconds.
-pub(super) fn write_summary(hosts: &[Host], record: &Path, out: &Path) -> Result<()> {
+pub(crate) fn write_summary(hosts: &[Host], record: &Path, out: &Path) -> Result<()> {
     let read = |host: &Host| files::read_lines::<Second>(&path(record, &host.address)).unwrap_or_default();
     let machines: BTreeMap<_, _> = hosts.iter().map(|host| (&host.address, read(host))).collect();
     files::write(&out.join("machines.json"), serde_json::to_vec(&machines)?)
 }
 
-fn path(record: &Path, address: &str) -> PathBuf {
-    record.join(INSIDE_DIR).join(format!("{address}.machine"))
-}
-
-fn between(second: u64, before: [u64; 7], now: [u64; 7]) -> Second {
-    let [ticks, idle, stolen, datagrams_in, datagrams_out, dropped_in, dropped_out] =
-        std::array::from_fn(|place| now[place].saturating_sub(before[place]));
+fn between(second: u64, before: [u64; 9], now: [u64; 9]) -> Second {
+    let [
+        ticks,
+        idle,
+        stolen,
+        datagrams_in,
+        datagrams_out,
+        dropped_in,
+        dropped_out,
+        tcp_segments,
+        tcp_retransmissions,
+    ] = std::array::from_fn(|place| now[place].saturating_sub(before[place]));
     let [busy_percent, stolen_percent] =
         [ticks.saturating_sub(idle), stolen].map(|it| 100 * it / ticks.max(1));
-    Second { second, busy_percent, stolen_percent, datagrams_in, datagrams_out, dropped_in, dropped_out }
+    Second {
+        second,
+        busy_percent,
+        stolen_percent,
+        datagrams_in,
+        datagrams_out,
+        dropped_in,
+        dropped_out,
+        tcp_segments,
+        tcp_retransmissions,
+    }
 }
 
 /// The counters since the machine started, in the order that [`between`] names them. See proc(5).
-fn totals() -> Option<[u64; 7]> {
+fn totals() -> Option<[u64; 9]> {
     let numbers = |line: &str| line.split_whitespace().flat_map(str::parse).collect::<Vec<u64>>();
     let [stat, snmp, devices] = ["/proc/stat", "/proc/net/snmp", "/proc/net/dev"].map(fs::read_to_string);
     let (cpu, snmp, devices) = (numbers(stat.ok()?.lines().next()?), snmp.ok()?, devices.ok()?);
     let udp = numbers(snmp.lines().rfind(|line| line.starts_with("Udp:"))?);
+    // One of its numbers is negative, so these are counted from the end.
+    let tcp = numbers(snmp.lines().rfind(|line| line.starts_with("Tcp:"))?);
+    let [segments, retransmissions, _, _, _] = *tcp.last_chunk()?;
     let (cpu @ [_, _, _, idle, waiting, _, _, stolen], [received, _, _, sent, full_in, full_out]) =
         (cpu.first_chunk::<8>()?, udp.first_chunk()?);
     let unsent = devices.lines().filter_map(|line| numbers(line.split_once(':')?.1).get(11).copied());
     let dropped_out = full_out + unsent.sum::<u64>();
-    Some([cpu.iter().sum(), idle + waiting, *stolen, *received, *sent, *full_in, dropped_out])
+    Some([
+        cpu.iter().sum(),
+        idle + waiting,
+        *stolen,
+        *received,
+        *sent,
+        *full_in,
+        dropped_out,
+        segments,
+        retransmissions,
+    ])
 }
