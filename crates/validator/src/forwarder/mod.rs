@@ -60,9 +60,13 @@ impl Forwarder {
     ) -> Vec<Admission> {
         let sizes = (cx.full_block(), (block_limit / self.validators).max(TRANSFERS_PER_MESSAGE));
         ledger.warm(batch.transfers().iter().map(|transfer| &transfer.payment));
-        let admit = |(id, transfer): (&TransferId, &Transfer)| {
+        self.outbox.warm(batch);
+        let judge =
+            |(id, transfer): (_, &Transfer)| Admission::regardless_of_funds(ledger, id, &transfer.payment);
+        let verdicts = Vec::from_iter(batch.iter().map(judge));
+        let admit = |((id, transfer), verdict): ((&TransferId, &Transfer), Option<Admission>)| {
             let (payment, height) = (&transfer.payment, ledger.tip().height);
-            if let Some(verdict) = Admission::regardless_of_funds(ledger, id, payment) {
+            if let Some(verdict) = verdict {
                 verdict
             } else if self.outbox.is_pending(id, height) {
                 Admission::Pending
@@ -78,7 +82,7 @@ impl Forwarder {
                 Admission::Pending
             }
         };
-        batch.iter().map(admit).collect()
+        batch.iter().zip(verdicts).map(admit).collect()
     }
 
     /// A block of `slot` holds these transfers.

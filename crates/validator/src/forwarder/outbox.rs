@@ -5,12 +5,14 @@
 //! its client told, only when that leader's window is over. Clients decide how many transfers there are, so they are gone
 //! through a part at a time.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
+use std::hint::black_box;
 use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use tidewater_chain::{Address, Block, Height, Payment, Slot, Transfer, TransferId, Window};
+use tidewater_chain::{Address, Batch, Block, Height, Payment, Slot, Transfer, TransferId, Window};
 use tidewater_ledger::{Ledger, Rejection};
 
 use crate::Time;
@@ -18,6 +20,9 @@ use crate::policy::forwarder::{
     EQUAL_BLOCKS, LIGHT_SENDER, PENDING_BLOCKS, PILE, REVIEWED_AT_ONCE, THROUGHPUT_BLOCKS, USUAL_BLOCKS,
     WAITING_BLOCKS,
 };
+
+/// So many final transfers are forgotten together, so that the cache misses of their senders overlap.
+const REMOVED_AT_ONCE: usize = 64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -71,8 +76,19 @@ impl Tally {
     }
 
     fn restage(&mut self, pending: &mut Pending, stage: Stage) {
-        self.add(&pending.transfer.payment, stage);
-        self.subtract(&pending.transfer.payment, std::mem::replace(&mut pending.stage, stage));
+        let old = std::mem::replace(&mut pending.stage, stage);
+        if [old, stage].contains(&Stage::Unpayable) {
+            self.add(&pending.transfer.payment, stage);
+            self.subtract(&pending.transfer.payment, old);
+        } else {
+            self.waiting =
+                self.waiting + usize::from(stage == Stage::Waiting) - usize::from(old == Stage::Waiting);
+        }
+    }
+
+    /// Brings these senders' sums into the processor's cache, in a loop so short that the misses overlap.
+    fn warm<'a>(&self, senders: impl Iterator<Item = &'a Address>) {
+        black_box(senders.filter(|sender| self.senders.contains_key(*sender)).count());
     }
 }
 
@@ -141,6 +157,20 @@ impl Outbox {
             && (!self.is_congested(now) || fits(unsent.min(self.tally.waiting), small_room))
     }
 
+    /// Gets ready to be asked about each of `batch`.
+    pub(super) fn warm(&self, batch: &Batch) {
+        black_box(self.places_of(batch.ids()));
+        self.tally.warm(batch.transfers().iter().map(|transfer| &transfer.payment.sender));
+    }
+
+    /// Where those of `ids` are that are here. Looking them all up first lets the cache misses overlap.
+    fn places_of(&self, ids: &[TransferId]) -> Vec<usize> {
+        if self.pending.is_empty() {
+            return Vec::new();
+        }
+        ids.iter().filter_map(|id| self.pending.get_index_of(id)).collect()
+    }
+
     /// Takes a transfer that could be paid at the final `height`.
     pub(super) fn insert(&mut self, id: TransferId, transfer: Transfer, height: Height) {
         self.tally.add(&transfer.payment, Stage::Waiting);
@@ -197,11 +227,10 @@ impl Outbox {
 
     /// Notes the transfers that a block in `slot` holds.
     pub(super) fn see(&mut self, slot: Slot, ids: &[TransferId]) {
-        for id in ids {
-            if let Some(pending) = self.pending.get_mut(id) {
-                let earlier = if let Stage::Seen(earlier) = pending.stage { earlier } else { slot };
-                self.tally.restage(pending, Stage::Seen(slot.max(earlier)));
-            }
+        for place in self.places_of(ids) {
+            let pending = &mut self.pending[place];
+            let earlier = if let Stage::Seen(earlier) = pending.stage { earlier } else { slot };
+            self.tally.restage(pending, Stage::Seen(slot.max(earlier)));
         }
     }
 
@@ -242,6 +271,10 @@ impl Outbox {
     pub(super) fn review(&mut self, ledger: &Ledger) -> Vec<TransferId> {
         let (mut expired, places, height) = (Vec::new(), self.up_for_review(), ledger.tip().height);
         self.reviewed_from = places.start;
+        let due = self.pending[places.clone()]
+            .values()
+            .filter(|it| it.stage == Stage::Waiting && it.judged_at < height);
+        ledger.warm(due.map(|pending| &pending.transfer.payment));
         for place in places.rev() {
             let Some((&id, pending)) = self.pending.get_index_mut(place) else { continue };
             let payment = pending.transfer.payment;
@@ -267,9 +300,19 @@ impl Outbox {
 
     /// Forgets the transfers that the final `block` holds.
     pub(super) fn on_final(&mut self, block: &Block) {
-        let finals = block.body().ids().iter().filter(|id| self.remove(id)).count();
+        let mut places = self.places_of(block.body().ids());
         self.finals_by_block.truncate(THROUGHPUT_BLOCKS - 1);
-        self.finals_by_block.push_front(finals);
+        self.finals_by_block.push_front(places.len());
+        // From the end down, so that no removal moves one that is yet to go.
+        places.sort_unstable_by_key(|&place| Reverse(place));
+        places.dedup();
+        for places in places.chunks(REMOVED_AT_ONCE) {
+            let removed = places.iter().filter_map(|&place| self.pending.swap_remove_index(place));
+            let removed =
+                Vec::from_iter(removed.map(|(_, pending)| (pending.transfer.payment, pending.stage)));
+            self.tally.warm(removed.iter().map(|(payment, _)| &payment.sender));
+            removed.iter().for_each(|(payment, stage)| self.tally.subtract(payment, *stage));
+        }
     }
 
     /// Forgets in silence all that the blocks which a leap has passed over may hold.

@@ -106,6 +106,7 @@ impl Leader {
     /// the rest waits, for it may well be left to the next leader. But that worth may be one liar's junk, so it holds up
     /// nobody whose turns would come within it.
     pub(crate) fn check_forwarded(&mut self, cx: &mut Context, block_limit: usize) {
+        self.intake.set_block_limit(block_limit);
         let is_urgent = self.builder.as_ref().is_some_and(|builder| !builder.is_held_up(cx.now));
         loop {
             self.intake.set_checking(if !is_urgent && !cx.effects.backlog().is_empty() {
@@ -202,10 +203,7 @@ impl Leader {
         cx.effects.note(Note::Closed(block.id()));
         cx.effects.count(Counter::BlockBytes, block.body().ids().len() * TRANSFER_BYTES);
         let next = (builder.slot() + 1, Footing::Ready(block.id()));
-        if Window::starts_at(next.0) {
-            // What we have left out now goes to the next leader, and we may be that too.
-            self.intake.forget_taken();
-        } else {
+        if !Window::starts_at(next.0) {
             self.on_cadence += cx.timing.slot;
             // Where syncs outlast a slot every window begins late, and blocks that close together share their votes' sync.
             let close_at = match cx.effects.syncs_outlast(cx.timing.slot) {

@@ -182,15 +182,16 @@ fn a_moment_of_catching_up_does_not_cost_the_block_that_we_have_begun() {
 }
 
 #[test]
-fn what_is_sent_again_when_our_window_has_closed_is_not_dropped_as_a_repeat() {
+fn what_is_sent_again_during_our_window_or_after_it_is_not_dropped_as_a_repeat() {
     let mut first = First::new(0);
     let unfunded = first.0.test.transfer(0, 1, BALANCE + 1, 0, 9);
     let is_checked = |First(bench, ours): &mut First| {
         ours.on_forward(&bench.cx, (bench.cx.me + 1) % 5, 1, vec![unfunded]);
-        ours.intake.poll_job(bench.cx.now + Duration::from_secs(1), DEFAULT_BLOCK_LIMIT).is_some()
+        let job = ours.intake.poll_job(bench.cx.now + Duration::from_secs(1), DEFAULT_BLOCK_LIMIT);
+        job.inspect(|_| ours.intake.on_job_done()).is_some()
     };
     let checked = [(); 4].map(|()| first.next_block(Some(1)).is_some() && is_checked(&mut first));
-    assert_eq!(checked, [true, false, false, true]);
+    assert_eq!(checked, [true; 4]);
 }
 
 #[test]
@@ -212,7 +213,7 @@ fn what_we_have_taken_for_a_window_is_kept_when_absent_leaders_before_it_return(
         ours.on_forward(&bench.cx, absent, 1, vec![bench.test.transfer(0, 1, 1, 0, 10)]);
         ours.intake.ahead_of(absent)
     };
-    assert_eq!([None, Some(absent), None].map(|silent| hear_all_but(&mut bench, silent)), [0, 1, 1]);
+    assert_eq!([None, Some(absent), None].map(|silent| hear_all_but(&mut bench, silent)), [0, 1, 2]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use tidewater_chain::{Address, Payment, Reference, Signature};
+use tidewater_chain::{Address, Hash, Payment, Reference, Signature};
 
 use super::*;
 
@@ -90,6 +90,21 @@ fn the_heaviest_sender_gets_one_turn_in_eight_beyond_its_forwarders() {
     while check(&mut intake).is_some() {}
     let tried = std::iter::from_fn(|| intake.pop()).take(160);
     assert_eq!(tried.filter(|it| it.forwarder == LIAR).count(), 20 + 70);
+}
+
+#[test]
+fn a_few_go_straight_through_but_a_backlog_takes_turns() {
+    for (junk, honest_place) in [(9, 9), (10, 1), (1_000, 1)] {
+        let mut intake = next_leader();
+        intake.set_block_limit(10 * DIRECT_ONE_IN);
+        for (from, numbers) in [(LIAR, 0..junk), (HONEST, 0..1)] {
+            forward(&mut intake, from, numbers);
+            while check(&mut intake).is_some() {}
+        }
+        let tried = Vec::from_iter(std::iter::from_fn(|| intake.pop()).map(|it| it.forwarder));
+        assert_eq!((tried.len(), tried.iter().position(|&it| it == HONEST)), (junk + 1, Some(honest_place)));
+        assert_eq!(intake.held, [0; 10]);
+    }
 }
 
 #[test]
